@@ -1,0 +1,52 @@
+# Target helpers. Each builds the .cc files of the calling directory.
+
+set(ZINNIA_WARNINGS -Wall -Wextra -Werror -Wno-missing-field-initializers)
+
+# Adds every directory directly under `parent` that has a CMakeLists.txt.
+function(zinnia_add_subdirectories parent)
+  file(GLOB lists CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list_file IN LISTS lists)
+    cmake_path(GET list_file PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# zinnia_add_library(NAME dependency...): every source except main.cc, as target zinnia_NAME.
+function(zinnia_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(zinnia_${name} STATIC ${sources})
+  target_include_directories(zinnia_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_compile_options(zinnia_${name} PRIVATE ${ZINNIA_WARNINGS})
+  target_link_libraries(zinnia_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Like zinnia_add_library, for a protocol core. The test `cores_do_no_io` fails if the archive of a
+# core refers to a socket, file, thread or clock function.
+function(zinnia_add_core name)
+  zinnia_add_library(${name} ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY ZINNIA_CORES zinnia_${name})
+endfunction()
+
+# zinnia_add_program(NAME dependency...): main.cc, as bin/NAME.
+function(zinnia_add_program name)
+  add_executable(${name} main.cc)
+  target_compile_options(${name} PRIVATE ${ZINNIA_WARNINGS})
+  target_compile_definitions(${name} PRIVATE ZINNIA_VERSION="${PROJECT_VERSION}")
+  target_link_libraries(${name} PRIVATE ${ARGN})
+endfunction()
+
+# zinnia_add_test(NAME LABEL dependency...): one GoogleTest program, tests/NAME_test. LABEL is `unit`
+# for tests that start no process and `system` for the others.
+function(zinnia_add_test name label)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_options(${name}_test PRIVATE ${ZINNIA_WARNINGS})
+  target_compile_definitions(${name}_test PRIVATE ZINNIA_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
+                             ZINNIA_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}/bin")
+  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${label} TIMEOUT 900)
+endfunction()

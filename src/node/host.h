@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/protocol.h"
+#include "zinnia/control.pb.h"
+
+namespace zinnia {
+
+enum class EgressResult {
+  // The host took every record. It may keep an unwritten remainder and block the next call.
+  kWritten,
+  // The host took nothing and will call Node::resume_egress().
+  kBlocked,
+  // Nobody is attached. The node drops and counts the records.
+  kDown,
+};
+
+// Everything that a Node does to the outside. The daemon implements it with sockets and the
+// simulator with queues. No method may block or call back into the node.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // Sends `datagrams`, which holds consecutive datagrams of `datagram_size` bytes of which only the
+  // last may be shorter: at most 64 datagrams and 65,000 bytes, as UDP_SEGMENT takes them. The host
+  // may drop them.
+  virtual void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) = 0;
+
+  // Opens the tenant's port. After an error the node reports it and retries every second.
+  virtual absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) = 0;
+  virtual void close_attachment(EndpointId id) = 0;
+
+  // `records` holds one or more whole records, each an Ethernet frame.
+  virtual EgressResult write_egress(EndpointId id, Bytes records) = 0;
+
+  // Sends `message` to every connected controller.
+  virtual void send_report(proto::SwitchMessage message) = 0;
+};
+
+}  // namespace zinnia

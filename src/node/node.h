@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+
+#include "base/page_allocator.h"
+#include "base/time.h"
+#include "node/host.h"
+
+namespace zinnia {
+
+struct NodeOptions {
+  // The address that peers send to. A node never uses the source address of a datagram.
+  Address address;
+  Incarnation incarnation{};
+  // The largest UDP payload: the underlay MTU minus 28.
+  size_t datagram_size = 1372;
+  // A peer that answers no probe for this long, plus its round-trip time, is reported as suspected.
+  Duration failure_timeout = 30ms;
+};
+
+// The data plane of one switch, without I/O or threads.
+//
+// The caller passes in whatever has arrived, then calls poll(), and calls it again no later than
+// the time that it returns. The handle_*() methods only queue work, so everything passed in between
+// two polls is processed and sent as one batch. Pass in pending input before polling after a long
+// delay: poll() interprets silence as loss.
+class Node {
+ public:
+  Node(const NodeOptions& options, Host& host, PageAllocator& allocator);
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+  ~Node();
+
+  // Applies the updates in `message`. Its queries go to answer_query().
+  void handle_control(const proto::ControllerMessage& message, Time now);
+
+  // Takes one datagram (not a GRO aggregate) and decrypts it in place.
+  void handle_datagram(MutableBytes datagram, Time now);
+
+  // Takes whole records, each an Ethernet frame that the tenant sent. Frames over the slice's rate,
+  // over its queue limit or outside kMinPacketSize to kMaxPacketSize are dropped and counted.
+  void handle_ingress(EndpointId id, Bytes records, Time now);
+
+  // Counts tenant input that the host dropped before handle_ingress().
+  void count_ingress_drop(EndpointId id, proto::DropReason reason);
+
+  // Reports that the attachment accepts records again after EgressResult::kBlocked.
+  void resume_egress(EndpointId id);
+
+  // Does a bounded amount of work and sends what it produced. Returns the next deadline: at most
+  // `now` if work remains, kNever if there is none.
+  Time poll(Time now);
+
+  proto::QueryReply answer_query(const proto::Query& query, Time now);
+
+  // Returns every current status and suspicion, and hello.placements, for a new connection. The
+  // caller fills in the rest of the hello.
+  proto::SwitchMessage build_full_report() const;
+
+  // Returns `endpoints` and `drops` of one slice, or of all if `slice_id` is zero.
+  proto::LoadReport build_load_report(SliceId slice_id) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zinnia

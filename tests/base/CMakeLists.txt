@@ -1,0 +1,1 @@
+zinnia_add_test(base unit zinnia_base)
