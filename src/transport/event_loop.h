@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/time.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace zinnia {
+
+// Reads the monotonic clock.
+inline Time read_clock() { return std::chrono::steady_clock::now().time_since_epoch(); }
+
+// A single-threaded Asio event loop, without Asio's headers. Timers, listeners and connections are
+// used only on the thread that calls run(), and are destroyed before their loop.
+class EventLoop {
+ public:
+  EventLoop();
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+  ~EventLoop();
+
+  // Runs callbacks until stop() is called.
+  void run();
+  // Thread-safe.
+  void stop();
+  // Thread-safe. Tasks run in the order in which they were posted.
+  void post_task(std::function<void()> task);
+
+  // Runs `handler` on the loop at the first SIGTERM or SIGINT.
+  void handle_stop_signals(std::function<void()> handler);
+
+  boost::asio::io_context& get_context();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// A one-shot timer. The callback never runs after a restart, cancel() or destruction.
+class Timer {
+ public:
+  explicit Timer(EventLoop& loop);
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer();
+
+  void start(Duration delay, std::function<void()> callback);
+  void cancel();
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace zinnia
