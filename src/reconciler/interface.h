@@ -1,0 +1,120 @@
+#pragma once
+
+// The values that enter and leave a Reconciler.
+
+#include <absl/status/status.h>
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/time.h"
+#include "zinnia/api.pb.h"
+#include "zinnia/control.pb.h"
+
+namespace zinnia {
+
+// The reconciler owns every store key with this prefix. Keys in this interface include it.
+inline constexpr std::string_view kStateKeyPrefix = "/zinnia/state/";
+
+// Chosen by the caller; nonzero and never reused.
+using ConnectionId = uint64_t;
+using RequestId = uint64_t;
+
+struct StateEvent {
+  std::string key;
+  // Absent for a deletion.
+  std::optional<std::string> value;
+  int64_t mod_revision = 0;
+};
+
+struct StateTransaction {
+  struct Comparison {
+    std::string key;
+    // Zero requires that the key is absent.
+    int64_t mod_revision = 0;
+  };
+  struct Write {
+    std::string key;
+    // Absent for a deletion.
+    std::optional<std::string> value;
+  };
+  uint64_t id = 0;
+  std::vector<Comparison> comparisons;
+  // Applied atomically if every comparison holds. No key appears twice.
+  std::vector<Write> writes;
+};
+
+// kUnknown covers timeouts and errors: the transaction may have committed, or may still commit.
+enum class TransactionOutcome { kSuccess, kConflict, kUnknown };
+
+struct ApplySliceRequest {
+  proto::SliceSpec spec;
+};
+struct DeleteSliceRequest {
+  std::string name;
+};
+// `id` names an operation, or a move, which selects the move's operation.
+struct CancelRequest {
+  uint64_t id = 0;
+};
+// Succeeds once the views include every write that was committed before the request.
+struct SynchronizeRequest {};
+
+using ApiRequest = std::variant<ApplySliceRequest, DeleteSliceRequest, proto::OperationRequest,
+                                CancelRequest, SynchronizeRequest>;
+
+struct ApiResponse {
+  RequestId request_id = 0;
+  // InvalidArgument, NotFound, FailedPrecondition, ResourceExhausted, or Unavailable (no quorum).
+  absl::Status status;
+  // On success: ApplyReply for an apply, OperationView for an operation or a cancellation.
+  std::variant<std::monostate, proto::ApplyReply, proto::OperationView> body;
+};
+
+struct OutgoingMessage {
+  ConnectionId connection = 0;
+  // With a `refusal`, the caller sends the message and then closes the connection.
+  proto::ControllerMessage message;
+};
+
+struct ReconcilerOutput {
+  // Independent of each other: run them concurrently. Each needs exactly one result.
+  std::vector<StateTransaction> transactions;
+  std::vector<OutgoingMessage> messages;
+  std::vector<ApiResponse> responses;
+  // One line per decision that this replica committed, for the log.
+  std::vector<std::string> events;
+  // When poll() must be called again if no input arrives.
+  Time deadline = kNever;
+};
+
+// Where to send a Query about an endpoint.
+struct EndpointLocation {
+  std::string name;
+  uint64_t slice_id = 0;
+  uint64_t endpoint_id = 0;
+  bool is_vswitch = false;
+  // The primary or the gateway.
+  std::string switch_name;
+  // Absent if that switch is not connected to this replica.
+  std::optional<ConnectionId> connection;
+};
+
+struct ReconcilerOptions {
+  std::string replica_name;
+  // Returns `size` random bytes. Slice keys come from it.
+  std::function<std::string(size_t size)> generate_random_bytes;
+  // Unix time minus the `now` arguments. Used for the timestamps in views only.
+  Duration unix_time_offset{};
+  // An API request that the store has not confirmed by then fails as Unavailable.
+  Duration request_timeout = 3s;
+  // Finished operations and automatic moves beyond this count are deleted, oldest first.
+  size_t history_limit = 5000;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <span>
+
+#include "reconciler/interface.h"
+
+namespace zinnia {
+
+// All decision logic of one controller replica. It performs no I/O and is not thread-safe.
+//
+// The caller passes inputs to the handle_* functions, then calls poll() and executes its output.
+// It also calls poll() at the output's deadline: a much later call is taken as a pause of this
+// process, during which no timeout runs.
+class Reconciler {
+ public:
+  Reconciler(ReconcilerOptions options, Time now);
+  ~Reconciler();
+
+  // Replaces the cache with every key under kStateKeyPrefix as of `revision`. Required first, and
+  // again whenever the watch cannot resume. Nothing is decided or sent before the first snapshot.
+  void handle_store_snapshot(std::span<const StateEvent> entries, int64_t revision, Time now);
+  // Watch events after the snapshot, in revision order. One revision is never split across calls.
+  void handle_store_events(std::span<const StateEvent> events, Time now);
+  // `revision` is the store's revision in the reply, and is ignored for kUnknown.
+  void handle_transaction_result(uint64_t transaction_id, TransactionOutcome outcome,
+                                 int64_t revision, Time now);
+  // The replicas that share the work. This replica always counts, whether listed or not.
+  void set_live_replicas(std::vector<std::string> names);
+
+  // The first message of a connection must carry a Hello.
+  void handle_switch_message(ConnectionId connection, const proto::SwitchMessage& message,
+                             Time now);
+  // The reply to a Query.Statistics. It updates get_slice_statistics() and the flow counts.
+  void handle_statistics(ConnectionId connection, const proto::LoadReport& report, Time now);
+  void handle_disconnect(ConnectionId connection, Time now);
+
+  // Yields exactly one ApiResponse from a later poll(), within options.request_timeout.
+  void handle_request(RequestId request_id, ApiRequest request, Time now);
+
+  ReconcilerOutput poll(Time now);
+
+  // Views of the cache. A SynchronizeRequest beforehand makes them linearizable.
+  // get_cluster_status() leaves `quorum` and `controllers` to the caller.
+  proto::ClusterStatus get_cluster_status() const;
+  proto::SwitchList list_switches() const;
+  absl::StatusOr<proto::SwitchView> get_switch(const std::string& name) const;
+  proto::SliceList list_slices() const;
+  absl::StatusOr<proto::SliceView> get_slice(const std::string& name) const;
+  absl::StatusOr<proto::SliceStatistics> get_slice_statistics(const std::string& name) const;
+  proto::OperationList list_operations() const;
+  absl::StatusOr<proto::OperationView> get_operation(uint64_t id) const;
+  proto::MoveList list_moves() const;
+  absl::StatusOr<proto::MoveView> get_move(uint64_t id) const;
+  // The slice's vswitches, then its attachments.
+  absl::StatusOr<std::vector<EndpointLocation>> locate_endpoints(
+      const std::string& slice_name) const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace zinnia
