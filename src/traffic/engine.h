@@ -1,0 +1,115 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "zinnia/function.pb.h"
+#include "zinnia/traffic.pb.h"
+
+namespace zinnia::traffic {
+
+struct EngineOptions {
+  uint64_t seed = 1;
+  // The two sides share no memory, so they can run in separate processes that are given the same
+  // tenants, seed and origin.
+  bool run_clients = true;
+  bool run_servers = true;
+  // The reading of std::chrono::steady_clock that is time zero in packets and results. It must not
+  // be in the future. Default: the time of create().
+  std::optional<Time> origin;
+  // Zero selects a count from the packet rate. One attachment never uses more than one thread.
+  size_t thread_count = 0;
+  // Pins thread N to cpus[N % cpus.size()], unless empty.
+  std::vector<int> cpus;
+  // Limit on the sum of the tenants' setup_packets_per_s.
+  double max_setup_packets_per_s = 2e6;
+};
+
+// Live counters, summed over the tenants and sides of one engine.
+struct Progress {
+  uint64_t attachments = 0;
+  uint64_t connected_attachments = 0;
+  // Flows that the warm-up opens, and opening packets that were answered (also after the warm-up).
+  uint64_t initial_flows = 0;
+  uint64_t opened_flows = 0;
+  uint64_t sent = 0;
+  uint64_t delivered = 0;
+  uint64_t duplicated = 0;
+  uint64_t reordered = 0;
+  uint64_t corrupted = 0;
+  uint64_t cross_tenant = 0;
+  uint64_t probes_sent = 0;
+  uint64_t probes_delivered = 0;
+  // Paths whose server has not sent all its probes yet.
+  uint64_t probing_paths = 0;
+};
+
+struct FlowTotals {
+  uint64_t packets = 0;
+  uint64_t bytes = 0;
+
+  bool operator==(const FlowTotals&) const = default;
+};
+
+// The open-loop generator and the black-box checker. It runs on its own threads, and every method
+// is thread-safe. Call in this order: create, wait_until_connected, warm_up, start_traffic,
+// stop_traffic, wait_until_drained, probe_flows, collect_results. Then pass the results to the
+// functions in traffic/verdict.h and traffic/delay_analysis.h.
+//
+// A tenant that is created during a run gets its own engine with the same origin.
+class Engine {
+ public:
+  // Validates `tenants` and starts connecting. Connections are retried until destruction.
+  static absl::StatusOr<std::unique_ptr<Engine>> create(std::vector<proto::TenantTraffic> tenants,
+                                                        const EngineOptions& options);
+  Engine(const Engine&) = delete;
+  Engine& operator=(const Engine&) = delete;
+  ~Engine();
+
+  // The time since the origin: the clock of all windows and results.
+  Time get_time() const;
+
+  absl::Status wait_until_connected(Duration timeout);
+  // Opens the initial flows. Fails if no packet arrives for `idle_timeout`. Opening packets are not
+  // retransmitted, so the slices must be ready.
+  absl::Status warm_up(Duration idle_timeout);
+
+  // Both apply to one tenant ID, or to all tenants.
+  void start_traffic(std::optional<uint32_t> tenant = std::nullopt);
+  void stop_traffic(std::optional<uint32_t> tenant = std::nullopt);
+  // Multiplies the tenant's rate of data packets from now on.
+  void set_rate_factor(uint32_t tenant, double factor);
+
+  // Returns when every packet has arrived, or when none has arrived for `idle_timeout`.
+  void wait_until_drained(Duration idle_timeout);
+  // Sends one packet from the server side on every live flow of the tenants not in
+  // `skipped_tenants`, then waits as above. A flow is live if the server saw it open and not close.
+  void probe_flows(Duration idle_timeout, const std::vector<uint32_t>& skipped_tenants = {});
+  // Makes the current and all later waits return at once, for example after SIGINT.
+  void cancel_waits();
+
+  Progress get_progress();
+  // The largest one-way delay since the previous call.
+  Duration take_max_delay();
+  // Copies the records on the engine's threads, which delays any running traffic.
+  proto::TrafficResults collect_results();
+
+  // For each of `flows`, as a meter on the client side of any translation lists them: the packets
+  // and frame bytes that this engine sent in both directions, probes included. The entry is nullopt
+  // for a tuple that is not of a persistent, idle or recent short flow.
+  std::vector<std::optional<FlowTotals>> get_flow_totals(
+      uint32_t tenant, const google::protobuf::RepeatedPtrField<proto::Flow>& flows);
+
+ private:
+  struct State;
+  explicit Engine(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace zinnia::traffic
