@@ -1,0 +1,6 @@
+find_package(Boost 1.81 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(spdlog REQUIRED)
+
+zinnia_add_library(store zinnia_base Boost::headers nlohmann_json::nlohmann_json spdlog::spdlog
+                   OpenSSL::Crypto Threads::Threads)

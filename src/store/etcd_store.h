@@ -1,0 +1,24 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <memory>
+#include <vector>
+
+#include "store/host_port.h"
+#include "store/store.h"
+
+namespace zinnia::kv {
+
+struct EtcdStoreOptions {
+  // Client addresses of etcd members. After a failure the next one is used.
+  std::vector<HostPort> endpoints;
+  // True for a cluster without supervisors: the client then creates the generation key. A
+  // supervised cluster is unavailable until a supervisor has written that key.
+  bool is_external = false;
+};
+
+// Returns a store that uses etcd's v3 JSON gateway and runs on `io_context`. Connects on demand.
+std::unique_ptr<Store> create_etcd_store(boost::asio::io_context& io_context,
+                                         const EtcdStoreOptions& options);
+
+}  // namespace zinnia::kv
