@@ -1,0 +1,260 @@
+#include "api_client/api_client.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+#include <httplib.h>
+
+#include <random>
+#include <thread>
+
+#include "config/json_message.h"
+
+namespace zinnia {
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+
+struct Attempt {
+  absl::StatusOr<std::string> body;
+  // False if the request cannot have reached a controller.
+  bool was_sent = true;
+};
+
+// Percent-encodes a path segment or a query value.
+std::string encode_component(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char character : text) {
+    if (absl::ascii_isalnum(character) || character == '-' || character == '_') {
+      encoded.push_back(static_cast<char>(character));
+    } else {
+      encoded += fmt::format("%{:02X}", character);
+    }
+  }
+  return encoded;
+}
+
+std::string get_slice_target(std::string_view name) {
+  return "/v1/slices/" + encode_component(name);
+}
+
+std::string generate_idempotency_key() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
+
+absl::StatusCode get_status_code(int http_status) {
+  switch (http_status) {
+    case 400:
+    case 413:
+      return absl::StatusCode::kInvalidArgument;
+    case 401:
+      return absl::StatusCode::kUnauthenticated;
+    case 403:
+      return absl::StatusCode::kPermissionDenied;
+    case 404:
+      return absl::StatusCode::kNotFound;
+    case 409:
+    case 412:
+    case 422:
+      return absl::StatusCode::kFailedPrecondition;
+    case 429:
+      return absl::StatusCode::kResourceExhausted;
+    case 502:
+    case 503:
+    case 504:
+      return absl::StatusCode::kUnavailable;
+    default:
+      return absl::StatusCode::kInternal;
+  }
+}
+
+Attempt send_to_endpoint(const ApiClientOptions& options, const std::string& endpoint,
+                         const httplib::Request& request) {
+  httplib::Client client("http://" + endpoint);
+  client.set_url_encode(false);
+  client.set_tcp_nodelay(true);
+  client.set_connection_timeout(options.connect_timeout);
+  client.set_read_timeout(options.request_timeout);
+  client.set_write_timeout(options.request_timeout);
+  httplib::Result result = client.send(request);
+  if (!result) {
+    const bool was_sent = result.error() != httplib::Error::Connection &&
+                          result.error() != httplib::Error::ConnectionTimeout;
+    return {absl::UnavailableError(was_sent ? "no reply" : "cannot connect"), was_sent};
+  }
+  if (result->status / 100 == 2) {
+    return {std::move(result->body)};
+  }
+  const absl::StatusCode code = get_status_code(result->status);
+  proto::ApiError error;
+  if (parse_json_message(result->body, error, UnknownFields::kIgnore).ok() &&
+      !error.error().empty()) {
+    return {absl::Status(code, error.error())};
+  }
+  // A 404 without an ApiError does not say that the object is absent: it may be another server's.
+  return {
+      absl::Status(code == absl::StatusCode::kNotFound ? absl::StatusCode::kUnimplemented : code,
+                   fmt::format("{} returned HTTP status {} for {} {}", endpoint, result->status,
+                               request.method, request.path))};
+}
+
+template <typename Reply>
+absl::StatusOr<Reply> parse_reply(const absl::StatusOr<std::string>& body) {
+  if (!body.ok()) {
+    return body.status();
+  }
+  Reply reply;
+  if (const absl::Status status = parse_json_message(*body, reply, UnknownFields::kIgnore);
+      !status.ok()) {
+    return absl::InternalError("malformed API reply: " + std::string(status.message()));
+  }
+  return reply;
+}
+
+}  // namespace
+
+absl::Status validate_endpoint(std::string_view endpoint) {
+  const size_t separator = endpoint.rfind(':');
+  const std::string_view host = endpoint.substr(0, separator);
+  const std::string port_text(separator == std::string_view::npos ? ""
+                                                                  : endpoint.substr(separator + 1));
+  const auto is_host_character = [](char character) {
+    return absl::ascii_isalnum(character) || character == '.' || character == '-' ||
+           character == '_';
+  };
+  uint32_t port = 0;
+  if (host.empty() || !std::ranges::all_of(host, is_host_character) ||
+      !std::ranges::all_of(port_text, absl::ascii_isdigit) || !absl::SimpleAtoi(port_text, &port) ||
+      port == 0 || port > UINT16_MAX) {
+    return absl::InvalidArgumentError(
+        fmt::format("invalid endpoint \"{}\": expected HOST:PORT", endpoint));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::string> ApiClient::send_request(const std::string& method,
+                                                    const std::string& target,
+                                                    const std::string& body) {
+  const std::vector<std::string>& endpoints = options_.endpoints;
+  if (endpoints.empty()) {
+    return absl::InvalidArgumentError("the list of endpoints is empty");
+  }
+  for (const std::string& endpoint : endpoints) {
+    if (absl::Status status = validate_endpoint(endpoint); !status.ok()) {
+      return status;
+    }
+  }
+  httplib::Request request;
+  request.method = method;
+  request.path = target;
+  request.body = body;
+  request.set_header("Content-Type", "application/json");
+
+  const auto deadline = std::chrono::steady_clock::now() + options_.retry_timeout;
+  std::vector<std::string> failures(endpoints.size());
+  bool may_have_executed = false;
+  while (true) {
+    const size_t first_index = endpoint_index_;
+    for (size_t offset = 0; offset < endpoints.size(); ++offset) {
+      const size_t index = (first_index + offset) % endpoints.size();
+      Attempt attempt = send_to_endpoint(options_, endpoints[index], request);
+      const absl::Status& status = attempt.body.status();
+      if (!absl::IsUnavailable(status)) {
+        endpoint_index_ = index;
+        // The deletion whose reply was lost may be the reason that the object is absent.
+        if (method == "DELETE" && may_have_executed && absl::IsNotFound(status)) {
+          return "";
+        }
+        return std::move(attempt.body);
+      }
+      may_have_executed |= attempt.was_sent;
+      failures[index] = fmt::format("{}: {}", endpoints[index], std::string(status.message()));
+    }
+    if (std::chrono::steady_clock::now() + kRetryInterval >= deadline) {
+      return absl::UnavailableError(
+          fmt::format("no controller served the request ({}){}", absl::StrJoin(failures, "; "),
+                      may_have_executed && method != "GET" ? "; it may still take effect" : ""));
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+absl::StatusOr<proto::ClusterStatus> ApiClient::get_status() {
+  return parse_reply<proto::ClusterStatus>(send_request("GET", "/v1/status"));
+}
+
+absl::StatusOr<proto::SwitchList> ApiClient::list_switches() {
+  return parse_reply<proto::SwitchList>(send_request("GET", "/v1/switches"));
+}
+
+absl::StatusOr<proto::SwitchView> ApiClient::get_switch(std::string_view name) {
+  return parse_reply<proto::SwitchView>(
+      send_request("GET", "/v1/switches/" + encode_component(name)));
+}
+
+absl::StatusOr<proto::SliceList> ApiClient::list_slices() {
+  return parse_reply<proto::SliceList>(send_request("GET", "/v1/slices"));
+}
+
+absl::StatusOr<proto::SliceView> ApiClient::get_slice(std::string_view name) {
+  return parse_reply<proto::SliceView>(send_request("GET", get_slice_target(name)));
+}
+
+absl::StatusOr<proto::ApplyReply> ApiClient::apply_slice(const proto::SliceSpec& slice,
+                                                         bool dry_run) {
+  // The check has its own path and method, so that a controller without it cannot apply `slice`.
+  return parse_reply<proto::ApplyReply>(send_request(
+      dry_run ? "POST" : "PUT", get_slice_target(slice.name()) + (dry_run ? "/check" : ""),
+      format_json_message(slice)));
+}
+
+absl::Status ApiClient::delete_slice(std::string_view name) {
+  return send_request("DELETE", get_slice_target(name)).status();
+}
+
+absl::StatusOr<proto::SliceStatistics> ApiClient::get_slice_statistics(std::string_view name) {
+  return parse_reply<proto::SliceStatistics>(
+      send_request("GET", get_slice_target(name) + "/statistics"));
+}
+
+absl::StatusOr<proto::FlowList> ApiClient::list_flows(std::string_view slice,
+                                                      std::string_view vswitch, uint64_t limit,
+                                                      uint64_t cursor) {
+  return parse_reply<proto::FlowList>(send_request(
+      "GET", fmt::format("{}/flows?vswitch={}&limit={}&cursor={}", get_slice_target(slice),
+                         encode_component(vswitch), limit, cursor)));
+}
+
+absl::StatusOr<proto::OperationView> ApiClient::start_operation(proto::OperationRequest request) {
+  if (request.idempotency_key().empty()) {
+    request.set_idempotency_key(generate_idempotency_key());
+  }
+  return parse_reply<proto::OperationView>(
+      send_request("POST", "/v1/operations", format_json_message(request)));
+}
+
+absl::StatusOr<proto::OperationList> ApiClient::list_operations() {
+  return parse_reply<proto::OperationList>(send_request("GET", "/v1/operations"));
+}
+
+absl::StatusOr<proto::OperationView> ApiClient::get_operation(uint64_t id) {
+  return parse_reply<proto::OperationView>(
+      send_request("GET", fmt::format("/v1/operations/{}", id)));
+}
+
+absl::StatusOr<proto::OperationView> ApiClient::cancel_operation(uint64_t id) {
+  return parse_reply<proto::OperationView>(
+      send_request("POST", fmt::format("/v1/operations/{}/cancel", id), "{}"));
+}
+
+absl::StatusOr<proto::MoveList> ApiClient::list_moves() {
+  return parse_reply<proto::MoveList>(send_request("GET", "/v1/moves"));
+}
+
+absl::StatusOr<proto::MoveView> ApiClient::get_move(uint64_t id) {
+  return parse_reply<proto::MoveView>(send_request("GET", fmt::format("/v1/moves/{}", id)));
+}
+
+}  // namespace zinnia

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "zinnia/api.pb.h"
+
+namespace zinnia {
+
+struct ApiClientOptions {
+  // HOST:PORT of each controller's API.
+  std::vector<std::string> endpoints;
+  Duration connect_timeout = 1s;
+  // How long one endpoint may be silent before the request goes to the next.
+  Duration request_timeout = 10s;
+  // How long to repeat the round of endpoints while all are unavailable. Zero tries each once.
+  Duration retry_timeout = 5s;
+};
+
+// Checks that `endpoint` is HOST:PORT.
+absl::Status validate_endpoint(std::string_view endpoint);
+
+// A blocking, thread-safe client of the HTTP API in api.proto.
+//
+// A request goes to the endpoint that answered last, and to the next one after a connection
+// failure, a timeout or HTTP status 502 to 504. Every request is safe to repeat.
+//
+// An error carries the controller's text. Its code is INVALID_ARGUMENT for HTTP status 400,
+// NOT_FOUND for 404, FAILED_PRECONDITION for 409 and UNAVAILABLE if no endpoint served the request.
+class ApiClient {
+ public:
+  explicit ApiClient(ApiClientOptions options) : options_(std::move(options)) {}
+
+  absl::StatusOr<proto::ClusterStatus> get_status();
+
+  absl::StatusOr<proto::SwitchList> list_switches();
+  absl::StatusOr<proto::SwitchView> get_switch(std::string_view name);
+
+  absl::StatusOr<proto::SliceList> list_slices();
+  absl::StatusOr<proto::SliceView> get_slice(std::string_view name);
+  // With `dry_run`, the controller checks `slice` against the cluster and changes nothing.
+  absl::StatusOr<proto::ApplyReply> apply_slice(const proto::SliceSpec& slice,
+                                                bool dry_run = false);
+  absl::Status delete_slice(std::string_view name);
+  absl::StatusOr<proto::SliceStatistics> get_slice_statistics(std::string_view name);
+  // Reads one page. `cursor` is 0 or the previous page's next_cursor.
+  absl::StatusOr<proto::FlowList> list_flows(std::string_view slice, std::string_view vswitch,
+                                             uint64_t limit, uint64_t cursor = 0);
+
+  // Generates a random idempotency_key if `request` has none. Does not wait for the operation.
+  absl::StatusOr<proto::OperationView> start_operation(proto::OperationRequest request);
+  absl::StatusOr<proto::OperationList> list_operations();
+  absl::StatusOr<proto::OperationView> get_operation(uint64_t id);
+  absl::StatusOr<proto::OperationView> cancel_operation(uint64_t id);
+
+  absl::StatusOr<proto::MoveList> list_moves();
+  absl::StatusOr<proto::MoveView> get_move(uint64_t id);
+
+ private:
+  // Returns the reply's body. `target` is percent-encoded.
+  absl::StatusOr<std::string> send_request(const std::string& method, const std::string& target,
+                                           const std::string& body = "");
+
+  const ApiClientOptions options_;
+  std::atomic<size_t> endpoint_index_ = 0;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,25 @@
+// Protobuf's JSON mapping, with the field names of the .proto file.
+#pragma once
+
+#include <absl/status/status.h>
+#include <google/protobuf/message.h>
+
+#include <string>
+#include <string_view>
+
+namespace zinnia {
+
+enum class JsonLayout { kCompact, kIndented };
+
+// A server rejects unknown fields in requests. A client ignores them in replies, so that it works
+// with a newer server.
+enum class UnknownFields { kReject, kIgnore };
+
+// Includes scalars that have their default value. The indented layout ends with a newline.
+std::string format_json_message(const google::protobuf::Message& message,
+                                JsonLayout layout = JsonLayout::kCompact);
+
+absl::Status parse_json_message(std::string_view text, google::protobuf::Message& message,
+                                UnknownFields unknown_fields = UnknownFields::kReject);
+
+}  // namespace zinnia

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/address.h"
+
+namespace zinnia {
+
+// The value of StreamAttachment.listen.
+struct ListenAddress {
+  // The absolute, normalized path of a Unix socket. Empty for TCP.
+  std::string unix_path;
+  Address tcp_address;
+
+  auto operator<=>(const ListenAddress&) const = default;
+};
+
+// Parses A.B.C.D:PORT or unix:PATH.
+absl::StatusOr<ListenAddress> parse_listen_address(std::string_view text);
+
+}  // namespace zinnia
