@@ -35,6 +35,8 @@ class Reconciler {
                              Time now);
   // The reply to a Query.Statistics. It updates get_slice_statistics() and the flow counts.
   void handle_statistics(ConnectionId connection, const proto::LoadReport& report, Time now);
+  // While a connection is blocked, poll() yields no update for it and its updates coalesce.
+  void set_connection_blocked(ConnectionId connection, bool blocked);
   void handle_disconnect(ConnectionId connection, Time now);
 
   // Yields exactly one ApiResponse from a later poll(), within options.request_timeout.
