@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/drop_counters.h"
+#include "base/time.h"
+#include "state/state_store.h"
+#include "zinnia/slice.pb.h"
+
+namespace zinnia {
+
+class Function;
+class FunctionChain;
+
+inline constexpr size_t kMaxBatchSize = 256;
+
+struct PipelineOutput {
+  Bytes frame;
+  // Index into VSwitchConfig.ports.
+  uint32_t port;
+};
+
+// The functions of one vswitch. It exists on every replica; only the primary calls process() and
+// run_timers(). `clock` is always the vswitch's own clock.
+class Pipeline {
+ public:
+  using Output = PipelineOutput;
+
+  Pipeline(StateStore& store, DropCounters& drops);
+  Pipeline(const Pipeline&) = delete;
+  Pipeline& operator=(const Pipeline&) = delete;
+  ~Pipeline();
+
+  // Every replica calls this at the same log position. It creates and drops tables and writes no
+  // entries. Ports are named "inside" and "outside", and function IDs are distinct. On error the
+  // previous configuration stays.
+  absl::Status configure(const proto::VSwitchConfig& config);
+
+  // Processes at most kMaxBatchSize frames that arrived on `port`, and may edit them in place. The
+  // result is in order, and valid until the next call while `frames` are.
+  std::span<const Output> process(uint32_t port, std::span<const MutableBytes> frames, Time clock);
+
+  // Runs a bounded step of expiry and of the functions' timers.
+  std::span<const Output> run_timers(Time clock);
+  // Returns a time not before `clock`, or kNever.
+  Time get_next_timer(Time clock) const;
+
+  // Appends at most `limit` flows, possibly none, starting at `cursor` (0 at first). Returns the
+  // next cursor, or 0 at the end.
+  uint64_t read_flows(uint64_t cursor, size_t limit, Time clock,
+                      google::protobuf::RepeatedPtrField<proto::Flow>& flows) const;
+  void read_statistics(
+      google::protobuf::RepeatedPtrField<proto::FunctionStatistics>& statistics) const;
+
+ private:
+  struct Stage {
+    uint64_t id;
+    std::string name;
+    proto::FunctionSpec::KindCase kind;
+    std::unique_ptr<Function> function;
+  };
+
+  absl::Status validate_config(const proto::VSwitchConfig& config) const;
+
+  StateStore& store_;
+  std::vector<Stage> stages_;
+  std::unique_ptr<FunctionChain> chain_;
+};
+
+}  // namespace zinnia

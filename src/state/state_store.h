@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/page_allocator.h"
+#include "base/time.h"
+
+namespace zinnia {
+
+class RawTable;
+
+struct TableId {
+  uint64_t function_id = 0;
+  // Distinguishes the tables of one function.
+  uint8_t index = 0;
+
+  auto operator<=>(const TableId&) const = default;
+};
+
+// A position in a scan of all tables. The default value is the start.
+struct SnapshotCursor {
+  TableId table;
+  uint32_t slot = 0;
+};
+
+// All tables of one replica. It does no I/O, reads no clock and is deterministic.
+class StateStore {
+ public:
+  // `hash_seed` keys the hash indexes. Indexes are local, so replicas may use different seeds.
+  explicit StateStore(PageAllocator& allocator, uint64_t hash_seed = 0);
+  StateStore(const StateStore&) = delete;
+  StateStore& operator=(const StateStore&) = delete;
+  // Frees all remaining pages at once. The packet thread drains a large store first, with
+  // drop_all_tables() and run_maintenance().
+  ~StateStore();
+
+  // Returns table `id`, creating it if necessary. The reference is valid until drop_tables().
+  RawTable& open_table(TableId id, size_t key_size, size_t entry_size);
+  // Returns the table with the lowest ID that is not below `id`, or null.
+  const RawTable* find_next_table(TableId id) const;
+  // Removes the tables of a function, with their unwritten changes.
+  void drop_tables(uint64_t function_id);
+  // Discards the contents of every table. References to tables stay valid.
+  void drop_all_tables();
+  // Frees a bounded number of pages of dropped tables. Returns true if more remain.
+  bool run_maintenance();
+
+  bool has_changes() const;
+  // Appends each slot that was written or deleted since the last call, once.
+  void write_changes(ByteVector& output);
+  // Applies the output of one write_changes() call and keeps the indexes current. Returns false,
+  // and changes nothing, if `changes` is malformed or names an unknown table.
+  bool apply_changes(Bytes changes);
+
+  // Appends one chunk, which may be empty, and returns true when the scan is finished. The chunk
+  // exceeds `max_bytes` only if one entry does. Works on a primary and on a complete follower.
+  bool read_snapshot(SnapshotCursor& cursor, size_t max_bytes, ByteVector& output) const;
+  // Discards all contents. Until finish_learning(), a chunk never overwrites or resurrects a slot
+  // that apply_changes() touched. Every chunk must be read at or after the log position from which
+  // this store receives changes.
+  void begin_learning();
+  // Returns the chunk's entry count. Returns nullopt, and changes nothing, if `chunk` is malformed
+  // or the store is not learning. Entries of unknown tables are ignored.
+  std::optional<size_t> apply_snapshot(Bytes chunk);
+  void finish_learning();
+
+  // Deletes a bounded number of entries whose deadline has passed. Only a primary calls it.
+  void expire_entries(Time clock);
+  // The time at which expire_entries() next has work, or kNever.
+  Time get_next_expiry() const;
+
+  size_t get_entry_count() const;
+  // Includes dropped tables that run_maintenance() has not freed yet.
+  size_t get_memory_bytes() const;
+  // Equal for equal entries in equal slots. Scans everything, so it is for tests only.
+  uint64_t compute_digest() const;
+
+ private:
+  PageAllocator& allocator_;
+  uint64_t hash_seed_;
+  bool learning_ = false;
+  std::map<TableId, std::unique_ptr<RawTable>> tables_;
+  std::vector<std::unique_ptr<RawTable>> dropped_tables_;
+};
+
+}  // namespace zinnia
