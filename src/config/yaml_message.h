@@ -3,7 +3,8 @@
 // Keys are the field names of the .proto file. Enum values are written in lower case without their
 // common prefix. A null value selects an empty message and leaves any other field unset. A single
 // value is accepted for a repeated field. A document may have the key `version`, which must be
-// kFileFormatVersion. Every error has the form "FILE:LINE: PATH: CAUSE".
+// kFileFormatVersion. Top-level keys that start with x- are ignored, so that they can hold anchors.
+// Every error has the form "FILE:LINE: PATH: CAUSE".
 #pragma once
 
 #include <absl/status/statusor.h>
