@@ -3,6 +3,7 @@
 #include <google/protobuf/text_format.h>
 #include <yaml-cpp/emitter.h>
 
+#include "base/escape.h"
 #include "config/scalar_text.h"
 #include "config/yaml_message.h"
 
@@ -28,6 +29,9 @@ void emit_value(const Message& message, const FieldDescriptor* field, int index,
   } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_STRING) {
     const std::string text = index < 0 ? reflection.GetString(message, field)
                                        : reflection.GetRepeatedString(message, field, index);
+    if (escape_control_characters(text) != text) {
+      output << YAML::DoubleQuoted << YAML::EscapeNonAscii;
+    }
     // Quoted so that a reader without the schema also sees a string.
     if (bool value = false; parse_number(text) || absl::SimpleAtob(text, &value)) {
       output << YAML::DoubleQuoted;

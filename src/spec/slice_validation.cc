@@ -1,0 +1,272 @@
+#include "spec/slice_validation.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/suggestion.h"
+#include "function/validation.h"
+#include "spec/link_end.h"
+#include "spec/listen_address.h"
+#include "spec/slice_defaults.h"
+
+namespace zinnia {
+namespace {
+
+// Runs every check and keeps the first error.
+class SliceValidator {
+ public:
+  explicit SliceValidator(const proto::SliceSpec& slice) : slice_(slice) {}
+
+  absl::Status validate() {
+    check_settings();
+    if (!status_.ok()) {
+      return status_;
+    }
+    for (int index = 0; index < slice_.attachments_size(); ++index) {
+      check_attachment(fmt::format("attachments[{}]", index), slice_.attachments(index));
+    }
+    for (int index = 0; index < slice_.vswitches_size(); ++index) {
+      check_vswitch(fmt::format("vswitches[{}]", index), slice_.vswitches(index));
+    }
+    for (int index = 0; index < slice_.links_size() && status_.ok(); ++index) {
+      check_link(fmt::format("links[{}]", index), slice_.links(index));
+    }
+    check_connectivity();
+    return status_;
+  }
+
+ private:
+  struct Endpoint {
+    std::string path;
+    // Empty for an attachment.
+    std::vector<std::string> ports;
+    std::vector<std::string> neighbors;
+  };
+
+  void add_error(const std::string& path, const std::string& cause) {
+    status_.Update(absl::InvalidArgumentError(path + ": " + cause));
+  }
+
+  void add_status(const std::string& path, const absl::Status& status) {
+    if (!status.ok()) {
+      add_error(path, std::string(status.message()));
+    }
+  }
+
+  void check_optional_name(const std::string& path, const std::string& name) {
+    if (!name.empty()) {
+      add_status(path, validate_name(name));
+    }
+  }
+
+  void check_maximum(const std::string& path, uint64_t value, uint64_t maximum,
+                     std::string_view unit = "") {
+    if (value > maximum) {
+      add_error(path, fmt::format("{}{} is above the maximum of {}", value, unit, maximum));
+    }
+  }
+
+  void check_settings() {
+    add_status("name", validate_name(slice_.name()));
+    check_maximum("description", slice_.description().size(), kMaxDescriptionBytes, " bytes");
+    check_maximum("backups", slice_.backups(), kMaxBackups);
+    check_maximum("limits.packets_per_s", slice_.limits().packets_per_s(), kMaxSlicePacketsPerS);
+    check_maximum("limits.bits_per_s", slice_.limits().bits_per_s(), kMaxSliceBitsPerS);
+    check_maximum("limits.flows", slice_.limits().flows(), kMaxSliceFlows);
+    check_maximum("attachments", slice_.attachments_size(), kMaxAttachmentsPerSlice, " items");
+    check_maximum("vswitches", slice_.vswitches_size(), kMaxVSwitchesPerSlice, " items");
+    check_maximum("slice", slice_.ByteSizeLong(), kMaxSliceBytes, " encoded bytes");
+    if (slice_.vswitches().empty()) {
+      add_error("vswitches", "a slice needs at least one vswitch");
+    }
+  }
+
+  void add_endpoint(const std::string& path, const std::string& name,
+                    std::vector<std::string> ports) {
+    add_status(path + ".name", validate_name(name));
+    const auto [first, is_new] = endpoints_.emplace(name, Endpoint{path, std::move(ports)});
+    if (!is_new) {
+      add_error(path + ".name",
+                fmt::format("\"{}\" is already the name of {}", name, first->second.path));
+    }
+  }
+
+  void check_attachment(const std::string& path, const proto::AttachmentSpec& attachment) {
+    add_endpoint(path, attachment.name(), {});
+    add_status(path + ".gateway", validate_name(attachment.gateway()));
+    if (attachment.kind_case() == proto::AttachmentSpec::KIND_NOT_SET) {
+      add_error(path, "the attachment has no kind; expected stream");
+    }
+    if (!attachment.has_stream()) {
+      return;
+    }
+    const std::string listen_path = path + ".stream.listen";
+    const auto address = parse_listen_address(attachment.stream().listen());
+    add_status(listen_path, address.status());
+    if (address.ok()) {
+      const auto [first, is_new] =
+          listeners_.emplace(std::pair(attachment.gateway(), *address), path);
+      if (!is_new) {
+        add_error(listen_path, fmt::format("{} already listens on \"{}\"", first->second,
+                                           attachment.stream().listen()));
+      }
+    }
+  }
+
+  void check_vswitch(const std::string& path, const proto::VSwitchSpec& vswitch) {
+    add_endpoint(path, vswitch.name(), get_port_names(vswitch));
+    check_optional_name(path + ".site", vswitch.site());
+    check_optional_name(path + ".initial_switch", vswitch.initial_switch());
+    const int backup_count = slice_.backups() == 0 ? kDefaultBackups : slice_.backups();
+    check_maximum(path + ".initial_backups", vswitch.initial_backups_size(), backup_count,
+                  " items");
+    std::set<std::string> switches{vswitch.initial_switch()};
+    for (int index = 0; index < vswitch.initial_backups_size(); ++index) {
+      const std::string backup_path = fmt::format("{}.initial_backups[{}]", path, index);
+      const std::string& name = vswitch.initial_backups(index);
+      add_status(backup_path, validate_name(name));
+      if (!switches.insert(name).second) {
+        add_error(backup_path, fmt::format("switch \"{}\" is already named for a replica", name));
+      }
+    }
+    check_maximum(path + ".functions", vswitch.functions_size(), kMaxFunctionsPerVSwitch, " items");
+    std::set<std::string> function_names;
+    for (int index = 0; index < vswitch.functions_size() && status_.ok(); ++index) {
+      const std::string function_path = fmt::format("{}.functions[{}]", path, index);
+      const proto::FunctionSpec& function = vswitch.functions(index);
+      check_optional_name(function_path + ".name", function.name());
+      if (const auto error = validate_function(function)) {
+        add_error(function_path + (error->path.empty() ? "" : ".") + error->path, error->message);
+      }
+      if (const std::string name = get_function_name(function);
+          !function_names.insert(name).second) {
+        add_error(function_path + ".name",
+                  fmt::format("two functions are named \"{}\"; give each its own name", name));
+      }
+    }
+  }
+
+  // Records that the field at `path` links the port or attachment `text`.
+  absl::StatusOr<LinkEnd> claim_link_end(const std::string& path, const std::string& text) {
+    absl::StatusOr<LinkEnd> end = parse_link_end(text);
+    if (!end.ok()) {
+      return end;
+    }
+    const auto endpoint = endpoints_.find(end->endpoint);
+    if (endpoint == endpoints_.end()) {
+      std::vector<std::string> names;
+      names.reserve(endpoints_.size());
+      for (const auto& [name, unused] : endpoints_) {
+        names.push_back(name);
+      }
+      return absl::InvalidArgumentError(fmt::format("unknown attachment or vswitch \"{}\"; {}",
+                                                    end->endpoint,
+                                                    suggest_name(end->endpoint, names)));
+    }
+    const std::vector<std::string>& ports = endpoint->second.ports;
+    if (ports.empty() && !end->port.empty()) {
+      return absl::InvalidArgumentError(
+          fmt::format("attachment \"{0}\" has no ports; write \"{0}\"", end->endpoint));
+    }
+    if (!ports.empty() && end->port.empty()) {
+      return absl::InvalidArgumentError(
+          fmt::format("vswitch \"{0}\" needs a port, such as \"{0}.{1}\"", text, ports.front()));
+    }
+    if (!ports.empty() && std::ranges::find(ports, end->port) == ports.end()) {
+      return absl::InvalidArgumentError(fmt::format("vswitch \"{}\" has no port \"{}\"; {}",
+                                                    end->endpoint, end->port,
+                                                    suggest_name(end->port, ports)));
+    }
+    if (const auto [first, is_new] = link_paths_.emplace(*end, path); !is_new) {
+      return absl::InvalidArgumentError(
+          fmt::format("\"{}\" is already linked by {}", text, first->second));
+    }
+    return end;
+  }
+
+  void check_link(const std::string& path, const proto::LinkSpec& link) {
+    const absl::StatusOr<LinkEnd> from = claim_link_end(path + ".from", link.from());
+    const absl::StatusOr<LinkEnd> to = claim_link_end(path + ".to", link.to());
+    add_status(path + ".from", from.status());
+    add_status(path + ".to", to.status());
+    if (!from.ok() || !to.ok()) {
+      return;
+    }
+    if (from->is_attachment() && to->is_attachment()) {
+      add_error(path, "a link cannot join two attachments; put a vswitch between them");
+    }
+    if (from->endpoint == to->endpoint) {
+      add_error(path, fmt::format("a link cannot join vswitch \"{}\" to itself", to->endpoint));
+    }
+    endpoints_.at(from->endpoint).neighbors.push_back(to->endpoint);
+    endpoints_.at(to->endpoint).neighbors.push_back(from->endpoint);
+  }
+
+  void check_connectivity() {
+    std::vector<std::string> pending_names;
+    for (const auto& [name, endpoint] : endpoints_) {
+      if (endpoint.ports.empty()) {
+        pending_names.push_back(name);
+      }
+      if (endpoint.ports.empty() && endpoint.neighbors.empty()) {
+        add_error(endpoint.path, fmt::format("attachment \"{}\" is in no link", name));
+      }
+      for (const std::string& port : endpoint.ports) {
+        if (const LinkEnd end{name, port}; !link_paths_.contains(end)) {
+          add_error(endpoint.path, fmt::format("port \"{}\" is in no link", format_link_end(end)));
+        }
+      }
+    }
+    std::set<std::string> reachable_names;
+    while (!pending_names.empty()) {
+      const std::string name = std::move(pending_names.back());
+      pending_names.pop_back();
+      if (reachable_names.insert(name).second) {
+        std::ranges::copy(endpoints_.at(name).neighbors, std::back_inserter(pending_names));
+      }
+    }
+    for (const auto& [name, endpoint] : endpoints_) {
+      if (!reachable_names.contains(name)) {
+        add_error(endpoint.path, fmt::format("no attachment can reach vswitch \"{}\"", name));
+      }
+    }
+  }
+
+  const proto::SliceSpec& slice_;
+  absl::Status status_;
+  std::map<std::string, Endpoint> endpoints_;
+  // The values are the field paths of the first use.
+  std::map<LinkEnd, std::string> link_paths_;
+  std::map<std::pair<std::string, ListenAddress>, std::string> listeners_;
+};
+
+}  // namespace
+
+absl::Status validate_name(std::string_view name) {
+  if (name.empty()) {
+    return absl::InvalidArgumentError("a name is required");
+  }
+  if (name.size() > kMaxNameLength) {
+    return absl::InvalidArgumentError(
+        fmt::format("the name has {} bytes; the maximum is {}", name.size(), kMaxNameLength));
+  }
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_';
+  };
+  if (!absl::ascii_isalnum(name.front()) || !std::ranges::all_of(name, is_allowed)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "invalid name \"{}\": use letters, digits, - and _, and start with a letter or digit",
+        name));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status validate_slice(const proto::SliceSpec& slice) {
+  return SliceValidator(slice).validate();
+}
+
+}  // namespace zinnia
