@@ -54,6 +54,8 @@ enum class TransactionOutcome { kSuccess, kConflict, kUnknown };
 
 struct ApplySliceRequest {
   proto::SliceSpec spec;
+  // Validates and plans, and changes nothing.
+  bool dry_run = false;
 };
 struct DeleteSliceRequest {
   std::string name;
