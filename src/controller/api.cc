@@ -1,0 +1,306 @@
+#include "controller/api.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "config/json_message.h"
+#include "controller/backup_file.h"
+#include "controller/loop_call.h"
+#include "controller/random_bytes.h"
+#include "controller/switch_queries.h"
+#include "store/backup.h"
+
+namespace zinnia {
+namespace {
+
+constexpr uint64_t kDefaultFlowLimit = 1000;
+constexpr uint64_t kMaxFlowLimit = 100'000;
+constexpr double kMaxWaitS = 60;
+constexpr size_t kMaxIdempotencyKeyLength = 128;
+
+absl::StatusOr<HttpReply> create_reply(const google::protobuf::Message& message, int status = 200) {
+  return HttpReply{.status = status, .body = format_json_message(message)};
+}
+
+template <typename Message>
+absl::StatusOr<HttpReply> create_reply(const absl::StatusOr<Message>& message) {
+  return message.ok() ? create_reply(*message) : message.status();
+}
+
+std::string get_parameter(const HttpRequest& request, const std::string& name) {
+  const auto found = request.query_parameters.find(name);
+  return found == request.query_parameters.end() ? "" : found->second;
+}
+
+// An empty `text` is zero.
+absl::StatusOr<uint64_t> parse_integer(const std::string& name, const std::string& text,
+                                       uint64_t maximum = UINT64_MAX) {
+  uint64_t value = 0;
+  if (!text.empty() && (!absl::SimpleAtoi(text, &value) || value > maximum)) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} must be an integer from 0 to {}, not '{}'", name, maximum, text));
+  }
+  return value;
+}
+
+absl::Status parse_body(const HttpRequest& request, google::protobuf::Message& message) {
+  const absl::Status status = parse_json_message(request.body, message);
+  return status.ok() ? status
+                     : absl::InvalidArgumentError(absl::StrCat("request body: ", status.message()));
+}
+
+// Takes the key from the body or the header, or else generates one.
+absl::Status set_idempotency_key(const std::string& header, proto::OperationRequest& operation) {
+  std::string& key = *operation.mutable_idempotency_key();
+  if (key.empty()) {
+    key = header.empty() ? absl::BytesToHexString(generate_random_bytes(16)) : header;
+  } else if (!header.empty() && header != key) {
+    return absl::InvalidArgumentError("idempotency_key differs from the Idempotency-Key header");
+  }
+  if (key.size() > kMaxIdempotencyKeyLength || !std::ranges::all_of(key, absl::ascii_isprint)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "idempotency_key must be at most {} printable ASCII characters", kMaxIdempotencyKeyLength));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+template <typename GetView>
+HttpRoute Api::create_view_route(const std::string& path, GetView get_view) {
+  return {"GET", path, {"stale"}, [this, get_view](const HttpRequest& request) -> Reply {
+            if (absl::Status status = synchronize_cache(request); !status.ok()) {
+              return status;
+            }
+            return create_reply(run_on_loop(loop_, [&] {
+              return get_view(controller_.get_reconciler(), request.path_parameter);
+            }));
+          }};
+}
+
+std::vector<HttpRoute> Api::create_routes() {
+  using Name = const std::string&;
+  const auto get_move = [](const Reconciler& reconciler, Name text) {
+    const absl::StatusOr<uint64_t> id = parse_integer("the move ID", text);
+    return id.ok() ? reconciler.get_move(*id) : id.status();
+  };
+  return {
+      {"GET", "/v1/status", {}, [this](const auto&) { return get_status(); }},
+      create_view_route("/v1/switches", [](auto& views, Name) { return views.list_switches(); }),
+      create_view_route("/v1/switches/*",
+                        [](auto& views, Name name) { return views.get_switch(name); }),
+      create_view_route("/v1/slices", [](auto& views, Name) { return views.list_slices(); }),
+      create_view_route("/v1/slices/*",
+                        [](auto& views, Name name) { return views.get_slice(name); }),
+      {"PUT", "/v1/slices/*", {}, [this](auto& request) { return apply_slice(request, false); }},
+      {"POST",
+       "/v1/slices/*/check",
+       {},
+       [this](auto& request) { return apply_slice(request, true); }},
+      {"DELETE", "/v1/slices/*", {}, std::bind_front(&Api::delete_slice, this)},
+      {"GET", "/v1/slices/*/statistics", {"stale"}, std::bind_front(&Api::get_statistics, this)},
+      {"GET",
+       "/v1/slices/*/flows",
+       {"vswitch", "limit", "cursor", "stale"},
+       std::bind_front(&Api::get_flows, this)},
+      create_view_route("/v1/operations",
+                        [](auto& views, Name) { return views.list_operations(); }),
+      {"POST", "/v1/operations", {}, std::bind_front(&Api::start_operation, this)},
+      {"GET", "/v1/operations/*", {"wait_s", "stale"}, std::bind_front(&Api::get_operation, this)},
+      {"POST", "/v1/operations/*/cancel", {}, std::bind_front(&Api::cancel_operation, this)},
+      create_view_route("/v1/moves", [](auto& views, Name) { return views.list_moves(); }),
+      create_view_route("/v1/moves/*", get_move),
+      {"POST", "/v1/backup", {}, [this](const auto&) { return write_backup(); }},
+  };
+}
+
+Api::Reply Api::get_status() {
+  kv::Store& store = controller_.get_store();
+  auto member_future = start_on_loop<absl::StatusOr<kv::MemberStatus>>(
+      loop_, [&](const auto& callback) { store.get_member_status(callback); });
+  // check_quorum() fails sooner than a synchronization does.
+  auto quorum_future = start_on_loop<absl::StatusOr<kv::Revision>>(
+      loop_, [&](const auto& callback) { store.check_quorum(callback); });
+  const bool has_quorum =
+      quorum_future.get().ok() && submit_request(SynchronizeRequest{}).status.ok();
+  const absl::StatusOr<kv::MemberStatus> member = member_future.get();
+  auto [status, live_names] = run_on_loop(loop_, [this] {
+    return std::pair(controller_.get_reconciler().get_cluster_status(),
+                     controller_.get_live_replica_names());
+  });
+
+  status.set_controller(options_.replica_name);
+  status.set_quorum(has_quorum);
+  if (!has_quorum) {
+    status.add_problems(add_store_description(
+        fmt::format("controller {} has no store quorum: it refuses changes, and its counts may be "
+                    "out of date",
+                    options_.replica_name)));
+  }
+  std::set<std::string> names(options_.cluster_names.begin(), options_.cluster_names.end());
+  names.insert(live_names.begin(), live_names.end());
+  names.insert(options_.replica_name);
+  for (const std::string& name : names) {
+    proto::ClusterStatus::Controller& replica = *status.add_controllers();
+    replica.set_name(name);
+    replica.set_reachable(name == options_.replica_name ||
+                          (has_quorum && std::ranges::count(live_names, name) > 0));
+    replica.set_store_leader(has_quorum && member.ok() && member->leader_name == name);
+    if (has_quorum && !replica.reachable()) {
+      status.add_problems(fmt::format("controller {} is unreachable", name));
+    }
+  }
+  return create_reply(status);
+}
+
+Api::Reply Api::get_statistics(const HttpRequest& request) {
+  if (absl::Status status = synchronize_cache(request); !status.ok()) {
+    return status;
+  }
+  return create_reply(query_statistics(loop_, controller_, request.path_parameter));
+}
+
+Api::Reply Api::get_flows(const HttpRequest& request) {
+  const auto cursor = parse_integer("cursor", get_parameter(request, "cursor"));
+  const auto limit = parse_integer("limit", get_parameter(request, "limit"), kMaxFlowLimit);
+  if (!cursor.ok() || !limit.ok()) {
+    return cursor.ok() ? limit.status() : cursor.status();
+  }
+  if (absl::Status status = synchronize_cache(request); !status.ok()) {
+    return status;
+  }
+  return create_reply(
+      query_flows(loop_, controller_,
+                  {.slice_name = request.path_parameter,
+                   .vswitch_name = get_parameter(request, "vswitch"),
+                   .cursor = *cursor,
+                   .limit = static_cast<uint32_t>(*limit == 0 ? kDefaultFlowLimit : *limit)}));
+}
+
+Api::Reply Api::get_operation(const HttpRequest& request) {
+  const absl::StatusOr<uint64_t> id = parse_integer("the operation ID", request.path_parameter);
+  if (!id.ok()) {
+    return id.status();
+  }
+  double wait_s = 0;
+  if (const std::string text = get_parameter(request, "wait_s");
+      !text.empty() && !(absl::SimpleAtod(text, &wait_s) && wait_s >= 0 && wait_s <= kMaxWaitS)) {
+    return absl::InvalidArgumentError(
+        fmt::format("wait_s must be a number from 0 to {}, not '{}'", kMaxWaitS, text));
+  }
+  if (absl::Status status = synchronize_cache(request); !status.ok()) {
+    return status;
+  }
+  const auto timeout = std::chrono::duration_cast<Duration>(wait_s * 1.0s);
+  const auto wait_for_end = [&](const auto& callback) {
+    controller_.wait_for_operation(*id, timeout, [this, id = *id, callback] {
+      callback(controller_.get_reconciler().get_operation(id));
+    });
+  };
+  return create_reply(
+      start_on_loop<absl::StatusOr<proto::OperationView>>(loop_, wait_for_end).get());
+}
+
+Api::Reply Api::apply_slice(const HttpRequest& request, bool is_dry_run) {
+  ApplySliceRequest apply{.dry_run = is_dry_run};
+  if (absl::Status status = parse_body(request, apply.spec); !status.ok()) {
+    return status;
+  }
+  if (apply.spec.name().empty()) {
+    apply.spec.set_name(request.path_parameter);
+  } else if (const std::string name = absl::CHexEscape(apply.spec.name());
+             name != request.path_parameter) {
+    return absl::InvalidArgumentError(fmt::format(
+        "name: '{}' differs from '{}' in the request's path", name, request.path_parameter));
+  }
+  const ApiResponse response = submit_request(std::move(apply));
+  if (!response.status.ok()) {
+    return response.status;
+  }
+  const auto& reply = std::get<proto::ApplyReply>(response.body);
+  const bool is_created = !is_dry_run && reply.outcome() == proto::ApplyReply::OUTCOME_CREATED;
+  return create_reply(reply, is_created ? 201 : 200);
+}
+
+Api::Reply Api::delete_slice(const HttpRequest& request) {
+  const absl::Status status = submit_request(DeleteSliceRequest{request.path_parameter}).status;
+  return status.ok() ? Reply(HttpReply{.body = "{}"}) : status;
+}
+
+Api::Reply Api::start_operation(const HttpRequest& request) {
+  proto::OperationRequest operation;
+  absl::Status status = parse_body(request, operation);
+  status.Update(set_idempotency_key(request.idempotency_key, operation));
+  if (!status.ok()) {
+    return status;
+  }
+  const ApiResponse response = submit_request(std::move(operation));
+  if (!response.status.ok()) {
+    return response.status;
+  }
+  const auto& view = std::get<proto::OperationView>(response.body);
+  return create_reply(view, view.state() == proto::OperationView::STATE_RUNNING ? 202 : 200);
+}
+
+Api::Reply Api::cancel_operation(const HttpRequest& request) {
+  const absl::StatusOr<uint64_t> id = parse_integer("the operation ID", request.path_parameter);
+  if (!id.ok()) {
+    return id.status();
+  }
+  const ApiResponse response = submit_request(CancelRequest{*id});
+  return response.status.ok() ? create_reply(std::get<proto::OperationView>(response.body))
+                              : response.status;
+}
+
+Api::Reply Api::write_backup() {
+  const absl::StatusOr<kv::Snapshot> snapshot =
+      start_on_loop<absl::StatusOr<kv::Snapshot>>(loop_, [this](const auto& callback) {
+        controller_.get_store().read_prefix("", callback);
+      }).get();
+  if (!snapshot.ok()) {
+    return absl::UnavailableError(add_store_description(
+        absl::StrCat("cannot read the store from a quorum: ", snapshot.status().message())));
+  }
+  const std::string contents = kv::encode_backup(*snapshot);
+  if (absl::Status status = write_backup_file(options_.backup_path, contents); !status.ok()) {
+    return status;
+  }
+  proto::BackupReply reply;
+  reply.set_controller(options_.replica_name);
+  reply.set_path(options_.backup_path.string());
+  reply.set_size_bytes(contents.size());
+  return create_reply(reply);
+}
+
+ApiResponse Api::submit_request(ApiRequest request) {
+  ApiResponse response = start_on_loop<ApiResponse>(loop_, [&](const auto& callback) {
+                           controller_.submit_request(std::move(request), callback);
+                         }).get();
+  if (absl::IsUnavailable(response.status)) {
+    response.status = absl::UnavailableError(add_store_description(response.status.message()));
+  }
+  return response;
+}
+
+absl::Status Api::synchronize_cache(const HttpRequest& request) {
+  const std::string text = get_parameter(request, "stale");
+  bool is_stale_allowed = false;
+  if (!text.empty() && !absl::SimpleAtob(text, &is_stale_allowed)) {
+    return absl::InvalidArgumentError(fmt::format("stale must be true or false, not '{}'", text));
+  }
+  return is_stale_allowed ? absl::OkStatus() : submit_request(SynchronizeRequest{}).status;
+}
+
+std::string Api::add_store_description(absl::string_view message) const {
+  const std::string description = options_.describe_store();
+  return description.empty() ? std::string(message)
+                             : absl::StrCat(message, " (store member ", options_.replica_name, ": ",
+                                            description, ")");
+}
+
+}  // namespace zinnia

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "controller/controller.h"
+#include "controller/http_server.h"
+
+namespace zinnia {
+
+struct ApiOptions {
+  std::string replica_name;
+  // Every configured replica. Empty with an external store.
+  std::vector<std::string> cluster_names;
+  std::filesystem::path backup_path;
+  // Returns what this replica's store member is doing, or nothing. Thread-safe.
+  std::function<std::string()> describe_store;
+};
+
+// The handlers of the HTTP API in api.proto. They run on HTTP threads and block on the event loop.
+class Api {
+ public:
+  Api(EventLoop& loop, Controller& controller, ApiOptions options)
+      : loop_(loop), controller_(controller), options_(std::move(options)) {}
+
+  // The routes refer to this object.
+  std::vector<HttpRoute> create_routes();
+
+ private:
+  using Reply = absl::StatusOr<HttpReply>;
+
+  template <typename GetView>
+  HttpRoute create_view_route(const std::string& path, GetView get_view);
+
+  Reply get_status();
+  Reply get_statistics(const HttpRequest& request);
+  Reply get_flows(const HttpRequest& request);
+  Reply get_operation(const HttpRequest& request);
+  Reply apply_slice(const HttpRequest& request, bool is_dry_run);
+  Reply delete_slice(const HttpRequest& request);
+  Reply start_operation(const HttpRequest& request);
+  Reply cancel_operation(const HttpRequest& request);
+  Reply write_backup();
+
+  ApiResponse submit_request(ApiRequest request);
+  // Makes the cache include every committed write, unless `request` has ?stale=true.
+  absl::Status synchronize_cache(const HttpRequest& request);
+  // Appends the state of the store member to `message`.
+  std::string add_store_description(absl::string_view message) const;
+
+  EventLoop& loop_;
+  Controller& controller_;
+  const ApiOptions options_;
+};
+
+}  // namespace zinnia

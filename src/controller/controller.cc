@@ -1,0 +1,222 @@
+#include "controller/controller.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "controller/http_server.h"
+#include "controller/random_bytes.h"
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kMaxWaitCount = kHttpThreadCount / 2;
+constexpr Duration kCleanupInterval = 60s;
+
+ReconcilerOptions create_reconciler_options(const std::string& name) {
+  return {.replica_name = name,
+          .generate_random_bytes = generate_random_bytes,
+          .unix_time_offset = std::chrono::system_clock::now().time_since_epoch() - read_clock()};
+}
+
+template <typename Source>
+std::vector<StateEvent> convert_to_events(std::vector<Source> sources) {
+  std::vector<StateEvent> events;
+  events.reserve(sources.size());
+  for (Source& source : sources) {
+    events.push_back({std::move(source.key), std::move(source.value), source.revision});
+  }
+  return events;
+}
+
+TransactionOutcome convert_outcome(kv::Outcome outcome) {
+  switch (outcome) {
+    case kv::Outcome::kSuccess:
+      return TransactionOutcome::kSuccess;
+    case kv::Outcome::kConflict:
+      return TransactionOutcome::kConflict;
+    default:
+      return TransactionOutcome::kUnknown;
+  }
+}
+
+}  // namespace
+
+Controller::Controller(EventLoop& loop, kv::Store& store, const std::string& name)
+    : loop_(loop),
+      store_(store),
+      name_(name),
+      reconciler_(create_reconciler_options(name), read_clock()),
+      switch_server_(loop, create_switch_handlers()),
+      poll_timer_(loop),
+      cleanup_timer_(loop) {}
+
+absl::Status Controller::start(const HostPort& switch_listen) {
+  if (absl::Status status = switch_server_.start(switch_listen); !status.ok()) {
+    return status;
+  }
+  watch_ = store_.watch_prefix(
+      std::string(kStateKeyPrefix),
+      {.on_reload = [this](kv::Snapshot snapshot) { handle_store_reload(std::move(snapshot)); },
+       .on_changes = [this](auto changes) { handle_store_changes(std::move(changes)); }});
+  announcement_ = store_.announce_replica(
+      name_, "", [this](const auto& replicas) { handle_live_replicas(replicas); });
+  remove_deleted_slice_counters();
+  schedule_poll();
+  return absl::OkStatus();
+}
+
+void Controller::submit_request(ApiRequest request, std::function<void(ApiResponse)> callback) {
+  request_callbacks_[++last_request_id_] = std::move(callback);
+  reconciler_.handle_request(last_request_id_, std::move(request), read_clock());
+  schedule_poll();
+}
+
+void Controller::wait_for_operation(uint64_t id, Duration timeout, std::function<void()> callback) {
+  if (are_waits_stopped_ || waits_.size() >= kMaxWaitCount || !is_operation_running(id)) {
+    callback();
+    return;
+  }
+  const auto wait =
+      waits_.insert(waits_.end(), {id, std::move(callback), std::make_unique<Timer>(loop_)});
+  wait->timer->start(timeout, [this, wait] {
+    wait->callback();
+    waits_.erase(wait);
+  });
+}
+
+void Controller::stop_waits() {
+  are_waits_stopped_ = true;
+  finish_waits();
+}
+
+SwitchServerHandlers Controller::create_switch_handlers() {
+  return {.on_report =
+              [this](ConnectionId id, const proto::SwitchMessage& report) {
+                reconciler_.handle_switch_message(id, report, read_clock());
+                schedule_poll();
+              },
+          .on_blocked =
+              [this](ConnectionId id, bool is_blocked) {
+                reconciler_.set_connection_blocked(id, is_blocked);
+                schedule_poll();
+              },
+          .on_disconnect =
+              [this](ConnectionId id) {
+                reconciler_.handle_disconnect(id, read_clock());
+                schedule_poll();
+              }};
+}
+
+void Controller::handle_store_reload(kv::Snapshot snapshot) {
+  spdlog::info("loaded {} records of store generation {} at revision {}", snapshot.entries.size(),
+               snapshot.generation, snapshot.revision);
+  store_generation_ = snapshot.generation;
+  reconciler_.handle_store_snapshot(convert_to_events(std::move(snapshot.entries)),
+                                    snapshot.revision, read_clock());
+  has_store_changed_ = true;
+  schedule_poll();
+}
+
+void Controller::handle_store_changes(std::vector<kv::Change> changes) {
+  reconciler_.handle_store_events(convert_to_events(std::move(changes)), read_clock());
+  has_store_changed_ = true;
+  schedule_poll();
+}
+
+void Controller::handle_live_replicas(const std::vector<kv::Entry>& replicas) {
+  live_replica_names_.clear();
+  for (const kv::Entry& replica : replicas) {
+    live_replica_names_.push_back(replica.key);
+  }
+  spdlog::info("live controllers: {}", absl::StrJoin(live_replica_names_, ", "));
+  reconciler_.set_live_replicas(live_replica_names_);
+  schedule_poll();
+}
+
+// All inputs that are ready share one poll, so batches grow with the load.
+void Controller::schedule_poll() {
+  if (!std::exchange(is_poll_scheduled_, true)) {
+    loop_.post_task([this] { poll_reconciler(); });
+  }
+}
+
+void Controller::poll_reconciler() {
+  is_poll_scheduled_ = false;
+  ReconcilerOutput output = reconciler_.poll(read_clock());
+  for (StateTransaction& transaction : output.transactions) {
+    commit_transaction(std::move(transaction));
+  }
+  for (const OutgoingMessage& outgoing : output.messages) {
+    switch_server_.send_message(outgoing.connection, outgoing.message);
+  }
+  for (ApiResponse& response : output.responses) {
+    const auto request = request_callbacks_.extract(response.request_id);
+    request.mapped()(std::move(response));
+  }
+  for (const std::string& event : output.events) {
+    spdlog::info("{}", event);
+  }
+  if (std::exchange(has_store_changed_, false)) {
+    finish_waits();
+  }
+  if (output.deadline == kNever) {
+    poll_timer_.cancel();
+  } else {
+    poll_timer_.start(output.deadline - read_clock(), [this] { schedule_poll(); });
+  }
+}
+
+void Controller::commit_transaction(StateTransaction transaction) {
+  kv::Transaction converted{.generation = store_generation_};
+  for (StateTransaction::Comparison& comparison : transaction.comparisons) {
+    converted.conditions.push_back({std::move(comparison.key), comparison.mod_revision});
+  }
+  for (StateTransaction::Write& write : transaction.writes) {
+    converted.writes.push_back({std::move(write.key), std::move(write.value)});
+  }
+  store_.commit_transaction(converted, [this, id = transaction.id, generation = store_generation_](
+                                           const kv::TransactionResult& result) {
+    if (!result.error.ok()) {
+      spdlog::debug("store transaction {} failed: {}", id, std::string(result.error.message()));
+    }
+    // A revision of an earlier generation means nothing to the reloaded cache.
+    const TransactionOutcome outcome = generation == store_generation_
+                                           ? convert_outcome(result.outcome)
+                                           : TransactionOutcome::kUnknown;
+    reconciler_.handle_transaction_result(id, outcome, result.revision, read_clock());
+    schedule_poll();
+  });
+}
+
+bool Controller::is_operation_running(uint64_t id) const {
+  const absl::StatusOr<proto::OperationView> operation = reconciler_.get_operation(id);
+  return operation.ok() && operation->state() == proto::OperationView::STATE_RUNNING;
+}
+
+void Controller::finish_waits() {
+  waits_.remove_if([this](const OperationWait& wait) {
+    if (!are_waits_stopped_ && is_operation_running(wait.operation_id)) {
+      return false;
+    }
+    wait.callback();
+    return true;
+  });
+}
+
+// If a slice is missing only because the cache is behind, the next load reports restore its
+// counters.
+void Controller::remove_deleted_slice_counters() {
+  absl::flat_hash_set<SliceId> slice_ids;
+  const proto::SliceList slices = reconciler_.list_slices();
+  for (const proto::SliceView& slice : slices.slices()) {
+    slice_ids.insert(slice.id());
+  }
+  switch_server_.get_drop_ledger().remove_slices_if(
+      [&](SliceId id) { return !slice_ids.contains(id); });
+  cleanup_timer_.start(kCleanupInterval, [this] { remove_deleted_slice_counters(); });
+}
+
+}  // namespace zinnia

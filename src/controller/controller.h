@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "controller/switch_server.h"
+#include "reconciler/reconciler.h"
+#include "store/store.h"
+#include "transport/event_loop.h"
+
+namespace zinnia {
+
+// Connects a Reconciler to the store, the switches and the clock. Used on the event loop's thread
+// only; other threads go through run_on_loop().
+class Controller {
+ public:
+  Controller(EventLoop& loop, kv::Store& store, const std::string& name);
+
+  // Listens for switches and starts to follow the store.
+  absl::Status start(const HostPort& switch_listen);
+
+  // Runs `callback` exactly once, within the reconciler's request timeout.
+  void submit_request(ApiRequest request, std::function<void(ApiResponse)> callback);
+
+  // Runs `callback` once the operation is not running, or after `timeout`. Runs it at once if too
+  // many callers wait already, because each of them occupies an HTTP thread.
+  void wait_for_operation(uint64_t id, Duration timeout, std::function<void()> callback);
+  // Ends current and future waits at once, for shutdown.
+  void stop_waits();
+
+  const Reconciler& get_reconciler() const { return reconciler_; }
+  SwitchServer& get_switch_server() { return switch_server_; }
+  kv::Store& get_store() { return store_; }
+  // Stale without a quorum.
+  const std::vector<std::string>& get_live_replica_names() const { return live_replica_names_; }
+
+ private:
+  struct OperationWait {
+    uint64_t operation_id;
+    std::function<void()> callback;
+    std::unique_ptr<Timer> timer;
+  };
+
+  SwitchServerHandlers create_switch_handlers();
+  void handle_store_reload(kv::Snapshot snapshot);
+  void handle_store_changes(std::vector<kv::Change> changes);
+  void handle_live_replicas(const std::vector<kv::Entry>& replicas);
+  void schedule_poll();
+  void poll_reconciler();
+  void commit_transaction(StateTransaction transaction);
+  bool is_operation_running(uint64_t id) const;
+  void finish_waits();
+  void remove_deleted_slice_counters();
+
+  EventLoop& loop_;
+  kv::Store& store_;
+  const std::string name_;
+  Reconciler reconciler_;
+  SwitchServer switch_server_;
+  Timer poll_timer_;
+  Timer cleanup_timer_;
+  bool is_poll_scheduled_ = false;
+  bool has_store_changed_ = false;
+  bool are_waits_stopped_ = false;
+  kv::Generation store_generation_ = 0;
+  std::vector<std::string> live_replica_names_;
+  RequestId last_request_id_ = 0;
+  absl::flat_hash_map<RequestId, std::function<void(ApiResponse)>> request_callbacks_;
+  std::list<OperationWait> waits_;
+  std::unique_ptr<kv::Subscription> watch_;
+  std::unique_ptr<kv::Subscription> announcement_;
+};
+
+}  // namespace zinnia

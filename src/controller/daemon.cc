@@ -1,0 +1,134 @@
+#include "controller/daemon.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <thread>
+
+#include "controller/api.h"
+#include "store/etcd_store.h"
+#include "store/supervisor.h"
+
+namespace zinnia {
+namespace {
+
+struct Settings {
+  HostPort api_listen;
+  HostPort switch_listen;
+  kv::EtcdStoreOptions store;
+  // Unused with an external store.
+  kv::SupervisorOptions supervisor;
+};
+
+absl::Status add_flag_name(const char* flag, const absl::Status& status) {
+  return status.ok() ? status
+                     : absl::Status(status.code(), absl::StrCat(flag, ": ", status.message()));
+}
+
+absl::StatusOr<Settings> parse_flags(const ControllerFlags& flags) {
+  absl::Status status;
+  const auto take_value = [&status]<typename Value>(const char* flag, absl::StatusOr<Value> value) {
+    status.Update(add_flag_name(flag, value.status()));
+    return std::move(value).value_or(Value{});
+  };
+  Settings settings{
+      .api_listen = take_value("--api-listen", parse_host_port(flags.api_listen)),
+      .switch_listen = take_value("--switch-listen", parse_host_port(flags.switch_listen))};
+  if (!flags.store_endpoints.empty()) {
+    settings.store.is_external = true;
+    const std::vector<std::string> endpoints = absl::StrSplit(flags.store_endpoints, ',');
+    for (const std::string& endpoint : endpoints) {
+      settings.store.endpoints.push_back(
+          take_value("--store-endpoints", kv::parse_host_port(endpoint)));
+    }
+    return status.ok() ? absl::StatusOr<Settings>(settings) : status;
+  }
+  if (flags.cluster.empty()) {
+    return absl::InvalidArgumentError("either --cluster or --store-endpoints is required");
+  }
+  kv::SupervisorOptions& supervisor = settings.supervisor;
+  supervisor = {.name = flags.name,
+                .data_directory = flags.data_directory,
+                .cluster = take_value("--cluster", kv::parse_cluster(flags.cluster)),
+                .client_listen = take_value("--store-client-listen",
+                                            kv::parse_host_port(flags.store_client_listen)),
+                .force_rebuild_token = flags.store_force_rebuild,
+                .restore_file = flags.store_restore};
+  if (!flags.store_peer_listen.empty()) {
+    supervisor.peer_listen =
+        take_value("--store-peer-listen", kv::parse_host_port(flags.store_peer_listen));
+  }
+  if (!flags.store_supervisor_listen.empty()) {
+    supervisor.supervisor_listen =
+        take_value("--store-supervisor-listen", kv::parse_host_port(flags.store_supervisor_listen));
+  }
+  settings.store.endpoints = {supervisor.client_listen};
+  return status.ok() ? absl::StatusOr<Settings>(settings) : status;
+}
+
+}  // namespace
+
+absl::Status run_controller(const ControllerFlags& flags) {
+  const absl::StatusOr<Settings> settings = parse_flags(flags);
+  if (!settings.ok()) {
+    return settings.status();
+  }
+  std::error_code error;
+  std::filesystem::create_directories(flags.data_directory, error);
+  if (error) {
+    return absl::InvalidArgumentError(absl::StrCat("--data-directory: cannot create ",
+                                                   flags.data_directory, ": ", error.message()));
+  }
+
+  std::unique_ptr<kv::Supervisor> supervisor;
+  EventLoop loop;
+  const std::unique_ptr<kv::Store> store =
+      kv::create_etcd_store(loop.get_context(), settings->store);
+  Controller controller(loop, *store, flags.name);
+  std::promise<void> stop_requested;
+  loop.handle_stop_signals([&] {
+    controller.stop_waits();
+    stop_requested.set_value();
+  });
+  if (absl::Status status = controller.start(settings->switch_listen); !status.ok()) {
+    return add_flag_name("--switch-listen", status);
+  }
+
+  ApiOptions api_options{
+      .replica_name = flags.name,
+      .backup_path = std::filesystem::absolute(flags.data_directory) / "store.backup",
+      .describe_store = [&] { return supervisor ? supervisor->get_status().description : ""; }};
+  for (const kv::ClusterMember& member : settings->supervisor.cluster) {
+    api_options.cluster_names.push_back(member.name);
+  }
+  Api api(loop, controller, std::move(api_options));
+  auto server = std::make_unique<HttpServer>(api.create_routes());
+  if (absl::Status status = server->bind(settings->api_listen); !status.ok()) {
+    return add_flag_name("--api-listen", status);
+  }
+  // Last, so that a mistaken flag never costs the cluster a change of membership.
+  if (!settings->store.is_external) {
+    auto started = kv::start_supervisor(settings->supervisor);
+    if (!started.ok()) {
+      return started.status();
+    }
+    supervisor = *std::move(started);
+  }
+
+  spdlog::info("listening: API on {}:{}, switches on {}:{}", settings->api_listen.host,
+               server->get_port(), settings->switch_listen.host,
+               controller.get_switch_server().get_port());
+  std::thread loop_thread([&] { loop.run(); });
+  server->start();
+  stop_requested.get_future().wait();
+  spdlog::info("stopping");
+  // Requests in progress need the loop to finish.
+  server.reset();
+  loop.stop();
+  loop_thread.join();
+  return absl::OkStatus();
+}
+
+}  // namespace zinnia

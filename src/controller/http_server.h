@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "transport/host_port.h"
+
+namespace httplib {
+struct Request;
+struct Response;
+class ContentReader;
+}  // namespace httplib
+
+namespace zinnia {
+
+inline constexpr size_t kMaxRequestBodySize = 1024 * 1024;
+
+// Each open connection occupies one thread; further connections wait for a free one.
+inline constexpr size_t kHttpThreadCount = 64;
+
+struct HttpRequest {
+  // The path segment that matched the route's `*`.
+  std::string path_parameter;
+  std::map<std::string, std::string> query_parameters;
+  // The Idempotency-Key header.
+  std::string idempotency_key;
+  std::string body;
+};
+
+struct HttpReply {
+  int status = 200;
+  std::string body;
+};
+
+struct HttpRoute {
+  std::string method;
+  // `*` matches one non-empty path segment.
+  std::string path;
+  // Any other query parameter is an error.
+  std::vector<std::string> query_parameters;
+  // Runs on a pool thread and may block. An error becomes an HTTP status and a proto::ApiError.
+  std::function<absl::StatusOr<HttpReply>(const HttpRequest&)> handler;
+};
+
+// Routes HTTP requests to handlers, and turns every failure into a JSON error.
+class HttpServer {
+ public:
+  explicit HttpServer(std::vector<HttpRoute> routes);
+  HttpServer(const HttpServer&) = delete;
+  HttpServer& operator=(const HttpServer&) = delete;
+  // Waits for running handlers.
+  ~HttpServer();
+
+  // Port 0 selects a free port.
+  absl::Status bind(const HostPort& address);
+  // Serves the bound socket on background threads.
+  void start();
+  uint16_t get_port() const { return port_; }
+
+ private:
+  class Server;
+
+  void handle_request(const httplib::Request& request, httplib::Response& response,
+                      const httplib::ContentReader* reader) const;
+  void dispatch_request(const httplib::Request& request, std::string body,
+                        httplib::Response& response) const;
+
+  std::vector<HttpRoute> routes_;
+  std::unique_ptr<Server> server_;
+  std::thread thread_;
+  uint16_t port_ = 0;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,32 @@
+#pragma once
+
+// API reads that the switches answer. They block, so call them outside the event loop's thread.
+
+#include <absl/status/statusor.h>
+
+#include <string>
+
+#include "controller/controller.h"
+#include "zinnia/api.pb.h"
+
+namespace zinnia {
+
+// Queries every switch process that has reported the slice, former primaries included.
+absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Controller& controller,
+                                                        const std::string& slice_name);
+
+struct FlowPageRequest {
+  std::string slice_name;
+  // Empty selects every vswitch of the slice, in order.
+  std::string vswitch_name;
+  // Zero, or the previous page's next_cursor.
+  uint64_t cursor = 0;
+  uint32_t limit = 0;
+};
+
+// A page is shorter than `limit` at the end of the scan, and when a sparse table takes long to
+// scan.
+absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& controller,
+                                            const FlowPageRequest& request);
+
+}  // namespace zinnia
