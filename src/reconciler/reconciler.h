@@ -21,7 +21,9 @@ class Reconciler {
 
   // Replaces the cache with every key under kStateKeyPrefix as of `revision`. Required first, and
   // again whenever the watch cannot resume. Nothing is decided or sent before the first snapshot.
-  void handle_store_snapshot(std::span<const StateEvent> entries, int64_t revision, Time now);
+  // `generation` rises with each rebuild or restore of the store, which restarts its revisions.
+  void handle_store_snapshot(std::span<const StateEvent> entries, int64_t revision,
+                             uint32_t generation, Time now);
   // Watch events after the snapshot, in revision order. One revision is never split across calls.
   void handle_store_events(std::span<const StateEvent> events, Time now);
   // `revision` is the store's revision in the reply, and is ignored for kUnknown.
@@ -33,8 +35,6 @@ class Reconciler {
   // The first message of a connection must carry a Hello.
   void handle_switch_message(ConnectionId connection, const proto::SwitchMessage& message,
                              Time now);
-  // The reply to a Query.Statistics. It updates get_slice_statistics() and the flow counts.
-  void handle_statistics(ConnectionId connection, const proto::LoadReport& report, Time now);
   // While a connection is blocked, poll() yields no update for it and its updates coalesce.
   void set_connection_blocked(ConnectionId connection, bool blocked);
   void handle_disconnect(ConnectionId connection, Time now);
@@ -51,7 +51,6 @@ class Reconciler {
   absl::StatusOr<proto::SwitchView> get_switch(const std::string& name) const;
   proto::SliceList list_slices() const;
   absl::StatusOr<proto::SliceView> get_slice(const std::string& name) const;
-  absl::StatusOr<proto::SliceStatistics> get_slice_statistics(const std::string& name) const;
   proto::OperationList list_operations() const;
   absl::StatusOr<proto::OperationView> get_operation(uint64_t id) const;
   proto::MoveList list_moves() const;
