@@ -1,0 +1,34 @@
+#include "switch/file_descriptor.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <system_error>
+
+namespace zinnia {
+
+absl::Status make_errno_status(std::string_view operation) {
+  const std::string cause = std::generic_category().message(errno);
+  return absl::UnavailableError(fmt::format("{}: {}", operation, cause));
+}
+
+int check_system_call(int result, const char* name) {
+  if (result < 0) {
+    throw std::system_error(errno, std::generic_category(), name);
+  }
+  return result;
+}
+
+bool set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
+  return setsockopt(socket.get_value(), level, name, &value, sizeof(value)) == 0;
+}
+
+void set_socket_buffer_sizes(const FileDescriptor& socket, int size) {
+  if (!set_socket_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, size) ||
+      !set_socket_option(socket, SOL_SOCKET, SO_SNDBUFFORCE, size)) {
+    set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, size);
+    set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, size);
+  }
+}
+
+}  // namespace zinnia

@@ -1,0 +1,110 @@
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "switch/switch_daemon.h"
+#include "transport/daemon.h"
+
+namespace zinnia {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+// Adds an option whose value `parse` converts to a StatusOr.
+template <typename Value, typename Parser>
+CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, Value& value, Parser parse,
+                               const std::string& description) {
+  return app.add_option_function<std::string>(
+      name,
+      [name, &value, parse](const std::string& text) {
+        auto result = parse(text);
+        if (!result.ok()) {
+          throw CLI::ValidationError(name, std::string(result.status().message()));
+        }
+        value = *std::move(result);
+      },
+      description);
+}
+
+template <typename Value>
+void add_integer_option(CLI::App& app, const std::string& name, Value& value, int64_t minimum,
+                        int64_t maximum, const std::string& description) {
+  app.add_option(name, value, description)
+      ->capture_default_str()
+      ->check(CLI::Range(minimum, maximum));
+}
+
+void define_options(CLI::App& app, SwitchOptions& options) {
+  constexpr int64_t kMaxCapacity = 1'000'000'000'000'000;
+  app.set_version_flag("--version", "zinnia-switch " ZINNIA_VERSION);
+  app.add_option("--name", options.name, "Name of this switch, unique in the fabric")->required();
+  app.add_option("--site", options.site, "Site that the switch is in")->required();
+  app.add_option("--machine", options.machine,
+                 "Failure domain; switches on one machine never hold copies of the same vswitch")
+      ->required();
+  add_parsed_option(app, "--listen", options.listen_address, parse_address,
+                    "UDP address of the tunnel socket")
+      ->type_name("A.B.C.D:PORT")
+      ->required();
+  add_parsed_option(app, "--advertise", options.advertised_address, parse_address,
+                    "Address that other switches send to (default: --listen)")
+      ->type_name("A.B.C.D:PORT");
+  add_parsed_option(app, "--controllers", options.controllers, parse_host_port_list,
+                    "The --switch-listen address of every controller")
+      ->type_name("HOST:PORT,...")
+      ->required();
+  app.add_flag("--gateway", options.is_gateway,
+               "Terminate attachments instead of hosting vswitches");
+  add_integer_option(app, "--mtu", options.mtu, 576, 65000,
+                     "Largest IP packet that reaches every other switch");
+  add_integer_option(app, "--failure-timeout-ms", options.failure_timeout_ms, 1, 3'600'000,
+                     "Silence after which a peer is reported as suspected");
+  add_integer_option(app, "--poll-us", options.poll_us, 0, 1'000'000,
+                     "Longest spin before sleeping while traffic is dense; 0 always sleeps");
+  add_integer_option(app, "--capacity-flows", options.capacity_flows, 1, kMaxCapacity,
+                     "Table entries that the controller may place here, backups included");
+  add_integer_option(app, "--capacity-packets-per-s", options.capacity_packets_per_s, 1,
+                     kMaxCapacity, "Packet rate that the controller may place here");
+  add_integer_option(app, "--capacity-memory-bytes", options.capacity_memory_bytes, 1, kMaxCapacity,
+                     "Memory that the controller may fill here");
+  app.callback([&options] {
+    const Address advertised =
+        options.advertised_address.value != 0 ? options.advertised_address : options.listen_address;
+    if (advertised.get_ip() == 0) {
+      throw CLI::ValidationError(
+          "--advertise", "other switches cannot send to 0.0.0.0; give an address of this machine");
+    }
+    if (options.name.empty() || options.site.empty() || options.machine.empty()) {
+      throw CLI::ValidationError("--name, --site and --machine must not be empty");
+    }
+  });
+}
+
+int run_program(int argument_count, char** arguments) {
+  CLI::App app("Runs one switch of a Zinnia fabric.", "zinnia-switch");
+  SwitchOptions options;
+  define_options(app, options);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageExitCode;
+  }
+  initialize_daemon(options.name);
+  const absl::Status status = run_switch(options);
+  if (!status.ok()) {
+    spdlog::error("{}", std::string(status.message()));
+  }
+  return status.ok() ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace zinnia
+
+int main(int argument_count, char** arguments) {
+  try {
+    return zinnia::run_program(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "zinnia-switch: %s\n", error.what());
+    return 1;
+  }
+}

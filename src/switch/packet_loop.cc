@@ -1,0 +1,130 @@
+#include "switch/packet_loop.h"
+
+#include <sys/prctl.h>
+
+#include "transport/event_loop.h"
+
+namespace zinnia {
+namespace {
+
+constexpr Duration kTickInterval = 1s;
+constexpr size_t kMaxTasksPerBatch = 16;
+constexpr size_t kMaxAggregatesPerBatch = 32;
+// The node interprets silence as loss, so once the socket has not been empty for kStallThreshold a
+// batch reads far enough to reach the newest acknowledgements.
+constexpr Duration kStallThreshold = 5ms;
+constexpr size_t kMaxAggregatesAfterStall = 4096;
+
+}  // namespace
+
+PacketLoop::PacketLoop(const SwitchOptions& options, const NodeOptions& node_options,
+                       TunnelSocket tunnel, PagePool& pages, Handlers handlers)
+    : handlers_(std::move(handlers)),
+      pages_(pages),
+      tasks_(poller_),
+      tunnel_(std::move(tunnel)),
+      attachment_buffer_(options.is_gateway ? kAttachmentBufferSize : 0),
+      spin_policy_(std::chrono::microseconds(options.poll_us)),
+      node_(node_options, *this, pages) {
+  const bool is_watched =
+      poller_.watch_descriptor(tunnel_.get_descriptor(), EPOLLIN, tunnel_handler_).ok();
+  check_system_call(is_watched ? 0 : -1, "epoll_ctl");
+}
+
+void PacketLoop::run() {
+  prctl(PR_SET_NAME, "zinnia-packet");
+  // The default slack would delay every deadline by up to 50 us.
+  prctl(PR_SET_TIMERSLACK, 1);
+  now_ = read_clock();
+  while (true) {
+    const Time deadline = process_batch();
+    if (is_stopped_) {
+      return;
+    }
+    const Time batch_end = read_clock();
+    busy_time_ += batch_end - now_;
+    wait_for_work(batch_end, deadline);
+    // The clock is read before the tunnel socket, so the node has every datagram that arrived
+    // before `now_` even if this thread is preempted in between.
+    now_ = read_clock();
+    spin_policy_.record_idle_time(now_ - batch_end);
+  }
+}
+
+Time PacketLoop::process_batch() {
+  const size_t limit =
+      now_ - drain_time_ > kStallThreshold ? kMaxAggregatesAfterStall : kMaxAggregatesPerBatch;
+  if (tunnel_.receive_datagrams(
+          limit, [this](MutableBytes datagram) { node_.handle_datagram(datagram, now_); })) {
+    drain_time_ = now_;
+  }
+  poller_.dispatch_events();
+  const bool has_tasks = tasks_.run_tasks(kMaxTasksPerBatch);
+  const Time deadline = node_.poll(now_);
+  if (now_ >= next_tick_time_) {
+    next_tick_time_ = now_ + kTickInterval;
+    handlers_.on_tick();
+  }
+  return has_tasks ? now_ : std::min(deadline, next_tick_time_);
+}
+
+void PacketLoop::wait_for_work(Time now, Time deadline) {
+  const Time spin_end = std::min(deadline, now + spin_policy_.get_spin_duration(now));
+  while (now < spin_end) {
+    const bool has_events = poller_.wait_for_events(Duration::zero());
+    const Time iteration_start = std::exchange(now, read_clock());
+    spin_policy_.record_spin_iteration(iteration_start, now);
+    if (has_events) {
+      return;
+    }
+  }
+  poller_.wait_for_events(std::max(deadline, now) - now);
+}
+
+void PacketLoop::complete_load_report(proto::LoadReport& report) const {
+  report.set_time_ns(now_.count());
+  report.set_busy_ns(busy_time_.count());
+  report.set_memory_bytes(pages_.get_used_page_count() * kPageSize);
+  if (const uint64_t count = tunnel_.get_send_failure_count(); count > 0) {
+    (*report.mutable_drops())["tunnel_send_failed"] = count;
+  }
+  if (const uint64_t count = tunnel_.read_receive_drop_count(); count > 0) {
+    (*report.mutable_drops())["tunnel_receive_overflow"] = count;
+  }
+}
+
+void PacketLoop::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
+  tunnel_.send_datagrams(destination, datagrams, datagram_size);
+}
+
+absl::Status PacketLoop::open_attachment(EndpointId id, const proto::AttachmentSpec& spec) {
+  if (attachment_buffer_.empty()) {
+    return absl::FailedPreconditionError("the switch was started without --gateway");
+  }
+  close_attachment(id);
+  auto attachment = create_attachment(
+      spec, poller_, attachment_buffer_,
+      {
+          .on_ingress = [this, id](Bytes records) { node_.handle_ingress(id, records, now_); },
+          .on_drop = [this, id](proto::DropReason reason) { node_.count_ingress_drop(id, reason); },
+          .on_egress_resumed = [this, id] { node_.resume_egress(id); },
+      });
+  if (!attachment.ok()) {
+    return attachment.status();
+  }
+  attachments_[id] = *std::move(attachment);
+  return absl::OkStatus();
+}
+
+void PacketLoop::close_attachment(EndpointId id) { attachments_.erase(id); }
+
+EgressResult PacketLoop::write_egress(EndpointId id, Bytes records) {
+  const auto entry = attachments_.find(id);
+  return entry == attachments_.end() ? EgressResult::kDown : entry->second->write_egress(records);
+}
+
+void PacketLoop::send_report(proto::SwitchMessage message) {
+  handlers_.on_report(std::move(message));
+}
+
+}  // namespace zinnia

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "node/node.h"
+#include "switch/attachment.h"
+#include "switch/page_pool.h"
+#include "switch/spin_policy.h"
+#include "switch/switch_options.h"
+#include "switch/task_queue.h"
+#include "switch/tunnel_socket.h"
+
+namespace zinnia {
+
+// The packet thread: connects a Node to the tunnel socket, the attachments and the clock. Except
+// for post_task(), its methods are called on that thread.
+class PacketLoop final : private Host {
+ public:
+  // They run on the packet thread and must not block.
+  struct Handlers {
+    std::function<void(proto::SwitchMessage)> on_report;
+    // Runs once a second.
+    std::function<void()> on_tick;
+  };
+
+  PacketLoop(const SwitchOptions& options, const NodeOptions& node_options, TunnelSocket tunnel,
+             PagePool& pages, Handlers handlers);
+
+  // Returns after a task has called stop().
+  void run();
+  void stop() { is_stopped_ = true; }
+
+  // Thread-safe. Tasks run in order, each followed by a poll of the node.
+  void post_task(TaskQueue::Task task) { tasks_.post_task(std::move(task)); }
+
+  Node& get_node() { return node_; }
+  const TunnelSocket& get_tunnel() const { return tunnel_; }
+  // The time to pass to the node.
+  Time get_time() const { return now_; }
+
+  // Adds the fields that the node does not know.
+  void complete_load_report(proto::LoadReport& report) const;
+
+ private:
+  // Processes one batch of input. Returns the next deadline.
+  Time process_batch();
+  void wait_for_work(Time now, Time deadline);
+
+  void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
+  absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) override;
+  void close_attachment(EndpointId id) override;
+  EgressResult write_egress(EndpointId id, Bytes records) override;
+  void send_report(proto::SwitchMessage message) override;
+
+  Handlers handlers_;
+  PagePool& pages_;
+  Poller poller_;
+  TaskQueue tasks_;
+  // The socket is read in every batch, so its event only has to end the wait.
+  Poller::Handler tunnel_handler_ = [](uint32_t /*events*/) {};
+  TunnelSocket tunnel_;
+  // Empty unless the switch is a gateway.
+  ByteVector attachment_buffer_;
+  absl::flat_hash_map<EndpointId, std::unique_ptr<Attachment>> attachments_;
+  SpinPolicy spin_policy_;
+  Time now_{};
+  // The start of the last batch that emptied the tunnel socket.
+  Time drain_time_{};
+  Time next_tick_time_{};
+  Duration busy_time_{};
+  bool is_stopped_ = false;
+  Node node_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,191 @@
+#include "switch/stream_attachment.h"
+
+#include <sys/socket.h>
+
+#include "switch/stream_listener.h"
+
+namespace zinnia {
+namespace {
+
+static_assert(kAttachmentBufferSize > 2 * kMaxStreamRecordSize);
+
+// A new client waits for at most this many reads while the previous client has input left.
+constexpr size_t kMaxReadsBeforeReplacement = 256;
+
+class StreamAttachment final : public Attachment {
+ public:
+  StreamAttachment(std::unique_ptr<StreamListener> listener, Poller& poller, MutableBytes buffer,
+                   AttachmentHandlers handlers)
+      : poller_(poller),
+        buffer_(buffer),
+        handlers_(std::move(handlers)),
+        listener_handler_([this](uint32_t /*events*/) { accept_client(); }),
+        client_handler_([this](uint32_t events) { serve_client(events); }),
+        listener_(std::move(listener)) {}
+
+  absl::Status watch_listener(uint32_t events) {
+    listener_events_ = events;
+    return poller_.watch_descriptor(listener_->get_descriptor(), events, listener_handler_);
+  }
+
+  EgressResult write_egress(Bytes records) override {
+    if (!client_.is_open()) {
+      return EgressResult::kDown;
+    }
+    if (!output_.empty()) {
+      return EgressResult::kBlocked;
+    }
+    const ssize_t size = send_bytes(records);
+    if (size < 0) {
+      // The poller reports the error too; the client is closed after its remaining input.
+      return EgressResult::kDown;
+    }
+    if (static_cast<size_t>(size) < records.size()) {
+      output_.assign(records.begin(), records.end());
+      output_offset_ = size;
+      watch_client(EPOLLIN | EPOLLOUT).IgnoreError();
+    }
+    return EgressResult::kWritten;
+  }
+
+ private:
+  // Changing the events of a watched descriptor cannot fail.
+  absl::Status watch_client(uint32_t events) {
+    return poller_.watch_descriptor(client_, events, client_handler_);
+  }
+
+  // Returns the number of bytes written, or -1 if the connection has failed.
+  ssize_t send_bytes(Bytes bytes) {
+    const ssize_t size = send(client_.get_value(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    return size < 0 && errno == EAGAIN ? 0 : size;
+  }
+
+  void accept_client() {
+    if (client_.is_open() && read_input() &&
+        ++replacement_read_count_ < kMaxReadsBeforeReplacement) {
+      return;
+    }
+    FileDescriptor client = listener_->accept_client();
+    // After a failure such as EMFILE the listener stays readable; wait for the next client instead
+    // of spinning.
+    const uint32_t events = client.is_open() || errno == EAGAIN ? EPOLLIN : EPOLLIN | EPOLLET;
+    if (events != listener_events_) {
+      watch_listener(events).IgnoreError();
+    }
+    if (client.is_open()) {
+      close_client();
+      client_ = std::move(client);
+      if (!watch_client(EPOLLIN).ok()) {
+        close_client();
+      }
+    }
+  }
+
+  void serve_client(uint32_t events) {
+    if (client_.is_open() && (events & EPOLLOUT) != 0) {
+      flush_output();
+    }
+    if (client_.is_open() && (events & ~EPOLLOUT) != 0) {
+      read_input();
+    }
+  }
+
+  // Returns whether it read anything and the client is still connected.
+  bool read_input() {
+    std::ranges::copy(partial_record_, buffer_.begin());
+    const MutableBytes space = buffer_.subspan(partial_record_.size());
+    const ssize_t size = recv(client_.get_value(), space.data(), space.size(), 0);
+    if (size <= 0) {
+      if (size == 0 || errno != EAGAIN) {
+        close_client();
+      }
+      return false;
+    }
+    const Bytes input = buffer_.first(partial_record_.size() + size);
+    size_t end = 0;
+    size_t record_size = 0;
+    while (input.size() - end >= kRecordHeaderSize) {
+      record_size = load_be32(&input[end]);
+      if (record_size > kMaxStreamRecordSize ||
+          record_size > input.size() - end - kRecordHeaderSize) {
+        break;
+      }
+      end += kRecordHeaderSize + record_size;
+    }
+    const Bytes remainder = input.subspan(end);
+    partial_record_.assign(remainder.begin(), remainder.end());
+    if (end > 0) {
+      handlers_.on_ingress(input.first(end));
+    }
+    if (record_size > kMaxStreamRecordSize) {
+      close_client();
+    }
+    return client_.is_open();
+  }
+
+  void flush_output() {
+    output_offset_ += std::max<ssize_t>(0, send_bytes(Bytes(output_).subspan(output_offset_)));
+    if (output_offset_ == output_.size()) {
+      output_.clear();
+      output_offset_ = 0;
+      watch_client(EPOLLIN).IgnoreError();
+      handlers_.on_egress_resumed();
+    }
+  }
+
+  // Counts the records that were partly read or not completely written, so that the next client's
+  // stream starts at a record boundary.
+  void close_client() {
+    client_ = FileDescriptor();
+    replacement_read_count_ = 0;
+    if (!partial_record_.empty()) {
+      partial_record_.clear();
+      handlers_.on_drop(proto::DROP_REASON_MALFORMED);
+    }
+    if (output_.empty()) {
+      return;
+    }
+    for (size_t end = 0; end < output_.size();) {
+      end += kRecordHeaderSize + load_be32(&output_[end]);
+      if (end > output_offset_) {
+        handlers_.on_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
+      }
+    }
+    output_.clear();
+    output_offset_ = 0;
+    handlers_.on_egress_resumed();
+  }
+
+  Poller& poller_;
+  MutableBytes buffer_;
+  AttachmentHandlers handlers_;
+  Poller::Handler listener_handler_;
+  Poller::Handler client_handler_;
+  std::unique_ptr<StreamListener> listener_;
+  uint32_t listener_events_ = 0;
+  FileDescriptor client_;
+  size_t replacement_read_count_ = 0;
+  ByteVector partial_record_;
+  // The records of a partial write, of which `output_offset_` bytes are written.
+  ByteVector output_;
+  size_t output_offset_ = 0;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Attachment>> create_stream_attachment(
+    const proto::StreamAttachment& spec, Poller& poller, MutableBytes buffer,
+    AttachmentHandlers handlers) {
+  auto listener = StreamListener::open_listener(spec.listen());
+  if (!listener.ok()) {
+    return listener.status();
+  }
+  auto attachment =
+      std::make_unique<StreamAttachment>(*std::move(listener), poller, buffer, std::move(handlers));
+  if (absl::Status status = attachment->watch_listener(EPOLLIN); !status.ok()) {
+    return status;
+  }
+  return attachment;
+}
+
+}  // namespace zinnia

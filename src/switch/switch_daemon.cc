@@ -1,0 +1,208 @@
+#include "switch/switch_daemon.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <sys/random.h>
+
+#include <optional>
+#include <thread>
+
+#include "switch/controller_session.h"
+#include "switch/packet_loop.h"
+#include "switch/page_arena.h"
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kIpAndUdpHeaderSize = 28;
+// With glibc's defaults the packet thread would unmap heap blocks of 128 KiB or more as it frees
+// them, and fault them in again at the next use.
+constexpr int kHeapRetentionBytes = 16 << 20;
+
+using ConnectionId = ControllerSession::ConnectionId;
+
+proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_options) {
+  proto::Hello hello;
+  hello.set_protocol_version(kControlProtocolVersion);
+  hello.set_name(options.name);
+  hello.set_site(options.site);
+  hello.set_machine(options.machine);
+  hello.set_incarnation(node_options.incarnation.data(), node_options.incarnation.size());
+  hello.set_address(node_options.address.value);
+  hello.set_gateway(options.is_gateway);
+  hello.mutable_capacity()->set_flows(options.capacity_flows);
+  hello.mutable_capacity()->set_packets_per_s(options.capacity_packets_per_s);
+  hello.mutable_capacity()->set_memory_bytes(options.capacity_memory_bytes);
+  return hello;
+}
+
+proto::SwitchEnvelope wrap_report(proto::SwitchMessage report) {
+  proto::SwitchEnvelope envelope;
+  *envelope.mutable_report() = std::move(report);
+  return envelope;
+}
+
+// Joins the two threads, which share nothing but their task queues. Both queues are FIFO, so each
+// controller receives reports, its hello among them, in the order in which the node produced them.
+class SwitchDaemon {
+ public:
+  SwitchDaemon(const SwitchOptions& options, const NodeOptions& node_options, TunnelSocket tunnel)
+      : hello_(build_hello(options, node_options)), pool_([this](size_t page_count) {
+          control_loop_.post_task([this, page_count] { supply_pages(page_count); });
+        }) {
+    control_loop_.handle_stop_signals([this] { control_loop_.stop(); });
+    packet_loop_.emplace(
+        options, node_options, std::move(tunnel), pool_,
+        PacketLoop::Handlers{
+            .on_report = [this](proto::SwitchMessage report) { post_report(std::move(report)); },
+            .on_tick = [this] { handle_tick(); },
+        });
+    for (const HostPort& address : options.controllers) {
+      const size_t index = sessions_.size();
+      sessions_.push_back(std::make_unique<ControllerSession>(
+          control_loop_, address,
+          ControllerSession::Handlers{
+              .on_connected =
+                  [this, index](ConnectionId id) {
+                    packet_loop_->post_task([this, index, id] { post_hello(index, id); });
+                  },
+              .on_message =
+                  [this, index](ConnectionId id, proto::ControllerMessage message) {
+                    packet_loop_->post_task([this, index, id, message = std::move(message)] {
+                      handle_message(index, id, message);
+                    });
+                  },
+          }));
+    }
+  }
+
+  void run() {
+    std::thread packet_thread([this] { packet_loop_->run(); });
+    control_loop_.run();
+    packet_loop_->post_task([this] { packet_loop_->stop(); });
+    packet_thread.join();
+    packet_loop_.reset();
+    arena_.return_pages(pool_.take_free_pages());
+  }
+
+ private:
+  // These run on the packet thread.
+
+  void post_hello(size_t session_index, ConnectionId id) {
+    proto::SwitchMessage report = packet_loop_->get_node().build_full_report();
+    report.mutable_hello()->MergeFrom(hello_);
+    control_loop_.post_task([this, session_index, id, hello = wrap_report(std::move(report))] {
+      sessions_[session_index]->send_hello(id, hello);
+    });
+  }
+
+  void post_report(proto::SwitchMessage report) {
+    control_loop_.post_task([this, envelope = wrap_report(std::move(report))] {
+      for (const auto& session : sessions_) {
+        // The next load report supersedes this one, so a slow controller does without it.
+        if (!envelope.report().has_load() || !session->is_backlogged()) {
+          session->send_report(envelope);
+        }
+      }
+    });
+  }
+
+  void handle_message(size_t session_index, ConnectionId id,
+                      const proto::ControllerMessage& message) {
+    Node& node = packet_loop_->get_node();
+    node.handle_control(message, packet_loop_->get_time());
+    for (const proto::Query& query : message.queries()) {
+      proto::SwitchEnvelope envelope;
+      proto::QueryReply& reply = *envelope.mutable_reply();
+      reply = node.answer_query(query, packet_loop_->get_time());
+      if (query.has_statistics()) {
+        packet_loop_->complete_load_report(*reply.mutable_statistics());
+      }
+      control_loop_.post_task([this, session_index, id, envelope = std::move(envelope)] {
+        sessions_[session_index]->send_reply(id, envelope);
+      });
+    }
+  }
+
+  void handle_tick() {
+    proto::SwitchMessage report;
+    *report.mutable_load() = packet_loop_->get_node().build_load_report(0);
+    packet_loop_->complete_load_report(*report.mutable_load());
+    post_report(std::move(report));
+    const TunnelSocket& tunnel = packet_loop_->get_tunnel();
+    control_loop_.post_task(
+        [this, surplus = pool_.take_surplus_pages(), used_count = pool_.get_used_page_count(),
+         miss_count = pool_.get_reserve_miss_count(),
+         failure_count = tunnel.get_send_failure_count(), error = tunnel.get_last_send_error()] {
+          spdlog::debug("{} pages in use; {} allocated without a reserve", used_count, miss_count);
+          log_send_failures(failure_count, error);
+          arena_.return_pages(surplus);
+          release_memory();
+        });
+  }
+
+  // These run on the control thread.
+
+  void log_send_failures(uint64_t failure_count, int error) {
+    if (std::exchange(logged_send_failure_count_, failure_count) != failure_count) {
+      spdlog::warn(
+          "{} tunnel sends have failed, the last with: {}{}", failure_count,
+          std::generic_category().message(error),
+          error == EMSGSIZE || error == EINVAL ? "; --mtu may exceed the interface's MTU" : "");
+    }
+  }
+
+  void supply_pages(size_t page_count) {
+    PageList pages = arena_.prepare_pages(page_count);
+    const size_t remaining_count = page_count - pages.size();
+    packet_loop_->post_task([this, pages = std::move(pages)] { pool_.add_pages(pages); });
+    if (remaining_count > 0) {
+      control_loop_.post_task([this, remaining_count] { supply_pages(remaining_count); });
+    }
+  }
+
+  void release_memory() {
+    if (arena_.release_huge_page()) {
+      control_loop_.post_task([this] { release_memory(); });
+    }
+  }
+
+  const proto::Hello hello_;
+  // State of the control thread.
+  EventLoop control_loop_;
+  PageArena arena_;
+  std::vector<std::unique_ptr<ControllerSession>> sessions_;
+  uint64_t logged_send_failure_count_ = 0;
+  // State of the packet thread.
+  PagePool pool_;
+  std::optional<PacketLoop> packet_loop_;
+};
+
+}  // namespace
+
+absl::Status run_switch(const SwitchOptions& options) {
+  mallopt(M_MMAP_THRESHOLD, kHeapRetentionBytes);
+  mallopt(M_TRIM_THRESHOLD, kHeapRetentionBytes);
+  absl::StatusOr<TunnelSocket> tunnel = TunnelSocket::open_socket(options.listen_address);
+  if (!tunnel.ok()) {
+    return tunnel.status();
+  }
+  NodeOptions node_options{
+      .address = options.advertised_address.value != 0 ? options.advertised_address
+                                                       : tunnel->get_address(),
+      .datagram_size = options.mtu - kIpAndUdpHeaderSize,
+      .failure_timeout = std::chrono::milliseconds(options.failure_timeout_ms),
+  };
+  if (getentropy(node_options.incarnation.data(), node_options.incarnation.size()) != 0) {
+    return make_errno_status("getentropy");
+  }
+  const std::string listen_address = format_address(tunnel->get_address());
+  SwitchDaemon daemon(options, node_options, *std::move(tunnel));
+  spdlog::info("listening on UDP {}, advertised as {}", listen_address,
+               format_address(node_options.address));
+  daemon.run();
+  spdlog::info("stopped");
+  return absl::OkStatus();
+}
+
+}  // namespace zinnia

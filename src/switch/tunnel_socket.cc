@@ -1,0 +1,121 @@
+#include "switch/tunnel_socket.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <array>
+
+namespace zinnia {
+namespace {
+
+// Holds the input of a 50 ms stall at 5 Gbit/s, because the kernel doubles it. Unused space is
+// free.
+constexpr int kSocketBufferSize = 16 << 20;
+constexpr size_t kMaxAggregateSize = 65536;
+// Every switch keeps this many aggregate buffers resident.
+constexpr size_t kReceiveBatchSize = 4;
+
+template <typename Value>
+struct alignas(cmsghdr) ControlBuffer {
+  std::array<uint8_t, CMSG_SPACE(sizeof(Value))> bytes;
+};
+
+sockaddr_in convert_address(Address address) {
+  return {.sin_family = AF_INET,
+          .sin_port = htons(address.get_port()),
+          .sin_addr = {htonl(address.get_ip())}};
+}
+
+void split_aggregate(const mmsghdr& message, absl::FunctionRef<void(MutableBytes)> handler) {
+  MutableBytes remaining(static_cast<uint8_t*>(message.msg_hdr.msg_iov->iov_base), message.msg_len);
+  // UDP_GRO is the only control message that the socket asks for.
+  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
+  const size_t datagram_size =
+      control != nullptr ? load<int>(CMSG_DATA(control)) : remaining.size();
+  do {
+    const size_t size = std::min(datagram_size, remaining.size());
+    handler(remaining.first(size));
+    remaining = remaining.subspan(size);
+  } while (!remaining.empty());
+}
+
+}  // namespace
+
+absl::StatusOr<TunnelSocket> TunnelSocket::open_socket(Address address) {
+  const std::string operation = "cannot listen on UDP " + format_address(address);
+  FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  sockaddr_in local = convert_address(address);
+  socklen_t size = sizeof(local);
+  // IP_PMTUDISC_PROBE forbids fragmentation and, unlike IP_PMTUDISC_DO, ignores ICMP errors, which
+  // are not authenticated.
+  if (!descriptor.is_open() || !set_socket_option(descriptor, SOL_UDP, UDP_GRO, 1) ||
+      !set_socket_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE) ||
+      bind(descriptor.get_value(), reinterpret_cast<sockaddr*>(&local), size) != 0 ||
+      getsockname(descriptor.get_value(), reinterpret_cast<sockaddr*>(&local), &size) != 0) {
+    return make_errno_status(operation);
+  }
+  set_socket_buffer_sizes(descriptor, kSocketBufferSize);
+  return TunnelSocket(std::move(descriptor),
+                      Address::from_parts(address.get_ip(), ntohs(local.sin_port)));
+}
+
+TunnelSocket::TunnelSocket(FileDescriptor socket, Address address)
+    : socket_(std::move(socket)),
+      address_(address),
+      receive_buffer_(kReceiveBatchSize * kMaxAggregateSize) {}
+
+void TunnelSocket::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
+  sockaddr_in remote = convert_address(destination);
+  iovec data{const_cast<uint8_t*>(datagrams.data()), datagrams.size()};
+  msghdr message{
+      .msg_name = &remote, .msg_namelen = sizeof(remote), .msg_iov = &data, .msg_iovlen = 1};
+  ControlBuffer<uint16_t> control{};
+  if (datagrams.size() > datagram_size) {
+    message.msg_control = &control;
+    message.msg_controllen = sizeof(control);
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    header->cmsg_level = SOL_UDP;
+    header->cmsg_type = UDP_SEGMENT;
+    header->cmsg_len = CMSG_LEN(sizeof(uint16_t));
+    store(CMSG_DATA(header), static_cast<uint16_t>(datagram_size));
+  }
+  if (sendmsg(socket_.get_value(), &message, 0) < 0) {
+    ++send_failure_count_;
+    last_send_error_ = errno;
+  }
+}
+
+bool TunnelSocket::receive_datagrams(size_t max_aggregates,
+                                     absl::FunctionRef<void(MutableBytes)> handler) {
+  std::array<mmsghdr, kReceiveBatchSize> messages{};
+  std::array<iovec, kReceiveBatchSize> buffers{};
+  std::array<ControlBuffer<int>, kReceiveBatchSize> controls{};
+  for (size_t total = 0; total < max_aggregates; total += kReceiveBatchSize) {
+    for (size_t index = 0; index < kReceiveBatchSize; ++index) {
+      buffers[index] = {&receive_buffer_[index * kMaxAggregateSize], kMaxAggregateSize};
+      messages[index].msg_hdr = {.msg_iov = &buffers[index],
+                                 .msg_iovlen = 1,
+                                 .msg_control = &controls[index],
+                                 .msg_controllen = sizeof(controls[index])};
+    }
+    const int count = recvmmsg(socket_.get_value(), messages.data(), messages.size(), 0, nullptr);
+    for (int index = 0; index < count; ++index) {
+      split_aggregate(messages[index], handler);
+    }
+    if (count < static_cast<int>(kReceiveBatchSize)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+uint64_t TunnelSocket::read_receive_drop_count() const {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  getsockopt(socket_.get_value(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values[SK_MEMINFO_DROPS];
+}
+
+}  // namespace zinnia
