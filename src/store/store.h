@@ -78,6 +78,9 @@ struct WatchHandlers {
   std::function<void(Snapshot)> on_reload;
   // Whole transactions in revision order, without gaps or repetitions. Never empty.
   std::function<void(std::vector<Change>)> on_changes;
+  // Optional. Everything up to this revision has been delivered. It reaches each revision that
+  // check_quorum() returns, so together they form a read barrier.
+  std::function<void(Revision)> on_progress;
 };
 
 // Destroying a subscription stops its callbacks. It must not outlive its store.

@@ -1,0 +1,78 @@
+#include "store/connection.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <boost/asio/connect.hpp>
+
+namespace zinnia::kv {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+error_code disable_nagle(Stream& stream) {
+  error_code error;
+  return stream.set_option(tcp::no_delay(true), error);
+}
+
+}  // namespace
+
+void connect_stream(const std::shared_ptr<Stream>& stream, const HostPort& address,
+                    std::function<void(error_code)> callback) {
+  auto finish = [stream, callback = std::move(callback)](error_code error, auto&&...) {
+    callback(error ? error : disable_nagle(*stream));
+  };
+  // A numeric address bypasses the resolver's thread, which one slow name lookup would block.
+  error_code parse_error;
+  const auto ip = boost::asio::ip::make_address(address.host, parse_error);
+  if (!parse_error) {
+    stream->async_connect({ip, address.port}, std::move(finish));
+    return;
+  }
+  auto resolver = std::make_shared<tcp::resolver>(stream->get_executor());
+  resolver->async_resolve(
+      tcp::v4(), address.host, std::to_string(address.port),
+      [resolver, stream, finish](error_code error, const tcp::resolver::results_type& results) {
+        if (error) {
+          finish(error);
+        } else {
+          boost::asio::async_connect(*stream, results, finish);
+        }
+      });
+}
+
+absl::StatusOr<Acceptor> open_acceptor(boost::asio::io_context& io_context,
+                                       const HostPort& address) {
+  try {
+    const auto results =
+        tcp::resolver(io_context).resolve(tcp::v4(), address.host, std::to_string(address.port));
+    return Acceptor(io_context, results.begin()->endpoint());
+  } catch (const boost::system::system_error& error) {
+    return absl::UnavailableError(
+        fmt::format("cannot listen on {}: {}", format_host_port(address), error.code().message()));
+  }
+}
+
+void accept_stream(Acceptor& acceptor, std::function<void(error_code, Stream)> callback) {
+  acceptor.async_accept([callback = std::move(callback)](error_code error, Stream stream) {
+    if (!error) {
+      error = disable_nagle(stream);
+    }
+    callback(error, std::move(stream));
+  });
+}
+
+bool is_stream_reusable(Stream& stream) {
+  pollfd descriptor{.fd = stream.native_handle(), .events = POLLIN};
+  return poll(&descriptor, 1, 0) == 0;
+}
+
+void close_stream(Stream& stream) {
+  error_code error;
+  std::ignore = stream.close(error);
+}
+
+std::string format_url(const HostPort& address) { return "http://" + format_host_port(address); }
+
+}  // namespace zinnia::kv

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <functional>
+#include <memory>
+
+#include "store/host_port.h"
+
+// All connections of the store client and the supervisors are set up here.
+namespace zinnia::kv {
+
+using Stream = boost::asio::ip::tcp::socket;
+using Acceptor = boost::asio::ip::tcp::acceptor;
+
+// Connects `stream`. Closing the stream cancels the attempt, except during name resolution.
+void connect_stream(const std::shared_ptr<Stream>& stream, const HostPort& address,
+                    std::function<void(boost::system::error_code)> callback);
+
+absl::StatusOr<Acceptor> open_acceptor(boost::asio::io_context& io_context,
+                                       const HostPort& address);
+void accept_stream(Acceptor& acceptor,
+                   std::function<void(boost::system::error_code, Stream)> callback);
+
+// False if the peer has closed an idle connection.
+bool is_stream_reusable(Stream& stream);
+void close_stream(Stream& stream);
+
+// The URL under which etcd listens on or advertises `address`.
+std::string format_url(const HostPort& address);
+
+}  // namespace zinnia::kv

@@ -1,0 +1,134 @@
+#include "store/etcd_client.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include "store/etcd_json.h"
+
+namespace zinnia::kv {
+namespace {
+
+constexpr int kPageEntryCount = 1000;
+constexpr Duration kPageTimeout = 10s;
+
+absl::StatusOr<StoreVersion> decode_version(const Json& response) {
+  const Json& entries = get_field(response, "kvs");
+  if (!entries.is_array() || entries.empty()) {
+    return absl::UnavailableError("the store is being created and has too few voters");
+  }
+  StoreVersion version{get_cluster_id(response), 0, get_header_revision(response)};
+  const std::string value = get_bytes(entries[0], "value");
+  if (!absl::SimpleAtoi(value, &version.generation) || version.generation > UINT32_MAX ||
+      value != std::to_string(version.generation)) {
+    return absl::DataLossError(fmt::format(
+        "key {} has value '{}', expected a decimal integer below 2^32", kGenerationKey, value));
+  }
+  return version;
+}
+
+}  // namespace
+
+struct EtcdClient::Request {
+  std::string path;
+  Json body;
+  Duration timeout;
+  JsonCallback callback;
+  size_t attempt_count = 0;
+};
+
+struct EtcdClient::PagedRead {
+  Json request;
+  uint64_t cluster_id = 0;
+  Snapshot snapshot;
+  Callback<absl::StatusOr<Snapshot>> callback;
+};
+
+EtcdClient::EtcdClient(boost::asio::io_context& io_context, const EtcdStoreOptions& options)
+    : io_context_(io_context), is_external_(options.is_external) {
+  for (const HostPort& address : options.endpoints) {
+    endpoints_.emplace_back(io_context, address);
+  }
+}
+
+void EtcdClient::post_request(std::string_view path, Json body, Duration timeout,
+                              JsonCallback callback) {
+  send_request(std::make_shared<Request>(
+      Request{std::string(path), std::move(body), timeout, std::move(callback)}));
+}
+
+void EtcdClient::send_request(const std::shared_ptr<Request>& request) {
+  auto handle_response = [this, request, index = endpoint_index_](absl::StatusOr<Json> response) {
+    if (absl::IsUnavailable(response.status()) && index == endpoint_index_) {
+      endpoint_index_ = (index + 1) % endpoints_.size();
+    }
+    if (is_connect_error(response.status()) && ++request->attempt_count < endpoints_.size()) {
+      send_request(request);
+    } else {
+      request->callback(std::move(response));
+    }
+  };
+  endpoints_.at(endpoint_index_)
+      .post_request(request->path, request->body, request->timeout, std::move(handle_response));
+}
+
+std::unique_ptr<Subscription> EtcdClient::open_stream(std::string_view path, const Json& body,
+                                                      JsonCallback callback) {
+  return endpoints_.at(endpoint_index_).open_stream(path, body, std::move(callback));
+}
+
+void EtcdClient::read_version(Callback<absl::StatusOr<StoreVersion>> callback) {
+  post_request(kRangePath, {{"key", encode_bytes(kGenerationKey)}}, kQuorumTimeout,
+               [this, callback = std::move(callback)](const absl::StatusOr<Json>& response) {
+                 if (!response.ok()) {
+                   callback(response.status());
+                 } else if (is_external_ && !response->contains("kvs")) {
+                   post_request(kTransactionPath, encode_generation_creation(0), kQuorumTimeout,
+                                [this, callback](const absl::StatusOr<Json>& creation) {
+                                  if (creation.ok()) {
+                                    read_version(callback);
+                                  } else {
+                                    callback(creation.status());
+                                  }
+                                });
+                 } else {
+                   callback(decode_version(*response));
+                 }
+               });
+}
+
+void EtcdClient::read_pages(const std::string& prefix, const StoreVersion& version,
+                            Callback<absl::StatusOr<Snapshot>> callback) {
+  Json request = encode_prefix_range(prefix);
+  request["limit"] = kPageEntryCount;
+  request["revision"] = version.revision;
+  read_next_page(std::make_shared<PagedRead>(PagedRead{std::move(request),
+                                                       version.cluster_id,
+                                                       {version.generation, version.revision, {}},
+                                                       std::move(callback)}));
+}
+
+void EtcdClient::read_next_page(const std::shared_ptr<PagedRead>& read) {
+  auto handle_page = [this, read](const absl::StatusOr<Json>& page) {
+    if (!page.ok()) {
+      read->callback(page.status());
+      return;
+    }
+    if (get_cluster_id(*page) != read->cluster_id) {
+      read->callback(absl::UnavailableError("the store was rebuilt during the read"));
+      return;
+    }
+    std::vector<Entry>& entries = read->snapshot.entries;
+    for (const Json& key_value : get_field(*page, "kvs")) {
+      entries.push_back(decode_entry(key_value));
+    }
+    if (get_flag(*page, "more") && !entries.empty()) {
+      read->request["key"] = encode_bytes(entries.back().key + '\0');
+      read_next_page(read);
+      return;
+    }
+    read->callback(std::move(read->snapshot));
+  };
+  post_request(kRangePath, read->request, kPageTimeout, std::move(handle_page));
+}
+
+}  // namespace zinnia::kv

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/store.h"
+
+// The JSON mapping of etcd's v3 API: bytes are base64, 64-bit integers are strings, and fields
+// with default values are omitted. The getters return the default for a missing or mistyped field.
+namespace zinnia::kv {
+
+using Json = nlohmann::json;
+
+// The keys that the store itself uses.
+inline constexpr std::string_view kReservedPrefix = "zinnia-store/";
+inline constexpr std::string_view kGenerationKey = "zinnia-store/generation";
+inline constexpr std::string_view kReplicaPrefix = "zinnia-store/replicas/";
+
+inline constexpr std::string_view kRangePath = "/v3/kv/range";
+inline constexpr std::string_view kTransactionPath = "/v3/kv/txn";
+inline constexpr std::string_view kStatusPath = "/v3/maintenance/status";
+inline constexpr std::string_view kMemberListPath = "/v3/cluster/member/list";
+
+const Json& get_field(const Json& object, const char* name);
+std::string get_string(const Json& object, const char* name);
+std::string get_bytes(const Json& object, const char* name);
+uint64_t get_unsigned(const Json& object, const char* name);
+int64_t get_integer(const Json& object, const char* name);
+bool get_flag(const Json& object, const char* name);
+Revision get_header_revision(const Json& response);
+uint64_t get_cluster_id(const Json& response);
+
+std::string encode_bytes(std::string_view bytes);
+Entry decode_entry(const Json& key_value);
+
+// The `key` and `range_end` fields that select `prefix`.
+Json encode_prefix_range(std::string prefix);
+// One operation of a transaction.
+Json encode_write(const Write& write);
+// A transaction that writes the generation key unless it exists.
+Json encode_generation_creation(Generation generation);
+
+struct EtcdMember {
+  uint64_t id = 0;
+  std::string name;  // empty until the member has started
+  std::string peer_url;
+  bool is_learner = false;
+};
+
+std::vector<EtcdMember> decode_members(const Json& response);
+
+}  // namespace zinnia::kv

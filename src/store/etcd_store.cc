@@ -1,0 +1,173 @@
+#include "store/etcd_store.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+
+#include "store/callback_guard.h"
+#include "store/etcd_client.h"
+#include "store/etcd_json.h"
+#include "store/etcd_watch.h"
+#include "store/replica_presence.h"
+
+namespace zinnia::kv {
+namespace {
+
+// A proposal that was forwarded to a dead leader gets no response, so this timeout bounds the
+// delay until the caller's retry. It is above the time of an election.
+constexpr Duration kTransactionTimeout = 1500ms;
+constexpr Duration kTransactionTimeoutPerByte = 1us;
+
+size_t count_bytes(const Transaction& transaction) {
+  size_t byte_count = 0;
+  for (const Condition& condition : transaction.conditions) {
+    byte_count += condition.key.size();
+  }
+  for (const Write& write : transaction.writes) {
+    byte_count += write.key.size() + (write.value ? write.value->size() : 0);
+  }
+  return byte_count;
+}
+
+Json encode_transaction(const Transaction& transaction) {
+  Json request;
+  Json& comparisons = request["compare"];
+  comparisons.push_back({{"key", encode_bytes(kGenerationKey)},
+                         {"target", "VALUE"},
+                         {"value", encode_bytes(std::to_string(transaction.generation))}});
+  for (const Condition& condition : transaction.conditions) {
+    comparisons.push_back({{"key", encode_bytes(condition.key)},
+                           {"target", "MOD"},
+                           {"mod_revision", std::to_string(condition.revision)}});
+  }
+  for (const Write& write : transaction.writes) {
+    request["success"].push_back(encode_write(write));
+  }
+  return request;
+}
+
+TransactionResult decode_result(const absl::StatusOr<Json>& response) {
+  if (response.ok()) {
+    return {get_flag(*response, "succeeded") ? Outcome::kSuccess : Outcome::kConflict,
+            get_header_revision(*response)};
+  }
+  const absl::Status& error = response.status();
+  const bool is_rejected = is_connect_error(error) || absl::IsInvalidArgument(error);
+  return {is_rejected ? Outcome::kRejected : Outcome::kUnknown, 0, error};
+}
+
+MemberStatus decode_member_status(const Json& status, const Json& member_list) {
+  const uint64_t member_id = get_unsigned(get_field(status, "header"), "member_id");
+  const uint64_t leader_id = get_unsigned(status, "leader");
+  MemberStatus result{.is_leader = member_id == leader_id,
+                      .term = get_unsigned(status, "raftTerm"),
+                      .revision = get_header_revision(status)};
+  for (const EtcdMember& member : decode_members(member_list)) {
+    if (member.id == member_id) {
+      result.member_name = member.name;
+    }
+    if (member.id == leader_id) {
+      result.leader_name = member.name;
+    }
+    if (!member.is_learner) {
+      result.voter_names.push_back(member.name);
+    }
+  }
+  std::ranges::sort(result.voter_names);
+  return result;
+}
+
+class EtcdStore final : public Store {
+ public:
+  EtcdStore(boost::asio::io_context& io_context, const EtcdStoreOptions& options)
+      : client_(io_context, options) {}
+
+  void commit_transaction(const Transaction& transaction,
+                          Callback<TransactionResult> callback) override {
+    const size_t byte_count = count_bytes(transaction);
+    const size_t operation_count =
+        std::max(transaction.conditions.size(), transaction.writes.size());
+    if (byte_count > kMaxTransactionBytes || operation_count > kMaxTransactionOperations) {
+      auto error = absl::InvalidArgumentError(fmt::format(
+          "the transaction has {} operations and {} bytes; the limits are {} and {}",
+          operation_count, byte_count, kMaxTransactionOperations, kMaxTransactionBytes));
+      boost::asio::post(client_.get_io_context(),
+                        guard_.wrap_callback([callback = std::move(callback), error] {
+                          callback({Outcome::kRejected, 0, error});
+                        }));
+      return;
+    }
+    client_.post_request(
+        kTransactionPath, encode_transaction(transaction),
+        kTransactionTimeout + kTransactionTimeoutPerByte * static_cast<int64_t>(byte_count),
+        [callback = std::move(callback)](const absl::StatusOr<Json>& response) {
+          callback(decode_result(response));
+        });
+  }
+
+  void read_prefix(const std::string& prefix,
+                   Callback<absl::StatusOr<Snapshot>> callback) override {
+    client_.read_version([this, prefix, callback = std::move(callback)](
+                             const absl::StatusOr<StoreVersion>& version) {
+      if (version.ok()) {
+        client_.read_pages(prefix, *version, callback);
+      } else {
+        callback(version.status());
+      }
+    });
+  }
+
+  std::unique_ptr<Subscription> watch_prefix(const std::string& prefix,
+                                             WatchHandlers handlers) override {
+    return start_watch(client_, prefix, std::move(handlers));
+  }
+
+  void check_quorum(Callback<absl::StatusOr<Revision>> callback) override {
+    client_.read_version(
+        [callback = std::move(callback)](const absl::StatusOr<StoreVersion>& version) {
+          if (version.ok()) {
+            callback(version->revision);
+          } else {
+            callback(version.status());
+          }
+        });
+  }
+
+  void get_member_status(Callback<absl::StatusOr<MemberStatus>> callback) override {
+    auto handle_status = [this, callback = std::move(callback)](absl::StatusOr<Json> status) {
+      if (!status.ok()) {
+        callback(status.status());
+        return;
+      }
+      client_.post_request(
+          kMemberListPath, Json::object(), kQuorumTimeout,
+          [callback, status = *std::move(status)](const absl::StatusOr<Json>& list) {
+            if (list.ok()) {
+              callback(decode_member_status(status, *list));
+            } else {
+              callback(list.status());
+            }
+          });
+    };
+    client_.post_request(kStatusPath, Json::object(), kQuorumTimeout, std::move(handle_status));
+  }
+
+  std::unique_ptr<Subscription> announce_replica(const std::string& name, const std::string& value,
+                                                 Callback<std::vector<Entry>> callback) override {
+    return start_presence(client_, name, value, std::move(callback));
+  }
+
+ private:
+  EtcdClient client_;
+  CallbackGuard guard_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> create_etcd_store(boost::asio::io_context& io_context,
+                                         const EtcdStoreOptions& options) {
+  return std::make_unique<EtcdStore>(io_context, options);
+}
+
+}  // namespace zinnia::kv
