@@ -3,4 +3,4 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 
 zinnia_add_library(store zinnia_base Boost::headers nlohmann_json::nlohmann_json spdlog::spdlog
-                   OpenSSL::Crypto Threads::Threads)
+                   absl::random_random Threads::Threads)

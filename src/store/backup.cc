@@ -31,8 +31,7 @@ uint32_t compute_checksum(const Snapshot& snapshot) {
 
 std::string encode_backup(const Snapshot& snapshot) {
   Snapshot contents = snapshot;
-  std::erase_if(contents.entries,
-                [](const Entry& entry) { return entry.key.starts_with(kReservedPrefix); });
+  remove_reserved_entries(contents.entries);
   Json entries = Json::array();
   for (const Entry& entry : contents.entries) {
     entries.push_back({{"key", encode_bytes(entry.key)}, {"value", encode_bytes(entry.value)}});

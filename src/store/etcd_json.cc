@@ -45,6 +45,10 @@ uint64_t get_cluster_id(const Json& response) {
   return get_unsigned(get_field(response, "header"), "cluster_id");
 }
 
+uint64_t get_member_id(const Json& response) {
+  return get_unsigned(get_field(response, "header"), "member_id");
+}
+
 std::string encode_bytes(std::string_view bytes) {
   return absl::Base64Escape({bytes.data(), bytes.size()});
 }
@@ -52,6 +56,10 @@ std::string encode_bytes(std::string_view bytes) {
 Entry decode_entry(const Json& key_value) {
   return {get_bytes(key_value, "key"), get_bytes(key_value, "value"),
           get_integer(key_value, "mod_revision")};
+}
+
+void remove_reserved_entries(std::vector<Entry>& entries) {
+  std::erase_if(entries, [](const Entry& entry) { return entry.key.starts_with(kReservedPrefix); });
 }
 
 Json encode_prefix_range(std::string prefix) {

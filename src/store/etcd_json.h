@@ -32,9 +32,11 @@ int64_t get_integer(const Json& object, const char* name);
 bool get_flag(const Json& object, const char* name);
 Revision get_header_revision(const Json& response);
 uint64_t get_cluster_id(const Json& response);
+uint64_t get_member_id(const Json& response);
 
 std::string encode_bytes(std::string_view bytes);
 Entry decode_entry(const Json& key_value);
+void remove_reserved_entries(std::vector<Entry>& entries);
 
 // The `key` and `range_end` fields that select `prefix`.
 Json encode_prefix_range(std::string prefix);

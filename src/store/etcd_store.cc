@@ -58,7 +58,7 @@ TransactionResult decode_result(const absl::StatusOr<Json>& response) {
 }
 
 MemberStatus decode_member_status(const Json& status, const Json& member_list) {
-  const uint64_t member_id = get_unsigned(get_field(status, "header"), "member_id");
+  const uint64_t member_id = get_member_id(status);
   const uint64_t leader_id = get_unsigned(status, "leader");
   MemberStatus result{.is_leader = member_id == leader_id,
                       .term = get_unsigned(status, "raftTerm"),

@@ -42,9 +42,11 @@ struct SupervisorStatus {
   bool is_voter = false;
   // For the operator, such as "waiting for c2, c3 ...".
   std::string description;
+  // Members whose supervisors did not answer. Empty with a quorum, when they are not polled.
+  std::vector<std::string> unreachable_names;
 };
 
-// Runs this replica's etcd member as a child process, from its own threads. A member that has
+// Runs this replica's etcd member as a child process, from its own thread. A member that has
 // stopped never votes again; docs/store.md describes how it is replaced.
 class Supervisor {
  public:

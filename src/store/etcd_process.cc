@@ -1,0 +1,122 @@
+#include "store/etcd_process.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "store/connection.h"
+#include "store/store.h"
+
+namespace zinnia::kv {
+namespace {
+
+std::vector<std::string> build_arguments(const EtcdConfig& config) {
+  std::vector<std::string> arguments = {
+      "etcd",
+      "--name=" + config.name,
+      "--data-dir=" + config.data_directory.string(),
+      "--listen-client-urls=" + format_url(config.client_listen),
+      "--advertise-client-urls=" + format_url(config.client_listen),
+      "--listen-peer-urls=" + format_url(config.peer_listen),
+      "--initial-advertise-peer-urls=" + format_url(config.peer_address),
+      fmt::format("--initial-cluster={}={}", config.name, format_url(config.peer_address)),
+      "--pre-vote",
+      "--heartbeat-interval=50",
+      "--election-timeout=500",
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=5m",
+      "--snapshot-count=10000",
+      "--quota-backend-bytes=8589934592",
+      // One more than the limit, for the comparison of the generation.
+      fmt::format("--max-txn-ops={}", kMaxTransactionOperations + 1),
+      fmt::format("--max-request-bytes={}", kMaxTransactionBytes + (1 << 20)),
+      // The check delays each addition by 5 s and refuses it while any member is down. Supervisors
+      // only add learners and remove stopped members, and neither can cost the quorum.
+      "--strict-reconfig-check=false",
+      "--logger=zap",
+      "--log-level=warn",
+  };
+  arguments.insert(arguments.end(), config.extra_arguments.begin(), config.extra_arguments.end());
+  return arguments;
+}
+
+// Runs between fork() and exec, so it calls only async-signal-safe functions.
+[[noreturn]] void execute_child(const char* program, char* const* arguments, const char* log_file,
+                                pid_t parent_id) {
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  const int log = open(log_file, O_WRONLY | O_CREAT | O_APPEND, 0600);
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_id && log >= 0 &&
+      dup2(log, STDOUT_FILENO) >= 0 && dup2(log, STDERR_FILENO) >= 0 &&
+      sigprocmask(SIG_SETMASK, &no_signals, nullptr) == 0) {
+    closefrom(STDERR_FILENO + 1);
+    // etcd reads settings from ETCD_* variables and would send peer traffic through HTTP_PROXY.
+    char* const environment[] = {nullptr};
+    execve(program, arguments, environment);
+  }
+  _exit(127);
+}
+
+}  // namespace
+
+absl::StatusOr<std::filesystem::path> find_etcd_program() {
+  const char* search_path = getenv("PATH");
+  const std::vector<std::string> directories =
+      absl::StrSplit(search_path != nullptr ? search_path : "/usr/bin", ':', absl::SkipEmpty());
+  for (const std::string& directory : directories) {
+    const auto program = std::filesystem::path(directory) / "etcd";
+    if (access(program.c_str(), X_OK) == 0) {
+      return program;
+    }
+  }
+  return absl::NotFoundError("the program etcd is not in PATH; install the package etcd-server");
+}
+
+absl::StatusOr<std::unique_ptr<EtcdProcess>> EtcdProcess::start_process(const EtcdConfig& config) {
+  const auto program = find_etcd_program();
+  if (!program.ok()) {
+    return program.status();
+  }
+  std::vector<std::string> arguments = build_arguments(config);
+  std::vector<char*> pointers;
+  pointers.reserve(arguments.size() + 1);
+  for (std::string& argument : arguments) {
+    pointers.push_back(argument.data());
+  }
+  pointers.push_back(nullptr);
+  const pid_t parent_id = getpid();
+  const pid_t process_id = fork();
+  if (process_id < 0) {
+    return absl::ErrnoToStatus(errno, "cannot start etcd");
+  }
+  if (process_id == 0) {
+    execute_child(program->c_str(), pointers.data(), config.log_file.c_str(), parent_id);
+  }
+  return std::make_unique<EtcdProcess>(process_id);
+}
+
+EtcdProcess::~EtcdProcess() {
+  send_signal(SIGKILL);
+  while (process_id_ != 0 && waitpid(process_id_, nullptr, 0) < 0 && errno == EINTR) {
+  }
+}
+
+bool EtcdProcess::is_running() {
+  if (process_id_ != 0 && waitpid(process_id_, nullptr, WNOHANG) != 0) {
+    process_id_ = 0;
+  }
+  return process_id_ != 0;
+}
+
+void EtcdProcess::send_signal(int signal_number) {
+  if (is_running()) {
+    kill(process_id_, signal_number);
+  }
+}
+
+}  // namespace zinnia::kv

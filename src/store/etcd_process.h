@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <sys/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "store/host_port.h"
+
+namespace zinnia::kv {
+
+struct EtcdConfig {
+  std::string name;
+  std::filesystem::path data_directory;
+  std::filesystem::path log_file;
+  HostPort client_listen;
+  HostPort peer_listen;
+  HostPort peer_address;
+  std::vector<std::string> extra_arguments;  // override the standard ones
+};
+
+absl::StatusOr<std::filesystem::path> find_etcd_program();
+
+// A child process that is killed on destruction, and when the thread that started it ends.
+class EtcdProcess {
+ public:
+  static absl::StatusOr<std::unique_ptr<EtcdProcess>> start_process(const EtcdConfig& config);
+
+  explicit EtcdProcess(pid_t process_id) : process_id_(process_id) {}
+  EtcdProcess(const EtcdProcess&) = delete;
+  EtcdProcess& operator=(const EtcdProcess&) = delete;
+  ~EtcdProcess();
+
+  bool is_running();
+  void send_signal(int signal_number);
+
+ private:
+  pid_t process_id_;  // zero once the process has been reaped
+};
+
+}  // namespace zinnia::kv

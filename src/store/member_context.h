@@ -1,0 +1,76 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "store/etcd_process.h"
+#include "store/http_client.h"
+#include "store/member_policy.h"
+#include "store/member_storage.h"
+#include "store/supervisor.h"
+#include "store/supervisor_server.h"
+
+namespace zinnia::kv {
+
+inline constexpr Duration kRequestTimeout = 1s;
+inline constexpr Duration kStartPollInterval = 20ms;
+
+// An etcd child process and its data directory.
+struct RunningMember {
+  std::filesystem::path directory;
+  std::unique_ptr<EtcdProcess> process;
+};
+
+// What all phases of a supervisor share. It answers the other supervisors during every wait. Only
+// get_status() and request_stop() may be called from other threads.
+class MemberContext {
+ public:
+  // `options` has numeric listen addresses and includes this member in `cluster`.
+  MemberContext(SupervisorOptions options, std::unique_ptr<MemberStorage> storage);
+  absl::Status start_server();
+
+  const SupervisorOptions& get_options() const { return options_; }
+  const ClusterMember& get_member(const std::string& name) const;
+  const MemberStorage& get_storage() const { return *storage_; }
+  boost::asio::io_context& get_io_context() { return io_context_; }
+  // Peers see each change at once.
+  MemberReport& get_report() { return report_; }
+
+  SupervisorStatus get_status() const;
+  // Logs the description if it changed.
+  void set_status(SupervisorStatus status);
+
+  void request_stop() { io_context_.stop(); }
+  bool is_stopped() const { return io_context_.stopped(); }
+  void wait_for(Duration duration) { io_context_.run_for(duration); }
+
+  ClusterView poll_peers();
+  absl::StatusOr<Json> call_etcd(std::string_view path, const Json& body,
+                                 Duration timeout = kRequestTimeout);
+  // Calls /v3/cluster/member/OPERATION on the etcd of `peer_name`, if that is a voter of this
+  // member's cluster. Members' client addresses need not be reachable from other machines.
+  absl::StatusOr<Json> call_membership(const std::string& peer_name, std::string_view operation,
+                                       const Json& body);
+
+  // The configuration of this member's etcd, with a new, empty data directory.
+  EtcdConfig create_etcd_config();
+  absl::Status get_exit_error() const;
+
+ private:
+  void handle_request(const std::string& path, const Json& body, JsonCallback callback);
+
+  SupervisorOptions options_;
+  std::unique_ptr<MemberStorage> storage_;
+  boost::asio::io_context io_context_;
+  HttpClient etcd_client_;
+  std::map<std::string, HttpClient> peer_clients_;
+  std::optional<SupervisorServer> server_;
+  MemberReport report_;
+  mutable std::mutex status_mutex_;
+  SupervisorStatus status_;
+};
+
+}  // namespace zinnia::kv

@@ -1,0 +1,122 @@
+#include "store/member_creation.h"
+
+#include <absl/random/random.h>
+#include <fmt/format.h>
+
+#include "store/blocking_calls.h"
+#include "store/etcd_client.h"
+
+namespace zinnia::kv {
+namespace {
+
+constexpr Duration kLoadTimeout = 60s;
+
+// Returns the response to a first linearizable read.
+absl::StatusOr<Json> wait_until_serving(MemberContext& context, const EtcdConfig& config,
+                                        EtcdProcess& process) {
+  HttpClient client(context.get_io_context(), config.client_listen);
+  while (!context.is_stopped() && process.is_running()) {
+    auto response = await_response(context.get_io_context(), client, kRangePath,
+                                   {{"key", encode_bytes(kGenerationKey)}}, kRequestTimeout);
+    if (response.ok()) {
+      return response;
+    }
+    context.wait_for(kStartPollInterval);
+  }
+  return context.get_exit_error();
+}
+
+// Moves the listen addresses to free loopback ports, where no client or peer expects a member.
+absl::Status assign_private_addresses(MemberContext& context, EtcdConfig& config) {
+  std::vector<Acceptor> reservations;
+  for (HostPort* address : {&config.client_listen, &config.peer_listen}) {
+    *address = {"127.0.0.1", 0};
+    auto acceptor = open_acceptor(context.get_io_context(), *address);
+    if (!acceptor.ok()) {
+      return acceptor.status();
+    }
+    address->port = acceptor->local_endpoint().port();
+    reservations.push_back(*std::move(acceptor));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status write_entries(MemberContext& context, const std::vector<Entry>& entries) {
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    Json writes = Json::array();
+    size_t byte_count = 0;
+    for (; entry != entries.end() && writes.size() < kMaxTransactionOperations; ++entry) {
+      byte_count += entry->key.size() + entry->value.size();
+      if (byte_count > kMaxTransactionBytes && !writes.empty()) {
+        break;
+      }
+      writes.push_back(encode_write({entry->key, entry->value}));
+    }
+    const auto response =
+        context.call_etcd(kTransactionPath, {{"success", std::move(writes)}}, kLoadTimeout);
+    if (!response.ok()) {
+      return response.status();
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context,
+                                                  const std::filesystem::path& directory) {
+  EtcdConfig config = context.create_etcd_config();
+  // The only voter cannot lose an election, so short timers just end its first one sooner.
+  config.extra_arguments = {"--force-new-cluster", "--heartbeat-interval=5",
+                            "--election-timeout=50"};
+  const uint64_t cluster_id = absl::Uniform<uint64_t>(absl::BitGen());
+  copy_for_export(directory, config.data_directory, cluster_id);
+  if (absl::Status status = assign_private_addresses(context, config); !status.ok()) {
+    return status;
+  }
+  const auto process = EtcdProcess::start_process(config);
+  if (!process.ok()) {
+    return process.status();
+  }
+  const auto response = wait_until_serving(context, config, **process);
+  if (!response.ok()) {
+    return response.status();
+  }
+  EtcdClient client(context.get_io_context(), {.endpoints = {config.client_listen}});
+  auto snapshot = await_result<Snapshot>(context.get_io_context(), [&](auto callback) {
+    client.read_pages("", {cluster_id, 0, get_header_revision(*response)}, callback);
+  });
+  if (!snapshot.ok()) {
+    return snapshot.status();
+  }
+  remove_reserved_entries(snapshot->entries);
+  return std::move(snapshot->entries);
+}
+
+absl::StatusOr<RunningMember> create_cluster(MemberContext& context,
+                                             const std::vector<Entry>& entries) {
+  MemberReport& report = context.get_report();
+  EtcdConfig config = context.create_etcd_config();
+  // The token makes the cluster ID unique, so members of earlier clusters are refused.
+  config.extra_arguments = {fmt::format("--initial-cluster-token={}", report.cluster.id)};
+  auto process = EtcdProcess::start_process(config);
+  if (!process.ok()) {
+    return process.status();
+  }
+  const auto response = wait_until_serving(context, config, **process);
+  if (!response.ok()) {
+    return response.status();
+  }
+  if (get_header_revision(*response) != 1 || !(*process)->is_running()) {
+    return absl::FailedPreconditionError(
+        fmt::format("another etcd answers on {}", format_host_port(config.client_listen)));
+  }
+  if (absl::Status status = write_entries(context, entries); !status.ok()) {
+    return status;
+  }
+  context.get_storage().mark_complete(config.data_directory, report.cluster);
+  report.member_id = get_member_id(*response);
+  return RunningMember{config.data_directory, *std::move(process)};
+}
+
+}  // namespace zinnia::kv

@@ -1,0 +1,208 @@
+#include "store/member_lifecycle.h"
+
+#include <absl/random/random.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "store/member_creation.h"
+#include "store/member_join.h"
+
+namespace zinnia::kv {
+namespace {
+
+using Action = Decision::Action;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kVoterPollInterval = 200ms;
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 2s;
+// How long a member defers to others that are joining, or a forced one to those still starting.
+constexpr Duration kDeferralTimeout = 2s;
+constexpr Duration kShutdownTimeout = 300ms;
+
+template <typename Unit>
+uint64_t get_unix_time() {
+  return std::chrono::system_clock::now().time_since_epoch() / Unit(1);
+}
+
+// Raft drops a membership change while another is pending, so members join in name order.
+bool has_prior_joiner(const ClusterView& view) {
+  return std::ranges::any_of(view.peers, [&](const MemberReport& peer) {
+    return peer.phase == MemberPhase::kJoining ||
+           (peer.phase == MemberPhase::kWaiting && peer.name < view.self.name);
+  });
+}
+
+class MemberLifecycle {
+ public:
+  MemberLifecycle(MemberContext& context, std::optional<Snapshot> backup)
+      : context_(context), report_(context.get_report()), backup_(std::move(backup)) {
+    if (backup_) {
+      report_.backup_id = fmt::format("{}.{}", backup_->generation, backup_->revision);
+    }
+  }
+
+  void run_attempts() {
+    while (!context_.is_stopped()) {
+      absl::Status status;
+      try {
+        status = run_attempt();
+      } catch (const std::exception& error) {
+        status = absl::InternalError(error.what());
+      }
+      // The state of the disk is unknown until the next attempt reads it, and a member that is
+      // not in kWaiting prevents a rebuild.
+      report_.phase = MemberPhase::kCreating;
+      report_.member_id = 0;
+      report_.has_quorum = false;
+      context_.set_status({.description = "retrying: " + std::string(status.message())});
+      context_.wait_for(retry_delay_);
+      retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+    }
+  }
+
+ private:
+  absl::Status run_attempt() {
+    const MemberStorage& storage = context_.get_storage();
+    storage.limit_log_size();
+    best_log_ = storage.find_best_log();
+    report_.stored_log = best_log_.log;
+    report_.cluster = {};
+    report_.attempt_id = absl::Uniform<uint64_t>(absl::BitGen());
+    report_.phase = MemberPhase::kWaiting;
+
+    auto member = start_member();
+    if (!member.ok()) {
+      return member.status();
+    }
+    report_.phase = MemberPhase::kVoting;
+    report_.force_token.clear();
+    report_.backup_id.clear();
+    backup_.reset();
+    has_voted_ = true;
+    retry_delay_ = kMinRetryDelay;
+    storage.delete_other_directories(member->directory);
+    absl::Status status = supervise_voter(*member->process);
+    if (context_.is_stopped()) {
+      stop_gracefully(*member->process);
+    }
+    return status;
+  }
+
+  absl::StatusOr<RunningMember> start_member() {
+    const auto start_time = Clock::now();
+    auto join_deadline = start_time + kDeferralTimeout;
+    for (; !context_.is_stopped(); context_.wait_for(kStartPollInterval)) {
+      if (!has_voted_ && Clock::now() > start_time + kDeferralTimeout) {
+        report_.force_token = context_.get_options().force_rebuild_token;
+      }
+      const ClusterView view = context_.poll_peers();
+      const Decision decision = decide_start(view, get_unix_time<std::chrono::seconds>());
+      context_.set_status({false, decision.description, list_unreachable_names(view)});
+      if (decision.action == Action::kCreate) {
+        return create_member(view, decision.cluster);
+      }
+      if (decision.action == Action::kWait) {
+        join_deadline = Clock::now() + kDeferralTimeout;
+      } else if (!has_prior_joiner(view) || Clock::now() > join_deadline) {
+        report_.phase = MemberPhase::kJoining;
+        report_.cluster = decision.cluster;
+        return join_cluster(context_, view, decision.sponsor_name);
+      }
+    }
+    return absl::CancelledError("the supervisor is stopping");
+  }
+
+  absl::StatusOr<RunningMember> create_member(const ClusterView& view,
+                                              const ClusterIdentity& cluster) {
+    report_.phase = MemberPhase::kCreating;
+    if (!is_creation_confirmed(view, context_.poll_peers())) {
+      return absl::AbortedError("another member changed its state");
+    }
+    report_.cluster = cluster;
+    report_.cluster.id = get_unix_time<std::chrono::microseconds>();
+    if (backup_) {
+      report_.cluster.generation = std::max(cluster.generation, backup_->generation + 1);
+      return create_cluster(context_, backup_->entries);
+    }
+    if (best_log_.log.is_empty()) {
+      return create_cluster(context_, {});
+    }
+    const auto entries = export_entries(context_, best_log_.directory);
+    if (!entries.ok()) {
+      return entries.status();
+    }
+    return create_cluster(context_, *entries);
+  }
+
+  std::vector<EtcdMember> list_members() {
+    const auto response = context_.call_etcd(kMemberListPath, Json::object());
+    return response.ok() ? decode_members(*response) : std::vector<EtcdMember>();
+  }
+
+  // Clients stay out until their writes reach as many disks as in a complete cluster.
+  bool open_to_clients() {
+    const size_t voter_count = std::ranges::count(list_members(), false, &EtcdMember::is_learner);
+    return voter_count >= report_.cluster.required_voter_count &&
+           context_
+               .call_etcd(kTransactionPath, encode_generation_creation(report_.cluster.generation))
+               .ok();
+  }
+
+  absl::Status supervise_voter(EtcdProcess& process) {
+    auto stall_start = Clock::now();
+    while (!context_.is_stopped() && process.is_running()) {
+      context_.get_storage().limit_log_size();
+      const auto read = context_.call_etcd(kRangePath, {{"key", encode_bytes(kGenerationKey)}});
+      report_.has_quorum = read.ok();
+      if (read.ok()) {
+        const bool is_open = read->contains("kvs") || open_to_clients();
+        context_.set_status(
+            {is_open, fmt::format("{} generation {}",
+                                  is_open ? "voting in" : "waiting for more voters to open",
+                                  report_.cluster.generation)});
+        stall_start = Clock::now();
+        context_.wait_for(is_open ? kVoterPollInterval : kStartPollInterval);
+        continue;
+      }
+      const std::vector<EtcdMember> members = list_members();
+      const ClusterView view = context_.poll_peers();
+      if (!is_cluster_stalled(view)) {
+        stall_start = Clock::now();
+      }
+      if (should_stop_voter(view, members, Clock::now() - stall_start)) {
+        return absl::UnavailableError("the quorum cannot return, so this member stopped");
+      }
+      context_.set_status({true, describe_missing_quorum(view), list_unreachable_names(view)});
+      context_.wait_for(kStartPollInterval);
+    }
+    return context_.get_exit_error();
+  }
+
+  // On SIGTERM a leader hands its role over, which spares the others an election timeout.
+  static void stop_gracefully(EtcdProcess& process) {
+    process.send_signal(SIGTERM);
+    const auto deadline = Clock::now() + kShutdownTimeout;
+    while (process.is_running() && Clock::now() < deadline) {
+      std::this_thread::sleep_for(5ms);
+    }
+  }
+
+  MemberContext& context_;
+  MemberReport& report_;
+  std::optional<Snapshot> backup_;
+  MemberStorage::BestLog best_log_;
+  Duration retry_delay_ = kMinRetryDelay;
+  bool has_voted_ = false;
+};
+
+}  // namespace
+
+void run_lifecycle(MemberContext& context, std::optional<Snapshot> backup) {
+  MemberLifecycle(context, std::move(backup)).run_attempts();
+}
+
+}  // namespace zinnia::kv

@@ -1,0 +1,169 @@
+#include "store/member_policy.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace zinnia::kv {
+namespace {
+
+using Action = Decision::Action;
+
+// Ten times the longest election timeout.
+constexpr Duration kMaxStallDuration = 10s;
+
+Decision decide_to_wait(std::string description) { return {Action::kWait, std::move(description)}; }
+
+std::string describe_force(const std::vector<std::string>& names, uint64_t cluster_id) {
+  return fmt::format(
+      "waiting for {}; if they are lost for good, restart one replica with "
+      "--store-force-rebuild {}, which discards the writes that only they hold",
+      fmt::join(names, ", "), cluster_id);
+}
+
+bool is_forced(const std::vector<MemberReport>& reports, uint64_t cluster_id) {
+  return cluster_id != 0 && std::ranges::any_of(reports, [&](const MemberReport& report) {
+           return report.force_token == std::to_string(cluster_id);
+         });
+}
+
+// Decides when no reachable member has a quorum. `reports` includes this member's own.
+Decision decide_creation(const ClusterView& view, std::vector<MemberReport> reports,
+                         uint64_t unix_time_s) {
+  std::ranges::sort(reports, {}, &MemberReport::name);
+  // max_element() returns the first maximum, so all members agree on the creator.
+  const MemberReport& creator = *std::ranges::max_element(reports, {}, [](const auto& report) {
+    return std::pair(report.stored_log, !report.backup_id.empty());
+  });
+  const StoredLog& log = creator.stored_log;
+  for (const MemberReport& report : reports) {
+    if (report.phase != MemberPhase::kWaiting) {
+      return decide_to_wait(fmt::format("waiting for {} to reach a quorum or stop", report.name));
+    }
+  }
+  for (const MemberReport& report : reports) {
+    if (!report.backup_id.empty() && !log.is_empty()) {
+      return decide_to_wait(fmt::format(
+          "{} has --store-restore, but the data directory of {} is not empty; empty it, or remove "
+          "the flag",
+          report.name, creator.name));
+    }
+  }
+  const std::vector<std::string> missing_names = list_unreachable_names(view);
+  if (!missing_names.empty() && !is_forced(reports, log.cluster.id)) {
+    return decide_to_wait(
+        log.is_empty() ? fmt::format("waiting for {}: creating the store needs every replica",
+                                     fmt::join(missing_names, ", "))
+                       : describe_force(missing_names, log.cluster.id));
+  }
+  if (creator.name != view.self.name) {
+    return decide_to_wait(fmt::format("waiting for {} to create the store", creator.name));
+  }
+  ClusterIdentity cluster{
+      .generation = log.is_empty() ? 0 : log.cluster.generation + 1,
+      .required_voter_count = std::min(reports.size(), view.self.member_names.size() / 2 + 1),
+      .backup_id = creator.backup_id};
+  if (!missing_names.empty() || !cluster.backup_id.empty()) {
+    cluster.generation = std::max(cluster.generation, unix_time_s);
+  }
+  if (log.is_empty()) {
+    return {Action::kCreate,
+            cluster.backup_id.empty() ? "creating the store" : "restoring the store from a backup",
+            "", cluster};
+  }
+  return {Action::kCreate,
+          fmt::format("rebuilding the store from generation {}, term {}, index {}",
+                      log.cluster.generation, log.position.term, log.position.index),
+          "", cluster};
+}
+
+}  // namespace
+
+std::vector<std::string> list_unreachable_names(const ClusterView& view) {
+  std::vector<std::string> names = view.self.member_names;
+  std::erase(names, view.self.name);
+  for (const MemberReport& peer : view.peers) {
+    std::erase(names, peer.name);
+  }
+  return names;
+}
+
+Decision decide_start(const ClusterView& view, uint64_t unix_time_s) {
+  const MemberReport* sponsor = nullptr;
+  for (const MemberReport& peer : view.peers) {
+    if (peer.member_names != view.self.member_names) {
+      return decide_to_wait(fmt::format("--cluster differs: {} has {}, this replica has {}",
+                                        peer.name, fmt::join(peer.member_names, ","),
+                                        fmt::join(view.self.member_names, ",")));
+    }
+    if (peer.has_quorum && (sponsor == nullptr || sponsor->cluster < peer.cluster)) {
+      sponsor = &peer;
+    }
+  }
+  if (sponsor == nullptr) {
+    std::vector<MemberReport> reports = view.peers;
+    reports.push_back(view.self);
+    return decide_creation(view, std::move(reports), unix_time_s);
+  }
+  // Joining deletes this member's data.
+  if (sponsor->cluster.generation < view.self.stored_log.cluster.generation) {
+    return decide_to_wait(fmt::format(
+        "{} runs store generation {}, but this replica holds generation {}; stop the "
+        "other replicas to rebuild from it, or empty its data directory",
+        sponsor->name, sponsor->cluster.generation, view.self.stored_log.cluster.generation));
+  }
+  if (!view.self.backup_id.empty() && view.self.backup_id != sponsor->cluster.backup_id) {
+    return decide_to_wait(
+        fmt::format("--store-restore needs all replicas stopped and empty, but {} runs a store",
+                    sponsor->name));
+  }
+  return {Action::kJoin, fmt::format("joining the store as a learner through {}", sponsor->name),
+          sponsor->name, sponsor->cluster};
+}
+
+bool is_creation_confirmed(const ClusterView& before, const ClusterView& after) {
+  return std::ranges::equal(before.peers, after.peers, [](const auto& first, const auto& second) {
+    return second.phase == MemberPhase::kWaiting && first.attempt_id == second.attempt_id;
+  });
+}
+
+bool is_cluster_stalled(const ClusterView& view) {
+  return list_unreachable_names(view).empty() &&
+         std::ranges::none_of(view.peers, &MemberReport::has_quorum) &&
+         std::ranges::any_of(view.peers,
+                             [](const auto& peer) { return peer.phase != MemberPhase::kVoting; });
+}
+
+bool should_stop_voter(const ClusterView& view, const std::vector<EtcdMember>& members,
+                       Duration stall_duration) {
+  for (const MemberReport& peer : view.peers) {
+    if (peer.has_quorum) {
+      return view.self.cluster < peer.cluster;
+    }
+  }
+  size_t voter_count = 0;
+  size_t stopped_count = 0;
+  for (const EtcdMember& member : members) {
+    if (member.is_learner) {
+      continue;
+    }
+    ++voter_count;
+    // A supervisor never starts an identity twice, so a voter that it does not run is gone.
+    stopped_count += std::ranges::count_if(view.peers, [&](const MemberReport& peer) {
+      return peer.name == member.name && peer.member_id != member.id;
+    });
+  }
+  const bool is_quorum_gone = voter_count > 0 && voter_count - stopped_count <= voter_count / 2;
+  return is_quorum_gone || is_forced(view.peers, view.self.cluster.id) ||
+         stall_duration > kMaxStallDuration;
+}
+
+std::string describe_missing_quorum(const ClusterView& view) {
+  const std::vector<std::string> names = list_unreachable_names(view);
+  if (names.empty() || std::ranges::any_of(view.peers, &MemberReport::has_quorum)) {
+    return "no quorum: waiting for a leader";
+  }
+  return "no quorum: " + describe_force(names, view.self.cluster.id);
+}
+
+}  // namespace zinnia::kv

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "store/store.h"
+#include "store/write_ahead_log.h"
+
+// What supervisors tell each other, and store next to etcd's data.
+namespace zinnia::kv {
+
+// One etcd cluster. First boot, rebuild and restore each create one.
+struct ClusterIdentity {
+  Generation generation = 0;
+  // The creation time in microseconds; zero for no cluster. It is also the token for a forced
+  // rebuild, and orders clusters of one generation, of which only the last was opened to clients.
+  uint64_t id = 0;
+  // The generation key, which opens the cluster to clients, is written at this number of voters.
+  size_t required_voter_count = 0;
+  // Names the backup that the cluster was restored from, if any.
+  std::string backup_id;
+
+  auto operator<=>(const ClusterIdentity&) const = default;
+};
+
+struct StoredLog {
+  ClusterIdentity cluster;
+  LogPosition position;
+
+  bool is_empty() const { return cluster.id == 0; }
+  auto operator<=>(const StoredLog&) const = default;
+};
+
+enum class MemberPhase {
+  kWaiting,   // no etcd runs, and none will under this `attempt_id`
+  kCreating,  // about to create a cluster, or loading its contents
+  kJoining,   // being added to `cluster`, or a learner in it
+  kVoting,    // a voter of `cluster`
+};
+
+struct MemberReport {
+  std::string name;
+  std::vector<std::string> member_names;  // sorted; must be equal on all members
+  MemberPhase phase = MemberPhase::kWaiting;
+  // Random, and replaced each time that the member returns to kWaiting.
+  uint64_t attempt_id = 0;
+  StoredLog stored_log;  // as read at the start of the attempt
+  ClusterIdentity cluster;
+  uint64_t member_id = 0;  // of the running etcd
+  bool has_quorum = false;
+  std::string force_token;
+  std::string backup_id;  // not empty: the member was started to restore that backup
+};
+
+// Both decoders return nullopt for malformed input and for other format versions.
+nlohmann::json encode_identity(const ClusterIdentity& identity);
+std::optional<ClusterIdentity> decode_identity(const nlohmann::json& json);
+nlohmann::json encode_report(const MemberReport& report);
+std::optional<MemberReport> decode_report(const nlohmann::json& json);
+
+}  // namespace zinnia::kv

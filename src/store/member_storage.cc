@@ -1,0 +1,133 @@
+#include "store/member_storage.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <vector>
+
+namespace zinnia::kv {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kDirectoryPrefix[] = "member-";
+constexpr char kIdentityFile[] = "cluster.json";
+constexpr uintmax_t kMaxLogSize = 16 << 20;
+
+void sync_path(const fs::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const int error = descriptor >= 0 && fsync(descriptor) == 0 ? 0 : errno;
+  close(descriptor);
+  if (error != 0) {
+    throw fs::filesystem_error("cannot sync", path, {error, std::generic_category()});
+  }
+}
+
+std::vector<fs::path> list_member_directories(const fs::path& root) {
+  std::vector<fs::path> directories;
+  for (const fs::directory_entry& entry : fs::directory_iterator(root)) {
+    if (entry.path().filename().string().starts_with(kDirectoryPrefix)) {
+      directories.push_back(entry.path());
+    }
+  }
+  return directories;
+}
+
+// The mark goes first, so that a crash cannot leave a marked directory with a partial log.
+void delete_directory(const fs::path& directory) {
+  fs::remove(directory / kIdentityFile);
+  fs::remove_all(directory);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<MemberStorage>> MemberStorage::open_storage(
+    const fs::path& data_directory) {
+  const fs::path root = data_directory / "store";
+  std::error_code error;
+  fs::create_directories(root, error);
+  const int descriptor = error ? -1 : open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) {
+    return absl::ErrnoToStatus(error ? error.value() : errno, "cannot open " + root.string());
+  }
+  auto storage = std::make_unique<MemberStorage>(root, descriptor);
+  if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("the data directory {} is in use by another process", data_directory.string()));
+  }
+  return storage;
+}
+
+MemberStorage::~MemberStorage() {
+  // A child between fork() and exec shares the lock, so close() alone might not release it.
+  flock(descriptor_, LOCK_UN);
+  close(descriptor_);
+}
+
+void MemberStorage::limit_log_size() const {
+  std::error_code error;
+  if (fs::file_size(get_log_file(), error) > kMaxLogSize && !error) {
+    fs::copy_file(get_log_file(), root_ / "etcd.log.1", fs::copy_options::overwrite_existing,
+                  error);
+    fs::resize_file(get_log_file(), 0, error);
+  }
+}
+
+MemberStorage::BestLog MemberStorage::find_best_log() const {
+  BestLog best;
+  for (const fs::path& directory : list_member_directories(root_)) {
+    const fs::path identity_file = directory / kIdentityFile;
+    if (!fs::exists(identity_file)) {
+      delete_directory(directory);
+      continue;
+    }
+    const auto cluster = decode_identity(
+        nlohmann::json::parse(std::ifstream(identity_file), nullptr, /*allow_exceptions=*/false));
+    if (!cluster) {
+      throw std::runtime_error(fmt::format(
+          "{} is unreadable, corrupted or of another format version", identity_file.string()));
+    }
+    const StoredLog log{*cluster, read_log_position(directory)};
+    if (best.log < log) {
+      best = {log, directory};
+    }
+  }
+  return best;
+}
+
+fs::path MemberStorage::create_member_directory() const {
+  std::string path = root_ / fmt::format("{}XXXXXX", kDirectoryPrefix);
+  if (mkdtemp(path.data()) == nullptr) {
+    throw fs::filesystem_error("cannot create a directory", root_,
+                               {errno, std::generic_category()});
+  }
+  return path;
+}
+
+void MemberStorage::mark_complete(const fs::path& directory, const ClusterIdentity& cluster) const {
+  const fs::path temporary_file = directory / "cluster.tmp";
+  std::ofstream output(temporary_file);
+  output << encode_identity(cluster) << '\n';
+  output.close();
+  if (!output) {
+    throw fs::filesystem_error("cannot write", temporary_file, {errno, std::generic_category()});
+  }
+  sync_path(temporary_file);
+  fs::rename(temporary_file, directory / kIdentityFile);
+  for (const fs::path& path : {directory, root_, root_ / ".."}) {
+    sync_path(path);
+  }
+}
+
+void MemberStorage::delete_other_directories(const fs::path& directory) const {
+  for (const fs::path& other : list_member_directories(root_)) {
+    if (other != directory) {
+      delete_directory(other);
+    }
+  }
+}
+
+}  // namespace zinnia::kv

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+#include <memory>
+
+#include "store/member_report.h"
+
+namespace zinnia::kv {
+
+// The directory DATA_DIRECTORY/store, with one etcd data directory for each identity that the
+// member has had. A directory counts only once it is marked complete, and is deleted only when a
+// later one has become a voter's. I/O errors throw, except in open_storage().
+class MemberStorage {
+ public:
+  struct BestLog {
+    StoredLog log;
+    std::filesystem::path directory;
+  };
+
+  // Creates and locks the directory.
+  static absl::StatusOr<std::unique_ptr<MemberStorage>> open_storage(
+      const std::filesystem::path& data_directory);
+
+  MemberStorage(std::filesystem::path root, int descriptor)
+      : root_(std::move(root)), descriptor_(descriptor) {}
+  MemberStorage(const MemberStorage&) = delete;
+  MemberStorage& operator=(const MemberStorage&) = delete;
+  ~MemberStorage();
+
+  std::filesystem::path get_log_file() const { return root_ / "etcd.log"; }
+  void limit_log_size() const;
+
+  // Returns the highest log. Deletes directories that were never marked complete.
+  BestLog find_best_log() const;
+  std::filesystem::path create_member_directory() const;
+  // Records durably that `directory` holds at least the initial contents of `cluster`.
+  void mark_complete(const std::filesystem::path& directory, const ClusterIdentity& cluster) const;
+  void delete_other_directories(const std::filesystem::path& directory) const;
+
+ private:
+  std::filesystem::path root_;
+  int descriptor_;
+};
+
+}  // namespace zinnia::kv

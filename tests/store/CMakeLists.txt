@@ -1,0 +1,1 @@
+zinnia_add_test(store system zinnia_store)
