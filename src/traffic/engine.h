@@ -47,6 +47,8 @@ struct Progress {
   uint64_t probes_delivered = 0;
   // Paths whose server has not sent all its probes yet.
   uint64_t probing_paths = 0;
+
+  bool operator==(const Progress&) const = default;
 };
 
 struct FlowTotals {

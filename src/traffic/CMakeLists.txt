@@ -1,0 +1,1 @@
+zinnia_add_library(traffic zinnia_base Threads::Threads)

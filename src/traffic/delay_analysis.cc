@@ -1,0 +1,262 @@
+#include "traffic/delay_analysis.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "traffic/delay_recorder.h"
+#include "traffic/frame.h"
+#include "traffic/sequence.h"
+
+namespace zinnia::traffic {
+namespace {
+
+double convert_to_us(uint32_t ticks) {
+  return std::chrono::duration<double, std::micro>(ticks * kTick).count();
+}
+
+uint32_t subtract_saturating(uint32_t value, uint32_t amount) {
+  return value - std::min(value, amount);
+}
+
+class Histogram {
+ public:
+  void add_delay(uint32_t ticks, uint64_t count) {
+    counts_[get_delay_bin(ticks)] += count;
+    total_ += count;
+  }
+  uint64_t get_total() const { return total_; }
+
+  // In ticks. Zero if the histogram is empty.
+  uint32_t get_percentile(double fraction) const {
+    const auto rank = static_cast<uint64_t>(std::ceil(fraction * static_cast<double>(total_)));
+    uint32_t bin = 0;
+    for (uint64_t count = counts_[0]; count < rank; count += counts_[bin]) {
+      ++bin;
+    }
+    return get_bin_maximum(bin);
+  }
+
+ private:
+  std::array<uint64_t, kBinCount> counts_{};
+  uint64_t total_ = 0;
+};
+
+bool overlaps_window(const Window& window, Time begin, Duration length) {
+  return begin < window.end && window.begin < begin + length;
+}
+
+// Calls visit(interval start, ticks, count) for every histogram entry.
+template <typename Visit>
+void visit_bins(const proto::DelayRecord& record, Visit visit) {
+  for (int index = 0; index < record.histogram_bins_size(); ++index) {
+    visit(record.histogram_intervals(index) * kHistogramInterval,
+          get_bin_maximum(record.histogram_bins(index)), record.histogram_counts(index));
+  }
+}
+
+// Calls visit(millisecond start, ticks) for every maximum.
+template <typename Visit>
+void visit_maxima(const proto::DelayRecord& record, Visit visit) {
+  for (int index = 0; index < record.maximum_delays_size(); ++index) {
+    visit(Time(record.maximum_milliseconds(index) * 1ms), record.maximum_delays(index));
+  }
+}
+
+// The larger of the medians before and after `window`, from intervals that lie wholly outside it.
+// A stream too slow to have a packet in either uses the median of its whole run.
+uint32_t compute_baseline(const proto::DelayRecord& record, const Window& window, Duration length) {
+  Histogram before;
+  Histogram after;
+  Histogram all;
+  visit_bins(record, [&](Time time, uint32_t ticks, uint64_t count) {
+    all.add_delay(ticks, count);
+    if (time + kHistogramInterval <= window.begin && time >= window.begin - length) {
+      before.add_delay(ticks, count);
+    } else if (time >= window.end && time - window.end < length) {
+      after.add_delay(ticks, count);
+    }
+  });
+  return before.get_total() + after.get_total() == 0
+             ? all.get_percentile(0.5)
+             : std::max(before.get_percentile(0.5), after.get_percentile(0.5));
+}
+
+// Histograms of excess delay, one for each second of a window.
+class SecondHistograms {
+ public:
+  explicit SecondHistograms(Time begin) : begin_(begin - begin % kHistogramInterval) {}
+
+  void add_delay(Time time, uint32_t ticks, uint64_t count) {
+    seconds_[(time - begin_) / 1s].add_delay(ticks, count);
+  }
+
+  std::optional<double> get_worst_p99_us() const {
+    std::optional<double> worst;
+    for (const auto& [second, histogram] : seconds_) {
+      worst = std::max(worst.value_or(0), convert_to_us(histogram.get_percentile(0.99)));
+    }
+    return worst;
+  }
+
+ private:
+  Time begin_;
+  std::map<int64_t, Histogram> seconds_;
+};
+
+struct DelayAccumulator {
+  DelaySummary summarize_delays() const {
+    // A bin's upper bound can exceed the exact maximum.
+    const auto get_percentile_us = [&](double fraction) {
+      return convert_to_us(std::min(max_ticks, histogram.get_percentile(fraction)));
+    };
+    return {histogram.get_total(), get_percentile_us(0.5), get_percentile_us(0.99),
+            convert_to_us(max_ticks)};
+  }
+
+  Histogram histogram;
+  uint32_t max_ticks = 0;
+};
+
+// Adds each delay to the accumulator that select(tenant, interval start) returns, unless null.
+template <typename Select>
+void accumulate_delays(const proto::TrafficResults& results, Select select) {
+  for (const proto::ReceiverRecord& receiver : results.receivers()) {
+    const uint32_t tenant = receiver.stream().tenant();
+    visit_bins(receiver.delays(), [&](Time time, uint32_t ticks, uint64_t count) {
+      if (DelayAccumulator* accumulator = select(tenant, time)) {
+        accumulator->histogram.add_delay(ticks, count);
+      }
+    });
+    visit_maxima(receiver.delays(), [&](Time time, uint32_t ticks) {
+      if (DelayAccumulator* accumulator = select(tenant, time - time % kHistogramInterval)) {
+        accumulator->max_ticks = std::max(accumulator->max_ticks, ticks);
+      }
+    });
+  }
+}
+
+Duration compute_stream_outage(const proto::SenderRecord& sender, const proto::DelayRecord& delays,
+                               const Window& window) {
+  // Maps a millisecond of send time to the largest delay in it.
+  std::map<Time, Duration> maxima;
+  visit_maxima(delays, [&](Time time, uint32_t ticks) {
+    if (time + 1ms > window.begin) {
+      maxima[time] = std::max(maxima[time], ticks * kTick);
+    }
+  });
+  const Duration baseline = compute_baseline(delays, window, 500ms) * kTick;
+  Duration outage{};
+  for (const uint32_t interval : sender.run_intervals()) {
+    const Time time = std::chrono::floor<std::chrono::milliseconds>(interval * kRunInterval);
+    if (overlaps_window(window, time, 1ms)) {
+      const auto next = maxima.lower_bound(time);
+      const Time arrival = next == maxima.end() ? window.end : next->first + next->second;
+      outage = std::max(outage, arrival - time - baseline);
+    }
+  }
+  return outage;
+}
+
+}  // namespace
+
+std::optional<ExcessDelay> compute_excess_delay(const proto::TrafficResults& results,
+                                                const Window& window, Duration baseline) {
+  std::optional<uint32_t> max_ticks;
+  SecondHistograms concerned(window.begin);
+  SecondHistograms bystanders(window.begin);
+  for (const proto::ReceiverRecord& receiver : results.receivers()) {
+    const uint32_t median = compute_baseline(receiver.delays(), window, baseline);
+    const bool is_concerned = window.has_tenant(receiver.stream().tenant());
+    visit_bins(receiver.delays(), [&](Time time, uint32_t ticks, uint64_t count) {
+      if (overlaps_window(window, time, kHistogramInterval)) {
+        (is_concerned ? concerned : bystanders)
+            .add_delay(time, subtract_saturating(ticks, median), count);
+      }
+    });
+    if (is_concerned) {
+      visit_maxima(receiver.delays(), [&](Time time, uint32_t ticks) {
+        if (overlaps_window(window, time, 1ms)) {
+          max_ticks = std::max(max_ticks.value_or(0), subtract_saturating(ticks, median));
+        }
+      });
+    }
+  }
+  if (!max_ticks) {
+    return std::nullopt;
+  }
+  return ExcessDelay{convert_to_us(*max_ticks), concerned.get_worst_p99_us().value_or(0),
+                     bystanders.get_worst_p99_us()};
+}
+
+std::optional<ExcessSummary> summarize_excess_delay(const proto::TrafficResults& results,
+                                                    const std::vector<Window>& windows) {
+  ExcessSummary summary;
+  std::vector<double> maxima;
+  for (const Window& window : windows) {
+    if (const std::optional<ExcessDelay> excess = compute_excess_delay(results, window)) {
+      maxima.push_back(excess->max_us);
+      summary.worst_second_p99_us =
+          std::max(summary.worst_second_p99_us, excess->worst_second_p99_us);
+      summary.bystander_worst_second_p99_us =
+          std::max(summary.bystander_worst_second_p99_us, excess->bystander_worst_second_p99_us);
+    }
+  }
+  if (maxima.empty()) {
+    return std::nullopt;
+  }
+  std::ranges::sort(maxima);
+  summary.max_median_us = (maxima[(maxima.size() - 1) / 2] + maxima[maxima.size() / 2]) / 2;
+  summary.max_us = maxima.back();
+  return summary;
+}
+
+DelaySummary summarize_delay(const proto::TrafficResults& results,
+                             const std::vector<Window>& windows) {
+  DelayAccumulator accumulator;
+  accumulate_delays(results, [&](uint32_t tenant, Time time) {
+    const Time middle = time + kHistogramInterval / 2;
+    const bool is_selected = std::ranges::any_of(windows, [&](const Window& window) {
+      return window.begin <= middle && middle < window.end && window.has_tenant(tenant);
+    });
+    return is_selected ? &accumulator : nullptr;
+  });
+  return accumulator.summarize_delays();
+}
+
+Duration compute_outage(const proto::TrafficResults& results, const Window& window) {
+  Duration outage{};
+  for (const proto::SenderRecord& sender : results.senders()) {
+    const proto::StreamId& id = sender.stream();
+    if (!window.has_tenant(id.tenant())) {
+      continue;
+    }
+    for (const proto::ReceiverRecord& receiver : results.receivers()) {
+      if (receiver.stream().tenant() == id.tenant() && receiver.stream().path() == id.path() &&
+          receiver.stream().reverse() == id.reverse()) {
+        outage = std::max(outage, compute_stream_outage(sender, receiver.delays(), window));
+      }
+    }
+  }
+  return outage;
+}
+
+std::vector<DelayPoint> compute_delay_series(const proto::TrafficResults& results,
+                                             const Window& window, Duration step) {
+  step = std::max<int64_t>(1, (step + kHistogramInterval - 1ns) / kHistogramInterval) *
+         kHistogramInterval;
+  std::map<Time, DelayAccumulator> accumulators;
+  accumulate_delays(results, [&](uint32_t tenant, Time time) {
+    return overlaps_window(window, time, kHistogramInterval) && window.has_tenant(tenant)
+               ? &accumulators[time - time % step]
+               : nullptr;
+  });
+  std::vector<DelayPoint> points;
+  points.reserve(accumulators.size());
+  for (const auto& [time, accumulator] : accumulators) {
+    points.push_back({time, accumulator.summarize_delays()});
+  }
+  return points;
+}
+
+}  // namespace zinnia::traffic

@@ -1,0 +1,319 @@
+#include "traffic/peer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace zinnia::traffic {
+namespace {
+
+constexpr int kMaxSendBatch = 512;
+
+bool is_after(uint32_t first, uint32_t second) { return static_cast<int32_t>(first - second) > 0; }
+
+}  // namespace
+
+Peer::Peer(PathPlan plan, bool is_server, uint64_t seed, Connection& connection)
+    : plan_(std::move(plan)),
+      is_server_(is_server),
+      connection_(connection),
+      random_(mix_bits(seed) +
+              (uint64_t{plan_.get_tenant()} << 32 | plan_.get_path() << 1 | (is_server ? 1 : 0))),
+      flow_sampler_(plan_.get_profile()),
+      size_sampler_(plan_.get_profile()),
+      flows_(plan_.get_slot_count()) {
+  for (size_t count = 0; count < kPrefetchDistance && plan_.get_persistent_count() > 0; ++count) {
+    draw_persistent_flow();
+  }
+  proto::StreamId stream;
+  stream.set_tenant(plan_.get_tenant());
+  stream.set_path(plan_.get_path());
+  stream.set_reverse(is_server);
+  *sender_.mutable_stream() = stream;
+  stream.set_reverse(!is_server);
+  *receiver_.mutable_stream() = stream;
+}
+
+void Peer::start_traffic(Time now) {
+  traffic_start_ = now;
+  for (const Schedule schedule : {kDenied, kNewFlow, kKeepalive}) {
+    pacers_[schedule].start_schedule(now, get_rate(schedule), random_.draw_fraction());
+  }
+  set_rate_factor(now, rate_factor_);
+}
+
+void Peer::set_rate_factor(Time now, double factor) {
+  rate_factor_ = factor;
+  if (traffic_start_) {
+    // Packets that are overdue stay in the schedule.
+    pacers_[kData].start_schedule(std::min(now, pacers_[kData].get_next_time()),
+                                  get_rate(kData) * factor, random_.draw_fraction(),
+                                  &plan_.get_profile(), *traffic_start_);
+  }
+}
+
+void Peer::stop_traffic(Time now) {
+  traffic_start_.reset();
+  send_due_packets(now);
+  for (const Schedule schedule : {kData, kDenied, kNewFlow, kKeepalive}) {
+    Pacer& pacer = pacers_[schedule];
+    for (; pacer.get_next_time() <= now; pacer.advance_schedule()) {
+      sender_.set_scheduled(sender_.scheduled() + 1);
+    }
+    pacer.stop_schedule();
+  }
+}
+
+Time Peer::get_next_send_time() const {
+  return std::ranges::min_element(pacers_, {}, &Pacer::get_next_time)->get_next_time();
+}
+
+void Peer::send_due_packets(Time now) {
+  for (int count = 0; count < kMaxSendBatch; ++count) {
+    const auto pacer = std::ranges::min_element(pacers_, {}, &Pacer::get_next_time);
+    const Time time = pacer->get_next_time();
+    if (time > now) {
+      return;
+    }
+    pacer->advance_schedule();
+    const auto schedule = static_cast<Schedule>(pacer - pacers_.begin());
+    const bool was_sent = send_scheduled(schedule, time);
+    if (schedule != kSweep) {
+      sender_.set_scheduled(sender_.scheduled() + 1);
+      sender_.set_scheduled_sent(sender_.scheduled_sent() + (was_sent ? 1 : 0));
+    }
+  }
+}
+
+uint32_t Peer::get_initial_tcp_sequence(uint32_t flow, bool is_server) const {
+  return mix_bits(uint64_t{plan_.get_tenant()} << 32 | flow << 1 | (is_server ? 1 : 0));
+}
+
+FlowState& Peer::reset_flow(uint32_t flow) {
+  return flows_[plan_.get_slot(flow)] = {
+             .flow = flow,
+             .tcp_send_next = get_initial_tcp_sequence(flow, is_server_),
+             .phase = FlowPhase::kOpening};
+}
+
+FlowState* Peer::find_flow(uint32_t flow) {
+  FlowState& state = flows_[plan_.get_slot(flow)];
+  return state.flow == flow && state.phase != FlowPhase::kUnused ? &state : nullptr;
+}
+
+uint32_t Peer::draw_persistent_flow() {
+  const uint32_t flow = flow_sampler_.draw_flow(random_);
+  prefetch_flow(flow);
+  return std::exchange(drawn_flows_[drawn_index_++ % kPrefetchDistance], flow);
+}
+
+bool Peer::send_if_established(uint32_t flow, PacketKind kind, uint32_t size, Time time) {
+  FlowState* state = find_flow(flow);
+  if (state == nullptr || state->phase != FlowPhase::kEstablished) {
+    return false;
+  }
+  // Both numbers stay equal on flows other than TCP. Data leaves room for control segments.
+  constexpr uint32_t kReservedWindow = 1024;
+  if (size > 0 && state->tcp_send_limit != state->tcp_send_next &&
+      is_after(state->tcp_send_next + size + kReservedWindow, state->tcp_send_limit)) {
+    return false;
+  }
+  send_packet(*state, kind, kTcpAck, time, size);
+  return true;
+}
+
+uint8_t* Peer::queue_frame(Packet& packet, uint32_t flow, Time time) {
+  uint8_t* frame = connection_.append_frame(packet.frame_size);
+  if (frame == nullptr) {
+    sender_.set_dropped(sender_.dropped() + 1);
+    return nullptr;
+  }
+  Tag& tag = packet.tag;
+  if (tag.kind == PacketKind::kProbe) {
+    sender_.set_probes_sent(sender_.probes_sent() + 1);
+  } else if (tag.kind == PacketKind::kDenied) {
+    sender_.set_denied_sent(sender_.denied_sent() + 1);
+  } else {
+    tag.sequence = send_log_.assign_sequence(time) % (1U << kSequenceBits);
+  }
+  tag.tenant = plan_.get_tenant();
+  tag.flow = plan_.get_tag_flow(flow);
+  tag.time = static_cast<uint64_t>(time / kTick) % (1U << kTimeBits);
+  packet.is_reverse = is_server_;
+  build_frame(packet, frame);
+  return frame;
+}
+
+void Peer::send_packet(FlowState& state, PacketKind kind, uint8_t tcp_flags, Time time,
+                       uint32_t size) {
+  Packet packet = {.tag = {.kind = kind},
+                   .tuple = get_tuple(state.flow),
+                   .tcp_flags = tcp_flags,
+                   .tcp_sequence = state.tcp_send_next,
+                   .tcp_acknowledgment = state.tcp_receive_next};
+  packet.set_frame_size(size);
+  if (queue_frame(packet, state.flow, time) == nullptr) {
+    return;
+  }
+  ++state.sent_packets;
+  state.sent_bytes += packet.frame_size;
+  if (packet.tuple.protocol == Protocol::kTcp) {
+    state.tcp_send_next += packet.get_tcp_length();
+    state.has_sent_scaled_window = (tcp_flags & kTcpSyn) == 0;
+  } else {
+    state.tcp_send_limit = state.tcp_send_next;
+  }
+}
+
+uint8_t* Peer::send_denied_packet(Protocol protocol, uint8_t tcp_flags, Time time) {
+  Packet packet = {.tag = {.kind = PacketKind::kDenied},
+                   .tuple = plan_.make_tuple(random_.draw_below(UINT16_MAX)),
+                   .tcp_flags = tcp_flags,
+                   .tcp_sequence = random_.draw_bits()};
+  packet.tuple.protocol = protocol;
+  packet.tuple.is_ipv6 = false;
+  // No flow uses these ports.
+  packet.tuple.client_port = is_server_ ? 22 : 1023;
+  packet.tuple.server_port = plan_.get_profile().server_port();
+  packet.set_frame_size(0);
+  return queue_frame(packet, 0, time);
+}
+
+void Peer::receive_packet(FrameStatus status, const Packet& packet, uint32_t flow, Time now) {
+  const bool is_readable = status != FrameStatus::kUnreadable;
+  if (is_readable && packet.tag.tenant != plan_.get_tenant()) {
+    receiver_.set_cross_tenant(receiver_.cross_tenant() + 1);
+  } else if (is_readable && packet.tag.kind == PacketKind::kDenied) {
+    receiver_.set_denied_delivered(receiver_.denied_delivered() + 1);
+  } else if (status != FrameStatus::kIntact || packet.is_reverse == is_server_ ||
+             packet.tag.flow != plan_.get_tag_flow(flow) ||
+             (!plan_.get_profile().translated() && packet.tuple != plan_.make_tuple(flow))) {
+    receiver_.set_corrupted(receiver_.corrupted() + 1);
+  } else if (packet.tag.kind != PacketKind::kProbe) {
+    receive_sequenced(packet, flow, now);
+  } else if (FlowState* state = find_flow(flow); state != nullptr && state->has_received_probe) {
+    receiver_.set_duplicated(receiver_.duplicated() + 1);
+  } else {
+    receiver_.set_probes_delivered(receiver_.probes_delivered() + 1);
+    if (state != nullptr) {
+      state->has_received_probe = true;
+      verify_mapping(packet, *state);
+    }
+  }
+}
+
+void Peer::verify_mapping(const Packet& packet, FlowState& state) {
+  if (plan_.get_profile().translated() && !state.has_changed_mapping &&
+      packet.tuple != get_tuple(state.flow)) {
+    state.has_changed_mapping = true;
+    receiver_.set_mapping_changed(receiver_.mapping_changed() + 1);
+  }
+}
+
+void Peer::record_delay(uint32_t tag_time, Time now) {
+  // A sender on another machine may have a clock that is slightly ahead.
+  constexpr int64_t kSkewTicks = 1s / kTick;
+  const int64_t now_ticks = now / kTick;
+  const int64_t ticks = ((now_ticks + kSkewTicks - tag_time) & ((1 << kTimeBits) - 1)) - kSkewTicks;
+  const auto delay = static_cast<uint32_t>(std::max<int64_t>(ticks, 0));
+  delays_.record_delay(std::max<int64_t>(now_ticks - ticks, 0) * kTick, delay);
+  max_delay_ticks_ = std::max(max_delay_ticks_, delay);
+}
+
+void Peer::receive_sequenced(const Packet& packet, uint32_t flow, Time now) {
+  const uint64_t sequence = tracker_.restore_sequence(packet.tag.sequence);
+  const SequenceTracker::Arrival arrival = tracker_.record_arrival(sequence);
+  if (arrival == SequenceTracker::Arrival::kDuplicate) {
+    receiver_.set_duplicated(receiver_.duplicated() + 1);
+    return;
+  }
+  receiver_.set_delivered(receiver_.delivered() + 1);
+  record_delay(packet.tag.time, now);
+
+  FlowState* state = find_flow(flow);
+  if (is_server_ && (state == nullptr || !state->is_accepted)) {
+    // A packet that precedes its flow's opening packet takes the slot too, to detect reordering.
+    if (state == nullptr && arrival == SequenceTracker::Arrival::kNewest) {
+      state = &reset_flow(flow);
+    }
+    if (packet.tag.kind == PacketKind::kOpen) {
+      state = state == nullptr ? &reset_flow(flow) : state;
+      state->is_accepted = true;
+      accept_flow(flow, packet.tuple);
+    }
+  }
+  if (state == nullptr) {
+    return;
+  }
+  if (arrival == SequenceTracker::Arrival::kLate && state->has_received &&
+      is_after(state->last_sequence, sequence)) {
+    receiver_.set_reordered(receiver_.reordered() + 1);
+  } else {
+    state->last_sequence = sequence;
+  }
+  if (!is_server_ || state->is_accepted) {
+    verify_mapping(packet, *state);
+    if (packet.tuple.protocol == Protocol::kTcp) {
+      receive_tcp_segment(packet, *state, now);
+    }
+    handle_packet(packet, *state, now);
+  }
+  state->has_received = true;
+}
+
+void Peer::receive_tcp_segment(const Packet& packet, FlowState& state, Time now) {
+  const bool is_syn = (packet.tcp_flags & kTcpSyn) != 0;
+  const uint32_t end = packet.tcp_sequence + packet.get_tcp_length();
+  const uint32_t previous_end = state.tcp_receive_next;
+  if (!is_syn && !is_after(end, previous_end)) {
+    return;
+  }
+  // Nothing is retransmitted, so the acknowledgment skips segments that a fault lost.
+  state.tcp_receive_next = end;
+  const bool has_ack = (packet.tcp_flags & kTcpAck) != 0;
+  state.tcp_send_limit = (has_ack ? packet.tcp_acknowledgment : state.tcp_send_next) +
+                         (is_syn ? kTcpWindow : kTcpWindow << kTcpWindowScale);
+  // Scheduled packets normally carry the acknowledgments. A side that sends none updates its window
+  // long before it closes. Short flows stay within the SYN's window, since an update could cross
+  // their RST and be denied.
+  const bool needs_update =
+      state.has_sent_scaled_window
+          ? (end ^ previous_end) >= (kTcpWindow + 1) << (kTcpWindowScale - 3)
+          : end - get_initial_tcp_sequence(state.flow, !is_server_) > kTcpWindow / 4;
+  if (!is_syn && needs_update && state.flow < plan_.get_permanent_count()) {
+    send_if_established(state.flow, PacketKind::kData, 0, now);
+  }
+}
+
+void Peer::add_progress(Progress& progress) const {
+  progress.sent += send_log_.get_sent_count();
+  progress.probes_sent += sender_.probes_sent();
+  progress.delivered += receiver_.delivered();
+  progress.duplicated += receiver_.duplicated();
+  progress.reordered += receiver_.reordered();
+  progress.corrupted += receiver_.corrupted();
+  progress.cross_tenant += receiver_.cross_tenant();
+  progress.probes_delivered += receiver_.probes_delivered();
+}
+
+Duration Peer::take_max_delay() { return std::exchange(max_delay_ticks_, 0) * kTick; }
+
+void Peer::write_records(uint64_t unsent_count, proto::TrafficResults& results) {
+  proto::SenderRecord& sender = *results.add_senders() = sender_;
+  sender.set_dropped(sender.dropped() + unsent_count);
+  sender.set_new_flows(new_flow_count_);
+  send_log_.write_record(sender);
+  proto::ReceiverRecord& receiver = *results.add_receivers() = receiver_;
+  tracker_.write_record(receiver);
+  delays_.write_record(*receiver.mutable_delays());
+}
+
+std::optional<FlowTotals> Peer::get_flow_totals(const Tuple& tuple) {
+  const std::optional<uint32_t> flow = plan_.find_flow(tuple);
+  const FlowState* state = flow ? find_flow(*flow) : nullptr;
+  if (state == nullptr) {
+    return std::nullopt;
+  }
+  return FlowTotals{state->sent_packets, state->sent_bytes};
+}
+
+}  // namespace zinnia::traffic

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+
+#include "base/time.h"
+#include "zinnia/traffic.pb.h"
+
+// Sequence numbers count the packets of a stream, not of a flow. Loss and duplication therefore
+// need no per-flow state, and the loss of a flow's only or last packet is visible.
+namespace zinnia::traffic {
+
+inline constexpr uint32_t kResultsVersion = 1;
+inline constexpr Duration kRunInterval = 100us;
+
+// The sender's side: assigns sequence numbers and remembers their scheduled send times.
+class SendLog {
+ public:
+  uint64_t assign_sequence(Time send_time) {
+    const auto interval = static_cast<uint32_t>(send_time / kRunInterval);
+    if (runs_.empty() || runs_.back().interval != interval) {
+      runs_.push_back({interval, 0});
+    }
+    ++runs_.back().length;
+    return sent_count_++;
+  }
+  uint64_t get_sent_count() const { return sent_count_; }
+
+  void write_record(proto::SenderRecord& record) const;
+
+ private:
+  struct Run {
+    uint32_t interval;
+    uint32_t length;
+  };
+
+  uint64_t sent_count_ = 0;
+  std::deque<Run> runs_;
+};
+
+// The receiver's side: the set of delivered sequence numbers, stored as its gaps.
+class SequenceTracker {
+ public:
+  enum class Arrival : uint8_t { kNewest, kLate, kDuplicate };
+
+  // The sequence number with the low bits `tag_sequence` that is nearest to the next one expected.
+  // It is right unless a packet is displaced by, or follows the loss of, 8M consecutive packets.
+  uint64_t restore_sequence(uint32_t tag_sequence) const;
+
+  Arrival record_arrival(uint64_t sequence) {
+    if (sequence < end_) {
+      return fill_gap(sequence);
+    }
+    if (sequence > end_) {
+      gaps_.emplace_hint(gaps_.end(), sequence, end_);
+    }
+    end_ = sequence + 1;
+    return Arrival::kNewest;
+  }
+
+  void write_record(proto::ReceiverRecord& record) const;
+
+ private:
+  Arrival fill_gap(uint64_t sequence);
+
+  uint64_t end_ = 0;
+  // Maps the end of each gap to its beginning.
+  std::map<uint64_t, uint64_t> gaps_;
+};
+
+}  // namespace zinnia::traffic

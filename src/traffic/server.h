@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "traffic/peer.h"
+
+namespace zinnia::traffic {
+
+// Answers the flows of one path, sends the reverse traffic and runs the final probe. It learns of
+// flows only from the packets that it receives.
+class Server final : public Peer {
+ public:
+  Server(PathPlan plan, uint64_t seed, Connection& connection);
+
+  void start_sweep(Time now) override;
+  void add_progress(Progress& progress) const override;
+
+ private:
+  double get_rate(Schedule schedule) const override;
+  bool send_scheduled(Schedule schedule, Time time) override;
+  Tuple get_tuple(uint32_t flow) const override;
+  void accept_flow(uint32_t flow, const Tuple& observed) override;
+  void handle_packet(const Packet& packet, FlowState& state, Time now) override;
+
+  void send_probe(Time time);
+
+  // By slot. Empty unless the profile is translated.
+  std::vector<Tuple> observed_tuples_;
+  // The client's count of opened flows, as of the newest short flow seen.
+  uint64_t opened_count_;
+  uint32_t probe_index_ = 0;
+};
+
+}  // namespace zinnia::traffic
