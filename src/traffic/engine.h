@@ -87,7 +87,8 @@ class Engine {
   // Multiplies the tenant's rate of data packets from now on.
   void set_rate_factor(uint32_t tenant, double factor);
 
-  // Returns when every packet has arrived, or when none has arrived for `idle_timeout`.
+  // Returns when every packet has arrived, or when none has arrived for `idle_timeout`. Stop all
+  // tenants first.
   void wait_until_drained(Duration idle_timeout);
   // Sends one packet from the server side on every live flow of the tenants not in
   // `skipped_tenants`, then waits as above. A flow is live if the server saw it open and not close.

@@ -68,7 +68,7 @@ uint64_t sum_words(const uint8_t* data, size_t size) {
 }
 
 uint16_t finish_checksum(uint64_t sum) {
-  // The one's complement sum is the remainder modulo 65,535, with 65,535 in the place of zero.
+  // The one's complement sum is the remainder modulo 65,535, with 65,535 instead of zero.
   const auto remainder = static_cast<uint16_t>(sum % 0xffff);
   return remainder == 0 ? 0 : static_cast<uint16_t>(~remainder);
 }

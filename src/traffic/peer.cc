@@ -156,6 +156,7 @@ void Peer::send_packet(FlowState& state, PacketKind kind, uint8_t tcp_flags, Tim
   }
   ++state.sent_packets;
   state.sent_bytes += packet.frame_size;
+  sender_.set_flow_bytes(sender_.flow_bytes() + packet.frame_size);
   if (packet.tuple.protocol == Protocol::kTcp) {
     state.tcp_send_next += packet.get_tcp_length();
     state.has_sent_scaled_window = (tcp_flags & kTcpSyn) == 0;

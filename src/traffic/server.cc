@@ -9,10 +9,7 @@ Server::Server(PathPlan plan, uint64_t seed, Connection& connection)
       observed_tuples_(get_plan().get_profile().translated() ? get_plan().get_slot_count() : 0),
       opened_count_(get_plan().get_initial_count()) {}
 
-void Server::start_sweep(Time now) {
-  // Each flow is probed once.
-  get_pacer(kSweep).start_schedule(now, get_rate(kSweep), 0);
-}
+void Server::start_sweep(Time now) { get_pacer(kSweep).start_schedule(now, get_rate(kSweep), 0); }
 
 void Server::add_progress(Progress& progress) const {
   Peer::add_progress(progress);

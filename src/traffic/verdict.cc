@@ -47,6 +47,7 @@ void add_stream(const proto::SenderRecord& sender, const proto::ReceiverRecord& 
   verdict.scheduled_sent += sender.scheduled_sent();
   verdict.generator_dropped += sender.dropped();
   verdict.sent += sender.sent();
+  verdict.flow_bytes += sender.flow_bytes();
   verdict.denied_sent += sender.denied_sent();
   verdict.new_flows += sender.new_flows();
   verdict.probed += sender.probes_sent();

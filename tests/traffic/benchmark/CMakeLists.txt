@@ -1,0 +1,5 @@
+add_executable(traffic_benchmark main.cc ../relay.cc)
+set_target_properties(traffic_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_include_directories(traffic_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_compile_options(traffic_benchmark PRIVATE ${ZINNIA_WARNINGS})
+target_link_libraries(traffic_benchmark PRIVATE zinnia_traffic)
