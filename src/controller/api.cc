@@ -20,6 +20,9 @@ namespace {
 
 constexpr uint64_t kDefaultFlowLimit = 1000;
 constexpr uint64_t kMaxFlowLimit = 100'000;
+// Both outlast a leader election of the store.
+constexpr Duration kReadTimeout = 3s;
+constexpr Duration kStatusTimeout = 1500ms;
 constexpr double kMaxWaitS = 60;
 constexpr size_t kMaxIdempotencyKeyLength = 128;
 
@@ -123,11 +126,7 @@ Api::Reply Api::get_status() {
   kv::Store& store = controller_.get_store();
   auto member_future = start_on_loop<absl::StatusOr<kv::MemberStatus>>(
       loop_, [&](const auto& callback) { store.get_member_status(callback); });
-  // check_quorum() fails sooner than a synchronization does.
-  auto quorum_future = start_on_loop<absl::StatusOr<kv::Revision>>(
-      loop_, [&](const auto& callback) { store.check_quorum(callback); });
-  const bool has_quorum =
-      quorum_future.get().ok() && submit_request(SynchronizeRequest{}).status.ok();
+  const bool has_quorum = synchronize_cache(kStatusTimeout).ok();
   const absl::StatusOr<kv::MemberStatus> member = member_future.get();
   auto [status, live_names] = run_on_loop(loop_, [this] {
     return std::pair(controller_.get_reconciler().get_cluster_status(),
@@ -287,13 +286,21 @@ ApiResponse Api::submit_request(ApiRequest request) {
   return response;
 }
 
+absl::Status Api::synchronize_cache(Duration timeout) {
+  const auto synchronize = [&](const auto& callback) {
+    controller_.get_read_barrier().synchronize_cache(timeout, callback);
+  };
+  const absl::Status status = start_on_loop<absl::Status>(loop_, synchronize).get();
+  return status.ok() ? status : absl::UnavailableError(add_store_description(status.message()));
+}
+
 absl::Status Api::synchronize_cache(const HttpRequest& request) {
   const std::string text = get_parameter(request, "stale");
   bool is_stale_allowed = false;
   if (!text.empty() && !absl::SimpleAtob(text, &is_stale_allowed)) {
     return absl::InvalidArgumentError(fmt::format("stale must be true or false, not '{}'", text));
   }
-  return is_stale_allowed ? absl::OkStatus() : submit_request(SynchronizeRequest{}).status;
+  return is_stale_allowed ? absl::OkStatus() : synchronize_cache(kReadTimeout);
 }
 
 std::string Api::add_store_description(absl::string_view message) const {

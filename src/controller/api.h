@@ -45,6 +45,7 @@ class Api {
   Reply write_backup();
 
   ApiResponse submit_request(ApiRequest request);
+  absl::Status synchronize_cache(Duration timeout);
   // Makes the cache include every committed write, unless `request` has ?stale=true.
   absl::Status synchronize_cache(const HttpRequest& request);
   // Appends the state of the store member to `message`.

@@ -50,6 +50,7 @@ Controller::Controller(EventLoop& loop, kv::Store& store, const std::string& nam
       name_(name),
       reconciler_(create_reconciler_options(name), read_clock()),
       switch_server_(loop, create_switch_handlers()),
+      read_barrier_(loop, store),
       poll_timer_(loop),
       cleanup_timer_(loop) {}
 
@@ -60,7 +61,11 @@ absl::Status Controller::start(const HostPort& switch_listen) {
   watch_ = store_.watch_prefix(
       std::string(kStateKeyPrefix),
       {.on_reload = [this](kv::Snapshot snapshot) { handle_store_reload(std::move(snapshot)); },
-       .on_changes = [this](auto changes) { handle_store_changes(std::move(changes)); }});
+       .on_changes = [this](auto changes) { handle_store_changes(std::move(changes)); },
+       .on_progress =
+           [this](kv::Revision revision) {
+             read_barrier_.handle_progress(store_generation_, revision);
+           }});
   announcement_ = store_.announce_replica(
       name_, "", [this](const auto& replicas) { handle_live_replicas(replicas); });
   remove_deleted_slice_counters();
@@ -115,7 +120,8 @@ void Controller::handle_store_reload(kv::Snapshot snapshot) {
                snapshot.generation, snapshot.revision);
   store_generation_ = snapshot.generation;
   reconciler_.handle_store_snapshot(convert_to_events(std::move(snapshot.entries)),
-                                    snapshot.revision, read_clock());
+                                    snapshot.revision, static_cast<uint32_t>(snapshot.generation),
+                                    read_clock());
   has_store_changed_ = true;
   schedule_poll();
 }

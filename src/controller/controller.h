@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/read_barrier.h"
 #include "controller/switch_server.h"
 #include "reconciler/reconciler.h"
 #include "store/store.h"
@@ -35,6 +36,7 @@ class Controller {
 
   const Reconciler& get_reconciler() const { return reconciler_; }
   SwitchServer& get_switch_server() { return switch_server_; }
+  ReadBarrier& get_read_barrier() { return read_barrier_; }
   kv::Store& get_store() { return store_; }
   // Stale without a quorum.
   const std::vector<std::string>& get_live_replica_names() const { return live_replica_names_; }
@@ -62,6 +64,7 @@ class Controller {
   const std::string name_;
   Reconciler reconciler_;
   SwitchServer switch_server_;
+  ReadBarrier read_barrier_;
   Timer poll_timer_;
   Timer cleanup_timer_;
   bool is_poll_scheduled_ = false;
