@@ -44,6 +44,11 @@ Json encode_transaction(const Transaction& transaction) {
   for (const Write& write : transaction.writes) {
     request["success"].push_back(encode_write(write));
   }
+  if (transaction.writes.empty()) {
+    // etcd evaluates a transaction without operations locally, even without a quorum. A range
+    // operation makes it linearizable.
+    request["success"][0]["request_range"]["key"] = encode_bytes(kGenerationKey);
+  }
   return request;
 }
 
