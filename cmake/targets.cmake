@@ -28,9 +28,13 @@ function(zinnia_add_core name)
   set_property(GLOBAL APPEND PROPERTY ZINNIA_CORES zinnia_${name})
 endfunction()
 
+# Every program, without the tests.
+add_custom_target(programs)
+
 # zinnia_add_program(NAME dependency...): main.cc, as bin/NAME.
 function(zinnia_add_program name)
   add_executable(${name} main.cc)
+  add_dependencies(programs ${name})
   target_compile_options(${name} PRIVATE ${ZINNIA_WARNINGS})
   target_compile_definitions(${name} PRIVATE ZINNIA_VERSION="${PROJECT_VERSION}")
   target_link_libraries(${name} PRIVATE ${ARGN})

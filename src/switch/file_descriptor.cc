@@ -19,6 +19,12 @@ int check_system_call(int result, const char* name) {
   return result;
 }
 
+sockaddr_in convert_address(Address address) {
+  return {.sin_family = AF_INET,
+          .sin_port = htons(address.get_port()),
+          .sin_addr = {htonl(address.get_ip())}};
+}
+
 bool set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
   return setsockopt(socket.get_value(), level, name, &value, sizeof(value)) == 0;
 }

@@ -1,10 +1,13 @@
 #pragma once
 
 #include <absl/status/status.h>
+#include <netinet/in.h>
 #include <unistd.h>
 
 #include <string_view>
 #include <utility>
+
+#include "base/address.h"
 
 namespace zinnia {
 
@@ -37,6 +40,8 @@ absl::Status make_errno_status(std::string_view operation);
 // Throws std::system_error if `result` is negative. For set-up calls without which a switch cannot
 // start.
 int check_system_call(int result, const char* name);
+
+sockaddr_in convert_address(Address address);
 
 // Returns whether setsockopt() succeeded.
 bool set_socket_option(const FileDescriptor& socket, int level, int name, int value);

@@ -1,18 +1,16 @@
 #include "switch/stream_listener.h"
 
 #include <fmt/format.h>
-#include <netdb.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 
-#include "transport/host_port.h"
+#include "spec/listen_address.h"
 
 namespace zinnia {
 namespace {
 
-constexpr std::string_view kUnixPrefix = "unix:";
 constexpr int kSocketType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kSocketBufferSize = 8 << 20;
 constexpr int kBacklog = 16;
@@ -34,10 +32,13 @@ bool is_stale_socket(const sockaddr_un& address) {
 
 absl::StatusOr<std::unique_ptr<StreamListener>> StreamListener::open_listener(
     const std::string& address) {
+  const absl::StatusOr<ListenAddress> parsed = parse_listen_address(address);
+  if (!parsed.ok()) {
+    return parsed.status();
+  }
   auto listener = std::make_unique<StreamListener>();
-  absl::Status status = address.starts_with(kUnixPrefix)
-                            ? listener->bind_unix_socket(address.substr(kUnixPrefix.size()))
-                            : listener->bind_tcp_socket(address);
+  absl::Status status = parsed->unix_path.empty() ? listener->bind_tcp_socket(parsed->tcp_address)
+                                                  : listener->bind_unix_socket(parsed->unix_path);
   if (status.ok() && listen(listener->socket_.get_value(), kBacklog) != 0) {
     status = make_errno_status("listen");
   }
@@ -57,12 +58,8 @@ StreamListener::~StreamListener() {
 
 absl::Status StreamListener::bind_unix_socket(const std::string& path) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  if (path.empty() || path.size() >= sizeof(address.sun_path) ||
-      path.find('\0') != std::string::npos) {
-    return absl::InvalidArgumentError(fmt::format(
-        "the path must have 1 to {} bytes and no NUL character", sizeof(address.sun_path) - 1));
-  }
-  path.copy(address.sun_path, path.size());
+  // parse_listen_address() has checked the length.
+  path.copy(address.sun_path, sizeof(address.sun_path) - 1);
   if (is_stale_socket(address)) {
     unlink(path.c_str());
   }
@@ -78,21 +75,11 @@ absl::Status StreamListener::bind_unix_socket(const std::string& path) {
   return absl::OkStatus();
 }
 
-absl::Status StreamListener::bind_tcp_socket(const std::string& address) {
-  const absl::StatusOr<HostPort> parsed = parse_host_port(address);
-  if (!parsed.ok()) {
-    return parsed.status();
-  }
-  const addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* result = nullptr;
-  if (getaddrinfo(parsed->host == "localhost" ? "127.0.0.1" : parsed->host.c_str(),
-                  std::to_string(parsed->port).c_str(), &hints, &result) != 0) {
-    return absl::InvalidArgumentError("the host must be an IP address or localhost");
-  }
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(result, freeaddrinfo);
-  socket_ = FileDescriptor(socket(result->ai_family, kSocketType, 0));
+absl::Status StreamListener::bind_tcp_socket(Address address) {
+  const sockaddr_in local = convert_address(address);
+  socket_ = FileDescriptor(socket(AF_INET, kSocketType, 0));
   if (!socket_.is_open() || !set_socket_option(socket_, SOL_SOCKET, SO_REUSEADDR, 1) ||
-      bind(socket_.get_value(), result->ai_addr, result->ai_addrlen) != 0) {
+      bind(socket_.get_value(), reinterpret_cast<const sockaddr*>(&local), sizeof(local)) != 0) {
     return make_errno_status("bind");
   }
   return absl::OkStatus();

@@ -14,8 +14,8 @@ namespace zinnia {
 // destroyed.
 class StreamListener {
  public:
-  // `address` is unix:PATH, IP:PORT or localhost:PORT. Other host names are refused, because
-  // resolving them blocks. An existing PATH is replaced only if it is a socket that nobody holds.
+  // `address` is A.B.C.D:PORT or unix:PATH. An existing PATH is replaced only if it is a socket
+  // that nobody holds.
   static absl::StatusOr<std::unique_ptr<StreamListener>> open_listener(const std::string& address);
 
   ~StreamListener();
@@ -26,7 +26,7 @@ class StreamListener {
 
  private:
   absl::Status bind_unix_socket(const std::string& path);
-  absl::Status bind_tcp_socket(const std::string& address);
+  absl::Status bind_tcp_socket(Address address);
 
   FileDescriptor socket_;
   // Empty for TCP.

@@ -22,12 +22,6 @@ struct alignas(cmsghdr) ControlBuffer {
   std::array<uint8_t, CMSG_SPACE(sizeof(Value))> bytes;
 };
 
-sockaddr_in convert_address(Address address) {
-  return {.sin_family = AF_INET,
-          .sin_port = htons(address.get_port()),
-          .sin_addr = {htonl(address.get_ip())}};
-}
-
 void split_aggregate(const mmsghdr& message, absl::FunctionRef<void(MutableBytes)> handler) {
   MutableBytes remaining(static_cast<uint8_t*>(message.msg_hdr.msg_iov->iov_base), message.msg_len);
   // UDP_GRO is the only control message that the socket asks for.

@@ -1,0 +1,14 @@
+set(checker ${CMAKE_CURRENT_SOURCE_DIR}/check_no_io.sh)
+
+get_property(archives GLOBAL PROPERTY ZINNIA_CORES)
+list(TRANSFORM archives REPLACE ".+" "$<TARGET_FILE:\\0>")
+add_test(NAME cores_do_no_io COMMAND ${checker} ${archives})
+
+zinnia_add_library(impure_core)
+add_test(NAME impure_core_fails COMMAND ${checker} $<TARGET_FILE:zinnia_impure_core>)
+set_tests_properties(impure_core_fails PROPERTIES WILL_FAIL ON)
+add_test(NAME impure_core_symbols_are_named COMMAND ${checker} $<TARGET_FILE:zinnia_impure_core>)
+set_tests_properties(impure_core_symbols_are_named PROPERTIES
+                     PASS_REGULAR_EXPRESSION "U socket.*steady_clock::now|steady_clock::now.*U socket")
+set_tests_properties(cores_do_no_io impure_core_fails impure_core_symbols_are_named
+                     PROPERTIES LABELS unit)

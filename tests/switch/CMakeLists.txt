@@ -1,0 +1,1 @@
+zinnia_add_test(switch unit zinnia_switch)

@@ -1,0 +1,187 @@
+#include "switch/stream_attachment.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "switch/stream_client.h"
+#include "transport/loop_runner.h"
+
+namespace zinnia {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class StreamAttachmentTest : public SocketDirectoryTest {
+ protected:
+  absl::StatusOr<std::unique_ptr<Attachment>> open_attachment() {
+    proto::AttachmentSpec spec;
+    spec.mutable_stream()->set_listen(address);
+    return create_attachment(
+        spec, poller, buffer,
+        {
+            .on_ingress = [this](Bytes records) { append_bytes(ingress, records); },
+            .on_drop = [this](proto::DropReason reason) { drops.push_back(reason); },
+            .on_egress_resumed = [this] { ++resume_count; },
+        });
+  }
+
+  // Handles the events that are ready, which on a unix socket are all that the test has caused.
+  void dispatch_ready_events() {
+    while (poller.wait_for_events(0s)) {
+      poller.dispatch_events();
+    }
+  }
+
+  [[nodiscard]] bool dispatch_until(const std::function<bool()>& condition) {
+    const Time deadline = read_clock() + kTestTimeout;
+    while (!condition() && read_clock() < deadline) {
+      poller.wait_for_events(1ms);
+      poller.dispatch_events();
+    }
+    return condition();
+  }
+
+  // Writes batches of 1,000-byte frames until `attachment` blocks. Returns what it accepted.
+  static ByteVector write_until_blocked(Attachment& attachment) {
+    ByteVector accepted;
+    while (true) {
+      ByteVector batch;
+      for (size_t index = 0; index < 100; ++index) {
+        append_bytes(batch, make_record(1000, accepted.size() / 1004 + index));
+      }
+      if (const EgressResult result = attachment.write_egress(batch);
+          result != EgressResult::kWritten) {
+        EXPECT_EQ(result, EgressResult::kBlocked);
+        return accepted;
+      }
+      append_bytes(accepted, batch);
+    }
+  }
+
+  std::string path = directory + "/port.sock";
+  std::string address = "unix:" + path;
+  Poller poller;
+  ByteVector buffer = ByteVector(kAttachmentBufferSize);
+  ByteVector ingress;
+  std::vector<proto::DropReason> drops;
+  int resume_count = 0;
+};
+
+TEST_F(StreamAttachmentTest, DeliversOnlyWholeRecords) {
+  const auto attachment = open_attachment().value();
+  StreamClient client(address);
+  const ByteVector record = make_record(60, 1);
+  for (const uint8_t& byte : record) {
+    ASSERT_TRUE(ingress.empty());
+    client.send_bytes({&byte, 1});
+    dispatch_ready_events();
+  }
+  EXPECT_EQ(ingress, record);
+}
+
+TEST_F(StreamAttachmentTest, CarriesFramesOverTcp) {
+  // A bound socket with SO_REUSEADDR that does not listen reserves a free port for the attachment.
+  const FileDescriptor reservation(socket(AF_INET, SOCK_STREAM, 0));
+  set_socket_option(reservation, SOL_SOCKET, SO_REUSEADDR, 1);
+  sockaddr_in local = convert_address(parse_address("127.0.0.1:0").value());
+  socklen_t size = sizeof(local);
+  ASSERT_EQ(bind(reservation.get_value(), reinterpret_cast<sockaddr*>(&local), size), 0);
+  getsockname(reservation.get_value(), reinterpret_cast<sockaddr*>(&local), &size);
+  address = "127.0.0.1:" + std::to_string(ntohs(local.sin_port));
+
+  const auto attachment = open_attachment().value();
+  StreamClient client(address);
+  client.send_bytes(make_record(1514, 1));
+  ASSERT_TRUE(dispatch_until([&] { return ingress == make_record(1514, 1); }));
+  const ByteVector expected = write_until_blocked(*attachment);
+  EXPECT_TRUE(dispatch_until([&] { return client.read_input() == expected; }));
+}
+
+TEST_F(StreamAttachmentTest, ResumesAfterPartialWrite) {
+  const auto attachment = open_attachment().value();
+  EXPECT_EQ(attachment->write_egress(make_record(60, 1)), EgressResult::kDown);
+  StreamClient client(address);
+  dispatch_ready_events();
+  const ByteVector expected = write_until_blocked(*attachment);
+  EXPECT_EQ(resume_count, 0);
+  ASSERT_TRUE(dispatch_until([&] { return client.read_input() == expected; }));
+  EXPECT_EQ(resume_count, 1);
+  EXPECT_EQ(attachment->write_egress(make_record(60, 1)), EgressResult::kWritten);
+}
+
+TEST_F(StreamAttachmentTest, OversizedLengthClosesConnection) {
+  const auto attachment = open_attachment().value();
+  StreamClient client(address);
+  ByteVector input = make_record(kMaxStreamRecordSize, 1);
+  const ByteVector expected = input;
+  append_bytes(input, Bytes(make_record(kMaxStreamRecordSize + 1, 2)).first(10));
+  client.send_bytes(input);
+  dispatch_ready_events();
+  EXPECT_TRUE(ingress == expected);
+  EXPECT_THAT(drops, ElementsAre(proto::DROP_REASON_MALFORMED));
+  EXPECT_TRUE(client.is_closed());
+}
+
+TEST_F(StreamAttachmentTest, NewClientStartsAtRecordBoundaryAndDropsAreCounted) {
+  const auto attachment = open_attachment().value();
+  StreamClient first(address);
+  dispatch_ready_events();
+  const size_t accepted_count = write_until_blocked(*attachment).size() / 1004;
+  StreamClient second(address);
+  ByteVector expected = make_record(60, 1);
+  first.send_bytes(expected);
+  first.send_bytes(Bytes(expected).first(20));
+  second.send_bytes(make_record(70, 2));
+  dispatch_ready_events();
+
+  append_bytes(expected, make_record(70, 2));
+  EXPECT_EQ(ingress, expected);
+  EXPECT_TRUE(first.is_closed());
+  EXPECT_EQ(std::ranges::count(drops, proto::DROP_REASON_MALFORMED), 1);
+  EXPECT_EQ(std::ranges::count(drops, proto::DROP_REASON_ATTACHMENT_DOWN),
+            accepted_count - first.read_input().size() / 1004);
+  EXPECT_EQ(resume_count, 1);
+  EXPECT_EQ(attachment->write_egress(make_record(80, 3)), EgressResult::kWritten);
+  EXPECT_EQ(second.read_input(), make_record(80, 3));
+}
+
+TEST_F(StreamAttachmentTest, KeepsInputOfClientThatClosed) {
+  const auto attachment = open_attachment().value();
+  {
+    StreamClient client(address);
+    dispatch_ready_events();
+    client.send_bytes(make_record(60, 1));
+  }
+  EXPECT_EQ(attachment->write_egress(make_record(60, 2)), EgressResult::kDown);
+  dispatch_ready_events();
+  EXPECT_EQ(ingress, make_record(60, 1));
+}
+
+TEST_F(StreamAttachmentTest, ReplacesStaleSocketAndRemovesItsOwn) {
+  const sockaddr_un stale = make_unix_address(path);
+  ASSERT_EQ(bind(FileDescriptor(socket(AF_UNIX, SOCK_STREAM, 0)).get_value(),
+                 reinterpret_cast<const sockaddr*>(&stale), sizeof(stale)),
+            0);
+  EXPECT_TRUE(open_attachment().ok());
+  EXPECT_FALSE(std::filesystem::exists(path));
+}
+
+TEST_F(StreamAttachmentTest, LeavesLiveSocketAndItsClientAlone) {
+  const auto attachment = open_attachment().value();
+  StreamClient client(address);
+  EXPECT_THAT(open_attachment().status().ToString(), HasSubstr("Address already in use"));
+  dispatch_ready_events();
+  EXPECT_FALSE(client.is_closed());
+  EXPECT_TRUE(std::filesystem::is_socket(path));
+}
+
+TEST_F(StreamAttachmentTest, LeavesRegularFileAlone) {
+  std::ofstream(path) << "data";
+  EXPECT_THAT(open_attachment().status().ToString(), HasSubstr(path));
+  EXPECT_EQ(std::filesystem::file_size(path), 4);
+}
+
+}  // namespace
+}  // namespace zinnia

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <filesystem>
+
+#include "base/bytes.h"
+#include "base/protocol.h"
+#include "spec/listen_address.h"
+#include "switch/file_descriptor.h"
+
+namespace zinnia {
+
+// A fixture with a temporary directory for socket files.
+class SocketDirectoryTest : public testing::Test {
+ protected:
+  SocketDirectoryTest() { EXPECT_NE(mkdtemp(directory.data()), nullptr); }
+  ~SocketDirectoryTest() override { std::filesystem::remove_all(directory); }
+
+  std::string directory = testing::TempDir() + "zinnia-XXXXXX";
+};
+
+inline sockaddr_un make_unix_address(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.copy(address.sun_path, sizeof(address.sun_path) - 1);
+  return address;
+}
+
+inline ByteVector make_record(size_t frame_size, uint8_t fill_value) {
+  ByteVector record(kRecordHeaderSize + frame_size, fill_value);
+  store_be32(record.data(), frame_size);
+  return record;
+}
+
+// A tenant's end of a stream attachment.
+class StreamClient {
+ public:
+  explicit StreamClient(const std::string& listen_address) {
+    const ListenAddress address = parse_listen_address(listen_address).value();
+    if (address.unix_path.empty()) {
+      connect_socket(AF_INET, convert_address(address.tcp_address));
+    } else {
+      connect_socket(AF_UNIX, make_unix_address(address.unix_path));
+    }
+  }
+
+  void send_bytes(Bytes bytes) {
+    EXPECT_EQ(send(socket_.get_value(), bytes.data(), bytes.size(), MSG_NOSIGNAL), bytes.size());
+  }
+
+  // Reads without blocking and returns everything received so far.
+  const ByteVector& read_input() {
+    std::array<uint8_t, 65536> buffer{};
+    ssize_t size = 0;
+    while ((size = recv(socket_.get_value(), buffer.data(), buffer.size(), MSG_DONTWAIT)) > 0) {
+      append_bytes(input_, Bytes(buffer).first(size));
+    }
+    is_closed_ = size == 0 || errno != EAGAIN;
+    return input_;
+  }
+
+  bool is_closed() {
+    read_input();
+    return is_closed_;
+  }
+
+ private:
+  template <typename SocketAddress>
+  void connect_socket(int family, const SocketAddress& address) {
+    socket_ = FileDescriptor(socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    EXPECT_EQ(
+        connect(socket_.get_value(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+        0);
+  }
+
+  FileDescriptor socket_;
+  ByteVector input_;
+  bool is_closed_ = false;
+};
+
+}  // namespace zinnia

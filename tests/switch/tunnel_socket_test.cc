@@ -1,0 +1,62 @@
+#include "switch/tunnel_socket.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "switch/poller.h"
+#include "transport/loop_runner.h"
+
+namespace zinnia {
+namespace {
+
+class TunnelSocketTest : public testing::Test {
+ protected:
+  TunnelSocket sender = TunnelSocket::open_socket(parse_address("127.0.0.1:0").value()).value();
+  TunnelSocket receiver = TunnelSocket::open_socket(parse_address("127.0.0.1:0").value()).value();
+};
+
+TEST_F(TunnelSocketTest, PreservesDatagramBoundaries) {
+  ByteVector payload(47 * 1372 + 100);
+  std::iota(payload.begin(), payload.end(), 0);
+  sender.send_datagrams(receiver.get_address(), payload, 1372);
+  sender.send_datagrams(receiver.get_address(), Bytes(payload).first(10), 1372);
+  std::vector<size_t> expected_sizes(47, 1372);
+  expected_sizes.insert(expected_sizes.end(), {100, 10});
+
+  Poller poller;
+  Poller::Handler handler;
+  ASSERT_TRUE(poller.watch_descriptor(receiver.get_descriptor(), EPOLLIN, handler).ok());
+  std::vector<size_t> sizes;
+  ByteVector received;
+  while (sizes.size() < expected_sizes.size()) {
+    ASSERT_TRUE(poller.wait_for_events(kTestTimeout));
+    receiver.receive_datagrams(1, [&](MutableBytes datagram) {
+      sizes.push_back(datagram.size());
+      append_bytes(received, datagram);
+    });
+  }
+  EXPECT_EQ(sizes, expected_sizes);
+  EXPECT_TRUE(std::equal(payload.begin(), payload.end(), received.begin()));
+  EXPECT_EQ(sender.get_send_failure_count(), 0);
+}
+
+TEST_F(TunnelSocketTest, CountsRefusedSendsAndReceiveOverflow) {
+  sender.send_datagrams(receiver.get_address(), ByteVector(70'000), 70'000);
+  EXPECT_EQ(sender.get_send_failure_count(), 1);
+  EXPECT_EQ(sender.get_last_send_error(), EMSGSIZE);
+
+  EXPECT_EQ(receiver.read_receive_drop_count(), 0);
+  for (int index = 0; index < 2000; ++index) {
+    sender.send_datagrams(receiver.get_address(), ByteVector(60'000), 1372);
+  }
+  EXPECT_GT(receiver.read_receive_drop_count(), 0);
+}
+
+TEST_F(TunnelSocketTest, RefusesPortInUse) {
+  EXPECT_THAT(TunnelSocket::open_socket(receiver.get_address()).status().ToString(),
+              testing::HasSubstr("Address already in use"));
+}
+
+}  // namespace
+}  // namespace zinnia

@@ -1,0 +1,1 @@
+zinnia_add_test(transport unit zinnia_transport)
