@@ -1,0 +1,90 @@
+#include "link/byte_queue.h"
+
+#include <algorithm>
+
+namespace zinnia {
+
+ByteQueue::ByteQueue(PageAllocator& allocator, uint64_t begin)
+    : allocator_(allocator), begin_(begin), end_(begin) {}
+
+ByteQueue::~ByteQueue() { trim(end_); }
+
+void ByteQueue::write(uint64_t offset, Bytes bytes) {
+  while (!bytes.empty()) {
+    const size_t index = get_page_index(offset);
+    if (index >= pages_.size()) {
+      pages_.resize(index + 1);
+    }
+    uint8_t*& page = pages_[index];
+    if (page == nullptr) {
+      page = allocator_.allocate_page();
+    }
+    const size_t size = std::min(bytes.size(), kPageSize - offset % kPageSize);
+    std::memcpy(page + offset % kPageSize, bytes.data(), size);
+    bytes = bytes.subspan(size);
+    offset += size;
+    if (offset > end_) {
+      end_ = offset;
+      tail_page_ = offset % kPageSize == 0 ? nullptr : page;
+    }
+  }
+}
+
+void ByteQueue::append_split_record(Bytes body) {
+  std::array<uint8_t, kRecordHeaderSize> header{};
+  store_be32(header.data(), static_cast<uint32_t>(body.size()));
+  append(header);
+  append(body);
+}
+
+void ByteQueue::read(uint64_t offset, MutableBytes destination) const {
+  while (!destination.empty()) {
+    const Bytes part = get_contiguous(offset, offset + destination.size());
+    std::memcpy(destination.data(), part.data(), part.size());
+    destination = destination.subspan(part.size());
+    offset += part.size();
+  }
+}
+
+uint64_t ByteQueue::read_record_size(uint64_t offset) const {
+  std::array<uint8_t, kRecordHeaderSize> header{};
+  read(offset, header);
+  return kRecordHeaderSize + load_be32(header.data());
+}
+
+MutableBytes ByteQueue::get_contiguous(uint64_t offset, uint64_t limit) const {
+  return {pages_[get_page_index(offset)] + offset % kPageSize,
+          std::min(limit - offset, kPageSize - offset % kPageSize)};
+}
+
+void ByteQueue::trim(uint64_t offset) {
+  offset = std::max(offset, begin_);
+  size_t page_count = get_page_index(offset);
+  if (offset >= end_) {
+    page_count = pages_.size();
+    tail_page_ = nullptr;
+    end_ = offset;
+  }
+  for (; page_count > 0; --page_count) {
+    free_page(pages_.front());
+    pages_.pop_front();
+  }
+  begin_ = offset;
+}
+
+void ByteQueue::truncate(uint64_t offset) {
+  end_ = std::clamp(offset, begin_, end_);
+  tail_page_ = nullptr;
+  while (pages_.size() > get_page_index(end_) + 1) {
+    free_page(pages_.back());
+    pages_.pop_back();
+  }
+}
+
+void ByteQueue::free_page(uint8_t* page) {
+  if (page != nullptr) {
+    allocator_.free_page(page);
+  }
+}
+
+}  // namespace zinnia

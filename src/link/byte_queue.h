@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+
+#include "base/bytes.h"
+#include "base/page_allocator.h"
+#include "base/protocol.h"
+
+namespace zinnia {
+
+// The part of a byte stream between two offsets, stored in pages. It holds pages only for bytes
+// that were written, so an idle channel costs none and a busy one reuses pages that are still in
+// cache.
+class ByteQueue {
+ public:
+  ByteQueue(PageAllocator& allocator, uint64_t begin);
+  ByteQueue(const ByteQueue&) = delete;
+  ByteQueue& operator=(const ByteQueue&) = delete;
+  ~ByteQueue();
+
+  uint64_t get_begin() const { return begin_; }
+  uint64_t get_end() const { return end_; }
+  uint64_t get_size() const { return end_ - begin_; }
+
+  // `offset` is at least get_begin(). Writing above get_end() leaves a gap that must not be read.
+  void write(uint64_t offset, Bytes bytes);
+  void append(Bytes bytes) { write(end_, bytes); }
+
+  void append_record(Bytes body) {
+    const size_t size = kRecordHeaderSize + body.size();
+    if (tail_page_ == nullptr || end_ % kPageSize + size >= kPageSize) {
+      append_split_record(body);
+      return;
+    }
+    uint8_t* destination = tail_page_ + end_ % kPageSize;
+    store_be32(destination, static_cast<uint32_t>(body.size()));
+    std::memcpy(destination + kRecordHeaderSize, body.data(), body.size());
+    end_ += size;
+  }
+
+  void read(uint64_t offset, MutableBytes destination) const;
+
+  // Returns the size, header included, of the record that starts at `offset`.
+  uint64_t read_record_size(uint64_t offset) const;
+
+  // Returns the bytes from `offset` up to `limit` or the end of its page, whichever comes first.
+  MutableBytes get_contiguous(uint64_t offset, uint64_t limit) const;
+
+  // Frees everything below `offset`, which may exceed get_end().
+  void trim(uint64_t offset);
+
+  // Discards everything from `offset` on.
+  void truncate(uint64_t offset);
+
+ private:
+  size_t get_page_index(uint64_t offset) const { return offset / kPageSize - begin_ / kPageSize; }
+  void append_split_record(Bytes body);
+  void free_page(uint8_t* page);
+
+  PageAllocator& allocator_;
+  // Starts with the page of begin_. A page that lies in a gap is null.
+  std::deque<uint8_t*> pages_;
+  // The page of end_, or null if it has not been looked up.
+  uint8_t* tail_page_ = nullptr;
+  uint64_t begin_;
+  uint64_t end_;
+};
+
+}  // namespace zinnia

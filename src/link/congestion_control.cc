@@ -1,0 +1,112 @@
+#include "link/congestion_control.h"
+
+#include <algorithm>
+
+namespace zinnia {
+namespace {
+
+struct WindowLimits {
+  uint64_t minimum;
+  uint64_t initial;
+  // Growth per round trip after slow start.
+  uint64_t increment;
+};
+
+constexpr uint64_t kKibibyte = 1024;
+constexpr WindowLimits kInteractiveLimits{128 * kKibibyte, 2048 * kKibibyte, 64 * kKibibyte};
+constexpr WindowLimits kBackgroundLimits{32 * kKibibyte, 64 * kKibibyte, 16 * kKibibyte};
+constexpr uint64_t kMaxWindow = 64 * kKibibyte * kKibibyte;
+
+constexpr uint64_t kMaxInteractiveBurst = 256 * kKibibyte;
+constexpr uint64_t kMinBackgroundBurst = 4 * kKibibyte;
+constexpr uint64_t kMaxBackgroundBurst = 56 * kKibibyte;
+constexpr Duration kPacingInterval = 250us;
+constexpr Duration kMaxQueueingDelay = 750us;
+
+// Covers a delayed acknowledgement and ordinary scheduling jitter.
+constexpr Duration kMinProbeMargin = 2ms;
+constexpr Duration kMinReorderingMargin = 100us;
+
+const WindowLimits& get_limits(TrafficClass traffic_class) {
+  return traffic_class == TrafficClass::kInteractive ? kInteractiveLimits : kBackgroundLimits;
+}
+
+}  // namespace
+
+CongestionControl::CongestionControl(TrafficClass traffic_class, Duration initial_rtt)
+    : traffic_class_(traffic_class),
+      window_(get_limits(traffic_class).initial),
+      smoothed_rtt_(initial_rtt),
+      latest_rtt_(initial_rtt) {}
+
+void CongestionControl::handle_rtt_sample(Duration rtt) {
+  const Duration previous_rtt = latest_rtt_;
+  if (min_rtt_ == Duration::max()) {
+    smoothed_rtt_ = rtt;
+  }
+  // One stall of the peer says nothing about the path, and must not slow the repair of later
+  // losses.
+  const Duration bounded_rtt = std::min(rtt, 2 * smoothed_rtt_ + kMinProbeMargin);
+  rtt_variation_ += (std::chrono::abs(smoothed_rtt_ - bounded_rtt) - rtt_variation_) / 4;
+  smoothed_rtt_ += (bounded_rtt - smoothed_rtt_) / 8;
+  latest_rtt_ = bounded_rtt;
+  min_rtt_ = std::min(min_rtt_, rtt);
+  if (traffic_class_ == TrafficClass::kBackground) {
+    has_queueing_delay_ = rtt - min_rtt_ > kMaxQueueingDelay;
+    if (has_queueing_delay_ && previous_rtt - min_rtt_ > kMaxQueueingDelay) {
+      reduce_window();
+    }
+  }
+}
+
+void CongestionControl::handle_delivery(uint64_t byte_count, bool was_limited) {
+  if (!was_limited || has_queueing_delay_) {
+    return;
+  }
+  const uint64_t slow_start_growth =
+      traffic_class_ == TrafficClass::kInteractive ? byte_count : byte_count / 4;
+  window_ += is_slow_start_ ? slow_start_growth
+                            : get_limits(traffic_class_).increment * byte_count / window_;
+  window_ = std::min(window_, kMaxWindow);
+}
+
+void CongestionControl::handle_loss(Time sent_at, Time now) {
+  if (sent_at > last_reduction_) {
+    last_reduction_ = now;
+    reduce_window();
+  }
+}
+
+void CongestionControl::reduce_window() {
+  is_slow_start_ = false;
+  window_ = std::max(window_ * 3 / 4, get_limits(traffic_class_).minimum);
+}
+
+void CongestionControl::handle_transmission(uint64_t byte_count, Time now) {
+  if (traffic_class_ == TrafficClass::kBackground) {
+    // Slightly faster than one window per round trip, so that the window stays the limit.
+    next_send_time_ = std::max(next_send_time_, now - kPacingInterval) +
+                      smoothed_rtt_ * static_cast<int64_t>(byte_count) /
+                          static_cast<int64_t>(window_ + window_ / 8);
+  }
+}
+
+Duration CongestionControl::get_probe_timeout() const {
+  return smoothed_rtt_ + std::max(4 * rtt_variation_, kMinProbeMargin);
+}
+
+Duration CongestionControl::get_loss_delay() const {
+  const Duration rtt = std::max(smoothed_rtt_, latest_rtt_);
+  return rtt + std::max(rtt / 8, kMinReorderingMargin);
+}
+
+uint64_t CongestionControl::get_burst_size() const {
+  if (traffic_class_ == TrafficClass::kInteractive) {
+    return kMaxInteractiveBurst;
+  }
+  return std::clamp<uint64_t>(
+      window_ * kPacingInterval.count() / std::max(smoothed_rtt_, kPacingInterval).count(),
+      kMinBackgroundBurst, kMaxBackgroundBurst);
+}
+
+}  // namespace zinnia

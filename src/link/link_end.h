@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "link/slice_context.h"
+
+namespace zinnia {
+
+// One end of a virtual link, in one generation of each endpoint. When either generation changes,
+// the link starts again from offset zero.
+struct LinkEnd {
+  LinkId link_id = 0;
+  EndpointId peer_id = 0;
+  // Zero until the peer's location is known.
+  uint32_t peer_generation = 0;
+  uint32_t generation = 0;
+  Epoch epoch = 0;
+
+  LinkHeader build_header(Epoch peer_epoch, Address origin) const {
+    return {peer_id, link_id, peer_epoch, epoch, origin, peer_generation, generation};
+  }
+
+  bool accepts(const LinkHeader& header) const {
+    return header.link_id == link_id && header.to_generation == generation &&
+           header.from_generation == peer_generation && peer_generation != 0;
+  }
+};
+
+// The bytes that one direction of a link may retain: half a second at the contracted rate.
+inline uint64_t get_retention_limit(const proto::SliceLimits& limits) {
+  return std::clamp<uint64_t>(limits.bits_per_s() / 8 / 2, uint64_t{4} << 20, uint64_t{1} << 30);
+}
+
+// A stream offset that takes effect only when the log record that carries it commits.
+class CommitCursor {
+ public:
+  explicit CommitCursor(uint64_t committed) : committed_(committed) {}
+
+  // Notes that the record which ends at `log_position` advances the cursor to `offset`.
+  void stage(uint64_t offset, uint64_t log_position) {
+    if (offset > (staged_.empty() ? committed_ : staged_.back().offset)) {
+      staged_.push_back({offset, log_position});
+    }
+  }
+
+  void commit(uint64_t log_position) {
+    for (; !staged_.empty() && staged_.front().log_position <= log_position; staged_.pop_front()) {
+      committed_ = staged_.front().offset;
+    }
+  }
+
+  uint64_t get_committed() const { return committed_; }
+
+ private:
+  struct Step {
+    uint64_t offset;
+    uint64_t log_position;
+  };
+
+  std::deque<Step> staged_;
+  uint64_t committed_;
+};
+
+}  // namespace zinnia

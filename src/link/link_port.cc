@@ -1,0 +1,107 @@
+#include "link/link_port.h"
+
+namespace zinnia {
+
+std::optional<LinkMessage> parse_link_message(MessageType type, Bytes body) {
+  ByteReader reader(body);
+  const auto header = reader.read_object<LinkHeader>();
+  const auto build_message = [&](const auto& content) -> std::optional<LinkMessage> {
+    if (!content.has_value()) {
+      return std::nullopt;
+    }
+    return LinkMessage{header, *content, type, body};
+  };
+  switch (type) {
+    case MessageType::kLinkData:
+      return build_message(parse_segment(reader));
+    case MessageType::kLinkAck:
+      return build_message(parse_ack(reader));
+    default:
+      return build_message(parse_skip(reader));
+  }
+}
+
+void forward_link_message(const MessageWriter& writer, const LinkHeader& header,
+                          const LinkMessage& message) {
+  if (const auto* segment = std::get_if<Segment>(&message.content)) {
+    forward_segment({writer, message.type, view_object(header)}, *segment);
+  } else {
+    writer.send_message(message.type, view_object(header),
+                        view_object(std::get<Skip>(message.content)));
+  }
+}
+
+LinkPort::LinkPort(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
+                   LinkCursors cursors, Duration skip_wait)
+    : slice_(slice),
+      counters_(counters),
+      sender_(std::make_unique<LinkSender>(slice, counters, end, cursors.output, skip_wait)),
+      receiver_(std::make_unique<LinkReceiver>(slice, end, cursors.input)) {}
+
+void LinkPort::set_limits(const proto::SliceLimits& limits) {
+  retention_limit_ = get_retention_limit(limits);
+  set_end(get_end(), false);
+}
+
+void LinkPort::set_epoch(Epoch epoch, uint32_t generation) {
+  LinkEnd end = get_end();
+  end.epoch = epoch;
+  const bool is_reset = std::exchange(end.generation, generation) != generation;
+  set_end(end, is_reset);
+}
+
+bool LinkPort::follow_peer_generation() {
+  LinkEnd end = get_end();
+  const uint32_t generation = slice_.forwarding.get_location(end.peer_id).generation;
+  if (generation <= end.peer_generation) {
+    return false;
+  }
+  const bool is_reset = std::exchange(end.peer_generation, generation) != 0;
+  set_end(end, is_reset);
+  return true;
+}
+
+void LinkPort::set_end(const LinkEnd& end, bool is_reset) {
+  if (is_reset) {
+    sender_->count_reset_drops();
+    sender_ = std::make_unique<LinkSender>(slice_, counters_, end, 0, Duration{});
+    receiver_ = std::make_unique<LinkReceiver>(slice_, end, 0);
+  }
+  sender_->set_end(end);
+  sender_->set_retention_limit(retention_limit_);
+  receiver_->set_end(end);
+  receiver_->set_retention_limit(retention_limit_);
+}
+
+void LinkPort::handle_message(const LinkMessage& message, Time now) {
+  const LinkHeader& header = message.header;
+  slice_.forwarding.update_location(get_end().peer_id,
+                                    {header.from_epoch, header.from_generation, header.origin});
+  if (!get_end().accepts(header)) {
+    return;
+  }
+  if (const auto* segment = std::get_if<Segment>(&message.content)) {
+    receiver_->handle_segment(header, *segment, now);
+  } else if (const auto* ack = std::get_if<Ack>(&message.content)) {
+    sender_->handle_ack(header, *ack, now);
+  } else {
+    receiver_->handle_skip(header, std::get<Skip>(message.content), now);
+  }
+}
+
+void LinkPort::stage(uint64_t log_position) {
+  sender_->stage(log_position);
+  receiver_->stage(log_position);
+}
+
+void LinkPort::commit(uint64_t log_position) {
+  sender_->commit(log_position);
+  receiver_->commit(log_position);
+}
+
+Time LinkPort::transmit(Time now) {
+  const Time sender_deadline = sender_->transmit(now);
+  return std::min(sender_deadline, receiver_->send_acks(now));
+}
+
+}  // namespace zinnia

@@ -1,0 +1,93 @@
+#include "link/link_receiver.h"
+
+namespace zinnia {
+namespace {
+
+// A commit normally follows within this time, and one acknowledgement then reports both.
+constexpr Duration kAckDelay = 500us;
+constexpr uint32_t kMinSkipCount = 3;
+// The senders retransmit whatever a handoff does not relay.
+constexpr uint64_t kMaxRelayBytes = 1 << 20;
+
+}  // namespace
+
+LinkReceiver::LinkReceiver(SliceContext& slice, const LinkEnd& end, uint64_t cursor)
+    : slice_(slice), end_(end), queue_(slice.local.allocator, cursor), stream_(queue_, 0) {}
+
+void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segment, Time now) {
+  StreamReceiver::Sender& sender = stream_.get_sender(header.from_epoch, header.origin);
+  const uint64_t received = stream_.get_received();
+  stream_.handle_segment(sender, segment, kAckDelay, now);
+  if (sender.floor <= received && sender.end > received) {
+    reset_skip_timer();
+  }
+}
+
+void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip, Time now) {
+  StreamReceiver::Sender& sender = stream_.get_sender(header.from_epoch, header.origin);
+  sender.floor = skip.floor;
+  sender.ack_deadline = now;
+  if (skip.floor <= stream_.get_received()) {
+    return;
+  }
+  first_skip_time_ = std::min(first_skip_time_, now);
+  if (++skip_count_ < kMinSkipCount || now - first_skip_time_ < Duration(skip.wait_ns)) {
+    return;
+  }
+  // A former sender above the gap may still hold its own range.
+  skip_limit_ = skip.floor;
+  for (const StreamReceiver::Sender& other : stream_.get_senders()) {
+    if (other.floor > stream_.get_received()) {
+      skip_limit_ = std::min(skip_limit_, other.floor);
+    }
+  }
+}
+
+void LinkReceiver::reset_skip_timer() {
+  first_skip_time_ = kNever;
+  skip_count_ = 0;
+  skip_limit_ = 0;
+}
+
+bool LinkReceiver::peek_packets(size_t max_count, RecordBatch& batch) {
+  while (!stream_.peek_records(max_count, batch)) {
+    if (stream_.get_received() >= skip_limit_) {
+      return false;
+    }
+    stream_.skip_gap(skip_limit_);
+    queue_.trim(get_cursor());
+    first_skip_time_ = kNever;
+    skip_count_ = 0;
+  }
+  return true;
+}
+
+void LinkReceiver::consume(const RecordBatch& batch) {
+  stream_.consume(batch);
+  queue_.trim(get_cursor());
+}
+
+Time LinkReceiver::send_acks(Time now) {
+  return stream_.send_acks(
+      consumed_.get_committed(), now, [&](const StreamReceiver::Sender& sender, Bytes ack) {
+        slice_.get_writer(sender.address)
+            .send_message(MessageType::kLinkAck,
+                          view_object(end_.build_header(sender.epoch, slice_.local.address)), ack);
+      });
+}
+
+void LinkReceiver::hand_off(EndpointId vswitch_id) {
+  const Location successor = slice_.forwarding.get_location(vswitch_id);
+  const Location peer = slice_.forwarding.get_location(end_.peer_id);
+  if (peer.epoch == 0 || peer.generation != end_.peer_generation) {
+    return;
+  }
+  const LinkHeader header{vswitch_id,   end_.link_id,    successor.epoch,     peer.epoch,
+                          peer.address, end_.generation, end_.peer_generation};
+  stream_.forward_unread(
+      {slice_.get_writer(successor.address), MessageType::kLinkData, view_object(header)},
+      kMaxRelayBytes);
+  slice_.send_redirect(peer.address, vswitch_id);
+}
+
+}  // namespace zinnia

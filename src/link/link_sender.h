@@ -1,0 +1,83 @@
+#pragma once
+
+#include "link/link_end.h"
+#include "link/stream_sender.h"
+
+namespace zinnia {
+
+// The sending half of a virtual link. Packets are queued, staged under a log position, released
+// when that position commits, and retained until the receiver has committed them, wherever it
+// moves.
+class LinkSender {
+ public:
+  // The stream continues at `floor`. While the receiver lacks bytes below it, the sender tells it
+  // to skip them once former senders have been silent for `skip_wait` and a round trip.
+  LinkSender(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end, uint64_t floor,
+             Duration skip_wait);
+
+  const LinkEnd& get_end() const { return end_; }
+  void set_end(const LinkEnd& end) { end_ = end; }
+  void set_retention_limit(uint64_t byte_count) { retention_limit_ = byte_count; }
+
+  // Drops and counts the packet if the retention limit is reached.
+  void queue_packet(Bytes packet) {
+    if (queue_.get_size() + packet.size() > retention_limit_) {
+      counters_.drops.count_drop(proto::DROP_REASON_QUEUE_FULL);
+      return;
+    }
+    queue_.append_record(packet);
+  }
+
+  // The end of the queued packets.
+  uint64_t get_cursor() const { return queue_.get_end(); }
+
+  // Holds the packets queued so far until `log_position` commits. An attachment has no log and
+  // passes zero to both methods.
+  void stage(uint64_t log_position);
+  void commit(uint64_t log_position);
+
+  // Discards the packets that are not committed, because they never will be.
+  void discard_uncommitted();
+
+  // Discards and counts every retained packet, because the peer has lost its state.
+  void count_reset_drops();
+
+  // Marks this as the sender of a former primary. It probes often enough that the receiver does not
+  // skip its packets, and also through the vswitch `successor_id` in case the direct path is cut.
+  void retire(EndpointId successor_id);
+
+  void handle_ack(const LinkHeader& header, const Ack& ack, Time now);
+
+  // Sends what is due and returns the next deadline.
+  Time transmit(Time now);
+
+  bool is_drained() const { return queue_.get_size() == 0; }
+
+ private:
+  void follow_peer(const Location& peer);
+  Time send_skip(const LinkHeader& header, Address destination, Time now);
+
+  SliceContext& slice_;
+  EndpointCounters& counters_;
+  LinkEnd end_;
+  ByteQueue queue_;
+  StreamSender stream_;
+  CommitCursor released_;
+  uint64_t retention_limit_ = 0;
+  Location peer_;
+  EndpointId successor_id_ = 0;
+  bool is_detouring_ = false;
+
+  uint64_t floor_;
+  Duration skip_wait_;
+  // The first record that this sender staged. Until it commits, `floor_` could still be rolled
+  // back.
+  std::optional<uint64_t> floor_log_position_;
+  bool is_floor_committed_ = false;
+  uint64_t peer_consumed_ = 0;
+  uint64_t peer_received_ = 0;
+  Time next_skip_time_ = Time::min();
+  uint32_t unanswered_skip_count_ = 0;
+};
+
+}  // namespace zinnia

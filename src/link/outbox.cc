@@ -1,0 +1,91 @@
+#include "link/outbox.h"
+
+#include <algorithm>
+
+namespace zinnia {
+namespace {
+
+// The limits of one UDP_SEGMENT send.
+constexpr size_t kMaxDatagramsPerSend = 64;
+constexpr size_t kMaxBytesPerSend = 65000;
+
+}  // namespace
+
+Outbox::Outbox(Address address, const Incarnation& incarnation, size_t datagram_size,
+               PageAllocator& allocator, Sink sink)
+    : header_{kTunnelVersion, address.get_port(), address.get_ip(), incarnation},
+      datagram_size_(datagram_size),
+      max_batch_size_(std::min(kMaxDatagramsPerSend, kMaxBytesPerSend / datagram_size) *
+                      datagram_size),
+      allocator_(allocator),
+      sink_(std::move(sink)) {}
+
+Outbox::~Outbox() {
+  for (const Batch& batch : batches_) {
+    allocator_.free_page(batch.page);
+  }
+}
+
+MutableBytes Outbox::append_message(Address destination, const SliceCipher& cipher,
+                                    MessageType type, size_t min_size, size_t max_size) {
+  Batch& batch = get_batch(destination);
+  if (batch.cipher != &cipher) {
+    close_frame(batch);
+  }
+  const size_t overhead =
+      sizeof(MessageHeader) + kTagSize + (batch.cipher == nullptr ? sizeof(FrameHeader) : 0);
+  if (batch.size + overhead + min_size > batch.datagram_end) {
+    close_frame(batch);
+    start_datagram(batch);
+  }
+  if (batch.cipher == nullptr) {
+    batch.cipher = &cipher;
+    batch.frame_begin = batch.size;
+    batch.size += sizeof(FrameHeader);
+  }
+  const size_t size =
+      std::min(max_size, batch.datagram_end - batch.size - sizeof(MessageHeader) - kTagSize);
+  store(batch.page + batch.size, MessageHeader{type, static_cast<uint16_t>(size)});
+  batch.size += sizeof(MessageHeader) + size;
+  return {batch.page + batch.size - size, size};
+}
+
+void Outbox::flush() {
+  for (Batch& batch : batches_) {
+    close_frame(batch);
+    sink_(batch.destination, {batch.page, batch.size});
+    allocator_.free_page(batch.page);
+  }
+  batches_.clear();
+  batch_indexes_.clear();
+}
+
+Outbox::Batch& Outbox::get_batch(Address destination) {
+  const auto [entry, is_new] = batch_indexes_.try_emplace(destination, batches_.size());
+  if (is_new) {
+    batches_.push_back({destination, allocator_.allocate_page()});
+  }
+  return batches_[entry->second];
+}
+
+void Outbox::start_datagram(Batch& batch) {
+  if (batch.datagram_end == max_batch_size_) {
+    sink_(batch.destination, {batch.page, batch.size});
+    batch.size = batch.datagram_end = 0;
+  }
+  std::memset(batch.page + batch.size, 0, batch.datagram_end - batch.size);
+  store(batch.page + batch.datagram_end, header_);
+  batch.size = batch.datagram_end + sizeof(DatagramHeader);
+  batch.datagram_end += datagram_size_;
+}
+
+void Outbox::close_frame(Batch& batch) {
+  if (batch.cipher != nullptr) {
+    batch.size += kTagSize;
+    batch.cipher->seal_frame(header_, next_nonce_++,
+                             {batch.page + batch.frame_begin, batch.size - batch.frame_begin});
+    batch.cipher = nullptr;
+  }
+}
+
+}  // namespace zinnia

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "link/outbox.h"
+#include "link/scheduler.h"
+
+namespace zinnia {
+
+// Measures the round-trip time to peer switches and detects silent ones.
+//
+// A peer is suspected after a number of spaced, unanswered probes rather than after a span of time,
+// so a stall of this process cannot make it suspect others. Only replies count as signs of life: a
+// peer that sends but cannot hear is as useless as a dead one.
+class PeerMonitor {
+ public:
+  // Keeps a peer under observation until it is destroyed.
+  using Watch = std::shared_ptr<void>;
+
+  PeerMonitor(Scheduler& scheduler, Outbox& outbox, Duration failure_timeout);
+  PeerMonitor(const PeerMonitor&) = delete;
+  PeerMonitor& operator=(const PeerMonitor&) = delete;
+  ~PeerMonitor();
+
+  // Probes use the keys of the slices that watch the peer. `cipher` must outlive the watch.
+  Watch watch_peer(Address address, const SliceCipher& cipher);
+
+  // Notes that a message which needs a reply was sent. Unwatched peers are ignored.
+  void expect_reply(Address address, Time now);
+  void handle_reply(Address address);
+  void handle_pong(Address address, const Probe& probe, Time now);
+
+  std::optional<Duration> get_rtt(Address address) const;
+  const std::set<Address>& get_suspects() const { return suspects_; }
+
+  // Returns true once after each change of get_suspects().
+  bool take_suspects_change() { return std::exchange(have_suspects_changed_, false); }
+
+ private:
+  struct Peer;
+
+  Time probe_peer(Peer& peer, Time now);
+  Duration get_probe_interval(const Peer& peer) const;
+  void set_suspected(Address address, bool is_suspected);
+
+  Scheduler& scheduler_;
+  Outbox& outbox_;
+  Duration failure_timeout_;
+  absl::flat_hash_map<Address, std::unique_ptr<Peer>> peers_;
+  std::set<Address> suspects_;
+  bool have_suspects_changed_ = false;
+};
+
+}  // namespace zinnia

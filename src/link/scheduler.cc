@@ -1,0 +1,69 @@
+#include "link/scheduler.h"
+
+#include <algorithm>
+
+namespace zinnia {
+
+Task::Task(Scheduler& scheduler, Priority priority, std::function<Time(Time)> callback)
+    : scheduler_(scheduler),
+      priority_(priority),
+      callback_(std::move(callback)),
+      id_(scheduler.next_task_id_++) {}
+
+Task::~Task() {
+  set_deadline(kNever);
+  std::ranges::replace(scheduler_.get_ready_tasks(priority_), this, nullptr);
+}
+
+void Task::wake() {
+  if (!is_ready_) {
+    is_ready_ = true;
+    scheduler_.get_ready_tasks(priority_).push_back(this);
+  }
+}
+
+void Task::set_deadline(Time deadline) {
+  if (deadline == deadline_) {
+    return;
+  }
+  if (deadline_ != kNever) {
+    scheduler_.timers_.erase({deadline_, id_});
+  }
+  deadline_ = deadline;
+  if (deadline != kNever) {
+    scheduler_.timers_.emplace(std::pair(deadline, id_), this);
+  }
+}
+
+void Scheduler::run_tasks(Priority priority, Time now) {
+  while (!timers_.empty() && timers_.begin()->first.first <= now) {
+    Task* task = timers_.begin()->second;
+    task->set_deadline(kNever);
+    task->wake();
+  }
+  std::vector<Task*>& ready = get_ready_tasks(priority);
+  const size_t task_count = ready.size();
+  for (size_t index = 0; index < task_count; ++index) {
+    Task* task = ready[index];
+    if (task == nullptr) {
+      continue;
+    }
+    task->is_ready_ = false;
+    const Time deadline = task->callback_(now);
+    if (deadline <= now) {
+      task->wake();
+    } else {
+      task->set_deadline(deadline);
+    }
+  }
+  ready.erase(ready.begin(), ready.begin() + static_cast<ptrdiff_t>(task_count));
+}
+
+Time Scheduler::get_next_deadline(Time now) const {
+  if (!ready_tasks_[0].empty() || !ready_tasks_[1].empty()) {
+    return now;
+  }
+  return timers_.empty() ? kNever : timers_.begin()->first.first;
+}
+
+}  // namespace zinnia

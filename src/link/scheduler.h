@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <functional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace zinnia {
+
+class Scheduler;
+
+// Foreground output is sent before background work starts.
+enum class Priority { kForeground, kBackground };
+
+// Work that runs when it is woken or its deadline passes. The callback does a bounded amount of
+// work and returns its next deadline; returning `now` queues it behind every other ready task. It
+// must not destroy its own task.
+class Task {
+ public:
+  Task(Scheduler& scheduler, Priority priority, std::function<Time(Time now)> callback);
+  Task(const Task&) = delete;
+  Task& operator=(const Task&) = delete;
+  ~Task();
+
+  void wake();
+  void set_deadline(Time deadline);
+
+ private:
+  friend class Scheduler;
+
+  Scheduler& scheduler_;
+  Priority priority_;
+  std::function<Time(Time)> callback_;
+  // Orders tasks that have the same deadline, so that a simulation is repeatable.
+  uint64_t id_;
+  Time deadline_ = kNever;
+  bool is_ready_ = false;
+};
+
+// Round-robin scheduling of one thread's tasks.
+class Scheduler {
+ public:
+  // Runs once each task of `priority` that is ready or due.
+  void run_tasks(Priority priority, Time now);
+
+  // Returns `now` if a task is ready, or else the earliest deadline.
+  Time get_next_deadline(Time now) const;
+
+ private:
+  friend class Task;
+
+  std::vector<Task*>& get_ready_tasks(Priority priority) {
+    return ready_tasks_[static_cast<size_t>(priority)];
+  }
+
+  // A destroyed task leaves a null entry.
+  std::array<std::vector<Task*>, 2> ready_tasks_;
+  absl::btree_map<std::pair<Time, uint64_t>, Task*> timers_;
+  uint64_t next_task_id_ = 0;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/bytes.h"
+#include "link/wire.h"
+#include "zinnia/control.pb.h"
+
+namespace zinnia {
+
+// Encrypts and authenticates one slice's frames with AES-256-GCM. Each sender has its own key,
+// HMAC-SHA-256 of its incarnation under the slice key, so nonces need only be unique per process.
+class SliceCipher {
+ public:
+  SliceCipher(SliceId slice_id, const Incarnation& incarnation);
+  SliceCipher(const SliceCipher&) = delete;
+  SliceCipher& operator=(const SliceCipher&) = delete;
+  ~SliceCipher();
+
+  // Runs the libraries' initialization, which takes milliseconds, ahead of the first frame.
+  static void initialize_libraries();
+
+  // Ignores `keys` unless its version is higher and it contains its send key.
+  void update_keys(const proto::SliceKeys& keys);
+  uint64_t get_keys_version() const { return keys_.version(); }
+  bool has_keys() const { return send_key_ != nullptr; }
+  SliceId get_slice_id() const { return slice_id_; }
+
+  // `frame` has room for a FrameHeader, then the messages, then room for the tag. Requires
+  // has_keys(). The caller never repeats `nonce`.
+  void seal_frame(const DatagramHeader& datagram, uint64_t nonce, MutableBytes frame) const;
+
+  // Decrypts the messages and tag in `body` in place. Returns DROP_REASON_UNSPECIFIED on success.
+  proto::DropReason open_frame(const DatagramHeader& datagram, const FrameHeader& frame,
+                               MutableBytes body);
+
+ private:
+  struct SenderKey;
+
+  // Returns null if the slice has no key `key_id`.
+  std::unique_ptr<SenderKey> derive_key(uint32_t key_id, const Incarnation& incarnation) const;
+
+  SliceId slice_id_;
+  Incarnation incarnation_;
+  proto::SliceKeys keys_;
+  std::unique_ptr<SenderKey> send_key_;
+  // Only senders that have authenticated a frame.
+  std::map<std::pair<uint32_t, Incarnation>, std::unique_ptr<SenderKey>> receive_keys_;
+};
+
+}  // namespace zinnia

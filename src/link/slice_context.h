@@ -1,0 +1,66 @@
+#pragma once
+
+#include "base/drop_counters.h"
+#include "link/forwarding_table.h"
+#include "link/peer_monitor.h"
+#include "link/stream_receiver.h"
+
+namespace zinnia {
+
+// What all endpoints on a switch share.
+struct SwitchContext {
+  Address address;
+  Incarnation incarnation;
+  Duration failure_timeout;
+  PageAllocator& allocator;
+  Scheduler& scheduler;
+  Outbox& outbox;
+  PeerMonitor& monitor;
+  // Scratch space for the running task.
+  RecordBatch batch;
+  ByteVector record;
+};
+
+// What the endpoints of one slice on a switch share. An endpoint can reach no other slice's key or
+// forwarding table.
+struct SliceContext {
+  SliceContext(SwitchContext& switch_context, SliceId slice_id)
+      : local(switch_context), cipher(slice_id, switch_context.incarnation) {}
+
+  MessageWriter get_writer(Address destination) const {
+    return {local.outbox, cipher, destination};
+  }
+
+  // The measured round-trip time to `address`, or a guess that is too short rather than too long.
+  Duration estimate_rtt(Address address) const {
+    return local.monitor.get_rtt(address).value_or(200us);
+  }
+
+  PeerMonitor::Watch watch_peer(Address address) const {
+    return address == local.address ? nullptr : local.monitor.watch_peer(address, cipher);
+  }
+
+  void send_redirect(Address destination, EndpointId endpoint_id) const {
+    const Location location = forwarding.get_location(endpoint_id);
+    get_writer(destination)
+        .send_message(MessageType::kRedirect,
+                      view_object(Redirect{endpoint_id, location.epoch, location.address,
+                                           location.generation}));
+  }
+
+  SwitchContext& local;
+  SliceCipher cipher;
+  ForwardingTable forwarding;
+};
+
+// The traffic counters of one endpoint on one switch.
+struct EndpointCounters {
+  uint64_t packets_in = 0;
+  uint64_t bytes_in = 0;
+  uint64_t packets_out = 0;
+  uint64_t bytes_out = 0;
+  uint64_t retransmitted_bytes = 0;
+  DropCounters drops;
+};
+
+}  // namespace zinnia

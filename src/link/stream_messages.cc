@@ -1,0 +1,65 @@
+#include "link/stream_messages.h"
+
+namespace zinnia {
+namespace {
+
+// Keeps sums of offsets and sizes from overflowing.
+constexpr uint64_t kMaxOffset = uint64_t{1} << 62;
+
+// A shorter remainder of a datagram is not worth another message header.
+constexpr uint64_t kMinSplitSize = 64;
+
+}  // namespace
+
+std::optional<Segment> parse_segment(ByteReader reader) {
+  const auto header = reader.read_object<SegmentHeader>();
+  const Bytes bytes = reader.get_remaining();
+  if (reader.has_failed() || header.offset > kMaxOffset ||
+      (header.first_record != SegmentHeader::kNoRecord && header.first_record >= bytes.size())) {
+    return std::nullopt;
+  }
+  return Segment{header, bytes};
+}
+
+std::optional<Ack> parse_ack(ByteReader reader) {
+  const auto header = reader.read_object<AckHeader>();
+  if (reader.has_failed() || header.received > kMaxOffset || header.consumed > header.received ||
+      reader.get_remaining().size() % sizeof(AckRange) != 0) {
+    return std::nullopt;
+  }
+  return Ack{header, reader.get_remaining()};
+}
+
+std::optional<Skip> parse_skip(ByteReader reader) {
+  const auto skip = reader.read_object<Skip>();
+  if (reader.has_failed() || skip.floor > kMaxOffset) {
+    return std::nullopt;
+  }
+  return skip;
+}
+
+MutableBytes append_segment(const StreamRoute& route, uint64_t offset, uint64_t max_size,
+                            uint32_t serial, uint64_t record) {
+  const MutableBytes body = route.writer.append_message(
+      route.type, route.header, sizeof(SegmentHeader) + std::min(max_size, kMinSplitSize),
+      sizeof(SegmentHeader) + max_size);
+  const MutableBytes room = body.subspan(sizeof(SegmentHeader));
+  const bool has_record = record >= offset && record - offset < room.size();
+  store(body.data(), SegmentHeader{offset, serial,
+                                   has_record ? static_cast<uint32_t>(record - offset)
+                                              : SegmentHeader::kNoRecord});
+  return room;
+}
+
+void forward_segment(const StreamRoute& route, const Segment& segment) {
+  Bytes bytes = segment.bytes;
+  do {
+    const MutableBytes room =
+        append_segment(route, segment.get_end() - bytes.size(), bytes.size(), segment.header.serial,
+                       segment.header.offset + segment.header.first_record);
+    std::ranges::copy(bytes.first(room.size()), room.data());
+    bytes = bytes.subspan(room.size());
+  } while (!bytes.empty());
+}
+
+}  // namespace zinnia

@@ -1,0 +1,152 @@
+#include "link/stream_receiver.h"
+
+#include <algorithm>
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kMaxAckRanges = 32;
+constexpr size_t kMaxStoredRanges = 4096;
+
+}  // namespace
+
+StreamReceiver::StreamReceiver(ByteQueue& queue, uint64_t window)
+    : queue_(queue), window_(window), position_(queue.get_end()), received_(position_) {}
+
+StreamReceiver::Sender& StreamReceiver::get_sender(Epoch epoch, Address address) {
+  const auto sender = std::ranges::find(senders_, epoch, &Sender::epoch);
+  if (sender != senders_.end()) {
+    return *sender;
+  }
+  std::erase_if(senders_, [&](const Sender& other) {
+    return other.epoch < epoch && other.acked_consumed >= other.end && other.ack_deadline == kNever;
+  });
+  return senders_.emplace_back(Sender{epoch, address});
+}
+
+void StreamReceiver::handle_segment(Sender& sender, const Segment& segment, Duration ack_delay,
+                                    Time now) {
+  const uint64_t offset = segment.header.offset;
+  const uint64_t end = segment.get_end();
+  const bool is_next = offset == received_ && end > offset && ranges_.empty();
+  sender.ack_deadline = std::min(sender.ack_deadline, is_next ? now + ack_delay : now);
+  if (end > position_ + window_ || (offset > received_ && ranges_.size() >= kMaxStoredRanges)) {
+    return;
+  }
+  sender.serial = get_later_serial(sender.serial, segment.header.serial);
+  sender.end = std::max(sender.end, end);
+  if (end <= received_ || end == offset) {
+    return;
+  }
+  const uint64_t begin = std::max(offset, received_);
+  queue_.write(begin, segment.bytes.subspan(begin - offset));
+  if (begin == received_) {
+    received_ = end;
+    merge_ranges();
+  } else {
+    const uint32_t record = segment.header.first_record;
+    insert_range({begin, end, record == SegmentHeader::kNoRecord ? UINT64_MAX : offset + record});
+  }
+}
+
+void StreamReceiver::insert_range(Range range) {
+  const auto first = std::ranges::lower_bound(ranges_, range.begin, {}, &Range::end);
+  auto last = first;
+  for (; last != ranges_.end() && last->begin <= range.end; ++last) {
+    range = {std::min(range.begin, last->begin), std::max(range.end, last->end),
+             std::min(range.record, last->record)};
+  }
+  ranges_.insert(ranges_.erase(first, last), range);
+}
+
+void StreamReceiver::merge_ranges() {
+  auto range = ranges_.begin();
+  for (; range != ranges_.end() && range->begin <= received_; ++range) {
+    received_ = std::max(received_, range->end);
+  }
+  ranges_.erase(ranges_.begin(), range);
+}
+
+bool StreamReceiver::peek_records(size_t max_count, RecordBatch& batch) const {
+  batch.bodies.clear();
+  if (received_ - position_ < kRecordHeaderSize) {
+    return false;
+  }
+  const MutableBytes page = queue_.get_contiguous(position_, received_);
+  size_t size = 0;
+  while (batch.bodies.size() < max_count && size + kRecordHeaderSize <= page.size()) {
+    const size_t body_size = load_be32(page.data() + size);
+    if (size + kRecordHeaderSize + body_size > page.size()) {
+      break;
+    }
+    batch.bodies.push_back(page.subspan(size + kRecordHeaderSize, body_size));
+    size += kRecordHeaderSize + body_size;
+  }
+  batch.bytes = page.first(size);
+  if (size == 0) {
+    const uint64_t record_size = queue_.read_record_size(position_);
+    if (record_size > received_ - position_) {
+      return false;
+    }
+    batch.scratch.resize(std::max(batch.scratch.size(), record_size));
+    batch.bytes = MutableBytes(batch.scratch).first(record_size);
+    queue_.read(position_, batch.bytes);
+    batch.bodies.push_back(batch.bytes.subspan(kRecordHeaderSize));
+  }
+  return true;
+}
+
+void StreamReceiver::skip_gap(uint64_t limit) {
+  for (const Range& range : ranges_) {
+    limit = std::min(limit, range.record);
+  }
+  position_ = received_ = limit;
+  merge_ranges();
+}
+
+void StreamReceiver::discard_unread() {
+  queue_.truncate(position_);
+  received_ = position_;
+  ranges_.clear();
+  senders_.clear();
+}
+
+void StreamReceiver::forward_unread(const StreamRoute& route, uint64_t max_bytes) const {
+  const auto forward_range = [&](const Range& range) {
+    const uint64_t end = std::min(range.end, position_ + max_bytes);
+    for (uint64_t offset = range.begin; offset < end;) {
+      const MutableBytes room = append_segment(route, offset, end - offset, 0, range.record);
+      queue_.read(offset, room);
+      offset += room.size();
+    }
+  };
+  forward_range({position_, received_, position_});
+  std::ranges::for_each(ranges_, forward_range);
+}
+
+Time StreamReceiver::send_acks(uint64_t consumed, Time now,
+                               absl::FunctionRef<void(const Sender&, Bytes)> send) {
+  Time deadline = kNever;
+  for (Sender& sender : senders_) {
+    if (sender.ack_deadline > now && sender.acked_consumed >= std::min(consumed, sender.end)) {
+      deadline = std::min(deadline, sender.ack_deadline);
+      continue;
+    }
+    const size_t range_count = std::min(ranges_.size(), kMaxAckRanges);
+    struct {
+      AckHeader header;
+      std::array<AckRange, kMaxAckRanges> ranges;
+    } ack;
+    ack.header = {consumed, received_, sender.serial, ranges_.size() > range_count};
+    for (size_t index = 0; index < range_count; ++index) {
+      ack.ranges[index] = {static_cast<uint32_t>(ranges_[index].begin - received_),
+                           static_cast<uint32_t>(ranges_[index].end - received_)};
+    }
+    send(sender, view_object(ack).first(sizeof(AckHeader) + range_count * sizeof(AckRange)));
+    sender.acked_consumed = consumed;
+    sender.ack_deadline = kNever;
+  }
+  return deadline;
+}
+
+}  // namespace zinnia

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "base/time.h"
+#include "link/byte_queue.h"
+#include "link/stream_messages.h"
+
+namespace zinnia {
+
+// Whole records read from a stream. The views are valid until the stream changes.
+struct RecordBatch {
+  // The records with their headers.
+  MutableBytes bytes;
+  std::vector<MutableBytes> bodies;
+  // Holds a record that crosses a page boundary.
+  ByteVector scratch;
+};
+
+// Reorders segments into a ByteQueue, discards duplicates and acknowledges. A stream has one sender
+// per epoch, and several are active around a move. The owner trims the queue.
+class StreamReceiver {
+ public:
+  struct Sender {
+    Epoch epoch;
+    Address address;
+    uint32_t serial = 0;
+    // The highest offset that it has transmitted, and the lowest that it can supply.
+    uint64_t end = 0;
+    uint64_t floor = 0;
+    uint64_t acked_consumed = 0;
+    Time ack_deadline = kNever;
+  };
+
+  // Starts at the end of `queue`. Bytes more than `window` above the read position are discarded.
+  StreamReceiver(ByteQueue& queue, uint64_t window);
+
+  void set_window(uint64_t window) { window_ = window; }
+
+  // Returns the record of the sender in `epoch`, creating it if necessary.
+  Sender& get_sender(Epoch epoch, Address address);
+  const std::vector<Sender>& get_senders() const { return senders_; }
+
+  // An acknowledgement becomes due after `ack_delay`, or at once if the segment is a probe, a
+  // duplicate or out of order.
+  void handle_segment(Sender& sender, const Segment& segment, Duration ack_delay, Time now);
+
+  // Fills `batch` with up to `max_count` records from the read position; false if there is none.
+  bool peek_records(size_t max_count, RecordBatch& batch) const;
+  void consume(const RecordBatch& batch) { position_ += batch.bytes.size(); }
+
+  // Abandons the partial record before the first gap, and resumes at the next record held above it
+  // or at `limit`, whichever is lower. Every whole record must have been consumed.
+  void skip_gap(uint64_t limit);
+
+  // Discards everything above the read position.
+  void discard_unread();
+
+  // Sends up to `max_bytes` of the unread bytes as segments.
+  void forward_unread(const StreamRoute& route, uint64_t max_bytes) const;
+
+  // Calls `send` for each sender that is due an acknowledgement or waits to learn `consumed`, with
+  // the encoded AckHeader and ranges. Returns the next deadline.
+  Time send_acks(uint64_t consumed, Time now, absl::FunctionRef<void(const Sender&, Bytes)> send);
+
+  uint64_t get_position() const { return position_; }
+  uint64_t get_received() const { return received_; }
+
+ private:
+  struct Range {
+    uint64_t begin;
+    uint64_t end;
+    // The lowest known record boundary in the range, or UINT64_MAX.
+    uint64_t record;
+  };
+
+  void insert_range(Range range);
+  void merge_ranges();
+
+  ByteQueue& queue_;
+  uint64_t window_;
+  // The start of the first unread record.
+  uint64_t position_;
+  uint64_t received_;
+  // Bytes above received_: ascending, and separated by gaps.
+  std::vector<Range> ranges_;
+  std::vector<Sender> senders_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,158 @@
+#pragma once
+
+// The tunnel format. A datagram is a DatagramHeader and frames, then optional zero padding. A frame
+// is a FrameHeader, messages encrypted under one slice's key, and a tag that also authenticates
+// both headers. A message is a MessageHeader and the structures listed beside its type. Integers
+// are little-endian and no structure has implicit padding.
+
+#include <cstdint>
+
+#include "base/address.h"
+#include "base/protocol.h"
+
+namespace zinnia {
+
+inline constexpr uint16_t kTunnelVersion = 1;
+inline constexpr size_t kTagSize = 16;
+
+struct DatagramHeader {
+  uint16_t version;
+  // The sender's advertised address.
+  uint16_t port;
+  uint32_t ip;
+  Incarnation incarnation;
+};
+
+struct FrameHeader {
+  SliceId slice_id;
+  uint64_t nonce;
+  uint32_t key_id;
+  // Of the messages, without the tag.
+  uint32_t size;
+};
+
+enum class MessageType : uint16_t {
+  kPing = 1,         // Probe
+  kPong,             // Probe
+  kLinkData,         // LinkHeader, SegmentHeader, bytes
+  kLinkAck,          // LinkHeader, AckHeader, AckRange...
+  kLinkSkip,         // LinkHeader, Skip
+  kRedirect,         // Redirect
+  kLogData,          // LogHeader, SegmentHeader, bytes
+  kLogAck,           // LogAckHeader, AckHeader, AckRange...
+  kCommitQuery,      // CommitNotice
+  kCommitReply,      // CommitNotice
+  kSnapshotRequest,  // SnapshotHeader, SnapshotRequest
+  kSnapshotData,     // SnapshotHeader, SegmentHeader, bytes
+  kSnapshotAck,      // SnapshotHeader, AckHeader, AckRange...
+};
+
+struct MessageHeader {
+  MessageType type;
+  uint16_t size;
+};
+
+struct Probe {
+  // The prober's clock, which the reply repeats.
+  int64_t sent_at_ns;
+};
+
+// A range of a byte stream. Without bytes it asks for an acknowledgement, and `offset` is the end
+// of what the sender has transmitted.
+struct SegmentHeader {
+  static constexpr uint32_t kNoRecord = UINT32_MAX;
+
+  uint64_t offset;
+  // Counts the sender's transmissions, repeats included. Zero if a former receiver relays it.
+  uint32_t serial;
+  // Index of the first record that starts in this segment, so that the records after an
+  // irreparable gap can still be delivered.
+  uint32_t first_record;
+};
+
+struct AckHeader {
+  // The sender may free the stream below this record boundary. True in every later epoch.
+  uint64_t consumed;
+  // The end of the contiguous bytes that this receiver holds. Advisory, like the ranges.
+  uint64_t received;
+  // The highest serial received from the addressed sender.
+  uint32_t serial;
+  // Non-zero if the receiver holds more ranges than it lists.
+  uint32_t is_truncated;
+};
+
+// Bytes held above a gap, relative to AckHeader::received.
+struct AckRange {
+  uint32_t begin;
+  uint32_t end;
+};
+
+struct LinkHeader {
+  EndpointId to_endpoint;
+  LinkId link_id;
+  Epoch to_epoch;
+  Epoch from_epoch;
+  // The switch of the sending endpoint, which differs from the datagram's sender after a relay.
+  Address origin;
+  uint32_t to_generation;
+  uint32_t from_generation;
+};
+
+// The sender cannot supply the stream below `floor`, a committed record boundary.
+struct Skip {
+  uint64_t floor;
+  // How long a former sender must be silent before the receiver gives up on the gap.
+  int64_t wait_ns;
+};
+
+struct Redirect {
+  EndpointId endpoint_id;
+  Epoch epoch;
+  Address address;
+  uint64_t generation;
+};
+
+struct LogHeader {
+  static constexpr uint64_t kNoStart = UINT64_MAX;
+
+  EndpointId vswitch_id;
+  ReplicaId to_replica;
+  Epoch epoch;
+  // Where the log of a learner starts.
+  uint64_t start;
+  // Every follower holds the log below this position.
+  uint64_t tail;
+};
+
+struct LogAckHeader {
+  EndpointId vswitch_id;
+  ReplicaId from_replica;
+  Epoch epoch;
+  // Non-zero once the follower's snapshot is complete.
+  uint64_t is_complete;
+};
+
+// A former primary asks how much of its log survived, and the current primary answers.
+struct CommitNotice {
+  EndpointId vswitch_id;
+  // The former primary's last epoch and its generation.
+  Epoch epoch;
+  uint64_t generation;
+  // In a reply: records that end at or below this position are committed; later ones never will be.
+  uint64_t position;
+};
+
+struct SnapshotHeader {
+  EndpointId vswitch_id;
+  ReplicaId learner_id;
+  // Rises each time the learner starts a scan.
+  uint64_t attempt;
+};
+
+struct SnapshotRequest {
+  Epoch epoch;
+  // The learner's first log position. The scan must not start from an older state.
+  uint64_t min_position;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,177 @@
+#include "node/attachment.h"
+
+namespace zinnia {
+namespace {
+
+constexpr Duration kOpenRetryInterval = 1s;
+constexpr size_t kEgressBytesPerTurn = 256 * 1024;
+
+// A stalled gateway reads its backlog at once, which must not count as a burst of the tenant's.
+constexpr double kBurstSeconds = 0.25;
+constexpr double kMinBurstPackets = 64;
+
+std::optional<TokenBucket> create_limit(double rate, double min_burst) {
+  if (rate == 0) {
+    return std::nullopt;
+  }
+  return TokenBucket(rate, std::max(rate * kBurstSeconds, min_burst));
+}
+
+}  // namespace
+
+Attachment::Attachment(SliceContext& slice, EndpointId id, EndpointCounters& counters, Host& host,
+                       proto::SwitchMessage& report)
+    : slice_(slice),
+      id_(id),
+      counters_(counters),
+      host_(host),
+      report_(report),
+      task_(slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); }) {}
+
+Attachment::~Attachment() { close_port(); }
+
+void Attachment::apply_update(const proto::AttachmentUpdate& update) {
+  is_report_due_ |= std::exchange(version_, update.version()) != update.version();
+  if (update.spec().SerializeAsString() != spec_.SerializeAsString()) {
+    close_port();
+    spec_ = update.spec();
+  }
+  if (link_ == nullptr || link_->get_end().link_id != update.port().link_id()) {
+    const LinkEnd end{update.port().link_id(), update.port().peer_id(), 0, update.generation(),
+                      update.epoch()};
+    link_ = std::make_unique<LinkPort>(slice_, counters_, end, LinkCursors{}, Duration{});
+    is_report_due_ = true;
+  }
+  link_->set_limits(update.limits());
+  link_->set_epoch(update.epoch(), update.generation());
+  link_->follow_peer_generation();
+  if (update.limits().SerializeAsString() != limits_.SerializeAsString()) {
+    limits_ = update.limits();
+    packet_limit_ = create_limit(static_cast<double>(limits_.packets_per_s()), kMinBurstPackets);
+    byte_limit_ = create_limit(static_cast<double>(limits_.bits_per_s()) / 8,
+                               kMinBurstPackets * kMaxPacketSize);
+  }
+  task_.wake();
+}
+
+void Attachment::handle_forwarding_change(EndpointId endpoint_id) {
+  if (link_ != nullptr && endpoint_id == link_->get_end().peer_id) {
+    is_report_due_ = true;
+    task_.wake();
+  }
+}
+
+void Attachment::handle_ingress(Bytes records, Time now) {
+  for (std::optional<TokenBucket>* limit : {&packet_limit_, &byte_limit_}) {
+    if (limit->has_value()) {
+      (*limit)->refill(now);
+    }
+  }
+  LinkSender& sender = link_->get_sender();
+  for (ByteReader reader(records); !reader.is_empty();) {
+    const Bytes frame = reader.read_bytes(__builtin_bswap32(reader.read_object<uint32_t>()));
+    ++counters_.packets_in;
+    counters_.bytes_in += frame.size();
+    if (frame.size() < kMinPacketSize || frame.size() > kMaxPacketSize) {
+      counters_.drops.count_drop(proto::DROP_REASON_MALFORMED);
+    } else if ((packet_limit_ && !packet_limit_->has_tokens()) ||
+               (byte_limit_ && !byte_limit_->has_tokens())) {
+      counters_.drops.count_drop(proto::DROP_REASON_RATE_LIMIT);
+    } else {
+      if (packet_limit_) {
+        packet_limit_->consume(1);
+      }
+      if (byte_limit_) {
+        byte_limit_->consume(static_cast<double>(frame.size()));
+      }
+      sender.queue_packet(frame);
+    }
+  }
+  task_.wake();
+}
+
+void Attachment::handle_link_message(const LinkMessage& message, Time now) {
+  if (message.header.link_id == link_->get_end().link_id) {
+    link_->handle_message(message, now);
+    task_.wake();
+  }
+}
+
+void Attachment::resume_egress() {
+  is_egress_blocked_ = false;
+  task_.wake();
+}
+
+void Attachment::close_port() {
+  if (std::exchange(is_open_, false)) {
+    host_.close_attachment(id_);
+  }
+  is_egress_blocked_ = false;
+  next_open_time_ = Time::min();
+}
+
+Time Attachment::open_port(Time now) {
+  if (!is_open_ && now >= next_open_time_) {
+    const absl::Status status = host_.open_attachment(id_, spec_);
+    is_open_ = status.ok();
+    is_report_due_ |= open_error_ != status.message();
+    open_error_ = std::string(status.message());
+    next_open_time_ = now + kOpenRetryInterval;
+  }
+  return is_open_ ? kNever : next_open_time_;
+}
+
+// Returns true if more packets may be ready.
+bool Attachment::write_egress() {
+  LinkReceiver& receiver = link_->get_receiver();
+  RecordBatch& batch = slice_.local.batch;
+  size_t byte_count = 0;
+  while (!is_egress_blocked_ && byte_count < kEgressBytesPerTurn &&
+         receiver.peek_packets(SIZE_MAX, batch)) {
+    const EgressResult result =
+        is_open_ ? host_.write_egress(id_, batch.bytes) : EgressResult::kDown;
+    if (result == EgressResult::kBlocked) {
+      is_egress_blocked_ = true;
+      break;
+    }
+    if (result == EgressResult::kDown) {
+      counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, batch.bodies.size());
+    } else {
+      counters_.packets_out += batch.bodies.size();
+      counters_.bytes_out += batch.bytes.size() - batch.bodies.size() * kRecordHeaderSize;
+    }
+    byte_count += batch.bytes.size();
+    receiver.consume(batch);
+  }
+  return byte_count >= kEgressBytesPerTurn;
+}
+
+Time Attachment::run(Time now) {
+  const Time open_deadline = open_port(now);
+  link_->follow_peer_generation();
+  const bool has_more_egress = write_egress();
+  link_->stage(0);
+  link_->commit(0);
+  const Time link_deadline = link_->transmit(now);
+  const uint64_t keys_version = slice_.cipher.get_keys_version();
+  is_report_due_ |= std::exchange(reported_keys_version_, keys_version) != keys_version;
+  if (std::exchange(is_report_due_, false)) {
+    *report_.add_attachments() = build_status();
+    const Location peer = slice_.forwarding.get_location(link_->get_end().peer_id);
+    watch_ = peer.epoch != 0 ? slice_.watch_peer(peer.address) : nullptr;
+  }
+  return has_more_egress ? now : std::min(open_deadline, link_deadline);
+}
+
+proto::AttachmentStatus Attachment::build_status() const {
+  proto::AttachmentStatus status;
+  status.set_attachment_id(id_);
+  status.set_slice_id(slice_.cipher.get_slice_id());
+  status.set_version(version_);
+  status.set_neighbor_epoch(slice_.forwarding.get_location(link_->get_end().peer_id).epoch);
+  status.set_keys_version(slice_.cipher.get_keys_version());
+  status.set_error(open_error_);
+  return status;
+}
+
+}  // namespace zinnia

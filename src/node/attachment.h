@@ -1,0 +1,57 @@
+#pragma once
+
+#include "base/token_bucket.h"
+#include "link/link_port.h"
+#include "node/host.h"
+
+namespace zinnia {
+
+// A tenant port on a gateway: polices frames from the host into a virtual link, and writes the
+// link's packets to the host. It has no log, so writing a packet is what commits it.
+class Attachment {
+ public:
+  // Changes of status are appended to `report`. The caller then calls apply_update().
+  Attachment(SliceContext& slice, EndpointId id, EndpointCounters& counters, Host& host,
+             proto::SwitchMessage& report);
+  Attachment(const Attachment&) = delete;
+  Attachment& operator=(const Attachment&) = delete;
+  ~Attachment();
+
+  // `update` is at least as new as the last.
+  void apply_update(const proto::AttachmentUpdate& update);
+  void handle_forwarding_change(EndpointId endpoint_id);
+
+  void handle_ingress(Bytes records, Time now);
+  void handle_link_message(const LinkMessage& message, Time now);
+  void resume_egress();
+
+  proto::AttachmentStatus build_status() const;
+
+ private:
+  void close_port();
+  Time open_port(Time now);
+  bool write_egress();
+  Time run(Time now);
+
+  SliceContext& slice_;
+  EndpointId id_;
+  EndpointCounters& counters_;
+  Host& host_;
+  proto::SwitchMessage& report_;
+  uint64_t version_ = 0;
+  proto::AttachmentSpec spec_;
+  proto::SliceLimits limits_;
+  std::unique_ptr<LinkPort> link_;
+  std::optional<TokenBucket> packet_limit_;
+  std::optional<TokenBucket> byte_limit_;
+  PeerMonitor::Watch watch_;
+  bool is_open_ = false;
+  bool is_egress_blocked_ = false;
+  std::string open_error_;
+  Time next_open_time_ = Time::min();
+  uint64_t reported_keys_version_ = 0;
+  bool is_report_due_ = false;
+  Task task_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,1 @@
+zinnia_add_core(replication zinnia_link zinnia_function zinnia_state)

@@ -1,0 +1,61 @@
+#include "replication/log_follower.h"
+
+#include "replication/log_shipper.h"
+
+namespace zinnia {
+namespace {
+
+constexpr uint64_t kApplyBudgetBytes = 128 * 1024;
+constexpr size_t kRecordsPerBatch = 64;
+
+}  // namespace
+
+LogFollower::LogFollower(const VSwitchContext& context, ReplicaId replica_id, ByteQueue& log,
+                         ReplicaState& state)
+    : context_(context),
+      replica_id_(replica_id),
+      log_(log),
+      state_(state),
+      stream_(log, 2 * kMaxLogTail) {}
+
+void LogFollower::handle_segment(const LogHeader& header, const Segment& segment, Address primary,
+                                 Time now) {
+  stream_.handle_segment(stream_.get_sender(header.epoch, primary), segment, Duration{}, now);
+  tail_ = std::max(tail_, header.tail);
+}
+
+bool LogFollower::apply_records(Time now) {
+  const uint64_t budget_end = stream_.get_position() + kApplyBudgetBytes;
+  RecordBatch& batch = context_.slice.local.batch;
+  while (!has_failed_ && stream_.get_position() < budget_end &&
+         stream_.peek_records(kRecordsPerBatch, batch)) {
+    uint64_t end = stream_.get_position();
+    for (const Bytes record : batch.bodies) {
+      end += kRecordHeaderSize + record.size();
+      has_failed_ = has_failed_ || !state_.apply_record(record, end, now);
+    }
+    stream_.consume(batch);
+  }
+  log_.trim(std::min(tail_, stream_.get_position()));
+  return !has_failed_ && stream_.get_position() >= budget_end;
+}
+
+void LogFollower::seal(Time now) {
+  while (apply_records(now)) {
+  }
+  stream_.discard_unread();
+}
+
+void LogFollower::send_acks(bool is_complete, Time now) {
+  if (has_failed_) {
+    return;
+  }
+  stream_.send_acks(
+      stream_.get_position(), now, [&](const StreamReceiver::Sender& sender, Bytes ack) {
+        const LogAckHeader header{context_.id, replica_id_, sender.epoch, is_complete ? 1U : 0U};
+        context_.slice.get_writer(sender.address)
+            .send_message(MessageType::kLogAck, view_object(header), ack);
+      });
+}
+
+}  // namespace zinnia

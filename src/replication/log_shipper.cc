@@ -1,0 +1,129 @@
+#include "replication/log_shipper.h"
+
+namespace zinnia {
+
+LogShipper::LogShipper(const VSwitchContext& context, ByteQueue& log,
+                       const proto::ReplicaSet& replica_set, uint64_t begin,
+                       uint64_t first_record_end)
+    : context_(context),
+      log_(log),
+      epoch_(replica_set.epoch()),
+      first_record_end_(first_record_end) {
+  for (int index = 1; index < replica_set.members().size(); ++index) {
+    add_follower(replica_set.members(index), true, begin);
+  }
+}
+
+void LogShipper::add_follower(const proto::Member& member, bool is_backup, uint64_t start) {
+  const Address address{member.address()};
+  followers_.push_back(std::make_unique<Follower>(Follower{
+      member.replica_id(), address, is_backup, start,
+      StreamSender(log_, start, TrafficClass::kInteractive, context_.slice.estimate_rtt(address)),
+      !is_backup}));
+}
+
+LogShipper::Follower* LogShipper::find_follower(ReplicaId replica_id) const {
+  const auto follower = std::ranges::find(followers_, replica_id, &Follower::id);
+  return follower == followers_.end() ? nullptr : follower->get();
+}
+
+bool LogShipper::set_learners(const google::protobuf::RepeatedPtrField<proto::Learner>& learners) {
+  std::erase_if(followers_, [&](const auto& follower) {
+    return !follower->is_backup && std::ranges::none_of(learners, [&](const auto& learner) {
+      return learner.member().replica_id() == follower->id;
+    });
+  });
+  const size_t follower_count = followers_.size();
+  for (const proto::Learner& learner : learners) {
+    const ReplicaId id = learner.member().replica_id();
+    if (find_follower(id) == nullptr && std::ranges::count(lagging_ids_, id) == 0) {
+      add_follower(learner.member(), false, log_.get_end());
+    }
+  }
+  return followers_.size() > follower_count;
+}
+
+void LogShipper::handle_ack(const LogAckHeader& header, const Ack& ack, Time now) {
+  Follower* follower = find_follower(header.from_replica);
+  if (follower == nullptr || header.epoch != epoch_) {
+    return;
+  }
+  if (!std::exchange(follower->is_located, true) && ack.header.consumed < follower->start) {
+    if (ack.header.consumed < log_.get_begin()) {
+      drop_lagging_follower(follower->id);
+      return;
+    }
+    follower->stream.restart(ack.header.consumed, context_.slice.estimate_rtt(follower->address));
+  }
+  follower->stream.handle_ack(ack, now);
+  follower->is_complete |= header.is_complete != 0;
+  if (follower->is_backup && follower->is_complete && ack.header.received >= first_record_end_) {
+    commit_position_ = std::max(commit_position_, std::min(ack.header.received, log_.get_end()));
+  }
+}
+
+Time LogShipper::transmit(Time now) {
+  trim_log();
+  Time deadline = kNever;
+  for (const auto& follower : followers_) {
+    const LogHeader header{context_.id, follower->id, epoch_,
+                           follower->is_backup ? LogHeader::kNoStart : follower->start,
+                           log_.get_begin()};
+    if (follower->stream.transmit({context_.slice.get_writer(follower->address),
+                                   MessageType::kLogData, view_object(header)},
+                                  log_.get_end(), now)) {
+      context_.slice.local.monitor.expect_reply(follower->address, now);
+      context_.counters.retransmitted_bytes += follower->stream.take_retransmitted_bytes();
+    }
+    deadline = std::min(deadline, follower->stream.get_deadline(log_.get_end(), now));
+  }
+  return deadline;
+}
+
+uint64_t LogShipper::get_position(const Follower& follower) const {
+  return follower.is_located ? follower.stream.get_consumed() : log_.get_begin();
+}
+
+void LogShipper::drop_lagging_follower(ReplicaId replica_id) {
+  lagging_ids_.push_back(replica_id);
+  std::erase_if(followers_, [&](const auto& follower) { return follower->id == replica_id; });
+}
+
+void LogShipper::trim_log() {
+  uint64_t tail = log_.get_end();
+  for (size_t index = followers_.size(); index-- > 0;) {
+    const uint64_t position = get_position(*followers_[index]);
+    if (log_.get_end() - position > kMaxLogTail) {
+      drop_lagging_follower(followers_[index]->id);
+    } else {
+      tail = std::min(tail, position);
+    }
+  }
+  log_.trim(tail);
+}
+
+std::optional<Duration> LogShipper::get_commit_rtt() const {
+  std::optional<Duration> rtt;
+  for (const auto& follower : followers_) {
+    if (follower->is_backup) {
+      rtt = std::min(rtt.value_or(Duration::max()), context_.slice.estimate_rtt(follower->address));
+    }
+  }
+  return rtt;
+}
+
+LogShipper::Progress LogShipper::get_progress(ReplicaId replica_id) const {
+  const Follower* follower = find_follower(replica_id);
+  return follower == nullptr ? Progress{}
+                             : Progress{get_position(*follower), follower->is_complete};
+}
+
+uint64_t LogShipper::get_backup_lag() const {
+  uint64_t lag = 0;
+  for (const auto& follower : followers_) {
+    lag = std::max(lag, follower->is_backup ? log_.get_end() - get_position(*follower) : 0);
+  }
+  return lag;
+}
+
+}  // namespace zinnia

@@ -1,0 +1,180 @@
+#include "replication/primary.h"
+
+namespace zinnia {
+namespace {
+
+// One turn's share of the packet thread, for each port.
+constexpr size_t kPacketsPerTurn = 4 * kMaxBatchSize;
+constexpr size_t kBytesPerTurn = 256 * 1024;
+
+// Input waits once a commit is this much later than two round trips. Processed packets are lost if
+// this primary is deposed, whereas waiting ones are retransmitted to its successor.
+constexpr Duration kCommitDelayMargin = 500us;
+
+}  // namespace
+
+Primary::Primary(const VSwitchContext& context, ReplicaState& state, ByteQueue& log,
+                 Duration skip_wait)
+    : context_(context),
+      state_(state),
+      log_(log),
+      epoch_(state.get_epoch()),
+      generation_(state.get_generation()) {
+  for (const ReplicaState::Link& link : state.get_links()) {
+    ports_.push_back(
+        create_port(state.get_config().ports(static_cast<int>(ports_.size())), link, skip_wait));
+  }
+}
+
+std::unique_ptr<LinkPort> Primary::create_port(const proto::Port& port,
+                                               const ReplicaState::Link& link, Duration skip_wait) {
+  const LinkEnd end{port.link_id(), port.peer_id(), link.peer_generation, generation_, epoch_};
+  return std::make_unique<LinkPort>(context_.slice, context_.counters, end, link.cursors,
+                                    skip_wait);
+}
+
+void Primary::update_ports() {
+  epoch_ = state_.get_epoch();
+  first_epoch_ = std::min(first_epoch_, epoch_);
+  generation_ = state_.get_generation();
+  std::vector<std::unique_ptr<LinkPort>> former_ports = std::exchange(ports_, {});
+  for (const proto::Port& port : state_.get_config().ports()) {
+    const auto former = std::ranges::find_if(former_ports, [&](const auto& candidate) {
+      return candidate != nullptr && candidate->get_end().link_id == port.link_id();
+    });
+    LinkPort& current = *ports_.emplace_back(
+        former == former_ports.end() ? create_port(port, {}, {}) : std::move(*former));
+    current.set_limits(state_.get_config().limits());
+    current.set_epoch(epoch_, generation_);
+    current.follow_peer_generation();
+  }
+  for (const auto& removed : former_ports) {
+    if (removed != nullptr) {
+      removed->get_sender().count_reset_drops();
+    }
+  }
+}
+
+const std::vector<ReplicaState::Link>& Primary::collect_links() {
+  links_.clear();
+  for (const auto& port : ports_) {
+    links_.push_back({port->get_end().peer_generation, port->get_cursors()});
+  }
+  return links_;
+}
+
+void Primary::append_checkpoint(Time now) {
+  state_.append_checkpoint(log_, collect_links(), now);
+  stage_record(now);
+}
+
+void Primary::append_batch(Time now) {
+  state_.append_batch(log_, collect_links(), now);
+  stage_record(now);
+}
+
+void Primary::stage_record(Time now) {
+  uncommitted_.push_back({log_.get_end(), now});
+  for (const auto& port : ports_) {
+    port->stage(log_.get_end());
+  }
+}
+
+void Primary::handle_message(const LinkMessage& message, Time now) {
+  for (const auto& port : ports_) {
+    if (port->get_end().link_id == message.header.link_id) {
+      port->handle_message(message, now);
+    }
+  }
+}
+
+void Primary::follow_peer_generations(Time now) {
+  bool has_changed = false;
+  for (const auto& port : ports_) {
+    has_changed |= port->follow_peer_generation();
+  }
+  if (has_changed) {
+    append_checkpoint(now);
+  }
+}
+
+Time Primary::process_input(Duration commit_rtt, Time now) {
+  if (!uncommitted_.empty() &&
+      now - uncommitted_.front().appended_at > 2 * commit_rtt + kCommitDelayMargin) {
+    return kNever;
+  }
+  const Time clock = state_.get_clock(now);
+  Pipeline& pipeline = state_.get_pipeline();
+  bool has_more_input = false;
+  for (uint32_t port_index = 0; port_index < ports_.size(); ++port_index) {
+    has_more_input |= process_port(port_index, clock);
+  }
+  if (pipeline.get_next_timer(clock) <= clock) {
+    queue_outputs(pipeline.run_timers(clock));
+  }
+  if (state_.get_store().has_changes() ||
+      !std::ranges::equal(collect_links(), state_.get_links(), {}, &ReplicaState::Link::cursors,
+                          &ReplicaState::Link::cursors)) {
+    append_batch(now);
+  }
+  const Time next_timer = has_more_input ? clock : pipeline.get_next_timer(clock);
+  return next_timer == kNever ? kNever : now + (next_timer - clock);
+}
+
+bool Primary::process_port(uint32_t port_index, Time clock) {
+  LinkReceiver& receiver = ports_[port_index]->get_receiver();
+  RecordBatch& batch = context_.slice.local.batch;
+  size_t packet_count = 0;
+  size_t byte_count = 0;
+  while (packet_count < kPacketsPerTurn && byte_count < kBytesPerTurn &&
+         receiver.peek_packets(kMaxBatchSize, batch)) {
+    queue_outputs(state_.get_pipeline().process(port_index, batch.bodies, clock));
+    packet_count += batch.bodies.size();
+    byte_count += batch.bytes.size();
+    receiver.consume(batch);
+  }
+  context_.counters.packets_in += packet_count;
+  context_.counters.bytes_in += byte_count - packet_count * kRecordHeaderSize;
+  return packet_count >= kPacketsPerTurn || byte_count >= kBytesPerTurn;
+}
+
+void Primary::queue_outputs(std::span<const Pipeline::Output> outputs) {
+  size_t byte_count = 0;
+  for (const Pipeline::Output& output : outputs) {
+    ports_[output.port]->get_sender().queue_packet(output.frame);
+    byte_count += output.frame.size();
+  }
+  context_.counters.packets_out += outputs.size();
+  context_.counters.bytes_out += byte_count;
+}
+
+void Primary::commit(uint64_t log_position) {
+  if (uncommitted_.empty() || uncommitted_.front().end > log_position) {
+    return;
+  }
+  while (!uncommitted_.empty() && uncommitted_.front().end <= log_position) {
+    uncommitted_.pop_front();
+  }
+  for (const auto& port : ports_) {
+    port->commit(log_position);
+  }
+}
+
+Time Primary::transmit(Time now) {
+  Time deadline = kNever;
+  for (const auto& port : ports_) {
+    deadline = std::min(deadline, port->transmit(now));
+  }
+  return deadline;
+}
+
+std::unique_ptr<RetiredPrimary> Primary::retire() {
+  std::vector<std::unique_ptr<LinkSender>> senders;
+  for (const auto& port : ports_) {
+    port->get_receiver().hand_off(context_.id);
+    senders.push_back(port->take_sender());
+  }
+  return std::make_unique<RetiredPrimary>(context_, epoch_, generation_, std::move(senders));
+}
+
+}  // namespace zinnia

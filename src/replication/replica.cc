@@ -1,0 +1,283 @@
+#include "replication/replica.h"
+
+namespace zinnia {
+namespace {
+
+using proto::Placement;
+
+// How long receivers wait for a silent former primary before they skip its outputs. After a
+// failover it has already been silent for the failure timeout. After a handoff it is presumed live.
+constexpr Duration kFailoverSkipWait = 1500us;
+constexpr int kHandoffSkipWaitTimeouts = 3;
+
+constexpr size_t kMaxEarlyBytes = 2 << 20;
+
+}  // namespace
+
+Replica::Replica(const VSwitchContext& context, const DesiredVSwitch& desired,
+                 RetiredPrimaries& retired, ReplicaId id, bool is_learner, Time now)
+    : context_(context),
+      desired_(desired),
+      retired_(retired),
+      id_(id),
+      state_(context, now),
+      log_(context.slice.local.allocator, 0),
+      snapshots_(context, id, state_, desired.placement, is_learner) {
+  if (!is_learner) {
+    follower_ = std::make_unique<LogFollower>(context, id, log_, state_);
+  }
+}
+
+bool Replica::is_primary_of(const proto::ReplicaSet& replica_set) const {
+  return !replica_set.members().empty() && replica_set.members(0).replica_id() == id_;
+}
+
+proto::VSwitchStatus::Role Replica::get_role() const {
+  if (primary_ != nullptr) {
+    return proto::VSwitchStatus::ROLE_PRIMARY;
+  }
+  return snapshots_.is_complete() && !follower_->has_failed() ? proto::VSwitchStatus::ROLE_FOLLOWER
+                                                              : proto::VSwitchStatus::ROLE_LEARNER;
+}
+
+void Replica::apply_desired_state(Time now) {
+  const Placement& placement = desired_.placement;
+  const proto::ReplicaSet& current = placement.current();
+  snapshots_.drop_former_learners();
+  if (placement.phase() == Placement::PHASE_SEALING) {
+    seal(placement.seal_epoch(), now);
+  }
+  if (current.epoch() > state_.get_epoch()) {
+    if (!is_primary_of(current)) {
+      if (primary_ != nullptr) {
+        shipper_.reset();
+        retire();
+      }
+    } else if (placement.origin() != Placement::ORIGIN_HANDOFF &&
+               current.epoch() >= sealed_epoch_ &&
+               get_role() != proto::VSwitchStatus::ROLE_LEARNER) {
+      if (primary_ == nullptr) {
+        become_primary(kFailoverSkipWait, now);
+      }
+      state_.set_replica_set(current, placement.generation());
+      start_epoch(now);
+    }
+  }
+  apply_primary_instructions(now);
+}
+
+void Replica::seal(Epoch epoch, Time now) {
+  if (epoch <= std::max(sealed_epoch_, state_.get_epoch())) {
+    return;
+  }
+  sealed_epoch_ = epoch;
+  gate_.reset();
+  shipper_.reset();
+  if (follower_ != nullptr) {
+    follower_->seal(now);
+  }
+}
+
+void Replica::become_primary(Duration skip_wait, Time now) {
+  follower_->seal(now);
+  follower_.reset();
+  primary_ = std::make_unique<Primary>(context_, state_, log_, skip_wait);
+}
+
+// Appends the first record of the epoch in `state_`, whose primary this is.
+void Replica::start_epoch(Time now) {
+  gate_.reset();
+  publish_location();
+  const uint64_t begin = log_.get_end();
+  primary_->update_ports();
+  primary_->append_checkpoint(now);
+  shipper_ =
+      std::make_unique<LogShipper>(context_, log_, state_.get_replica_set(), begin, log_.get_end());
+  const ByteVector messages = std::exchange(early_messages_, {});
+  for (ByteReader reader(messages); !reader.is_empty();) {
+    const auto header = reader.read_object<MessageHeader>();
+    primary_->handle_message(*parse_link_message(header.type, reader.read_bytes(header.size)), now);
+  }
+}
+
+void Replica::publish_location() {
+  context_.slice.forwarding.update_location(
+      context_.id, {state_.get_epoch(), state_.get_generation(),
+                    Address{state_.get_replica_set().members(0).address()}});
+}
+
+void Replica::apply_primary_instructions(Time now) {
+  if (get_shipper() == nullptr) {
+    return;
+  }
+  if (desired_.config.version() > state_.get_config().version() &&
+      state_.set_config(desired_.config).ok()) {
+    primary_->update_ports();
+    primary_->append_checkpoint(now);
+  }
+  const Placement& placement = desired_.placement;
+  if (placement.current().epoch() != state_.get_epoch()) {
+    return;
+  }
+  if (shipper_->set_learners(placement.learners())) {
+    state_.request_config_record();
+    primary_->append_checkpoint(now);
+  }
+  const proto::ReplicaSet& pending = placement.pending();
+  if (placement.phase() == Placement::PHASE_ABORTING) {
+    refused_epoch_ = std::max(refused_epoch_, pending.epoch());
+  }
+  if (placement.phase() != Placement::PHASE_ARMED || pending.members().size() < 2 ||
+      pending.epoch() <= std::max(refused_epoch_, state_.get_epoch())) {
+    gate_.reset();
+  } else if (gate_ == nullptr || gate_->get_pending().epoch() != pending.epoch()) {
+    gate_ = std::make_unique<HandoffGate>(context_, id_, pending, log_.get_end(), now);
+  }
+}
+
+void Replica::hand_off(Time now) {
+  state_.set_replica_set(gate_->get_pending(), state_.get_generation());
+  if (is_primary_of(state_.get_replica_set())) {
+    start_epoch(now);
+    return;
+  }
+  primary_->append_checkpoint(now);
+  // The record must precede the relayed input, and every microsecond until it leaves is pause.
+  shipper_->transmit(now);
+  publish_location();
+  retire();
+}
+
+void Replica::retire() {
+  gate_.reset();
+  retired_.push_back(primary_->retire());
+  primary_.reset();
+  follower_ = std::make_unique<LogFollower>(context_, id_, log_, state_);
+}
+
+bool Replica::handle_log_data(Bytes body, Address sender, Time now) {
+  ByteReader reader(body);
+  const auto header = reader.read_object<LogHeader>();
+  const std::optional<Segment> segment = parse_segment(reader);
+  if (!segment.has_value()) {
+    return false;
+  }
+  if (header.to_replica != id_ || header.epoch < sealed_epoch_ || primary_ != nullptr) {
+    return true;
+  }
+  if (follower_ == nullptr) {
+    if (header.start > segment->header.offset) {
+      return true;
+    }
+    log_start_ = header.start;
+    log_.trim(log_start_);
+    follower_ = std::make_unique<LogFollower>(context_, id_, log_, state_);
+  }
+  if (shipper_ != nullptr) {
+    if (header.epoch <= shipper_->get_epoch()) {
+      return true;
+    }
+    shipper_.reset();
+  }
+  follower_->handle_segment(header, *segment, sender, now);
+  return true;
+}
+
+bool Replica::handle_log_ack(Bytes body, Time now) {
+  ByteReader reader(body);
+  const auto header = reader.read_object<LogAckHeader>();
+  const std::optional<Ack> ack = parse_ack(reader);
+  if (ack.has_value() && shipper_ != nullptr) {
+    shipper_->handle_ack(header, *ack, now);
+    if (primary_ != nullptr) {
+      primary_->commit(shipper_->get_commit_position());
+    } else if (!retired_.empty() && retired_.back()->get_epoch() == shipper_->get_epoch()) {
+      retired_.back()->commit(shipper_->get_commit_position());
+    }
+  }
+  return ack.has_value();
+}
+
+void Replica::handle_link_message(const LinkMessage& message, Time now) {
+  if (primary_ != nullptr) {
+    primary_->handle_message(message, now);
+  } else if (message.header.to_epoch > state_.get_epoch() &&
+             early_messages_.size() < kMaxEarlyBytes) {
+    append_object(early_messages_,
+                  MessageHeader{message.type, static_cast<uint16_t>(message.body.size())});
+    append_bytes(early_messages_, message.body);
+  }
+}
+
+std::optional<CommitNotice> Replica::answer_commit_query(const CommitNotice& query) const {
+  if (!has_committed() || query.epoch >= state_.get_epoch()) {
+    return std::nullopt;
+  }
+  CommitNotice reply = query;
+  reply.position =
+      query.generation == state_.get_generation() ? state_.find_epoch_end(query.epoch) : 0;
+  return reply;
+}
+
+Time Replica::run(Time now) {
+  const Time follower_deadline = follower_ != nullptr ? run_follower(now) : kNever;
+  if (primary_ != nullptr) {
+    return run_primary(now);
+  }
+  if (shipper_ != nullptr && (retired_.empty() || retired_.back()->has_successor())) {
+    shipper_.reset();
+  }
+  return shipper_ != nullptr ? shipper_->transmit(now) : follower_deadline;
+}
+
+Time Replica::run_follower(Time now) {
+  const Epoch epoch = state_.get_epoch();
+  const bool has_more_records = follower_->apply_records(now);
+  snapshots_.update_learning(log_start_);
+  follower_->send_acks(snapshots_.is_complete(), now);
+  if (state_.get_epoch() == epoch) {
+    return has_more_records ? now : kNever;
+  }
+  if (is_primary_of(state_.get_replica_set()) && !is_sealed() &&
+      get_role() == proto::VSwitchStatus::ROLE_FOLLOWER) {
+    become_primary(kHandoffSkipWaitTimeouts * context_.slice.local.failure_timeout, now);
+    start_epoch(now);
+    apply_primary_instructions(now);
+  } else {
+    publish_location();
+    early_messages_ = {};
+  }
+  return now;
+}
+
+Time Replica::run_primary(Time now) {
+  if (shipper_ == nullptr) {
+    return primary_->transmit(now);
+  }
+  primary_->follow_peer_generations(now);
+  const std::optional<Duration> commit_rtt = shipper_->get_commit_rtt();
+  const Time input_deadline = commit_rtt ? primary_->process_input(*commit_rtt, now) : kNever;
+  const Time gate_deadline = run_handoff_gate(now);
+  const Time log_deadline = shipper_->transmit(now);
+  return std::min({input_deadline, gate_deadline, log_deadline,
+                   primary_ != nullptr ? primary_->transmit(now) : kNever});
+}
+
+Time Replica::run_handoff_gate(Time now) {
+  if (gate_ == nullptr) {
+    return kNever;
+  }
+  switch (gate_->get_action(*shipper_, log_.get_end(), now)) {
+    case HandoffGate::Action::kHandOff:
+      hand_off(now);
+      return now;
+    case HandoffGate::Action::kAppendBarrier:
+      primary_->append_batch(now);
+      break;
+    case HandoffGate::Action::kWait:
+      break;
+  }
+  return gate_->get_deadline();
+}
+
+}  // namespace zinnia

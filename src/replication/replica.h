@@ -1,0 +1,95 @@
+#pragma once
+
+#include "replication/handoff_gate.h"
+#include "replication/log_follower.h"
+#include "replication/primary.h"
+#include "replication/snapshot_exchange.h"
+
+namespace zinnia {
+
+// The newest instructions of the controller for one vswitch.
+struct DesiredVSwitch {
+  proto::Placement placement;
+  proto::VSwitchConfig config;
+};
+
+// One copy of a vswitch, and its changes of role.
+//
+// A learner becomes a follower when its snapshot is complete. A follower becomes the primary by
+// applying a handoff that names it, or by being chosen after a seal. A primary becomes a follower
+// by appending a handoff or by being deposed, and leaves a RetiredPrimary in `retired`.
+//
+// Safety rests on one rule: a sealed replica appends and acknowledges nothing in a lower epoch.
+class Replica {
+ public:
+  using RetiredPrimaries = std::vector<std::unique_ptr<RetiredPrimary>>;
+
+  // `desired` and `retired` outlive the replica. The caller then calls apply_desired_state().
+  Replica(const VSwitchContext& context, const DesiredVSwitch& desired, RetiredPrimaries& retired,
+          ReplicaId id, bool is_learner, Time now);
+
+  void apply_desired_state(Time now);
+
+  // These return false if the message is malformed.
+  bool handle_log_data(Bytes body, Address sender, Time now);
+  bool handle_log_ack(Bytes body, Time now);
+  bool handle_snapshot_message(MessageType type, Bytes body, Time now) {
+    return snapshots_.handle_message(type, body, now);
+  }
+
+  // A follower keeps input that is addressed to a later epoch, in case it is that epoch's primary.
+  void handle_link_message(const LinkMessage& message, Time now);
+
+  // Returns nullopt unless this is the primary of a later epoch that has committed.
+  std::optional<CommitNotice> answer_commit_query(const CommitNotice& query) const;
+
+  // Returns the next deadline.
+  Time run(Time now);
+
+  ReplicaId get_id() const { return id_; }
+  const ReplicaState& get_state() const { return state_; }
+  const Primary* get_primary() const { return primary_.get(); }
+  const SnapshotExchange& get_snapshots() const { return snapshots_; }
+  // Null unless this is a primary that is not sealed.
+  const LogShipper* get_shipper() const { return primary_ ? shipper_.get() : nullptr; }
+  proto::VSwitchStatus::Role get_role() const;
+  Epoch get_sealed_epoch() const { return sealed_epoch_; }
+  Epoch get_refused_epoch() const { return refused_epoch_; }
+  bool has_committed() const { return get_shipper() && shipper_->get_commit_position() != 0; }
+
+ private:
+  bool is_sealed() const { return sealed_epoch_ > state_.get_epoch(); }
+  bool is_primary_of(const proto::ReplicaSet& replica_set) const;
+  void seal(Epoch epoch, Time now);
+  void become_primary(Duration skip_wait, Time now);
+  void start_epoch(Time now);
+  void apply_primary_instructions(Time now);
+  void hand_off(Time now);
+  void retire();
+  void publish_location();
+  Time run_follower(Time now);
+  Time run_primary(Time now);
+  Time run_handoff_gate(Time now);
+
+  const VSwitchContext& context_;
+  const DesiredVSwitch& desired_;
+  RetiredPrimaries& retired_;
+  ReplicaId id_;
+  ReplicaState state_;
+  ByteQueue log_;
+  uint64_t log_start_ = 0;
+  SnapshotExchange snapshots_;
+  Epoch sealed_epoch_ = 0;
+  Epoch refused_epoch_ = 0;
+
+  // At most one of these two exists. A learner has neither before its first log message.
+  std::unique_ptr<LogFollower> follower_;
+  std::unique_ptr<Primary> primary_;
+  // Outlives `primary_` after a handoff, until the successor has taken over the log.
+  std::unique_ptr<LogShipper> shipper_;
+  std::unique_ptr<HandoffGate> gate_;
+  // Link messages for a later epoch: each a MessageHeader and a body.
+  ByteVector early_messages_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,170 @@
+#include "replication/replica_state.h"
+
+namespace zinnia {
+namespace {
+
+enum class RecordType : uint32_t {
+  // RecordHeader, `link_count` times LinkUpdate, then the changed table entries.
+  kBatch = 1,
+  // RecordHeader, then a proto::Checkpoint.
+  kCheckpoint = 2,
+};
+
+struct RecordHeader {
+  RecordType type;
+  uint32_t link_count;
+  int64_t clock_ns;
+};
+
+struct LinkUpdate {
+  uint64_t port;
+  LinkCursors cursors;
+};
+
+// A former primary that asks about an older epoch discards its uncommitted outputs.
+constexpr int kHistorySize = 16;
+constexpr int64_t kMaxClockNs = int64_t{1} << 61;
+
+}  // namespace
+
+ReplicaState::ReplicaState(const VSwitchContext& context, Time now)
+    : context_(context),
+      store_(std::make_shared<StateStore>(context.slice.local.allocator,
+                                          load<uint64_t>(context.slice.local.incarnation.data()))),
+      pipeline_(*store_, context.counters.drops),
+      clock_offset_(-now) {}
+
+ReplicaState::~ReplicaState() {
+  store_->drop_all_tables();
+  context_.reclaimer.add_store(store_);
+}
+
+uint64_t ReplicaState::find_epoch_end(Epoch epoch) const {
+  const auto next =
+      std::ranges::find_if(history_, [&](const auto& start) { return start.epoch() > epoch; });
+  return next == history_.begin() || next == history_.end() ? 0 : next->position();
+}
+
+absl::Status ReplicaState::set_config(const proto::VSwitchConfig& config) {
+  absl::Status status = pipeline_.configure(config);
+  if (status.ok()) {
+    config_ = config;
+    is_config_logged_ = false;
+    context_.reclaimer.add_store(store_);
+  }
+  return status;
+}
+
+void ReplicaState::set_replica_set(const proto::ReplicaSet& replica_set, uint32_t generation) {
+  replica_set_ = replica_set;
+  generation_ = generation;
+  if (history_.size() == kHistorySize) {
+    history_.erase(history_.begin());
+  }
+  proto::Checkpoint::EpochStart& start = *history_.Add();
+  start.set_epoch(replica_set.epoch());
+  start.set_position(position_);
+}
+
+void ReplicaState::append_checkpoint(ByteQueue& log, const std::vector<Link>& links, Time now) {
+  proto::Checkpoint checkpoint;
+  *checkpoint.mutable_replica_set() = replica_set_;
+  checkpoint.set_generation(generation_);
+  if (!std::exchange(is_config_logged_, true)) {
+    *checkpoint.mutable_config() = config_;
+  }
+  links_ = links;
+  for (const Link& link : links) {
+    proto::Checkpoint::Link& entry = *checkpoint.add_links();
+    entry.set_peer_generation(link.peer_generation);
+    entry.set_input_cursor(link.cursors.input);
+    entry.set_output_cursor(link.cursors.output);
+  }
+  *checkpoint.mutable_history() = history_;
+
+  ByteVector& record = context_.slice.local.record;
+  record.clear();
+  append_object(record, RecordHeader{RecordType::kCheckpoint, 0, get_clock(now).count()});
+  append_bytes(record, view_string(checkpoint.SerializeAsString()));
+  log.append_record(record);
+  if (history_.rbegin()->position() == position_) {
+    epoch_position_ = log.get_end();
+  }
+  position_ = log.get_end();
+}
+
+void ReplicaState::append_batch(ByteQueue& log, const std::vector<Link>& links, Time now) {
+  RecordHeader header{RecordType::kBatch, 0, get_clock(now).count()};
+  ByteVector& record = context_.slice.local.record;
+  record.resize(sizeof(header));
+  for (size_t port = 0; port < links.size(); ++port) {
+    if (links[port].cursors != links_[port].cursors) {
+      links_[port].cursors = links[port].cursors;
+      append_object(record, LinkUpdate{port, links[port].cursors});
+      ++header.link_count;
+    }
+  }
+  store(record.data(), header);
+  if (store_->has_changes()) {
+    store_->write_changes(record);
+  }
+  log.append_record(record);
+  position_ = log.get_end();
+}
+
+bool ReplicaState::apply_record(Bytes record, uint64_t end, Time now) {
+  ByteReader reader(record);
+  const auto header = reader.read_object<RecordHeader>();
+  if (header.clock_ns < 0 || header.clock_ns > kMaxClockNs) {
+    return false;
+  }
+  const bool is_valid =
+      header.type == RecordType::kBatch
+          ? apply_batch(reader, header.link_count)
+          : header.type == RecordType::kCheckpoint && apply_checkpoint(reader.get_remaining(), end);
+  if (is_valid) {
+    clock_offset_ = Time(header.clock_ns) - now;
+    position_ = end;
+  }
+  return is_valid;
+}
+
+bool ReplicaState::apply_checkpoint(Bytes body, uint64_t end) {
+  proto::Checkpoint checkpoint;
+  if (!checkpoint.ParseFromArray(body.data(), static_cast<int>(body.size())) ||
+      checkpoint.replica_set().members().empty() || checkpoint.history().empty() ||
+      checkpoint.history().size() > kHistorySize ||
+      checkpoint.links().size() !=
+          (checkpoint.has_config() ? checkpoint.config() : config_).ports().size()) {
+    return false;
+  }
+  if (checkpoint.has_config() && checkpoint.config().version() != config_.version() &&
+      !set_config(checkpoint.config()).ok()) {
+    return false;
+  }
+  is_config_logged_ = true;
+  if (checkpoint.replica_set().epoch() != get_epoch()) {
+    epoch_position_ = end;
+  }
+  replica_set_ = std::move(*checkpoint.mutable_replica_set());
+  generation_ = checkpoint.generation();
+  history_ = std::move(*checkpoint.mutable_history());
+  links_.clear();
+  for (const proto::Checkpoint::Link& link : checkpoint.links()) {
+    links_.push_back({link.peer_generation(), {link.input_cursor(), link.output_cursor()}});
+  }
+  return links_.size() == static_cast<size_t>(config_.ports().size());
+}
+
+bool ReplicaState::apply_batch(ByteReader reader, uint32_t link_count) {
+  for (uint32_t index = 0; index < link_count; ++index) {
+    const auto update = reader.read_object<LinkUpdate>();
+    if (reader.has_failed() || update.port >= links_.size()) {
+      return false;
+    }
+    links_[update.port].cursors = update.cursors;
+  }
+  return reader.is_empty() || store_->apply_changes(reader.get_remaining());
+}
+
+}  // namespace zinnia

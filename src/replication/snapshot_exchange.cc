@@ -1,0 +1,93 @@
+#include "replication/snapshot_exchange.h"
+
+namespace zinnia {
+
+SnapshotExchange::SnapshotExchange(const VSwitchContext& context, ReplicaId replica_id,
+                                   ReplicaState& state, const proto::Placement& placement,
+                                   bool is_learner)
+    : context_(context),
+      replica_id_(replica_id),
+      state_(state),
+      placement_(placement),
+      is_complete_(!is_learner) {
+  if (is_learner) {
+    state.get_store().begin_learning();
+  }
+}
+
+const proto::Learner* SnapshotExchange::find_learner(ReplicaId replica_id) const {
+  for (const proto::Learner& learner : placement_.learners()) {
+    if (learner.member().replica_id() == replica_id) {
+      return &learner;
+    }
+  }
+  return nullptr;
+}
+
+void SnapshotExchange::update_learning(uint64_t log_start) {
+  // The first record creates the tables that the chunks go into.
+  if (is_complete_ || state_.get_epoch() == 0) {
+    return;
+  }
+  if (client_ != nullptr && client_->get_end_position().has_value()) {
+    if (state_.get_position() >= *client_->get_end_position()) {
+      state_.get_store().finish_learning();
+      is_complete_ = true;
+    }
+    return;
+  }
+  const proto::Learner* learner = find_learner(replica_id_);
+  if (learner != nullptr &&
+      (client_ == nullptr || client_->get_source_id() != learner->snapshot_source().replica_id())) {
+    client_ = std::make_unique<SnapshotClient>(
+        context_, state_.get_store(), SnapshotHeader{context_.id, replica_id_, ++attempt_},
+        SnapshotRequest{state_.get_epoch(), log_start}, learner->snapshot_source());
+  }
+}
+
+void SnapshotExchange::drop_former_learners() {
+  std::erase_if(servers_, [&](const auto& entry) { return find_learner(entry.first) == nullptr; });
+}
+
+bool SnapshotExchange::handle_message(MessageType type, Bytes body, Time now) {
+  ByteReader reader(body);
+  const auto header = reader.read_object<SnapshotHeader>();
+  if (type == MessageType::kSnapshotRequest) {
+    const auto request = reader.read_object<SnapshotRequest>();
+    if (!reader.has_failed()) {
+      handle_request(header, request);
+    }
+    return !reader.has_failed();
+  }
+  if (type == MessageType::kSnapshotData) {
+    const std::optional<Segment> segment = parse_segment(reader);
+    if (segment.has_value() && client_ != nullptr && header.learner_id == replica_id_) {
+      client_->handle_segment(header, *segment, now);
+    }
+    return segment.has_value();
+  }
+  const std::optional<Ack> ack = parse_ack(reader);
+  const auto server = servers_.find(header.learner_id);
+  if (ack.has_value() && server != servers_.end() &&
+      server->second->get_attempt() == header.attempt) {
+    server->second->handle_ack(*ack, now);
+  }
+  return ack.has_value();
+}
+
+void SnapshotExchange::handle_request(const SnapshotHeader& header,
+                                      const SnapshotRequest& request) {
+  const proto::Learner* learner = find_learner(header.learner_id);
+  if (learner == nullptr || !is_complete_ || state_.get_epoch() != request.epoch ||
+      state_.get_position() < request.min_position) {
+    return;
+  }
+  std::unique_ptr<SnapshotServer>& server = servers_[header.learner_id];
+  if (server == nullptr || server->get_attempt() < header.attempt) {
+    server = std::make_unique<SnapshotServer>(context_, state_, header,
+                                              Address{learner->member().address()},
+                                              placement_.copy_bytes_per_s());
+  }
+}
+
+}  // namespace zinnia

@@ -1,0 +1,69 @@
+#include "replication/snapshot_server.h"
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kChunkSize = 14 * 1024;
+constexpr int kChunksPerTurn = 4;
+
+}  // namespace
+
+SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaState& state,
+                               const SnapshotHeader& header, Address learner, uint64_t bytes_per_s)
+    : context_(context),
+      state_(state),
+      header_(header),
+      learner_(learner),
+      queue_(context.slice.local.allocator, 0),
+      stream_(queue_, 0, TrafficClass::kBackground, context.slice.estimate_rtt(learner)),
+      task_(context.slice.local.scheduler, Priority::kBackground,
+            [this](Time now) { return run(now); }) {
+  if (bytes_per_s != 0) {
+    const auto rate = static_cast<double>(bytes_per_s);
+    rate_limit_.emplace(rate, rate / 500);
+  }
+  task_.wake();
+}
+
+void SnapshotServer::handle_ack(const Ack& ack, Time now) {
+  stream_.handle_ack(ack, now);
+  queue_.trim(stream_.get_consumed());
+  task_.wake();
+}
+
+Time SnapshotServer::run(Time now) {
+  const Time scan_deadline = scan_tables(now);
+  stream_.transmit(
+      {context_.slice.get_writer(learner_), MessageType::kSnapshotData, view_object(header_)},
+      queue_.get_end(), now);
+  return std::min(scan_deadline, stream_.get_deadline(queue_.get_end(), now));
+}
+
+Time SnapshotServer::scan_tables(Time now) {
+  ByteVector& record = context_.slice.local.record;
+  for (int index = 0; index < kChunksPerTurn; ++index) {
+    // The queue includes what the learner has not applied yet, so this also limits its backlog.
+    if (is_scan_finished_ ||
+        queue_.get_size() > stream_.get_congestion_control().get_window() + 2 * kChunkSize) {
+      return kNever;
+    }
+    if (rate_limit_.has_value()) {
+      rate_limit_->refill(now);
+      if (!rate_limit_->has_tokens()) {
+        return rate_limit_->get_ready_time();
+      }
+    }
+    record.resize(sizeof(SnapshotRecordHeader));
+    is_scan_finished_ = state_.get_store().read_snapshot(cursor_, kChunkSize, record);
+    if (is_scan_finished_ || record.size() > sizeof(SnapshotRecordHeader)) {
+      store(record.data(), SnapshotRecordHeader{is_scan_finished_ ? state_.get_position() : 0});
+      queue_.append_record(record);
+    }
+    if (rate_limit_.has_value()) {
+      rate_limit_->consume(static_cast<double>(record.size()));
+    }
+  }
+  return now;
+}
+
+}  // namespace zinnia
