@@ -1,0 +1,1 @@
+zinnia_add_core(planner zinnia_base)

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace zinnia {
+
+struct Resources {
+  uint64_t flows = 0;
+  // Charged to the primary only.
+  uint64_t packets_per_s = 0;
+  uint64_t memory_bytes = 0;
+
+  Resources& operator+=(const Resources& other);
+};
+
+// Returns what a backup of a vswitch with `demand` consumes.
+Resources get_backup_demand(Resources demand);
+
+// A switch that can host the vswitch being placed.
+struct Candidate {
+  std::string name;
+  std::string site;
+  std::string machine;
+  // A zero field is unlimited.
+  Resources capacity;
+  // Includes reservations of moves in progress, and excludes the vswitch being placed.
+  Resources usage;
+  size_t primary_count = 0;
+  size_t replica_count = 0;
+  // Already holds a complete copy, so choosing it copies nothing and needs no room for state.
+  bool holds_replica = false;
+  // Has no effect on validity. Among holders of a replica, the current primary is chosen last.
+  bool is_primary = false;
+};
+
+struct PlacementRequest {
+  Resources demand;
+  // Empty lets the planner choose.
+  std::string primary;
+  // If not empty, the site of a primary that the planner chooses.
+  std::string site;
+  // Always part of the result. The planner adds others up to `backup_count`.
+  std::vector<std::string> required_backups;
+  size_t backup_count = 2;
+  // Keeps the backups that the planner chooses outside the primary's site.
+  bool site_diversity = false;
+};
+
+// Returns switch names on distinct machines: the primary, then at least one backup. The result has
+// fewer than `request.backup_count` backups if too few candidates qualify. Every switch that
+// `request` names must be in `candidates`.
+absl::StatusOr<std::vector<std::string>> plan_placement(const PlacementRequest& request,
+                                                        std::span<const Candidate> candidates);
+
+}  // namespace zinnia

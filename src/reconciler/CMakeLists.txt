@@ -1,0 +1,1 @@
+zinnia_add_core(reconciler zinnia_base zinnia_planner zinnia_spec)

@@ -1,0 +1,286 @@
+#include "reconciler/distributor.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using ForwardingEntries = google::protobuf::RepeatedPtrField<proto::ForwardingEntry>;
+
+void add_forwarding_entry(const StoreCache& store, EndpointId id, ForwardingEntries& entries) {
+  const auto add_entry = [&](const auto& endpoint, Epoch epoch, uint64_t address) {
+    proto::ForwardingEntry& entry = *entries.Add();
+    entry.set_slice_id(endpoint.slice_id());
+    entry.set_endpoint_id(id);
+    entry.set_epoch(epoch);
+    entry.set_generation(endpoint.generation());
+    entry.set_address(address);
+  };
+  if (const proto::VSwitchRecord* vswitch = store.find_vswitch(id)) {
+    const proto::ReplicaSet& current = vswitch->placement().current();
+    add_entry(vswitch->placement(), current.epoch(), get_primary(current).address());
+  } else if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
+    add_entry(attachment->update(), attachment->update().epoch(), attachment->address());
+  }
+}
+
+void add_attachment_update(const StoreCache& store, const proto::AttachmentRecord& attachment,
+                           const IncarnationId& incarnation, proto::ControllerMessage& message) {
+  proto::AttachmentUpdate& update = *message.add_attachments();
+  update = attachment.update();
+  const proto::SliceRecord* slice = store.find_slice(attachment.slice_name());
+  if (update.incarnation() == incarnation && slice != nullptr) {
+    *update.mutable_keys() = slice->keys();
+    add_forwarding_entry(store, update.port().peer_id(), *update.mutable_neighbors());
+  }
+}
+
+void add_deletion(SliceId slice_id, EndpointId id, bool is_vswitch,
+                  proto::ControllerMessage& message) {
+  if (is_vswitch) {
+    proto::Placement& placement = *message.add_vswitches()->mutable_placement();
+    placement.set_slice_id(slice_id);
+    placement.set_vswitch_id(id);
+    placement.set_deleted(true);
+  } else {
+    proto::AttachmentUpdate& update = *message.add_attachments();
+    update.set_slice_id(slice_id);
+    update.set_attachment_id(id);
+    update.set_deleted(true);
+  }
+}
+
+const proto::StoreRecord& get_or_empty(const RecordPointer& record) {
+  return record ? *record : proto::StoreRecord::default_instance();
+}
+
+}  // namespace
+
+Distributor::Outbox& Distributor::open_outbox(ConnectionId connection) {
+  Outbox& outbox = outboxes_[connection];
+  if (!outbox.blocked) {
+    pending_connections_.insert(connection);
+  }
+  return outbox;
+}
+
+Distributor::Outbox* Distributor::open_outbox(const IncarnationId& incarnation) {
+  const Session* session = state_.observations.find_session(incarnation);
+  return session != nullptr && session->connection ? &open_outbox(*session->connection) : nullptr;
+}
+
+void Distributor::queue_forwarding(EndpointId endpoint_id, const proto::Port& port) {
+  std::set<IncarnationId> recipients;
+  if (const proto::VSwitchRecord* neighbor = state_.store.find_vswitch(port.peer_id())) {
+    for (const proto::Member* member : list_named_members(neighbor->placement())) {
+      recipients.insert(member->incarnation());
+    }
+  } else if (const auto* attachment = state_.store.find_attachment(port.peer_id())) {
+    recipients.insert(attachment->update().incarnation());
+  }
+  for (const IncarnationId& incarnation : recipients) {
+    if (Outbox* outbox = open_outbox(incarnation)) {
+      outbox->forwarding.insert(endpoint_id);
+    }
+  }
+}
+
+void Distributor::handle_vswitch_change(const RecordChange& change) {
+  const proto::Placement& before = get_or_empty(change.before).vswitch().placement();
+  const proto::Placement& after = get_or_empty(change.after).vswitch().placement();
+  std::set<IncarnationId> recipients;
+  for (const proto::Placement* placement : {&before, &after}) {
+    for (const proto::Member* member : list_named_members(*placement)) {
+      recipients.insert(member->incarnation());
+    }
+  }
+  for (const IncarnationId& incarnation : recipients) {
+    Outbox* outbox = open_outbox(incarnation);
+    if (outbox != nullptr && change.after) {
+      outbox->vswitches.insert(after.vswitch_id());
+    } else if (outbox != nullptr) {
+      outbox->sent_configs.erase(before.vswitch_id());
+      add_deletion(before.slice_id(), before.vswitch_id(), true, outbox->deletions);
+    }
+  }
+  if (change.before && change.after && before.current().epoch() != after.current().epoch()) {
+    for (const proto::Port& port : state_.store.get_config(change.after->vswitch()).ports()) {
+      queue_forwarding(after.vswitch_id(), port);
+    }
+  }
+}
+
+void Distributor::handle_attachment_change(const RecordChange& change) {
+  const proto::AttachmentUpdate& before = get_or_empty(change.before).attachment().update();
+  const proto::AttachmentUpdate& after = get_or_empty(change.after).attachment().update();
+  for (const proto::AttachmentUpdate* update : {&before, &after}) {
+    Outbox* outbox = open_outbox(update->incarnation());
+    if (outbox != nullptr && change.after) {
+      outbox->attachments.insert(after.attachment_id());
+    } else if (outbox != nullptr) {
+      add_deletion(before.slice_id(), before.attachment_id(), false, outbox->deletions);
+    }
+  }
+  if (change.before && change.after && before.epoch() != after.epoch()) {
+    queue_forwarding(after.attachment_id(), after.port());
+  }
+}
+
+void Distributor::handle_record_change(const RecordChange& change) {
+  if (change.key.starts_with(kVSwitchPrefix)) {
+    handle_vswitch_change(change);
+  } else if (change.key.starts_with(kAttachmentPrefix)) {
+    handle_attachment_change(change);
+  }
+}
+
+void Distributor::synchronize_connection(ConnectionId connection) {
+  const Session& session = *state_.observations.find_connection(connection);
+  const StoreIndexes& indexes = state_.store.get_indexes();
+  Outbox& outbox = open_outbox(connection);
+  outbox.sent_configs.clear();
+  outbox.vswitches = indexes.vswitches_by_incarnation.get_values(session.identity.incarnation());
+  outbox.attachments = indexes.attachments_by_gateway.get_values(session.identity.name());
+  for (const auto& [id, status] : session.vswitches) {
+    check_vswitch_status(connection, status);
+  }
+  for (const auto& [id, status] : session.attachments) {
+    check_attachment_status(connection, status);
+  }
+}
+
+void Distributor::check_vswitch_status(ConnectionId connection,
+                                       const proto::VSwitchStatus& status) {
+  const IncarnationId& incarnation =
+      state_.observations.find_connection(connection)->identity.incarnation();
+  const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(status.vswitch_id());
+  if (vswitch == nullptr) {
+    unknown_endpoints_.try_emplace({connection, status.vswitch_id()},
+                                   UnknownEndpoint{status.slice_id(), true});
+  } else if (status.placement_version() < vswitch->placement().version() &&
+             find_named_member(vswitch->placement(), incarnation) == nullptr) {
+    open_outbox(connection).vswitches.insert(status.vswitch_id());
+  }
+}
+
+void Distributor::check_attachment_status(ConnectionId connection,
+                                          const proto::AttachmentStatus& status) {
+  const IncarnationId& incarnation =
+      state_.observations.find_connection(connection)->identity.incarnation();
+  const proto::AttachmentRecord* attachment = state_.store.find_attachment(status.attachment_id());
+  if (attachment == nullptr) {
+    unknown_endpoints_.try_emplace({connection, status.attachment_id()},
+                                   UnknownEndpoint{status.slice_id(), false});
+  } else if (status.version() < attachment->update().version() &&
+             attachment->update().incarnation() != incarnation) {
+    open_outbox(connection).attachments.insert(status.attachment_id());
+  }
+}
+
+void Distributor::handle_report(ConnectionId connection, const proto::SwitchMessage& message) {
+  for (const proto::VSwitchStatus& status : message.vswitches()) {
+    if (!status.removed()) {
+      check_vswitch_status(connection, status);
+    }
+  }
+  for (const proto::AttachmentStatus& status : message.attachments()) {
+    if (!status.removed()) {
+      check_attachment_status(connection, status);
+    }
+  }
+}
+
+void Distributor::set_connection_blocked(ConnectionId connection, bool blocked) {
+  if (Outbox* outbox = find_value(outboxes_, connection)) {
+    outbox->blocked = blocked;
+    pending_connections_.erase(connection);
+    open_outbox(connection);
+  }
+}
+
+void Distributor::remove_connection(ConnectionId connection) {
+  outboxes_.erase(connection);
+  pending_connections_.erase(connection);
+  unknown_endpoints_.erase(unknown_endpoints_.lower_bound({connection, 0}),
+                           unknown_endpoints_.upper_bound({connection, UINT64_MAX}));
+}
+
+bool Distributor::assign_barrier(uint64_t barrier) {
+  bool assigned = false;
+  for (auto& [key, endpoint] : unknown_endpoints_) {
+    if (endpoint.barrier == 0) {
+      endpoint.barrier = barrier;
+      assigned = true;
+    }
+  }
+  return assigned;
+}
+
+void Distributor::delete_unknown_endpoints(uint64_t completed_barrier) {
+  std::erase_if(unknown_endpoints_, [&](const auto& entry) {
+    const auto& [connection, id] = entry.first;
+    const UnknownEndpoint& endpoint = entry.second;
+    if (endpoint.barrier == 0 || endpoint.barrier > completed_barrier) {
+      return false;
+    }
+    const StoreCache& store = state_.store;
+    const proto::Hello& identity = state_.observations.find_connection(connection)->identity;
+    // A store that was lost or restored may lack an endpoint that nobody deleted.
+    const bool is_from_this_store =
+        id >> 32 == store.get_generation() &&
+        state_.get_identity(identity.name()).incarnation() == identity.incarnation();
+    if (is_from_this_store && store.find_vswitch(id) == nullptr &&
+        store.find_attachment(id) == nullptr) {
+      add_deletion(endpoint.slice_id, id, endpoint.is_vswitch, open_outbox(connection).deletions);
+    }
+    return true;
+  });
+}
+
+void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
+                                     const IncarnationId& incarnation, Outbox& outbox,
+                                     proto::ControllerMessage& message) const {
+  const proto::Placement& placement = vswitch.placement();
+  proto::VSwitchUpdate& update = *message.add_vswitches();
+  *update.mutable_placement() = placement;
+  const proto::Member* member = find_named_member(placement, incarnation);
+  if (member == nullptr) {
+    outbox.sent_configs.erase(placement.vswitch_id());
+    return;
+  }
+  const proto::VSwitchConfig& config = state_.store.get_config(vswitch);
+  const std::pair identity{member->replica_id(), config.version()};
+  if (std::exchange(outbox.sent_configs[placement.vswitch_id()], identity) != identity) {
+    *update.mutable_config() = config;
+  }
+  *update.mutable_keys() = state_.store.get_slice_of(vswitch).keys();
+  for (const proto::Port& port : config.ports()) {
+    add_forwarding_entry(state_.store, port.peer_id(), *update.mutable_neighbors());
+  }
+}
+
+void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
+  const StoreCache& store = state_.store;
+  for (const ConnectionId connection : std::exchange(pending_connections_, {})) {
+    const IncarnationId& incarnation =
+        state_.observations.find_connection(connection)->identity.incarnation();
+    Outbox& outbox = outboxes_.at(connection);
+    proto::ControllerMessage message = std::exchange(outbox.deletions, {});
+    for (const EndpointId id : std::exchange(outbox.vswitches, {})) {
+      if (const proto::VSwitchRecord* vswitch = store.find_vswitch(id)) {
+        add_vswitch_update(*vswitch, incarnation, outbox, message);
+      }
+    }
+    for (const EndpointId id : std::exchange(outbox.attachments, {})) {
+      if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
+        add_attachment_update(store, *attachment, incarnation, message);
+      }
+    }
+    for (const EndpointId id : std::exchange(outbox.forwarding, {})) {
+      add_forwarding_entry(store, id, *message.mutable_forwarding());
+    }
+    if (message.vswitches_size() + message.attachments_size() + message.forwarding_size() != 0) {
+      messages.push_back({connection, std::move(message)});
+    }
+  }
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,91 @@
+#include "reconciler/failure_detection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "reconciler/recovery.h"
+#include "reconciler/timeouts.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+// Returns the reason to seal, or an empty string.
+std::string find_primary_failure(const VSwitchStep& vswitch, const proto::ReplicaSet& set) {
+  const ClusterState& state = vswitch.state;
+  const proto::Member& primary = get_primary(set);
+  if (state.is_gone(primary)) {
+    return fmt::format("primary {} restarted", primary.switch_name());
+  }
+  std::vector<proto::Member> witnesses = state.list_senders(vswitch.record);
+  for (const proto::Member* member : list_replicas(vswitch.placement)) {
+    witnesses.push_back(*member);
+  }
+  for (const proto::Member& witness : witnesses) {
+    const Time since = state.get_suspected_since(witness, primary);
+    // If the primary suspects the witness too, both are running and the witness may be the isolated
+    // one. A suspicion that the last seal refuted counts again only if the primary goes silent.
+    if (since != kNever && state.get_suspected_since(primary, witness) == kNever &&
+        (since > vswitch.timers.last_sealed_at ||
+         vswitch.step.has_elapsed(state.get_unreachable_since(primary), kMemberFailureTimeout))) {
+      return fmt::format("switch {} suspects primary {}", witness.switch_name(),
+                         primary.switch_name());
+    }
+  }
+  const auto can_answer = [&](const proto::Member* backup) { return state.is_reachable(*backup); };
+  if (is_primary_isolated(vswitch, set) && std::ranges::all_of(list_backups(set), can_answer) &&
+      vswitch.step.has_elapsed(vswitch.timers.last_sealed_at, kMemberAnswerTimeout)) {
+    return fmt::format("primary {} reaches none of its backups", primary.switch_name());
+  }
+  return "";
+}
+
+}  // namespace
+
+bool is_primary_isolated(const VSwitchStep& vswitch, const proto::ReplicaSet& set) {
+  const ClusterState& state = vswitch.state;
+  const proto::Member& primary = get_primary(set);
+  const MemberList backups = list_backups(set);
+  const auto is_cut_off = [&](const proto::Member* member) {
+    return state.is_path_broken(primary, *member);
+  };
+  if (backups.empty() || !std::ranges::all_of(backups, is_cut_off)) {
+    return false;
+  }
+  Time all_suspect_since = Time::min();
+  for (const proto::Member* backup : backups) {
+    all_suspect_since = std::max(all_suspect_since, state.get_suspected_since(*backup, primary));
+  }
+  // Paused or dead backups report nothing, so some report against the primary is required.
+  for (const proto::Member& sender : state.list_senders(vswitch.record)) {
+    if (find_member(set, sender.incarnation()) == nullptr &&
+        (state.get_suspected_since(sender, primary) != kNever ||
+         (all_suspect_since != kNever && is_cut_off(&sender)))) {
+      return true;
+    }
+  }
+  // The primary still reaches its senders. Replacing the backups comes first, if it can work.
+  const bool is_repairing =
+      std::ranges::any_of(vswitch.placement.learners(), [&](const proto::Learner& learner) {
+        return find_member(set, learner.member().incarnation()) == nullptr &&
+               !is_cut_off(&learner.member());
+      });
+  return backups.size() > 1 && !is_repairing &&
+         vswitch.step.has_elapsed(all_suspect_since, kIsolationTimeout);
+}
+
+void seal_failed_primary(const VSwitchStep& vswitch) {
+  const proto::Placement& placement = vswitch.placement;
+  if (placement.phase() == proto::Placement::PHASE_SEALING) {
+    return;
+  }
+  std::string reason = find_primary_failure(vswitch, placement.current());
+  if (reason.empty() && vswitch.state.is_handoff_observed(placement)) {
+    reason = find_primary_failure(vswitch, placement.pending());
+  }
+  if (!reason.empty()) {
+    seal_replicas(vswitch, reason);
+  }
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,16 @@
+#pragma once
+
+// The policy that turns suspicions into seals. A wrong decision costs time and never state.
+
+#include "reconciler/vswitch_step.h"
+
+namespace zinnia::reconciler {
+
+// Whether the primary of `set` is cut off from all its backups, and the evidence points at the
+// primary rather than at them. Such a primary is replaced even if it answers the controllers.
+bool is_primary_isolated(const VSwitchStep& vswitch, const proto::ReplicaSet& set);
+
+// Seals the replicas if the current primary, or the target after a handoff, appears to have failed.
+void seal_failed_primary(const VSwitchStep& vswitch);
+
+}  // namespace zinnia::reconciler

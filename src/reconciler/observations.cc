@@ -1,0 +1,162 @@
+#include "reconciler/observations.h"
+
+#include "reconciler/timeouts.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+void record_load(Session& session, const proto::LoadReport& report) {
+  const bool has_interval =
+      session.report_time_ns != 0 && report.time_ns() > session.report_time_ns;
+  const auto compute_rate = [&](uint64_t before, uint64_t after) {
+    return has_interval && after >= before
+               ? static_cast<double>(after - before) * 1e9 /
+                     static_cast<double>(report.time_ns() - session.report_time_ns)
+               : 0.0;
+  };
+  std::map<EndpointId, EndpointLoad> loads;
+  for (const proto::EndpointStatistics& endpoint : report.endpoints()) {
+    const EndpointLoad* previous = find_value(session.loads, endpoint.endpoint_id());
+    const double packets_per_s =
+        compute_rate(previous != nullptr ? previous->packets_in : 0, endpoint.packets_in());
+    loads[endpoint.endpoint_id()] = {
+        .resources = {.flows = endpoint.entry_count(),
+                      .packets_per_s = static_cast<uint64_t>(packets_per_s),
+                      .memory_bytes = endpoint.state_bytes()},
+        .packets_in = endpoint.packets_in(),
+        .entries_copied = endpoint.entries_copied()};
+  }
+  session.loads = std::move(loads);
+  session.cpu_utilization = compute_rate(session.busy_ns, report.busy_ns()) / 1e9;
+  session.report_time_ns = report.time_ns();
+  session.busy_ns = report.busy_ns();
+  session.memory_bytes = report.memory_bytes();
+}
+
+template <typename Status>
+void record_status(Session& session, std::map<EndpointId, Status>& statuses, EndpointId id,
+                   const Status& status) {
+  if (status.removed()) {
+    statuses.erase(id);
+    session.loads.erase(id);
+  } else {
+    statuses[id] = status;
+  }
+}
+
+}  // namespace
+
+void Observations::expect_session(const IncarnationId& incarnation, Time now) {
+  sessions_.try_emplace(incarnation, Session{.last_heard = now});
+}
+
+std::optional<ConnectionId> Observations::open_session(ConnectionId connection,
+                                                       const proto::Hello& hello, Time now) {
+  Session& session = sessions_[hello.incarnation()];
+  const std::optional<ConnectionId> replaced = session.connection;
+  if (replaced) {
+    close_connection(*replaced, now);
+  }
+  session.identity = hello;
+  session.identity.clear_placements();
+  session.had_placements = !hello.placements().empty();
+  session.connection = connection;
+  session.vswitches.clear();
+  session.attachments.clear();
+  session.reported_suspicions.Clear();
+  connections_[connection] = &session;
+  incarnations_by_name_.update(hello.name(), hello.incarnation(), true);
+  return replaced;
+}
+
+void Observations::record_message(ConnectionId connection, const proto::SwitchMessage& message,
+                                  Time now) {
+  Session& session = *connections_.at(connection);
+  if (message.has_suspicions()) {
+    session.reported_suspicions = message.suspicions();
+  }
+  set_reachable(session, true, now);
+  if (message.has_load()) {
+    record_load(session, message.load());
+  }
+  for (const proto::VSwitchStatus& status : message.vswitches()) {
+    record_status(session, session.vswitches, status.vswitch_id(), status);
+  }
+  for (const proto::AttachmentStatus& status : message.attachments()) {
+    record_status(session, session.attachments, status.attachment_id(), status);
+  }
+}
+
+void Observations::set_reachable(Session& session, bool reachable, Time now) {
+  const IncarnationId& incarnation = session.identity.incarnation();
+  silence_queue_.erase({session.last_heard, incarnation});
+  if (reachable) {
+    session.last_heard = now;
+    silence_queue_.emplace(now, incarnation);
+  }
+  if (session.reachable != reachable) {
+    session.reachable = reachable;
+    changes_.incarnations.insert(incarnation);
+  }
+  update_suspicions(session, now);
+}
+
+void Observations::update_suspicions(Session& session, Time now) {
+  std::map<uint64_t, Time> suspicions;
+  if (session.reachable) {
+    for (const uint64_t address : session.reported_suspicions.addresses()) {
+      const Time* since = find_value(session.suspicions, address);
+      suspicions[address] = since != nullptr ? *since : now;
+    }
+  }
+  const auto record_difference = [&](const auto& left, const auto& right, bool suspected) {
+    for (const auto& [address, since] : left) {
+      if (!right.contains(address)) {
+        suspecting_by_address_.update(address, session.identity.incarnation(), suspected);
+        changes_.addresses.insert(address);
+        changes_.incarnations.insert(session.identity.incarnation());
+      }
+    }
+  };
+  record_difference(suspicions, session.suspicions, true);
+  record_difference(session.suspicions, suspicions, false);
+  session.suspicions = std::move(suspicions);
+}
+
+void Observations::close_connection(ConnectionId connection, Time now) {
+  if (const auto node = connections_.extract(connection)) {
+    node.mapped()->connection.reset();
+    set_reachable(*node.mapped(), false, now);
+  }
+}
+
+void Observations::erase_session(const IncarnationId& incarnation) {
+  if (const auto node = sessions_.extract(incarnation)) {
+    incarnations_by_name_.update(node.mapped().identity.name(), incarnation, false);
+  }
+}
+
+void Observations::expire_silent_sessions(Time now) {
+  while (!silence_queue_.empty() && silence_queue_.begin()->first + kSilenceTimeout <= now) {
+    set_reachable(sessions_.at(silence_queue_.begin()->second), false, now);
+  }
+}
+
+const Session* Observations::find_session(const IncarnationId& incarnation) const {
+  return find_value(sessions_, incarnation);
+}
+
+const Session* Observations::find_connection(ConnectionId connection) const {
+  Session* const* session = find_value(connections_, connection);
+  return session != nullptr ? *session : nullptr;
+}
+
+const std::set<IncarnationId>& Observations::get_incarnations(const std::string& name) const {
+  return incarnations_by_name_.get_values(name);
+}
+
+const std::set<IncarnationId>& Observations::get_suspecting_switches(uint64_t address) const {
+  return suspecting_by_address_.get_values(address);
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+
+#include "planner/placement.h"
+#include "reconciler/interface.h"
+#include "reconciler/store_cache.h"
+
+namespace zinnia::reconciler {
+
+struct EndpointLoad {
+  Resources resources;
+  uint64_t packets_in = 0;
+  uint64_t entries_copied = 0;
+};
+
+// What one switch process has told this replica. It outlives the process's connections.
+struct Session {
+  // Without placements. Empty until the process first connects.
+  proto::Hello identity;
+  // Whether the Hello listed placements.
+  bool had_placements = false;
+  std::optional<ConnectionId> connection;
+  // Connected, and heard from within kSilenceTimeout.
+  bool reachable = false;
+  Time last_heard{};
+  std::map<EndpointId, proto::VSwitchStatus> vswitches;
+  std::map<EndpointId, proto::AttachmentStatus> attachments;
+  // When each suspected address was first reported. Empty while the switch is unreachable.
+  std::map<uint64_t, Time> suspicions;
+  // The last list reported, which becomes valid again when a silent switch resumes.
+  proto::Suspicions reported_suspicions;
+
+  std::map<EndpointId, EndpointLoad> loads;
+  uint64_t report_time_ns = 0;
+  uint64_t busy_ns = 0;
+  uint64_t memory_bytes = 0;
+  double cpu_utilization = 0;
+};
+
+// The switches whose reachability or suspicions changed, and the addresses that this concerns.
+struct LivenessChanges {
+  std::set<IncarnationId> incarnations;
+  std::set<uint64_t> addresses;
+};
+
+// The observed state of all switches. None of it is stored.
+class Observations {
+ public:
+  // Starts the silence timer of a process that is known from the store alone.
+  void expect_session(const IncarnationId& incarnation, Time now);
+  // Binds `connection` to the process, and returns the connection that it replaces.
+  std::optional<ConnectionId> open_session(ConnectionId connection, const proto::Hello& hello,
+                                           Time now);
+  // `connection` must be open.
+  void record_message(ConnectionId connection, const proto::SwitchMessage& message, Time now);
+  void close_connection(ConnectionId connection, Time now);
+  // Forgets a process. Its connection must be closed.
+  void erase_session(const IncarnationId& incarnation);
+  void expire_silent_sessions(Time now);
+  LivenessChanges take_liveness_changes() { return std::exchange(changes_, {}); }
+
+  const Session* find_session(const IncarnationId& incarnation) const;
+  const Session* find_connection(ConnectionId connection) const;
+  // The processes that have connected under a switch name.
+  const std::set<IncarnationId>& get_incarnations(const std::string& name) const;
+  const std::set<IncarnationId>& get_suspecting_switches(uint64_t address) const;
+  const std::map<IncarnationId, Session>& get_sessions() const { return sessions_; }
+
+ private:
+  void set_reachable(Session& session, bool reachable, Time now);
+  void update_suspicions(Session& session, Time now);
+
+  std::map<IncarnationId, Session> sessions_;
+  std::map<ConnectionId, Session*> connections_;
+  Index<std::string, IncarnationId> incarnations_by_name_;
+  Index<uint64_t, IncarnationId> suspecting_by_address_;
+  // last_heard of each reachable session.
+  std::set<std::pair<Time, IncarnationId>> silence_queue_;
+  LivenessChanges changes_;
+};
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,353 @@
+#include "reconciler/reconciler.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "reconciler/distributor.h"
+#include "reconciler/registration.h"
+#include "reconciler/request_queue.h"
+#include "reconciler/scheduler.h"
+#include "reconciler/slices.h"
+#include "reconciler/views.h"
+
+namespace zinnia {
+
+using namespace reconciler;
+
+namespace {
+
+// The longest interval between polls, which bounds the part of a pause that goes undetected.
+constexpr Duration kMaxPollInterval = 100ms;
+// A call this much later than the deadline means that the process was paused.
+constexpr Duration kPauseThreshold = 200ms;
+// After a pause, the time for reading the reports and events that queued up, before any decision.
+constexpr Duration kResumeDelay = 100ms;
+
+// Returns the records of one kind, oldest first. IDs are ordered within one replica only.
+template <typename Record>
+std::vector<const Record*> list_by_creation(const StoreCache& store, std::string_view prefix,
+                                            const Record& (proto::StoreRecord::*get_body)() const) {
+  std::vector<const Record*> records;
+  for (const proto::StoreRecord* record : store.list_records(prefix)) {
+    records.push_back(&(record->*get_body)());
+  }
+  std::ranges::sort(records, {}, [](const Record* record) {
+    return std::pair(record->created_at_s(), record->view().id());
+  });
+  return records;
+}
+
+}  // namespace
+
+struct Reconciler::Components {
+  Components(ReconcilerOptions initial_options, Time now)
+      : options(std::move(initial_options)), time(now), poll_deadline(now) {}
+
+  // Converts the caller's clock to `time`, which excludes pauses of this process.
+  void advance_time(Time now) {
+    const Duration lateness = now - paused_duration - std::max(poll_deadline, time);
+    if (lateness > kPauseThreshold) {
+      paused_duration += lateness;
+      resume_at = now - paused_duration + kResumeDelay;
+    }
+    time = std::max(time, now - paused_duration);
+  }
+
+  void close_connection(ConnectionId connection) {
+    const Session* session = state.observations.find_connection(connection);
+    if (session == nullptr) {
+      return;
+    }
+    distributor.remove_connection(connection);
+    state.observations.close_connection(connection, time);
+    const IncarnationId incarnation = session->identity.incarnation();
+    if (has_snapshot && state.get_identity(session->identity.name()).incarnation() != incarnation) {
+      state.observations.erase_session(incarnation);
+    }
+  }
+
+  void refuse_connection(ConnectionId connection, std::string_view reason) {
+    close_connection(connection);
+    refusals.emplace_back(OutgoingMessage{.connection = connection})
+        .message.set_refusal(std::string(reason));
+  }
+
+  void handle_switch_change(const RecordChange& change) {
+    const proto::Hello& identity = change.after->switch_record().identity();
+    state.observations.expect_session(identity.incarnation(), time);
+    if (!change.before) {
+      return;
+    }
+    const IncarnationId& former = change.before->switch_record().identity().incarnation();
+    const Session* session = state.observations.find_session(former);
+    if (session != nullptr && former != identity.incarnation()) {
+      if (session->connection) {
+        refuse_connection(*session->connection,
+                          "a later process has registered as switch " + identity.name());
+      }
+      state.observations.erase_session(former);
+    }
+  }
+
+  void handle_changes(std::span<const RecordChange> changes) {
+    for (const RecordChange& change : changes) {
+      if (change.after && change.after->has_switch_record()) {
+        handle_switch_change(change);
+      }
+      scheduler.handle_record_change(change);
+      distributor.handle_record_change(change);
+    }
+  }
+
+  // Returns the changes without dispatching them.
+  std::vector<RecordChange> apply_events(std::span<const StateEvent> events) {
+    std::vector<RecordChange> changes;
+    for (const StateEvent& event : events) {
+      if (!event.key.starts_with(kStateKeyPrefix)) {
+        continue;
+      }
+      std::string key = event.key.substr(kStateKeyPrefix.size());
+      std::shared_ptr<proto::StoreRecord> record;
+      if (event.value) {
+        record = std::make_shared<proto::StoreRecord>();
+        if (!record->ParseFromString(*event.value) ||
+            record->format_version() != kStoreFormatVersion) {
+          store_error = fmt::format(
+              "store key {} is not in format version {}; this controller makes no decisions",
+              event.key, kStoreFormatVersion);
+          continue;
+        }
+      }
+      RecordPointer before = state.store.find_record(key);
+      if (state.store.update_record(key, record, event.mod_revision)) {
+        changes.push_back({std::move(key), std::move(before), std::move(record)});
+      }
+    }
+    return changes;
+  }
+
+  bool accept_hello(ConnectionId connection, const proto::Hello& hello) {
+    if (const absl::Status status = check_hello(state.store, hello); !status.ok()) {
+      refuse_connection(connection, std::string(status.message()));
+      return false;
+    }
+    if (const auto replaced = state.observations.open_session(connection, hello, time)) {
+      distributor.remove_connection(*replaced);
+      refuse_connection(*replaced, "the switch has opened another connection");
+    }
+    return true;
+  }
+
+  ReconcilerOptions options;
+  ClusterState state;
+  Committer committer{state, options,
+                      [this](std::span<const RecordChange> changes) { handle_changes(changes); }};
+  Scheduler scheduler{state, options, committer};
+  RequestQueue requests{state, options, committer};
+  Distributor distributor{state};
+  std::vector<OutgoingMessage> refusals;
+  bool has_snapshot = false;
+  std::string store_error;
+
+  Time time;
+  Time poll_deadline;
+  Duration paused_duration{};
+  Time resume_at = Time::min();
+};
+
+Reconciler::Reconciler(ReconcilerOptions options, Time now)
+    : components_(std::make_unique<Components>(std::move(options), now)) {}
+
+Reconciler::~Reconciler() = default;
+
+void Reconciler::handle_store_snapshot(std::span<const StateEvent> entries, int64_t revision,
+                                       uint32_t generation, Time now) {
+  Components& core = *components_;
+  core.advance_time(now);
+  core.has_snapshot = true;
+  core.store_error.clear();
+  core.state.store = StoreCache(generation);
+  const std::vector<RecordChange> changes = core.apply_events(entries);
+  core.state.store.set_watch_revision(revision);
+  core.committer.abandon_transactions(core.time);
+  core.handle_changes(changes);
+  for (const auto& [incarnation, session] : core.state.observations.get_sessions()) {
+    if (session.connection) {
+      core.distributor.synchronize_connection(*session.connection);
+      core.scheduler.mark_dirty(make_key(kSwitchPrefix, session.identity.name()));
+    }
+  }
+}
+
+void Reconciler::handle_store_events(std::span<const StateEvent> events, Time now) {
+  Components& core = *components_;
+  core.advance_time(now);
+  if (!events.empty()) {
+    const std::vector<RecordChange> changes = core.apply_events(events);
+    core.state.store.set_watch_revision(events.back().mod_revision);
+    core.handle_changes(changes);
+  }
+}
+
+void Reconciler::handle_transaction_result(uint64_t transaction_id, TransactionOutcome outcome,
+                                           int64_t revision, Time now) {
+  components_->advance_time(now);
+  components_->committer.handle_result(transaction_id, outcome, revision, components_->time);
+}
+
+void Reconciler::set_live_replicas(std::vector<std::string> names) {
+  components_->scheduler.set_live_replicas(std::move(names));
+}
+
+void Reconciler::handle_switch_message(ConnectionId connection, const proto::SwitchMessage& message,
+                                       Time now) {
+  Components& core = *components_;
+  core.advance_time(now);
+  const bool is_new = core.state.observations.find_connection(connection) == nullptr;
+  if (is_new != message.has_hello()) {
+    core.refuse_connection(connection, "exactly the first message must carry a Hello");
+    return;
+  }
+  if (is_new && !core.accept_hello(connection, message.hello())) {
+    return;
+  }
+  core.state.observations.record_message(connection, message, core.time);
+  core.scheduler.handle_report(message);
+  if (is_new) {
+    core.distributor.synchronize_connection(connection);
+  } else {
+    core.distributor.handle_report(connection, message);
+  }
+}
+
+void Reconciler::set_connection_blocked(ConnectionId connection, bool blocked) {
+  components_->distributor.set_connection_blocked(connection, blocked);
+}
+
+void Reconciler::handle_disconnect(ConnectionId connection, Time now) {
+  components_->advance_time(now);
+  components_->close_connection(connection);
+}
+
+void Reconciler::handle_request(RequestId request_id, ApiRequest request, Time now) {
+  components_->advance_time(now);
+  components_->requests.add_request(request_id, std::move(request), components_->time);
+}
+
+ReconcilerOutput Reconciler::poll(Time now) {
+  Components& core = *components_;
+  core.advance_time(now);
+  ReconcilerOutput output{.messages = std::exchange(core.refusals, {}),
+                          .deadline = core.time + kMaxPollInterval};
+  if (core.time < core.resume_at) {
+    output.deadline = core.resume_at;
+  } else if (core.has_snapshot && core.store_error.empty()) {
+    const double unix_time_s =
+        std::chrono::duration<double>(now + core.options.unix_time_offset).count();
+    core.state.observations.expire_silent_sessions(core.time);
+    core.scheduler.handle_liveness_changes(core.state.observations.take_liveness_changes());
+    core.committer.release_transactions(core.time);
+    core.scheduler.run_tasks(core.time, unix_time_s);
+    core.requests.run_requests(core.time, unix_time_s);
+    if (core.distributor.assign_barrier(core.committer.get_next_barrier())) {
+      core.committer.request_barrier();
+    }
+    core.distributor.delete_unknown_endpoints(core.committer.get_completed_barrier());
+    core.distributor.build_messages(output.messages);
+    core.committer.flush_output(core.time, output);
+    output.deadline = std::min(output.deadline, core.scheduler.get_deadline());
+  }
+  core.requests.flush_output(core.time, output);
+  core.poll_deadline = output.deadline;
+  output.deadline += core.paused_duration;
+  return output;
+}
+
+proto::ClusterStatus Reconciler::get_cluster_status() const {
+  proto::ClusterStatus status = build_cluster_status(components_->state);
+  status.set_controller(components_->options.replica_name);
+  if (!components_->store_error.empty()) {
+    status.add_problems(components_->store_error);
+  }
+  return status;
+}
+
+proto::SwitchList Reconciler::list_switches() const {
+  const ClusterState& state = components_->state;
+  proto::SwitchList list;
+  for (const proto::StoreRecord* record : state.store.list_records(kSwitchPrefix)) {
+    *list.add_switches() = build_switch_view(state, record->switch_record().identity());
+  }
+  return list;
+}
+
+absl::StatusOr<proto::SwitchView> Reconciler::get_switch(const std::string& name) const {
+  if (const proto::SwitchRecord* record = components_->state.store.find_switch(name)) {
+    return build_switch_view(components_->state, record->identity());
+  }
+  return absl::NotFoundError(fmt::format("unknown switch \"{}\"", name));
+}
+
+proto::SliceList Reconciler::list_slices() const {
+  proto::SliceList list;
+  for (const proto::StoreRecord* record : components_->state.store.list_records(kSlicePrefix)) {
+    *list.add_slices() = build_slice_view(components_->state, record->slice());
+  }
+  return list;
+}
+
+absl::StatusOr<proto::SliceView> Reconciler::get_slice(const std::string& name) const {
+  const auto slice = get_slice_record(components_->state.store, name);
+  if (!slice.ok()) {
+    return slice.status();
+  }
+  proto::SliceView view = build_slice_view(components_->state, **slice);
+  *view.mutable_spec() = (*slice)->spec();
+  return view;
+}
+
+proto::OperationList Reconciler::list_operations() const {
+  const ClusterState& state = components_->state;
+  proto::OperationList list;
+  for (const proto::OperationRecord* operation :
+       list_by_creation(state.store, kOperationPrefix, &proto::StoreRecord::operation)) {
+    *list.add_operations() = build_operation_view(state, *operation);
+  }
+  return list;
+}
+
+absl::StatusOr<proto::OperationView> Reconciler::get_operation(uint64_t id) const {
+  if (const proto::OperationRecord* operation = components_->state.store.find_operation(id)) {
+    return build_operation_view(components_->state, *operation);
+  }
+  return absl::NotFoundError(fmt::format("unknown operation {}", id));
+}
+
+proto::MoveList Reconciler::list_moves() const {
+  const ClusterState& state = components_->state;
+  proto::MoveList list;
+  for (const proto::MoveRecord* move :
+       list_by_creation(state.store, kMovePrefix, &proto::StoreRecord::move)) {
+    *list.add_moves() = build_move_view(state, *move);
+  }
+  return list;
+}
+
+absl::StatusOr<proto::MoveView> Reconciler::get_move(uint64_t id) const {
+  if (const proto::MoveRecord* move = components_->state.store.find_move(id)) {
+    return build_move_view(components_->state, *move);
+  }
+  return absl::NotFoundError(fmt::format("unknown move {}", id));
+}
+
+absl::StatusOr<std::vector<EndpointLocation>> Reconciler::locate_endpoints(
+    const std::string& slice_name) const {
+  const auto slice = get_slice_record(components_->state.store, slice_name);
+  if (!slice.ok()) {
+    return slice.status();
+  }
+  return list_endpoint_locations(components_->state, **slice);
+}
+
+}  // namespace zinnia

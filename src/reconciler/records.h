@@ -1,0 +1,55 @@
+#pragma once
+
+// Store keys, and functions of single records.
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/protocol.h"
+#include "zinnia/store.pb.h"
+
+namespace zinnia::reconciler {
+
+inline constexpr uint32_t kStoreFormatVersion = 1;
+
+// Keys are relative to kStateKeyPrefix.
+inline constexpr const char* kMetaKey = "meta";
+inline constexpr std::string_view kBarrierPrefix = "barriers/";
+inline constexpr std::string_view kSwitchPrefix = "switches/";
+inline constexpr std::string_view kSlicePrefix = "slices/";
+inline constexpr std::string_view kVSwitchPrefix = "vswitches/";
+inline constexpr std::string_view kAttachmentPrefix = "attachments/";
+inline constexpr std::string_view kOperationPrefix = "operations/";
+inline constexpr std::string_view kMovePrefix = "moves/";
+
+std::string make_key(std::string_view prefix, std::string_view name);
+std::string make_key(std::string_view prefix, uint64_t id);
+
+// The bytes of Hello.incarnation.
+using IncarnationId = std::string;
+using MemberList = std::vector<const proto::Member*>;
+
+template <typename Map, typename Key>
+auto* find_value(Map& map, const Key& key) {
+  const auto found = map.find(key);
+  return found == map.end() ? nullptr : &found->second;
+}
+
+const proto::Member& get_primary(const proto::ReplicaSet& set);
+MemberList list_backups(const proto::ReplicaSet& set);
+const proto::Member* find_member(const proto::ReplicaSet& set, const IncarnationId& incarnation);
+// Members of the current and pending sets, each once.
+MemberList list_replicas(const proto::Placement& placement);
+// The replicas, then the retiring members. A switch may appear twice.
+MemberList list_named_members(const proto::Placement& placement);
+const proto::Member* find_named_member(const proto::Placement& placement,
+                                       const IncarnationId& incarnation);
+
+// Whether the source may have appended the handoff to placement.pending.
+bool is_handoff_possible(const proto::Placement& placement);
+bool is_finished(const proto::MoveRecord& move);
+bool is_finished(const proto::OperationRecord& operation);
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,240 @@
+#include "reconciler/recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "reconciler/candidates.h"
+#include "reconciler/failure_detection.h"
+#include "reconciler/move_machine.h"
+#include "reconciler/timeouts.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using proto::Placement;
+
+struct SealedReplica {
+  const proto::Member* member;
+  const proto::VSwitchStatus* status;
+};
+
+// Sorted by descending (epoch, position), so that the base is first.
+using SealedReplicas = std::vector<SealedReplica>;
+
+bool is_sealed(const ClusterState& state, const Placement& placement, const proto::Member& member) {
+  return state.is_reachable(member) && state.has_complete_replica(placement, member) &&
+         state.get_replica_status(placement, member).sealed_epoch() == placement.seal_epoch();
+}
+
+SealedReplicas list_sealed_replicas(const ClusterState& state, const Placement& placement) {
+  SealedReplicas replicas;
+  for (const proto::Member* member : list_replicas(placement)) {
+    if (is_sealed(state, placement, *member)) {
+      replicas.push_back({member, &state.get_replica_status(placement, *member)});
+    }
+  }
+  const uint64_t primary_id = get_primary(state.get_serving_set(placement)).replica_id();
+  std::ranges::stable_sort(replicas, std::greater(), [&](const SealedReplica& replica) {
+    return std::tuple(replica.status->log_epoch(), replica.status->log_position(),
+                      replica.member->replica_id() == primary_id);
+  });
+  return replicas;
+}
+
+const proto::VSwitchStatus* find_status(const SealedReplicas& replicas,
+                                        const proto::Member& member) {
+  for (const SealedReplica& replica : replicas) {
+    if (replica.member->replica_id() == member.replica_id()) {
+      return replica.status;
+    }
+  }
+  return nullptr;
+}
+
+// A commit involves the primary and one backup, so it intersects the primary, or all backups.
+bool has_quorum(const SealedReplicas& replicas, const proto::ReplicaSet& set) {
+  const auto is_included = [&](const proto::Member* member) {
+    return find_status(replicas, *member) != nullptr;
+  };
+  const MemberList backups = list_backups(set);
+  return is_included(&get_primary(set)) ||
+         (!backups.empty() && std::ranges::all_of(backups, is_included));
+}
+
+// Whether the first of `replicas` holds every committed record, and no further one can commit.
+bool hold_all_commits(const SealedReplicas& replicas, const Placement& placement) {
+  if (!has_quorum(replicas, placement.current())) {
+    return false;
+  }
+  if (is_handoff_possible(placement)) {
+    const proto::VSwitchStatus* source = find_status(replicas, get_primary(placement.current()));
+    const bool is_handoff_excluded =
+        source != nullptr && source->log_epoch() < placement.pending().epoch();
+    if (!is_handoff_excluded && !has_quorum(replicas, placement.pending())) {
+      return false;
+    }
+  }
+  return replicas.front().status->log_position() >= placement.base_position();
+}
+
+// Ignoring an answer is the same as losing it, so it is safe whenever the rest suffice.
+void ignore_isolated_primary(const VSwitchStep& vswitch, SealedReplicas& replicas) {
+  const proto::ReplicaSet& serving = vswitch.state.get_serving_set(vswitch.placement);
+  if (!is_primary_isolated(vswitch, serving)) {
+    return;
+  }
+  SealedReplicas others = replicas;
+  std::erase_if(others, [&](const SealedReplica& replica) {
+    return replica.member->replica_id() == get_primary(serving).replica_id();
+  });
+  if (hold_all_commits(others, vswitch.placement)) {
+    replicas = std::move(others);
+  }
+}
+
+// The base, then backups on distinct machines. Their logs are prefixes of the base's log.
+proto::ReplicaSet choose_replica_set(const VSwitchStep& vswitch, SealedReplicas replicas) {
+  const ClusterState& state = vswitch.state;
+  const Placement& placement = vswitch.placement;
+  const proto::ReplicaSet& serving = state.get_serving_set(placement);
+  std::stable_partition(replicas.begin() + 1, replicas.end(), [&](const SealedReplica& replica) {
+    return find_member(serving, replica.member->incarnation()) != nullptr;
+  });
+  const int backup_count =
+      std::max<int>(state.store.get_slice_of(vswitch.record).spec().backups(), 1);
+  const bool keeps_primary =
+      replicas.front().member->replica_id() == get_primary(serving).replica_id();
+  proto::ReplicaSet set;
+  set.set_epoch(placement.seal_epoch());
+  std::set<std::string> machines;
+  for (const SealedReplica& replica : replicas) {
+    if (set.members_size() <= backup_count &&
+        !(keeps_primary && state.is_lagging(placement, *replica.member)) &&
+        machines.insert(state.get_identity(replica.member->switch_name()).machine()).second) {
+      *set.add_members() = *replica.member;
+    }
+  }
+  return set;
+}
+
+// A member that is left out loses its copy, and a primary that is left out its unreleased packets.
+bool is_waiting_worthwhile(const VSwitchStep& vswitch, const MemberList& awaited,
+                           const proto::ReplicaSet& set) {
+  const ClusterState& state = vswitch.state;
+  Time& quorum_seen_at = vswitch.timers.quorum_seen_at;
+  quorum_seen_at = std::min(quorum_seen_at, vswitch.step.now);
+  std::set<std::string> excluded = vswitch.list_failed_learners();
+  for (const proto::Member* member : awaited) {
+    const bool is_suspect = !state.is_reachable(*member) || state.is_suspected_dead(*member);
+    if (!vswitch.step.has_elapsed(quorum_seen_at,
+                                  is_suspect ? kSuspectAnswerTimeout : kMemberAnswerTimeout)) {
+      return true;
+    }
+    excluded.insert(member->switch_name());
+  }
+  if (awaited.empty() || set.members_size() > 1) {
+    return false;
+  }
+  // A primary without backups commits nothing, so it is recorded only if a spare can become one.
+  vswitch.step.schedule_retry(kRepairRetryInterval);
+  return !ReplicaSelector(state, excluded)
+              .select_move_replicas(vswitch.record, get_primary(set).switch_name(), {})
+              .ok();
+}
+
+void install_recovered_set(const VSwitchStep& vswitch, const proto::ReplicaSet& set,
+                           Placement::Origin origin, uint64_t base_position) {
+  vswitch.step.is_failover = true;
+  vswitch.install_replica_set(set, origin, base_position);
+  vswitch.log_event(fmt::format("recovered in epoch {} with primary {} and {} backups", set.epoch(),
+                                get_primary(set).switch_name(), set.members_size() - 1));
+  const proto::MoveRecord* move = vswitch.find_first_move();
+  if (move == nullptr || !is_handoff_possible(vswitch.placement)) {
+    return;
+  }
+  if (vswitch.state.is_handoff_observed(vswitch.placement) &&
+      get_primary(set).replica_id() == get_primary(vswitch.placement.pending()).replica_id()) {
+    finish_move(vswitch, *move, proto::MoveView::STATE_COMMITTED, "");
+  } else {
+    interrupt_move(vswitch, *move, "a recovery interrupted the handoff");
+  }
+}
+
+// Restarts from the longest remaining log, or from no state. Every other replica must be gone.
+void restart_with_state_loss(const VSwitchStep& vswitch, const SealedReplicas& replicas) {
+  if (!replicas.empty()) {
+    install_recovered_set(vswitch, choose_replica_set(vswitch, replicas),
+                          Placement::ORIGIN_RECOVERY, replicas.front().status->log_position());
+  } else {
+    const proto::SliceSpec& spec = vswitch.state.store.get_slice_of(vswitch.record).spec();
+    PlacementRequest request{.backup_count = spec.backups(),
+                             .site_diversity = spec.site_diversity()};
+    request.site =
+        vswitch.state.get_identity(get_primary(vswitch.placement.current()).switch_name()).site();
+    const auto names = ReplicaSelector(vswitch.state).select_replicas({}, request);
+    if (!names.ok()) {
+      vswitch.step.schedule_retry(kRepairRetryInterval);
+      return;
+    }
+    proto::ReplicaSet set;
+    set.set_epoch(vswitch.allocate_epoch());
+    for (const std::string& name : *names) {
+      *set.add_members() = allocate_member(vswitch.state, vswitch.edit_record(), name);
+    }
+    install_recovered_set(vswitch, set, Placement::ORIGIN_CREATION, 0);
+  }
+  vswitch.edit_placement().set_generation(vswitch.placement.generation() + 1);
+  vswitch.edit_record().set_state_lost_at_s(vswitch.step.unix_time_s);
+  vswitch.log_event("StateLost: the replicas that may have held the last commits have restarted");
+}
+
+}  // namespace
+
+MemberList list_awaited_members(const ClusterState& state, const Placement& placement) {
+  MemberList members = list_replicas(placement);
+  std::erase_if(members, [&](const proto::Member* member) {
+    const bool is_sealed_incomplete =
+        state.get_switch_status(placement, *member).sealed_epoch() == placement.seal_epoch() &&
+        !state.has_complete_replica(placement, *member);
+    return state.is_gone(*member) || is_sealed(state, placement, *member) || is_sealed_incomplete;
+  });
+  return members;
+}
+
+void seal_replicas(const VSwitchStep& vswitch, const std::string& reason) {
+  if (vswitch.placement.phase() == Placement::PHASE_COPYING) {
+    vswitch.drop_pending_set();
+    if (const proto::MoveRecord* move = vswitch.find_first_move()) {
+      interrupt_move(vswitch, *move, reason);
+    }
+  }
+  Placement& edited = vswitch.edit_placement();
+  edited.set_phase(Placement::PHASE_SEALING);
+  edited.set_seal_epoch(vswitch.allocate_epoch());
+  vswitch.step.is_failover = true;
+  vswitch.log_event(fmt::format("sealing at epoch {}: {}", edited.seal_epoch(), reason));
+}
+
+void complete_recovery(const VSwitchStep& vswitch) {
+  const Placement& placement = vswitch.placement;
+  if (placement.phase() != Placement::PHASE_SEALING) {
+    return;
+  }
+  SealedReplicas replicas = list_sealed_replicas(vswitch.state, placement);
+  const MemberList awaited = list_awaited_members(vswitch.state, placement);
+  if (!hold_all_commits(replicas, placement)) {
+    if (awaited.empty()) {
+      restart_with_state_loss(vswitch, replicas);
+    }
+    return;
+  }
+  ignore_isolated_primary(vswitch, replicas);
+  const proto::ReplicaSet set = choose_replica_set(vswitch, replicas);
+  if (!is_waiting_worthwhile(vswitch, awaited, set)) {
+    install_recovered_set(vswitch, set, Placement::ORIGIN_RECOVERY,
+                          replicas.front().status->log_position());
+  }
+}
+
+}  // namespace zinnia::reconciler

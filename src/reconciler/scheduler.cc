@@ -1,0 +1,185 @@
+#include "reconciler/scheduler.h"
+
+#include <algorithm>
+
+#include "reconciler/operations.h"
+#include "reconciler/registration.h"
+#include "reconciler/slices.h"
+#include "reconciler/timeouts.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+// A task that has no record.
+constexpr const char* kHistoryKey = "history";
+
+// Must give the same result in every replica, which std::hash and absl::Hash do not promise.
+uint64_t compute_rendezvous_weight(std::string_view replica_name, std::string_view key) {
+  uint64_t hash = 0;
+  for (const std::string_view text : {replica_name, key}) {
+    for (const char character : text) {
+      hash = (hash + static_cast<uint8_t>(character)) * 0x9e3779b97f4a7c15;
+      hash ^= hash >> 29;
+    }
+  }
+  return hash;
+}
+
+}  // namespace
+
+void Scheduler::mark_vswitches_dirty(const std::set<EndpointId>& ids) {
+  for (const EndpointId id : ids) {
+    mark_dirty(make_key(kVSwitchPrefix, id));
+  }
+}
+
+void Scheduler::mark_moves_dirty(const proto::OperationRecord& operation) {
+  for (const uint64_t id : operation.move_ids()) {
+    const proto::MoveRecord* move = state_.store.find_move(id);
+    if (move != nullptr && !is_finished(*move)) {
+      mark_dirty(make_key(kVSwitchPrefix, move->vswitch_id()));
+    }
+  }
+}
+
+void Scheduler::handle_record_change(const RecordChange& change) {
+  const StoreIndexes& indexes = state_.store.get_indexes();
+  mark_dirty(change.key);
+  if (indexes.history.size() > options_.history_limit) {
+    mark_dirty(kHistoryKey);
+  }
+  if (!change.after) {
+    return;
+  }
+  const proto::StoreRecord& record = *change.after;
+  if (record.has_slice()) {
+    for (const proto::SliceRecord::VSwitch& entry : record.slice().vswitches()) {
+      mark_dirty(make_key(kVSwitchPrefix, entry.id()));
+    }
+  } else if (record.has_operation()) {
+    mark_moves_dirty(record.operation());
+  } else if (record.has_move() && is_finished(record.move())) {
+    if (const auto* operation = state_.store.find_operation(record.move().view().operation_id())) {
+      mark_dirty(get_operation_key(*operation));
+      if (operation->atomic()) {
+        mark_moves_dirty(*operation);
+      }
+    }
+  } else if (record.has_switch_record() && change.before) {
+    const proto::Hello& former = change.before->switch_record().identity();
+    if (former.incarnation() != record.switch_record().identity().incarnation()) {
+      mark_vswitches_dirty(indexes.vswitches_by_incarnation.get_values(former.incarnation()));
+      for (const EndpointId id : indexes.attachments_by_gateway.get_values(former.name())) {
+        mark_dirty(make_key(kAttachmentPrefix, id));
+      }
+    }
+  }
+}
+
+void Scheduler::handle_report(const proto::SwitchMessage& message) {
+  // Cleanup waits for the epochs that senders use.
+  const auto mark_if_retiring = [&](EndpointId id) {
+    const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(id);
+    if (vswitch != nullptr && !vswitch->placement().retiring().empty()) {
+      mark_dirty(make_key(kVSwitchPrefix, id));
+    }
+  };
+  for (const proto::VSwitchStatus& status : message.vswitches()) {
+    if (const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(status.vswitch_id())) {
+      mark_dirty(make_key(kVSwitchPrefix, status.vswitch_id()));
+      for (const proto::Port& port : state_.store.get_config(*vswitch).ports()) {
+        mark_if_retiring(port.peer_id());
+      }
+    }
+  }
+  for (const proto::AttachmentStatus& status : message.attachments()) {
+    if (const auto* attachment = state_.store.find_attachment(status.attachment_id())) {
+      mark_if_retiring(attachment->update().port().peer_id());
+    }
+  }
+}
+
+void Scheduler::handle_liveness_changes(const LivenessChanges& changes) {
+  const StoreIndexes& indexes = state_.store.get_indexes();
+  for (const IncarnationId& incarnation : changes.incarnations) {
+    mark_vswitches_dirty(indexes.vswitches_by_incarnation.get_values(incarnation));
+    if (const Session* session = state_.observations.find_session(incarnation)) {
+      mark_dirty(make_key(kSwitchPrefix, session->identity.name()));
+    }
+  }
+  for (const uint64_t address : changes.addresses) {
+    mark_vswitches_dirty(indexes.vswitches_by_address.get_values(address));
+  }
+}
+
+int Scheduler::get_rank(const std::string& key) const {
+  const uint64_t own_weight = compute_rendezvous_weight(options_.replica_name, key);
+  return static_cast<int>(std::ranges::count_if(live_replicas_, [&](const std::string& name) {
+    return compute_rendezvous_weight(name, key) > own_weight;
+  }));
+}
+
+void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) const {
+  const RecordPointer record = state_.store.find_record(key);
+  if (key == kHistoryKey) {
+    trim_history(step, options_.history_limit);
+  } else if (key.starts_with(kSwitchPrefix)) {
+    register_switch(step, key.substr(kSwitchPrefix.size()));
+  } else if (record && record->has_vswitch()) {
+    reconcile_vswitch(VSwitchStep(step, record->vswitch(), task.vswitch_timers));
+  } else if (record && record->has_attachment()) {
+    reconcile_attachment(step, record->attachment());
+  } else if (record && record->has_operation()) {
+    reconcile_operation(step, record->operation());
+  }
+}
+
+void Scheduler::run_task(const std::string& key, Time now, double unix_time_s) {
+  Task& task = tasks_[key];
+  timers_.erase({task.wakeup, key});
+  Step step = committer_.create_step(now, unix_time_s);
+  evaluate_record(key, step, task);
+  const int64_t revision = state_.store.get_mod_revision(key);
+  if (!step.has_writes() || std::exchange(task.due_revision, revision) != revision) {
+    task.due_since = kNever;
+  }
+  if (step.has_writes() && !task.is_waiting) {
+    task.due_since = std::min(task.due_since, now);
+    const int rank = step.is_failover && task.leads_failover ? 0 : get_rank(key);
+    const Duration delay = step.is_failover ? kFailoverTakeoverDelay : kTakeoverDelay;
+    if (step.has_elapsed(task.due_since, rank * delay)) {
+      const auto resume = [this, key] {
+        tasks_[key].is_waiting = false;
+        mark_dirty(key);
+      };
+      const bool is_seal = step.is_failover &&
+                           task.vswitch_timers.phase_identity[0] != proto::Placement::PHASE_SEALING;
+      task.is_waiting = true;
+      committer_.submit_step(step, {.on_result =
+                                        [this, key, is_seal, resume](TransactionOutcome outcome) {
+                                          if (outcome == TransactionOutcome::kSuccess) {
+                                            tasks_[key].leads_failover = is_seal;
+                                            resume();
+                                          }
+                                        },
+                                    .on_retry = resume});
+    }
+  }
+  task.wakeup = step.wakeup;
+  if (task.wakeup != kNever) {
+    timers_.emplace(task.wakeup, key);
+  } else if (!task.is_waiting && !(key.starts_with(kVSwitchPrefix) && revision != 0)) {
+    tasks_.erase(key);
+  }
+}
+
+void Scheduler::run_tasks(Time now, double unix_time_s) {
+  while (get_deadline() <= now) {
+    mark_dirty(timers_.extract(timers_.begin()).value().second);
+  }
+  for (const std::string& key : std::exchange(dirty_keys_, {})) {
+    run_task(key, now, unix_time_s);
+  }
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "reconciler/committer.h"
+#include "reconciler/vswitch_step.h"
+
+namespace zinnia::reconciler {
+
+// Evaluates the records whose inputs have changed or whose timer has expired. Every replica
+// evaluates every record, and a replica's rank for the record decides how long it waits to commit.
+class Scheduler {
+ public:
+  Scheduler(const ClusterState& state, const ReconcilerOptions& options, Committer& committer)
+      : state_(state), options_(options), committer_(committer) {}
+
+  void set_live_replicas(std::vector<std::string> names) { live_replicas_ = std::move(names); }
+
+  void mark_dirty(std::string key) { dirty_keys_.insert(std::move(key)); }
+  void handle_record_change(const RecordChange& change);
+  void handle_report(const proto::SwitchMessage& message);
+  void handle_liveness_changes(const LivenessChanges& changes);
+
+  void run_tasks(Time now, double unix_time_s);
+  Time get_deadline() const { return timers_.empty() ? kNever : timers_.begin()->first; }
+
+ private:
+  struct Task {
+    Time wakeup = kNever;
+    // Since when a step has been due at `due_revision` of the record.
+    Time due_since = kNever;
+    int64_t due_revision = 0;
+    // The step's transaction is unresolved, or waits for another one.
+    bool is_waiting = false;
+    // This replica committed the seal, so it is running and need not wait for the owner.
+    bool leads_failover = false;
+    VSwitchTimers vswitch_timers;
+  };
+
+  void mark_vswitches_dirty(const std::set<EndpointId>& ids);
+  void mark_moves_dirty(const proto::OperationRecord& operation);
+  void evaluate_record(const std::string& key, Step& step, Task& task) const;
+  void run_task(const std::string& key, Time now, double unix_time_s);
+  int get_rank(const std::string& key) const;
+
+  const ClusterState& state_;
+  const ReconcilerOptions& options_;
+  Committer& committer_;
+  std::vector<std::string> live_replicas_;
+  std::set<std::string> dirty_keys_;
+  std::map<std::string, Task> tasks_;
+  std::set<std::pair<Time, std::string>> timers_;
+};
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,44 @@
+#pragma once
+
+// Timeouts of the controller's decisions. They run on a clock that stops while this process is
+// paused. None of them is needed for safety.
+
+#include "base/time.h"
+
+namespace zinnia::reconciler {
+
+// Per rank, the wait before a replica takes a step that its owner has not taken.
+inline constexpr Duration kTakeoverDelay = 200ms;
+inline constexpr Duration kFailoverTakeoverDelay = 10ms;
+
+// A switch sends a load report each second. Without any message for this long it is unreachable.
+inline constexpr Duration kSilenceTimeout = 3500ms;
+// A suspicion this old fails a backup or a learner. A shorter pause costs no copy.
+inline constexpr Duration kMemberFailureTimeout = 1s;
+// A member that only this replica cannot reach may be healthy, so the wait is much longer.
+inline constexpr Duration kUnreachableLearnerTimeout = 10s;
+inline constexpr Duration kUnreachableBackupTimeout = 30s;
+// Cleanup stops waiting for a former primary or a sender that has been unreachable for this long.
+inline constexpr Duration kCleanupTimeout = 60s;
+
+// A queued move aborts if it cannot be planned for this long. It exceeds the takeover delays, so a
+// replica that can reach the target starts the move first.
+inline constexpr Duration kStartTimeout = 1s;
+inline constexpr Duration kCopyProgressTimeout = 30s;
+inline constexpr Duration kSiblingPollInterval = 10ms;
+// From arming to the handoff, from the handoff to the commit, and from aborting to the answer.
+inline constexpr Duration kArmedTimeout = 5s;
+inline constexpr Duration kHandoffTimeout = 1s;
+inline constexpr Duration kAbortTimeout = 5s;
+
+// Once a seal has its quorum, the further wait for a suspected member, and for any other member.
+inline constexpr Duration kSuspectAnswerTimeout = 3ms;
+inline constexpr Duration kMemberAnswerTimeout = 100ms;
+// A primary whose backups all suspect it for this long is replaced without further evidence.
+inline constexpr Duration kIsolationTimeout = 2s;
+
+inline constexpr Duration kRepairRetryInterval = 500ms;
+// A switch that failed as a learner is not chosen for the same vswitch for this long.
+inline constexpr Duration kFailedLearnerExclusion = 5s;
+
+}  // namespace zinnia::reconciler
