@@ -4,9 +4,10 @@
 
 namespace zinnia {
 
-absl::StatusOr<std::unique_ptr<Attachment>> create_attachment(const proto::AttachmentSpec& spec,
-                                                              Poller& poller, MutableBytes buffer,
-                                                              AttachmentHandlers handlers) {
+absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(const proto::AttachmentSpec& spec,
+                                                                  Poller& poller,
+                                                                  MutableBytes buffer,
+                                                                  AttachmentHandlers handlers) {
   if (spec.has_stream()) {
     return create_stream_attachment(spec.stream(), poller, buffer, std::move(handlers));
   }

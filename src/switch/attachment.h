@@ -11,9 +11,9 @@
 namespace zinnia {
 
 // A tenant's port on a gateway. It lives on the packet thread and never blocks.
-class Attachment {
+class AttachmentPort {
  public:
-  virtual ~Attachment() = default;
+  virtual ~AttachmentPort() = default;
 
   // See Host::write_egress(). Runs no handler.
   virtual EgressResult write_egress(Bytes records) = 0;
@@ -31,8 +31,9 @@ struct AttachmentHandlers {
 inline constexpr size_t kAttachmentBufferSize = size_t{256} * 1024;
 
 // Opens the kind of attachment that `spec` names. `poller` and `buffer` must outlive it.
-absl::StatusOr<std::unique_ptr<Attachment>> create_attachment(const proto::AttachmentSpec& spec,
-                                                              Poller& poller, MutableBytes buffer,
-                                                              AttachmentHandlers handlers);
+absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(const proto::AttachmentSpec& spec,
+                                                                  Poller& poller,
+                                                                  MutableBytes buffer,
+                                                                  AttachmentHandlers handlers);
 
 }  // namespace zinnia

@@ -61,7 +61,7 @@ class PacketLoop final : private Host {
   TunnelSocket tunnel_;
   // Empty unless the switch is a gateway.
   ByteVector attachment_buffer_;
-  absl::flat_hash_map<EndpointId, std::unique_ptr<Attachment>> attachments_;
+  absl::flat_hash_map<EndpointId, std::unique_ptr<AttachmentPort>> attachments_;
   SpinPolicy spin_policy_;
   Time now_{};
   // The start of the last batch that emptied the tunnel socket.

@@ -12,7 +12,7 @@ static_assert(kAttachmentBufferSize > 2 * kMaxStreamRecordSize);
 // A new client waits for at most this many reads while the previous client has input left.
 constexpr size_t kMaxReadsBeforeReplacement = 256;
 
-class StreamAttachment final : public Attachment {
+class StreamAttachment final : public AttachmentPort {
  public:
   StreamAttachment(std::unique_ptr<StreamListener> listener, Poller& poller, MutableBytes buffer,
                    AttachmentHandlers handlers)
@@ -173,7 +173,7 @@ class StreamAttachment final : public Attachment {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Attachment>> create_stream_attachment(
+absl::StatusOr<std::unique_ptr<AttachmentPort>> create_stream_attachment(
     const proto::StreamAttachment& spec, Poller& poller, MutableBytes buffer,
     AttachmentHandlers handlers) {
   auto listener = StreamListener::open_listener(spec.listen());

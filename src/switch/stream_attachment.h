@@ -10,7 +10,7 @@ inline constexpr size_t kMaxStreamRecordSize = 65536 + 4096;
 
 // A listening socket with at most one client, which exchanges Ethernet frames as records. A new
 // client replaces the previous one.
-absl::StatusOr<std::unique_ptr<Attachment>> create_stream_attachment(
+absl::StatusOr<std::unique_ptr<AttachmentPort>> create_stream_attachment(
     const proto::StreamAttachment& spec, Poller& poller, MutableBytes buffer,
     AttachmentHandlers handlers);
 

@@ -15,7 +15,7 @@ using testing::HasSubstr;
 
 class StreamAttachmentTest : public SocketDirectoryTest {
  protected:
-  absl::StatusOr<std::unique_ptr<Attachment>> open_attachment() {
+  absl::StatusOr<std::unique_ptr<AttachmentPort>> open_attachment() {
     proto::AttachmentSpec spec;
     spec.mutable_stream()->set_listen(address);
     return create_attachment(
@@ -44,7 +44,7 @@ class StreamAttachmentTest : public SocketDirectoryTest {
   }
 
   // Writes batches of 1,000-byte frames until `attachment` blocks. Returns what it accepted.
-  static ByteVector write_until_blocked(Attachment& attachment) {
+  static ByteVector write_until_blocked(AttachmentPort& attachment) {
     ByteVector accepted;
     while (true) {
       ByteVector batch;
