@@ -1,0 +1,1 @@
+zinnia_add_test(api_client unit zinnia_api_client)

@@ -1,0 +1,1 @@
+zinnia_add_test(config unit zinnia_config)
