@@ -1,6 +1,9 @@
 #include "traffic/peer.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 namespace zinnia::traffic {
@@ -9,6 +12,20 @@ namespace {
 constexpr int kMaxSendBatch = 512;
 
 bool is_after(uint32_t first, uint32_t second) { return static_cast<int32_t>(first - second) > 0; }
+
+// Asks for huge pages before the memory is touched, because random flows also miss the TLB.
+std::vector<FlowState> allocate_flows(size_t count) {
+  constexpr size_t kHugePageSize = 2 << 20;
+  std::vector<FlowState> flows;
+  flows.reserve(count);
+  void* begin = flows.data();
+  size_t size = count * sizeof(FlowState);
+  if (std::align(kHugePageSize, kHugePageSize, begin, size) != nullptr) {
+    madvise(begin, size - size % kHugePageSize, MADV_HUGEPAGE);
+  }
+  flows.resize(count);
+  return flows;
+}
 
 }  // namespace
 
@@ -20,7 +37,7 @@ Peer::Peer(PathPlan plan, bool is_server, uint64_t seed, Connection& connection)
               (uint64_t{plan_.get_tenant()} << 32 | plan_.get_path() << 1 | (is_server ? 1 : 0))),
       flow_sampler_(plan_.get_profile()),
       size_sampler_(plan_.get_profile()),
-      flows_(plan_.get_slot_count()) {
+      flows_(allocate_flows(plan_.get_slot_count())) {
   for (size_t count = 0; count < kPrefetchDistance && plan_.get_persistent_count() > 0; ++count) {
     draw_persistent_flow();
   }

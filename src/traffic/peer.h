@@ -61,7 +61,10 @@ class Peer {
   void send_due_packets(Time now);
   Time get_next_send_time() const;
 
-  void prefetch_flow(uint32_t flow) const { __builtin_prefetch(&flows_[plan_.get_slot(flow)], 1); }
+  // GCC deletes a call to a function that only prefetches, unless it is inlined first.
+  [[gnu::always_inline]] void prefetch_flow(uint32_t flow) const {
+    __builtin_prefetch(&flows_[plan_.get_slot(flow)], 1);
+  }
   // Checks a frame that arrived on this peer's attachment. `flow` is the path's own flow ID.
   void receive_packet(FrameStatus status, const Packet& packet, uint32_t flow, Time now);
 

@@ -25,7 +25,7 @@ constexpr double kPollingRate = 400e3;
 // The least time between two rounds of scheduled packets. It bounds the system calls on both ends
 // of the socket, and adds half its length to the mean delay.
 constexpr Duration kPollingSendInterval = 20us;
-constexpr Duration kSleepingSendInterval = 100us;
+constexpr Duration kSleepingSendInterval = 250us;
 
 }  // namespace
 
