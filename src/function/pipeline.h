@@ -67,8 +67,6 @@ class Pipeline {
     std::unique_ptr<Function> function;
   };
 
-  absl::Status validate_config(const proto::VSwitchConfig& config) const;
-
   StateStore& store_;
   std::vector<Stage> stages_;
   std::unique_ptr<FunctionChain> chain_;

@@ -9,18 +9,12 @@
 #include "base/bytes.h"
 #include "base/page_allocator.h"
 #include "base/time.h"
+#include "state/table_id.h"
 
 namespace zinnia {
 
 class RawTable;
-
-struct TableId {
-  uint64_t function_id = 0;
-  // Distinguishes the tables of one function.
-  uint8_t index = 0;
-
-  auto operator<=>(const TableId&) const = default;
-};
+struct TableStorage;
 
 // A position in a scan of all tables. The default value is the start.
 struct SnapshotCursor {
@@ -40,6 +34,7 @@ class StateStore {
   ~StateStore();
 
   // Returns table `id`, creating it if necessary. The reference is valid until drop_tables().
+  // RawTable describes the sizes; functions use the typed Table instead.
   RawTable& open_table(TableId id, size_t key_size, size_t entry_size);
   // Returns the table with the lowest ID that is not below `id`, or null.
   const RawTable* find_next_table(TableId id) const;
@@ -81,11 +76,14 @@ class StateStore {
   uint64_t compute_digest() const;
 
  private:
+  bool validate_sections(Bytes sections, bool is_snapshot) const;
+
   PageAllocator& allocator_;
   uint64_t hash_seed_;
   bool learning_ = false;
+  Time next_expiry_step_ = Time::min();
   std::map<TableId, std::unique_ptr<RawTable>> tables_;
-  std::vector<std::unique_ptr<RawTable>> dropped_tables_;
+  std::vector<std::unique_ptr<TableStorage>> dropped_storage_;
 };
 
 }  // namespace zinnia

@@ -1,0 +1,1 @@
+zinnia_add_core(function zinnia_packet zinnia_state)

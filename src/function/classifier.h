@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "function/rule.h"
+
+namespace zinnia {
+
+// Finds the first rule that matches a packet. Each header field selects a bit vector of the rules
+// that admit its value; the lowest bit of their intersection is the answer.
+class Classifier {
+ public:
+  Classifier() = default;
+  explicit Classifier(std::span<const Rule> rules);
+
+  // Returns the index of the rule for an IP packet that came from `side`.
+  std::optional<size_t> find_rule(const PacketView& view, Side side) const;
+
+ private:
+  // The values of one field, divided into intervals within which the same rules match.
+  template <typename Value>
+  class Field {
+   public:
+    // Makes rule `rule_index` admit the values from `first` to `last`.
+    void add_range(uint32_t rule_index, Value first, Value last);
+    // Makes rule `rule_index` admit every value.
+    void add_wildcard(uint32_t rule_index) { wildcard_rules_.push_back(rule_index); }
+    void build_rows(size_t word_count);
+    const uint64_t* find_row(Value value, size_t word_count) const;
+
+   private:
+    struct Boundary {
+      Value value;
+      uint32_t rule_index;
+      int32_t depth_change;
+    };
+
+    // Inputs of build_rows().
+    std::vector<Boundary> boundaries_;
+    std::vector<uint32_t> wildcard_rules_;
+
+    std::vector<Value> interval_starts_;
+    // One bit vector per interval.
+    std::vector<uint64_t> rows_;
+  };
+
+  struct EndpointFields {
+    void add_rule(uint32_t rule_index, std::span<const IpPrefix> prefixes,
+                  std::span<const PortRange> port_ranges);
+
+    Field<uint32_t> ipv4_address;
+    Field<absl::uint128> ipv6_address;
+    Field<uint16_t> port;
+  };
+
+  size_t word_count_ = 0;
+  // The side in bit 8 and the protocol below it.
+  Field<uint16_t> side_and_protocol_;
+  EndpointFields source_;
+  EndpointFields destination_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,136 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "function/flow_key.h"
+#include "function/protocol_names.h"
+#include "packet/ip_address.h"
+#include "state/table.h"
+#include "zinnia/slice.pb.h"
+
+namespace zinnia {
+
+// A function's per-flow state: one table for IPv4 and one for IPv6, under a common limit. `Value`
+// has a member `Side originator`.
+template <Plain Value>
+class FlowTable {
+ public:
+  // The entry of one packet's flow, which may not exist.
+  template <size_t kAddressSize>
+  class Lookup {
+   public:
+    Lookup(FlowTable& flows, const FlowKey<kAddressSize>& key, uint32_t hash, Tick now)
+        : flows_(flows), key_(key), hash_(hash), entry_(get_table().find_entry(key, hash, now)) {}
+
+    bool has_entry() const { return static_cast<bool>(entry_); }
+    const Value& get_value() const { return entry_->value; }
+    Tick get_deadline() const { return entry_->deadline; }
+
+    // Creates or updates the entry. Returns false, and evicts nothing, if the table is full.
+    bool write_entry(const Value& value, Tick deadline) {
+      if (has_entry()) {
+        get_table().update_entry(entry_, value, deadline);
+      } else if (flows_.get_flow_count() < flows_.max_flow_count_) {
+        entry_ = get_table().insert_entry(key_, hash_, value, deadline);
+      }
+      return has_entry();
+    }
+
+   private:
+    auto& get_table() { return flows_.template get_table<kAddressSize>(); }
+
+    FlowTable& flows_;
+    const FlowKey<kAddressSize>& key_;
+    uint32_t hash_;
+    typename Table<FlowKey<kAddressSize>, Value>::Reference entry_;
+  };
+
+  // Uses the table indexes 0 and 1 of `function_id`.
+  FlowTable(StateStore& store, uint64_t function_id)
+      : ipv4_table_(store, {function_id, 0}), ipv6_table_(store, {function_id, 1}) {}
+
+  // The controller fills in the limit. Zero, which only direct callers pass, sets none.
+  void set_limits(const proto::SliceLimits& limits) {
+    max_flow_count_ = limits.flows() == 0 ? ~uint64_t{0} : limits.flows();
+  }
+  size_t get_flow_count() const {
+    return ipv4_table_.get_entry_count() + ipv6_table_.get_entry_count();
+  }
+
+  // Calls `visit(packet, lookup)` for each IP packet of `batch`, in order within each flow. Set
+  // `for_write` if most packets write their entry.
+  template <typename Visitor>
+  void visit_flows(PacketBatch& batch, bool for_write, Visitor visit) {
+    for (std::span<Packet> rest = batch.get_packets(); !rest.empty();) {
+      const std::span<Packet> packets = rest.first(std::min(rest.size(), kPrefetchCount));
+      rest = rest.subspan(packets.size());
+      if (visit_family<4>(batch, packets, for_write, visit) < packets.size()) {
+        visit_family<16>(batch, packets, for_write, visit);
+      }
+    }
+  }
+
+  // Fills in the protocol and the endpoints of `flow`, and returns the entry's value.
+  static Value describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) {
+    return table_index == 0 ? describe_family<4>(entry, flow) : describe_family<16>(entry, flow);
+  }
+
+ private:
+  static constexpr size_t kPrefetchCount = 128;
+
+  template <size_t kAddressSize>
+  auto& get_table() {
+    if constexpr (kAddressSize == 4) {
+      return ipv4_table_;
+    } else {
+      return ipv6_table_;
+    }
+  }
+
+  // Returns the number of packets visited.
+  template <size_t kAddressSize, typename Visitor>
+  size_t visit_family(PacketBatch& batch, std::span<Packet> packets, bool for_write,
+                      Visitor& visit) {
+    constexpr auto kFamily = kAddressSize == 4 ? NetworkProtocol::kIpv4 : NetworkProtocol::kIpv6;
+    auto& table = get_table<kAddressSize>();
+    std::array<Packet*, kPrefetchCount> members;
+    std::array<FlowKey<kAddressSize>, kPrefetchCount> keys;
+    std::array<uint32_t, kPrefetchCount> hashes;
+    size_t count = 0;
+    for (Packet& packet : packets) {
+      if (packet.view.get_network_protocol() == kFamily) {
+        members[count] = &packet;
+        keys[count] = make_flow_key<kAddressSize>(packet.view, batch.get_side());
+        hashes[count] = table.compute_hash(keys[count]);
+        ++count;
+      }
+    }
+    table.prefetch_entries(std::span(hashes).first(count), for_write);
+    const Tick now = get_tick(batch.get_clock());
+    for (size_t index = 0; index < count; ++index) {
+      Lookup<kAddressSize> lookup(*this, keys[index], hashes[index], now);
+      visit(*members[index], lookup);
+    }
+    return count;
+  }
+
+  template <size_t kAddressSize>
+  static Value describe_family(const uint8_t* bytes, proto::Flow& flow) {
+    const auto entry = load<TableEntry<FlowKey<kAddressSize>, Value>>(bytes);
+    const Side source = entry.value.originator == Side::kInside ? Side::kInside : Side::kOutside;
+    const Side destination = get_opposite_side(source);
+    flow.set_protocol(get_protocol_name(entry.key.get_protocol()));
+    flow.set_source(format_ip_address(entry.key.addresses[static_cast<size_t>(source)]));
+    flow.set_source_port(entry.key.get_port(source));
+    flow.set_destination(format_ip_address(entry.key.addresses[static_cast<size_t>(destination)]));
+    flow.set_destination_port(entry.key.get_port(destination));
+    return entry.value;
+  }
+
+  Table<FlowKey<4>, Value> ipv4_table_;
+  Table<FlowKey<16>, Value> ipv6_table_;
+  uint64_t max_flow_count_ = 0;
+};
+
+}  // namespace zinnia

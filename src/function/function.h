@@ -1,0 +1,32 @@
+#pragma once
+
+#include "function/packet_batch.h"
+#include "zinnia/slice.pb.h"
+
+namespace zinnia {
+
+// A network function. Everything that can affect a later packet lives in its Tables, which it opens
+// in its constructor under its own ID; the members of the object are not replicated.
+class Function {
+ public:
+  virtual ~Function() = default;
+
+  // Runs on every replica, with a valid `spec`, before the first batch and after each change of the
+  // vswitch's configuration. It must not write entries.
+  virtual void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) = 0;
+
+  // Forwards every packet that it does not drop or consume.
+  virtual void process_batch(PacketBatch& batch) = 0;
+
+  // Runs with an empty batch once the clock reaches get_next_timer(), to originate packets.
+  virtual void run_timer(PacketBatch& /*batch*/) {}
+  virtual Time get_next_timer() const { return kNever; }
+
+  // Fills in `flow` from an entry of the function's table `table_index`. Returns false if the entry
+  // is not a flow.
+  virtual bool describe_entry(uint8_t table_index, const uint8_t* entry,
+                              proto::Flow& flow) const = 0;
+  virtual void read_statistics(proto::FunctionStatistics& statistics) const = 0;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,107 @@
+#include "function/function_chain.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace zinnia {
+namespace {
+
+// Stops two functions that answer each other's packets.
+constexpr int kMaxReversalCount = 4;
+
+}  // namespace
+
+void FunctionChain::configure(std::vector<Function*> functions, uint32_t inside_port,
+                              uint32_t outside_port) {
+  functions_ = std::move(functions);
+  side_ports_ = {inside_port, outside_port};
+}
+
+std::span<const PipelineOutput> FunctionChain::process_frames(uint32_t port,
+                                                              std::span<const MutableBytes> frames,
+                                                              Time clock) {
+  begin_call(clock);
+  batch_.side_ = port == side_ports_[0] ? Side::kInside : Side::kOutside;
+  uint16_t order = 0;
+  for (const MutableBytes frame : frames) {
+    batch_.append_frame(frame, order++, batch_.packets_);
+  }
+  run_steps(0, 0);
+  run_reversed_batches();
+  return outputs_;
+}
+
+std::span<const PipelineOutput> FunctionChain::run_timers(Time clock) {
+  begin_call(clock);
+  for (size_t step = 0; step < functions_.size(); ++step) {
+    if (functions_[step]->get_next_timer() <= clock) {
+      batch_.side_ = Side::kInside;
+      functions_[step]->run_timer(batch_);
+      finish_step(step, 0);
+      run_steps(step + 1, 0);
+    }
+  }
+  run_reversed_batches();
+  return outputs_;
+}
+
+void FunctionChain::begin_call(Time clock) {
+  outputs_.clear();
+  batch_.originated_frames_.clear();
+  batch_.clock_ = clock;
+}
+
+void FunctionChain::run_steps(size_t first_step, int reversal_count) {
+  for (size_t step = first_step; step < functions_.size() && !batch_.packets_.empty(); ++step) {
+    functions_[batch_.side_ == Side::kInside ? step : functions_.size() - 1 - step]->process_batch(
+        batch_);
+    finish_step(step, reversal_count);
+  }
+  const uint32_t default_port = side_ports_[static_cast<size_t>(get_opposite_side(batch_.side_))];
+  size_t output_count = outputs_.size();
+  outputs_.resize(output_count + batch_.packets_.size());
+  for (const Packet& packet : batch_.packets_) {
+    const uint32_t port = packet.output_port == kNoPort ? default_port : packet.output_port;
+    if (port == kNoPort) {
+      batch_.drops_.count_drop(proto::DROP_REASON_NO_ROUTE);
+    } else {
+      outputs_[output_count++] = {packet.view.get_frame(), port};
+    }
+  }
+  outputs_.resize(output_count);
+  batch_.packets_.clear();
+}
+
+void FunctionChain::finish_step(size_t step, int reversal_count) {
+  std::vector<Packet>& packets = batch_.packets_;
+  if (std::exchange(batch_.has_removed_packets_, false)) {
+    std::erase_if(packets, [](const Packet& packet) { return packet.is_removed; });
+  }
+  if (!batch_.forward_packets_.empty()) {
+    packets.insert(packets.end(), batch_.forward_packets_.begin(), batch_.forward_packets_.end());
+    batch_.forward_packets_.clear();
+    std::ranges::stable_sort(packets, {}, &Packet::order);
+  }
+  if (!batch_.reverse_packets_.empty()) {
+    reversed_batches_.push_back({std::exchange(batch_.reverse_packets_, {}),
+                                 get_opposite_side(batch_.side_), functions_.size() - step,
+                                 reversal_count + 1});
+  }
+}
+
+void FunctionChain::run_reversed_batches() {
+  // run_steps() may append to reversed_batches_.
+  for (size_t index = 0; index < reversed_batches_.size(); ++index) {
+    const ReversedBatch reversed = std::move(reversed_batches_[index]);
+    if (reversed.reversal_count > kMaxReversalCount) {
+      batch_.drops_.count_drop(proto::DROP_REASON_NO_ROUTE, reversed.packets.size());
+      continue;
+    }
+    batch_.side_ = reversed.side;
+    batch_.packets_ = reversed.packets;
+    run_steps(reversed.first_step, reversed.reversal_count);
+  }
+  reversed_batches_.clear();
+}
+
+}  // namespace zinnia

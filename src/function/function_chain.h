@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "function/function.h"
+#include "function/pipeline.h"
+
+namespace zinnia {
+
+// Passes batches, and the packets that functions originate, through functions in order.
+class FunctionChain {
+ public:
+  explicit FunctionChain(DropCounters& drops) : batch_(drops) {}
+
+  // A side without a port has kNoPort.
+  void configure(std::vector<Function*> functions, uint32_t inside_port, uint32_t outside_port);
+
+  // The results are valid until the next call of either function.
+  std::span<const PipelineOutput> process_frames(uint32_t port,
+                                                 std::span<const MutableBytes> frames, Time clock);
+  std::span<const PipelineOutput> run_timers(Time clock);
+
+ private:
+  // Packets that a function originated against the direction of its batch.
+  struct ReversedBatch {
+    std::vector<Packet> packets;
+    Side side;
+    size_t first_step;
+    int reversal_count;
+  };
+
+  void begin_call(Time clock);
+  // A step is a function's position, counted from the side from which the batch came.
+  void run_steps(size_t first_step, int reversal_count);
+  void finish_step(size_t step, int reversal_count);
+  void run_reversed_batches();
+
+  std::vector<Function*> functions_;
+  // Indexed by Side.
+  std::array<uint32_t, 2> side_ports_{kNoPort, kNoPort};
+  PacketBatch batch_;
+  std::vector<ReversedBatch> reversed_batches_;
+  std::vector<PipelineOutput> outputs_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,33 @@
+#include "function/packet_batch.h"
+
+#include <limits>
+#include <utility>
+
+namespace zinnia {
+
+void PacketBatch::originate_packet(ByteVector frame, Side side, const Packet* cause) {
+  append_frame(originated_frames_.emplace_back(std::move(frame)),
+               cause != nullptr ? cause->order : std::numeric_limits<uint16_t>::max(),
+               side == side_ ? forward_packets_ : reverse_packets_);
+}
+
+void PacketBatch::append_frame(MutableBytes frame, uint16_t order, std::vector<Packet>& packets) {
+  Packet& packet = packets.emplace_back();
+  packet.order = order;
+  switch (packet.view.parse_frame(frame)) {
+    case ParseResult::kOk:
+      return;
+    case ParseResult::kMalformed:
+      drops_.count_drop(proto::DROP_REASON_MALFORMED);
+      break;
+    case ParseResult::kBadHeaderChecksum:
+      drops_.count_drop(proto::DROP_REASON_BAD_CHECKSUM);
+      break;
+    case ParseResult::kUnsupported:
+      drops_.count_drop(proto::DROP_REASON_UNSUPPORTED_HEADER);
+      break;
+  }
+  packets.pop_back();
+}
+
+}  // namespace zinnia

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/drop_counters.h"
+#include "base/time.h"
+#include "packet/packet_view.h"
+
+namespace zinnia {
+
+// Packets from the inside pass a vswitch's functions in order; those from the outside, in reverse.
+enum class Side : uint8_t { kInside, kOutside };
+
+inline Side get_opposite_side(Side side) {
+  return side == Side::kInside ? Side::kOutside : Side::kInside;
+}
+
+inline constexpr uint32_t kNoPort = ~uint32_t{0};
+
+struct Packet {
+  // A function may edit the frame in place. It calls parse_frame() again if the layout changes.
+  PacketView view;
+  // An index into VSwitchConfig.ports that redirects the packet. With kNoPort, the packet leaves on
+  // the side opposite to the one from which it came.
+  uint32_t output_port = kNoPort;
+  // The position in the input of this packet, or of the one that caused it.
+  uint16_t order = 0;
+  bool is_removed = false;
+};
+
+// Well-formed packets that travel in one direction, and the actions that a function takes on them.
+class PacketBatch {
+ public:
+  std::span<Packet> get_packets() { return packets_; }
+  // The side from which the packets came.
+  Side get_side() const { return side_; }
+  Time get_clock() const { return clock_; }
+
+  void drop_packet(Packet& packet, proto::DropReason reason) {
+    drops_.count_drop(reason);
+    consume_packet(packet);
+  }
+
+  // Removes `packet` without counting a drop. A function that holds a packet copies it into a
+  // table, so that it survives a move, and later passes it to originate_packet().
+  void consume_packet(Packet& packet) {
+    packet.is_removed = true;
+    has_removed_packets_ = true;
+  }
+
+  // Sends `frame` as if it came from `side`, through the functions after the calling one in that
+  // direction. If that is the batch's direction, it follows `cause`, which may be null.
+  void originate_packet(ByteVector frame, Side side, const Packet* cause = nullptr);
+
+ private:
+  friend class FunctionChain;
+
+  explicit PacketBatch(DropCounters& drops) : drops_(drops) {}
+
+  // Appends a packet to `packets` if `frame` is well-formed, and counts a drop otherwise.
+  void append_frame(MutableBytes frame, uint16_t order, std::vector<Packet>& packets);
+
+  DropCounters& drops_;
+  Side side_ = Side::kInside;
+  Time clock_{};
+  std::vector<Packet> packets_;
+  bool has_removed_packets_ = false;
+  // Packets that the current function originated, in and against the batch's direction.
+  std::vector<Packet> forward_packets_;
+  std::vector<Packet> reverse_packets_;
+  std::vector<ByteVector> originated_frames_;
+};
+
+}  // namespace zinnia

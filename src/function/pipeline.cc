@@ -1,0 +1,160 @@
+#include "function/pipeline.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <utility>
+
+#include "function/firewall.h"
+#include "function/function_chain.h"
+#include "function/meter.h"
+
+namespace zinnia {
+namespace {
+
+// A flow cursor has 8 bits for the stage, 8 for the table index and 32 for the slot.
+constexpr int kMaxFunctionCount = 255;
+
+std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, StateStore& store) {
+  switch (spec.kind_case()) {
+    case proto::FunctionSpec::kFirewall:
+      return std::make_unique<Firewall>(store, spec.id());
+    case proto::FunctionSpec::kMeter:
+      return std::make_unique<Meter>(store, spec.id());
+    case proto::FunctionSpec::KIND_NOT_SET:
+      break;
+  }
+  return nullptr;
+}
+
+absl::Status validate_config(const proto::VSwitchConfig& config) {
+  if (config.functions_size() > kMaxFunctionCount) {
+    return absl::InvalidArgumentError(fmt::format("{} functions exceed the limit of {}",
+                                                  config.functions_size(), kMaxFunctionCount));
+  }
+  std::set<uint64_t> ids;
+  for (const proto::FunctionSpec& spec : config.functions()) {
+    if (const std::optional<FunctionError> error = validate_function(spec)) {
+      return absl::InvalidArgumentError(
+          fmt::format("function {}: {}: {}", spec.id(), error->path, error->message));
+    }
+    if (!ids.insert(spec.id()).second) {
+      return absl::InvalidArgumentError(fmt::format("function ID {} is repeated", spec.id()));
+    }
+  }
+  std::set<std::string> port_names;
+  for (const proto::Port& port : config.ports()) {
+    if (!parse_side(port.name()) || !port_names.insert(port.name()).second) {
+      return absl::InvalidArgumentError(
+          fmt::format("port \"{}\" is repeated, or is neither inside nor outside", port.name()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Pipeline::Pipeline(StateStore& store, DropCounters& drops)
+    : store_(store), chain_(std::make_unique<FunctionChain>(drops)) {}
+
+Pipeline::~Pipeline() = default;
+
+absl::Status Pipeline::configure(const proto::VSwitchConfig& config) {
+  if (absl::Status status = validate_config(config); !status.ok()) {
+    return status;
+  }
+  std::vector<Stage> previous = std::exchange(stages_, {});
+  for (const proto::FunctionSpec& spec : config.functions()) {
+    Stage& stage = stages_.emplace_back(Stage{spec.id(), spec.name(), spec.kind_case(), nullptr});
+    const auto match = std::ranges::find(previous, spec.id(), &Stage::id);
+    if (match != previous.end() && match->kind == stage.kind) {
+      stage.function = std::move(match->function);
+    }
+  }
+  for (const Stage& stage : previous) {
+    if (stage.function != nullptr) {
+      store_.drop_tables(stage.id);
+    }
+  }
+  std::vector<Function*> functions;
+  for (int index = 0; index < config.functions_size(); ++index) {
+    std::unique_ptr<Function>& function = stages_[index].function;
+    if (function == nullptr) {
+      function = create_function(config.functions(index), store_);
+    }
+    function->configure(config.functions(index), config);
+    functions.push_back(function.get());
+  }
+  std::array<uint32_t, 2> side_ports = {kNoPort, kNoPort};
+  for (int index = 0; index < config.ports_size(); ++index) {
+    side_ports[static_cast<size_t>(*parse_side(config.ports(index).name()))] = index;
+  }
+  chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
+  return absl::OkStatus();
+}
+
+std::span<const Pipeline::Output> Pipeline::process(uint32_t port,
+                                                    std::span<const MutableBytes> frames,
+                                                    Time clock) {
+  return chain_->process_frames(port, frames, clock);
+}
+
+std::span<const Pipeline::Output> Pipeline::run_timers(Time clock) {
+  store_.expire_entries(clock);
+  return chain_->run_timers(clock);
+}
+
+Time Pipeline::get_next_timer(Time clock) const {
+  Time next = store_.get_next_expiry();
+  for (const Stage& stage : stages_) {
+    next = std::min(next, stage.function->get_next_timer());
+  }
+  return std::max(next, clock);
+}
+
+uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
+                              google::protobuf::RepeatedPtrField<proto::Flow>& flows) const {
+  size_t remaining = std::max<size_t>(limit, 1);
+  while (cursor >> 40 < stages_.size()) {
+    const Stage& stage = stages_[cursor >> 40];
+    const TableId id{stage.id, static_cast<uint8_t>(cursor >> 32)};
+    const RawTable* table = store_.find_next_table(id);
+    if (table == nullptr || table->get_id().function_id != stage.id) {
+      cursor = ((cursor >> 40) + 1) << 40;
+      continue;
+    }
+    const uint64_t table_cursor = cursor >> 32 << 32;
+    const auto append_flow = [&](Slot, const uint8_t* entry) {
+      --remaining;
+      const Tick deadline = table->get_deadline(entry);
+      proto::Flow flow;
+      if (deadline > get_tick(clock) && stage.function->describe_entry(id.index, entry, flow)) {
+        flow.set_function(stage.name);
+        flow.set_expires_in_s(
+            std::chrono::duration<double>(get_tick_time(deadline) - clock).count());
+        flows.Add(std::move(flow));
+      }
+    };
+    const Slot next = table->get_id() == id
+                          ? table->scan_entries(static_cast<Slot>(cursor), remaining, append_flow)
+                          : kNoSlot;
+    if (next != kNoSlot) {
+      return table_cursor | next;
+    }
+    cursor = table_cursor + (uint64_t{1} << 32);
+  }
+  return 0;
+}
+
+void Pipeline::read_statistics(
+    google::protobuf::RepeatedPtrField<proto::FunctionStatistics>& statistics) const {
+  for (const Stage& stage : stages_) {
+    proto::FunctionStatistics& entry = *statistics.Add();
+    entry.set_name(stage.name);
+    stage.function->read_statistics(entry);
+  }
+}
+
+}  // namespace zinnia

@@ -1,0 +1,49 @@
+#include "function/validation.h"
+
+#include <fmt/format.h>
+
+#include <vector>
+
+#include "function/rule.h"
+#include "function/timeout.h"
+
+namespace zinnia {
+namespace {
+
+// Checks every double field of `message` as a timeout in seconds.
+std::optional<FunctionError> validate_timeouts(const google::protobuf::Message& message,
+                                               std::string_view path) {
+  const google::protobuf::Descriptor* descriptor = message.GetDescriptor();
+  for (int index = 0; index < descriptor->field_count(); ++index) {
+    const google::protobuf::FieldDescriptor* field = descriptor->field(index);
+    if (field->type() != google::protobuf::FieldDescriptor::TYPE_DOUBLE) {
+      continue;
+    }
+    const double seconds = message.GetReflection()->GetDouble(message, field);
+    if (!(seconds >= 0 && seconds <= kMaxTimeoutSeconds)) {
+      return FunctionError{fmt::format("{}.{}", path, field->name()),
+                           fmt::format("{} is {}, but must be from 0 to {} seconds", field->name(),
+                                       seconds, kMaxTimeoutSeconds)};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<FunctionError> validate_function(const proto::FunctionSpec& spec) {
+  switch (spec.kind_case()) {
+    case proto::FunctionSpec::kFirewall: {
+      std::vector<Rule> rules;
+      const std::optional<FunctionError> error = parse_rules(spec.firewall(), rules);
+      return error ? error : validate_timeouts(spec.firewall().timeouts(), "firewall.timeouts");
+    }
+    case proto::FunctionSpec::kMeter:
+      return validate_timeouts(spec.meter(), "meter");
+    case proto::FunctionSpec::KIND_NOT_SET:
+      break;
+  }
+  return FunctionError{"", "the function has no kind: expected firewall or meter"};
+}
+
+}  // namespace zinnia

@@ -1,0 +1,1 @@
+zinnia_add_core(packet zinnia_base absl::int128)

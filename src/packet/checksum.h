@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace zinnia {
+
+// The Internet checksum (RFC 1071). It is independent of byte order, so words are summed as they
+// lie in memory, and the result is written with store(), not store_be16().
+class Checksum {
+ public:
+  // Only the last `bytes` added may have an odd size.
+  void add_bytes(Bytes bytes) {
+    size_t offset = 0;
+    for (; offset + 8 <= bytes.size(); offset += 8) {
+      const auto word = load<uint64_t>(&bytes[offset]);
+      sum_ += (word >> 32) + static_cast<uint32_t>(word);
+    }
+    for (; offset + 2 <= bytes.size(); offset += 2) {
+      sum_ += load<uint16_t>(&bytes[offset]);
+    }
+    if (offset < bytes.size()) {
+      sum_ += bytes[offset];
+    }
+  }
+
+  // Adds `value` as a big-endian word.
+  void add_be16(uint16_t value) { sum_ += __builtin_bswap16(value); }
+
+  // Zero if the data included a correct checksum field.
+  uint16_t get_result() const {
+    uint64_t sum = (sum_ >> 32) + static_cast<uint32_t>(sum_);
+    for (int round = 0; round < 3; ++round) {
+      sum = (sum >> 16) + (sum & 0xffff);
+    }
+    return static_cast<uint16_t>(~sum);
+  }
+
+ private:
+  uint64_t sum_ = 0;
+};
+
+}  // namespace zinnia

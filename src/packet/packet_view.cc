@@ -1,0 +1,178 @@
+#include "packet/packet_view.h"
+
+#include "packet/checksum.h"
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kEthernetHeaderSize = 14;
+constexpr size_t kVlanTagSize = 4;
+constexpr size_t kIpv4HeaderSize = 20;
+constexpr size_t kIpv6HeaderSize = 40;
+constexpr size_t kTcpHeaderSize = 20;
+constexpr size_t kUdpHeaderSize = 8;
+constexpr size_t kIcmpHeaderSize = 8;
+
+constexpr uint16_t kEtherTypeIpv4 = 0x0800;
+constexpr uint16_t kEtherTypeIpv6 = 0x86dd;
+
+constexpr uint8_t kIpv6HopByHop = 0;
+constexpr uint8_t kIpv6Routing = 43;
+constexpr uint8_t kIpv6Fragment = 44;
+constexpr uint8_t kIpv6DestinationOptions = 60;
+constexpr int kMaxExtensionHeaderCount = 8;
+
+bool is_vlan_type(uint16_t ether_type) {
+  return ether_type == 0x8100 || ether_type == 0x88a8 || ether_type == 0x9100;
+}
+
+bool is_extension_header(uint8_t protocol) {
+  return protocol == kIpv6HopByHop || protocol == kIpv6Routing || protocol == kIpv6Fragment ||
+         protocol == kIpv6DestinationOptions;
+}
+
+}  // namespace
+
+ParseResult PacketView::parse_frame(MutableBytes frame) {
+  *this = PacketView();
+  data_ = frame.data();
+  frame_size_ = frame.size();
+  network_offset_ = kEthernetHeaderSize;
+  if (frame_size_ < network_offset_) {
+    return ParseResult::kMalformed;
+  }
+  uint16_t ether_type = load_be16(get_network_header() - 2);
+  if (is_vlan_type(ether_type)) {
+    network_offset_ += kVlanTagSize;
+    if (frame_size_ < network_offset_) {
+      return ParseResult::kMalformed;
+    }
+    vlan_id_ = load_be16(data_ + kEthernetHeaderSize) & 0x0fff;
+    ether_type = load_be16(get_network_header() - 2);
+  }
+  if (ether_type == kEtherTypeIpv4) {
+    return parse_ipv4();
+  }
+  if (ether_type == kEtherTypeIpv6) {
+    return parse_ipv6();
+  }
+  // Reporting a second tag as "not IP" would let the packet behind it bypass a firewall.
+  return is_vlan_type(ether_type) ? ParseResult::kUnsupported : ParseResult::kOk;
+}
+
+ParseResult PacketView::parse_ipv4() {
+  const uint8_t* header = get_network_header();
+  const size_t available = frame_size_ - network_offset_;
+  if (available < kIpv4HeaderSize || header[0] >> 4 != 4) {
+    return ParseResult::kMalformed;
+  }
+  const size_t header_size = (header[0] & 0x0f) * 4;
+  const size_t total_size = load_be16(header + 2);
+  if (header_size < kIpv4HeaderSize || total_size < header_size || total_size > available) {
+    return ParseResult::kMalformed;
+  }
+  // The fixed part is added separately so that the compiler unrolls it.
+  Checksum checksum;
+  checksum.add_bytes({header, kIpv4HeaderSize});
+  checksum.add_bytes({header + kIpv4HeaderSize, header_size - kIpv4HeaderSize});
+  if (checksum.get_result() != 0) {
+    return ParseResult::kBadHeaderChecksum;
+  }
+  network_protocol_ = NetworkProtocol::kIpv4;
+  protocol_ = header[9];
+  is_fragment_ = (load_be16(header + 6) & 0x3fff) != 0;
+  transport_offset_ = network_offset_ + header_size;
+  transport_size_ = total_size - header_size;
+  return check_transport_header();
+}
+
+ParseResult PacketView::parse_ipv6() {
+  const uint8_t* header = get_network_header();
+  const size_t available = frame_size_ - network_offset_;
+  if (available < kIpv6HeaderSize || header[0] >> 4 != 6 ||
+      load_be16(header + 4) > available - kIpv6HeaderSize) {
+    return ParseResult::kMalformed;
+  }
+  network_protocol_ = NetworkProtocol::kIpv6;
+  protocol_ = header[6];
+  transport_offset_ = network_offset_ + kIpv6HeaderSize;
+  transport_size_ = load_be16(header + 4);
+  for (int count = 0; !is_fragment_ && is_extension_header(protocol_); ++count) {
+    if (count == kMaxExtensionHeaderCount) {
+      return ParseResult::kUnsupported;
+    }
+    const uint8_t* extension = data_ + transport_offset_;
+    size_t size = 8;
+    if (transport_size_ >= size && protocol_ != kIpv6Fragment) {
+      size += extension[1] * 8;
+    }
+    if (transport_size_ < size) {
+      return ParseResult::kMalformed;
+    }
+    // With offset 0 and no further fragments, the packet is whole (RFC 6946).
+    is_fragment_ = protocol_ == kIpv6Fragment && (load_be16(extension + 2) & 0xfff9) != 0;
+    protocol_ = extension[0];
+    transport_offset_ += size;
+    transport_size_ -= size;
+  }
+  return check_transport_header();
+}
+
+ParseResult PacketView::check_transport_header() const {
+  const uint8_t* header = data_ + transport_offset_;
+  bool valid = true;
+  if (has_ports()) {
+    const bool is_tcp = protocol_ == kProtocolTcp;
+    const size_t min_size = is_tcp ? kTcpHeaderSize : kUdpHeaderSize;
+    if (transport_size_ < min_size) {
+      return ParseResult::kMalformed;
+    }
+    const size_t declared_size = is_tcp ? (header[12] >> 4) * 4 : load_be16(header + 4);
+    valid = declared_size >= min_size && declared_size <= transport_size_;
+  } else if (is_icmp()) {
+    valid = transport_size_ >= kIcmpHeaderSize;
+  }
+  return valid ? ParseResult::kOk : ParseResult::kMalformed;
+}
+
+bool PacketView::has_valid_transport_checksum() const {
+  if (!has_ports() && !is_icmp()) {
+    return true;
+  }
+  Bytes segment = get_transport_bytes();
+  if (protocol_ == kProtocolUdp) {
+    if (load_be16(&segment[6]) == 0) {
+      return is_ipv4();
+    }
+    segment = segment.first(load_be16(&segment[4]));
+  }
+  Checksum checksum;
+  if (protocol_ != kProtocolIcmp) {
+    checksum.add_bytes({get_source_address(), 2 * get_address_size()});
+    checksum.add_be16(protocol_);
+    checksum.add_be16(segment.size());
+  }
+  checksum.add_bytes(segment);
+  return checksum.get_result() == 0;
+}
+
+IcmpKind PacketView::get_icmp_kind() const {
+  const uint8_t type = data_[transport_offset_];
+  if (type == (is_ipv4() ? 8 : 128)) {
+    return IcmpKind::kQuery;
+  }
+  if (type == (is_ipv4() ? 0 : 129)) {
+    return IcmpKind::kReply;
+  }
+  if (is_ipv4()) {
+    return IcmpKind::kOther;
+  }
+  // The hop limits are those that RFC 4861 and RFC 3810 require of on-link senders.
+  const uint8_t hop_limit = get_network_header()[7];
+  const bool is_neighbor_discovery = type >= 133 && type <= 137 && hop_limit == 255;
+  const bool is_listener_message = ((type >= 130 && type <= 132) || type == 143) && hop_limit == 1;
+  return is_neighbor_discovery || is_listener_message ? IcmpKind::kLinkLocalControl
+                                                      : IcmpKind::kOther;
+}
+
+}  // namespace zinnia

@@ -1,0 +1,1 @@
+zinnia_add_core(state zinnia_base)

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <limits>
+
+#include "base/time.h"
+
+namespace zinnia {
+
+// Vswitch time in units of 2^26 ns (67 ms), which covers nine years in 32 bits. An entry is expired
+// once the current tick reaches its deadline.
+using Tick = uint32_t;
+inline constexpr int kTickShift = 26;
+inline constexpr Tick kNoDeadline = std::numeric_limits<Tick>::max();
+
+// Rounds down. Never returns kNoDeadline.
+inline Tick get_tick(Time clock) {
+  return static_cast<Tick>(std::clamp<int64_t>(clock.count() >> kTickShift, 0, kNoDeadline - 1));
+}
+
+inline Time get_tick_time(Tick tick) {
+  return tick == kNoDeadline ? kNever : Time(int64_t{tick} << kTickShift);
+}
+
+// The deadlines that satisfy an idle timeout at one instant. An entry never expires early, and
+// expires at most 1/32 of the timeout plus two ticks late. In exchange, a busy entry is rewritten
+// only 32 times per timeout.
+class DeadlineRange {
+ public:
+  DeadlineRange() = default;
+  DeadlineRange(Time clock, Duration timeout)
+      : earliest_(get_tick(clock + timeout) + 1),
+        latest_(get_tick(clock + timeout + timeout / 32) + 1) {}
+
+  bool contains(Tick deadline) const { return earliest_ <= deadline && deadline <= latest_; }
+  Tick get_latest() const { return latest_; }
+
+ private:
+  Tick earliest_ = 0;
+  Tick latest_ = 0;
+};
+
+}  // namespace zinnia

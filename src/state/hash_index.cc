@@ -1,0 +1,113 @@
+#include "state/hash_index.h"
+
+namespace zinnia {
+
+void HashIndex::insert_slot(uint32_t hash, Slot slot) {
+  if (buckets_.get_length() == 0) {
+    buckets_[buckets_.append_element()] = Bucket{};
+  }
+  append_pair(get_bucket(hash), hash, slot);
+  if (++size_ > buckets_.get_length() * kMeanBucketLoad) {
+    split_bucket();
+  }
+}
+
+void HashIndex::erase_slot(uint32_t hash, Slot slot) {
+  Bucket* previous = nullptr;
+  Bucket* last = &get_bucket(hash);
+  while (last->next != kNoBucket) {
+    previous = last;
+    last = &overflow_[last->next];
+  }
+  for (Bucket* bucket = &get_bucket(hash);; bucket = &overflow_[bucket->next]) {
+    for (uint32_t matches = match_hash(*bucket, hash); matches != 0; matches &= matches - 1) {
+      const int position = std::countr_zero(matches);
+      if (bucket->slots[position] != slot) {
+        continue;
+      }
+      --size_;
+      --last->count;
+      bucket->hashes[position] = last->hashes[last->count];
+      bucket->slots[position] = last->slots[last->count];
+      if (last->count == 0 && previous != nullptr) {
+        free_overflow_bucket(previous->next);
+        previous->next = kNoBucket;
+      }
+      return;
+    }
+  }
+}
+
+void HashIndex::append_pair(Bucket& head, uint32_t hash, Slot slot) {
+  Bucket* bucket = &head;
+  while (bucket->count == kBucketCapacity) {
+    if (bucket->next == kNoBucket) {
+      if (first_free_overflow_ == kNoBucket) {
+        bucket->next = overflow_.append_element();
+      } else {
+        bucket->next = first_free_overflow_;
+        first_free_overflow_ = overflow_[first_free_overflow_].next;
+      }
+      overflow_[bucket->next] = Bucket{};
+    }
+    bucket = &overflow_[bucket->next];
+  }
+  bucket->hashes[bucket->count] = hash;
+  bucket->slots[bucket->count] = slot;
+  ++bucket->count;
+}
+
+void HashIndex::split_bucket() {
+  const uint32_t high_index = buckets_.append_element();
+  const uint32_t split_bit = std::bit_floor(high_index);
+  mask_ = split_bit * 2 - 1;
+  Bucket& low = buckets_[high_index - split_bit];
+  Bucket& high = buckets_[high_index];
+  high = Bucket{};
+
+  // Each pair is written to both buckets and counted in one, because a branch on a hash bit would
+  // be mispredicted half of the time.
+  uint32_t low_count = 0;
+  uint32_t high_count = 0;
+#pragma GCC unroll 7
+  for (uint32_t position = 0; position < kBucketCapacity; ++position) {
+    const uint32_t hash = low.hashes[position];
+    const Slot slot = low.slots[position];
+    low.hashes[low_count] = high.hashes[high_count] = hash;
+    low.slots[low_count] = high.slots[high_count] = slot;
+    const auto is_used = static_cast<uint32_t>(position < low.count);
+    const auto is_high = static_cast<uint32_t>((hash & split_bit) != 0);
+    high_count += is_used & is_high;
+    low_count += is_used & ~is_high;
+  }
+  low.count = low_count;
+  high.count = high_count;
+
+  uint32_t next = low.next;
+  low.next = kNoBucket;
+  while (next != kNoBucket) {
+    const Bucket chained = overflow_[next];
+    free_overflow_bucket(next);
+    for (uint32_t position = 0; position < chained.count; ++position) {
+      const uint32_t hash = chained.hashes[position];
+      append_pair((hash & split_bit) != 0 ? high : low, hash, chained.slots[position]);
+    }
+    next = chained.next;
+  }
+
+  // Overflow buckets are scattered, so fetch the one that a later split will read.
+  constexpr uint32_t kLookahead = 16;
+  if (const uint32_t ahead = high_index - split_bit + kLookahead; ahead < split_bit) {
+    const uint32_t ahead_next = buckets_[ahead].next;
+    if (ahead_next != kNoBucket) {
+      __builtin_prefetch(&overflow_[ahead_next]);
+    }
+  }
+}
+
+void HashIndex::free_overflow_bucket(uint32_t index) {
+  overflow_[index].next = first_free_overflow_;
+  first_free_overflow_ = index;
+}
+
+}  // namespace zinnia

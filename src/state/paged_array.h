@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/page_allocator.h"
+
+namespace zinnia {
+
+// An array that grows by pages, so elements never move.
+template <Plain T>
+class PagedArray {
+ public:
+  explicit PagedArray(PageAllocator& allocator) : allocator_(&allocator) {}
+  PagedArray(const PagedArray&) = delete;
+  PagedArray& operator=(const PagedArray&) = delete;
+  ~PagedArray() {
+    while (free_last_page()) {
+    }
+  }
+
+  T& operator[](uint32_t index) const { return pages_[index / kPageLength][index % kPageLength]; }
+  uint32_t get_length() const { return length_; }
+  size_t get_memory_bytes() const { return pages_.size() * kPageSize; }
+
+  // Returns the index of a new, uninitialized element.
+  uint32_t append_element() {
+    if (length_ % kPageLength == 0) {
+      pages_.push_back(reinterpret_cast<T*>(allocator_->allocate_page()));
+    }
+    return length_++;
+  }
+
+  // Removes the elements of the last page. Returns false if the array was empty.
+  bool free_last_page() {
+    if (pages_.empty()) {
+      return false;
+    }
+    allocator_->free_page(reinterpret_cast<uint8_t*>(pages_.back()));
+    pages_.pop_back();
+    length_ = pages_.size() * kPageLength;
+    return true;
+  }
+
+ private:
+  static constexpr uint32_t kPageLength = kPageSize / sizeof(T);
+
+  PageAllocator* allocator_;
+  std::vector<T*> pages_;
+  uint32_t length_ = 0;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "state/deadline.h"
+#include "state/hash_index.h"
+#include "state/key_hasher.h"
+#include "state/slot_array.h"
+#include "state/table_section.h"
+
+namespace zinnia {
+
+// The memory of a table, separate so that it can be detached and freed incrementally.
+struct TableStorage {
+  TableStorage(PageAllocator& allocator, size_t entry_size)
+      : slots(allocator, entry_size), index(allocator) {}
+
+  size_t get_memory_bytes() const { return slots.get_memory_bytes() + index.get_memory_bytes(); }
+
+  SlotArray slots;
+  HashIndex index;
+};
+
+// A replicated table of untyped entries. An entry begins with its key, whose size is a multiple of
+// 8, ends with its deadline, and has between kMinEntrySize and kPageSize - 1 bytes.
+class RawTable {
+ public:
+  RawTable(PageAllocator& allocator, KeyHasher hasher, TableId id, size_t key_size,
+           size_t entry_size);
+
+  TableId get_id() const { return id_; }
+  size_t get_entry_size() const { return entry_size_; }
+  size_t get_entry_count() const { return storage_->slots.get_occupied_count(); }
+  const KeyHasher& get_hasher() const { return hasher_; }
+  const TableStorage& get_storage() const { return *storage_; }
+  Tick get_deadline(const uint8_t* entry) const {
+    return load<Tick>(entry + entry_size_ - sizeof(Tick));
+  }
+
+  // Starts loading the buckets and the probable entries of `hashes` into the cache.
+  void prefetch_entries(std::span<const uint32_t> hashes, bool for_write) const;
+
+  // The primary's writes. Each adds its slot to the next change set.
+  // Returns a slot for the caller to fill and pass to mark_written(), or kNoSlot if none is left.
+  Slot insert_slot(uint32_t hash);
+  void mark_written(Slot slot, Tick deadline) {
+    mark_dirty(slot);
+    record_deadline(slot, deadline);
+  }
+  void erase_slot(Slot slot, uint32_t hash);
+
+  bool has_changes() const { return !dirty_slots_.empty(); }
+  void write_changes(ByteVector& output);
+
+  // Appends a section of at most `max_count` entries from `cursor` on. Returns the next cursor, or
+  // kNoSlot at the end.
+  Slot write_entries(Slot cursor, size_t max_count, ByteVector& output) const;
+
+  enum class Source { kLog, kLogWhileLearning, kSnapshot };
+  bool is_valid_section(const TableSection& section) const;
+
+  void apply_section(const TableSection& section, Source source);
+
+  // Calls `visit(slot, entry)` for at most `max_count` entries, in a bounded number of groups from
+  // `cursor` on. Returns the next cursor, or kNoSlot at the end.
+  template <typename Visitor>
+  Slot scan_entries(Slot cursor, size_t max_count, Visitor visit) const {
+    const SlotArray& slots = storage_->slots;
+    for (int budget = kMaxGroupsPerStep; cursor < slots.get_end_slot(); --budget) {
+      if (budget == 0) {
+        return cursor;
+      }
+      if (slots.is_valid_slot(cursor) && !slots.is_page_empty(cursor)) {
+        uint64_t bits = slots.get_group(cursor).occupied >> (cursor % kSlotsPerGroup);
+        for (; bits != 0; bits &= bits - 1) {
+          const Slot slot = cursor + std::countr_zero(bits);
+          if (max_count-- == 0) {
+            return slot;
+          }
+          visit(slot, slots.get_entry(slot));
+        }
+      }
+      cursor = slots.get_next_group(cursor);
+    }
+    return kNoSlot;
+  }
+
+  // Runs a bounded step of the sweep that deletes expired entries.
+  void expire_entries(Time clock);
+  Time get_next_expiry() const;
+
+  // Empties the table and returns the memory that it had.
+  std::unique_ptr<TableStorage> detach_storage();
+
+ private:
+  static constexpr int kMaxGroupsPerStep = 1024;
+
+  uint32_t hash_entry(const uint8_t* entry) const { return hasher_.compute_hash(entry, key_size_); }
+
+  void mark_dirty(Slot slot) {
+    uint64_t& dirty = storage_->slots.get_group(slot).dirty;
+    if ((dirty & get_slot_bit(slot)) == 0) {
+      dirty |= get_slot_bit(slot);
+      dirty_slots_.push_back(slot);
+    }
+  }
+
+  void record_deadline(Slot slot, Tick deadline) {
+    Tick& group_deadline = storage_->slots.get_group(slot).earliest_deadline;
+    group_deadline = std::min(group_deadline, deadline);
+    Tick& page_deadline = storage_->slots.get_page_deadline(slot);
+    page_deadline = std::min(page_deadline, deadline);
+    earliest_deadline_ = std::min(earliest_deadline_, deadline);
+  }
+
+  void write_header(size_t offset, size_t write_count, size_t deletion_count,
+                    ByteVector& output) const;
+  void apply_range(const TableSection& section, size_t begin, size_t end, Source source);
+  size_t collect_expired(Slot first_slot, Tick now, Slot* expired);
+
+  PageAllocator& allocator_;
+  KeyHasher hasher_;
+  TableId id_;
+  uint32_t key_size_;
+  uint32_t entry_size_;
+  std::unique_ptr<TableStorage> storage_;
+  std::vector<Slot> dirty_slots_;
+
+  // A lower bound on all deadlines. During a sweep it covers only the part already swept.
+  Tick earliest_deadline_ = kNoDeadline;
+  // The next group to sweep, or kNoSlot between sweeps.
+  Slot sweep_cursor_ = kNoSlot;
+  Time next_sweep_ = Time::min();
+};
+
+}  // namespace zinnia

@@ -1,0 +1,93 @@
+#include "state/slot_array.h"
+
+#include <bit>
+
+namespace zinnia {
+
+SlotArray::SlotArray(PageAllocator& allocator, size_t entry_size)
+    : allocator_(allocator), entry_size_(entry_size), slots_per_page_(kPageSize / entry_size) {}
+
+SlotArray::~SlotArray() {
+  while (free_last_page()) {
+  }
+}
+
+Slot SlotArray::find_free_slot() {
+  while (first_free_word_ < full_pages_.size() && full_pages_[first_free_word_] == ~uint64_t{0}) {
+    ++first_free_word_;
+  }
+  uint32_t page_number = first_free_word_ * 64;
+  if (first_free_word_ < full_pages_.size()) {
+    page_number += std::countr_one(full_pages_[first_free_word_]);
+  }
+  if (page_number == kMaxPageCount) {
+    return kNoSlot;
+  }
+  prepare_slot(get_first_slot(page_number));
+  Page& page = pages_[page_number];
+  while (page.groups[page.first_free_group].occupied == ~uint64_t{0}) {
+    ++page.first_free_group;
+  }
+  return get_first_slot(page_number) + page.first_free_group * kSlotsPerGroup +
+         std::countr_one(page.groups[page.first_free_group].occupied);
+}
+
+void SlotArray::occupy_slot(Slot slot) {
+  const uint32_t page_number = get_page_number(slot);
+  Page& page = pages_[page_number];
+  if (page.entries == nullptr) {
+    page.entries = allocator_.allocate_page();
+    memory_bytes_ += kPageSize;
+  }
+  get_group(slot).occupied |= get_slot_bit(slot);
+  ++occupied_count_;
+  if (++page.occupied_count == slots_per_page_) {
+    full_pages_[page_number / 64] |= uint64_t{1} << (page_number % 64);
+  }
+}
+
+void SlotArray::release_slot(Slot slot) {
+  const uint32_t page_number = get_page_number(slot);
+  Page& page = pages_[page_number];
+  get_group(slot).occupied &= ~get_slot_bit(slot);
+  --occupied_count_;
+  page.first_free_group =
+      std::min<uint16_t>(page.first_free_group, get_index(slot) / kSlotsPerGroup);
+  full_pages_[page_number / 64] &= ~(uint64_t{1} << (page_number % 64));
+  first_free_word_ = std::min(first_free_word_, page_number / 64);
+  if (--page.occupied_count == 0) {
+    free_entries(page);
+  }
+}
+
+bool SlotArray::free_last_page() {
+  if (pages_.empty()) {
+    return false;
+  }
+  if (pages_.back().entries != nullptr) {
+    free_entries(pages_.back());
+  }
+  if (pages_.back().groups != nullptr) {
+    memory_bytes_ -= get_group_count() * sizeof(SlotGroup);
+  }
+  pages_.pop_back();
+  return true;
+}
+
+void SlotArray::create_metadata(uint32_t page_number) {
+  if (page_number >= pages_.size()) {
+    pages_.resize(page_number + 1);
+    full_pages_.resize(page_number / 64 + 1);
+  }
+  pages_[page_number].groups = std::make_unique<SlotGroup[]>(get_group_count());
+  memory_bytes_ += get_group_count() * sizeof(SlotGroup);
+}
+
+void SlotArray::free_entries(Page& page) {
+  allocator_.free_page(page.entries);
+  page.entries = nullptr;
+  page.earliest_deadline = kNoDeadline;
+  memory_bytes_ -= kPageSize;
+}
+
+}  // namespace zinnia

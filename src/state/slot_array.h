@@ -1,0 +1,121 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/page_allocator.h"
+#include "state/deadline.h"
+#include "state/slot.h"
+
+namespace zinnia {
+
+inline constexpr uint32_t kSlotsPerGroup = 64;
+inline constexpr size_t kMinEntrySize = kPageSize >> kSlotIndexBits;
+// Limits a table to 4 GiB of entries.
+inline constexpr uint32_t kMaxPageCount = 1 << 16;
+
+// Metadata of 64 consecutive slots, one bit per slot.
+struct SlotGroup {
+  uint64_t occupied = 0;
+  // Changed on this primary since the last change set.
+  uint64_t dirty = 0;
+  // Changed by the log while this replica was a learner.
+  uint64_t touched = 0;
+  // No deadline in the group is earlier.
+  Tick earliest_deadline = kNoDeadline;
+};
+
+inline uint64_t get_slot_bit(Slot slot) { return uint64_t{1} << (slot % kSlotsPerGroup); }
+inline uint32_t get_page_number(Slot slot) { return slot >> kSlotIndexBits; }
+inline Slot get_first_slot(uint32_t page_number) { return page_number << kSlotIndexBits; }
+
+// Fixed-size entries in stable slots. Only pages with an occupied slot hold memory, and pages are
+// never zeroed. The free slots follow from the occupied ones, so a follower needs no allocator
+// state from its primary.
+class SlotArray {
+ public:
+  SlotArray(PageAllocator& allocator, size_t entry_size);
+  SlotArray(const SlotArray&) = delete;
+  SlotArray& operator=(const SlotArray&) = delete;
+  ~SlotArray();
+
+  bool is_valid_slot(Slot slot) const {
+    return get_page_number(slot) < kMaxPageCount && get_index(slot) < slots_per_page_;
+  }
+  // Creates the metadata of a valid slot's page if it is missing.
+  void prepare_slot(Slot slot) {
+    if (!has_metadata(slot)) {
+      create_metadata(get_page_number(slot));
+    }
+  }
+  bool has_metadata(Slot slot) const {
+    const uint32_t number = get_page_number(slot);
+    return number < pages_.size() && pages_[number].groups != nullptr;
+  }
+
+  // Returns the lowest free slot, prepared, or kNoSlot if kMaxPageCount pages are full.
+  Slot find_free_slot();
+
+  // The following functions require a prepared slot.
+  SlotGroup& get_group(Slot slot) const {
+    return pages_[get_page_number(slot)].groups[get_index(slot) / kSlotsPerGroup];
+  }
+  bool is_occupied(Slot slot) const { return (get_group(slot).occupied & get_slot_bit(slot)) != 0; }
+  bool is_page_empty(Slot slot) const { return pages_[get_page_number(slot)].entries == nullptr; }
+  // Requires a page that is not empty.
+  uint8_t* get_entry(Slot slot) const {
+    return pages_[get_page_number(slot)].entries + get_index(slot) * entry_size_;
+  }
+  void occupy_slot(Slot slot);
+  void release_slot(Slot slot);
+  // A lower bound on the deadlines in the slot's page.
+  Tick& get_page_deadline(Slot slot) { return pages_[get_page_number(slot)].earliest_deadline; }
+
+  // Returns the first slot of the group after that of `slot`, skipping the rest of an empty page.
+  // `slot` is below get_end_slot().
+  Slot get_next_group(Slot slot) const {
+    const Slot next = (slot | (kSlotsPerGroup - 1)) + 1;
+    return is_page_empty(slot) || get_index(next) >= slots_per_page_
+               ? get_first_slot(get_page_number(slot) + 1)
+               : next;
+  }
+  Slot get_end_slot() const { return get_first_slot(pages_.size()); }
+  size_t get_occupied_count() const { return occupied_count_; }
+  size_t get_memory_bytes() const { return memory_bytes_ + pages_.capacity() * sizeof(Page); }
+
+  // Frees one page, after which only this function and the destructor may be called. Returns false
+  // if no page was left.
+  bool free_last_page();
+
+ private:
+  // The metadata is on the heap: at a fixed offset in 64 KiB pages it would share a few cache sets,
+  // and it must outlive the entries while a deletion is dirty or touched.
+  struct Page {
+    uint8_t* entries = nullptr;
+    std::unique_ptr<SlotGroup[]> groups;
+    Tick earliest_deadline = kNoDeadline;
+    uint16_t occupied_count = 0;
+    // Every group before this one is full.
+    uint16_t first_free_group = 0;
+  };
+
+  static uint32_t get_index(Slot slot) { return slot & ((1U << kSlotIndexBits) - 1); }
+  size_t get_group_count() const { return (slots_per_page_ + kSlotsPerGroup - 1) / kSlotsPerGroup; }
+  void create_metadata(uint32_t page_number);
+  void free_entries(Page& page);
+
+  PageAllocator& allocator_;
+  uint32_t entry_size_;
+  uint32_t slots_per_page_;
+  std::vector<Page> pages_;
+  // One bit per page, set if the page is full.
+  std::vector<uint64_t> full_pages_;
+  // Every word of full_pages_ before this one has all bits set.
+  uint32_t first_free_word_ = 0;
+  size_t occupied_count_ = 0;
+  size_t memory_bytes_ = 0;
+};
+
+}  // namespace zinnia

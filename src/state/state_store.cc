@@ -1,0 +1,201 @@
+#include "state/state_store.h"
+
+#include <algorithm>
+
+#include "state/raw_table.h"
+
+namespace zinnia {
+namespace {
+
+constexpr int kMaxFreedPagesPerStep = 32;
+
+// Spreads a sweep over time, so that it delays packets by one step at most.
+constexpr Duration kExpiryStepInterval = 50us;
+
+}  // namespace
+
+StateStore::StateStore(PageAllocator& allocator, uint64_t hash_seed)
+    : allocator_(allocator), hash_seed_(hash_seed) {}
+
+StateStore::~StateStore() = default;
+
+RawTable& StateStore::open_table(TableId id, size_t key_size, size_t entry_size) {
+  std::unique_ptr<RawTable>& table = tables_[id];
+  if (table == nullptr) {
+    table = std::make_unique<RawTable>(allocator_, KeyHasher(hash_seed_), id, key_size, entry_size);
+  }
+  return *table;
+}
+
+const RawTable* StateStore::find_next_table(TableId id) const {
+  const auto found = tables_.lower_bound(id);
+  return found == tables_.end() ? nullptr : found->second.get();
+}
+
+void StateStore::drop_tables(uint64_t function_id) {
+  auto table = tables_.lower_bound({function_id, 0});
+  while (table != tables_.end() && table->first.function_id == function_id) {
+    dropped_storage_.push_back(table->second->detach_storage());
+    table = tables_.erase(table);
+  }
+}
+
+void StateStore::drop_all_tables() {
+  for (const auto& [id, table] : tables_) {
+    dropped_storage_.push_back(table->detach_storage());
+  }
+}
+
+bool StateStore::run_maintenance() {
+  for (int step = 0; step < kMaxFreedPagesPerStep && !dropped_storage_.empty(); ++step) {
+    TableStorage& storage = *dropped_storage_.back();
+    if (!storage.slots.free_last_page() && !storage.index.free_last_page()) {
+      dropped_storage_.pop_back();
+    }
+  }
+  return !dropped_storage_.empty();
+}
+
+bool StateStore::has_changes() const {
+  return std::ranges::any_of(tables_, [](const auto& pair) { return pair.second->has_changes(); });
+}
+
+void StateStore::write_changes(ByteVector& output) {
+  for (const auto& [id, table] : tables_) {
+    if (table->has_changes()) {
+      table->write_changes(output);
+    }
+  }
+}
+
+bool StateStore::validate_sections(Bytes sections, bool is_snapshot) const {
+  for (ByteReader reader(sections); !reader.is_empty();) {
+    const std::optional<TableSection> section = read_section(reader);
+    if (!section || (is_snapshot && section->deletion_count != 0)) {
+      return false;
+    }
+    const auto table = tables_.find(section->table);
+    if (table == tables_.end() ? !is_snapshot : !table->second->is_valid_section(*section)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool StateStore::apply_changes(Bytes changes) {
+  if (!validate_sections(changes, false)) {
+    return false;
+  }
+  const auto source = learning_ ? RawTable::Source::kLogWhileLearning : RawTable::Source::kLog;
+  for (ByteReader reader(changes); !reader.is_empty();) {
+    const TableSection section = *read_section(reader);
+    tables_.at(section.table)->apply_section(section, source);
+  }
+  return true;
+}
+
+bool StateStore::read_snapshot(SnapshotCursor& cursor, size_t max_bytes, ByteVector& output) const {
+  auto table = tables_.lower_bound(cursor.table);
+  const auto is_table_finished = [&] {
+    return table->second->get_entry_count() == 0 ||
+           (table->first == cursor.table && cursor.slot == kNoSlot);
+  };
+  const auto skip_finished_tables = [&] {
+    while (table != tables_.end() && is_table_finished()) {
+      ++table;
+    }
+    return table == tables_.end();
+  };
+  if (skip_finished_tables()) {
+    return true;
+  }
+  if (table->first != cursor.table) {
+    cursor = {table->first, 0};
+  }
+  const size_t max_count = (max_bytes - std::min(max_bytes, sizeof(SectionHeader))) /
+                           (sizeof(Slot) + table->second->get_entry_size());
+  cursor.slot = table->second->write_entries(cursor.slot, std::max<size_t>(max_count, 1), output);
+  return skip_finished_tables();
+}
+
+void StateStore::begin_learning() {
+  drop_all_tables();
+  learning_ = true;
+}
+
+std::optional<size_t> StateStore::apply_snapshot(Bytes chunk) {
+  if (!learning_ || !validate_sections(chunk, true)) {
+    return std::nullopt;
+  }
+  size_t entry_count = 0;
+  for (ByteReader reader(chunk); !reader.is_empty();) {
+    const TableSection section = *read_section(reader);
+    // The log has dropped an unknown table already, or will create it and carry all its entries.
+    if (const auto table = tables_.find(section.table); table != tables_.end()) {
+      table->second->apply_section(section, RawTable::Source::kSnapshot);
+    }
+    entry_count += section.write_count;
+  }
+  return entry_count;
+}
+
+void StateStore::finish_learning() { learning_ = false; }
+
+void StateStore::expire_entries(Time clock) {
+  for (const auto& [id, table] : tables_) {
+    if (table->get_next_expiry() <= clock) {
+      table->expire_entries(clock);
+      next_expiry_step_ = clock + kExpiryStepInterval;
+    }
+  }
+}
+
+Time StateStore::get_next_expiry() const {
+  Time next = kNever;
+  for (const auto& [id, table] : tables_) {
+    next = std::min(next, table->get_next_expiry());
+  }
+  return std::max(next, next_expiry_step_);
+}
+
+size_t StateStore::get_entry_count() const {
+  size_t count = 0;
+  for (const auto& [id, table] : tables_) {
+    count += table->get_entry_count();
+  }
+  return count;
+}
+
+size_t StateStore::get_memory_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [id, table] : tables_) {
+    bytes += table->get_storage().get_memory_bytes();
+  }
+  for (const auto& storage : dropped_storage_) {
+    bytes += storage->get_memory_bytes();
+  }
+  return bytes;
+}
+
+uint64_t StateStore::compute_digest() const {
+  uint64_t digest = 0;
+  const auto add_word = [&](uint64_t word) {
+    digest = KeyHasher::multiply_and_fold(digest ^ word ^ 0x2545f4914f6cdd1d, 0x9e3779b97f4a7c15);
+  };
+  for (const auto& pair : tables_) {
+    const RawTable& table = *pair.second;
+    for (Slot cursor = 0; cursor != kNoSlot;) {
+      cursor = table.scan_entries(cursor, kNoSlot, [&](Slot slot, const uint8_t* entry) {
+        add_word(pair.first.function_id);
+        add_word(uint64_t{pair.first.index} << 32 | slot);
+        // Entry sizes are multiples of the deadline's size.
+        for (size_t offset = 0; offset < table.get_entry_size(); offset += sizeof(Tick)) {
+          add_word(load<uint32_t>(entry + offset));
+        }
+      });
+    }
+  }
+  return digest;
+}
+
+}  // namespace zinnia

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstring>
+#include <span>
+#include <type_traits>
+
+#include "state/raw_table.h"
+#include "state/state_store.h"
+
+namespace zinnia {
+
+// The layout of an entry in memory, in the log and in snapshots.
+template <Plain Key, Plain Value>
+struct TableEntry {
+  Key key;
+  Value value;
+  Tick deadline;
+};
+
+// A function's view of one replicated table. Every write reaches the backups and learners, and
+// entries are deleted after their deadline, with no code in the function.
+template <Plain Key, Plain Value>
+class Table {
+ public:
+  using Entry = TableEntry<Key, Value>;
+  static_assert(std::has_unique_object_representations_v<Entry>, "Entry must have no padding");
+  static_assert(sizeof(Key) % 8 == 0 && sizeof(Entry) >= kMinEntrySize &&
+                sizeof(Entry) < kPageSize);
+
+  // An entry, valid until it is erased or the batch ends. False if there is no entry.
+  struct Reference {
+    const Entry* entry = nullptr;
+    Slot slot = kNoSlot;
+
+    explicit operator bool() const { return entry != nullptr; }
+    const Entry* operator->() const { return entry; }
+  };
+
+  Table(StateStore& store, TableId id) : table_(store.open_table(id, sizeof(Key), sizeof(Entry))) {}
+
+  // Includes expired entries that are not deleted yet.
+  size_t get_entry_count() const { return table_.get_entry_count(); }
+
+  uint32_t compute_hash(const Key& key) const {
+    return table_.get_hasher().compute_hash(view_object(key).data(), sizeof(Key));
+  }
+
+  // Overlaps the cache misses of a batch's lookups. Set `for_write` if most entries will change.
+  void prefetch_entries(std::span<const uint32_t> hashes, bool for_write) const {
+    table_.prefetch_entries(hashes, for_write);
+  }
+
+  // An expired entry is erased and reported as absent.
+  Reference find_entry(const Key& key, uint32_t hash, Tick now) {
+    const Entry* entry = nullptr;
+    const Slot slot = table_.get_storage().index.find_slot(hash, [&](Slot candidate) {
+      entry = get_entry(candidate);
+      return std::memcmp(&entry->key, &key, sizeof(Key)) == 0;
+    });
+    if (slot == kNoSlot) {
+      return {};
+    }
+    if (entry->deadline <= now) {
+      table_.erase_slot(slot, hash);
+      return {};
+    }
+    return {entry, slot};
+  }
+
+  // find_entry() must have reported `key` as absent. Returns false if the table holds 4 GiB.
+  Reference insert_entry(const Key& key, uint32_t hash, const Value& value, Tick deadline) {
+    const Slot slot = table_.insert_slot(hash);
+    if (slot == kNoSlot) {
+      return {};
+    }
+    Entry* entry = get_entry(slot);
+    *entry = {key, value, deadline};
+    table_.mark_written(slot, deadline);
+    return {entry, slot};
+  }
+
+  void update_entry(Reference reference, const Value& value, Tick deadline) {
+    auto* entry = const_cast<Entry*>(reference.entry);
+    entry->value = value;
+    entry->deadline = deadline;
+    table_.mark_written(reference.slot, deadline);
+  }
+
+  void erase_entry(Reference reference) {
+    table_.erase_slot(reference.slot, compute_hash(reference->key));
+  }
+
+ private:
+  Entry* get_entry(Slot slot) const {
+    return reinterpret_cast<Entry*>(table_.get_storage().slots.get_entry(slot));
+  }
+
+  RawTable& table_;
+};
+
+}  // namespace zinnia
