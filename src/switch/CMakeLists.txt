@@ -1,1 +1,4 @@
-zinnia_add_library(switch zinnia_spec zinnia_transport absl::flat_hash_map absl::random_random)
+find_package(CLI11 REQUIRED)
+zinnia_add_library(switch zinnia_node zinnia_spec zinnia_transport absl::flat_hash_map
+                   absl::random_random)
+zinnia_add_program(zinnia-switch zinnia_switch CLI11::CLI11)
