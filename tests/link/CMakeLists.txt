@@ -1,0 +1,1 @@
+zinnia_add_test(link unit zinnia_link)

@@ -1,0 +1,1 @@
+zinnia_add_test(node unit zinnia_node)

@@ -1,0 +1,180 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "node/test_fabric.h"
+
+namespace zinnia {
+namespace {
+
+using proto::VSwitchStatus;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Stops the traffic and returns the number of packets that never arrived. The others must have
+// arrived once and in order, and each node in `replicas` must have metered every packet.
+size_t finish_traffic(TestFabric& fabric, const std::vector<size_t>& replicas) {
+  fabric.run_for(10ms);
+  fabric.packet_interval = kNever;
+  fabric.run_for(2s);
+  EXPECT_EQ(std::ranges::adjacent_find(fabric.delivered, std::greater_equal{}),
+            fabric.delivered.end());
+  for (const size_t node : replicas) {
+    EXPECT_EQ(fabric.get_statistics(node).entry_count(), fabric.sent_count) << "node " << node;
+  }
+  return fabric.sent_count - fabric.delivered.size();
+}
+
+TEST(Node, ForwardsAndReplicatesWithoutRetransmission) {
+  TestFabric fabric;
+  fabric.packet_size = 1514;
+  fabric.run_for(100ms);
+  EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
+  EXPECT_GT(fabric.sent_count, 1000);
+  EXPECT_EQ(fabric.get_statistics(1).retransmitted_bytes(), 0);
+}
+
+TEST(Node, ReleasesNothingWhileAllBackupsArePaused) {
+  TestFabric fabric;
+  fabric.run_for(10ms);
+  fabric.is_paused[2] = fabric.is_paused[3] = true;
+  const uint32_t sent_before_pause = fabric.sent_count;
+  fabric.run_for(200ms);
+  EXPECT_LE(fabric.delivered.size(), sent_before_pause);
+  fabric.is_paused[2] = false;
+  EXPECT_EQ(finish_traffic(fabric, {1, 2}), 0);
+}
+
+TEST(Node, MovesLoseNothingOnALossyReorderingNetwork) {
+  const std::vector<std::vector<size_t>> moves = {{4, 2, 3}, {1, 2, 3}, {4, 5, 6}, {5, 4, 6},
+                                                  {5, 1, 6}, {2, 5},    {1, 2, 3}};
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    TestFabric fabric(seed);
+    fabric.loss_probability = static_cast<double>(seed % 4) * 0.03;
+    fabric.jitter = static_cast<int64_t>(seed % 3) * 200us;
+    fabric.packet_size = 64 + seed * 120;
+    for (const std::vector<size_t>& nodes : moves) {
+      fabric.run_for(10ms);
+      ASSERT_TRUE(fabric.move_vswitch(nodes));
+    }
+    EXPECT_EQ(finish_traffic(fabric, moves.back()), 0);
+  }
+}
+
+TEST(Node, HandsOffWithoutTheController) {
+  TestFabric fabric;
+  ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
+  fabric.arm_move();
+  fabric.run_for(10ms);
+  fabric.is_paused[1] = true;
+  EXPECT_EQ(fabric.get_status(4).role(), VSwitchStatus::ROLE_PRIMARY);
+  EXPECT_EQ(finish_traffic(fabric, {4, 2, 3}), 0);
+}
+
+TEST(Node, NeverHandsOffAfterRefusing) {
+  TestFabric fabric;
+  ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
+  fabric.is_paused[4] = true;
+  fabric.arm_move();
+  fabric.run_for(10ms);
+  fabric.placement.set_phase(proto::Placement::PHASE_ABORTING);
+  fabric.publish_placement();
+  fabric.is_paused[4] = false;
+  EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
+  EXPECT_EQ(fabric.get_status(1).refused_epoch(), fabric.placement.pending().epoch());
+  EXPECT_EQ(fabric.get_status(1).role(), VSwitchStatus::ROLE_PRIMARY);
+}
+
+TEST(Node, SourceDeliversItsLastOutputsThroughTheTarget) {
+  TestFabric fabric;
+  ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
+  fabric.filter = [](size_t from, size_t to, Bytes) { return from != 1 || to != 0; };
+  fabric.run_for(1ms);
+  fabric.arm_move();
+  ASSERT_TRUE(fabric.commit_move());
+  EXPECT_EQ(finish_traffic(fabric, {4, 2, 3}), 0);
+}
+
+TEST(Node, SkipsTheOutputsOfASourceThatDiesAfterTheHandoff) {
+  TestFabric fabric;
+  ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
+  fabric.packet_interval = 10us;
+  fabric.arm_move();
+  ASSERT_TRUE(fabric.run_until(
+      [&] { return fabric.get_status(1).role() == VSwitchStatus::ROLE_FOLLOWER; }));
+  fabric.is_paused[1] = true;
+  ASSERT_TRUE(fabric.commit_move());
+  EXPECT_THAT(finish_traffic(fabric, {4, 2, 3}), testing::AllOf(testing::Gt(0), testing::Le(10)));
+}
+
+TEST(Node, FailoverDropsOnlyUnreleasedPackets) {
+  TestFabric fabric;
+  fabric.run_for(200ms);
+  fabric.is_paused[1] = true;
+  fabric.run_for(25ms);
+  EXPECT_THAT(fabric.get_suspicions(0).addresses(), IsEmpty());
+  fabric.run_for(7ms);
+  EXPECT_THAT(fabric.get_suspicions(0).addresses(), ElementsAre(TestFabric::get_address(1).value));
+  ASSERT_TRUE(fabric.recover({2, 3}));
+  fabric.run_for(10ms);
+  // The deposed primary returns, unaware, and must not add anything.
+  fabric.is_paused[1] = false;
+  EXPECT_LE(finish_traffic(fabric, {2, 3}), 2);
+}
+
+TEST(Node, SealingALivePrimaryLosesNothing) {
+  TestFabric fabric;
+  fabric.loss_probability = 0.02;
+  for (int round = 0; round < 5; ++round) {
+    fabric.run_for(10ms);
+    ASSERT_TRUE(fabric.recover({1, 2, 3}));
+  }
+  EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
+}
+
+TEST(Node, SoleSurvivorReleasesNothingUntilItHasABackup) {
+  TestFabric fabric;
+  fabric.run_for(10ms);
+  fabric.is_paused[2] = fabric.is_paused[3] = true;
+  fabric.run_for(1ms);
+  ASSERT_TRUE(fabric.recover({1}));
+  const size_t delivered_count = fabric.delivered.size();
+  fabric.run_for(20ms);
+  EXPECT_EQ(fabric.delivered.size(), delivered_count);
+  ASSERT_TRUE(fabric.move_vswitch({1, 4, 5}));
+  EXPECT_EQ(finish_traffic(fabric, {1, 4, 5}), 0);
+}
+
+TEST(Node, CountsReplayedAndAlteredDatagrams) {
+  TestFabric fabric;
+  ByteVector captured;
+  fabric.filter = [&](size_t, size_t to, Bytes datagram) {
+    if (to == 1) {
+      captured.assign(datagram.begin(), datagram.end());
+    }
+    return true;
+  };
+  fabric.run_for(10ms);
+  const ByteVector original = captured;
+  fabric.run_for(1ms);
+  fabric.inject_datagram(1, original);
+  fabric.inject_datagram(1, ByteVector(original.begin(), original.end() - 1));
+  // The version, the sender's address, the slice ID and the ciphertext.
+  for (const size_t index : {0, 2, 24, 50}) {
+    ByteVector altered = original;
+    altered[index] ^= 2;
+    fabric.inject_datagram(1, altered);
+  }
+  EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
+  using testing::Pair;
+  EXPECT_THAT(
+      fabric.get_load_report(1).drops(),
+      testing::UnorderedElementsAre(Pair("tunnel_replayed", 1), Pair("tunnel_malformed", 1),
+                                    Pair("tunnel_version", 1), Pair("tunnel_unknown_key", 1),
+                                    Pair("tunnel_unauthenticated", 2)));
+}
+
+}  // namespace
+}  // namespace zinnia

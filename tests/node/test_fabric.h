@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <random>
+
+#include "node/node.h"
+
+namespace zinnia {
+
+// Nodes on an in-memory network in virtual time, with the test in the role of the controller. Node
+// 0 is the gateway of one slice: attachment, one metering vswitch, attachment. Every packet belongs
+// to a new flow, so the vswitch has one entry for each packet that it has processed.
+class TestFabric {
+ public:
+  static constexpr size_t kNodeCount = 7;
+
+  // The vswitch starts on nodes 1, 2 and 3.
+  explicit TestFabric(uint64_t seed = 1);
+  ~TestFabric();
+
+  // Offers one packet every `packet_interval` meanwhile.
+  void run_for(Duration duration);
+  bool run_until(const std::function<bool()>& condition, Duration timeout = 5s);
+
+  // The steps of a move to `nodes`, the primary first. They return false on a timeout.
+  bool copy_state(const std::vector<size_t>& nodes);
+  void arm_move();
+  bool commit_move();
+  bool clean_up();
+  bool move_vswitch(const std::vector<size_t>& nodes);
+
+  // Seals `nodes` and makes the one with the longest log the primary.
+  bool recover(std::vector<size_t> nodes);
+
+  void publish_placement();
+  const proto::VSwitchStatus& get_status(size_t node) const;
+  const proto::Suspicions& get_suspicions(size_t node) const;
+  proto::EndpointStatistics get_statistics(size_t node) const;
+  proto::LoadReport get_load_report(size_t node) const;
+  static Address get_address(size_t node) { return Address::from_parts(0x7f000001, node + 1); }
+  void inject_datagram(size_t node, ByteVector datagram);
+
+  proto::Placement placement;
+  Duration packet_interval = 50us;
+  size_t packet_size = 200;
+  double loss_probability = 0;
+  Duration jitter{};
+  // Datagrams for a paused node wait.
+  std::array<bool, kNodeCount> is_paused{};
+  // Returns false to drop a datagram.
+  std::function<bool(size_t from, size_t to, Bytes datagram)> filter;
+  uint32_t sent_count = 0;
+  // The numbers of the packets that reached the far attachment.
+  std::vector<uint32_t> delivered;
+
+ private:
+  class Machine;
+
+  proto::Member create_member(size_t node);
+  void send_packet();
+  void run_step(Time limit);
+
+  std::mt19937_64 random_;
+  HeapPageAllocator allocator_;
+  std::vector<std::unique_ptr<Machine>> machines_;
+  Time now_ = 1s;
+  Time next_packet_time_ = now_;
+  uint64_t next_id_ = 1;
+};
+
+}  // namespace zinnia
