@@ -1,1 +1,1 @@
-zinnia_add_core(spec zinnia_base)
+zinnia_add_core(spec zinnia_base zinnia_function)

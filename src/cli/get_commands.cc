@@ -1,0 +1,107 @@
+// `get` and `describe`.
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+#include "cli/views.h"
+
+namespace zinnia::cli {
+namespace {
+
+// How to read one kind of object. `Key` is std::string_view for names and uint64_t for IDs.
+template <typename Key, typename View, typename List>
+struct Resource {
+  std::string singular;
+  std::string plural;
+  absl::StatusOr<View> (ApiClient::*get_view)(Key);
+  absl::StatusOr<List> (ApiClient::*get_list)();
+  const Views<View>& (List::*get_items)() const;
+  std::function<absl::Status(const View&, ApiClient&, Console&)> describe_view;
+};
+
+CLI::Option* add_key_argument(CLI::App& command, std::string& name) {
+  return command.add_option("name", name, "The object's name")->check(make_name_validator());
+}
+
+CLI::Option* add_key_argument(CLI::App& command, uint64_t& id) {
+  return add_integer_option(command, "id", id, 1, UINT64_MAX, "The object's ID");
+}
+
+template <typename View>
+void print_single_row(const View& view, Console& console) {
+  Views<View> views;
+  *views.Add() = view;
+  console.print_table(build_rows(views));
+}
+
+template <typename Key, typename View, typename List>
+void add_resource(CommandTable& commands, CLI::App& get_group, CLI::App& describe_group,
+                  const Resource<Key, View, List>& resource) {
+  using StoredKey = std::conditional_t<std::is_integral_v<Key>, Key, std::string>;
+  const auto key = std::make_shared<StoredKey>();
+  const auto print_list = [resource](const List& list, Console& console) {
+    const Views<View>& views = (list.*resource.get_items)();
+    if (views.empty()) {
+      console.print_note(fmt::format("There are no {}.", resource.plural));
+    } else {
+      console.print_table(build_rows(views));
+    }
+  };
+  const auto run_get = [=](ApiClient& client, Console& console) {
+    return *key == StoredKey{}
+               ? console.print_reply((client.*resource.get_list)(), print_list)
+               : console.print_reply((client.*resource.get_view)(*key), print_single_row<View>);
+  };
+  const auto run_describe = [=](ApiClient& client, Console& console) {
+    const absl::StatusOr<View> view = (client.*resource.get_view)(*key);
+    return view.ok() ? resource.describe_view(*view, client, console) : view.status();
+  };
+  CLI::App& get = commands.add_command(
+      resource.plural, fmt::format("List all {} or one", resource.plural), {run_get}, &get_group);
+  add_key_argument(*get.alias(resource.singular), *key);
+  CLI::App& describe = commands.add_command(resource.singular, "Show one " + resource.singular,
+                                            {run_describe}, &describe_group);
+  add_key_argument(*describe.alias(resource.plural), *key)->required();
+}
+
+template <typename View>
+auto make_describer(void (*print_details)(const View&, Console&)) {
+  return [print_details](const View& view, ApiClient& /*client*/, Console& console) {
+    return console.print_reply(absl::StatusOr<View>(view), print_details);
+  };
+}
+
+absl::Status describe_slice(const proto::SliceView& slice, ApiClient& client, Console& console) {
+  proto::DescribeSliceOutput description;
+  *description.mutable_slice() = slice;
+  if (auto statistics = client.get_slice_statistics(slice.name()); statistics.ok()) {
+    *description.mutable_statistics() = *std::move(statistics);
+  } else {
+    console.print_note("warning: no statistics: " + std::string(statistics.status().message()));
+  }
+  return make_describer(print_slice_details)(description, client, console);
+}
+
+}  // namespace
+
+void add_get_commands(CommandTable& commands) {
+  CLI::App& get = commands.add_group("get", "List slices, switches, moves or operations");
+  CLI::App& describe = commands.add_group("describe", "Show a slice, switch, move or operation");
+  add_resource<std::string_view, proto::SliceView, proto::SliceList>(
+      commands, get, describe,
+      {"slice", "slices", &ApiClient::get_slice, &ApiClient::list_slices, &proto::SliceList::slices,
+       describe_slice});
+  add_resource<std::string_view, proto::SwitchView, proto::SwitchList>(
+      commands, get, describe,
+      {"switch", "switches", &ApiClient::get_switch, &ApiClient::list_switches,
+       &proto::SwitchList::switches, make_describer(print_switch_details)});
+  add_resource<uint64_t, proto::MoveView, proto::MoveList>(
+      commands, get, describe,
+      {"move", "moves", &ApiClient::get_move, &ApiClient::list_moves, &proto::MoveList::moves,
+       make_describer(print_move_details)});
+  add_resource<uint64_t, proto::OperationView, proto::OperationList>(
+      commands, get, describe,
+      {"operation", "operations", &ApiClient::get_operation, &ApiClient::list_operations,
+       &proto::OperationList::operations, make_describer(print_operation_details)});
+}
+
+}  // namespace zinnia::cli

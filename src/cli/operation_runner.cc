@@ -1,0 +1,147 @@
+#include "cli/operation_runner.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include "cli/format.h"
+#include "config/scalar_text.h"
+
+namespace zinnia::cli {
+namespace {
+
+using Operation = proto::OperationView;
+
+constexpr int kProgressBarWidth = 20;
+
+std::string format_route(const proto::MoveView& move) {
+  return fmt::format("{}: {} -> {}", format_vswitch_path(move.slice(), move.vswitch()),
+                     move.source(), move.target());
+}
+
+std::string format_detail(const std::string& detail) {
+  return detail.empty() ? "" : " (" + detail + ")";
+}
+
+void show_operation_progress(const Operation& operation, Console& console) {
+  std::map<proto::MoveView::State, int> state_counts;
+  // The sum of all moves.
+  proto::MoveView total;
+  for (const proto::MoveView& move : operation.moves()) {
+    ++state_counts[move.state()];
+    total.set_entries_copied(total.entries_copied() + move.entries_copied());
+    total.set_entries_total(total.entries_total() + move.entries_total());
+  }
+  std::vector<std::string> states;
+  states.reserve(state_counts.size());
+  for (const auto& [state, count] : state_counts) {
+    states.push_back(fmt::format("{} {}", count, format_enum(state)));
+  }
+  std::string phase = absl::StrJoin(states, ", ") + format_detail(operation.detail());
+  if (operation.moves_size() == 1) {
+    const proto::MoveView& move = operation.moves(0);
+    phase = fmt::format("{} {}{}", format_route(move), format_enum(move.state()),
+                        format_detail(move.detail()));
+  }
+  std::string bar(kProgressBarWidth, '.');
+  if (total.entries_total() != 0) {
+    // The table can grow during the copy, so entries_copied can exceed entries_total.
+    const uint64_t copied_count = std::min(total.entries_copied(), total.entries_total());
+    std::fill_n(bar.begin(), copied_count * kProgressBarWidth / total.entries_total(), '#');
+  }
+  console.show_progress(
+      phase, fmt::format("[{}] {} entries  {}", bar, format_copy_progress(total), phase));
+}
+
+void print_result(const Operation& operation, Console& console) {
+  const bool is_plan = operation.state() == Operation::STATE_PLANNED;
+  for (const proto::MoveView& move : operation.moves()) {
+    std::string outcome = format_enum(move.state());
+    if (is_plan) {
+      outcome = fmt::format("would copy {} entries", move.entries_total());
+    } else if (move.state() == proto::MoveView::STATE_COMMITTED) {
+      outcome += fmt::format(" in {}, {} entries copied", format_move_duration(move),
+                             move.entries_copied());
+    }
+    console.print_line(
+        fmt::format("{} {}{}", format_route(move), outcome, format_detail(move.detail())));
+  }
+  console.print_line(
+      (is_plan ? "dry run: nothing was changed"
+               : fmt::format("operation {} {}", operation.id(), format_enum(operation.state()))) +
+      format_detail(operation.detail()));
+}
+
+}  // namespace
+
+void add_wait_options(CLI::App& command, WaitOptions& options) {
+  CLI::Option* no_wait = command.add_flag("--no-wait", options.no_wait,
+                                          "Return once the controller has accepted the request");
+  command.add_flag("--wait")
+      ->description("Wait for the operation to end (the default)")
+      ->excludes(no_wait);
+  add_duration_option(command, "--timeout", options.timeout,
+                      "Time to wait; 0 means no limit. The operation continues after a timeout");
+}
+
+void add_operation_options(CLI::App& command, OperationOptions& options) {
+  add_wait_options(command, options.wait);
+  command.add_flag("--dry-run", options.dry_run, "Check and print the plan, and change nothing");
+  add_integer_option(command, "--copy-bytes-per-s", options.copy_bytes_per_s, 1, UINT64_MAX,
+                     "Limit on the rate of each state copy");
+  command.add_option("--idempotency-key", *options.request.mutable_idempotency_key(),
+                     "A repeated command with the same key returns the first one's operation");
+}
+
+absl::Status follow_operation(Operation& operation, const WaitOptions& options, ApiClient& client,
+                              Console& console) {
+  const auto check_done = [&]() -> absl::StatusOr<bool> {
+    absl::StatusOr<Operation> reply = client.get_operation(operation.id());
+    if (!reply.ok()) {
+      return reply.status();
+    }
+    operation = *std::move(reply);
+    if (operation.state() != Operation::STATE_RUNNING) {
+      return true;
+    }
+    show_operation_progress(operation, console);
+    return false;
+  };
+  absl::Status status;
+  if (!options.no_wait && operation.state() == Operation::STATE_RUNNING) {
+    status = poll_until(check_done, options.timeout, console);
+  }
+  if (!console.print_if_structured(operation)) {
+    print_result(operation, console);
+  }
+  if (absl::IsDeadlineExceeded(status)) {
+    return absl::DeadlineExceededError(fmt::format(
+        "{0}; operation {1} continues: see `zinnia describe operation {1}` or `zinnia cancel {1}`",
+        std::string(status.message()), operation.id()));
+  }
+  return status;
+}
+
+absl::Status run_operation(const OperationOptions& options, ApiClient& client, Console& console) {
+  proto::OperationRequest request = options.request;
+  request.set_dry_run(options.dry_run);
+  request.set_copy_bytes_per_s(options.copy_bytes_per_s);
+  absl::StatusOr<Operation> operation = client.start_operation(request);
+  if (!operation.ok()) {
+    return operation.status();
+  }
+  if (!options.wait.no_wait && operation->state() == Operation::STATE_RUNNING) {
+    console.print_note(
+        fmt::format("operation {0} started; Ctrl-C leaves it running, `zinnia cancel {0}` stops it",
+                    operation->id()));
+  }
+  absl::Status status = follow_operation(*operation, options.wait, client, console);
+  if (operation->state() == Operation::STATE_FAILED ||
+      operation->state() == Operation::STATE_CANCELLED) {
+    status.Update(absl::AbortedError(fmt::format("operation {} did not complete: {}{}",
+                                                 operation->id(), format_enum(operation->state()),
+                                                 format_detail(operation->detail()))));
+  }
+  return status;
+}
+
+}  // namespace zinnia::cli

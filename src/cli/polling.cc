@@ -1,0 +1,34 @@
+#include "cli/polling.h"
+
+#include <absl/time/time.h>
+
+#include <thread>
+
+namespace zinnia::cli {
+namespace {
+
+constexpr Duration kFirstPollInterval = 10ms;
+constexpr Duration kMaxPollInterval = 100ms;
+
+}  // namespace
+
+absl::Status poll_until(const std::function<absl::StatusOr<bool>()>& check_done, Duration timeout,
+                        Console& console) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (Duration interval = kFirstPollInterval;;
+       interval = std::min(interval * 2, kMaxPollInterval)) {
+    const absl::StatusOr<bool> is_done = check_done();
+    if (absl::IsUnavailable(is_done.status())) {
+      console.show_progress("unavailable", "retrying: " + std::string(is_done.status().message()));
+    } else if (!is_done.ok() || *is_done) {
+      return is_done.status();
+    }
+    if (timeout != Duration::zero() && std::chrono::steady_clock::now() >= deadline) {
+      return absl::DeadlineExceededError("timed out after " +
+                                         absl::FormatDuration(absl::FromChrono(timeout)));
+    }
+    std::this_thread::sleep_for(interval);
+  }
+}
+
+}  // namespace zinnia::cli

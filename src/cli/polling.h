@@ -1,0 +1,20 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+
+#include "base/time.h"
+#include "cli/console.h"
+
+namespace zinnia::cli {
+
+inline constexpr Duration kDefaultWaitTimeout = 10min;
+
+// Calls `check_done` until it returns true or an error. Returns DEADLINE_EXCEEDED after `timeout`,
+// where zero means no limit. UNAVAILABLE is shown as progress and does not end the wait, because
+// the awaited change continues while controllers are down.
+absl::Status poll_until(const std::function<absl::StatusOr<bool>()>& check_done, Duration timeout,
+                        Console& console);
+
+}  // namespace zinnia::cli

@@ -1,0 +1,218 @@
+// `validate`, `apply` and `delete`.
+#include <fmt/core.h>
+
+#include <set>
+
+#include "cli/commands.h"
+#include "cli/polling.h"
+#include "cli/slice_files.h"
+#include "config/scalar_text.h"
+#include "config/yaml_message.h"
+#include "spec/slice_defaults.h"
+#include "zinnia/cli.pb.h"
+
+namespace zinnia::cli {
+namespace {
+
+struct SliceOptions {
+  std::vector<std::string> paths;
+  std::vector<std::string> names;
+  bool dry_run = false;
+  bool wait = false;
+  bool if_exists = false;
+  Duration timeout = kDefaultWaitTimeout;
+};
+
+absl::Status run_validate(const SliceOptions& options, ApiClient& /*client*/, Console& console) {
+  const auto documents = load_slice_files(options.paths);
+  if (!documents.ok()) {
+    return documents.status();
+  }
+  proto::ValidateOutput output;
+  for (const SliceDocument& document : *documents) {
+    proto::SliceSpec& slice = *output.add_slices() = document.spec;
+    apply_defaults(slice);
+    if (console.get_format() == OutputFormat::kTable) {
+      console.print_line(fmt::format("slice/{} is valid", slice.name()));
+    } else if (console.get_format() == OutputFormat::kYaml) {
+      // One document per slice, so that the output is itself a slice file.
+      console.print_line("---");
+      console.print_if_structured(slice);
+    }
+  }
+  if (console.get_format() == OutputFormat::kJson) {
+    console.print_if_structured(output);
+  }
+  return absl::OkStatus();
+}
+
+// Sends `documents` in order, and stops at the first that the controller does not accept.
+absl::Status send_slices(const std::vector<SliceDocument>& documents, bool dry_run,
+                         ApiClient& client, proto::ApplyOutput& output) {
+  for (const SliceDocument& document : documents) {
+    absl::StatusOr<proto::ApplyReply> reply = client.apply_slice(document.spec, dry_run);
+    if (!reply.ok()) {
+      return absl::IsUnavailable(reply.status()) ? reply.status()
+                                                 : document.source.locate_error(reply.status());
+    }
+    reply->mutable_slice()->set_name(document.spec.name());
+    *output.add_results() = *std::move(reply);
+  }
+  return absl::OkStatus();
+}
+
+std::string describe_health(const proto::SliceView& slice) {
+  std::string text = fmt::format("slice/{} is {}", slice.name(), format_enum(slice.health()));
+  const auto append_details = [&text](const auto& views) {
+    for (const auto& view : views) {
+      text += view.detail().empty() ? "" : fmt::format("; {}: {}", view.name(), view.detail());
+    }
+  };
+  append_details(slice.vswitches());
+  append_details(slice.attachments());
+  return text;
+}
+
+// Updates the slices in `output` until each has been protected.
+absl::Status wait_for_slices(proto::ApplyOutput& output, Duration timeout, ApiClient& client,
+                             Console& console) {
+  int index = 0;
+  const auto check_done = [&]() -> absl::StatusOr<bool> {
+    for (; index < output.results_size(); ++index) {
+      proto::SliceView& slice = *output.mutable_results(index)->mutable_slice();
+      absl::StatusOr<proto::SliceView> reply = client.get_slice(slice.name());
+      if (!reply.ok()) {
+        return reply.status();
+      }
+      slice = *std::move(reply);
+      if (slice.health() != proto::HEALTH_PROTECTED) {
+        console.show_progress(describe_health(slice), describe_health(slice));
+        return false;
+      }
+    }
+    return true;
+  };
+  absl::Status status = poll_until(check_done, timeout, console);
+  if (absl::IsDeadlineExceeded(status)) {
+    return absl::DeadlineExceededError(fmt::format("{}: {}", std::string(status.message()),
+                                                   describe_health(output.results(index).slice())));
+  }
+  return status;
+}
+
+absl::Status run_apply(const SliceOptions& options, ApiClient& client, Console& console) {
+  const auto documents = load_slice_files(options.paths);
+  if (!documents.ok()) {
+    return documents.status();
+  }
+  // The controller applies one slice atomically. Several are first checked against the cluster.
+  if (documents->size() > 1 && !options.dry_run) {
+    proto::ApplyOutput plan;
+    if (absl::Status status = send_slices(*documents, true, client, plan); !status.ok()) {
+      return status;
+    }
+  }
+  proto::ApplyOutput output;
+  absl::Status status = send_slices(*documents, options.dry_run, client, output);
+  if (console.get_format() == OutputFormat::kTable) {
+    for (const proto::ApplyReply& reply : output.results()) {
+      console.print_line(fmt::format("slice/{} {}{}", reply.slice().name(),
+                                     format_enum(reply.outcome()),
+                                     options.dry_run ? " (dry run)" : ""));
+    }
+  }
+  if (status.ok() && options.wait) {
+    status = wait_for_slices(output, options.timeout, client, console);
+  }
+  if (!output.results().empty()) {
+    console.print_if_structured(output);
+  }
+  return status;
+}
+
+absl::StatusOr<std::set<std::string>> collect_names(const SliceOptions& options) {
+  if (options.names.empty() == options.paths.empty()) {
+    return absl::InvalidArgumentError("expected either slice names or -f FILE");
+  }
+  const auto documents = read_slice_files(options.paths);
+  if (!documents.ok()) {
+    return documents.status();
+  }
+  // `delete slice NAME` reads like `get slice NAME`; the noun must not be taken for a name.
+  const bool has_noun =
+      !options.names.empty() && (options.names[0] == "slice" || options.names[0] == "slices");
+  std::set<std::string> names(options.names.begin() + (has_noun ? 1 : 0), options.names.end());
+  for (const SliceDocument& document : *documents) {
+    names.insert(document.spec.name());
+  }
+  if (names.empty()) {
+    return absl::InvalidArgumentError("expected a name after \"slice\"");
+  }
+  return names;
+}
+
+absl::Status run_delete(const SliceOptions& options, ApiClient& client, Console& console) {
+  const auto names = collect_names(options);
+  if (!names.ok()) {
+    return names.status();
+  }
+  // A misspelled name must stop the command before it deletes the other slices.
+  if (names->size() > 1 && !options.if_exists) {
+    for (const std::string& name : *names) {
+      if (const auto slice = client.get_slice(name); !slice.ok()) {
+        return slice.status();
+      }
+    }
+  }
+  proto::DeleteOutput output;
+  absl::Status status;
+  for (const std::string& name : *names) {
+    const absl::Status result = client.delete_slice(name);
+    if (!result.ok() && !(options.if_exists && absl::IsNotFound(result))) {
+      status = result;
+      break;
+    }
+    *(result.ok() ? output.add_deleted() : output.add_absent()) = name;
+    if (console.get_format() == OutputFormat::kTable) {
+      console.print_line(
+          fmt::format("slice/{} {}", name, result.ok() ? "deleted" : "does not exist"));
+    }
+  }
+  if (status.ok() || !output.deleted().empty()) {
+    console.print_if_structured(output);
+  }
+  return status;
+}
+
+CLI::Option* add_file_option(CLI::App& command, SliceOptions& options) {
+  return command.add_option("-f,--file", options.paths, "Slice files; - is standard input")
+      ->type_name("FILE");
+}
+
+}  // namespace
+
+void add_slice_commands(CommandTable& commands) {
+  const auto options = std::make_shared<SliceOptions>();
+
+  CLI::App& validate =
+      commands.add_command("validate", "Check slice files without a cluster",
+                           {bind_options(run_validate, options), /*needs_endpoints=*/false});
+  add_file_option(validate, *options)->required();
+
+  CLI::App& apply = commands.add_command("apply", "Create or update the slices in files",
+                                         {bind_options(run_apply, options)});
+  add_file_option(apply, *options)->required();
+  CLI::Option* dry_run = apply.add_flag("--dry-run", options->dry_run,
+                                        "Check against the cluster, and change nothing");
+  apply.add_flag("--wait", options->wait, "Wait until every slice is protected")->excludes(dry_run);
+  add_duration_option(apply, "--timeout", options->timeout, "Limit for --wait; 0 means none");
+
+  CLI::App& remove = commands.add_command("delete", "Delete slices and their flow state",
+                                          {bind_options(run_delete, options)});
+  remove.add_option("names", options->names, "Slice names, optionally after the word `slice`")
+      ->check(make_name_validator());
+  add_file_option(remove, *options);
+  remove.add_flag("--if-exists", options->if_exists, "Succeed if a slice does not exist");
+}
+
+}  // namespace zinnia::cli

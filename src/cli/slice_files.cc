@@ -1,0 +1,85 @@
+#include "cli/slice_files.h"
+
+#include <fmt/core.h>
+
+#include <map>
+
+#include "config/yaml_message.h"
+#include "spec/listen_address.h"
+#include "spec/slice_validation.h"
+
+namespace zinnia::cli {
+namespace {
+
+absl::Status append_documents(const std::string& path, std::vector<SliceDocument>& documents) {
+  const absl::StatusOr<std::string> text = read_yaml_file(path);
+  if (!text.ok()) {
+    return text.status();
+  }
+  const size_t first_index = documents.size();
+  auto sources = parse_yaml_documents(*text, path == "-" ? "<stdin>" : path,
+                                      [&documents] { return &documents.emplace_back().spec; });
+  for (size_t index = 0; sources.ok() && index < sources->size(); ++index) {
+    documents[first_index + index].source = std::move((*sources)[index]);
+  }
+  return sources.status();
+}
+
+absl::Status make_error(const SliceDocument& document, const std::string& path,
+                        const std::string& cause) {
+  return document.source.locate_error(absl::InvalidArgumentError(path + ": " + cause));
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<SliceDocument>> read_slice_files(const std::vector<std::string>& paths) {
+  std::vector<SliceDocument> documents;
+  for (const std::string& path : paths) {
+    if (absl::Status status = append_documents(path, documents); !status.ok()) {
+      return status;
+    }
+  }
+  std::map<std::string, std::string> locations;
+  for (const SliceDocument& document : documents) {
+    const std::string& name = document.spec.name();
+    if (const absl::Status status = validate_name(name); !status.ok()) {
+      return make_error(document, "name", std::string(status.message()));
+    }
+    const auto [first, is_new] = locations.emplace(name, document.source.format_location("name"));
+    if (!is_new) {
+      return make_error(document, "name",
+                        fmt::format("slice \"{}\" is already defined at {}", name, first->second));
+    }
+  }
+  return documents;
+}
+
+absl::StatusOr<std::vector<SliceDocument>> load_slice_files(const std::vector<std::string>& paths) {
+  auto documents = read_slice_files(paths);
+  if (!documents.ok()) {
+    return documents;
+  }
+  std::map<std::pair<std::string, ListenAddress>, std::string> owners;
+  for (const SliceDocument& document : *documents) {
+    if (const absl::Status status = validate_slice(document.spec); !status.ok()) {
+      return document.source.locate_error(status);
+    }
+    for (int index = 0; index < document.spec.attachments_size(); ++index) {
+      const proto::AttachmentSpec& attachment = document.spec.attachments(index);
+      if (!attachment.has_stream()) {
+        continue;
+      }
+      const std::string& listen = attachment.stream().listen();
+      const auto [owner, is_new] = owners.emplace(
+          std::pair(attachment.gateway(), *parse_listen_address(listen)), document.spec.name());
+      if (!is_new) {
+        return make_error(document, fmt::format("attachments[{}].stream.listen", index),
+                          fmt::format("slice \"{}\" already listens on \"{}\" at gateway {}",
+                                      owner->second, listen, attachment.gateway()));
+      }
+    }
+  }
+  return documents;
+}
+
+}  // namespace zinnia::cli

@@ -1,0 +1,202 @@
+#include "cli/views.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/time/clock.h>
+#include <fmt/core.h>
+
+#include <set>
+
+#include "cli/format.h"
+#include "config/scalar_text.h"
+#include "config/yaml_message.h"
+
+namespace zinnia::cli {
+namespace {
+
+using std::to_string;
+
+std::string format_connection(const proto::SwitchView& view) {
+  return view.connected() ? "connected" : "disconnected";
+}
+
+std::string format_cpu(const proto::SwitchView& view) {
+  return fmt::format("{:.0f}%", view.cpu_utilization() * 100);
+}
+
+std::string format_usage(const std::string& usage, uint64_t capacity,
+                         const std::string& capacity_text) {
+  return capacity == 0 ? usage : fmt::format("{} of {}", usage, capacity_text);
+}
+
+std::string format_age(double unix_time_s) {
+  const double now_s = absl::ToDoubleSeconds(absl::Now() - absl::UnixEpoch());
+  return unix_time_s == 0 ? "" : format_seconds(now_s - unix_time_s);
+}
+
+void print_statistics(const proto::SliceStatistics& statistics, Console& console) {
+  std::vector<Row> traffic{
+      {"NAME", "SWITCH", "PACKETS-IN", "PACKETS-OUT", "BYTES-IN", "BYTES-OUT", "DROPS"}};
+  std::vector<Row> functions{{"VSWITCH", "FUNCTION", "FLOWS", "COUNTERS"}};
+  for (const auto& endpoint : statistics.endpoints()) {
+    const proto::EndpointStatistics& counters = endpoint.statistics();
+    traffic.push_back({endpoint.name(), endpoint.switch_name(), to_string(counters.packets_in()),
+                       to_string(counters.packets_out()), format_bytes(counters.bytes_in()),
+                       format_bytes(counters.bytes_out()), format_counters(counters.drops())});
+    for (const proto::FunctionStatistics& function : counters.functions()) {
+      functions.push_back({endpoint.name(), function.name(), to_string(function.flow_count()),
+                           format_counters(function.counters())});
+    }
+  }
+  console.print_section("Traffic", traffic);
+  console.print_section("Functions", functions);
+  const std::string drops = format_counters(statistics.drops());
+  console.print_line("");
+  console.print_line("Total drops: " + (drops.empty() ? "none" : drops));
+  if (!statistics.unreachable_switches().empty()) {
+    console.print_line("The counters omit these unreachable switches: " +
+                       join_names(statistics.unreachable_switches()));
+  }
+}
+
+}  // namespace
+
+std::vector<Row> build_rows(const Views<proto::SliceView>& slices) {
+  std::vector<Row> rows{
+      {"NAME", "HEALTH", "VSWITCHES", "PRIMARIES", "FLOWS", "PACKETS/S", "GENERATION"}};
+  for (const proto::SliceView& slice : slices) {
+    std::set<std::string> primaries;
+    uint64_t flow_count = 0;
+    double packets_per_s = 0;
+    for (const proto::VSwitchView& vswitch : slice.vswitches()) {
+      primaries.insert(vswitch.primary());
+      flow_count += vswitch.flow_count();
+      // A sum would count a packet once per vswitch on its path.
+      packets_per_s = std::max(packets_per_s, vswitch.packets_per_s());
+    }
+    rows.push_back({slice.name(), format_enum(slice.health()), to_string(slice.vswitches_size()),
+                    primaries.size() > 3 ? fmt::format("{} switches", primaries.size())
+                                         : absl::StrJoin(primaries, ","),
+                    format_count(flow_count), format_count(packets_per_s),
+                    to_string(slice.generation())});
+  }
+  return rows;
+}
+
+std::vector<Row> build_rows(const Views<proto::SwitchView>& switches) {
+  std::vector<Row> rows{{"NAME", "STATUS", "SITE", "MACHINE", "GATEWAY", "PRIMARIES", "BACKUPS",
+                         "FLOWS", "PACKETS/S", "CPU", "MEMORY"}};
+  for (const proto::SwitchView& view : switches) {
+    rows.push_back({view.name(), format_connection(view), view.site(), view.machine(),
+                    format_bool(view.gateway()), to_string(view.primaries_size()),
+                    to_string(view.backups_size()), format_count(view.flow_count()),
+                    format_count(view.packets_per_s()), format_cpu(view),
+                    format_bytes(view.memory_bytes())});
+  }
+  return rows;
+}
+
+std::vector<Row> build_rows(const Views<proto::MoveView>& moves) {
+  std::vector<Row> rows{
+      {"ID", "OPERATION", "VSWITCH", "FROM", "TO", "STATE", "COPIED", "DURATION", "AGE", "DETAIL"}};
+  for (const proto::MoveView& move : moves) {
+    rows.push_back({to_string(move.id()), to_string(move.operation_id()),
+                    format_vswitch_path(move.slice(), move.vswitch()), move.source(), move.target(),
+                    format_enum(move.state()), format_copy_progress(move),
+                    format_move_duration(move), format_age(move.started_at_s()), move.detail()});
+  }
+  return rows;
+}
+
+std::vector<Row> build_rows(const Views<proto::OperationView>& operations) {
+  std::vector<Row> rows{{"ID", "REQUEST", "STATE", "COMMITTED", "DETAIL"}};
+  for (const proto::OperationView& operation : operations) {
+    const auto committed_count = std::ranges::count(
+        operation.moves(), proto::MoveView::STATE_COMMITTED, &proto::MoveView::state);
+    rows.push_back({to_string(operation.id()), format_request(operation.request()),
+                    format_enum(operation.state()),
+                    fmt::format("{}/{}", committed_count, operation.moves_size()),
+                    operation.detail()});
+  }
+  return rows;
+}
+
+void print_slice_details(const proto::DescribeSliceOutput& description, Console& console) {
+  const proto::SliceView& slice = description.slice();
+  console.print_table({{"Name:", slice.name()},
+                       {"Description:", slice.spec().description()},
+                       {"ID:", to_string(slice.id())},
+                       {"Generation:", to_string(slice.generation())},
+                       {"Health:", format_enum(slice.health())}});
+  std::vector<Row> vswitches{{"NAME", "HEALTH", "PRIMARY", "BACKUPS", "EPOCH", "FLOWS", "MEMORY",
+                              "PACKETS/S", "MOVE", "DETAIL"}};
+  for (const proto::VSwitchView& view : slice.vswitches()) {
+    vswitches.push_back(
+        {view.name(), format_enum(view.health()), view.primary(), join_names(view.backups()),
+         to_string(view.epoch()), to_string(view.flow_count()), format_bytes(view.state_bytes()),
+         format_count(view.packets_per_s()),
+         view.active_move_id() == 0 ? "" : to_string(view.active_move_id()), view.detail()});
+  }
+  console.print_section("Vswitches", vswitches);
+  std::vector<Row> attachments{{"NAME", "GATEWAY", "READY", "DETAIL"}};
+  for (const proto::AttachmentView& view : slice.attachments()) {
+    attachments.push_back({view.name(), view.gateway(), format_bool(view.ready()), view.detail()});
+  }
+  console.print_section("Attachments", attachments);
+  if (description.has_statistics()) {
+    print_statistics(description.statistics(), console);
+  }
+  console.print_text("\nSpecification:\n");
+  console.print_text(format_yaml_message(slice.spec()), "  ");
+}
+
+void print_switch_details(const proto::SwitchView& view, Console& console) {
+  const proto::SwitchCapacity& capacity = view.capacity();
+  console.print_table(
+      {{"Name:", view.name()},
+       {"Status:", format_connection(view)},
+       {"Site:", view.site()},
+       {"Machine:", view.machine()},
+       {"Address:", view.address()},
+       {"Gateway:", format_bool(view.gateway())},
+       {"Flows:",
+        format_usage(to_string(view.flow_count()), capacity.flows(), to_string(capacity.flows()))},
+       {"Packets/s:", format_usage(format_count(view.packets_per_s()), capacity.packets_per_s(),
+                                   format_count(capacity.packets_per_s()))},
+       {"Memory:", format_usage(format_bytes(view.memory_bytes()), capacity.memory_bytes(),
+                                format_bytes(capacity.memory_bytes()))},
+       {"CPU:", format_cpu(view)}});
+  std::vector<Row> replicas{{"VSWITCH", "ROLE"}};
+  for (const std::string& name : view.primaries()) {
+    replicas.push_back({name, "primary"});
+  }
+  for (const std::string& name : view.backups()) {
+    replicas.push_back({name, "backup"});
+  }
+  console.print_section("Replicas", replicas);
+}
+
+void print_move_details(const proto::MoveView& move, Console& console) {
+  console.print_table(
+      {{"ID:", to_string(move.id())},
+       {"Operation:", to_string(move.operation_id())},
+       {"Vswitch:", format_vswitch_path(move.slice(), move.vswitch())},
+       {"From:", move.source()},
+       {"To:", move.target()},
+       {"State:", format_enum(move.state())},
+       {"Detail:", move.detail()},
+       {"Copied:", fmt::format("{} of {} entries", move.entries_copied(), move.entries_total())},
+       {"Started:", format_time(move.started_at_s())},
+       {"Armed:", format_time(move.armed_at_s())},
+       {"Finished:", format_time(move.finished_at_s())},
+       {"Duration:", format_move_duration(move)}});
+}
+
+void print_operation_details(const proto::OperationView& operation, Console& console) {
+  console.print_table({{"ID:", to_string(operation.id())},
+                       {"Request:", format_request(operation.request())},
+                       {"State:", format_enum(operation.state())},
+                       {"Detail:", operation.detail()}});
+  console.print_section("Moves", build_rows(operation.moves()));
+}
+
+}  // namespace zinnia::cli

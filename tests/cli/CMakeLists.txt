@@ -1,0 +1,1 @@
+zinnia_add_test(cli unit zinnia_cli)

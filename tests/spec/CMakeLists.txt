@@ -1,0 +1,1 @@
+zinnia_add_test(spec unit zinnia_spec zinnia_config)

@@ -1,0 +1,138 @@
+#include "spec/slice_validation.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "config/yaml_message.h"
+#include "spec/slice_defaults.h"
+
+namespace zinnia {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr char kSlice[] = R"(name: acme
+attachments:
+  - {name: lan, gateway: gw1, stream: {listen: "unix:/run/lan.sock"}}
+  - {name: wan, gateway: gw1, stream: {listen: "127.0.0.1:7001"}}
+vswitches:
+  - {name: edge, functions: [{firewall: {rules: [{action: allow}]}}, {meter: {}}]}
+links:
+  - {from: lan, to: edge.inside}
+  - {from: edge.outside, to: wan}
+)";
+
+proto::SliceSpec parse_slice(const std::string& text) {
+  proto::SliceSpec slice;
+  EXPECT_EQ(parse_yaml_message(text, "f.yaml", slice).status(), absl::OkStatus()) << text;
+  return slice;
+}
+
+std::string get_error(const proto::SliceSpec& slice) {
+  return std::string(validate_slice(slice).message());
+}
+
+TEST(SliceValidation, AcceptsASliceBeforeAndAfterDefaults) {
+  proto::SliceSpec slice = parse_slice(kSlice);
+  slice.mutable_limits()->set_packets_per_s(kMaxSlicePacketsPerS);
+  EXPECT_EQ(get_error(slice), "");
+  apply_defaults(slice);
+  EXPECT_EQ(get_error(slice), "");
+}
+
+TEST(SliceValidation, ErrorsNameFieldAndCause) {
+  struct Case {
+    std::string old_text;
+    std::string new_text;
+    std::string expected_error;
+  };
+  const std::vector<Case> cases{
+      {"name: acme\n", "", "name: a name is required"},
+      {"acme", "a/b", R"(name: invalid name "a/b")"},
+      {"acme", "-a", "name: invalid name"},
+      {"acme", std::string(64, 'a'), "name: the name has 64 bytes; the maximum is 63"},
+      {"acme", "a\ndescription: " + std::string(1025, 'x'), "description: 1025 bytes is above"},
+      {"acme", "a\nbackups: 3", "backups: 3 is above the maximum of 2"},
+      {"acme", "a\nlimits: {flows: 100000001}", "limits.flows: 100000001 is above"},
+      {"acme", "a\nlimits: {packets_per_s: 1e9}", "limits.packets_per_s: 1000000000 is above"},
+      {"acme", "a\nlimits: {bits_per_s: 2e12}", "limits.bits_per_s: 2000000000000 is above"},
+      {"name: wan", "name: lan", R"(attachments[1].name: "lan" is already the name of)"},
+      {"name: edge", "name: lan", R"(vswitches[0].name: "lan" is already the name of)"},
+      {"wan, gateway: gw1", "wan", "attachments[1].gateway: a name is required"},
+      {R"(, stream: {listen: "127.0.0.1:7001"})", "", "attachments[1]: the attachment has no kind"},
+      {"127.0.0.1:7001", "7001", "attachments[1].stream.listen: expected A.B.C.D:PORT"},
+      {":7001", ":0", "attachments[1].stream.listen: expected A.B.C.D:PORT"},
+      {"/run/", "", "attachments[0].stream.listen: expected the absolute path"},
+      {"run", std::string(100, 'r'), "attachments[0].stream.listen: the socket path has 110 bytes"},
+      {"127.0.0.1:7001", "unix:/run//lan.sock",
+       "attachments[1].stream.listen: attachments[0] already listens"},
+      {"edge,", "edge, site: a b,", "vswitches[0].site: invalid name"},
+      {"edge,", "edge, initial_switch: s1, initial_backups: [s2, s1],",
+       R"(vswitches[0].initial_backups[1]: switch "s1" is already named)"},
+      {"edge,", "edge, initial_backups: [a, b, c],", "vswitches[0].initial_backups: 3 items"},
+      {"{meter: {}}", "{meter: {}}, {meter: {}}",
+       R"(vswitches[0].functions[2].name: two functions are named "meter")"},
+      {"{meter: {}}", "{name: f}", "vswitches[0].functions[1]: "},
+      {"allow", "allow, source: 10.0.0.0/33",
+       "vswitches[0].functions[0].firewall.rules[0].source[0]: "},
+      {"from: lan", "from: lam",
+       R"(links[0].from: unknown attachment or vswitch "lam"; did you mean "lan"?)"},
+      {"edge.inside", "edge.insde",
+       R"(links[0].to: vswitch "edge" has no port "insde"; did you mean "inside"?)"},
+      {"edge.inside", "edge", R"(links[0].to: vswitch "edge" needs a port)"},
+      {"edge.inside", "edge.", "links[0].to: expected ATTACHMENT or VSWITCH.PORT"},
+      {"from: lan, ", "", "links[0].from: expected ATTACHMENT or VSWITCH.PORT"},
+      {"from: lan", "from: lan.inside", R"(links[0].from: attachment "lan" has no ports)"},
+      {"edge.outside", "edge.inside",
+       R"(links[1].from: "edge.inside" is already linked by links[0].to)"},
+      {"edge.inside", "wan", "links[0]: a link cannot join two attachments"},
+      {"from: lan", "from: edge.outside", "links[0]: a link cannot join vswitch"},
+      {"  - {from: edge.outside, to: wan}\n", "", R"(vswitches[0]: port "edge.outside" is in no)"},
+      {"vswitches:", "  - {name: dmz, gateway: g, stream: {listen: 'unix:/d'}}\nvswitches:",
+       R"(attachments[2]: attachment "dmz" is in no link)"},
+      {"links:",
+       "  - name: a\n  - name: b\nlinks:\n  - {from: a.inside, to: b.outside}\n"
+       "  - {from: b.inside, to: a.outside}",
+       R"(vswitches[1]: no attachment can reach vswitch "a")"},
+  };
+  for (const auto& [old_text, new_text, expected_error] : cases) {
+    ASSERT_THAT(kSlice, HasSubstr(old_text));
+    EXPECT_THAT(get_error(parse_slice(absl::StrReplaceAll(kSlice, {{old_text, new_text}}))),
+                StartsWith(expected_error));
+  }
+}
+
+TEST(SliceValidation, LimitsTheVSwitchCount) {
+  proto::SliceSpec slice = parse_slice("name: acme");
+  EXPECT_EQ(get_error(slice), "vswitches: a slice needs at least one vswitch");
+  while (slice.vswitches_size() <= kMaxVSwitchesPerSlice) {
+    slice.add_vswitches();
+  }
+  EXPECT_EQ(get_error(slice), "vswitches: 65 items is above the maximum of 64");
+}
+
+TEST(SliceDefaults, FillsInUnsetFields) {
+  proto::SliceSpec slice = parse_slice(kSlice);
+  apply_defaults(slice);
+  EXPECT_EQ(slice.backups(), 2);
+  EXPECT_EQ(slice.limits().ShortDebugString(),
+            "packets_per_s: 1000000 bits_per_s: 4000000000 flows: 1000000");
+  EXPECT_EQ(slice.vswitches(0).functions(0).name(), "firewall");
+  EXPECT_EQ(slice.vswitches(0).functions(1).name(), "meter");
+}
+
+TEST(SliceDefaults, ScalesOnlyAnUnsetBitRate) {
+  for (const auto& [limits, expected_bits_per_s] :
+       std::vector<std::pair<std::string, uint64_t>>{{"{packets_per_s: 2e6}", 16'000'000'000},
+                                                     {"{packets_per_s: 10}", 4'000'000'000},
+                                                     {"{packets_per_s: 2e6, bits_per_s: 5}", 5}}) {
+    proto::SliceSpec slice = parse_slice("limits: " + limits);
+    apply_defaults(slice);
+    apply_defaults(slice);
+    EXPECT_EQ(slice.limits().bits_per_s(), expected_bits_per_s) << limits;
+  }
+}
+
+}  // namespace
+}  // namespace zinnia
