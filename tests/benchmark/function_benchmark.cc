@@ -1,0 +1,318 @@
+// Single-core rates and call durations of the tables and the functions.
+#include <benchmark/benchmark.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <chrono>
+#include <memory>
+
+#include "function/pipeline.h"
+#include "packet/frame_builder.h"
+#include "state/table.h"
+
+namespace zinnia {
+namespace {
+
+// Huge pages that are faulted in before any timing starts.
+class PrefaultedAllocator final : public PageAllocator {
+ public:
+  PrefaultedAllocator() {
+    constexpr size_t kSize = size_t{3} << 29;
+    auto* memory = static_cast<uint8_t*>(std::aligned_alloc(2 << 20, kSize));
+    madvise(memory, kSize, MADV_HUGEPAGE);
+    std::memset(memory, 1, kSize);
+    for (size_t end = kSize; end != 0; end -= kPageSize) {
+      pages_.push_back(memory + end - kPageSize);
+    }
+  }
+
+  uint8_t* allocate_page() override {
+    uint8_t* page = pages_.at(pages_.size() - 1);
+    pages_.pop_back();
+    return page;
+  }
+  void free_page(uint8_t* page) override { pages_.push_back(page); }
+
+ private:
+  std::vector<uint8_t*> pages_;
+};
+
+PageAllocator& get_allocator() {
+  static PrefaultedAllocator allocator;
+  return allocator;
+}
+
+class CallTimer {
+ public:
+  template <typename Call>
+  void time_call(Call call) {
+    const auto start = std::chrono::steady_clock::now();
+    call();
+    durations_us_.push_back(
+        static_cast<double>((std::chrono::steady_clock::now() - start).count()) / 1e3);
+  }
+
+  void report_calls(benchmark::State& state, const std::string& name, size_t item_count) {
+    std::ranges::sort(durations_us_);
+    double total_us = 0;
+    for (const double duration : durations_us_) {
+      total_us += duration;
+    }
+    state.counters[name + "_ns"] = total_us * 1e3 / static_cast<double>(item_count);
+    state.counters[name + "_p50_us"] = durations_us_[durations_us_.size() / 2];
+    state.counters[name + "_p999_us"] = durations_us_[durations_us_.size() * 999 / 1000];
+    state.counters[name + "_max_us"] = durations_us_.back();
+  }
+
+ private:
+  std::vector<double> durations_us_;
+};
+
+uint32_t pick_flow(uint64_t& counter, uint32_t flow_count) {
+  return uint64_t{KeyHasher(1).compute_hash(view_object(++counter).data(), 8)} * flow_count >> 32;
+}
+
+struct Replica {
+  explicit Replica(const proto::VSwitchConfig& config) { pipeline.configure(config).IgnoreError(); }
+
+  StateStore store{get_allocator()};
+  DropCounters drops;
+  Pipeline pipeline{store, drops};
+};
+
+// Only the last of `rule_count` rules matches the traffic. No rules select the meter.
+proto::VSwitchConfig make_config(int rule_count) {
+  proto::VSwitchConfig config;
+  config.add_ports()->set_name("inside");
+  config.add_ports()->set_name("outside");
+  proto::FunctionSpec& function = *config.add_functions();
+  function.mutable_meter();
+  for (int index = 1; index <= rule_count; ++index) {
+    proto::FirewallRule& rule = *function.mutable_firewall()->add_rules();
+    rule.set_action(proto::FirewallRule::ACTION_ALLOW);
+    if (index < rule_count) {
+      rule.add_source(fmt::format("10.{}.{}.0/24", index % 64, index / 64));
+      rule.add_destination(fmt::format("198.18.{}.{}", index / 256, index % 256));
+      rule.add_source_ports(std::to_string(index * 7));
+      rule.add_destination_ports(fmt::format("{}-{}", index * 9, index * 9 + 3));
+    }
+  }
+  return config;
+}
+
+// Sends batches of minimal UDP packets through a primary, and their changes to a follower.
+class Workload {
+ public:
+  Workload(int rule_count, bool is_ipv6)
+      : config(make_config(rule_count)),
+        address_offset_(is_ipv6 ? 34 : 26),
+        frames_(kMaxBatchSize, build_frame({.source = is_ipv6 ? "fd00::" : "0.0.0.0",
+                                            .destination = is_ipv6 ? "fd01::1" : "192.0.2.1",
+                                            .payload_size = 18})),
+        template_(frames_[0]),
+        views_(frames_.begin(), frames_.end()) {}
+
+  template <typename FlowSource>
+  void send_batch(Time clock, FlowSource get_flow) {
+    const size_t checksum_offset = address_offset_ == 26 ? 24 : 60;
+    for (ByteVector& frame : frames_) {
+      store_be32(&frame[address_offset_], 0x0a000000 + get_flow());
+      const uint16_t checksum = compute_reference_checksum(
+          {&frame[address_offset_], 4},
+          static_cast<uint16_t>(~load_be16(&template_[checksum_offset])));
+      store_be16(&frame[checksum_offset], checksum == 0 ? 0xffff : checksum);
+      if (address_offset_ == 26) {
+        store_be16(&frame[40], 0);
+      }
+    }
+    changes_.clear();
+    primary_timer.time_call([&] {
+      lost_count += kMaxBatchSize - primary.pipeline.process(0, views_, clock).size();
+      primary.store.write_changes(changes_);
+    });
+    follower_timer.time_call([&] { follower.store.apply_changes(changes_); });
+  }
+
+  void open_flows(uint32_t count, Time clock) {
+    for (const uint32_t end = flow_count + count; flow_count < end;) {
+      send_batch(clock, [&] { return flow_count++; });
+    }
+  }
+
+  void report_batches(benchmark::State& state, size_t packet_count) {
+    primary_timer.report_calls(state, "primary", packet_count);
+    follower_timer.report_calls(state, "follower", packet_count);
+    if (lost_count != 0 || primary.store.compute_digest() != follower.store.compute_digest()) {
+      state.SkipWithError("packets were dropped, or the replicas differ");
+    }
+  }
+
+  proto::VSwitchConfig config;
+  Replica primary{config};
+  Replica follower{config};
+  CallTimer primary_timer;
+  CallTimer follower_timer;
+  uint32_t flow_count = 0;
+  size_t lost_count = 0;
+
+ private:
+  size_t address_offset_;
+  std::vector<ByteVector> frames_;
+  ByteVector template_;
+  std::vector<MutableBytes> views_;
+  ByteVector changes_;
+};
+
+// The roofline: independent reads of random cache lines in 256 MiB. A lookup needs two.
+void measure_cache_misses(benchmark::State& state) {
+  PagedArray<std::array<uint64_t, 8>> lines(get_allocator());
+  while (lines.get_length() < 1 << 22) {
+    lines.append_element();
+  }
+  uint64_t counter = 0;
+  std::array<const uint64_t*, 128> addresses;
+  while (state.KeepRunningBatch(addresses.size())) {
+    for (const uint64_t*& address : addresses) {
+      address = lines[pick_flow(counter, 1 << 22)].data();
+      __builtin_prefetch(address);
+    }
+    for (const uint64_t* address : addresses) {
+      benchmark::DoNotOptimize(*address + 1);
+    }
+  }
+}
+BENCHMARK(measure_cache_misses)->Iterations(20'000'000);
+
+// Arguments: entry count, prefetch.
+void measure_lookups(benchmark::State& state) {
+  using Key = std::array<uint64_t, 2>;
+  StateStore store(get_allocator());
+  Table<Key, std::array<uint32_t, 3>> table(store, {});
+  const uint32_t entry_count = state.range(0);
+  for (uint32_t index = 0; index < entry_count; ++index) {
+    table.insert_entry({index, 0}, table.compute_hash({index, 0}), {}, kNoDeadline);
+  }
+  uint64_t counter = 0;
+  std::array<Key, 128> keys;
+  std::array<uint32_t, keys.size()> hashes;
+  while (state.KeepRunningBatch(keys.size())) {
+    for (size_t index = 0; index < keys.size(); ++index) {
+      keys[index] = {pick_flow(counter, entry_count), 0};
+      hashes[index] = table.compute_hash(keys[index]);
+    }
+    if (state.range(1) != 0) {
+      table.prefetch_entries(hashes, false);
+    }
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (!table.find_entry(keys[index], hashes[index], 0)) {
+        state.SkipWithError("an entry is missing");
+      }
+    }
+  }
+}
+BENCHMARK(measure_lookups)
+    ->ArgsProduct({{10'000, 4'500'000, 10'000'000}, {0, 1}})
+    ->Iterations(5'000'000);
+
+// Arguments: flow count, rule count, IPv6.
+void measure_new_flows(benchmark::State& state) {
+  Workload workload(state.range(1), state.range(2) != 0);
+  while (state.KeepRunning()) {
+    workload.open_flows(state.range(0), 0s);
+  }
+  workload.report_batches(state, workload.flow_count);
+  state.counters["entry_bytes"] =
+      static_cast<double>(workload.primary.store.get_memory_bytes()) / workload.flow_count;
+}
+BENCHMARK(measure_new_flows)
+    ->Args({4'500'000, 1, 0})
+    ->Args({10'000'000, 1, 0})
+    ->Args({4'500'000, 1000, 0})
+    ->Args({4'500'000, 1, 1})
+    ->Args({4'500'000, 0, 0})
+    ->Iterations(1);
+
+// Arguments: rule count, IPv6. Packets are uniform over 4.5M flows.
+void measure_known_flows(benchmark::State& state) {
+  Workload workload(state.range(0), state.range(1) != 0);
+  workload.open_flows(4'500'000, 0s);
+  workload.primary_timer = workload.follower_timer = {};
+  uint64_t counter = 0;
+  while (state.KeepRunningBatch(kMaxBatchSize)) {
+    workload.send_batch(0s, [&] { return pick_flow(counter, workload.flow_count); });
+  }
+  workload.report_batches(state, counter);
+}
+BENCHMARK(measure_known_flows)->Args({1, 0})->Args({1, 1})->Args({0, 0})->Iterations(10'000'000);
+
+// Argument: chunk size. Copies 4.5M entries, then frees them.
+void measure_snapshot(benchmark::State& state) {
+  Workload workload(1, false);
+  workload.open_flows(4'500'000, 0s);
+  Replica learner(workload.config);
+  learner.store.begin_learning();
+  std::array<CallTimer, 3> timers;
+  SnapshotCursor cursor;
+  ByteVector chunk;
+  while (state.KeepRunning()) {
+    for (bool finished = false; !finished; chunk.clear()) {
+      timers[0].time_call(
+          [&] { finished = workload.follower.store.read_snapshot(cursor, state.range(0), chunk); });
+      timers[1].time_call([&] { learner.store.apply_snapshot(chunk); });
+    }
+  }
+  if (learner.store.compute_digest() != workload.primary.store.compute_digest()) {
+    state.SkipWithError("the learner differs from the primary");
+  }
+  learner.store.drop_all_tables();
+  for (bool remaining = true; remaining;) {
+    timers[2].time_call([&] { remaining = learner.store.run_maintenance(); });
+  }
+  timers[0].report_calls(state, "read", workload.flow_count);
+  timers[1].report_calls(state, "apply", workload.flow_count);
+  timers[2].report_calls(state, "free", workload.flow_count);
+}
+BENCHMARK(measure_snapshot)->Arg(16 << 10)->Arg(32 << 10)->Iterations(1);
+
+// Opens 150,000 flows per simulated second, which expire after 30 s.
+void measure_expiry(benchmark::State& state) {
+  Workload workload(1, false);
+  Pipeline& pipeline = workload.primary.pipeline;
+  CallTimer timer;
+  ByteVector changes;
+  while (state.KeepRunning()) {
+    for (Time clock = 0s, next_batch = 0s; clock < 90s;) {
+      clock = std::min(next_batch, pipeline.get_next_timer(clock));
+      if (clock == next_batch) {
+        workload.open_flows(kMaxBatchSize, clock);
+        next_batch += Duration(1s) * kMaxBatchSize / 150'000;
+        continue;
+      }
+      changes.clear();
+      timer.time_call([&] {
+        pipeline.run_timers(clock);
+        workload.primary.store.write_changes(changes);
+      });
+      workload.follower.store.apply_changes(changes);
+    }
+  }
+  const size_t live_count = workload.primary.store.get_entry_count();
+  timer.report_calls(state, "expiry", workload.flow_count - live_count);
+  workload.report_batches(state, workload.flow_count);
+  state.counters["live_flows"] = static_cast<double>(live_count);
+}
+BENCHMARK(measure_expiry)->Iterations(1);
+
+// Argument: rule count.
+void measure_configuration(benchmark::State& state) {
+  const proto::VSwitchConfig config = make_config(state.range(0));
+  get_allocator();
+  while (state.KeepRunning()) {
+    const Replica replica(config);
+  }
+}
+BENCHMARK(measure_configuration)->Arg(1)->Arg(1000)->Iterations(100);
+
+}  // namespace
+}  // namespace zinnia

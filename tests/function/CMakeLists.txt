@@ -1,0 +1,1 @@
+zinnia_add_test(function unit zinnia_function)

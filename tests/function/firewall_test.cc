@@ -1,0 +1,169 @@
+#include "function/pipeline_fixture.h"
+
+namespace zinnia {
+namespace {
+
+constexpr uint8_t kSynAck = kTcpSyn | kTcpAck;
+constexpr uint8_t kFinAck = kTcpFin | kTcpAck;
+
+// The parameter selects IPv6.
+class FirewallTest : public testing::TestWithParam<bool>, public TestVSwitch {
+ protected:
+  void SetUp() override { configure_firewall(""); }
+
+  void configure_firewall(const std::string& settings, const std::string& limits = "") {
+    ASSERT_TRUE(configure("functions {id: 1 firewall {" + settings +
+                          " rules {action: ACTION_ALLOW from: 'inside'}}} " + limits)
+                    .ok());
+  }
+
+  static FrameSpec make_flow(uint8_t protocol, uint16_t port = 1000) {
+    FrameSpec spec{.protocol = protocol, .source_port = port};
+    if (GetParam()) {
+      spec.source = "fd00::1";
+      spec.destination = "2001:db8::1";
+    }
+    return spec;
+  }
+
+  void expect_state(uint32_t port, const FrameSpec& spec, const std::string& state) {
+    EXPECT_EQ(send_packet(port, spec), "forwarded");
+    EXPECT_EQ(read_flows().at(0).state(), state);
+  }
+
+  void open_connection() {
+    expect_state(kInside, tcp.set_flags(kTcpSyn), "syn_sent");
+    expect_state(kOutside, tcp.make_reply(kSynAck), "syn_received");
+    expect_state(kInside, tcp.set_flags(kTcpAck), "established");
+  }
+
+  const FrameSpec tcp = make_flow(kProtocolTcp);
+  const FrameSpec udp = make_flow(kProtocolUdp);
+};
+
+INSTANTIATE_TEST_SUITE_P(IpVersions, FirewallTest, testing::Bool());
+
+TEST_P(FirewallTest, RepliesPassOnlyWithState) {
+  EXPECT_EQ(send_packet(kOutside, udp.make_reply()), "policy");
+  expect_state(kInside, udp, "unreplied");
+  expect_state(kOutside, udp.make_reply(), "replied");
+  EXPECT_EQ(send_packet(kOutside, make_flow(kProtocolUdp, 1001).make_reply()), "policy");
+  EXPECT_EQ(send_packet(kOutside, udp), "policy") << "an inside source address from the outside";
+  FrameSpec tagged = udp.make_reply();
+  tagged.vlan_id = 7;
+  EXPECT_EQ(send_packet(kOutside, tagged), "policy");
+}
+
+TEST_P(FirewallTest, TracksCloseAndTupleReuse) {
+  open_connection();
+  expect_state(kInside, tcp.set_flags(kFinAck), "closing");
+  expect_state(kOutside, tcp.make_reply(kTcpAck), "closing");
+  expect_state(kOutside, tcp.make_reply(kFinAck), "time_wait");
+  expect_state(kInside, tcp.set_flags(kTcpAck), "time_wait");
+  EXPECT_EQ(send_packet(kOutside, tcp.make_reply(kTcpSyn)), "policy");
+  open_connection();
+  advance_clock(1h);
+  expect_state(kOutside, tcp.make_reply(kTcpRst), "reset");
+  advance_clock(12s);
+  EXPECT_EQ(store.get_entry_count(), 0);
+}
+
+TEST_P(FirewallTest, TracksSimultaneousOpen) {
+  expect_state(kInside, tcp.set_flags(kTcpSyn), "syn_sent");
+  expect_state(kOutside, tcp.make_reply(kTcpSyn), "syn_received");
+  expect_state(kInside, tcp.set_flags(kSynAck), "established");
+  expect_state(kOutside, tcp.make_reply(kSynAck), "established");
+}
+
+TEST_P(FirewallTest, MidstreamPickupIsOffByDefault) {
+  EXPECT_EQ(send_packet(kInside, tcp.set_flags(kTcpAck)), "no_state");
+  configure_firewall("midstream_pickup: true");
+  EXPECT_EQ(send_packet(kOutside, tcp.make_reply(kTcpAck)), "policy");
+  expect_state(kInside, tcp.set_flags(kTcpAck), "established");
+}
+
+TEST_P(FirewallTest, InvalidPacketsChangeNoState) {
+  expect_state(kInside, tcp.set_flags(kTcpSyn), "syn_sent");
+  take_changes();
+  for (const int flags : {0, kTcpSyn | kTcpFin, kTcpSyn | kTcpRst, int{kTcpFin}, int{kTcpAck}}) {
+    EXPECT_EQ(send_packet(kInside, tcp.set_flags(flags)), "invalid_tcp") << flags;
+  }
+  for (const FrameSpec& spec : {udp, tcp.set_flags(kTcpRst)}) {
+    ByteVector frame = build_frame(spec);
+    frame.back() ^= 1;
+    EXPECT_EQ(send_frame(kInside, frame), "bad_checksum");
+    frame.pop_back();
+    EXPECT_EQ(send_frame(kInside, frame), "malformed");
+  }
+  ByteVector bad_header = build_frame({});
+  bad_header[22] ^= 1;
+  EXPECT_EQ(send_frame(kInside, bad_header), "bad_checksum");
+  FrameSpec fragment = udp;
+  fragment.fragment_field = 0x2000;
+  fragment.extensions = {{44, 1}};
+  EXPECT_EQ(send_packet(kInside, fragment), "fragment");
+  EXPECT_FALSE(store.has_changes());
+}
+
+TEST_P(FirewallTest, EchoAdmitsOnlyItsReplies) {
+  const FrameSpec query = GetParam() ? make_flow(kProtocolIcmpv6).set_flags(128)
+                                     : make_flow(kProtocolIcmp).set_flags(8);
+  const FrameSpec reply = query.make_reply(GetParam() ? 129 : 0);
+  EXPECT_EQ(send_packet(kOutside, reply), "no_state");
+  expect_state(kInside, query, "unreplied");
+  expect_state(kOutside, reply, "replied");
+  EXPECT_EQ(send_packet(kOutside, query.make_reply(query.flags)), "policy");
+  EXPECT_EQ(send_packet(kOutside, query.make_reply(3)), "no_state");
+}
+
+TEST_P(FirewallTest, AddressResolutionPassesWithoutState) {
+  ByteVector arp(42);
+  store_be16(&arp[12], 0x0806);
+  EXPECT_EQ(send_frame(kOutside, arp), "forwarded");
+  FrameSpec solicitation{
+      .protocol = kProtocolIcmpv6, .source = "fe80::1", .destination = "ff02::1", .flags = 135};
+  EXPECT_EQ(send_packet(kOutside, solicitation), "no_state");
+  solicitation.hop_limit = 255;
+  EXPECT_EQ(send_packet(kOutside, solicitation), "forwarded");
+  EXPECT_FALSE(store.has_changes());
+}
+
+TEST_P(FirewallTest, BusyFlowWritesRarelyAndExpiresOnTime) {
+  configure_firewall("timeouts {tcp_established_s: 300}");
+  open_connection();
+  take_changes();
+  int write_count = 0;
+  for (int step = 0; step < 9000; ++step) {
+    advance_clock(100ms);
+    ASSERT_EQ(send_packet(kOutside, tcp.make_reply(kTcpAck)), "forwarded");
+    write_count += take_changes().empty() ? 0 : 1;
+  }
+  EXPECT_LE(write_count, 3 * 32);
+  advance_clock(300s);
+  EXPECT_EQ(read_flows().size(), 1);
+  // No sweep runs: the lookup alone must see that the entry has expired.
+  clock += 10s;
+  EXPECT_EQ(read_flows().size(), 0);
+  EXPECT_EQ(send_packet(kOutside, tcp.make_reply(kTcpAck)), "no_state");
+}
+
+TEST_P(FirewallTest, FullTableRefusesNewFlowsAndEvictsNone) {
+  configure_firewall("", "limits {flows: 2}");
+  open_connection();
+  EXPECT_EQ(send_packet(kInside, {}), "forwarded");
+  EXPECT_EQ(send_packet(kInside, make_flow(kProtocolUdp, 2)), "table_full");
+  EXPECT_EQ(send_packet(kOutside, tcp.make_reply(kTcpAck)), "forwarded");
+  advance_clock(33s);
+  EXPECT_EQ(send_packet(kInside, make_flow(kProtocolUdp, 2)), "forwarded");
+}
+
+TEST_P(FirewallTest, RuleChangeAffectsNewFlowsOnly) {
+  open_connection();
+  configure_firewall("rules {action: ACTION_DROP destination_ports: '80'}");
+  EXPECT_EQ(send_packet(kInside, tcp.set_flags(kTcpAck)), "forwarded");
+  EXPECT_EQ(send_packet(kInside, udp), "policy");
+  EXPECT_EQ(send_packet(kInside, make_flow(47)), "forwarded");
+}
+
+}  // namespace
+}  // namespace zinnia

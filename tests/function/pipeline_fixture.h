@@ -1,0 +1,83 @@
+#pragma once
+
+#include <google/protobuf/text_format.h>
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "function/pipeline.h"
+#include "packet/frame_builder.h"
+
+namespace zinnia {
+
+// The outside port comes first, so that no test depends on the order of ports.
+inline constexpr uint32_t kOutside = 0;
+inline constexpr uint32_t kInside = 1;
+
+template <typename Message>
+Message parse_message(const std::string& text) {
+  Message message;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message));
+  return message;
+}
+
+struct TestVSwitch {
+  absl::Status configure(const std::string& text) {
+    return pipeline.configure(parse_message<proto::VSwitchConfig>(
+        "ports {name: 'outside'} ports {name: 'inside'} " + text));
+  }
+
+  // Returns "forwarded" or the name of the drop reason.
+  std::string send_frame(uint32_t port, ByteVector frame) {
+    const ByteVector original = frame;
+    const MutableBytes view = frame;
+    drops = {};
+    const auto outputs = pipeline.process(port, {&view, 1}, clock);
+    google::protobuf::Map<std::string, uint64_t> counts;
+    drops.add_to(counts);
+    EXPECT_EQ(outputs.size() + counts.size(), 1);
+    if (outputs.empty()) {
+      return counts.empty() ? "" : counts.begin()->first;
+    }
+    EXPECT_EQ(outputs[0].port, 1 - port);
+    EXPECT_TRUE(std::ranges::equal(outputs[0].frame, original));
+    return "forwarded";
+  }
+  std::string send_packet(uint32_t port, const FrameSpec& spec) {
+    return send_frame(port, build_frame(spec));
+  }
+
+  void advance_clock(Duration duration) {
+    const Time end = clock + duration;
+    while (pipeline.get_next_timer(clock) <= end) {
+      clock = pipeline.get_next_timer(clock);
+      pipeline.run_timers(clock);
+    }
+    clock = end;
+  }
+
+  google::protobuf::RepeatedPtrField<proto::Flow> read_flows(int limit = 100) const {
+    google::protobuf::RepeatedPtrField<proto::Flow> flows;
+    uint64_t cursor = 0;
+    do {
+      const int previous_size = flows.size();
+      cursor = pipeline.read_flows(cursor, limit, clock, flows);
+      EXPECT_LE(flows.size() - previous_size, limit);
+    } while (cursor != 0);
+    return flows;
+  }
+
+  ByteVector take_changes() {
+    ByteVector changes;
+    store.write_changes(changes);
+    return changes;
+  }
+
+  HeapPageAllocator allocator;
+  StateStore store{allocator};
+  DropCounters drops;
+  Pipeline pipeline{store, drops};
+  Time clock = 0s;
+};
+
+}  // namespace zinnia

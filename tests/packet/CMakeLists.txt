@@ -1,0 +1,1 @@
+zinnia_add_test(packet unit zinnia_packet)

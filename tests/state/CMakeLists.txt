@@ -1,0 +1,1 @@
+zinnia_add_test(state unit zinnia_state)
