@@ -28,6 +28,9 @@ absl::StatusOr<ClusterMember> parse_member(const std::string& text) {
   if (!supervisor.ok()) {
     return supervisor.status();
   }
+  if (peer->port == 0 || supervisor->port == 0) {
+    return absl::InvalidArgumentError(fmt::format("cluster member '{}' has port 0", text));
+  }
   return ClusterMember{sides[0], *peer, *supervisor};
 }
 

@@ -77,7 +77,10 @@ class EtcdWatch final : public Subscription {
   void open_stream() {
     Json request;
     request["create_request"] = encode_prefix_range("");
-    request["create_request"]["start_revision"] = delivered_->revision + 1;
+    // Starts one revision early: etcd accepts a watch from exactly the compacted revision, but
+    // omits that revision's deletions.
+    start_revision_ = delivered_->revision;
+    request["create_request"]["start_revision"] = start_revision_;
     stream_ = client_.open_stream("/v3/watch", request, [this](const absl::StatusOr<Json>& line) {
       if (line.ok()) {
         handle_result(get_field(*line, "result"));
@@ -99,7 +102,11 @@ class EtcdWatch final : public Subscription {
     std::vector<Change> changes;
     for (const Json& event : events) {
       Entry entry = decode_entry(get_field(event, "kv"));
-      if (entry.key == kGenerationKey) {
+      if (entry.revision <= start_revision_) {
+        continue;
+      }
+      // Every revision has at least one event.
+      if (entry.key == kGenerationKey || entry.revision > delivered_->revision + 1) {
         restart_watch(true);
         return;
       }
@@ -158,6 +165,7 @@ class EtcdWatch final : public Subscription {
   boost::asio::steady_timer timer_;
   // What the handlers have seen; nullopt if a reload is needed.
   std::optional<StoreVersion> delivered_;
+  Revision start_revision_ = 0;
   Revision probed_revision_ = 0;
   Revision revision_at_probe_ = 0;
   std::unique_ptr<Subscription> stream_;

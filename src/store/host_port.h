@@ -1,22 +1,11 @@
 #pragma once
 
-#include <absl/status/statusor.h>
-
-#include <cstdint>
-#include <string>
-#include <string_view>
+#include "transport/host_port.h"
 
 namespace zinnia::kv {
 
-struct HostPort {
-  std::string host;  // an IPv4 address or a host name
-  uint16_t port = 0;
-
-  bool operator==(const HostPort&) const = default;
-};
-
-// Parses HOST:PORT.
-absl::StatusOr<HostPort> parse_host_port(std::string_view text);
-std::string format_host_port(const HostPort& address);
+using zinnia::format_host_port;
+using zinnia::HostPort;
+using zinnia::parse_host_port;
 
 }  // namespace zinnia::kv

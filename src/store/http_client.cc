@@ -123,7 +123,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void read_response() {
     if (is_streaming_) {
-      parser_.eager(true);
+      // The parser must not be eager, or it would wait for the next chunk before it returns.
       http::async_read_some(*stream_, buffer_, parser_, bind_step(&Exchange::deliver_lines));
     } else {
       http::async_read(*stream_, buffer_, parser_, bind_step(&Exchange::deliver_response));

@@ -23,7 +23,7 @@ absl::Status remove_stopped_members(MemberContext& context, const ClusterView& v
       continue;
     }
     for (const MemberReport& peer : view.peers) {
-      if (peer.phase != MemberPhase::kWaiting &&
+      if ((peer.phase == MemberPhase::kJoining || peer.phase == MemberPhase::kVoting) &&
           format_url(context.get_member(peer.name).peer_address) == member.peer_url) {
         return absl::UnavailableError(fmt::format("waiting for {} to finish joining", peer.name));
       }

@@ -53,9 +53,7 @@ class MemberLifecycle {
       } catch (const std::exception& error) {
         status = absl::InternalError(error.what());
       }
-      // The state of the disk is unknown until the next attempt reads it, and a member that is
-      // not in kWaiting prevents a rebuild.
-      report_.phase = MemberPhase::kCreating;
+      report_.phase = MemberPhase::kStarting;
       report_.member_id = 0;
       report_.has_quorum = false;
       context_.set_status({.description = "retrying: " + std::string(status.message())});

@@ -21,6 +21,13 @@ std::string describe_force(const std::vector<std::string>& names, uint64_t clust
       fmt::join(names, ", "), cluster_id);
 }
 
+std::string_view describe_phase(MemberPhase phase) {
+  if (phase == MemberPhase::kStarting) {
+    return "read its data directory";
+  }
+  return phase == MemberPhase::kCreating ? "create the store" : "reach a quorum or stop";
+}
+
 bool is_forced(const std::vector<MemberReport>& reports, uint64_t cluster_id) {
   return cluster_id != 0 && std::ranges::any_of(reports, [&](const MemberReport& report) {
            return report.force_token == std::to_string(cluster_id);
@@ -38,7 +45,8 @@ Decision decide_creation(const ClusterView& view, std::vector<MemberReport> repo
   const StoredLog& log = creator.stored_log;
   for (const MemberReport& report : reports) {
     if (report.phase != MemberPhase::kWaiting) {
-      return decide_to_wait(fmt::format("waiting for {} to reach a quorum or stop", report.name));
+      return decide_to_wait(
+          fmt::format("waiting for {} to {}", report.name, describe_phase(report.phase)));
     }
   }
   for (const MemberReport& report : reports) {

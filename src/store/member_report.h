@@ -34,6 +34,7 @@ struct StoredLog {
 };
 
 enum class MemberPhase {
+  kStarting,  // no etcd runs, and the disk has not been read
   kWaiting,   // no etcd runs, and none will under this `attempt_id`
   kCreating,  // about to create a cluster, or loading its contents
   kJoining,   // being added to `cluster`, or a learner in it
@@ -43,7 +44,7 @@ enum class MemberPhase {
 struct MemberReport {
   std::string name;
   std::vector<std::string> member_names;  // sorted; must be equal on all members
-  MemberPhase phase = MemberPhase::kWaiting;
+  MemberPhase phase = MemberPhase::kStarting;
   // Random, and replaced each time that the member returns to kWaiting.
   uint64_t attempt_id = 0;
   StoredLog stored_log;  // as read at the start of the attempt

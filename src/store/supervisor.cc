@@ -49,6 +49,10 @@ absl::Status resolve_listen_addresses(SupervisorOptions& options) {
   const auto deadline = std::chrono::steady_clock::now() + kPortReleaseTimeout;
   for (HostPort* address :
        {&options.client_listen, &*options.peer_listen, &*options.supervisor_listen}) {
+    if (address->port == 0) {
+      return absl::InvalidArgumentError(
+          fmt::format("the store cannot listen on {}: port 0", format_host_port(*address)));
+    }
     auto acceptor = open_acceptor(io_context, *address);
     while (!acceptor.ok() && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kStartPollInterval);

@@ -92,8 +92,7 @@ void ClusterTest::start_cluster(size_t member_count) {
   wait_for_voters(list_indexes());
 }
 
-void ClusterTest::start_plain_members(const std::vector<size_t>& indexes,
-                                      const std::string& cluster_state) {
+void ClusterTest::start_plain_members(const std::vector<size_t>& indexes) {
   std::vector<std::string> peers;
   for (const ClusterMember& member : members[0].options.cluster) {
     peers.push_back(member.name + "=" + format_url(member.peer_address));
@@ -109,8 +108,7 @@ void ClusterTest::start_plain_members(const std::vector<size_t>& indexes,
                                     options.client_listen,
                                     peer_address,
                                     peer_address,
-                                    {fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-                                     "--initial-cluster-state=" + cluster_state}}));
+                                    {fmt::format("--initial-cluster={}", fmt::join(peers, ","))}}));
   }
 }
 
@@ -223,7 +221,11 @@ Revision ClusterTest::write_value(size_t index, const std::string& key, const st
 }
 
 Json ClusterTest::call_etcd(size_t index, std::string_view path, const Json& body) {
-  HttpClient client(io_context, members[index].options.client_listen);
+  return call_etcd(members[index].options.client_listen, path, body);
+}
+
+Json ClusterTest::call_etcd(const HostPort& address, std::string_view path, const Json& body) {
+  HttpClient client(io_context, address);
   absl::StatusOr<Json> response;
   wait_until(std::string(path), [&] {
     response = await_response(io_context, client, path, body, 10s);

@@ -34,8 +34,7 @@ class ClusterTest : public testing::Test {
 
   void configure_members(size_t member_count, bool is_external = false);
   void start_members(const std::vector<size_t>& indexes);
-  void start_plain_members(const std::vector<size_t>& indexes,
-                           const std::string& cluster_state = "new");
+  void start_plain_members(const std::vector<size_t>& indexes);
   // Kills etcd first, so that nothing is shut down cleanly.
   void crash_members(const std::vector<size_t>& indexes);
   void signal_etcd(size_t index, int signal_number);
@@ -62,6 +61,7 @@ class ClusterTest : public testing::Test {
   Contents read_contents(size_t index);
   Revision write_value(size_t index, const std::string& key, const std::string& value);
   Json call_etcd(size_t index, std::string_view path, const Json& body);
+  Json call_etcd(const HostPort& address, std::string_view path, const Json& body);
 
   // Returns a port that stays reserved until the end of the test.
   HostPort reserve_address();
