@@ -10,7 +10,7 @@ std::string_view get_state_name(ConnectionState state) {
   return index < kNames.size() ? kNames[index] : "unknown";
 }
 
-bool track_tcp_segment(Connection& connection, uint8_t flags, Side side) {
+bool track_tcp_segment(TrackedConnection& connection, uint8_t flags, Side side) {
   const bool is_from_originator = side == connection.originator;
   if ((flags & kTcpRst) != 0) {
     connection.state = ConnectionState::kReset;

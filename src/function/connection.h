@@ -24,7 +24,7 @@ enum class ConnectionState : uint8_t {
 };
 
 // The tracked state of a connection. With an IPv4 key and a deadline it fills half a cache line.
-struct Connection {
+struct TrackedConnection {
   ConnectionState state = ConnectionState::kUnreplied;
   Side originator : 1 = Side::kInside;
   // One bit per Side.
@@ -46,6 +46,6 @@ inline bool are_tcp_flags_valid(uint8_t flags) {
 inline bool is_initial_syn(uint8_t flags) { return (flags & (kTcpSyn | kTcpAck)) == kTcpSyn; }
 
 // Applies a segment with valid `flags` from `side`. Returns false if the state does not admit it.
-bool track_tcp_segment(Connection& connection, uint8_t flags, Side side);
+bool track_tcp_segment(TrackedConnection& connection, uint8_t flags, Side side);
 
 }  // namespace zinnia

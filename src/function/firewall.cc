@@ -9,7 +9,7 @@ namespace {
 
 constexpr proto::DropReason kForward = proto::DROP_REASON_UNSPECIFIED;
 
-static_assert(sizeof(TableEntry<FlowKey<4>, Connection>) == 32);
+static_assert(sizeof(TableEntry<FlowKey<4>, TrackedConnection>) == 32);
 
 }  // namespace
 
@@ -78,7 +78,7 @@ proto::DropReason Firewall::filter_packet(const PacketView& view, Side side, Loo
     return open_flow(view, side, lookup);
   }
 
-  const Connection& current = lookup.get_value();
+  const TrackedConnection& current = lookup.get_value();
   const uint8_t flags = is_tcp ? view.get_tcp_flags() : 0;
   const bool is_steady =
       is_tcp ? current.state == ConnectionState::kEstablished && (flags & (kTcpFin | kTcpRst)) == 0
@@ -87,7 +87,7 @@ proto::DropReason Firewall::filter_packet(const PacketView& view, Side side, Loo
     return kForward;
   }
 
-  Connection next = current;
+  TrackedConnection next = current;
   if (!is_tcp) {
     if (side != current.originator) {
       next.state = ConnectionState::kReplied;
@@ -112,7 +112,7 @@ proto::DropReason Firewall::filter_packet(const PacketView& view, Side side, Loo
 
 template <typename Lookup>
 proto::DropReason Firewall::open_flow(const PacketView& view, Side side, Lookup& lookup) {
-  Connection connection{.originator = side};
+  TrackedConnection connection{.originator = side};
   if (view.get_protocol() == kProtocolTcp) {
     if (is_initial_syn(view.get_tcp_flags())) {
       connection.state = ConnectionState::kSynSent;
@@ -140,7 +140,8 @@ proto::DropReason Firewall::open_flow(const PacketView& view, Side side, Lookup&
 }
 
 bool Firewall::describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const {
-  const Connection connection = FlowTable<Connection>::describe_entry(table_index, entry, flow);
+  const TrackedConnection connection =
+      FlowTable<TrackedConnection>::describe_entry(table_index, entry, flow);
   flow.set_state(std::string(get_state_name(connection.state)));
   return true;
 }

@@ -43,7 +43,7 @@ class Firewall final : public Function {
 
   const DeadlineRange& get_deadlines(const PacketView& view, ConnectionState state) const;
 
-  FlowTable<Connection> flows_;
+  FlowTable<TrackedConnection> flows_;
   // The serialized settings, to keep the classifier when they are unchanged.
   std::string settings_;
   Classifier classifier_;
