@@ -1,12 +1,14 @@
 #include "config/yaml_tree.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <yaml-cpp/eventhandler.h>
 #include <yaml-cpp/exceptions.h>
 #include <yaml-cpp/parser.h>
 
 #include <algorithm>
+#include <charconv>
 #include <map>
 #include <sstream>
 
@@ -18,10 +20,19 @@ namespace {
 using NodePointer = std::shared_ptr<const YamlNode>;
 using Kind = YamlNode::Kind;
 
+constexpr size_t kSurrogatePairLength = 12;
+constexpr size_t kMaxQuotedLineLength = 60;
+
+// An error that this file detects, as opposed to yaml-cpp.
+class TreeError : public YAML::Exception {
+ public:
+  using YAML::Exception::Exception;
+};
+
 [[noreturn]] void throw_error(int line, const std::string& cause) {
   YAML::Mark mark;
   mark.line = line - 1;
-  throw YAML::ParserException(mark, cause);
+  throw TreeError(mark, cause);
 }
 
 // Turns the alternating keys and values in `node.items` into `node.entries`.
@@ -180,6 +191,21 @@ class TreeBuilder : public YAML::EventHandler {
   int document_position_ = -1;
 };
 
+// JSON writes a code point above U+FFFF as two \u escapes, which YAML does not have. Returns the
+// code point of such a pair at the start of `text`, or 0.
+uint32_t parse_surrogate_pair(std::string_view text) {
+  const auto parse_escape = [text](size_t offset) {
+    uint32_t value = 0;
+    if (text.size() >= offset + 6 && text.substr(offset, 2) == "\\u") {
+      std::from_chars(text.data() + offset + 2, text.data() + offset + 6, value, 16);
+    }
+    return value;
+  };
+  const uint32_t high = parse_escape(0) - 0xd800;
+  const uint32_t low = parse_escape(6) - 0xdc00;
+  return high < 0x400 && low < 0x400 ? 0x10000 + (high << 10) + low : 0;
+}
+
 // Guards against input that yaml-cpp would misread without an error.
 std::string prepare_text(std::string_view text) {
   if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
@@ -189,7 +215,17 @@ std::string prepare_text(std::string_view text) {
   }
   std::string prepared;
   int line = 1;
+  const bool is_json = text.starts_with('{') || text.starts_with("\xef\xbb\xbf{");
+  bool is_escaped = false;
   for (size_t index = 0; index < text.size(); ++index) {
+    const uint32_t code_point =
+        is_json && !is_escaped ? parse_surrogate_pair(text.substr(index)) : 0;
+    if (code_point != 0) {
+      prepared += fmt::format("\\U{:08x}", code_point);
+      index += kSurrogatePairLength - 1;
+      continue;
+    }
+    is_escaped = !is_escaped && text[index] == '\\';
     // yaml-cpp does not take a lone carriage return for a line break.
     const bool is_lone_return = text[index] == '\r' && !text.substr(index).starts_with("\r\n");
     const char character = is_lone_return ? '\n' : text[index];
@@ -202,6 +238,34 @@ std::string prepare_text(std::string_view text) {
   }
   // yaml-cpp reports an unterminated quoted string only if the last line is not blank.
   return prepared + (prepared.ends_with('\n') ? "#" : "\n#");
+}
+
+// Returns "LINE: CAUSE", with the usual reasons for yaml-cpp's terse syntax errors spelled out.
+std::string describe_error(std::string_view text, const YAML::Exception& error) {
+  const std::vector<std::string> lines = absl::StrSplit(
+      std::string(text.substr(0, text.size() - (text.ends_with('\n') ? 1 : 0))), '\n');
+  // The error can be on the line that prepare_text appends.
+  const int line = std::max(1, error.mark.line + (error.mark.line == std::ssize(lines) ? 0 : 1));
+  if (error.msg == YAML::ErrorMsg::EOF_IN_SCALAR) {
+    return fmt::format("{}: the file ends inside a quoted string", line);
+  }
+  if (dynamic_cast<const TreeError*>(&error) != nullptr || line > std::ssize(lines)) {
+    return fmt::format("{}: {}", line, error.msg);
+  }
+  // A key without a space after its colon is noticed only on the next line.
+  for (int number = std::max(1, line - 1); number <= line; ++number) {
+    const std::string& content = lines[number - 1];
+    if (content.find(":\u00a0") != std::string::npos || content.starts_with("\u00a0")) {
+      return fmt::format("{}: no-break space (U+00A0); use ordinary spaces", number);
+    }
+  }
+  const std::string& content = lines[line - 1];
+  if (content.find('\t') < content.find_first_not_of(" \t")) {
+    return fmt::format("{}: tab in the indentation; use spaces", line);
+  }
+  return fmt::format(
+      "{}: {} at or before \"{}\"", line, error.msg,
+      std::string(absl::StripAsciiWhitespace(content).substr(0, kMaxQuotedLineLength)));
 }
 
 }  // namespace
@@ -220,13 +284,7 @@ absl::StatusOr<std::vector<std::shared_ptr<const YamlNode>>> parse_yaml_trees(
     }
     return builder.take_roots();
   } catch (const YAML::Exception& error) {
-    const int line_count = std::ranges::count(text, '\n') + (text.ends_with('\n') ? 0 : 1);
-    const int line = error.mark.line == line_count ? line_count : error.mark.line + 1;
-    const std::string cause = error.msg == YAML::ErrorMsg::EOF_IN_SCALAR
-                                  ? "the file ends inside a quoted string"
-                                  : error.msg;
-    return absl::InvalidArgumentError(
-        fmt::format("{}:{}: {}", file_name, std::max(line, 1), cause));
+    return absl::InvalidArgumentError(file_name + ":" + describe_error(text, error));
   }
 }
 

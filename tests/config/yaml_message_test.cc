@@ -70,6 +70,11 @@ TEST(YamlMessage, EarlierMergedMappingWins) {
             "limits { bits_per_s: 3 flows: 1 }");
 }
 
+TEST(YamlMessage, DecodesSurrogatePairsOnlyInJson) {
+  EXPECT_EQ(parse_text(R"({"name": "\ud83c\udf3c \\ud83c\\udf3c"})"),
+            parse_text(R"(name: 🌼 \ud83c\udf3c)"));
+}
+
 TEST(YamlMessage, LargeIntegersAreExact) {
   EXPECT_EQ(parse_text("limits: {flows: 18446744073709551615, bits_per_s: 9007199254740993}"),
             "limits { bits_per_s: 9007199254740993 flows: 18446744073709551615 }");
@@ -108,6 +113,9 @@ TEST(YamlMessage, ErrorsNameFileLineAndCause) {
       {"limits: {<<: 5}", "1: the merge key"},
       {"name: *missing", "1: the referenced anchor is not defined"},
       {"links: &a [*a]", "1: an alias refers to the node that contains it"},
+      {"limits:\n\tflows: 1\n", "2: tab in the indentation"},
+      {"backups:\u00a01\nname: a\n", "1: no-break space"},
+      {"```yaml\nname: a\n", R"(1: unknown token at or before "```yaml")"},
       {",", "1: unexpected character"},
       {std::string(100'000, '['), "1: nesting exceeds 64 levels"},
   };
