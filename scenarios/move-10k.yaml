@@ -1,0 +1,35 @@
+version: 1
+description: >
+  Moves a firewall with 10,000 flows 10 times under 300,000 packets/s. Compare with move-10m.yaml:
+  the delay that a move adds must not depend on the size of the table.
+topology:
+  sites:
+    - name: core
+      machines:
+        - name: host
+          count: 4
+          switches:
+            - {name: s, capacity: {flows: 20000000}}
+        - name: edge
+          count: 2
+          switches:
+            - {name: gw, gateway: true}
+tenants:
+  - slice:
+      name: acme
+      limits: {packets_per_s: 2000000, flows: 12000000}
+      attachments: [{name: lan, gateway: gw1}, {name: wan, gateway: gw2}]
+      vswitches:
+        - name: edge
+          functions:
+            - firewall:
+                rules: [{action: allow, from: inside}]
+                timeouts: {udp_s: 3600, udp_stream_s: 3600, icmp_s: 3600}
+    traffic:
+      packets_per_s: 300000
+      persistent_flows: 10000
+      zipf_exponent: 1
+      setup_packets_per_s: 1000000
+warmup_s: 3
+events:
+  - {move: {of: acme/edge}, repeat: 10, interval_s: 2.5}

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "lab/address_range.h"
+#include "lab/process.h"
+#include "lab/temporary_directory.h"
+#include "lab/topology.h"
+
+namespace zinnia::lab {
+
+// A socket that other daemons connect or send to.
+enum class Service { kTunnel, kSwitchControl, kStorePeer, kStoreSupervisor };
+
+// Returns the address at which the node `client` reaches `service` of `server`, which listens on
+// `listen_address`. A network emulator returns the address of a proxy, on the same IP address.
+// Tunnel and store addresses are advertised once to all peers, so for those `client` is null.
+using AddressRouter =
+    std::function<std::string(Service service, const NodeSpec* client, const NodeSpec& server,
+                              const std::string& listen_address)>;
+
+struct ClusterOptions {
+  // Holds zinnia-switch and zinnia-controller.
+  std::filesystem::path binary_directory;
+  // Receives NAME.log for each daemon, and NAME-etcd.log when a controller ends.
+  std::filesystem::path log_directory;
+  // Empty connects the daemons directly.
+  AddressRouter route_address;
+};
+
+// Controllers and switches as processes on loopback. Thread-safe. Destruction kills them all.
+class Cluster {
+ public:
+  // Starts every daemon, without waiting for any to become ready.
+  static absl::StatusOr<std::unique_ptr<Cluster>> start_cluster(std::vector<NodeSpec> nodes,
+                                                                ClusterOptions options);
+  ~Cluster();
+
+  const std::vector<NodeSpec>& get_nodes() const { return specs_; }
+  // HOST:PORT of the API of `controller`, or of each controller if that is empty.
+  std::vector<std::string> get_api_endpoints(const std::string& controller = "") const;
+  // Returns an unused IP:PORT of this cluster's loopback address.
+  std::string allocate_address();
+  // A `listen` value for a stream attachment, the same each time for one `slice` and `attachment`.
+  std::string get_attachment_socket(const std::string& slice, const std::string& attachment);
+
+  // These take the name of a node. A controller's etcd member shares its fate.
+  void pause_node(const std::string& name);
+  void resume_node(const std::string& name);
+  void kill_node(const std::string& name);
+  // Kills the node if it runs, and starts it on the same addresses.
+  absl::Status restart_node(const std::string& name, bool empty_disk = false);
+  // False if the node is killed or paused.
+  bool is_running(const std::string& name) const;
+  // CPU time of the node's current process.
+  double read_cpu_seconds(const std::string& name) const;
+
+  // Returns kAborted, with the end of its log, if a daemon has ended without kill_node().
+  absl::Status check_processes() const;
+
+ private:
+  struct Node {
+    ProcessOptions options;
+    std::string api_endpoint;
+    std::filesystem::path data_directory;
+    std::unique_ptr<Process> process;
+    bool paused = false;
+  };
+
+  Cluster() = default;
+  void configure_nodes(const ClusterOptions& options);
+
+  std::vector<NodeSpec> specs_;
+  std::unique_ptr<AddressRange> addresses_;
+  std::unique_ptr<TemporaryDirectory> runtime_directory_;
+  mutable std::mutex mutex_;
+  std::map<std::string, Node> nodes_;
+  std::map<std::pair<std::string, std::string>, std::string> attachment_sockets_;
+};
+
+}  // namespace zinnia::lab

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "lab/config_monitor.h"
+#include "lab/lab.h"
+#include "lab/target_selection.h"
+#include "lab/workload.h"
+#include "traffic/verdict.h"
+
+namespace zinnia::lab {
+
+struct OperationRecord {
+  // The last view that the lab read.
+  proto::OperationView view;
+  // From the request until the lab saw the end. It lists no tenant if the slice has no traffic.
+  traffic::Window window;
+};
+
+struct FaultRecord {
+  // The injection, and the tenants that used a switch that it hit. It lists none if none did.
+  traffic::Window injection;
+  // When the processes were resumed or restarted, or else the end of the injection.
+  Time repair_time{};
+};
+
+struct EventResults {
+  std::vector<OperationRecord> operations;
+  uint64_t refused_count = 0;
+  std::vector<FaultRecord> faults;
+  std::vector<std::string> violations;
+};
+
+// Runs a scenario's events, each on its own threads.
+class EventRunner {
+ public:
+  EventRunner(Lab& lab, Workload& workload, ConfigMonitor& config_monitor, uint64_t seed);
+
+  // Returns when every event has finished, or at the lab's first failure.
+  absl::StatusOr<EventResults> run_events();
+
+ private:
+  struct Operation {
+    OperationRecord record;
+    proto::Event::Phase phase = proto::Event::PHASE_UNSPECIFIED;
+  };
+  struct EventState {
+    const proto::Event& event;
+    uint32_t running_thread_count = 0;
+    uint32_t started_count = 0;
+    // A deque, because threads hold references to its elements.
+    std::deque<Operation> operations;
+  };
+  // One repetition of an event.
+  struct Action {
+    EventState& state;
+    Random random;
+    // The operation whose phase triggered it, if any.
+    const Operation* trigger = nullptr;
+  };
+
+  // event_runner.cc: triggers and slice events.
+  absl::Status run_repetitions(size_t event_index);
+  absl::StatusOr<const Operation*> wait_for_phase(const proto::Event& event, uint32_t index);
+  absl::Status wait_for_state(const std::function<bool()>& condition);
+  EventState& find_event(const std::string& name);
+  absl::Status run_action(Action& action);
+  absl::StatusOr<std::string> claim_slice(const std::string& pattern, std::set<std::string>& slices,
+                                          Random& random);
+  absl::Status create_tenant(Action& action);
+  absl::Status update_slice(const Action& action);
+  absl::Status delete_tenant(Action& action);
+  absl::Status observe_slice(const std::string& name);
+
+  // move_events.cc
+  absl::StatusOr<std::vector<proto::VSwitchView>> select_vswitches(VSwitchName& name,
+                                                                   Random& random);
+  absl::StatusOr<proto::OperationRequest> make_move_request(Action& action);
+  absl::Status run_move(Action& action);
+  absl::Status follow_operation(Operation& operation, const proto::OperationView& first_view);
+  proto::MoveView find_latest_move(const VSwitchName& name);
+  absl::Status cancel_move(const Action& action);
+
+  // fault_events.cc
+  absl::StatusOr<std::vector<const NodeSpec*>> select_fault_targets(Action& action);
+  absl::StatusOr<std::vector<uint32_t>> find_affected_tenants(
+      const std::vector<const NodeSpec*>& nodes);
+  absl::Status inject_fault(Action& action);
+
+  Lab& lab_;
+  Workload& workload_;
+  ConfigMonitor& config_monitor_;
+  const uint64_t seed_;
+  Time start_time_{};
+
+  absl::Mutex mutex_;
+  std::deque<EventState> events_;
+  // A slice is in neither set while it is being created or deleted.
+  std::set<std::string> present_slices_;
+  std::set<std::string> absent_slices_;
+  std::map<std::string, proto::SliceSpec> specs_by_slice_;
+  // By SLICE/VSWITCH, and by SLICE/ for any vswitch of the slice.
+  std::map<std::string, proto::MoveView> latest_moves_;
+  EventResults results_;
+};
+
+}  // namespace zinnia::lab

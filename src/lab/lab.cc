@@ -1,0 +1,156 @@
+#include "lab/lab.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+#include "lab/status_macros.h"
+#include "lab/wait.h"
+
+namespace zinnia::lab {
+namespace {
+
+constexpr Duration kMonitorInterval = 50ms;
+
+bool is_controller(const NodeSpec& node) { return node.kind == NodeSpec::Kind::kController; }
+
+std::string describe_health(const proto::SliceView& slice) {
+  std::string text = absl::StrCat("slice ", slice.name(), " is ", Health_Name(slice.health()));
+  for (const proto::VSwitchView& vswitch : slice.vswitches()) {
+    if (!vswitch.detail().empty()) {
+      absl::StrAppend(&text, "; ", vswitch.name(), ": ", vswitch.detail());
+    }
+  }
+  for (const proto::AttachmentView& attachment : slice.attachments()) {
+    if (!attachment.ready()) {
+      absl::StrAppend(&text, "; ", attachment.name(), " is not ready: ", attachment.detail());
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Lab>> Lab::start_lab(Scenario scenario, ClusterOptions options) {
+  std::unique_ptr<Lab> lab(new Lab(std::move(scenario)));
+  const std::vector<NodeSpec>& nodes = lab->scenario_.nodes;
+  ZINNIA_ASSIGN_OR_RETURN(lab->cluster_, Cluster::start_cluster(nodes, std::move(options)));
+  lab->process_monitor_ = std::jthread([lab = lab.get()](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      lab->set_failure(lab->cluster_->check_processes());
+      std::this_thread::sleep_for(kMonitorInterval);
+    }
+  });
+  const auto add_client = [&](const std::string& name) {
+    lab->clients_[name] = std::make_unique<ApiClient>(
+        ApiClientOptions{.endpoints = lab->cluster_->get_api_endpoints(name), .retry_timeout = 0s});
+  };
+  add_client("");
+  for (const NodeSpec& node : nodes) {
+    if (is_controller(node)) {
+      add_client(node.name);
+      ZINNIA_RETURN_IF_ERROR(
+          lab->wait_until([&] { return lab->check_controller(node.name); }, 100ms));
+    }
+  }
+  return lab;
+}
+
+absl::Status Lab::check_controller(const std::string& name) {
+  ZINNIA_ASSIGN_OR_RETURN(const proto::ClusterStatus status, get_api(name).get_status());
+  const size_t switch_count =
+      scenario_.nodes.size() - std::ranges::count_if(scenario_.nodes, is_controller);
+  if (!status.quorum()) {
+    return absl::UnavailableError(absl::StrCat("controller ", name, " has no quorum"));
+  }
+  if (status.connected_switch_count() < switch_count) {
+    return absl::UnavailableError(absl::StrCat("controller ", name, " sees ",
+                                               status.connected_switch_count(), " of ",
+                                               switch_count, " switches"));
+  }
+  return absl::OkStatus();
+}
+
+proto::SliceSpec Lab::assign_sockets(proto::SliceSpec slice) {
+  for (proto::AttachmentSpec& attachment : *slice.mutable_attachments()) {
+    if (attachment.stream().listen().empty()) {
+      attachment.mutable_stream()->set_listen(
+          cluster_->get_attachment_socket(slice.name(), attachment.name()));
+    }
+  }
+  return slice;
+}
+
+absl::StatusOr<proto::ApplyReply> Lab::apply_slice(const proto::SliceSpec& slice,
+                                                   const std::string& controller) {
+  auto reply = fetch_value([&](ApiClient& api) { return api.apply_slice(assign_sockets(slice)); },
+                           controller);
+  if (!reply.ok()) {
+    return absl::Status(reply.status().code(), absl::StrCat("cannot apply slice ", slice.name(),
+                                                            ": ", reply.status().message()));
+  }
+  return reply;
+}
+
+absl::Status Lab::create_slices() {
+  std::vector<std::string> names;
+  for (const proto::Tenant& tenant : scenario_.tenants) {
+    if (tenant.deferred()) {
+      continue;
+    }
+    names.push_back(tenant.slice().name());
+    ZINNIA_RETURN_IF_ERROR(apply_slice(tenant.slice()).status());
+  }
+  for (const std::string& name : names) {
+    ZINNIA_RETURN_IF_ERROR(wait_until_protected(name));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Lab::wait_until_protected(const std::string& slice) {
+  return wait_until([&]() -> absl::Status {
+    ZINNIA_ASSIGN_OR_RETURN(const proto::SliceView view, get_api().get_slice(slice));
+    return view.health() == proto::HEALTH_PROTECTED ? absl::OkStatus()
+                                                    : absl::UnavailableError(describe_health(view));
+  });
+}
+
+absl::Status Lab::get_failure() const {
+  const std::scoped_lock lock(mutex_);
+  return is_interrupted() ? absl::CancelledError("interrupted") : failure_;
+}
+
+void Lab::set_failure(const absl::Status& status) {
+  const std::scoped_lock lock(mutex_);
+  failure_.Update(status);
+}
+
+absl::Status Lab::wait_until(absl::FunctionRef<absl::Status()> condition, Duration poll_interval) {
+  return lab::wait_until(
+      [&] {
+        const absl::Status failure = get_failure();
+        return failure.ok() ? condition() : absl::AbortedError(failure.message());
+      },
+      scenario_.timeout, poll_interval);
+}
+
+absl::Status Lab::sleep_for(Duration duration) const {
+  const Time deadline = read_clock() + duration;
+  for (Time now = read_clock(); now < deadline && get_failure().ok(); now = read_clock()) {
+    std::this_thread::sleep_for(std::min(deadline - now, kMonitorInterval));
+  }
+  return get_failure();
+}
+
+bool is_finished(const proto::MoveView& move) {
+  return move.state() == proto::MoveView::STATE_COMMITTED ||
+         move.state() == proto::MoveView::STATE_ABORTED ||
+         move.state() == proto::MoveView::STATE_CANCELLED;
+}
+
+bool is_finished(const proto::OperationView& operation) {
+  return operation.state() != proto::OperationView::STATE_RUNNING &&
+         operation.state() != proto::OperationView::STATE_UNSPECIFIED;
+}
+
+}  // namespace zinnia::lab

@@ -1,0 +1,112 @@
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <iostream>
+#include <optional>
+
+#include "config/json_message.h"
+#include "lab/interactive.h"
+#include "lab/report.h"
+#include "lab/runner.h"
+#include "lab/status_macros.h"
+#include "lab/wait.h"
+
+namespace zinnia::lab {
+namespace {
+
+constexpr int kErrorExitCode = 2;
+constexpr int kInterruptExitCode = 130;
+
+struct RunOptions {
+  std::string report_path;
+  std::optional<uint64_t> seed;
+  bool keep_logs = false;
+};
+
+// Returns whether the run passed.
+absl::StatusOr<bool> run_file(const std::filesystem::path& program,
+                              const std::string& scenario_path, const RunOptions& options) {
+  ZINNIA_ASSIGN_OR_RETURN(const Scenario scenario, load_scenario(scenario_path));
+  // Opened first, so that a bad path shows at once and no earlier run's report can be mistaken.
+  std::error_code error;
+  if (std::filesystem::equivalent(scenario_path, options.report_path, error)) {
+    return absl::InvalidArgumentError("--report would overwrite the scenario file");
+  }
+  std::ofstream report_file(options.report_path.empty() ? "/dev/null" : options.report_path);
+  if (!report_file) {
+    return absl::ErrnoToStatus(errno, "cannot write " + options.report_path);
+  }
+  ZINNIA_ASSIGN_OR_RETURN(const std::filesystem::path log_directory, create_log_directory());
+  const proto::Report report = run_scenario(scenario, {program.parent_path(), log_directory},
+                                            options.seed.value_or(scenario.file.seed()));
+  std::cout << "\n" << format_report(report);
+  if (options.keep_logs || !(has_passed(report) || is_interrupted())) {
+    std::cout << "Logs are kept in " << log_directory.string() << "\n";
+  } else {
+    std::filesystem::remove_all(log_directory, error);
+  }
+  if (!(report_file << format_json_message(report, JsonLayout::kIndented) << std::flush)) {
+    return absl::ErrnoToStatus(errno, "cannot write " + options.report_path);
+  }
+  return has_passed(report);
+}
+
+int run_command(int argc, char** argv) {
+  CLI::App app("Runs Zinnia clusters on this machine and checks their promises under load.",
+               "zinnia-lab");
+  app.set_version_flag("--version", ZINNIA_VERSION);
+  app.require_subcommand(1);
+  std::string scenario_path;
+  RunOptions options;
+  bool foreground = false;
+  CLI::App* run =
+      app.add_subcommand("run", "Run a scenario; exit 0 only if it is valid and breaks no promise");
+  run->add_option("FILE", scenario_path, "Scenario file")->required();
+  run->add_option("--seed", options.seed, "Seed of the traffic and of the choice of targets");
+  run->add_option("--report", options.report_path, "Write the measurements to this JSON file");
+  run->add_flag("--keep-logs", options.keep_logs, "Keep the daemons' logs after a run that passes");
+  CLI::App* up =
+      app.add_subcommand("up", "Start a scenario's cluster and slices for use with `zinnia`");
+  up->add_option("FILE", scenario_path, "Scenario file")->required();
+  up->add_flag("--foreground", foreground, "Keep running until interrupted");
+  app.add_subcommand("down", "Stop the cluster that `up` started");
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kErrorExitCode;
+  }
+
+  install_interrupt_handler();
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
+  absl::StatusOr<bool> passed = true;
+  if (run->parsed()) {
+    passed = run_file(program, scenario_path, options);
+  } else if (const absl::Status status = !up->parsed() ? stop_background_lab()
+                                         : foreground
+                                             ? serve_lab(program, scenario_path)
+                                             : start_background_lab(program, scenario_path);
+             !status.ok()) {
+    passed = status;
+  }
+  if (passed.value_or(false)) {
+    return EXIT_SUCCESS;
+  }
+  if (!passed.ok()) {
+    std::cerr << "zinnia-lab: " << passed.status().message() << "\n";
+  }
+  if (is_interrupted()) {
+    return kInterruptExitCode;
+  }
+  return passed.ok() ? EXIT_FAILURE : kErrorExitCode;
+}
+
+}  // namespace
+}  // namespace zinnia::lab
+
+int main(int argc, char** argv) {
+  try {
+    return zinnia::lab::run_command(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "zinnia-lab: " << error.what() << "\n";
+    return zinnia::lab::kErrorExitCode;
+  }
+}

@@ -1,0 +1,55 @@
+#include "lab/meter_check.h"
+
+#include <map>
+
+#include "lab/status_macros.h"
+#include "spec/slice_defaults.h"
+
+namespace zinnia::lab {
+namespace {
+
+constexpr uint64_t kPageFlowCount = 10'000;
+
+}  // namespace
+
+absl::StatusOr<MeterCheck> check_meters(Lab& lab, const proto::SliceSpec& slice,
+                                        traffic::Engine& engine, uint32_t tenant_id,
+                                        uint64_t min_flow_count) {
+  MeterCheck check;
+  for (const proto::VSwitchSpec& vswitch : slice.vswitches()) {
+    std::map<std::string, uint64_t> flow_counts_by_meter;
+    for (const proto::FunctionSpec& function : vswitch.functions()) {
+      if (function.has_meter()) {
+        flow_counts_by_meter[get_function_name(function)] = 0;
+      }
+    }
+    if (flow_counts_by_meter.empty()) {
+      continue;
+    }
+    proto::FlowList page;
+    do {
+      ZINNIA_ASSIGN_OR_RETURN(page, lab.fetch_value([&](ApiClient& api) {
+        return api.list_flows(slice.name(), vswitch.name(), kPageFlowCount, page.next_cursor());
+      }));
+      const auto totals = engine.get_flow_totals(tenant_id, page.flows());
+      for (int index = 0; index < page.flows_size(); ++index) {
+        const proto::Flow& flow = page.flows(index);
+        const auto meter = flow_counts_by_meter.find(flow.function());
+        if (meter == flow_counts_by_meter.end() || !totals[index].has_value()) {
+          continue;
+        }
+        const traffic::FlowTotals& expected = *totals[index];
+        ++meter->second;
+        ++check.checked;
+        check.mismatched += traffic::FlowTotals{flow.packets(), flow.bytes()} != expected;
+        check.overcounted += flow.packets() > expected.packets || flow.bytes() > expected.bytes;
+      }
+    } while (page.next_cursor() != 0);
+    for (const auto& [name, flow_count] : flow_counts_by_meter) {
+      check.mismatched += min_flow_count - std::min(min_flow_count, flow_count);
+    }
+  }
+  return check;
+}
+
+}  // namespace zinnia::lab

@@ -1,0 +1,198 @@
+// The `move` and `cancel` events of EventRunner.
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+
+#include "lab/console.h"
+#include "lab/event_runner.h"
+#include "lab/status_macros.h"
+#include "lab/wait.h"
+
+namespace zinnia::lab {
+namespace {
+
+constexpr Duration kOperationPollInterval = 5ms;
+
+// A phase that passes between two polls counts as reached.
+proto::Event::Phase get_phase(const proto::OperationView& operation) {
+  if (is_finished(operation)) {
+    return proto::Event::PHASE_FINISHED;
+  }
+  proto::Event::Phase phase = proto::Event::PHASE_UNSPECIFIED;
+  for (const proto::MoveView& move : operation.moves()) {
+    if (move.state() >= proto::MoveView::STATE_ARMED) {
+      return proto::Event::PHASE_ARMED;
+    }
+    if (move.state() == proto::MoveView::STATE_COPYING) {
+      phase = proto::Event::PHASE_COPYING;
+    }
+  }
+  return phase;
+}
+
+void print_move(const proto::MoveView& move) {
+  std::string text = fmt::format(
+      "move {} of {}/{} from {} to {}: {}", move.id(), move.slice(), move.vswitch(), move.source(),
+      move.target(),
+      absl::AsciiStrToLower(absl::StripPrefix(MoveView_State_Name(move.state()), "STATE_")));
+  if (move.state() == proto::MoveView::STATE_COMMITTED) {
+    text +=
+        fmt::format(" in {:.2f} s, {} entries copied", move.finished_at_s() - move.started_at_s(),
+                    format_count(move.entries_copied()));
+  }
+  print_line(move.detail().empty() ? text : text + " (" + move.detail() + ")");
+}
+
+}  // namespace
+
+// Replaces the patterns in `name` with one match, and returns the vswitches that it names.
+absl::StatusOr<std::vector<proto::VSwitchView>> EventRunner::select_vswitches(VSwitchName& name,
+                                                                              Random& random) {
+  std::vector<VSwitchName> matches;
+  {
+    const absl::MutexLock lock(&mutex_);
+    for (const std::string& slice : present_slices_) {
+      for (const proto::VSwitchSpec& vswitch : specs_by_slice_[slice].vswitches()) {
+        if (matches_pattern(name.slice, slice) && matches_pattern(name.vswitch, vswitch.name())) {
+          matches.push_back({slice, name.vswitch.empty() ? "" : vswitch.name()});
+        }
+      }
+    }
+  }
+  if (matches.empty()) {
+    return absl::NotFoundError(fmt::format("no existing slice matches '{}'", name.slice));
+  }
+  name = matches[random() % matches.size()];
+  ZINNIA_ASSIGN_OR_RETURN(const proto::SliceView slice, lab_.fetch_value([&](ApiClient& api) {
+    return api.get_slice(name.slice);
+  }));
+  std::vector<proto::VSwitchView> vswitches;
+  std::ranges::copy_if(slice.vswitches(), std::back_inserter(vswitches), [&](const auto& vswitch) {
+    return matches_pattern(name.vswitch, vswitch.name());
+  });
+  return vswitches;
+}
+
+absl::StatusOr<proto::OperationRequest> EventRunner::make_move_request(Action& action) {
+  const proto::Event::Move& move = action.state.event.move();
+  VSwitchName name = parse_vswitch_name(move.of());
+  ZINNIA_ASSIGN_OR_RETURN(auto vswitches, select_vswitches(name, action.random));
+  proto::OperationRequest request;
+  request.set_copy_bytes_per_s(move.copy_bytes_per_s());
+  request.mutable_move()->set_slice(name.slice);
+  request.mutable_move()->set_vswitch(name.vswitch);
+  *request.mutable_move()->mutable_backups() = move.backups();
+
+  proto::Target target = move.to();
+  const bool is_literal =
+      !target.name().empty() && target.name().find_first_of("*?[") == std::string::npos;
+  if (target.role() == proto::Target::ROLE_UNSPECIFIED && is_literal) {
+    request.mutable_move()->set_to(target.name());
+  } else {
+    if (target.role() == proto::Target::ROLE_UNSPECIFIED) {
+      target.set_role(proto::Target::ROLE_NO_REPLICA);
+    }
+    if (!target.of().empty()) {
+      name = parse_vswitch_name(target.of());
+      ZINNIA_ASSIGN_OR_RETURN(vswitches, select_vswitches(name, action.random));
+    }
+    ZINNIA_ASSIGN_OR_RETURN(
+        const auto candidates,
+        find_candidates(lab_, target, vswitches, find_latest_move(name), action.random));
+    request.mutable_move()->set_to(candidates.front()->name);
+  }
+  request.set_idempotency_key(fmt::format("lab-{:016x}", action.random()));
+  return request;
+}
+
+absl::Status EventRunner::run_move(Action& action) {
+  const proto::Event& event = action.state.event;
+  ZINNIA_ASSIGN_OR_RETURN(const proto::OperationRequest request, make_move_request(action));
+  ApiClient& api = lab_.get_api(event.controller());
+  traffic::Window window{.begin = workload_.get_time()};
+  if (const std::optional<uint32_t> id = workload_.find_tenant_id(request.move().slice())) {
+    window.tenants = {*id};
+  }
+  const absl::StatusOr<proto::OperationView> view = api.start_operation(request);
+  if (!view.ok()) {
+    print_progress("move of {} to {}: refused ({})", request.move().slice(), request.move().to(),
+                   std::string(view.status().message()));
+    const absl::MutexLock lock(&mutex_);
+    ++results_.refused_count;
+    return absl::OkStatus();
+  }
+  for (uint32_t count = 0; count < event.move().resend_count(); ++count) {
+    if (const auto repeated = api.start_operation(request);
+        repeated.ok() && repeated->id() != view->id()) {
+      const absl::MutexLock lock(&mutex_);
+      results_.violations.push_back(fmt::format(
+          "a repeated request started operation {} besides {}", repeated->id(), view->id()));
+    }
+  }
+  Operation* operation = nullptr;
+  {
+    const absl::MutexLock lock(&mutex_);
+    operation = &action.state.operations.emplace_back(Operation{.record = {.window = window}});
+  }
+  return follow_operation(*operation, *view);
+}
+
+absl::Status EventRunner::follow_operation(Operation& operation,
+                                           const proto::OperationView& first_view) {
+  const auto record_view = [&](const proto::OperationView& view) {
+    const absl::MutexLock lock(&mutex_);
+    const auto& former_moves = operation.record.view.moves();
+    for (int index = 0; index < view.moves_size(); ++index) {
+      const proto::MoveView& move = view.moves(index);
+      if (index >= former_moves.size() || former_moves[index].state() != move.state()) {
+        print_move(move);
+        latest_moves_[move.slice() + "/"] = latest_moves_[move.slice() + "/" + move.vswitch()] =
+            move;
+      }
+    }
+    operation.record.view = view;
+    operation.record.window.end = workload_.get_time();
+    operation.phase = std::max(operation.phase, get_phase(view));
+  };
+  record_view(first_view);
+  const absl::Status status = lab_.wait_until(
+      [&]() -> absl::Status {
+        const auto view = lab_.get_api().get_operation(first_view.id());
+        if (view.ok()) {
+          record_view(*view);
+          return is_finished(*view) ? absl::OkStatus() : absl::UnavailableError("still running");
+        }
+        return view.status();
+      },
+      kOperationPollInterval);
+  // After a timeout the report counts the operation's moves as unfinished.
+  return absl::IsDeadlineExceeded(status) ? absl::OkStatus() : status;
+}
+
+absl::Status EventRunner::cancel_move(const Action& action) {
+  const proto::Event& event = action.state.event;
+  const bool cancels_trigger = action.trigger != nullptr && event.cancel().event().empty();
+  const EventState& moves =
+      find_event(event.cancel().event().empty() ? event.after() : event.cancel().event());
+  uint64_t id = 0;
+  {
+    const absl::MutexLock lock(&mutex_);
+    if (moves.operations.empty()) {
+      return absl::FailedPreconditionError("there is no move to cancel");
+    }
+    id = (cancels_trigger ? *action.trigger : moves.operations.back()).record.view.id();
+  }
+  // A cancellation may lose the race with the handoff, which is not an error.
+  const absl::Status status = lab_.get_api(event.controller()).cancel_operation(id).status();
+  print_progress("cancel of operation {}: {}", id,
+                 status.ok() ? "accepted" : std::string(status.message()));
+  return absl::OkStatus();
+}
+
+proto::MoveView EventRunner::find_latest_move(const VSwitchName& name) {
+  const absl::MutexLock lock(&mutex_);
+  return latest_moves_[name.slice + "/" + name.vswitch];
+}
+
+}  // namespace zinnia::lab

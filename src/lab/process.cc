@@ -1,0 +1,217 @@
+#include "lab/process.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+#include <absl/synchronization/mutex.h>
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <functional>
+#include <sstream>
+#include <thread>
+
+namespace zinnia::lab {
+namespace {
+
+constexpr size_t kChildStackSize = 256 * 1024;
+constexpr int kSignalExitCodeBase = 128;
+
+// PR_SET_PDEATHSIG fires when the parent thread ends, so all children descend from one thread that
+// lives as long as the process.
+class ParentThread {
+ public:
+  ParentThread() {
+    // Adopts the children of killed children, so that ~Process() can wait for a whole group.
+    prctl(PR_SET_CHILD_SUBREAPER, 1);
+    std::thread([this] { serve_tasks(); }).detach();
+  }
+
+  void run_task(const std::function<void()>& task) {
+    const absl::MutexLock caller_lock(&caller_mutex_);
+    const absl::MutexLock lock(&mutex_);
+    task_ = &task;
+    mutex_.Await(absl::Condition(this, &ParentThread::is_idle));
+  }
+
+ private:
+  bool is_idle() const { return task_ == nullptr; }
+  bool has_task() const { return task_ != nullptr; }
+
+  [[noreturn]] void serve_tasks() {
+    const absl::MutexLock lock(&mutex_);
+    while (true) {
+      mutex_.Await(absl::Condition(this, &ParentThread::has_task));
+      (*task_)();
+      task_ = nullptr;
+    }
+  }
+
+  absl::Mutex caller_mutex_;
+  absl::Mutex mutex_;
+  const std::function<void()>* task_ = nullptr;
+};
+
+struct ChildSetup {
+  const ProcessOptions& options;
+  std::vector<char*> arguments;
+  std::vector<char*> environment;
+  pid_t parent_pid;
+  // Written by the child, which shares the parent's memory until execve().
+  int error_number = 0;
+};
+
+cpu_set_t make_cpu_set(const std::vector<int>& cpus) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  for (const int cpu : cpus) {
+    CPU_SET(cpu, &set);
+  }
+  return set;
+}
+
+bool redirect_streams(const ProcessOptions& options) {
+  constexpr int kFlags = O_WRONLY | O_CREAT | O_APPEND;
+  const int input =
+      options.input_descriptor < 0 ? open("/dev/null", O_RDONLY) : options.input_descriptor;
+  const int output = open(options.output_path.c_str(), kFlags, 0644);
+  const int error =
+      options.error_path.empty() ? output : open(options.error_path.c_str(), kFlags, 0644);
+  return input >= 0 && output >= 0 && error >= 0 && dup2(input, STDIN_FILENO) >= 0 &&
+         dup2(output, STDOUT_FILENO) >= 0 && dup2(error, STDERR_FILENO) >= 0;
+}
+
+// Runs between clone() and execve(), so it makes system calls only.
+int execute_child(void* argument) {
+  ChildSetup& setup = *static_cast<ChildSetup*>(argument);
+  const ProcessOptions& options = setup.options;
+  const cpu_set_t cpus = make_cpu_set(options.cpus);
+  const bool bound_to_parent = !options.outlives_parent && setpgid(0, 0) == 0 &&
+                               prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 &&
+                               getppid() == setup.parent_pid;
+  if ((options.outlives_parent ? setsid() >= 0 : bound_to_parent) && redirect_streams(options) &&
+      (options.cpus.empty() || sched_setaffinity(0, sizeof(cpus), &cpus) == 0)) {
+    closefrom(STDERR_FILENO + 1);
+    execve(setup.arguments[0], setup.arguments.data(), setup.environment.data());
+  }
+  setup.error_number = errno;
+  _exit(EXIT_FAILURE);
+}
+
+std::vector<char*> make_pointers(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& text : strings) {
+    pointers.push_back(const_cast<char*>(text.c_str()));
+  }
+  return pointers;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Process>> Process::start_process(const ProcessOptions& options) {
+  ChildSetup setup{options, make_pointers(options.arguments), make_pointers(options.environment),
+                   getpid()};
+  setup.arguments.push_back(nullptr);
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    setup.environment.push_back(*entry);
+  }
+  setup.environment.push_back(nullptr);
+
+  static auto* const parent_thread = new ParentThread;
+  pid_t pid = -1;
+  parent_thread->run_task([&] {
+    // fork() would copy the generator's page tables and stall it in the middle of a run.
+    std::vector<char> stack(kChildStackSize);
+    pid =
+        clone(execute_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &setup);
+    if (pid < 0) {
+      setup.error_number = errno;
+    }
+  });
+  if (setup.error_number != 0) {
+    if (pid > 0) {
+      waitpid(pid, nullptr, 0);
+    }
+    return absl::ErrnoToStatus(setup.error_number,
+                               absl::StrCat("cannot start ", options.arguments[0]));
+  }
+  return std::unique_ptr<Process>(new Process(pid, options.outlives_parent));
+}
+
+Process::~Process() {
+  if (outlives_parent_) {
+    waitpid(pid_, nullptr, WNOHANG);
+    return;
+  }
+  kill_group();
+  while (TEMP_FAILURE_RETRY(waitpid(-pid_, nullptr, 0)) > 0) {
+  }
+}
+
+void Process::send_signal(int signal) { kill(pid_, signal); }
+
+void Process::pause_group() {
+  kill(-pid_, SIGSTOP);
+  read_exit_code(WSTOPPED);
+}
+
+void Process::resume_group() { kill(-pid_, SIGCONT); }
+
+void Process::kill_group() {
+  kill(-pid_, SIGKILL);
+  wait_for_exit();
+}
+
+std::optional<int> Process::poll_exit_code() { return read_exit_code(WNOHANG); }
+
+int Process::wait_for_exit() { return read_exit_code(0).value_or(EXIT_FAILURE); }
+
+std::optional<int> Process::read_exit_code(int flags) const {
+  siginfo_t info{};
+  if (TEMP_FAILURE_RETRY(waitid(P_PID, pid_, &info, WEXITED | WNOWAIT | flags)) != 0 ||
+      info.si_pid == 0 || info.si_code == CLD_STOPPED) {
+    return std::nullopt;
+  }
+  return info.si_code == CLD_EXITED ? info.si_status : kSignalExitCodeBase + info.si_status;
+}
+
+double read_cpu_seconds(pid_t pid) {
+  // proc(5): utime and stime are fields 14 and 15. The command name, field 2, may contain spaces.
+  constexpr size_t kUserTimeIndex = 12;
+  const std::string text = read_file_or_empty(absl::StrCat("/proc/", pid, "/stat"));
+  const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ');
+  double user_ticks = 0;
+  double system_ticks = 0;
+  if (fields.size() <= kUserTimeIndex + 1 ||
+      !absl::SimpleAtod(fields[kUserTimeIndex], &user_ticks) ||
+      !absl::SimpleAtod(fields[kUserTimeIndex + 1], &system_ticks)) {
+    return 0;
+  }
+  return (user_ticks + system_ticks) / static_cast<double>(sysconf(_SC_CLK_TCK));
+}
+
+std::vector<int> get_allowed_cpus() {
+  cpu_set_t set = make_cpu_set({});
+  sched_getaffinity(0, sizeof(set), &set);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &set)) {
+      cpus.push_back(cpu);
+    }
+  }
+  return cpus;
+}
+
+std::string read_file_or_empty(const std::filesystem::path& path) {
+  std::ostringstream contents;
+  contents << std::ifstream(path).rdbuf();
+  return contents.str();
+}
+
+}  // namespace zinnia::lab

@@ -1,0 +1,302 @@
+#include "lab/report.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "lab/console.h"
+#include "lab/wait.h"
+#include "traffic/delay_analysis.h"
+
+namespace zinnia::lab {
+namespace {
+
+using traffic::Window;
+
+double compute_median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
+
+double get_length_s(const Window& window) { return to_seconds(window.end - window.begin); }
+
+uint64_t get_drop_count(const TenantResult& tenant, const std::string& reason) {
+  const auto entry = tenant.statistics.drops().find(reason);
+  return entry == tenant.statistics.drops().end() ? 0 : entry->second;
+}
+
+// Whether the tenant's schedule was above its contracted rate in any second.
+bool exceeds_contract(const Observations& observations, const TenantResult& tenant) {
+  for (Time begin{}; begin < observations.measurement.end; begin += 1s) {
+    if (traffic::count_sent_packets(observations.workload.traffic,
+                                    {begin, begin + 1s, {tenant.id}}) >
+        tenant.limit_packets_per_s) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Each covers the packets sent within one steady-state maximum delay of a fault.
+std::vector<Window> make_fault_windows(const Observations& observations) {
+  const Duration max_delay = from_seconds(
+      traffic::summarize_delay(observations.workload.traffic, observations.windows.steady).max_us /
+      1e6);
+  std::vector<Window> windows;
+  for (const FaultRecord& fault : observations.events.faults) {
+    if (!fault.injection.tenants.empty()) {
+      windows.push_back({fault.injection.begin - max_delay, fault.injection.end + max_delay,
+                         fault.injection.tenants});
+    }
+  }
+  return windows;
+}
+
+void add_tenant_losses(const Observations& observations, const TenantResult& tenant,
+                       const std::vector<Window>& fault_windows, proto::Report& report) {
+  const traffic::Verdict verdict =
+      traffic::compute_verdict(observations.workload.traffic, tenant.id);
+  uint64_t lost = verdict.lost;
+  uint64_t lost_outside = traffic::count_lost_outside(verdict, fault_windows);
+  proto::Report::Packets& packets = *report.mutable_packets();
+  if (lost > 0 && lost == get_drop_count(tenant, "rate_limit") &&
+      exceeds_contract(observations, tenant)) {
+    packets.set_rate_limited(packets.rate_limited() + lost);
+    lost = lost_outside = 0;
+  }
+  // A killed switch takes its drop counters with it.
+  const bool has_fault = std::ranges::any_of(
+      fault_windows, [&](const Window& window) { return window.has_tenant(tenant.id); });
+  const uint64_t denied = verdict.denied_sent - verdict.denied_delivered;
+  const uint64_t counted = get_drop_count(tenant, "policy") + get_drop_count(tenant, "no_state") +
+                           get_drop_count(tenant, "malformed");
+  if (!has_fault && verdict.lost == 0 && verdict.state_lost == 0 && counted != denied) {
+    report.add_violations(fmt::format("slice {} had to deny {} packets, but counted {} such drops",
+                                      tenant.slice, denied, counted));
+  }
+  if (lost_outside > 0 || verdict.state_lost > 0) {
+    const std::map<std::string, uint64_t> drops(tenant.statistics.drops().begin(),
+                                                tenant.statistics.drops().end());
+    std::string counters;
+    for (const auto& [reason, count] : drops) {
+      counters += fmt::format(" {}={}", reason, count);
+    }
+    report.add_violations(fmt::format("slice {} lost {} packets and {} flows; drop counters:{}",
+                                      tenant.slice, lost_outside, verdict.state_lost,
+                                      counters.empty() ? " none" : counters));
+  }
+  packets.set_lost(packets.lost() + lost);
+  packets.set_lost_outside_fault_window(packets.lost_outside_fault_window() + lost_outside);
+
+  // A packet that was dropped before the meter is rightly missing from its counters.
+  proto::Report::Flows& flows = *report.mutable_flows();
+  flows.set_meter_checked(flows.meter_checked() + tenant.meters.checked);
+  flows.set_meter_mismatched(flows.meter_mismatched() + tenant.meters.overcounted +
+                             std::max<double>(0, static_cast<double>(tenant.meters.mismatched) -
+                                                     tenant.meters.overcounted - verdict.lost));
+}
+
+void add_traffic(const Observations& observations, proto::Report& report) {
+  const proto::TrafficResults& results = observations.workload.traffic;
+  const traffic::Verdict verdict = traffic::compute_verdict(results);
+  report.set_valid(verdict.is_valid());
+  report.set_invalid_reason(verdict.invalid_reason);
+
+  proto::Report::Packets& packets = *report.mutable_packets();
+  packets.set_sent(verdict.sent);
+  packets.set_delivered(verdict.delivered);
+  packets.set_duplicated(verdict.duplicated);
+  packets.set_reordered(verdict.reordered);
+  packets.set_corrupted(verdict.corrupted);
+  packets.set_cross_tenant(verdict.cross_tenant);
+  packets.set_denied_delivered(verdict.denied_delivered);
+  proto::Report::Flows& flows = *report.mutable_flows();
+  flows.set_probed(verdict.probed);
+  flows.set_state_lost(verdict.state_lost);
+  flows.set_mapping_changed(verdict.mapping_changed);
+
+  proto::Report::Load& load = *report.mutable_load();
+  load.set_live_flows(verdict.probed - verdict.state_lost);
+  const std::vector<Window> fault_windows = make_fault_windows(observations);
+  for (const TenantResult& tenant : observations.workload.tenants) {
+    add_tenant_losses(observations, tenant, fault_windows, report);
+    if (tenant.deleted) {
+      const traffic::Verdict deleted = traffic::compute_verdict(results, tenant.id);
+      load.set_live_flows(load.live_flows() - (deleted.probed - deleted.state_lost));
+    }
+  }
+  load.set_new_flows_per_s(
+      std::round(verdict.new_flows / get_length_s(observations.traffic_window)));
+  load.set_packets_per_s(std::round(traffic::count_sent_packets(results, observations.measurement) /
+                                    get_length_s(observations.measurement)));
+}
+
+void add_cluster(const Observations& observations, proto::Report::Load& load) {
+  std::set<std::string> sites;
+  for (const proto::SwitchView& view : observations.switches.switches()) {
+    if (view.connected()) {
+      sites.insert(view.site());
+      load.set_switch_processes(load.switch_processes() + 1);
+    }
+  }
+  load.set_sites(sites.size());
+  load.set_slices(observations.slices.slices_size());
+}
+
+void add_moves(const Observations& observations, proto::Report& report) {
+  const EventResults& events = observations.events;
+  if (events.operations.empty() && events.refused_count == 0 &&
+      observations.moves.moves().empty() && observations.config_change_count == 0) {
+    return;
+  }
+  proto::Report::Moves& moves = *report.mutable_moves();
+  moves.set_refused(events.refused_count);
+  moves.set_neighbor_config_changes(observations.config_change_count);
+  std::map<proto::MoveView::State, uint64_t> counts;
+  std::set<uint64_t> requested_ids;
+  std::vector<double> durations;
+  Window span{kNever, {}};
+  for (const OperationRecord& operation : events.operations) {
+    span = {std::min(span.begin, operation.window.begin), std::max(span.end, operation.window.end)};
+    for (const proto::MoveView& move : operation.view.moves()) {
+      requested_ids.insert(move.id());
+      ++counts[move.state()];
+      moves.set_unfinished(moves.unfinished() + (is_finished(move) ? 0 : 1));
+      moves.set_entries_copied(moves.entries_copied() + move.entries_copied());
+      if (move.state() == proto::MoveView::STATE_COMMITTED) {
+        durations.push_back(move.finished_at_s() - move.started_at_s());
+      }
+    }
+  }
+  for (const proto::MoveView& move : observations.moves.moves()) {
+    if (!requested_ids.contains(move.id())) {
+      moves.set_unrequested(moves.unrequested() + 1);
+      moves.set_unfinished(moves.unfinished() + (is_finished(move) ? 0 : 1));
+    }
+  }
+  moves.set_committed(counts[proto::MoveView::STATE_COMMITTED]);
+  moves.set_aborted(counts[proto::MoveView::STATE_ABORTED]);
+  moves.set_cancelled(counts[proto::MoveView::STATE_CANCELLED]);
+  if (!durations.empty()) {
+    moves.set_median_duration_s(compute_median(durations));
+  }
+  if (!events.operations.empty()) {
+    moves.set_wall_time_s(get_length_s(span));
+  }
+}
+
+void add_excess_delay(const Observations& observations, proto::Report& report) {
+  const proto::TrafficResults& results = observations.workload.traffic;
+  const auto moves = traffic::summarize_excess_delay(results, observations.windows.moves);
+  if (!moves.has_value()) {
+    return;
+  }
+  proto::Report::Excess& excess = *report.mutable_excess_us();
+  excess.set_move_max_median(moves->max_median_us);
+  excess.set_move_max(moves->max_us);
+  excess.set_moved_worst_second_p99(moves->worst_second_p99_us);
+  if (moves->bystander_worst_second_p99_us.has_value()) {
+    excess.set_bystander_worst_second_p99(*moves->bystander_worst_second_p99_us);
+  }
+  if (const auto controls =
+          traffic::summarize_excess_delay(results, observations.windows.controls)) {
+    excess.set_control_max_median(controls->max_median_us);
+    excess.set_control_max(controls->max_us);
+    excess.set_control_worst_second_p99(controls->worst_second_p99_us);
+    if (controls->bystander_worst_second_p99_us.has_value()) {
+      excess.set_control_bystander_worst_second_p99(*controls->bystander_worst_second_p99_us);
+    }
+  }
+}
+
+void add_steady_state(const Observations& observations, proto::Report& report) {
+  const proto::TrafficResults& results = observations.workload.traffic;
+  const traffic::DelaySummary delay =
+      traffic::summarize_delay(results, observations.windows.steady);
+  if (delay.packet_count == 0) {
+    return;
+  }
+  proto::Report::Steady& steady = *report.mutable_steady();
+  steady.set_one_way_p50_us(delay.p50_us);
+  steady.set_one_way_p99_us(delay.p99_us);
+  const CpuUsage& cpu = observations.cpu;
+  if (cpu.primary_seconds > 0) {
+    const double packet_count = traffic::count_sent_packets(results, cpu.window);
+    steady.set_packets_per_primary_core_s(std::round(packet_count / cpu.primary_seconds));
+    steady.set_packets_per_total_core_s(std::round(packet_count / cpu.total_seconds));
+  }
+  double entry_count = 0;
+  double state_bytes = 0;
+  for (const TenantResult& tenant : observations.workload.tenants) {
+    for (const auto& endpoint : tenant.statistics.endpoints()) {
+      entry_count += endpoint.statistics().entry_count();
+      state_bytes += endpoint.statistics().state_bytes();
+    }
+  }
+  if (entry_count > 0) {
+    steady.set_bytes_per_entry(state_bytes / entry_count);
+  }
+}
+
+void add_faults(const Observations& observations, proto::Report& report) {
+  std::vector<double> outages_ms;
+  for (const FaultRecord& fault : observations.events.faults) {
+    report.mutable_faults()->set_injected(report.faults().injected() + 1);
+    if (!fault.injection.tenants.empty()) {
+      const Window window{fault.injection.begin, fault.repair_time + kSettlingTime,
+                          fault.injection.tenants};
+      outages_ms.push_back(
+          1e3 * to_seconds(traffic::compute_outage(observations.workload.traffic, window)));
+    }
+  }
+  if (!outages_ms.empty()) {
+    report.mutable_faults()->set_outage_median_ms(compute_median(outages_ms));
+    report.mutable_faults()->set_outage_max_ms(std::ranges::max(outages_ms));
+  }
+}
+
+void add_violations(const Observations& observations, proto::Report& report) {
+  const std::initializer_list<std::pair<double, const char*>> counters = {
+      {report.packets().duplicated(), "duplicated packets"},
+      {report.packets().reordered(), "reordered packets"},
+      {report.packets().corrupted(), "corrupted packets"},
+      {report.packets().cross_tenant(), "packets delivered to another tenant"},
+      {report.packets().denied_delivered(), "packets delivered against the policy"},
+      {report.flows().mapping_changed(), "changed address translations"},
+      {report.flows().meter_mismatched(), "meter entries that differ from what was sent"},
+      {report.moves().unfinished(), "unfinished moves"},
+      {report.moves().neighbor_config_changes(), "configuration changes that nobody requested"}};
+  for (const auto& [count, description] : counters) {
+    if (count > 0) {
+      report.add_violations(fmt::format("{}: {}", description, format_count(count)));
+    }
+  }
+  for (const std::string& violation : observations.events.violations) {
+    report.add_violations(violation);
+  }
+}
+
+}  // namespace
+
+proto::Report build_report(const Observations& observations) {
+  proto::Report report;
+  report.set_version(kReportVersion);
+  report.set_valid(true);
+  add_cluster(observations, *report.mutable_load());
+  if (!observations.workload.tenants.empty()) {
+    add_traffic(observations, report);
+    add_excess_delay(observations, report);
+    add_steady_state(observations, report);
+  }
+  add_moves(observations, report);
+  add_faults(observations, report);
+  add_violations(observations, report);
+  return report;
+}
+
+bool has_passed(const proto::Report& report) {
+  return report.valid() && report.violations().empty();
+}
+
+}  // namespace zinnia::lab

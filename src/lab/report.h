@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "lab/event_runner.h"
+#include "lab/windows.h"
+#include "lab/workload.h"
+#include "zinnia/report.pb.h"
+
+namespace zinnia::lab {
+
+inline constexpr uint32_t kReportVersion = 1;
+
+// CPU time during a window without moves and faults.
+struct CpuUsage {
+  traffic::Window window;
+  // Of the switches that hosted a primary, and of all switches and gateways.
+  double primary_seconds = 0;
+  double total_seconds = 0;
+};
+
+// Everything that a run observed.
+struct Observations {
+  // From the start of the traffic, and from the end of the warm-up, until the traffic stopped.
+  traffic::Window traffic_window;
+  traffic::Window measurement;
+  Windows windows;
+  WorkloadResults workload;
+  EventResults events;
+  CpuUsage cpu;
+  uint64_t config_change_count = 0;
+  // The switches before the first event; the slices and moves after the last.
+  proto::SwitchList switches;
+  proto::SliceList slices;
+  proto::MoveList moves;
+};
+
+proto::Report build_report(const Observations& observations);
+
+// Whether the run was valid and broke no promise.
+bool has_passed(const proto::Report& report);
+
+// A summary for people, ending with the verdict.
+std::string format_report(const proto::Report& report);
+
+}  // namespace zinnia::lab

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+#include "lab/cluster.h"
+#include "lab/scenario.h"
+#include "zinnia/report.pb.h"
+
+namespace zinnia::lab {
+
+// Runs `scenario` on a new cluster and prints its progress. If the run cannot finish, the report is
+// not valid and says why.
+proto::Report run_scenario(const Scenario& scenario, const ClusterOptions& options, uint64_t seed);
+
+}  // namespace zinnia::lab

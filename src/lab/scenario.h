@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "lab/topology.h"
+#include "zinnia/scenario.pb.h"
+
+namespace zinnia::lab {
+
+// A validated scenario with its counts and patterns expanded.
+struct Scenario {
+  proto::Scenario file;
+  std::vector<NodeSpec> nodes;
+  // One per slice, with `links` and `paths` filled in. Sockets depend on the cluster and are not.
+  std::vector<proto::Tenant> tenants;
+  std::vector<int> traffic_cpus;
+  Duration timeout{};
+};
+
+// Errors have the form "FILE:LINE: PATH: CAUSE".
+absl::StatusOr<Scenario> parse_scenario(std::string_view text, const std::string& file_name);
+absl::StatusOr<Scenario> load_scenario(const std::string& path);
+
+// Unless `slice` has links, puts its vswitches in series between its two attachments.
+void add_default_links(proto::SliceSpec& slice);
+
+// SLICE[/VSWITCH].
+struct VSwitchName {
+  std::string slice;
+  std::string vswitch;
+};
+VSwitchName parse_vswitch_name(const std::string& text);
+
+// The fault that `event` injects, or null.
+const proto::Event::Fault* find_fault(const proto::Event& event);
+
+}  // namespace zinnia::lab

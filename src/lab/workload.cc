@@ -1,0 +1,218 @@
+#include "lab/workload.h"
+
+#include <algorithm>
+
+#include "lab/status_macros.h"
+#include "lab/wait.h"
+#include "spec/slice_defaults.h"
+
+namespace zinnia::lab {
+namespace {
+
+// A packet that takes longer counts as lost. It is long because test machines stall for seconds.
+constexpr Duration kDeliveryTimeout = 10s;
+
+bool is_deleted_by_event(const Scenario& scenario, const std::string& slice) {
+  return std::ranges::any_of(scenario.file.events(), [&](const proto::Event& event) {
+    return event.has_delete_() && matches_pattern(event.delete_().slice(), slice);
+  });
+}
+
+proto::TenantTraffic make_tenant_traffic(uint32_t id, const proto::Tenant& tenant,
+                                         const proto::SliceSpec& slice) {
+  const auto find_socket = [&](const std::string& name) {
+    return std::ranges::find(slice.attachments(), name, &proto::AttachmentSpec::name)
+        ->stream()
+        .listen();
+  };
+  proto::TenantTraffic traffic;
+  traffic.set_id(id);
+  *traffic.mutable_profile() = tenant.traffic();
+  *traffic.mutable_paths() = tenant.paths();
+  for (proto::TrafficPath& path : *traffic.mutable_paths()) {
+    path.set_client(find_socket(path.client()));
+    path.set_server(find_socket(path.server()));
+  }
+  return traffic;
+}
+
+void add_progress(traffic::Progress& total, const traffic::Progress& part) {
+  using traffic::Progress;
+  for (const auto counter :
+       {&Progress::initial_flows, &Progress::opened_flows, &Progress::sent, &Progress::delivered,
+        &Progress::duplicated, &Progress::reordered, &Progress::corrupted, &Progress::cross_tenant,
+        &Progress::probes_sent, &Progress::probes_delivered}) {
+    total.*counter += part.*counter;
+  }
+}
+
+}  // namespace
+
+Workload::Workload(Lab& lab, uint64_t seed)
+    : lab_(lab),
+      seed_(seed),
+      origin_(read_clock()),
+      failure_monitor_([this](const std::stop_token& stop) {
+        while (!stop.stop_requested()) {
+          if (!lab_.get_failure().ok()) {
+            for (const auto& group : get_groups()) {
+              group->engine->cancel_waits();
+            }
+          }
+          std::this_thread::sleep_for(50ms);
+        }
+      }) {}
+
+Time Workload::get_time() const { return read_clock() - origin_; }
+
+absl::Status Workload::open_flows() {
+  std::vector<const proto::Tenant*> permanent_tenants;
+  for (const proto::Tenant& tenant : lab_.get_scenario().tenants) {
+    if (!tenant.has_traffic() || tenant.deferred()) {
+      continue;
+    }
+    if (is_deleted_by_event(lab_.get_scenario(), tenant.slice().name())) {
+      ZINNIA_RETURN_IF_ERROR(open_group({&tenant}).status());
+    } else {
+      permanent_tenants.push_back(&tenant);
+    }
+  }
+  return permanent_tenants.empty() ? absl::OkStatus() : open_group(permanent_tenants).status();
+}
+
+void Workload::start_traffic() {
+  for (const auto& group : get_groups()) {
+    group->engine->start_traffic();
+  }
+}
+
+void Workload::stop_traffic() {
+  for (const auto& group : get_groups()) {
+    group->engine->stop_traffic();
+  }
+}
+
+absl::StatusOr<WorkloadResults> Workload::finish_traffic() {
+  stop_traffic();
+  for (const auto& group : get_groups()) {
+    ZINNIA_RETURN_IF_ERROR(finish_group(group, /*deleted=*/false));
+  }
+  const std::scoped_lock lock(mutex_);
+  return std::move(results_);
+}
+
+absl::Status Workload::add_tenant(const std::string& slice) {
+  for (const proto::Tenant& tenant : lab_.get_scenario().tenants) {
+    if (tenant.slice().name() == slice && tenant.has_traffic()) {
+      ZINNIA_ASSIGN_OR_RETURN(const auto group, open_group({&tenant}));
+      group->engine->start_traffic();
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Workload::remove_tenant(const std::string& slice) {
+  const std::optional<uint32_t> id = find_tenant_id(slice);
+  for (const auto& group : get_groups()) {
+    if (id.has_value() && group->tenants_by_id.contains(*id)) {
+      group->engine->stop_traffic();
+      return finish_group(group, /*deleted=*/true);
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::optional<uint32_t> Workload::find_tenant_id(const std::string& slice) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = ids_by_slice_.find(slice);
+  return entry == ids_by_slice_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+traffic::Progress Workload::get_progress() const {
+  const std::scoped_lock lock(mutex_);
+  traffic::Progress total = finished_progress_;
+  for (const auto& group : groups_) {
+    add_progress(total, group->engine->get_progress());
+  }
+  return total;
+}
+
+Duration Workload::take_max_delay() {
+  Duration max_delay{};
+  for (const auto& group : get_groups()) {
+    max_delay = std::max(max_delay, group->engine->take_max_delay());
+  }
+  return max_delay;
+}
+
+absl::StatusOr<std::shared_ptr<Workload::Group>> Workload::open_group(
+    const std::vector<const proto::Tenant*>& tenants) {
+  const auto group = std::make_shared<Group>();
+  std::vector<proto::TenantTraffic> traffic;
+  for (const proto::Tenant* tenant : tenants) {
+    const std::scoped_lock lock(mutex_);
+    const uint32_t id = ids_by_slice_[tenant->slice().name()] = ++last_tenant_id_;
+    group->tenants_by_id[id] = tenant;
+    traffic.push_back(make_tenant_traffic(id, *tenant, lab_.assign_sockets(tenant->slice())));
+  }
+  const Scenario& scenario = lab_.get_scenario();
+  ZINNIA_ASSIGN_OR_RETURN(
+      group->engine,
+      traffic::Engine::create(std::move(traffic),
+                              {.seed = seed_, .origin = origin_, .cpus = scenario.traffic_cpus}));
+  {
+    const std::scoped_lock lock(mutex_);
+    groups_.push_back(group);
+  }
+  absl::Status status = group->engine->wait_until_connected(scenario.timeout);
+  if (status.ok()) {
+    status = group->engine->warm_up(kDeliveryTimeout);
+  }
+  ZINNIA_RETURN_IF_ERROR(lab_.get_failure());
+  ZINNIA_RETURN_IF_ERROR(status);
+  return group;
+}
+
+absl::Status Workload::finish_group(const std::shared_ptr<Group>& group, bool deleted) {
+  group->engine->wait_until_drained(kDeliveryTimeout);
+  group->engine->probe_flows(kDeliveryTimeout);
+  ZINNIA_RETURN_IF_ERROR(lab_.get_failure());
+  std::vector<TenantResult> tenants;
+  for (const auto& [id, tenant] : group->tenants_by_id) {
+    ZINNIA_ASSIGN_OR_RETURN(tenants.emplace_back(), read_tenant_result(*group, id));
+    tenants.back().deleted = deleted;
+  }
+  const proto::TrafficResults traffic = group->engine->collect_results();
+
+  const std::scoped_lock lock(mutex_);
+  results_.traffic.MergeFrom(traffic);
+  for (TenantResult& tenant : tenants) {
+    ids_by_slice_.erase(tenant.slice);
+    results_.tenants.push_back(std::move(tenant));
+  }
+  add_progress(finished_progress_, group->engine->get_progress());
+  std::erase(groups_, group);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<TenantResult> Workload::read_tenant_result(const Group& group, uint32_t id) {
+  const proto::Tenant& tenant = *group.tenants_by_id.at(id);
+  proto::SliceSpec slice = tenant.slice();
+  apply_defaults(slice);
+  TenantResult result{
+      .id = id, .slice = slice.name(), .limit_packets_per_s = slice.limits().packets_per_s()};
+  ZINNIA_ASSIGN_OR_RETURN(result.statistics, lab_.fetch_value([&](ApiClient& api) {
+    return api.get_slice_statistics(slice.name());
+  }));
+  ZINNIA_ASSIGN_OR_RETURN(result.meters, check_meters(lab_, slice, *group.engine, id,
+                                                      tenant.traffic().persistent_flows() +
+                                                          tenant.traffic().idle_flows()));
+  return result;
+}
+
+std::vector<std::shared_ptr<Workload::Group>> Workload::get_groups() const {
+  const std::scoped_lock lock(mutex_);
+  return groups_;
+}
+
+}  // namespace zinnia::lab

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "lab/lab.h"
+#include "lab/meter_check.h"
+#include "traffic/engine.h"
+
+namespace zinnia::lab {
+
+// What the API showed of one tenant with traffic after its final probe.
+struct TenantResult {
+  uint32_t id = 0;
+  std::string slice;
+  // The contracted rate of each attachment.
+  uint64_t limit_packets_per_s = 0;
+  // The slice was deleted before the end of the run.
+  bool deleted = false;
+  MeterCheck meters;
+  proto::SliceStatistics statistics;
+};
+
+struct WorkloadResults {
+  proto::TrafficResults traffic;
+  std::vector<TenantResult> tenants;
+};
+
+// The traffic of a scenario's tenants. Thread-safe.
+class Workload {
+ public:
+  Workload(Lab& lab, uint64_t seed);
+
+  // The clock of all windows and results.
+  Time get_time() const;
+
+  // Connects to the slices that Lab::create_slices() made and opens their initial flows.
+  absl::Status open_flows();
+  void start_traffic();
+  void stop_traffic();
+  // Stops the traffic, probes every live flow and checks the meters.
+  absl::StatusOr<WorkloadResults> finish_traffic();
+
+  // Starts the traffic of a slice that an event has created, under a new tenant ID.
+  absl::Status add_tenant(const std::string& slice);
+  // Like finish_traffic(), for one slice that a `create` or `delete` event names.
+  absl::Status remove_tenant(const std::string& slice);
+  // Nullopt if `slice` has no traffic.
+  std::optional<uint32_t> find_tenant_id(const std::string& slice) const;
+
+  // Sums over all tenants, removed ones included.
+  traffic::Progress get_progress() const;
+  Duration take_max_delay();
+
+ private:
+  // An engine warms up and drains as a whole, so a tenant that comes or goes has its own.
+  struct Group {
+    std::map<uint32_t, const proto::Tenant*> tenants_by_id;
+    std::unique_ptr<traffic::Engine> engine;
+  };
+
+  absl::StatusOr<std::shared_ptr<Group>> open_group(
+      const std::vector<const proto::Tenant*>& tenants);
+  absl::Status finish_group(const std::shared_ptr<Group>& group, bool deleted);
+  absl::StatusOr<TenantResult> read_tenant_result(const Group& group, uint32_t id);
+  std::vector<std::shared_ptr<Group>> get_groups() const;
+
+  Lab& lab_;
+  const uint64_t seed_;
+  const Time origin_;
+  mutable std::mutex mutex_;
+  std::vector<std::shared_ptr<Group>> groups_;
+  std::map<std::string, uint32_t> ids_by_slice_;
+  uint32_t last_tenant_id_ = 0;
+  traffic::Progress finished_progress_;
+  WorkloadResults results_;
+  // Ends the engines' waits when the lab fails.
+  std::jthread failure_monitor_;
+};
+
+}  // namespace zinnia::lab
