@@ -1,0 +1,1 @@
+zinnia_add_test(lab unit zinnia_lab)

@@ -1,0 +1,123 @@
+#include "lab/report.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "config/json_message.h"
+
+namespace zinnia::lab {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+// A clean run of tenant 1: 1,000 packets, all scheduled at 0.5 s, and one committed move.
+class ReportTest : public ::testing::Test {
+ protected:
+  ReportTest() {
+    observations.traffic_window = observations.measurement = {0s, 2s};
+    observations.workload.tenants.push_back(
+        {.id = 1, .slice = "acme", .limit_packets_per_s = 5000});
+    sender.mutable_stream()->set_tenant(1);
+    sender.set_sent(1000);
+    sender.set_scheduled(1000);
+    sender.set_scheduled_sent(1000);
+    sender.add_run_lengths(1000);
+    sender.add_run_intervals(5000);
+    *receiver.mutable_stream() = sender.stream();
+    set_delivered_count(1000);
+    move.set_state(proto::MoveView::STATE_COMMITTED);
+  }
+
+  void set_delivered_count(uint64_t count) {
+    receiver.set_delivered(count);
+    receiver.set_sequence_end(count);
+  }
+  TenantResult& get_tenant() { return observations.workload.tenants[0]; }
+  bool has_run_passed() const { return has_passed(build_report(observations)); }
+
+  Observations observations;
+  proto::SenderRecord& sender = *observations.workload.traffic.add_senders();
+  proto::ReceiverRecord& receiver = *observations.workload.traffic.add_receivers();
+  proto::MoveView& move = *observations.events.operations.emplace_back().view.add_moves();
+};
+
+TEST_F(ReportTest, ACleanRunPassesWithNumbersInItsJson) {
+  const proto::Report report = build_report(observations);
+  EXPECT_THAT(format_report(report), HasSubstr("PASS: 1,000 packets"));
+  const std::string json = format_json_message(report);
+  EXPECT_THAT(json, HasSubstr(R"("sent":1000,"delivered":1000,"lost":0,)"));
+  EXPECT_THAT(json, HasSubstr(R"("packets_per_s":500)"));
+  EXPECT_THAT(json, Not(HasSubstr("faults")));
+}
+
+TEST_F(ReportTest, EachPacketViolationFails) {
+  using Record = proto::ReceiverRecord;
+  for (const auto set_counter :
+       {&Record::set_duplicated, &Record::set_reordered, &Record::set_corrupted,
+        &Record::set_cross_tenant, &Record::set_denied_delivered, &Record::set_mapping_changed}) {
+    (receiver.*set_counter)(1);
+    EXPECT_FALSE(has_run_passed()) << receiver.ShortDebugString();
+    (receiver.*set_counter)(0);
+  }
+}
+
+TEST_F(ReportTest, OnlyAFaultOfTheSameTenantAndTimeExcusesALoss) {
+  set_delivered_count(999);
+  EXPECT_FALSE(has_run_passed());
+  observations.events.faults = {{.injection = {490ms, 510ms, {2}}},
+                                {.injection = {490ms, 510ms, {}}},
+                                {.injection = {400ms, 410ms, {1}}}};
+  EXPECT_FALSE(has_run_passed());
+  observations.events.faults.push_back({.injection = {490ms, 510ms, {1}}});
+  EXPECT_TRUE(has_run_passed());
+  EXPECT_EQ(build_report(observations).packets().lost(), 1);
+}
+
+TEST_F(ReportTest, PolicingExcusesALossOnlyIfExactAndAboveTheContract) {
+  set_delivered_count(900);
+  (*get_tenant().statistics.mutable_drops())["rate_limit"] = 100;
+  EXPECT_FALSE(has_run_passed());
+  get_tenant().limit_packets_per_s = 900;
+  EXPECT_TRUE(has_run_passed());
+  set_delivered_count(899);
+  EXPECT_FALSE(has_run_passed());
+}
+
+TEST_F(ReportTest, DeniedPacketsMustBeCountedExactly) {
+  sender.set_denied_sent(5);
+  EXPECT_FALSE(has_run_passed());
+  (*get_tenant().statistics.mutable_drops())["policy"] = 5;
+  EXPECT_TRUE(has_run_passed());
+}
+
+TEST_F(ReportTest, AnUnansweredProbeFails) {
+  sender.set_probes_sent(1);
+  EXPECT_FALSE(has_run_passed());
+}
+
+TEST_F(ReportTest, AWrongMeterEntryFails) {
+  get_tenant().meters = {.checked = 10, .mismatched = 1};
+  EXPECT_FALSE(has_run_passed());
+}
+
+TEST_F(ReportTest, AnUnfinishedMoveFailsAndAnAbortedOneDoesNot) {
+  move.set_state(proto::MoveView::STATE_ARMED);
+  EXPECT_FALSE(has_run_passed());
+  move.set_state(proto::MoveView::STATE_ABORTED);
+  EXPECT_TRUE(has_run_passed());
+}
+
+TEST_F(ReportTest, AConfigurationChangeFails) {
+  observations.config_change_count = 1;
+  EXPECT_FALSE(has_run_passed());
+}
+
+TEST_F(ReportTest, AGeneratorThatDroppedPacketsInvalidatesTheRun) {
+  sender.set_dropped(1);
+  EXPECT_THAT(format_report(build_report(observations)), HasSubstr("INVALID: "));
+  EXPECT_FALSE(has_run_passed());
+}
+
+}  // namespace
+}  // namespace zinnia::lab

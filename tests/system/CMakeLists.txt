@@ -1,0 +1,2 @@
+find_package(Boost 1.81 REQUIRED)
+zinnia_add_test(system system zinnia_lab Boost::headers)

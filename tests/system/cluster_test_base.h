@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "config/json_message.h"
+#include "lab/lab.h"
+#include "lab/workload.h"
+#include "system/program_test_base.h"
+
+namespace zinnia::lab {
+
+inline constexpr uint64_t kFlowCount = 2000;
+
+// Values of `vswitches` for start_cluster(). Each has its primary on s1 and backups on s2 and s3.
+extern const std::string kFirewall;
+extern const std::string kFirewallWithMeter;
+// Three vswitches, `filter`, `count` and `recount`. The second has its primary on s2.
+extern const std::string kChain;
+
+// A cluster of switches s1 to s5, a switch `small` with room for 100 flows, gateways gw1 and gw2,
+// and the slice `acme` with kFlowCount open flows. Its failure timeout outlasts any test, so a
+// paused switch is not replaced.
+class ClusterTest : public ProgramTest {
+ protected:
+  void TearDown() override;
+
+  absl::Status start_cluster(const std::string& vswitches, const AddressRouter& route_address = {});
+  ProgramResult run_cli(std::vector<std::string> arguments);
+
+  // Runs the CLI with `-o json`, expects success and parses its output.
+  template <typename Message>
+  Message query_cli(std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), {"-o", "json"});
+    const ProgramResult result = run_cli(std::move(arguments));
+    EXPECT_EQ(result.exit_code, 0) << result.error;
+    Message message;
+    EXPECT_EQ(parse_json_message(result.output, message), absl::OkStatus()) << result.output;
+    return message;
+  }
+
+  proto::SliceView read_slice() {
+    return query_cli<proto::SliceView>({"describe", "slice", "acme"});
+  }
+  // Starts a move of `acme` without waiting for it, and returns the operation's ID.
+  absl::StatusOr<uint64_t> start_move(const std::string& target, uint64_t copy_bytes_per_s);
+  // Waits until the operation's first move is in `state`.
+  absl::Status wait_for_move_state(uint64_t operation_id, proto::MoveView::State state);
+  // Waits until `count` more packets have arrived.
+  absl::Status wait_for_deliveries(uint64_t count, Duration timeout = 120s);
+  // Waits until the slice's flow count has reached the controllers.
+  absl::Status wait_for_load_report();
+  // Ends the traffic and expects no violation, with each of `meter_count` meters exact.
+  void expect_clean_traffic(uint64_t meter_count);
+
+  std::unique_ptr<Lab> lab;
+  std::unique_ptr<Workload> workload;
+};
+
+}  // namespace zinnia::lab

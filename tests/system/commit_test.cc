@@ -1,0 +1,73 @@
+// A packet is released only after a backup holds the state change that it caused.
+#include "system/cluster_test_base.h"
+
+namespace zinnia::lab {
+namespace {
+
+class CommitTest : public ClusterTest {
+ protected:
+  // Waits until the primary has processed at least `count` packets in all.
+  absl::Status wait_for_processing(uint64_t count) {
+    return lab->wait_until([&]() -> absl::Status {
+      ZINNIA_ASSIGN_OR_RETURN(const proto::SliceStatistics statistics,
+                              lab->get_api().get_slice_statistics("acme"));
+      for (const auto& endpoint : statistics.endpoints()) {
+        if (endpoint.switch_name() == "s1" && endpoint.statistics().packets_in() >= count) {
+          return absl::OkStatus();
+        }
+      }
+      return absl::UnavailableError(statistics.ShortDebugString());
+    });
+  }
+
+  // Waits until every packet that was sent has arrived, and returns their count.
+  absl::StatusOr<uint64_t> wait_for_quiescence() {
+    traffic::Progress progress;
+    ZINNIA_RETURN_IF_ERROR(lab->wait_until([&] {
+      progress = workload->get_progress();
+      return progress.delivered == progress.sent ? absl::OkStatus()
+                                                 : absl::UnavailableError("packets are in flight");
+    }));
+    return progress.delivered;
+  }
+
+  void expect_no_release_without_backups(const std::string& vswitch, uint64_t meter_count) {
+    ASSERT_OK(start_cluster(vswitch));
+    const auto delivered_before = wait_for_quiescence();
+    ASSERT_OK(delivered_before);
+    lab->get_cluster().pause_node("s2");
+    lab->get_cluster().pause_node("s3");
+
+    workload->start_traffic();
+    ASSERT_OK(wait_for_processing(*delivered_before + 500));
+    ASSERT_OK(wait_for_processing(*delivered_before + 1000));
+    EXPECT_EQ(workload->get_progress().delivered, *delivered_before);
+
+    lab->get_cluster().resume_node("s2");
+    lab->get_cluster().resume_node("s3");
+    ASSERT_OK(wait_for_deliveries(2000));
+    expect_clean_traffic(meter_count);
+  }
+};
+
+TEST_F(CommitTest, NoPacketIsReleasedWhileAllBackupsArePaused) {
+  expect_no_release_without_backups(kFirewallWithMeter, 1);
+}
+
+TEST_F(CommitTest, PacketsThatChangeNoEntryAlsoWaitForABackup) {
+  expect_no_release_without_backups(kFirewall, 0);
+}
+
+TEST_F(CommitTest, EitherBackupAloneCommits) {
+  ASSERT_OK(start_cluster(kFirewallWithMeter));
+  workload->start_traffic();
+  for (const char* backup : {"s2", "s3"}) {
+    lab->get_cluster().pause_node(backup);
+    ASSERT_OK(wait_for_deliveries(1000));
+    lab->get_cluster().resume_node(backup);
+  }
+  expect_clean_traffic(1);
+}
+
+}  // namespace
+}  // namespace zinnia::lab
