@@ -10,9 +10,11 @@
 #include <fstream>
 #include <iostream>
 
+#include "config/yaml_message.h"
 #include "lab/lab.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
+#include "zinnia/cli.pb.h"
 
 namespace zinnia::lab {
 namespace {
@@ -28,7 +30,7 @@ absl::StatusOr<fs::path> create_config_directory() {
   if (!has_config_home && home == nullptr) {
     return absl::FailedPreconditionError("neither XDG_CONFIG_HOME nor HOME is set");
   }
-  const fs::path directory =
+  fs::path directory =
       (has_config_home ? fs::path(config_home) : fs::path(home) / ".config") / "zinnia";
   std::error_code error;
   fs::create_directories(directory, error);
@@ -128,10 +130,11 @@ absl::Status serve_lab(const fs::path& program, const std::string& scenario_path
   ZINNIA_RETURN_IF_ERROR(lab->create_slices());
 
   const fs::path config_path = config_directory / "lab.yaml";
-  if (!(std::ofstream(config_path)
-        << fmt::format("version: 1\nendpoints: [\"{}\"]\n",
-                       fmt::join(lab->get_cluster().get_api_endpoints(), "\", \""))
-        << std::flush)) {
+  proto::CliConfig config;
+  for (const std::string& endpoint : lab->get_cluster().get_api_endpoints()) {
+    config.add_endpoints(endpoint);
+  }
+  if (!(std::ofstream(config_path) << format_yaml_message(config) << std::flush)) {
     return absl::ErrnoToStatus(errno, "cannot write " + config_path.string());
   }
   print_summary(*lab, log_directory);

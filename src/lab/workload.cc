@@ -147,7 +147,7 @@ Duration Workload::take_max_delay() {
 
 absl::StatusOr<std::shared_ptr<Workload::Group>> Workload::open_group(
     const std::vector<const proto::Tenant*>& tenants) {
-  const auto group = std::make_shared<Group>();
+  auto group = std::make_shared<Group>();
   std::vector<proto::TenantTraffic> traffic;
   for (const proto::Tenant* tenant : tenants) {
     const std::scoped_lock lock(mutex_);

@@ -18,6 +18,7 @@ class ReportTest : public ::testing::Test {
     observations.traffic_window = observations.measurement = {0s, 2s};
     observations.workload.tenants.push_back(
         {.id = 1, .slice = "acme", .limit_packets_per_s = 5000});
+    observations.workload.traffic.set_version(1);
     sender.mutable_stream()->set_tenant(1);
     sender.set_sent(1000);
     sender.set_scheduled(1000);

@@ -1,5 +1,6 @@
 #include "lab/scenario.h"
 
+#include <absl/strings/str_cat.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -86,7 +87,7 @@ TEST(ScenarioTest, ErrorsNameTheLineAndTheCause) {
       {"{kill: {target: {role: primary}}}", "a slice name is required"},
       {"{pause: {target: {name: s9}}}", "no process matches"}};
   for (const auto& [event, cause] : cases) {
-    const std::string error = get_parse_error(kBaseScenario + ("events:\n  - " + event));
+    const std::string error = get_parse_error(absl::StrCat(kBaseScenario, "events:\n  - ", event));
     EXPECT_THAT(error, HasSubstr("test.yaml:18: events[0]"));
     EXPECT_THAT(error, HasSubstr(cause));
   }

@@ -12,9 +12,9 @@
 
 namespace zinnia::lab {
 
-inline const absl::Status& get_status(const absl::Status& status) { return status; }
+inline absl::Status get_status(const absl::Status& status) { return status; }
 template <typename T>
-const absl::Status& get_status(const absl::StatusOr<T>& result) {
+absl::Status get_status(const absl::StatusOr<T>& result) {
   return result.status();
 }
 
