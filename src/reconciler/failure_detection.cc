@@ -26,7 +26,7 @@ std::string find_primary_failure(const VSwitchStep& vswitch, const proto::Replic
     // If the primary suspects the witness too, both are running and the witness may be the isolated
     // one. A suspicion that the last seal refuted counts again only if the primary goes silent.
     if (since != kNever && state.get_suspected_since(primary, witness) == kNever &&
-        (since > vswitch.timers.last_sealed_at ||
+        (since > vswitch.timers.recovered_at ||
          vswitch.step.has_elapsed(state.get_unreachable_since(primary), kMemberFailureTimeout))) {
       return fmt::format("switch {} suspects primary {}", witness.switch_name(),
                          primary.switch_name());
@@ -34,7 +34,7 @@ std::string find_primary_failure(const VSwitchStep& vswitch, const proto::Replic
   }
   const auto can_answer = [&](const proto::Member* backup) { return state.is_reachable(*backup); };
   if (is_primary_isolated(vswitch, set) && std::ranges::all_of(list_backups(set), can_answer) &&
-      vswitch.step.has_elapsed(vswitch.timers.last_sealed_at, kMemberAnswerTimeout)) {
+      vswitch.step.has_elapsed(vswitch.timers.recovered_at, kMemberAnswerTimeout)) {
     return fmt::format("primary {} reaches none of its backups", primary.switch_name());
   }
   return "";

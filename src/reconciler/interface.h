@@ -64,11 +64,9 @@ struct DeleteSliceRequest {
 struct CancelRequest {
   uint64_t id = 0;
 };
-// Succeeds once the views include every write that was committed before the request.
-struct SynchronizeRequest {};
 
-using ApiRequest = std::variant<ApplySliceRequest, DeleteSliceRequest, proto::OperationRequest,
-                                CancelRequest, SynchronizeRequest>;
+using ApiRequest =
+    std::variant<ApplySliceRequest, DeleteSliceRequest, proto::OperationRequest, CancelRequest>;
 
 struct ApiResponse {
   RequestId request_id = 0;

@@ -44,7 +44,7 @@ class Reconciler {
 
   ReconcilerOutput poll(Time now);
 
-  // Views of the cache. A SynchronizeRequest beforehand makes them linearizable.
+  // Views of the cache, which may be behind the store.
   // get_cluster_status() leaves `quorum` and `controllers` to the caller.
   proto::ClusterStatus get_cluster_status() const;
   proto::SwitchList list_switches() const;

@@ -16,10 +16,12 @@ VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitch
   const std::array<uint64_t, 3> identity{static_cast<uint64_t>(placement.phase()),
                                          record.last_epoch(),
                                          record.move_ids().empty() ? 0 : record.move_ids(0)};
+  const Epoch epoch = placement.current().epoch();
+  if (std::exchange(timers.current_epoch, epoch) != epoch &&
+      placement.origin() == proto::Placement::ORIGIN_RECOVERY) {
+    timers.recovered_at = step.now;
+  }
   if (identity != timers.phase_identity) {
-    if (timers.phase_identity[0] == proto::Placement::PHASE_SEALING) {
-      timers.last_sealed_at = step.now;
-    }
     timers.phase_identity = identity;
     timers.phase_started_at = step.now;
     timers.progress_seen_at = step.now;

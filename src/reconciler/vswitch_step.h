@@ -15,8 +15,9 @@ struct VSwitchTimers {
   Time quorum_seen_at = kNever;
   Time progress_seen_at = kNever;
   uint64_t copied_entry_count = 0;
-  // Suspicions older than the last seal have been acted on.
-  Time last_sealed_at = Time::min();
+  Epoch current_epoch = 0;
+  // Suspicions older than the last recovery have been acted on.
+  Time recovered_at = Time::min();
   // When each switch last failed as a learner.
   std::map<std::string, Time> failed_learners;
 };

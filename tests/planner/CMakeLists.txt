@@ -1,0 +1,1 @@
+zinnia_add_test(planner unit zinnia_planner)

@@ -1,0 +1,61 @@
+#include "planner/placement.h"
+
+#include <gmock/gmock.h>
+
+namespace zinnia {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class PlacementTest : public ::testing::Test {
+ protected:
+  std::vector<std::string> plan_names(const PlacementRequest& request) {
+    return plan_placement(request, candidates).value();
+  }
+  std::string get_error(const PlacementRequest& request) {
+    return plan_placement(request, candidates).status().ToString();
+  }
+
+  std::vector<Candidate> candidates{{"a1", "east", "a"}, {"a2", "east", "a"}, {"b", "east", "b"},
+                                    {"c", "east", "c"},  {"d", "west", "d"},  {"e", "west", "e"}};
+};
+
+TEST_F(PlacementTest, UsesDistinctMachinesOfThePrimarySite) {
+  EXPECT_THAT(plan_names({}), ElementsAre("a1", "b", "c"));
+  EXPECT_THAT(get_error({.primary = "a1", .required_backups = {"a2"}}), HasSubstr("machine a"));
+}
+
+TEST_F(PlacementTest, LeavesTheSiteOnlyIfItLacksMachinesOrDiversityIsRequested) {
+  EXPECT_THAT(plan_names({.site = "west"}), ElementsAre("d", "e", "a1"));
+  EXPECT_THAT(plan_names({.site_diversity = true}), ElementsAre("a1", "d", "e"));
+  candidates.resize(4);
+  EXPECT_THAT(get_error({.site_diversity = true}), HasSubstr("outside site east"));
+}
+
+TEST_F(PlacementTest, PrefersHoldersOfAReplicaAndThenLowLoad) {
+  candidates[0].replica_count = 1;
+  EXPECT_THAT(plan_names({.primary = "b", .backup_count = 1}), ElementsAre("b", "a2"));
+  candidates[3].replica_count = 9;
+  candidates[3].holds_replica = true;
+  EXPECT_THAT(plan_names({.primary = "b", .backup_count = 1}), ElementsAre("b", "c"));
+}
+
+TEST_F(PlacementTest, ChargesStateToEveryReplicaAndPacketsToThePrimary) {
+  candidates[2].capacity = {.flows = 100};
+  candidates[2].usage = {.flows = 50};
+  candidates[3].capacity = {.packets_per_s = 10};
+  EXPECT_THAT(plan_names({.demand = {50, 11}}), ElementsAre("a1", "c", "b"));
+  EXPECT_THAT(plan_names({.demand = {51, 11}}), ElementsAre("a1", "c", "d"));
+  EXPECT_THAT(get_error({.demand = {51, 11}, .primary = "c"}), HasSubstr("11 packets/s"));
+}
+
+TEST_F(PlacementTest, AcceptsOneBackupButNotNone) {
+  candidates.resize(3);
+  EXPECT_THAT(plan_names({}), ElementsAre("a1", "b"));
+  candidates.resize(2);
+  EXPECT_THAT(get_error({}), HasSubstr("outside machine a"));
+}
+
+}  // namespace
+}  // namespace zinnia

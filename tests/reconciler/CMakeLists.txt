@@ -1,0 +1,1 @@
+zinnia_add_test(reconciler unit zinnia_reconciler)

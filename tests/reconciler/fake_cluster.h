@@ -1,0 +1,127 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <memory>
+#include <random>
+#include <set>
+
+#include "reconciler/reconciler.h"
+#include "zinnia/store.pb.h"
+
+namespace zinnia::testing {
+
+// A store with etcd's compare-and-swap and watch semantics.
+class FakeStore {
+ public:
+  bool commit_transaction(const StateTransaction& transaction);
+  std::vector<StateEvent> read_snapshot() const;
+
+  int64_t revision = 1;
+  std::map<std::string, StateEvent> entries;
+  std::vector<StateEvent> log;
+};
+
+// Reacts to updates as a switch does, without any packets or log records.
+struct FakeSwitch {
+  proto::Hello hello;
+  // A switch that is not running keeps its connections, and neither reads nor writes.
+  bool is_running = true;
+  bool finishes_copies = true;
+  bool appends_handoff = true;
+  bool receives_handoff = true;
+  bool confirms_abort = true;
+  bool applies_forwarding = true;
+  std::set<std::string> suspects;
+  // Entries reported for each replica.
+  uint64_t flow_count = 0;
+
+  std::map<uint64_t, proto::Placement> placements;
+  std::map<uint64_t, proto::VSwitchConfig> configs;
+  std::map<uint64_t, proto::VSwitchStatus> statuses;
+  std::map<uint64_t, proto::AttachmentUpdate> attachments;
+  std::map<uint64_t, proto::ForwardingEntry> forwarding;
+  std::vector<proto::ControllerMessage> inbox;
+  size_t message_count = 0;
+  std::string refusal;
+
+  // By replica index.
+  std::map<size_t, ConnectionId> connections;
+  // The last report on each connection.
+  std::map<ConnectionId, proto::SwitchMessage> reports;
+};
+
+struct FakeReplica {
+  std::unique_ptr<Reconciler> core;
+  bool is_running = true;
+  bool reaches_store = true;
+  bool receives_watch = true;
+  // The number of coming record writes that commit but whose outcome is reported as unknown.
+  int lost_result_count = 0;
+  size_t watch_index = 0;
+  // Successful transactions, without barriers.
+  size_t commit_count = 0;
+  std::vector<StateTransaction> transactions;
+};
+
+// Three reconcilers, a store and switches on a virtual clock. A message takes one tick of 1 ms.
+class FakeCluster : public ::testing::Test {
+ public:
+  // Starts gateways gw1 and gw2, and switches s1 to s5 on their own machines in site "east".
+  FakeCluster();
+
+  FakeSwitch& start_switch(const std::string& name, const std::string& site = "east",
+                           uint64_t flow_capacity = 0);
+  void disconnect_switch(const std::string& name);
+  void connect_switch(const std::string& name);
+  // Stops the switch without closing its connections, and makes all others suspect it.
+  void lose_switch(const std::string& name);
+  void resume_switch(const std::string& name);
+  void start_replica(size_t index);
+  void set_replicas_running(bool is_running);
+
+  void run_for(Duration duration);
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout = 20s);
+  ApiResponse send_request(ApiRequest request, size_t replica_index = 0);
+
+  // A chain of vswitches v0, v1, ... between gw1 and gw2, with primary s1 and backups s2 and s3.
+  static proto::SliceSpec make_spec(int vswitch_count = 1, const std::string& name = "acme");
+  void create_slice(const proto::SliceSpec& spec = make_spec());
+  static proto::OperationRequest make_move(const std::string& target,
+                                           const std::string& vswitch = "");
+  uint64_t start_operation(const proto::OperationRequest& request, size_t replica_index = 0);
+  proto::OperationView wait_for_operation(uint64_t id);
+  [[nodiscard]] bool wait_for_phase(proto::Placement::Phase phase, int vswitch_index = 0);
+  [[nodiscard]] bool wait_for_health(proto::Health health);
+
+  // These read slice "acme" from the store, and its view from the first running replica.
+  proto::SliceRecord read_slice() const;
+  proto::Placement read_placement(int vswitch_index = 0) const;
+  // The switch names of the current set, primary first.
+  std::vector<std::string> read_members(int vswitch_index = 0) const;
+  proto::VSwitchStatus& get_status(const std::string& switch_name);
+  Reconciler& get_core();
+  size_t count_commits() const;
+
+  Time now{};
+  FakeStore store;
+  std::vector<FakeReplica> replicas{3};
+  std::map<std::string, FakeSwitch> switches;
+
+ private:
+  void run_tick();
+  void run_replica(size_t index);
+  void run_switch(FakeSwitch& fake);
+  void apply_message(FakeSwitch& fake, const proto::ControllerMessage& message) const;
+  void follow_placement(FakeSwitch& fake, const proto::Placement& placement);
+  void append_handoff(FakeSwitch& source, const proto::Placement& placement);
+  proto::SwitchMessage build_report(const FakeSwitch& fake) const;
+
+  std::mt19937_64 random_{1};
+  uint64_t last_id_ = 0;
+  std::map<ConnectionId, std::string> switch_names_;
+  std::map<RequestId, ApiResponse> responses_;
+};
+
+}  // namespace zinnia::testing

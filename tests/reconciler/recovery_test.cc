@@ -1,0 +1,234 @@
+#include "reconciler/fake_cluster.h"
+
+namespace zinnia::testing {
+namespace {
+
+using proto::OperationView;
+using proto::Placement;
+using ::testing::_;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class RecoveryTest : public FakeCluster {
+ protected:
+  RecoveryTest() { create_slice(); }
+
+  [[nodiscard]] bool wait_for_recovery() {
+    return run_until([&] { return read_placement().origin() == Placement::ORIGIN_RECOVERY; });
+  }
+  void expect_sealed_for_long() {
+    run_for(10s);
+    EXPECT_EQ(read_placement().phase(), Placement::PHASE_SEALING);
+    EXPECT_EQ(get_core().get_slice("acme")->health(), proto::HEALTH_UNAVAILABLE);
+  }
+  void remove_spares() {
+    disconnect_switch("s4");
+    disconnect_switch("s5");
+  }
+  void cut_path(const std::string& first, const std::string& second) {
+    switches[first].suspects.insert(second);
+    switches[second].suspects.insert(first);
+  }
+  // Arms a move from s1, s2, s3 to w1, w2, w3, and stops before the handoff.
+  uint64_t arm_remote_move() {
+    for (const char* name : {"w1", "w2", "w3"}) {
+      start_switch(name, "west");
+    }
+    run_for(10ms);
+    switches["s1"].appends_handoff = false;
+    const uint64_t id = start_operation(make_move("w1"));
+    EXPECT_TRUE(wait_for_phase(Placement::PHASE_ARMED));
+    run_for(10ms);
+    return id;
+  }
+};
+
+TEST_F(RecoveryTest, PromotesTheLongestLogInTwoTransactionsAndRestoresBackups) {
+  get_status("s3").set_log_position(500);
+  const size_t commits_before = count_commits();
+  const Time start = now;
+  lose_switch("s1");
+  ASSERT_TRUE(wait_for_recovery());
+  // Virtual time: four messages of 1 ms, and the wait for the primary's answer.
+  EXPECT_LE(now - start, 8ms);
+  EXPECT_EQ(count_commits() - commits_before, 2U);
+  EXPECT_THAT(read_members(), ElementsAre("s3", "s2"));
+  EXPECT_EQ(read_placement().base_position(), 500U);
+  EXPECT_EQ(read_placement().retiring(0).switch_name(), "s1");
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  resume_switch("s1");
+  run_for(1s);
+  EXPECT_THAT(read_members(), ElementsAre("s3", "s2", "s4"));
+  EXPECT_EQ(read_placement().generation(), 1U);
+  EXPECT_TRUE(switches["s1"].statuses.empty());
+}
+
+TEST_F(RecoveryTest, OneBackupOfTwoIsNoQuorum) {
+  lose_switch("s1");
+  lose_switch("s2");
+  expect_sealed_for_long();
+  EXPECT_THAT(get_core().get_slice("acme")->vswitches(0).detail(), HasSubstr("machine-s2"));
+  resume_switch("s2");
+  EXPECT_TRUE(wait_for_recovery());
+}
+
+TEST_F(RecoveryTest, LogsBelowTheBasePositionAreNoBase) {
+  wait_for_operation(start_operation(make_move("s4")));
+  get_status("s2").set_log_position(read_placement().base_position() - 1);
+  get_status("s3").set_log_position(read_placement().base_position() - 1);
+  lose_switch("s4");
+  expect_sealed_for_long();
+}
+
+TEST_F(RecoveryTest, ArmedMoveNeedsAQuorumOfThePendingSet) {
+  arm_remote_move();
+  for (const char* name : {"s1", "w1", "w2"}) {
+    lose_switch(name);
+  }
+  expect_sealed_for_long();
+  resume_switch("w2");
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_EQ(read_members()[0], "s2");
+}
+
+TEST_F(RecoveryTest, SourceWithoutAHandoffReplacesThePendingQuorum) {
+  const uint64_t id = arm_remote_move();
+  switches["s1"].confirms_abort = false;
+  for (const char* name : {"w1", "w2", "w3"}) {
+    lose_switch(name);
+  }
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_FAILED);
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
+}
+
+TEST_F(RecoveryTest, StalledHandoffCommitsThroughRecovery) {
+  const uint64_t id = arm_remote_move();
+  lose_switch("w3");
+  switches["s1"].appends_handoff = true;
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(read_members(), ElementsAre("w1", "w2", _));
+}
+
+TEST_F(RecoveryTest, MoveRestartsAfterLosingItsSource) {
+  switches["s4"].finishes_copies = false;
+  const uint64_t id = start_operation(make_move("s4"));
+  ASSERT_TRUE(wait_for_phase(Placement::PHASE_COPYING));
+  lose_switch("s1");
+  ASSERT_TRUE(wait_for_recovery());
+  switches["s4"].finishes_copies = true;
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(read_members(), ElementsAre("s4", "s3", "s2"));
+}
+
+TEST_F(RecoveryTest, OneWaySuspicionCausesOneSealAndKeepsThePrimary) {
+  switches["gw1"].suspects.insert("s1");
+  ASSERT_TRUE(wait_for_recovery());
+  const uint64_t version = read_placement().version();
+  run_for(10s);
+  EXPECT_EQ(read_placement().version(), version);
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
+  // The same suspicion counts again once the primary is silent.
+  switches["s1"].is_running = false;
+  EXPECT_TRUE(run_until([&] { return read_members()[0] == "s2"; }));
+}
+
+TEST_F(RecoveryTest, IsolatedBackupIsReplacedWithoutASeal) {
+  cut_path("s1", "s2");
+  run_for(3s);
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s3", "s4"));
+  EXPECT_EQ(read_placement().current().epoch(), 2U);
+}
+
+TEST_F(RecoveryTest, IsolatedPrimaryIsReplacedAlthoughItAnswers) {
+  get_status("s1").set_log_position(900);
+  for (const char* name : {"s2", "s3", "gw1"}) {
+    cut_path("s1", name);
+  }
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_THAT(read_members(), ElementsAre("s2", "s3"));
+}
+
+TEST_F(RecoveryTest, PrimaryCutOffFromBackupsOnlyIsReplacedIfNoSpareExists) {
+  remove_spares();
+  cut_path("s1", "s2");
+  cut_path("s1", "s3");
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_THAT(read_members(), ElementsAre("s2", "s3"));
+}
+
+TEST_F(RecoveryTest, PausedBackupsAreKeptIfNoSpareExists) {
+  remove_spares();
+  const uint64_t version = read_placement().version();
+  lose_switch("s2");
+  lose_switch("s3");
+  run_for(40s);
+  EXPECT_EQ(get_core().get_slice("acme")->health(), proto::HEALTH_UNAVAILABLE);
+  resume_switch("s2");
+  resume_switch("s3");
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_EQ(read_placement().version(), version);
+}
+
+TEST_F(RecoveryTest, LaggingBackupRejoinsAsALearner) {
+  remove_spares();
+  const uint64_t replica_id = get_status("s2").replica_id();
+  get_status("s1").add_lagging_replica_ids(replica_id);
+  run_for(1s);
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s3", "s2"));
+  EXPECT_NE(get_status("s2").replica_id(), replica_id);
+}
+
+TEST_F(RecoveryTest, AllBackupsLaggingRejoinThroughRecovery) {
+  remove_spares();
+  get_status("s1").add_lagging_replica_ids(get_status("s2").replica_id());
+  get_status("s1").add_lagging_replica_ids(get_status("s3").replica_id());
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
+}
+
+TEST_F(RecoveryTest, RestartedPrimaryReturnsAsABackup) {
+  remove_spares();
+  start_switch("s1");
+  run_for(1s);
+  EXPECT_THAT(read_members(), ElementsAre("s2", "s3", "s1"));
+  EXPECT_EQ(read_placement().generation(), 1U);
+}
+
+TEST_F(RecoveryTest, StateIsDeclaredLostOnlyWhenEveryMissingReplicaHasRestarted) {
+  lose_switch("s2");
+  start_switch("s1");
+  expect_sealed_for_long();
+  start_switch("s2");
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_EQ(read_members()[0], "s3");
+  EXPECT_EQ(read_placement().generation(), 2U);
+  EXPECT_THAT(get_core().get_cluster_status().DebugString(), HasSubstr("lost state"));
+}
+
+TEST_F(RecoveryTest, RestartOfAllReplicasRecreatesTheVSwitch) {
+  for (const char* name : {"s1", "s2", "s3"}) {
+    start_switch(name);
+  }
+  run_for(1s);
+  EXPECT_EQ(read_placement().generation(), 2U);
+  EXPECT_EQ(switches["gw1"].forwarding[read_placement().vswitch_id()].generation(), 2U);
+  EXPECT_EQ(get_core().get_slice("acme")->health(), proto::HEALTH_PROTECTED);
+}
+
+TEST_F(RecoveryTest, ReconnectionOfAllSwitchesChangesNothing) {
+  const size_t commits_before = count_commits();
+  for (const auto& [name, fake] : switches) {
+    disconnect_switch(name);
+  }
+  run_for(40s);
+  for (const auto& [name, fake] : switches) {
+    connect_switch(name);
+    run_for(300ms);
+  }
+  EXPECT_EQ(get_core().get_slice("acme")->health(), proto::HEALTH_PROTECTED);
+  EXPECT_EQ(count_commits(), commits_before);
+}
+
+}  // namespace
+}  // namespace zinnia::testing
