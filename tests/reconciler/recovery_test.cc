@@ -14,7 +14,11 @@ class RecoveryTest : public FakeCluster {
   RecoveryTest() { create_slice(); }
 
   [[nodiscard]] bool wait_for_recovery() {
-    return run_until([&] { return read_placement().origin() == Placement::ORIGIN_RECOVERY; });
+    return run_until([&] {
+      const Placement placement = read_placement();
+      return placement.origin() == Placement::ORIGIN_RECOVERY &&
+             get_core().get_slice("acme")->vswitches(0).epoch() == placement.current().epoch();
+    });
   }
   void expect_sealed_for_long() {
     run_for(10s);
@@ -49,7 +53,7 @@ TEST_F(RecoveryTest, PromotesTheLongestLogInTwoTransactionsAndRestoresBackups) {
   const Time start = now;
   lose_switch("s1");
   ASSERT_TRUE(wait_for_recovery());
-  // Virtual time: four messages of 1 ms, and the wait for the primary's answer.
+  // Virtual time: five messages of 1 ms, and 3 ms of waiting for the primary's answer.
   EXPECT_LE(now - start, 8ms);
   EXPECT_EQ(count_commits() - commits_before, 2U);
   EXPECT_THAT(read_members(), ElementsAre("s3", "s2"));
