@@ -14,9 +14,9 @@ void ReadBarrier::handle_progress(kv::Generation generation, kv::Revision revisi
   finish_reached_requests();
 }
 
-void ReadBarrier::synchronize_cache(Duration timeout, Callback callback) {
+void ReadBarrier::synchronize_cache(Duration timeout, const Callback& callback) {
   const uint64_t id = ++last_request_id_;
-  Request& request = requests_.try_emplace(id, loop_, std::move(callback)).first->second;
+  Request& request = requests_.try_emplace(id, loop_, callback).first->second;
   request.timeout_timer.start(timeout, [this, id, timeout] {
     requests_.extract(id).mapped().callback(absl::UnavailableError(
         fmt::format("no quorum: this controller reached no majority of the store within {} ms",

@@ -23,7 +23,7 @@ class ReadBarrier {
 
   // Runs `callback` once the cache holds every write that was committed before this call, or with
   // UNAVAILABLE after `timeout`.
-  void synchronize_cache(Duration timeout, Callback callback);
+  void synchronize_cache(Duration timeout, const Callback& callback);
 
  private:
   struct Request {
