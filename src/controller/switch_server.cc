@@ -110,13 +110,35 @@ void SwitchServer::handle_message(ConnectionId id, Bytes bytes) {
 void SwitchServer::handle_report(ConnectionId id, Session& session,
                                  const proto::SwitchMessage& report) {
   if (report.has_hello()) {
-    session.process = {report.hello().name(), report.hello().incarnation()};
+    const proto::Hello& hello = report.hello();
+    // Registering the newcomer would declare every replica of the running process lost.
+    if (const std::optional<Address> address = find_name_conflict(hello)) {
+      refuse_connection(
+          id, fmt::format("switch {} is already running at {}; stop it or use another --name",
+                          hello.name(), format_address(*address)));
+      return;
+    }
+    session.process = {hello.name(), hello.incarnation()};
+    session.tunnel_address = {hello.address()};
     connections_by_process_[*session.process] = id;
     spdlog::info("switch {} connected from {}", format_name(session.process),
                  session.connection->get_peer_name());
   }
   drop_ledger_.record_message(*session.process, report);
   handlers_.on_report(id, report);
+}
+
+// A process with the same tunnel address is a successor, whose predecessor's connection may stay
+// open for some seconds after a power failure.
+std::optional<Address> SwitchServer::find_name_conflict(const proto::Hello& hello) const {
+  for (auto other = connections_by_process_.lower_bound({hello.name(), ""});
+       other != connections_by_process_.end() && other->first.name == hello.name(); ++other) {
+    const Address address = sessions_.at(other->second).tunnel_address;
+    if (address.value != hello.address()) {
+      return address;
+    }
+  }
+  return std::nullopt;
 }
 
 void SwitchServer::handle_reply(Session& session, proto::QueryReply reply) {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/address.h"
 #include "controller/drop_ledger.h"
 #include "reconciler/interface.h"
 #include "transport/connection.h"
@@ -59,6 +60,7 @@ class SwitchServer {
     std::unique_ptr<Connection> connection;
     // Absent until the Hello.
     std::optional<SwitchProcess> process;
+    Address tunnel_address;
     uint64_t last_message_tick = 0;
     bool is_blocked = false;
     // By query ID, which is the order of sending.
@@ -68,6 +70,8 @@ class SwitchServer {
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_message(ConnectionId id, Bytes bytes);
   void handle_report(ConnectionId id, Session& session, const proto::SwitchMessage& report);
+  // Returns the tunnel address of another connected process with the name in `hello`.
+  std::optional<Address> find_name_conflict(const proto::Hello& hello) const;
   void handle_reply(Session& session, proto::QueryReply reply);
   void set_blocked(ConnectionId id, bool is_blocked);
   void refuse_connection(ConnectionId id, const std::string& reason);
