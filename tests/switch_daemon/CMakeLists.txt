@@ -1,0 +1,2 @@
+zinnia_add_test(switch_daemon system zinnia_lab zinnia_switch)
+add_dependencies(switch_daemon_test zinnia-switch)
