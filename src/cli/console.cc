@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/escape.h"
 #include "base/time.h"
@@ -100,8 +101,11 @@ void Console::show_progress(std::string_view phase, std::string_view line) {
 
 absl::Status Console::flush_output() {
   clear_progress();
-  return output_.flush() ? absl::OkStatus()
-                         : absl::InternalError("cannot write to standard output");
+  // A reader that stops early, as in `zinnia flows acme | head`, is not an error.
+  if (output_.flush() || errno == EPIPE) {
+    return absl::OkStatus();
+  }
+  return absl::InternalError("cannot write to standard output");
 }
 
 void Console::clear_progress() {
