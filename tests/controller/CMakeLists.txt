@@ -1,0 +1,2 @@
+zinnia_add_test(controller system zinnia_controller zinnia_api_client zinnia_lab)
+add_dependencies(controller_test zinnia-controller)
