@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/scalar_text.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
 
@@ -15,7 +16,7 @@ constexpr Duration kMonitorInterval = 50ms;
 bool is_controller(const NodeSpec& node) { return node.kind == NodeSpec::Kind::kController; }
 
 std::string describe_health(const proto::SliceView& slice) {
-  std::string text = absl::StrCat("slice ", slice.name(), " is ", Health_Name(slice.health()));
+  std::string text = absl::StrCat("slice ", slice.name(), " is ", format_enum(slice.health()));
   for (const proto::VSwitchView& vswitch : slice.vswitches()) {
     if (!vswitch.detail().empty()) {
       absl::StrAppend(&text, "; ", vswitch.name(), ": ", vswitch.detail());

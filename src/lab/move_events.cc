@@ -1,9 +1,7 @@
 // The `move` and `cancel` events of EventRunner.
-#include <absl/strings/ascii.h>
-#include <absl/strings/strip.h>
-
 #include <algorithm>
 
+#include "config/scalar_text.h"
 #include "lab/console.h"
 #include "lab/event_runner.h"
 #include "lab/status_macros.h"
@@ -35,7 +33,7 @@ void print_move(const proto::MoveView& move) {
   std::string text = fmt::format(
       "move {} of {}/{} from {} to {}: {}", move.id(), move.slice(), move.vswitch(), move.source(),
       move.target(),
-      absl::AsciiStrToLower(absl::StripPrefix(MoveView_State_Name(move.state()), "STATE_")));
+      format_enum(move.state()));
   if (move.state() == proto::MoveView::STATE_COMMITTED) {
     text +=
         fmt::format(" in {:.2f} s, {} entries copied", move.finished_at_s() - move.started_at_s(),

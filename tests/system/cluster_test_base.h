@@ -41,7 +41,7 @@ class ClusterTest : public ProgramTest {
   }
 
   proto::SliceView read_slice() {
-    return query_cli<proto::SliceView>({"describe", "slice", "acme"});
+    return query_cli<proto::SliceView>({"get", "slice", "acme"});
   }
   // Starts a move of `acme` without waiting for it, and returns the operation's ID.
   absl::StatusOr<uint64_t> start_move(const std::string& target, uint64_t copy_bytes_per_s);

@@ -75,7 +75,7 @@ TEST_F(SliceTest, TheCliShowsSwitchesAndFlows) {
   ASSERT_OK(start_cluster(kFirewall));
   EXPECT_EQ(query_cli<proto::ClusterStatus>({"status"}).connected_switch_count(), 8);
   EXPECT_EQ(query_cli<proto::SwitchList>({"get", "switches"}).switches_size(), 8);
-  EXPECT_THAT(query_cli<proto::SwitchView>({"describe", "switch", "s1"}).primaries(),
+  EXPECT_THAT(query_cli<proto::SwitchView>({"get", "switch", "s1"}).primaries(),
               ::testing::ElementsAre("acme/edge"));
   EXPECT_EQ(query_cli<proto::FlowList>({"flows", "acme", "--limit", "10000"}).flows_size(),
             kFlowCount);
