@@ -44,7 +44,8 @@ struct Verdict {
   uint64_t reordered = 0;
   uint64_t corrupted = 0;
   uint64_t cross_tenant = 0;
-  // Frame bytes of `sent` and `probed` together: what a meter must have counted.
+  // Frame bytes of `sent` and `probed` together. A meter also counts, under other tuples, the
+  // denied packets that reach it before the firewall.
   uint64_t flow_bytes = 0;
   uint64_t denied_sent = 0;
   uint64_t denied_delivered = 0;

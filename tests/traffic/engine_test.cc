@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <set>
 #include <thread>
 
 #include "traffic/delay_analysis.h"
@@ -199,6 +200,21 @@ TEST_F(EngineTest, OneWayTcpFlowStaysWithinItsWindow) {
                  sizes {bytes: 9001})",
               make_firewall());
   EXPECT_EQ(list_violations(run_engine(8000)), Violations{});
+}
+
+TEST_F(EngineTest, KeepalivesReachEveryFlowExceptIdleOnes) {
+  std::set<uint32_t> flows;
+  start_relay(R"(persistent_flows: 40 idle_flows: 10 new_flows_per_s: 0.001
+                 short_flow_lifetime_s: 20000 keepalive_s: 0.05 protocols {udp: 1})",
+              [&](Arrival& arrival) {
+                if (arrival.packet.tag.kind == PacketKind::kData) {
+                  flows.insert(arrival.packet.tag.flow);
+                }
+                return false;
+              });
+  EXPECT_EQ(list_violations(run_engine(60)), Violations{});
+  EXPECT_EQ(flows.size(), 40 + 20);
+  EXPECT_EQ(flows.lower_bound(40), flows.find(50));
 }
 
 TEST_F(EngineTest, CatchesLostPacketAndReportsItsSendTime) {
