@@ -121,15 +121,16 @@ void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) 
 proto::VSwitchView build_vswitch_view(const ClusterState& state,
                                       const proto::VSwitchRecord& vswitch) {
   const Placement& placement = vswitch.placement();
-  const proto::Member& primary = get_primary(placement.current());
+  const proto::ReplicaSet& set = state.get_serving_set(placement);
+  const proto::Member& primary = get_primary(set);
   proto::VSwitchView view;
   view.set_name(state.store.get_config(vswitch).name());
   view.set_id(placement.vswitch_id());
   view.set_primary(primary.switch_name());
-  for (const proto::Member* backup : list_backups(placement.current())) {
+  for (const proto::Member* backup : list_backups(set)) {
     view.add_backups(backup->switch_name());
   }
-  view.set_epoch(placement.current().epoch());
+  view.set_epoch(set.epoch());
   view.set_config_version(state.get_replica_status(placement, primary).config_version());
   Diagnosis diagnosis = diagnose_vswitch(state, vswitch);
   view.set_health(diagnosis.health);

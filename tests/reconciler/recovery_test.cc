@@ -188,6 +188,8 @@ TEST_F(RecoveryTest, AllBackupsLaggingRejoinThroughRecovery) {
   get_status("s1").add_lagging_replica_ids(get_status("s3").replica_id());
   ASSERT_TRUE(wait_for_recovery());
   EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_THAT(get_core().get_slice("acme")->vswitches(0).backups(), ElementsAre("s2", "s3"));
+  run_for(10ms);
   EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
 }
 
