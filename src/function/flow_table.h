@@ -20,8 +20,12 @@ class FlowTable {
   template <size_t kAddressSize>
   class Lookup {
    public:
-    Lookup(FlowTable& flows, const FlowKey<kAddressSize>& key, uint32_t hash, Tick now)
-        : flows_(flows), key_(key), hash_(hash), entry_(get_table().find_entry(key, hash, now)) {}
+    Lookup(FlowTable& flows, const FlowKey<kAddressSize>& key, uint32_t hash, Tick now,
+           const Probe& probe)
+        : flows_(flows),
+          key_(key),
+          hash_(hash),
+          entry_(get_table().find_entry(key, hash, now, probe)) {}
 
     bool has_entry() const { return static_cast<bool>(entry_); }
     const Value& get_value() const { return entry_->value; }
@@ -63,7 +67,7 @@ class FlowTable {
   template <typename Visitor>
   void visit_flows(PacketBatch& batch, bool for_write, Visitor visit) {
     for (std::span<Packet> rest = batch.get_packets(); !rest.empty();) {
-      const std::span<Packet> packets = rest.first(std::min(rest.size(), kPrefetchCount));
+      const std::span<Packet> packets = rest.first(std::min(rest.size(), kMaxProbeCount));
       rest = rest.subspan(packets.size());
       if (visit_family<4>(batch, packets, for_write, visit) < packets.size()) {
         visit_family<16>(batch, packets, for_write, visit);
@@ -77,8 +81,6 @@ class FlowTable {
   }
 
  private:
-  static constexpr size_t kPrefetchCount = 128;
-
   template <size_t kAddressSize>
   auto& get_table() {
     if constexpr (kAddressSize == 4) {
@@ -94,9 +96,9 @@ class FlowTable {
                       Visitor& visit) {
     constexpr auto kFamily = kAddressSize == 4 ? NetworkProtocol::kIpv4 : NetworkProtocol::kIpv6;
     auto& table = get_table<kAddressSize>();
-    std::array<Packet*, kPrefetchCount> members;
-    std::array<FlowKey<kAddressSize>, kPrefetchCount> keys;
-    std::array<uint32_t, kPrefetchCount> hashes;
+    std::array<Packet*, kMaxProbeCount> members;
+    std::array<FlowKey<kAddressSize>, kMaxProbeCount> keys;
+    std::array<uint32_t, kMaxProbeCount> hashes;
     size_t count = 0;
     for (Packet& packet : packets) {
       if (packet.view.get_network_protocol() == kFamily) {
@@ -106,10 +108,11 @@ class FlowTable {
         ++count;
       }
     }
-    table.prefetch_entries(std::span(hashes).first(count), for_write);
+    std::array<Probe, kMaxProbeCount> probes;
+    table.probe_entries(std::span(hashes).first(count), for_write, probes.data());
     const Tick now = get_tick(batch.get_clock());
     for (size_t index = 0; index < count; ++index) {
-      Lookup<kAddressSize> lookup(*this, keys[index], hashes[index], now);
+      Lookup<kAddressSize> lookup(*this, keys[index], hashes[index], now, probes[index]);
       visit(*members[index], lookup);
     }
     return count;

@@ -77,11 +77,10 @@ void FunctionChain::finish_step(size_t step, int reversal_count) {
   if (std::exchange(batch_.has_removed_packets_, false)) {
     std::erase_if(packets, [](const Packet& packet) { return packet.is_removed; });
   }
-  if (!batch_.forward_packets_.empty()) {
-    packets.insert(packets.end(), batch_.forward_packets_.begin(), batch_.forward_packets_.end());
-    batch_.forward_packets_.clear();
-    std::ranges::stable_sort(packets, {}, &Packet::order);
+  for (const Packet& packet : batch_.forward_packets_) {
+    packets.insert(std::ranges::upper_bound(packets, packet.order, {}, &Packet::order), packet);
   }
+  batch_.forward_packets_.clear();
   if (!batch_.reverse_packets_.empty()) {
     reversed_batches_.push_back({std::exchange(batch_.reverse_packets_, {}),
                                  get_opposite_side(batch_.side_), functions_.size() - step,

@@ -6,8 +6,10 @@
 namespace zinnia {
 
 void PacketBatch::originate_packet(ByteVector frame, Side side, const Packet* cause) {
+  // Reversed packets form a new batch, in the order of the calls.
+  const bool follows_cause = cause != nullptr && side == side_;
   append_frame(originated_frames_.emplace_back(std::move(frame)),
-               cause != nullptr ? cause->order : std::numeric_limits<uint16_t>::max(),
+               follows_cause ? cause->order : std::numeric_limits<uint16_t>::max(),
                side == side_ ? forward_packets_ : reverse_packets_);
 }
 

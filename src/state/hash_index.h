@@ -3,11 +3,14 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <span>
 
 #include "state/paged_array.h"
 #include "state/slot.h"
 
 namespace zinnia {
+
+inline constexpr size_t kMaxProbeCount = 128;
 
 // A multimap from 32-bit hashes to slots, by linear hashing: it grows by splitting one cache-line
 // bucket at a time, and a split reads no table entry. See journal/state-tables.md.
@@ -44,6 +47,9 @@ class HashIndex {
       __builtin_prefetch(&get_bucket(hash));
     }
   }
+
+  // Stores in `slots` the first slot that has each hash, or kNoSlot. At most kMaxProbeCount hashes.
+  void find_first_slots(std::span<const uint32_t> hashes, Slot* slots) const;
 
   size_t get_memory_bytes() const {
     return buckets_.get_memory_bytes() + overflow_.get_memory_bytes();

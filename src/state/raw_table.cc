@@ -47,19 +47,22 @@ RawTable::RawTable(PageAllocator& allocator, KeyHasher hasher, TableId id, size_
       entry_size_(entry_size),
       storage_(std::make_unique<TableStorage>(allocator, entry_size)) {}
 
-void RawTable::prefetch_entries(std::span<const uint32_t> hashes, bool for_write) const {
-  const TableStorage& storage = *storage_;
-  for (const uint32_t hash : hashes) {
-    storage.index.prefetch_bucket(hash);
-  }
-  for (const uint32_t hash : hashes) {
-    const Slot slot = storage.index.find_slot(hash, [](Slot) { return true; });
+void RawTable::probe_entries(std::span<const uint32_t> hashes, bool for_write,
+                             Probe* probes) const {
+  const SlotArray& slots = storage_->slots;
+  std::array<Slot, kMaxProbeCount> first_slots;
+  storage_->index.find_first_slots(hashes, first_slots.data());
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const Slot slot = first_slots[index];
+    const uint8_t* entry = nullptr;
     if (slot != kNoSlot) {
-      prefetch_entry(storage.slots.get_entry(slot), entry_size_);
+      entry = slots.get_entry(slot);
+      prefetch_entry(entry, entry_size_);
       if (for_write) {
-        __builtin_prefetch(&storage.slots.get_group(slot));
+        __builtin_prefetch(&slots.get_group(slot));
       }
     }
+    probes[index] = {entry, slot, erase_count_};
   }
 }
 
@@ -75,6 +78,7 @@ Slot RawTable::insert_slot(uint32_t hash) {
 void RawTable::erase_slot(Slot slot, uint32_t hash) {
   storage_->index.erase_slot(hash, slot);
   storage_->slots.release_slot(slot);
+  ++erase_count_;
   mark_dirty(slot);
 }
 

@@ -25,6 +25,15 @@ struct TableStorage {
   HashIndex index;
 };
 
+// The first entry that had a given hash at the start of a batch, which is nearly always the one
+// that a lookup needs.
+struct Probe {
+  const uint8_t* entry;
+  // kNoSlot if there was no entry.
+  Slot slot;
+  uint32_t erase_count;
+};
+
 // A replicated table of untyped entries. An entry begins with its key, whose size is a multiple of
 // 8, ends with its deadline, and has between kMinEntrySize and kPageSize - 1 bytes.
 class RawTable {
@@ -41,8 +50,10 @@ class RawTable {
     return load<Tick>(entry + entry_size_ - sizeof(Tick));
   }
 
-  // Starts loading the buckets and the probable entries of `hashes` into the cache.
-  void prefetch_entries(std::span<const uint32_t> hashes, bool for_write) const;
+  // Fills `probes` for at most kMaxProbeCount `hashes`, and starts loading their entries.
+  void probe_entries(std::span<const uint32_t> hashes, bool for_write, Probe* probes) const;
+  // False if an entry was erased since `probe` was made.
+  bool is_probe_current(const Probe& probe) const { return probe.erase_count == erase_count_; }
 
   // The primary's writes. Each adds its slot to the next change set.
   // Returns a slot for the caller to fill and pass to mark_written(), or kNoSlot if none is left.
@@ -129,6 +140,7 @@ class RawTable {
   uint32_t entry_size_;
   std::unique_ptr<TableStorage> storage_;
   std::vector<Slot> dirty_slots_;
+  uint32_t erase_count_ = 0;
 
   // A lower bound on all deadlines. During a sweep it covers only the part already swept.
   Tick earliest_deadline_ = kNoDeadline;

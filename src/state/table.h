@@ -45,9 +45,20 @@ class Table {
     return table_.get_hasher().compute_hash(view_object(key).data(), sizeof(Key));
   }
 
-  // Overlaps the cache misses of a batch's lookups. Set `for_write` if most entries will change.
-  void prefetch_entries(std::span<const uint32_t> hashes, bool for_write) const {
-    table_.prefetch_entries(hashes, for_write);
+  // Overlaps the cache misses of at most kMaxProbeCount lookups, and stores a probe for each that
+  // is valid until the batch ends. Set `for_write` if most entries will change.
+  void probe_entries(std::span<const uint32_t> hashes, bool for_write, Probe* probes) const {
+    table_.probe_entries(hashes, for_write, probes);
+  }
+
+  // Like the overload below, and skips the index if `probe` found the entry.
+  Reference find_entry(const Key& key, uint32_t hash, Tick now, const Probe& probe) {
+    const auto* entry = reinterpret_cast<const Entry*>(probe.entry);
+    if (entry != nullptr && table_.is_probe_current(probe) && has_key(*entry, key) &&
+        entry->deadline > now) {
+      return {entry, probe.slot};
+    }
+    return find_entry(key, hash, now);
   }
 
   // An expired entry is erased and reported as absent.
@@ -55,7 +66,7 @@ class Table {
     const Entry* entry = nullptr;
     const Slot slot = table_.get_storage().index.find_slot(hash, [&](Slot candidate) {
       entry = get_entry(candidate);
-      return std::memcmp(&entry->key, &key, sizeof(Key)) == 0;
+      return has_key(*entry, key);
     });
     if (slot == kNoSlot) {
       return {};
@@ -91,6 +102,10 @@ class Table {
   }
 
  private:
+  static bool has_key(const Entry& entry, const Key& key) {
+    return std::memcmp(&entry.key, &key, sizeof(Key)) == 0;
+  }
+
   Entry* get_entry(Slot slot) const {
     return reinterpret_cast<Entry*>(table_.get_storage().slots.get_entry(slot));
   }

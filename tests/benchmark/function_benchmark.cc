@@ -196,16 +196,17 @@ void measure_lookups(benchmark::State& state) {
   uint64_t counter = 0;
   std::array<Key, 128> keys;
   std::array<uint32_t, keys.size()> hashes;
+  std::array<Probe, keys.size()> probes{};
   while (state.KeepRunningBatch(keys.size())) {
     for (size_t index = 0; index < keys.size(); ++index) {
       keys[index] = {pick_flow(counter, entry_count), 0};
       hashes[index] = table.compute_hash(keys[index]);
     }
     if (state.range(1) != 0) {
-      table.prefetch_entries(hashes, false);
+      table.probe_entries(hashes, false, probes.data());
     }
     for (size_t index = 0; index < keys.size(); ++index) {
-      if (!table.find_entry(keys[index], hashes[index], 0)) {
+      if (!table.find_entry(keys[index], hashes[index], 0, probes[index])) {
         state.SkipWithError("an entry is missing");
       }
     }

@@ -289,6 +289,20 @@ TEST(StateStoreTest, ExpiredEntryIsAbsentAtLookup) {
   EXPECT_EQ(replica.get_value(1, 100), std::nullopt);
 }
 
+TEST(StateStoreTest, ProbeSeesInsertionsAndDeletionsOfItsBatch) {
+  SmallReplica replica;
+  replica.put_value(1, 5);
+  replica.put_value(2, 6);
+  const std::array hashes = {replica.table.compute_hash(1), replica.table.compute_hash(3)};
+  std::array<Probe, 2> probes{};
+  replica.table.probe_entries(hashes, false, probes.data());
+  EXPECT_TRUE(replica.table.find_entry(1, hashes[0], 0, probes[0]));
+  replica.put_value(3, 7);
+  EXPECT_TRUE(replica.table.find_entry(3, hashes[1], 0, probes[1]));
+  replica.erase_key(1);
+  EXPECT_FALSE(replica.table.find_entry(1, hashes[0], 0, probes[0]));
+}
+
 TEST(StateStoreTest, SweepsDeleteExactlyTheExpiredEntriesAcrossPromotions) {
   std::array<SmallReplica, 2> replicas;
   std::map<uint64_t, Tick> deadlines;
