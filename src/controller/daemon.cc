@@ -41,7 +41,7 @@ absl::StatusOr<Settings> parse_flags(const ControllerFlags& flags) {
     const std::vector<std::string> endpoints = absl::StrSplit(flags.store_endpoints, ',');
     for (const std::string& endpoint : endpoints) {
       settings.store.endpoints.push_back(
-          take_value("--store-endpoints", kv::parse_host_port(endpoint)));
+          take_value("--store-endpoints", parse_host_port(endpoint)));
     }
     return status.ok() ? absl::StatusOr<Settings>(settings) : status;
   }
@@ -52,17 +52,17 @@ absl::StatusOr<Settings> parse_flags(const ControllerFlags& flags) {
   supervisor = {.name = flags.name,
                 .data_directory = flags.data_directory,
                 .cluster = take_value("--cluster", kv::parse_cluster(flags.cluster)),
-                .client_listen = take_value("--store-client-listen",
-                                            kv::parse_host_port(flags.store_client_listen)),
+                .client_listen =
+                    take_value("--store-client-listen", parse_host_port(flags.store_client_listen)),
                 .force_rebuild_token = flags.store_force_rebuild,
                 .restore_file = flags.store_restore};
   if (!flags.store_peer_listen.empty()) {
     supervisor.peer_listen =
-        take_value("--store-peer-listen", kv::parse_host_port(flags.store_peer_listen));
+        take_value("--store-peer-listen", parse_host_port(flags.store_peer_listen));
   }
   if (!flags.store_supervisor_listen.empty()) {
     supervisor.supervisor_listen =
-        take_value("--store-supervisor-listen", kv::parse_host_port(flags.store_supervisor_listen));
+        take_value("--store-supervisor-listen", parse_host_port(flags.store_supervisor_listen));
   }
   settings.store.endpoints = {supervisor.client_listen};
   return status.ok() ? absl::StatusOr<Settings>(settings) : status;

@@ -7,7 +7,7 @@
 #include <functional>
 #include <memory>
 
-#include "store/host_port.h"
+#include "transport/host_port.h"
 
 // All connections of the store client and the supervisors are set up here.
 namespace zinnia::kv {

@@ -69,7 +69,7 @@ absl::StatusOr<std::filesystem::path> find_etcd_program() {
   const std::vector<std::string> directories =
       absl::StrSplit(search_path != nullptr ? search_path : "/usr/bin", ':', absl::SkipEmpty());
   for (const std::string& directory : directories) {
-    const auto program = std::filesystem::path(directory) / "etcd";
+    auto program = std::filesystem::path(directory) / "etcd";
     if (access(program.c_str(), X_OK) == 0) {
       return program;
     }

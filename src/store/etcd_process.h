@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "store/host_port.h"
+#include "transport/host_port.h"
 
 namespace zinnia::kv {
 

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
+#include <map>
 
 #include "store/callback_guard.h"
+#include "store/election_monitor.h"
 #include "store/etcd_client.h"
 #include "store/etcd_json.h"
 #include "store/etcd_watch.h"
@@ -14,8 +16,7 @@
 namespace zinnia::kv {
 namespace {
 
-// A proposal that was forwarded to a dead leader gets no response, so this timeout bounds the
-// delay until the caller's retry. It is above the time of an election.
+// Above the time of an election, during which etcd holds new proposals.
 constexpr Duration kTransactionTimeout = 1500ms;
 constexpr Duration kTransactionTimeoutPerByte = 1us;
 
@@ -103,12 +104,17 @@ class EtcdStore final : public Store {
                         }));
       return;
     }
+    // A proposal that was forwarded to a dead leader gets no response, so the caller should retry
+    // as soon as there is a new leader.
+    const uint64_t id = next_transaction_id_++;
+    pending_transactions_[id] = {
+        std::move(callback), start_election_monitor(client_, [this, id] {
+          finish_transaction(id, absl::UnavailableError("the store elected a new leader"));
+        })};
     client_.post_request(
         kTransactionPath, encode_transaction(transaction),
         kTransactionTimeout + kTransactionTimeoutPerByte * static_cast<int64_t>(byte_count),
-        [callback = std::move(callback)](const absl::StatusOr<Json>& response) {
-          callback(decode_result(response));
-        });
+        std::bind_front(&EtcdStore::finish_transaction, this, id));
   }
 
   void read_prefix(const std::string& prefix,
@@ -164,7 +170,20 @@ class EtcdStore final : public Store {
   }
 
  private:
+  struct PendingTransaction {
+    Callback<TransactionResult> callback;
+    std::unique_ptr<Subscription> election_monitor;
+  };
+
+  void finish_transaction(uint64_t id, const absl::StatusOr<Json>& response) {
+    if (const auto node = pending_transactions_.extract(id)) {
+      node.mapped().callback(decode_result(response));
+    }
+  }
+
   EtcdClient client_;
+  std::map<uint64_t, PendingTransaction> pending_transactions_;
+  uint64_t next_transaction_id_ = 0;
   CallbackGuard guard_;
 };
 

@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
-#include "store/host_port.h"
 #include "store/store.h"
+#include "transport/host_port.h"
 
 namespace zinnia::kv {
 

@@ -210,6 +210,7 @@ void HttpClient::post_request(std::string_view path, const Json& body, Duration 
 std::unique_ptr<Subscription> HttpClient::open_stream(std::string_view path, const Json& body,
                                                       JsonCallback callback) {
   struct StreamSubscription : Subscription {
+    // NOLINTNEXTLINE(bugprone-exception-escape): cancelling a timer does not fail.
     ~StreamSubscription() override { exchange->cancel_exchange(); }
     std::shared_ptr<Exchange> exchange;
   };

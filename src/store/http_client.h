@@ -9,8 +9,8 @@
 #include <string_view>
 
 #include "base/time.h"
-#include "store/host_port.h"
 #include "store/store.h"
+#include "transport/host_port.h"
 
 namespace zinnia::kv {
 

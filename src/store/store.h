@@ -48,7 +48,7 @@ struct Transaction {
 enum class Outcome {
   kSuccess,
   kConflict,  // a condition was false; nothing was written
-  kUnknown,   // timeout or lost connection; the transaction may commit, even later
+  kUnknown,   // timeout, election or lost connection; the transaction may commit, even later
   kRejected,  // not sent or refused as invalid (see `error`); nothing was written
 };
 

@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "store/host_port.h"
+#include "transport/host_port.h"
 
 namespace zinnia::kv {
 

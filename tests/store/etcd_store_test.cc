@@ -135,6 +135,18 @@ TEST_F(EtcdStoreTest, MinorityRefusesDecisionsButReportsStatus) {
   EXPECT_THAT(status->voter_names, ElementsAre("c0", "c1", "c2"));
 }
 
+TEST_F(EtcdStoreTest, RetrySucceedsAfterSilentLossOfTheLeader) {
+  start_cluster(3);
+  const size_t leader_index = get_member_status(0)->is_leader ? 0 : 1;
+  signal_etcd(leader_index, SIGSTOP);
+  const auto start_time = std::chrono::steady_clock::now();
+  wait_until("a commit", [&] {
+    return commit_transaction(2, {0, {}, {{"test/a", "1"}}}).outcome == Outcome::kSuccess;
+  });
+  fmt::print("committed after {} ms\n", (std::chrono::steady_clock::now() - start_time) / 1ms);
+  EXPECT_EQ(read_contents(1 - leader_index), (Contents{{"test/a", "1"}}));
+}
+
 TEST_F(EtcdStoreTest, WatchResumesWithoutReloadWhenItsMemberRejoins) {
   start_cluster(3);
   write_value(0, "test/a", "1");
