@@ -14,7 +14,7 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-MATCHER_P2(IsReply, status, text, "") {
+MATCHER_P2(is_reply, status, text, "") {
   *result_listener << arg.status << " " << arg.body;
   return arg.status == status && arg.body.find(text) != std::string::npos;
 }
@@ -41,24 +41,25 @@ TEST_F(DaemonTest, ReadsOnOneReplicaSeeWritesOnAnother) {
 TEST_F(DaemonTest, RefusesBadRequestsAndChangesNothing) {
   start_cluster(1);
   const std::string slice = format_json_message(create_slice("acme"));
-  EXPECT_THAT(send_request("PUT", "/v1/slices/acme", R"({"nmae": "acme"})"), IsReply(400, "nmae"));
+  EXPECT_THAT(send_request("PUT", "/v1/slices/acme", R"({"nmae": "acme"})"), is_reply(400, "nmae"));
   EXPECT_THAT(send_request("PUT", "/v1/slices/acme", R"({"backups": "two"})"),
-              IsReply(400, "backups"));
-  EXPECT_THAT(send_request("PUT", "/v1/slices/acme", "{"), IsReply(400, "request body"));
-  EXPECT_THAT(send_request("PUT", "/v1/slices/other", slice), IsReply(400, "differs from 'other'"));
-  EXPECT_THAT(send_request("POST", "/v1/slices/acme/check", slice), IsReply(200, "CREATED"));
-  EXPECT_THAT(send_request("GET", "/v1/slices/acme"), IsReply(404, "acme"));
-  EXPECT_THAT(send_request("DELETE", "/v1/slices/acme"), IsReply(404, "acme"));
-  EXPECT_THAT(send_request("GET", "/v1/moves/x"), IsReply(400, "move ID must be an integer"));
-  EXPECT_THAT(send_request("GET", "/v1/operations/1?wait_s=nan"), IsReply(400, "wait_s"));
-  EXPECT_THAT(send_request("POST", "/v1/operations/12345/cancel"), IsReply(404, "12345"));
+              is_reply(400, "backups"));
+  EXPECT_THAT(send_request("PUT", "/v1/slices/acme", "{"), is_reply(400, "request body"));
+  EXPECT_THAT(send_request("PUT", "/v1/slices/other", slice),
+              is_reply(400, "differs from 'other'"));
+  EXPECT_THAT(send_request("POST", "/v1/slices/acme/check", slice), is_reply(200, "CREATED"));
+  EXPECT_THAT(send_request("GET", "/v1/slices/acme"), is_reply(404, "acme"));
+  EXPECT_THAT(send_request("DELETE", "/v1/slices/acme"), is_reply(404, "acme"));
+  EXPECT_THAT(send_request("GET", "/v1/moves/x"), is_reply(400, "move ID must be an integer"));
+  EXPECT_THAT(send_request("GET", "/v1/operations/1?wait_s=nan"), is_reply(400, "wait_s"));
+  EXPECT_THAT(send_request("POST", "/v1/operations/12345/cancel"), is_reply(404, "12345"));
 
-  EXPECT_THAT(send_request("PUT", "/v1/slices/acme", slice), IsReply(201, "CREATED"));
-  EXPECT_THAT(send_request("PUT", "/v1/slices/acme", slice), IsReply(200, "UNCHANGED"));
-  EXPECT_THAT(send_request("GET", "/v1/slices/acme/flows?limit=-1"), IsReply(400, "limit"));
-  EXPECT_THAT(send_request("GET", "/v1/slices/acme/flows?vswitch=z"), IsReply(404, "vswitch 'z'"));
+  EXPECT_THAT(send_request("PUT", "/v1/slices/acme", slice), is_reply(201, "CREATED"));
+  EXPECT_THAT(send_request("PUT", "/v1/slices/acme", slice), is_reply(200, "UNCHANGED"));
+  EXPECT_THAT(send_request("GET", "/v1/slices/acme/flows?limit=-1"), is_reply(400, "limit"));
+  EXPECT_THAT(send_request("GET", "/v1/slices/acme/flows?vswitch=z"), is_reply(404, "vswitch 'z'"));
   EXPECT_THAT(send_request("GET", "/v1/slices/acme/flows?vswitch=b&cursor=1"),
-              IsReply(400, "cursor 1"));
+              is_reply(400, "cursor 1"));
   EXPECT_THAT(get_client().start_operation(create_move("acme", "s9")).status().ToString(),
               HasSubstr("s9"));
   EXPECT_EQ(get_value(get_client().list_moves()).moves_size(), 0);
@@ -75,9 +76,9 @@ TEST_F(DaemonTest, LongPollReturnsWhenAnIdempotentMoveEnds) {
 
   const std::string target = fmt::format("/v1/operations/{}?wait_s=", id);
   auto long_poll = std::async([&] { return send_request("GET", target + "60", "", 2); });
-  EXPECT_THAT(send_request("GET", target + "0.2", "", 2), IsReply(200, "STATE_RUNNING"));
+  EXPECT_THAT(send_request("GET", target + "0.2", "", 2), is_reply(200, "STATE_RUNNING"));
   access_switch("s4", [](FakeSwitch& target) { target.hold_copies(false); });
-  EXPECT_THAT(long_poll.get(), IsReply(200, "STATE_SUCCEEDED"));
+  EXPECT_THAT(long_poll.get(), is_reply(200, "STATE_SUCCEEDED"));
   EXPECT_EQ(get_value(get_client().get_slice("acme")).vswitches(0).primary(), "s4");
   EXPECT_EQ(get_value(get_client().list_operations()).operations_size(), 1);
 }
@@ -87,7 +88,7 @@ TEST_F(DaemonTest, DropTotalsIncludeFormerPrimaries) {
   const uint64_t slice_id = deploy_slice("acme");
   const uint64_t id = get_value(get_client().start_operation(create_move("acme", "s4"))).id();
   ASSERT_THAT(send_request("GET", fmt::format("/v1/operations/{}?wait_s=60", id)),
-              IsReply(200, "STATE_SUCCEEDED"));
+              is_reply(200, "STATE_SUCCEEDED"));
   access_switch("s1", [&](FakeSwitch& source) { source.add_policy_drops(slice_id, 5); });
   access_switch("s4", [&](FakeSwitch& target) { target.add_policy_drops(slice_id, 70); });
   proto::SliceStatistics statistics = get_value(get_client().get_slice_statistics("acme"));
@@ -129,9 +130,9 @@ TEST_F(DaemonTest, MinorityRefusesChangesAndStillReportsStatus) {
   EXPECT_EQ(status.slice_count(), 1);
   EXPECT_THAT(
       send_request("POST", "/v1/operations", format_json_message(create_move("acme", "s4"))),
-      IsReply(503, "quorum"));
-  EXPECT_THAT(send_request("GET", "/v1/slices/acme"), IsReply(503, "quorum"));
-  EXPECT_THAT(send_request("GET", "/v1/slices/acme?stale=true"), IsReply(200, "acme"));
+      is_reply(503, "quorum"));
+  EXPECT_THAT(send_request("GET", "/v1/slices/acme"), is_reply(503, "quorum"));
+  EXPECT_THAT(send_request("GET", "/v1/slices/acme?stale=true"), is_reply(200, "acme"));
 
   replicas_[1].process->resume_group();
   replicas_[2].process->resume_group();
@@ -174,10 +175,11 @@ TEST_F(DaemonTest, StopsDuringALongPollAndRestoresABackup) {
   access_switch("s4", [](FakeSwitch& target) { target.hold_copies(true); });
   const uint64_t id = get_value(get_client().start_operation(create_move("acme", "s4"))).id();
   const std::string target = fmt::format("/v1/operations/{}?wait_s=", id);
-  const auto long_poll = std::async([&] { return send_request("GET", target + "60"); });
-  EXPECT_THAT(send_request("GET", target + "0.2"), IsReply(200, "STATE_RUNNING"));
+  auto long_poll = std::async([&] { return send_request("GET", target + "60"); });
+  EXPECT_THAT(send_request("GET", target + "0.2"), is_reply(200, "STATE_RUNNING"));
   replicas_[0].process->send_signal(SIGTERM);
   EXPECT_EQ(replicas_[0].process->wait_for_exit(), 0);
+  EXPECT_THAT(long_poll.get(), is_reply(200, "STATE_RUNNING"));
 
   std::filesystem::remove_all(directory_->get_path() / "c1" / "store");
   start_replica(replicas_[0], {"--store-restore", backup.path()});

@@ -65,7 +65,7 @@ class SwitchServerTest : public testing::Test {
   // Sends a query and returns where its result will be.
   std::optional<absl::StatusOr<proto::QueryReply>>& send_query() {
     auto& result = results_.emplace_back();
-    server_->send_query(reporting_ids_.at(0), {}, [&result](auto reply) { result = reply; });
+    server_->send_query(reporting_ids_.at(0), {}, [&result](const auto& reply) { result = reply; });
     return result;
   }
 
