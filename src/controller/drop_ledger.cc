@@ -3,16 +3,6 @@
 #include <algorithm>
 
 namespace zinnia {
-namespace {
-
-template <typename Source, typename Destination>
-void add_counters(const Source& counters, Destination& totals) {
-  for (const auto& counter : counters) {
-    totals[counter.first] += counter.second;
-  }
-}
-
-}  // namespace
 
 void DropLedger::record_message(const SwitchProcess& sender, const proto::SwitchMessage& message) {
   for (const proto::VSwitchStatus& status : message.vswitches()) {
@@ -25,15 +15,12 @@ void DropLedger::record_message(const SwitchProcess& sender, const proto::Switch
 }
 
 void DropLedger::record_counters(const SwitchProcess& sender, const proto::LoadReport& report) {
-  absl::flat_hash_map<SliceId, Drops> drops_by_slice;
   for (const proto::EndpointStatistics& endpoint : report.endpoints()) {
-    add_counters(endpoint.drops(), drops_by_slice[endpoint.slice_id()]);
-  }
-  for (const auto& [slice_id, drops] : drops_by_slice) {
-    Drops& recorded = slices_[slice_id][sender];
-    for (const auto& [reason, count] : drops) {
+    Drops& drops = slices_[endpoint.slice_id()][sender];
+    for (const auto& counter : endpoint.drops()) {
+      uint64_t& recorded = drops[{endpoint.endpoint_id(), counter.first}];
       // A periodic report may have been taken before a query reply that it follows.
-      recorded[reason] = std::max(recorded[reason], count);
+      recorded = std::max(recorded, counter.second);
     }
   }
 }
@@ -52,7 +39,9 @@ void DropLedger::add_totals(SliceId slice_id,
                             google::protobuf::Map<std::string, uint64_t>& totals) const {
   if (const auto slice = slices_.find(slice_id); slice != slices_.end()) {
     for (const auto& [process, drops] : slice->second) {
-      add_counters(drops, totals);
+      for (const auto& [key, count] : drops) {
+        totals[key.second] += count;
+      }
     }
   }
 }

@@ -26,7 +26,6 @@ class DropLedger {
   // Records the slices that `message` mentions and the counters of its load report.
   void record_message(const SwitchProcess& sender, const proto::SwitchMessage& message);
 
-  // `report` must hold every endpoint that the sender has of each slice that it mentions.
   void record_counters(const SwitchProcess& sender, const proto::LoadReport& report);
 
   // Returns the processes that have reported the slice, sorted.
@@ -37,7 +36,8 @@ class DropLedger {
   void remove_slices_if(const std::function<bool(SliceId)>& predicate);
 
  private:
-  using Drops = std::map<std::string, uint64_t>;
+  // By endpoint and reason, because a switch forgets the counters of a deleted endpoint.
+  using Drops = std::map<std::pair<EndpointId, std::string>, uint64_t>;
 
   absl::flat_hash_map<SliceId, std::map<SwitchProcess, Drops>> slices_;
 };

@@ -10,6 +10,7 @@ proto::LoadReport create_report(SliceId slice_id, const std::vector<uint64_t>& p
   for (const uint64_t count : policy_drops) {
     proto::EndpointStatistics& endpoint = *report.add_endpoints();
     endpoint.set_slice_id(slice_id);
+    endpoint.set_endpoint_id(report.endpoints_size());
     (*endpoint.mutable_drops())["policy"] = count;
   }
   return report;
@@ -41,6 +42,13 @@ TEST(DropLedger, IgnoresRepeatedAndOlderReports) {
     ledger.record_counters({"s1", "first"}, create_report(1, {count}));
   }
   EXPECT_EQ(get_policy_drops(ledger, 1), 7);
+}
+
+TEST(DropLedger, KeepsTheCountsOfADeletedEndpoint) {
+  DropLedger ledger;
+  ledger.record_counters({"s1", "first"}, create_report(1, {1, 100}));
+  ledger.record_counters({"s1", "first"}, create_report(1, {5}));
+  EXPECT_EQ(get_policy_drops(ledger, 1), 105);
 }
 
 }  // namespace
