@@ -85,7 +85,7 @@ std::vector<Candidate> ReplicaSelector::collect_candidates(const proto::VSwitchR
                                                            const PlacementRequest& request) const {
   std::set<std::string> names(request.required_backups.begin(), request.required_backups.end());
   std::set<std::string> remote_machines;
-  const auto consider = [&](const std::string& name) {
+  const auto add_if_selectable = [&](const std::string& name) {
     const bool selectable = is_selectable(vswitch, request, name);
     if (selectable) {
       names.insert(name);
@@ -99,7 +99,7 @@ std::vector<Candidate> ReplicaSelector::collect_candidates(const proto::VSwitchR
   }
   for (const proto::Member& member : vswitch.placement().current().members()) {
     if (!state_.is_gone(member)) {
-      consider(member.switch_name());
+      add_if_selectable(member.switch_name());
     }
   }
   // Starting at the primary's site spreads remote backups over the sites.
@@ -112,7 +112,7 @@ std::vector<Candidate> ReplicaSelector::collect_candidates(const proto::VSwitchR
         visited = sites.size();
         break;
       }
-      if (consider(name) && entry->first != site) {
+      if (add_if_selectable(name) && entry->first != site) {
         remote_machines.insert(state_.get_identity(name).machine());
       }
     }

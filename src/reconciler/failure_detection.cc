@@ -17,18 +17,19 @@ std::string find_primary_failure(const VSwitchStep& vswitch, const proto::Replic
   if (state.is_gone(primary)) {
     return fmt::format("primary {} restarted", primary.switch_name());
   }
-  std::vector<proto::Member> witnesses = state.list_senders(vswitch.record);
+  std::vector<proto::Member> reporters = state.list_senders(vswitch.record);
   for (const proto::Member* member : list_replicas(vswitch.placement)) {
-    witnesses.push_back(*member);
+    reporters.push_back(*member);
   }
-  for (const proto::Member& witness : witnesses) {
-    const Time since = state.get_suspected_since(witness, primary);
-    // If the primary suspects the witness too, both are running and the witness may be the isolated
-    // one. A suspicion that the last seal refuted counts again only if the primary goes silent.
-    if (since != kNever && state.get_suspected_since(primary, witness) == kNever &&
+  for (const proto::Member& reporter : reporters) {
+    const Time since = state.get_suspected_since(reporter, primary);
+    // If the primary suspects the reporter too, both are running and the reporter may be the
+    // isolated one. A suspicion that the last seal refuted counts again only if the primary goes
+    // silent.
+    if (since != kNever && state.get_suspected_since(primary, reporter) == kNever &&
         (since > vswitch.timers.recovered_at ||
          vswitch.step.has_elapsed(state.get_unreachable_since(primary), kMemberFailureTimeout))) {
-      return fmt::format("switch {} suspects primary {}", witness.switch_name(),
+      return fmt::format("switch {} suspects primary {}", reporter.switch_name(),
                          primary.switch_name());
     }
   }

@@ -119,8 +119,8 @@ proto::ReplicaSet choose_replica_set(const VSwitchStep& vswitch, SealedReplicas 
 }
 
 // A member that is left out loses its copy, and a primary that is left out its unreleased packets.
-bool is_waiting_worthwhile(const VSwitchStep& vswitch, const MemberList& awaited,
-                           const proto::ReplicaSet& set) {
+bool should_await_members(const VSwitchStep& vswitch, const MemberList& awaited,
+                          const proto::ReplicaSet& set) {
   const ClusterState& state = vswitch.state;
   Time& quorum_seen_at = vswitch.timers.quorum_seen_at;
   quorum_seen_at = std::min(quorum_seen_at, vswitch.step.now);
@@ -231,7 +231,7 @@ void complete_recovery(const VSwitchStep& vswitch) {
   }
   ignore_isolated_primary(vswitch, replicas);
   const proto::ReplicaSet set = choose_replica_set(vswitch, replicas);
-  if (!is_waiting_worthwhile(vswitch, awaited, set)) {
+  if (!should_await_members(vswitch, awaited, set)) {
     install_recovered_set(vswitch, set, Placement::ORIGIN_RECOVERY,
                           replicas.front().status->log_position());
   }

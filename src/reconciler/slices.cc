@@ -103,12 +103,21 @@ absl::Status create_vswitch(Step& step, ReplicaSelector& selector, const proto::
       return add_field_path(status, fmt::format("{}.initial_backups[{}]", path, backup));
     }
   }
-  const auto names = selector.select_replicas(
-      {}, {.primary = spec.initial_switch(),
-           .site = spec.site(),
-           .required_backups = {spec.initial_backups().begin(), spec.initial_backups().end()},
-           .backup_count = slice.spec().backups(),
-           .site_diversity = slice.spec().site_diversity()});
+  PlacementRequest request{
+      .primary = spec.initial_switch(),
+      .site = spec.site(),
+      .required_backups = {spec.initial_backups().begin(), spec.initial_backups().end()},
+      .backup_count = slice.spec().backups(),
+      .site_diversity = slice.spec().site_diversity()};
+  if (spec.site().empty() && !slice.spec().attachments().empty()) {
+    // The first gateway's site adds no WAN hop to the slice's path.
+    request.site = step.state.get_identity(slice.spec().attachments(0).gateway()).site();
+  }
+  auto names = selector.select_replicas({}, request);
+  if (!names.ok() && request.site != spec.site()) {
+    request.site = spec.site();
+    names = selector.select_replicas({}, request);
+  }
   if (!names.ok()) {
     return add_field_path(names.status(), path);
   }

@@ -64,6 +64,19 @@ TEST_F(SliceTest, RefusalNamesTheFieldAndChangesNothing) {
   expect_refusal(spec, "attachment acme/lan already listens");
 }
 
+TEST_F(SliceTest, PlacementSpreadsPrimariesOverTheSiteOfTheFirstGateway) {
+  start_switch("a1", "west");
+  run_for(500ms);
+  proto::SliceSpec spec = make_spec(2);
+  for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+    vswitch.clear_initial_switch();
+    vswitch.clear_initial_backups();
+  }
+  create_slice(spec);
+  EXPECT_THAT(read_members(0), ElementsAre("s1", "s2", "s3"));
+  EXPECT_THAT(read_members(1), ElementsAre("s4", "s5", "s1"));
+}
+
 TEST_F(SliceTest, DryRunWritesNothing) {
   const ApiResponse response = send_request(ApplySliceRequest{make_spec(), true});
   EXPECT_EQ(std::get<ApplyReply>(response.body).slice().vswitches(0).primary(), "s1");

@@ -1,0 +1,34 @@
+# Transactions without a hot key
+
+## Problem
+
+Three replicas decide concurrently from caches that may be stale, a transaction's outcome may be
+unknown, and hundreds of moves must not queue on one key. The choices below were reasoned, and
+checked by tests against a fake store; no alternative was measured.
+
+## Decisions
+
+- **IDs come in blocks of 10,000** from one key. A counter written by each move would serialize all
+  moves. Store revisions would be free, but they restart when the store is rebuilt. The cost is that
+  IDs do not show order, so lists sort by creation time. Epochs, replica IDs and versions are
+  counters in the vswitch's own record.
+- **A move rewrites the record of each switch that it reserves capacity on.** Only moves to one
+  target conflict. Without that write, `ConcurrentMovesCannotOvercommitATarget` fails.
+- **Every request starts with a barrier.** Compare-and-swap validates a write, but not a refusal or
+  an "unchanged", and a client that applies on one replica and moves on another would be told
+  "unknown slice". The barrier is a write, since a watch on a prefix learns no other revisions. It
+  also lets a minority say that nothing was changed.
+- **A reported endpoint that the cache lacks is deleted only after a barrier**, and only if its ID is
+  from this store generation and its switch is registered. Otherwise a stale cache or an emptied
+  store would delete live state.
+- **Each vswitch has a queue of moves**, and an operation joins all its queues in one transaction.
+  The order is then the same in every queue, so two whole-slice moves that each copy everything
+  before arming cannot deadlock.
+- **Timeouts use a clock that skips this process's pauses.** One subtraction covers every timer. With
+  it disabled, `CommitsAfterEveryControllerWasPausedWhileArmed` fails.
+
+## A mistake
+
+Views first listed the stored replica set while health described the set that had taken over. For
+the milliseconds between a handoff and its record, a vswitch could be "protected" with no backups
+listed. A test that waited for "protected" found it. Both now describe the serving set.
