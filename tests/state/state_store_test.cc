@@ -332,6 +332,16 @@ TEST(StateStoreTest, SweepsDeleteExactlyTheExpiredEntriesAcrossPromotions) {
   EXPECT_EQ(replicas[0].store.get_entry_count() + replicas[1].store.get_entry_count(), 0);
 }
 
+TEST(StateStoreTest, PromotedFollowerExpiresEntriesThatItNeverWrote) {
+  SmallReplica primary;
+  SmallReplica follower;
+  primary.put_value(1, 0, 1000);
+  ASSERT_TRUE(follower.store.apply_changes(primary.take_changes()));
+  EXPECT_EQ(follower.store.get_next_expiry(), get_tick_time(1000));
+  follower.store.expire_entries(get_tick_time(1000));
+  EXPECT_EQ(follower.store.get_entry_count(), 0);
+}
+
 TEST(StateStoreTest, NextExpiryIsTheEarliestDeadline) {
   SmallReplica replica;
   EXPECT_EQ(replica.store.get_next_expiry(), kNever);
