@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "lab/console.h"
 #include "lab/status_macros.h"
 #include "spec/slice_defaults.h"
 
@@ -25,6 +26,10 @@ absl::StatusOr<MeterCheck> check_meters(Lab& lab, const proto::SliceSpec& slice,
     }
     if (flow_counts_by_meter.empty()) {
       continue;
+    }
+    if (min_flow_count >= kPageFlowCount) {
+      print_progress("comparing the meter of {}/{} with what was sent", slice.name(),
+                     vswitch.name());
     }
     proto::FlowList page;
     do {

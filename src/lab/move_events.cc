@@ -30,10 +30,9 @@ proto::Event::Phase get_phase(const proto::OperationView& operation) {
 }
 
 void print_move(const proto::MoveView& move) {
-  std::string text = fmt::format(
-      "move {} of {}/{} from {} to {}: {}", move.id(), move.slice(), move.vswitch(), move.source(),
-      move.target(),
-      format_enum(move.state()));
+  std::string text =
+      fmt::format("move {} of {}/{} from {} to {}: {}", move.id(), move.slice(), move.vswitch(),
+                  move.source(), move.target(), format_enum(move.state()));
   if (move.state() == proto::MoveView::STATE_COMMITTED) {
     text +=
         fmt::format(" in {:.2f} s, {} entries copied", move.finished_at_s() - move.started_at_s(),

@@ -1,5 +1,7 @@
 #include "lab/report.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -24,6 +26,12 @@ double get_length_s(const Window& window) { return to_seconds(window.end - windo
 uint64_t get_drop_count(const TenantResult& tenant, const std::string& reason) {
   const auto entry = tenant.statistics.drops().find(reason);
   return entry == tenant.statistics.drops().end() ? 0 : entry->second;
+}
+
+std::string format_drops(const TenantResult& tenant) {
+  const std::map<std::string, uint64_t> drops(tenant.statistics.drops().begin(),
+                                              tenant.statistics.drops().end());
+  return drops.empty() ? "none" : absl::StrJoin(drops, " ", absl::PairFormatter("="));
 }
 
 // Whether the tenant's schedule was above its contracted rate in any second.
@@ -69,22 +77,19 @@ void add_tenant_losses(const Observations& observations, const TenantResult& ten
   const bool has_fault = std::ranges::any_of(
       fault_windows, [&](const Window& window) { return window.has_tenant(tenant.id); });
   const uint64_t denied = verdict.denied_sent - verdict.denied_delivered;
-  const uint64_t counted = get_drop_count(tenant, "policy") + get_drop_count(tenant, "no_state") +
-                           get_drop_count(tenant, "malformed");
+  uint64_t counted = 0;
+  for (const char* reason : {"policy", "no_state", "malformed", "bad_checksum", "invalid_tcp"}) {
+    counted += get_drop_count(tenant, reason);
+  }
   if (!has_fault && verdict.lost == 0 && verdict.state_lost == 0 && counted != denied) {
-    report.add_violations(fmt::format("slice {} had to deny {} packets, but counted {} such drops",
-                                      tenant.slice, denied, counted));
+    report.add_violations(
+        fmt::format("slice {} had to deny {} packets, but counted {} such drops: {}", tenant.slice,
+                    denied, counted, format_drops(tenant)));
   }
   if (lost_outside > 0 || verdict.state_lost > 0) {
-    const std::map<std::string, uint64_t> drops(tenant.statistics.drops().begin(),
-                                                tenant.statistics.drops().end());
-    std::string counters;
-    for (const auto& [reason, count] : drops) {
-      counters += fmt::format(" {}={}", reason, count);
-    }
-    report.add_violations(fmt::format("slice {} lost {} packets and {} flows; drop counters:{}",
+    report.add_violations(fmt::format("slice {} lost {} packets and {} flows; drop counters: {}",
                                       tenant.slice, lost_outside, verdict.state_lost,
-                                      counters.empty() ? " none" : counters));
+                                      format_drops(tenant)));
   }
   packets.set_lost(packets.lost() + lost);
   packets.set_lost_outside_fault_window(packets.lost_outside_fault_window() + lost_outside);

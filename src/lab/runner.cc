@@ -146,7 +146,8 @@ class Runner {
                        format_count((progress.delivered - previous.delivered) /
                                     to_seconds(now - previous_time)),
                        max_delay_ms, progress.duplicated, progress.reordered);
-      } else if (phase_ == Phase::kProbing) {
+      } else if (phase_ == Phase::kProbing &&
+                 progress.probes_delivered != previous.probes_delivered) {
         print_progress("{} of {} probes delivered", format_count(progress.probes_delivered),
                        format_count(progress.probes_sent));
       }

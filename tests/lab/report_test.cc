@@ -53,13 +53,13 @@ TEST_F(ReportTest, ACleanRunPassesWithNumbersInItsJson) {
 }
 
 TEST_F(ReportTest, EachPacketViolationFails) {
-  using Record = proto::ReceiverRecord;
-  for (const auto set_counter :
-       {&Record::set_duplicated, &Record::set_reordered, &Record::set_corrupted,
-        &Record::set_cross_tenant, &Record::set_denied_delivered, &Record::set_mapping_changed}) {
-    (receiver.*set_counter)(1);
-    EXPECT_FALSE(has_run_passed()) << receiver.ShortDebugString();
-    (receiver.*set_counter)(0);
+  ASSERT_TRUE(has_run_passed());
+  for (const char* counter : {"duplicated", "reordered", "corrupted", "cross_tenant",
+                              "denied_delivered", "mapping_changed"}) {
+    const auto* field = proto::ReceiverRecord::descriptor()->FindFieldByName(counter);
+    proto::ReceiverRecord::GetReflection()->SetUInt64(&receiver, field, 1);
+    EXPECT_FALSE(has_run_passed()) << counter;
+    proto::ReceiverRecord::GetReflection()->ClearField(&receiver, field);
   }
 }
 

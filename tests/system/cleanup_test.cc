@@ -48,22 +48,33 @@ class CleanupTest : public ProgramTest {
     ProgramTest::TearDown();
   }
 
-  // The command lines of this test's descendants, found by the TMPDIR that they inherit.
+  // The command lines of the lab's processes. Each names the lab's loopback address, its runtime
+  // directory or the scenario file.
   std::map<pid_t, std::vector<std::string>> find_processes() const {
-    const std::string marker = "TMPDIR=" + directory.string() + '\0';
     std::map<pid_t, std::vector<std::string>> processes;
     for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
       pid_t pid = 0;
-      if (absl::SimpleAtoi(entry.path().filename().string(), &pid) &&
-          absl::StrContains(read_file_or_empty(entry.path() / "environ"), marker)) {
-        processes[pid] = absl::StrSplit(read_file_or_empty(entry.path() / "cmdline"), '\0');
+      if (!absl::SimpleAtoi(entry.path().filename().string(), &pid)) {
+        continue;
+      }
+      const std::string command_line = read_file_or_empty(entry.path() / "cmdline");
+      if (absl::StrContains(command_line, ip_prefix) ||
+          absl::StrContains(command_line, directory.string()) ||
+          (!runtime_directory.empty() &&
+           absl::StrContains(command_line, runtime_directory.string()))) {
+        processes[pid] = absl::StrSplit(command_line, '\0');
       }
     }
     return processes;
   }
 
-  // Checks that find_processes() sees the cluster, and notes where its stores are.
+  // Takes the cluster's address from the lab's output, and checks that find_processes() sees it
+  // all.
   void observe_cluster() {
+    const std::string output = read_file_or_empty(get_output_path());
+    const size_t ip_begin = output.find(" 127.");
+    ASSERT_NE(ip_begin, std::string::npos) << output;
+    ip_prefix = output.substr(ip_begin + 1, output.find(':', ip_begin) - ip_begin);
     std::map<std::string, int> counts_by_program;
     for (const auto& [pid, arguments] : find_processes()) {
       ++counts_by_program[std::filesystem::path(arguments[0]).filename()];
@@ -105,6 +116,8 @@ class CleanupTest : public ProgramTest {
                : absl::OkStatus();
   }
 
+  // 127.X.Y.1 and a colon.
+  std::string ip_prefix;
   std::filesystem::path runtime_directory;
 };
 
@@ -123,6 +136,7 @@ TEST_F(CleanupTest, AfterTheLabIsKilled) {
 
 TEST_F(CleanupTest, AfterADaemonCrashes) {
   const auto process = start_run();
+  ASSERT_FALSE(HasFailure());
   for (const auto& [pid, arguments] : find_processes()) {
     if (std::ranges::count(arguments, "s2") > 0) {
       kill(pid, SIGKILL);

@@ -39,8 +39,14 @@ class CommitTest : public ClusterTest {
     lab->get_cluster().pause_node("s3");
 
     workload->start_traffic();
-    ASSERT_OK(wait_for_processing(*delivered_before + 500));
-    ASSERT_OK(wait_for_processing(*delivered_before + 1000));
+    // The primary then holds outputs that it has not committed, and further packets queue up.
+    ASSERT_OK(wait_for_processing(*delivered_before + 1));
+    const uint64_t expected_sent = workload->get_progress().sent + 2000;
+    ASSERT_OK(lab->wait_until([&] {
+      return workload->get_progress().sent >= expected_sent
+                 ? absl::OkStatus()
+                 : absl::UnavailableError("still sending");
+    }));
     EXPECT_EQ(workload->get_progress().delivered, *delivered_before);
 
     lab->get_cluster().resume_node("s2");
