@@ -17,6 +17,8 @@ using proto::Placement;
 struct SealedReplica {
   const proto::Member* member;
   const proto::VSwitchStatus* status;
+  // Position in the placement, which breaks ties deterministically.
+  int index;
 };
 
 // Sorted by descending (epoch, position), so that the base is first.
@@ -31,13 +33,14 @@ SealedReplicas list_sealed_replicas(const ClusterState& state, const Placement& 
   SealedReplicas replicas;
   for (const proto::Member* member : list_replicas(placement)) {
     if (is_sealed(state, placement, *member)) {
-      replicas.push_back({member, &state.get_replica_status(placement, *member)});
+      replicas.push_back({member, &state.get_replica_status(placement, *member),
+                          static_cast<int>(replicas.size())});
     }
   }
   const uint64_t primary_id = get_primary(state.get_serving_set(placement)).replica_id();
-  std::ranges::stable_sort(replicas, std::greater(), [&](const SealedReplica& replica) {
+  std::ranges::sort(replicas, std::greater(), [&](const SealedReplica& replica) {
     return std::tuple(replica.status->log_epoch(), replica.status->log_position(),
-                      replica.member->replica_id() == primary_id);
+                      replica.member->replica_id() == primary_id, -replica.index);
   });
   return replicas;
 }
@@ -98,8 +101,8 @@ proto::ReplicaSet choose_replica_set(const VSwitchStep& vswitch, SealedReplicas 
   const ClusterState& state = vswitch.state;
   const Placement& placement = vswitch.placement;
   const proto::ReplicaSet& serving = state.get_serving_set(placement);
-  std::stable_partition(replicas.begin() + 1, replicas.end(), [&](const SealedReplica& replica) {
-    return find_member(serving, replica.member->incarnation()) != nullptr;
+  std::ranges::sort(replicas.begin() + 1, replicas.end(), {}, [&](const SealedReplica& replica) {
+    return std::pair(find_member(serving, replica.member->incarnation()) == nullptr, replica.index);
   });
   const int backup_count =
       std::max<int>(state.store.get_slice_of(vswitch.record).spec().backups(), 1);
