@@ -21,6 +21,7 @@ namespace {
 // An idle connection occupies a pool thread, and delays shutdown, for this long.
 constexpr time_t kKeepAliveTimeoutS = 1;
 constexpr size_t kMaxRequestsPerConnection = 1000;
+constexpr char kAnyPath[] = R"([\s\S]*)";
 
 int get_http_status(absl::StatusCode code) {
   switch (code) {
@@ -141,9 +142,9 @@ HttpServer::HttpServer(std::vector<HttpRoute> routes)
       [this](const auto& request, auto& response, const httplib::ContentReader& reader) {
         handle_request(request, response, &reader);
       };
-  server_->Get(".*", without_body).Options(".*", without_body);
-  server_->Post(".*", with_body).Put(".*", with_body);
-  server_->Patch(".*", with_body).Delete(".*", with_body);
+  server_->Get(kAnyPath, without_body).Options(kAnyPath, without_body);
+  server_->Post(kAnyPath, with_body).Put(kAnyPath, with_body);
+  server_->Patch(kAnyPath, with_body).Delete(kAnyPath, with_body);
   server_->set_error_handler(httplib::Server::HandlerWithResponse(
       [](const httplib::Request& /*request*/, httplib::Response& response) {
         if (response.body.empty()) {

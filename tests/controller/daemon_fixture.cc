@@ -4,6 +4,8 @@
 #include <google/protobuf/text_format.h>
 #include <httplib.h>
 
+#include <mutex>
+
 #include "base/address.h"
 #include "base/protocol.h"
 #include "controller/loop_call.h"
@@ -13,10 +15,12 @@
 namespace zinnia {
 
 void DaemonTest::SetUp() {
-  initialize_daemon("test");
+  loop_thread_ = std::thread([this] { loop_.run(); });
+  // Raises the limit on open files.
+  static std::once_flag initialized;
+  std::call_once(initialized, initialize_daemon, "test");
   addresses_ = get_value(lab::AddressRange::reserve_range());
   directory_ = get_value(lab::TemporaryDirectory::create_directory());
-  loop_thread_ = std::thread([this] { loop_.run(); });
 }
 
 void DaemonTest::TearDown() {

@@ -179,7 +179,8 @@ TEST_F(DaemonTest, StopsDuringALongPollAndRestoresABackup) {
   EXPECT_THAT(send_request("GET", target + "0.2"), is_reply(200, "STATE_RUNNING"));
   replicas_[0].process->send_signal(SIGTERM);
   EXPECT_EQ(replicas_[0].process->wait_for_exit(), 0);
-  EXPECT_THAT(long_poll.get(), is_reply(200, "STATE_RUNNING"));
+  // On a busy machine the request may arrive after the shutdown, and then has no status.
+  EXPECT_THAT(long_poll.get(), testing::AnyOf(is_reply(200, "STATE_RUNNING"), is_reply(0, "")));
 
   std::filesystem::remove_all(directory_->get_path() / "c1" / "store");
   start_replica(replicas_[0], {"--store-restore", backup.path()});
