@@ -124,6 +124,7 @@ TEST_F(EtcdStoreTest, MinorityRefusesDecisionsButReportsStatus) {
   });
   crash_members({1, 2});
   EXPECT_FALSE(check_quorum(0).ok());
+  EXPECT_EQ(commit_transaction(0, {}).outcome, Outcome::kUnknown);
   EXPECT_EQ(commit_transaction(0, {0, {}, {{"test/a", "1"}}}).outcome, Outcome::kUnknown);
   EXPECT_EQ(commit_transaction(1, {0, {}, {{"test/a", "1"}}}).outcome, Outcome::kRejected);
   absl::StatusOr<MemberStatus> status;

@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "store/backup.h"
 #include "store/etcd_json.h"
@@ -83,6 +84,31 @@ TEST_F(SupervisorTest, ReplacesAnEtcdThatExits) {
   signal_etcd(2, SIGKILL);
   wait_until("a new identity", [&] { return get_identity(2) != old_identity; });
   expect_recovery(0);
+}
+
+TEST_F(SupervisorTest, EtcdDiesWithItsParent) {
+  configure_members(1, /*is_external=*/true);
+  std::jthread([this] {
+    start_plain_members({0});
+    wait_for_quorum(0);
+  }).join();
+  wait_until("etcd to die", [&] { return !members[0].plain_etcd->is_running(); });
+  EXPECT_FALSE(check_quorum(0).ok());
+}
+
+TEST_F(SupervisorTest, EmptyMemberGivesNoQuorumToARunningMemberThatIsBehind) {
+  start_cluster(3);
+  signal_etcd(2, SIGSTOP);
+  write_value(0, "test/a", "1");
+  crash_members({0, 1});
+  erase_disk(1);
+  signal_etcd(2, SIGCONT);
+  start_members({1});
+  wait_for_description(1, "waiting for c2 to reach a quorum");
+  wait_for_description(2, "no quorum: waiting for c0");
+  EXPECT_FALSE(check_quorum(2).ok());
+  start_members({0});
+  expect_recovery(1);
 }
 
 TEST_F(SupervisorTest, TwoOfThreeRestartingEmptyRebuildFromTheSurvivor) {
