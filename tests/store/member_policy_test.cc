@@ -9,7 +9,7 @@ using Action = Decision::Action;
 using testing::HasSubstr;
 
 constexpr uint64_t kUnixTime = 1000;
-constexpr ClusterIdentity kCluster = {.generation = 4, .id = 77};
+const ClusterIdentity kCluster = {.generation = 4, .id = 77};
 
 MemberReport make_waiting_report(const std::string& name, LogPosition position = {1, 1}) {
   return {name, {"a", "b", "c"}, MemberPhase::kWaiting, 1, {kCluster, position}};
