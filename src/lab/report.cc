@@ -34,13 +34,21 @@ std::string format_drops(const TenantResult& tenant) {
   return drops.empty() ? "none" : absl::StrJoin(drops, " ", absl::PairFormatter("="));
 }
 
-// Whether the tenant's schedule was above its contracted rate in any second.
+// Whether the tenant's schedule in either direction was above its contracted rate in any second.
 bool exceeds_contract(const Observations& observations, const TenantResult& tenant) {
-  for (Time begin{}; begin < observations.measurement.end; begin += 1s) {
-    if (traffic::count_sent_packets(observations.workload.traffic,
-                                    {begin, begin + 1s, {tenant.id}}) >
-        tenant.limit_packets_per_s) {
-      return true;
+  for (const bool reverse : {false, true}) {
+    proto::TrafficResults direction;
+    direction.set_version(observations.workload.traffic.version());
+    for (const proto::SenderRecord& sender : observations.workload.traffic.senders()) {
+      if (sender.stream().tenant() == tenant.id && sender.stream().reverse() == reverse) {
+        *direction.add_senders() = sender;
+      }
+    }
+    for (Time begin{}; begin < observations.measurement.end; begin += 1s) {
+      if (traffic::count_sent_packets(direction, {begin, begin + 1s}) >
+          tenant.limit_packets_per_s) {
+        return true;
+      }
     }
   }
   return false;

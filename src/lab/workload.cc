@@ -9,8 +9,12 @@
 namespace zinnia::lab {
 namespace {
 
-// A packet that takes longer counts as lost. It is long because test machines stall for seconds.
-constexpr Duration kDeliveryTimeout = 10s;
+// The silence after which missing packets count as lost. Idle flows age meanwhile, so it is short
+// unless the scenario's failure timeout says that the machine may stall for long.
+Duration get_delivery_timeout(const Scenario& scenario) {
+  const std::chrono::milliseconds failure_timeout(scenario.file.topology().failure_timeout_ms());
+  return 3s + std::min<Duration>(failure_timeout, 10s);
+}
 
 bool is_deleted_by_event(const Scenario& scenario, const std::string& slice) {
   return std::ranges::any_of(scenario.file.events(), [&](const proto::Event& event) {
@@ -166,7 +170,7 @@ absl::StatusOr<std::shared_ptr<Workload::Group>> Workload::open_group(
   }
   absl::Status status = group->engine->wait_until_connected(scenario.timeout);
   if (status.ok()) {
-    status = group->engine->warm_up(kDeliveryTimeout);
+    status = group->engine->warm_up(get_delivery_timeout(scenario));
   }
   ZINNIA_RETURN_IF_ERROR(lab_.get_failure());
   ZINNIA_RETURN_IF_ERROR(status);
@@ -174,8 +178,8 @@ absl::StatusOr<std::shared_ptr<Workload::Group>> Workload::open_group(
 }
 
 absl::Status Workload::finish_group(const std::shared_ptr<Group>& group, bool deleted) {
-  group->engine->wait_until_drained(kDeliveryTimeout);
-  group->engine->probe_flows(kDeliveryTimeout);
+  group->engine->wait_until_drained(get_delivery_timeout(lab_.get_scenario()));
+  group->engine->probe_flows(get_delivery_timeout(lab_.get_scenario()));
   ZINNIA_RETURN_IF_ERROR(lab_.get_failure());
   std::vector<TenantResult> tenants;
   for (const auto& [id, tenant] : group->tenants_by_id) {
