@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "config/scalar_text.h"
 #include "lab/status_macros.h"
@@ -33,6 +34,8 @@ std::string describe_health(const proto::SliceView& slice) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Lab>> Lab::start_lab(Scenario scenario, ClusterOptions options) {
+  // The API client may write to a controller that a fault has just killed.
+  std::signal(SIGPIPE, SIG_IGN);
   std::unique_ptr<Lab> lab(new Lab(std::move(scenario)));
   const std::vector<NodeSpec>& nodes = lab->scenario_.nodes;
   ZINNIA_ASSIGN_OR_RETURN(lab->cluster_, Cluster::start_cluster(nodes, std::move(options)));
