@@ -80,3 +80,12 @@ trades delay for CPU time. At 20,000 packets/s, three alternating runs:
 With everything confined to two cores, the chosen version took 0.34 cores. A thread that sends and
 receives 400,000 packets/s or more polls instead, with rounds of 20 us. Below that rate, reported
 delays include up to 250 us from the generator, in move windows and control windows alike.
+
+## A wrong guess: 24 bits of sequence number are enough
+
+The receiver first restored the high bits by taking the nearest number, which fails after 8M
+consecutive lost packets. That seemed too many to matter. An early full `hot-firewall` run on an
+overloaded machine then delayed packets by 110 s, and the checker reported 45,688 duplicates afterwards,
+probably for this reason. A packet sent more than 1 s after every earlier arrival now counts as ahead
+of them. After a gap of 16M packets or more the loss count is exact, but the send times of the lost
+packets are not.

@@ -13,6 +13,12 @@ constexpr int kMaxSendBatch = 512;
 
 bool is_after(uint32_t first, uint32_t second) { return static_cast<int32_t>(first - second) > 0; }
 
+Time restore_send_time(uint32_t tag_time, Time now) {
+  // A sender on another machine may have a clock that is slightly ahead.
+  const int64_t latest = (now + 1s) / kTick;
+  return std::max<int64_t>(latest - ((latest - tag_time) & ((1 << kTimeBits) - 1)), 0) * kTick;
+}
+
 // Asks for huge pages before the memory is touched, because random flows also miss the TLB.
 std::vector<FlowState> allocate_flows(size_t count) {
   constexpr size_t kHugePageSize = 2 << 20;
@@ -227,25 +233,18 @@ void Peer::verify_mapping(const Packet& packet, FlowState& state) {
   }
 }
 
-void Peer::record_delay(uint32_t tag_time, Time now) {
-  // A sender on another machine may have a clock that is slightly ahead.
-  constexpr int64_t kSkewTicks = 1s / kTick;
-  const int64_t now_ticks = now / kTick;
-  const int64_t ticks = ((now_ticks + kSkewTicks - tag_time) & ((1 << kTimeBits) - 1)) - kSkewTicks;
-  const auto delay = static_cast<uint32_t>(std::max<int64_t>(ticks, 0));
-  delays_.record_delay(std::max<int64_t>(now_ticks - ticks, 0) * kTick, delay);
-  max_delay_ticks_ = std::max(max_delay_ticks_, delay);
-}
-
 void Peer::receive_sequenced(const Packet& packet, uint32_t flow, Time now) {
-  const uint64_t sequence = tracker_.restore_sequence(packet.tag.sequence);
+  const Time send_time = restore_send_time(packet.tag.time, now);
+  const uint64_t sequence = tracker_.restore_sequence(packet.tag.sequence, send_time);
   const SequenceTracker::Arrival arrival = tracker_.record_arrival(sequence);
   if (arrival == SequenceTracker::Arrival::kDuplicate) {
     receiver_.set_duplicated(receiver_.duplicated() + 1);
     return;
   }
   receiver_.set_delivered(receiver_.delivered() + 1);
-  record_delay(packet.tag.time, now);
+  const auto delay_ticks = static_cast<uint32_t>(std::max<Duration>(now - send_time, 0s) / kTick);
+  delays_.record_delay(send_time, delay_ticks);
+  max_delay_ticks_ = std::max(max_delay_ticks_, delay_ticks);
 
   FlowState* state = find_flow(flow);
   if (is_server_ && (state == nullptr || !state->is_accepted)) {

@@ -121,7 +121,6 @@ class Peer {
   uint8_t* queue_frame(Packet& packet, uint32_t flow, Time time);
   uint32_t get_initial_tcp_sequence(uint32_t flow, bool is_server) const;
   void verify_mapping(const Packet& packet, FlowState& state);
-  void record_delay(uint32_t tag_time, Time now);
   void receive_sequenced(const Packet& packet, uint32_t flow, Time now);
   void receive_tcp_segment(const Packet& packet, FlowState& state, Time now);
 

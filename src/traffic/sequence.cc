@@ -1,5 +1,7 @@
 #include "traffic/sequence.h"
 
+#include <algorithm>
+
 #include "traffic/frame.h"
 
 namespace zinnia::traffic {
@@ -12,9 +14,13 @@ void SendLog::write_record(proto::SenderRecord& record) const {
   }
 }
 
-uint64_t SequenceTracker::restore_sequence(uint32_t tag_sequence) const {
+uint64_t SequenceTracker::restore_sequence(uint32_t tag_sequence, Time send_time) {
   constexpr uint64_t kModulus = uint64_t{1} << kSequenceBits;
-  const uint64_t lowest = end_ < kModulus / 2 ? 0 : end_ - kModulus / 2;
+  // Send times follow sequence order only roughly, since replies overtake a generator's backlog.
+  constexpr Duration kLongGap = 1s;
+  const bool is_ahead = send_time > newest_send_time_ + kLongGap;
+  newest_send_time_ = std::max(newest_send_time_, send_time);
+  const uint64_t lowest = is_ahead ? end_ : end_ - std::min(end_, kModulus / 2);
   return lowest + (tag_sequence - lowest) % kModulus;
 }
 

@@ -45,8 +45,9 @@ class SequenceTracker {
   enum class Arrival : uint8_t { kNewest, kLate, kDuplicate };
 
   // The sequence number with the low bits `tag_sequence` that is nearest to the next one expected.
-  // It is right unless a packet is displaced by, or follows the loss of, 8M consecutive packets.
-  uint64_t restore_sequence(uint32_t tag_sequence) const;
+  // A packet sent long after all earlier arrivals is taken as ahead of them. After a gap of 16M
+  // packets or more, the number of lost packets stays exact but their send times do not.
+  uint64_t restore_sequence(uint32_t tag_sequence, Time send_time);
 
   Arrival record_arrival(uint64_t sequence) {
     if (sequence < end_) {
@@ -65,6 +66,7 @@ class SequenceTracker {
   Arrival fill_gap(uint64_t sequence);
 
   uint64_t end_ = 0;
+  Time newest_send_time_{};
   // Maps the end of each gap to its beginning.
   std::map<uint64_t, uint64_t> gaps_;
 };

@@ -90,14 +90,22 @@ TEST(DelayRecorderTest, BinsAreContiguousAndWithinThreePercent) {
   }
 }
 
+TEST(SequenceTrackerTest, PacketAfterALongGapIsNotADuplicate) {
+  constexpr uint64_t kModulus = 1U << kSequenceBits;
+  SequenceTracker tracker;
+  tracker.record_arrival(tracker.restore_sequence(kModulus - 10, 10s));
+  EXPECT_EQ(tracker.restore_sequence(kModulus - 20, 10s), kModulus - 20);
+  EXPECT_EQ(tracker.restore_sequence(kModulus - 20, 30s), 2 * kModulus - 20);
+}
+
 TEST(SequenceTrackerTest, SplitsGapsAndRestoresWrappedNumbers) {
   using Arrival = SequenceTracker::Arrival;
   constexpr uint64_t kModulus = 1U << kSequenceBits;
   SequenceTracker tracker;
   EXPECT_EQ(tracker.record_arrival(kModulus - 2), Arrival::kNewest);
-  EXPECT_EQ(tracker.restore_sequence(3), kModulus + 3);
+  EXPECT_EQ(tracker.restore_sequence(3, 0s), kModulus + 3);
   EXPECT_EQ(tracker.record_arrival(kModulus + 3), Arrival::kNewest);
-  EXPECT_EQ(tracker.restore_sequence(kModulus - 1), kModulus - 1);
+  EXPECT_EQ(tracker.restore_sequence(kModulus - 1, 0s), kModulus - 1);
   for (const uint64_t sequence : {kModulus + 1, kModulus - 1, kModulus + 2, kModulus}) {
     EXPECT_EQ(tracker.record_arrival(sequence), Arrival::kLate);
     EXPECT_EQ(tracker.record_arrival(sequence), Arrival::kDuplicate);
