@@ -76,7 +76,12 @@ void Peer::set_rate_factor(Time now, double factor) {
 
 void Peer::stop_traffic(Time now) {
   traffic_start_.reset();
-  send_due_packets(now);
+  // Catches up after a stall just before the stop, as it would have at any other time. The bound
+  // keeps a generator that cannot hold its rate from passing as valid.
+  constexpr int kMaxFinalBatchCount = 64;
+  for (int count = 0; count < kMaxFinalBatchCount; ++count) {
+    send_due_packets(now);
+  }
   for (const Schedule schedule : {kData, kDenied, kNewFlow, kKeepalive}) {
     Pacer& pacer = pacers_[schedule];
     for (; pacer.get_next_time() <= now; pacer.advance_schedule()) {
