@@ -30,8 +30,9 @@ absl::StatusOr<EventResults> EventRunner::run_events() {
           lab_.set_failure(absl::Status(
               status.code(), fmt::format("events[{}]: {}", index, std::string(status.message()))));
         }
-        const absl::MutexLock lock(&mutex_);
+        const std::scoped_lock lock(mutex_);
         --events_[index].running_thread_count;
+        state_changed_.notify_all();
       });
     }
   }
@@ -58,7 +59,7 @@ absl::Status EventRunner::run_repetitions(size_t event_index) {
   for (bool is_first = true;; is_first = false) {
     uint32_t index = 0;
     {
-      const absl::MutexLock lock(&mutex_);
+      const std::scoped_lock lock(mutex_);
       index = state.started_count++;
     }
     if (index >= std::max(event.repeat(), 1U) && !(follows_phase && event.repeat() == 0)) {
@@ -89,7 +90,7 @@ absl::StatusOr<const EventRunner::Operation*> EventRunner::wait_for_phase(const 
            (index < predecessor.operations.size() &&
             predecessor.operations[index].phase >= event.phase());
   }));
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   if (index < predecessor.operations.size()) {
     operation = &predecessor.operations[index];
   }
@@ -98,8 +99,8 @@ absl::StatusOr<const EventRunner::Operation*> EventRunner::wait_for_phase(const 
 
 // Every event finishes once the lab has failed, so this needs no timeout.
 absl::Status EventRunner::wait_for_state(const std::function<bool()>& condition) {
-  mutex_.LockWhen(absl::Condition(&condition));
-  mutex_.Unlock();
+  std::unique_lock lock(mutex_);
+  state_changed_.wait(lock, condition);
   return lab_.get_failure();
 }
 
@@ -131,7 +132,7 @@ absl::StatusOr<std::string> EventRunner::claim_slice(const std::string& pattern,
                                                      Random& random) {
   std::vector<std::string> matches;
   ZINNIA_RETURN_IF_ERROR(lab_.wait_until([&] {
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     std::ranges::copy_if(slices, std::back_inserter(matches),
                          [&](const std::string& name) { return matches_pattern(pattern, name); });
     if (matches.empty()) {
@@ -158,7 +159,7 @@ absl::Status EventRunner::create_tenant(Action& action) {
   ZINNIA_RETURN_IF_ERROR(observe_slice(name));
   ZINNIA_RETURN_IF_ERROR(workload_.add_tenant(name));
   print_progress("created slice {}", name);
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   specs_by_slice_[name] = spec;
   present_slices_.insert(name);
   return absl::OkStatus();
@@ -171,7 +172,7 @@ absl::Status EventRunner::update_slice(const Action& action) {
   ZINNIA_ASSIGN_OR_RETURN(const proto::ApplyReply reply,
                           lab_.apply_slice(event.update(), event.controller()));
   print_progress("updated slice {} to generation {}", name, reply.slice().generation());
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   config_monitor_.record_update(std::exchange(specs_by_slice_[name], event.update()),
                                 event.update(), reply.slice().generation());
   return absl::OkStatus();
@@ -188,7 +189,7 @@ absl::Status EventRunner::delete_tenant(Action& action) {
     return absl::IsNotFound(status) ? absl::OkStatus() : status;
   }));
   print_progress("deleted slice {}", name);
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   absent_slices_.insert(name);
   return absl::OkStatus();
 }

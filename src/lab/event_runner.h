@@ -1,11 +1,12 @@
 #pragma once
 
 #include <absl/status/statusor.h>
-#include <absl/synchronization/mutex.h>
 
+#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <map>
+#include <mutex>
 #include <set>
 #include <string>
 #include <vector>
@@ -101,7 +102,9 @@ class EventRunner {
   const uint64_t seed_;
   Time start_time_{};
 
-  absl::Mutex mutex_;
+  std::mutex mutex_;
+  // Notified when an operation changes its phase and when a thread of an event ends.
+  std::condition_variable state_changed_;
   std::deque<EventState> events_;
   // A slice is in neither set while it is being created or deleted.
   std::set<std::string> present_slices_;

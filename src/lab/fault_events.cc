@@ -82,7 +82,7 @@ absl::Status EventRunner::inject_fault(Action& action) {
     record.repair_time = workload_.get_time();
     print_progress("{} {}", event.has_pause() ? "resumed" : "restarted", join_names(nodes));
   }
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   results_.faults.push_back(std::move(record));
   return absl::OkStatus();
 }

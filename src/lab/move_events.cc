@@ -48,7 +48,7 @@ absl::StatusOr<std::vector<proto::VSwitchView>> EventRunner::select_vswitches(VS
                                                                               Random& random) {
   std::vector<VSwitchName> matches;
   {
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     for (const std::string& slice : present_slices_) {
       for (const proto::VSwitchSpec& vswitch : specs_by_slice_[slice].vswitches()) {
         if (matches_pattern(name.slice, slice) && matches_pattern(name.vswitch, vswitch.name())) {
@@ -115,21 +115,21 @@ absl::Status EventRunner::run_move(Action& action) {
   if (!view.ok()) {
     print_progress("move of {} to {}: refused ({})", request.move().slice(), request.move().to(),
                    std::string(view.status().message()));
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     ++results_.refused_count;
     return absl::OkStatus();
   }
   for (uint32_t count = 0; count < event.move().resend_count(); ++count) {
     if (const auto repeated = api.start_operation(request);
         repeated.ok() && repeated->id() != view->id()) {
-      const absl::MutexLock lock(&mutex_);
+      const std::scoped_lock lock(mutex_);
       results_.violations.push_back(fmt::format(
           "a repeated request started operation {} besides {}", repeated->id(), view->id()));
     }
   }
   Operation* operation = nullptr;
   {
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     operation = &action.state.operations.emplace_back(Operation{.record = {.window = window}});
   }
   return follow_operation(*operation, *view);
@@ -138,7 +138,7 @@ absl::Status EventRunner::run_move(Action& action) {
 absl::Status EventRunner::follow_operation(Operation& operation,
                                            const proto::OperationView& first_view) {
   const auto record_view = [&](const proto::OperationView& view) {
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     const auto& former_moves = operation.record.view.moves();
     for (int index = 0; index < view.moves_size(); ++index) {
       const proto::MoveView& move = view.moves(index);
@@ -151,6 +151,7 @@ absl::Status EventRunner::follow_operation(Operation& operation,
     operation.record.view = view;
     operation.record.window.end = workload_.get_time();
     operation.phase = std::max(operation.phase, get_phase(view));
+    state_changed_.notify_all();
   };
   record_view(first_view);
   const absl::Status status = lab_.wait_until(
@@ -174,7 +175,7 @@ absl::Status EventRunner::cancel_move(const Action& action) {
       find_event(event.cancel().event().empty() ? event.after() : event.cancel().event());
   uint64_t id = 0;
   {
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     if (moves.operations.empty()) {
       return absl::FailedPreconditionError("there is no move to cancel");
     }
@@ -188,7 +189,7 @@ absl::Status EventRunner::cancel_move(const Action& action) {
 }
 
 proto::MoveView EventRunner::find_latest_move(const VSwitchName& name) {
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   return latest_moves_[name.slice + "/" + name.vswitch];
 }
 

@@ -3,16 +3,17 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
-#include <absl/synchronization/mutex.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <condition_variable>
 #include <csignal>
 #include <fstream>
 #include <functional>
+#include <mutex>
 #include <sstream>
 #include <thread>
 
@@ -33,27 +34,27 @@ class ParentThread {
   }
 
   void run_task(const std::function<void()>& task) {
-    const absl::MutexLock caller_lock(&caller_mutex_);
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock caller_lock(caller_mutex_);
+    std::unique_lock lock(mutex_);
     task_ = &task;
-    mutex_.Await(absl::Condition(this, &ParentThread::is_idle));
+    task_changed_.notify_all();
+    task_changed_.wait(lock, [this] { return task_ == nullptr; });
   }
 
  private:
-  bool is_idle() const { return task_ == nullptr; }
-  bool has_task() const { return task_ != nullptr; }
-
   [[noreturn]] void serve_tasks() {
-    const absl::MutexLock lock(&mutex_);
+    std::unique_lock lock(mutex_);
     while (true) {
-      mutex_.Await(absl::Condition(this, &ParentThread::has_task));
+      task_changed_.wait(lock, [this] { return task_ != nullptr; });
       (*task_)();
       task_ = nullptr;
+      task_changed_.notify_all();
     }
   }
 
-  absl::Mutex caller_mutex_;
-  absl::Mutex mutex_;
+  std::mutex caller_mutex_;
+  std::mutex mutex_;
+  std::condition_variable task_changed_;
   const std::function<void()>* task_ = nullptr;
 };
 

@@ -40,9 +40,7 @@ class ClusterTest : public ProgramTest {
     return message;
   }
 
-  proto::SliceView read_slice() {
-    return query_cli<proto::SliceView>({"get", "slice", "acme"});
-  }
+  proto::SliceView read_slice() { return query_cli<proto::SliceView>({"get", "slice", "acme"}); }
   // Starts a move of `acme` without waiting for it, and returns the operation's ID.
   absl::StatusOr<uint64_t> start_move(const std::string& target, uint64_t copy_bytes_per_s);
   // Waits until the operation's first move is in `state`.
