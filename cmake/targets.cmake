@@ -1,6 +1,10 @@
 # Target helpers. Each builds the .cc files of the calling directory.
 
 set(ZINNIA_WARNINGS -Wall -Wextra -Werror -Wno-missing-field-initializers)
+if(ZINNIA_SANITIZERS AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  # Instrumentation makes GCC 12 report false positives in Boost.Beast's parser.
+  list(APPEND ZINNIA_WARNINGS -Wno-maybe-uninitialized)
+endif()
 
 # Adds every directory directly under `parent` that has a CMakeLists.txt.
 function(zinnia_add_subdirectories parent)

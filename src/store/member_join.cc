@@ -94,6 +94,8 @@ absl::StatusOr<RunningMember> join_cluster(MemberContext& context, const Cluster
       !status.ok()) {
     return status;
   }
+  // etcd derives the ID from the peer URL and the time in seconds, and never reuses a removed ID.
+  // So a second addition within one second fails with "member not found", and is retried.
   const auto addition = context.call_membership(
       sponsor_name, "add", {{"peerURLs", Json::array({peer_url})}, {"isLearner", true}});
   if (!addition.ok()) {
