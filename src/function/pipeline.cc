@@ -23,6 +23,8 @@ std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, State
       return std::make_unique<Firewall>(store, spec.id());
     case proto::FunctionSpec::kMeter:
       return std::make_unique<Meter>(store, spec.id());
+    case proto::FunctionSpec::kRouter:
+    case proto::FunctionSpec::kLoadBalancer:
     case proto::FunctionSpec::KIND_NOT_SET:
       break;
   }

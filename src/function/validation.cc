@@ -40,6 +40,8 @@ std::optional<FunctionError> validate_function(const proto::FunctionSpec& spec) 
     }
     case proto::FunctionSpec::kMeter:
       return validate_timeouts(spec.meter(), "meter");
+    case proto::FunctionSpec::kRouter:
+    case proto::FunctionSpec::kLoadBalancer:
     case proto::FunctionSpec::KIND_NOT_SET:
       break;
   }

@@ -139,11 +139,15 @@ bool PacketView::has_valid_transport_checksum() const {
   if (!has_ports() && !is_icmp()) {
     return true;
   }
+  if (protocol_ == kProtocolUdp && load_be16(&get_transport_bytes()[6]) == 0) {
+    return is_ipv4();
+  }
+  return compute_transport_checksum() == 0;
+}
+
+uint16_t PacketView::compute_transport_checksum() const {
   Bytes segment = get_transport_bytes();
   if (protocol_ == kProtocolUdp) {
-    if (load_be16(&segment[6]) == 0) {
-      return is_ipv4();
-    }
     segment = segment.first(load_be16(&segment[4]));
   }
   Checksum checksum;
@@ -153,7 +157,7 @@ bool PacketView::has_valid_transport_checksum() const {
     checksum.add_be16(segment.size());
   }
   checksum.add_bytes(segment);
-  return checksum.get_result() == 0;
+  return checksum.get_result();
 }
 
 IcmpKind PacketView::get_icmp_kind() const {

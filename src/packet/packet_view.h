@@ -70,6 +70,9 @@ class PacketView {
   }
   // True also for fragments, for IPv4 UDP without a checksum and for unknown protocols.
   bool has_valid_transport_checksum() const;
+  // If has_ports() or is_icmp(). The sum includes the checksum field, so it is zero if that is
+  // right.
+  uint16_t compute_transport_checksum() const;
 
   // If has_ports().
   uint16_t get_source_port() const { return load_be16(data_ + transport_offset_); }

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "packet/packet_view.h"
+
+namespace zinnia {
+
+// Header edits that update checksums incrementally (RFC 1624). A checksum that was wrong stays
+// wrong, so the receiver still detects the corruption.
+
+enum class PacketEnd : uint8_t { kSource, kDestination };
+
+// The headers of an IP packet, or of the packet that an ICMP error quotes.
+struct HeaderPointers {
+  uint8_t* network_header;
+  // May be truncated after 8 bytes. Empty if the packet has no transport header.
+  MutableBytes transport;
+  uint8_t protocol;
+};
+
+inline HeaderPointers get_header_pointers(const PacketView& view) {
+  return {view.get_network_header(),
+          view.is_fragment() ? MutableBytes() : view.get_transport_bytes(), view.get_protocol()};
+}
+
+// Updates the checksum at `field` for the replacement of `before` by `after`. Both have the same
+// even size, and lie at an even offset of the checksummed data.
+void update_checksum(uint8_t* field, Bytes before, Bytes after);
+
+// Sets the address of `end`, and its port: the TCP or UDP port, or the identifier of an ICMP echo.
+// `port` is ignored for other packets. `address` has the size of the packet's addresses. An absent
+// UDP checksum stays absent, and a computed zero becomes 0xffff.
+void rewrite_endpoint(const HeaderPointers& headers, PacketEnd end, Bytes address, uint16_t port);
+
+inline void rewrite_endpoint(const PacketView& view, PacketEnd end, Bytes address, uint16_t port) {
+  rewrite_endpoint(get_header_pointers(view), end, address, port);
+}
+
+// Recomputes the TCP, UDP or ICMP checksum of `view`, as is necessary after rewrite_endpoint() on
+// the packet that an ICMP error quotes.
+void recompute_transport_checksum(const PacketView& view);
+
+// The TTL or the hop limit of an IP packet.
+inline uint8_t get_hop_limit(const PacketView& view) {
+  return view.get_network_header()[view.get_address_size() == 4 ? 8 : 7];
+}
+
+// get_hop_limit(view) must be positive.
+void decrement_hop_limit(const PacketView& view);
+
+// The size of an IP packet with its header, without the Ethernet header and padding.
+inline size_t get_ip_packet_size(const PacketView& view) {
+  const Bytes transport = view.get_transport_bytes();
+  return transport.data() + transport.size() - view.get_network_header();
+}
+
+// False for IPv6, and for IPv4 with the DF flag.
+inline bool can_router_fragment(const PacketView& view) {
+  return view.get_address_size() == 4 && (view.get_network_header()[6] & 0x40) == 0;
+}
+
+}  // namespace zinnia
