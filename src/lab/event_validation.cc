@@ -84,6 +84,12 @@ absl::Status validate_action(const Scenario& scenario, const EventsByName& earli
   switch (event.action_case()) {
     case proto::Event::kMove:
       return validate_vswitch_name(scenario, event.move().of(), path + ".move.of");
+    case proto::Event::kOperation:
+      return event.operation().kind_case() > proto::OperationRequest::kMove
+                 ? absl::OkStatus()
+                 : make_field_error(
+                       path + ".operation",
+                       "expected cordon, uncordon, drain, rebalance, consolidate or configure");
     case proto::Event::kCancel:
       return validate_move_reference(
           earlier_events, event.cancel().event().empty() ? event.after() : event.cancel().event(),

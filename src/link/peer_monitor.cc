@@ -112,6 +112,16 @@ std::optional<Duration> PeerMonitor::get_rtt(Address address) const {
   return entry->second->get_rtt();
 }
 
+std::vector<std::pair<Address, Duration>> PeerMonitor::list_rtts() const {
+  std::vector<std::pair<Address, Duration>> rtts;
+  for (const auto& [address, peer] : peers_) {
+    if (peer->has_rtt()) {
+      rtts.emplace_back(address, peer->get_rtt());
+    }
+  }
+  return rtts;
+}
+
 Time PeerMonitor::probe_peer(Peer& peer, Time now) {
   peer.is_waiting = true;
   if (++peer.probe_count == kIntervalCount) {

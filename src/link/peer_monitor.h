@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "link/outbox.h"
 #include "link/scheduler.h"
@@ -33,6 +34,8 @@ class PeerMonitor {
   void handle_pong(Address address, const Probe& probe, Time now);
 
   std::optional<Duration> get_rtt(Address address) const;
+  // The peers that have answered a probe, in no particular order.
+  std::vector<std::pair<Address, Duration>> list_rtts() const;
   const std::set<Address>& get_suspects() const { return suspects_; }
 
   // Returns true once after each change of get_suspects().

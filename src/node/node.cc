@@ -149,6 +149,9 @@ class Node::Implementation {
   proto::LoadReport build_load_report(SliceId slice_id) const {
     proto::LoadReport report;
     drops_.add_to(*report.mutable_drops());
+    for (const auto& [address, rtt] : monitor_.list_rtts()) {
+      (*report.mutable_peer_rtts_ns())[address.value] = rtt.count();
+    }
     for (const auto& [id, record] : records_) {
       if (slice_id != 0 && record.slice_id != slice_id) {
         continue;
