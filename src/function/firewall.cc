@@ -133,7 +133,7 @@ proto::DropReason Firewall::open_flow(const PacketView& view, Side side, Lookup&
     return proto::DROP_REASON_BAD_CHECKSUM;
   }
   if (!lookup.write_entry(connection, get_deadlines(view, connection.state).get_latest())) {
-    return proto::DROP_REASON_TABLE_FULL;
+    return flows_.get_refusal_reason();
   }
   ++created_flow_count_;
   return kForward;

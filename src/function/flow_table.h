@@ -4,6 +4,7 @@
 #include <array>
 
 #include "function/flow_key.h"
+#include "function/flow_limiter.h"
 #include "function/protocol_names.h"
 #include "packet/ip_address.h"
 #include "state/table.h"
@@ -31,11 +32,12 @@ class FlowTable {
     const Value& get_value() const { return entry_->value; }
     Tick get_deadline() const { return entry_->deadline; }
 
-    // Creates or updates the entry. Returns false, and evicts nothing, if the table is full.
+    // Creates or updates the entry. Returns false, and evicts nothing, if a limit refuses a new
+    // entry; FlowTable::get_refusal_reason() then names the limit.
     bool write_entry(const Value& value, Tick deadline) {
       if (has_entry()) {
         get_table().update_entry(entry_, value, deadline);
-      } else if (flows_.get_flow_count() < flows_.max_flow_count_) {
+      } else if (flows_.admit_flow()) {
         entry_ = get_table().insert_entry(key_, hash_, value, deadline);
       }
       return has_entry();
@@ -52,12 +54,13 @@ class FlowTable {
 
   // Uses the table indexes 0 and 1 of `function_id`.
   FlowTable(StateStore& store, uint64_t function_id)
-      : ipv4_table_(store, {function_id, 0}), ipv6_table_(store, {function_id, 1}) {}
+      : ipv4_table_(store, {function_id, 0}),
+        ipv6_table_(store, {function_id, 1}),
+        limiter_(store) {}
 
-  // The controller fills in the limit. Zero, which only direct callers pass, sets none.
-  void set_limits(const proto::SliceLimits& limits) {
-    max_flow_count_ = limits.flows() == 0 ? ~uint64_t{0} : limits.flows();
-  }
+  void set_limits(const proto::SliceLimits& limits) { limiter_.set_limits(limits); }
+  // Why the last write_entry() that returned false did so.
+  proto::DropReason get_refusal_reason() const { return refusal_reason_; }
   size_t get_flow_count() const {
     return ipv4_table_.get_entry_count() + ipv6_table_.get_entry_count();
   }
@@ -66,6 +69,7 @@ class FlowTable {
   // `for_write` if most packets write their entry.
   template <typename Visitor>
   void visit_flows(PacketBatch& batch, bool for_write, Visitor visit) {
+    clock_ = batch.get_clock();
     for (std::span<Packet> rest = batch.get_packets(); !rest.empty();) {
       const std::span<Packet> packets = rest.first(std::min(rest.size(), kMaxProbeCount));
       rest = rest.subspan(packets.size());
@@ -75,12 +79,27 @@ class FlowTable {
     }
   }
 
+  // Returns the value of the flow of `view`, an IP packet from `side`, or null. It serves packets
+  // that refer to another flow than their own, such as ICMP errors.
+  const Value* find_flow(const PacketView& view, Side side, Time clock) {
+    return view.get_address_size() == 4 ? find_family_flow<4>(view, side, clock)
+                                        : find_family_flow<16>(view, side, clock);
+  }
+
   // Fills in the protocol and the endpoints of `flow`, and returns the entry's value.
   static Value describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) {
     return table_index == 0 ? describe_family<4>(entry, flow) : describe_family<16>(entry, flow);
   }
 
  private:
+  bool admit_flow() {
+    const proto::DropReason reason = limiter_.admit_flow(get_flow_count(), clock_);
+    const bool is_admitted = reason == proto::DROP_REASON_UNSPECIFIED;
+    // The insertion of an admitted flow fails only at the table's own maximum size.
+    refusal_reason_ = is_admitted ? proto::DROP_REASON_TABLE_FULL : reason;
+    return is_admitted;
+  }
+
   template <size_t kAddressSize>
   auto& get_table() {
     if constexpr (kAddressSize == 4) {
@@ -88,6 +107,14 @@ class FlowTable {
     } else {
       return ipv6_table_;
     }
+  }
+
+  template <size_t kAddressSize>
+  const Value* find_family_flow(const PacketView& view, Side side, Time clock) {
+    auto& table = get_table<kAddressSize>();
+    const FlowKey<kAddressSize> key = make_flow_key<kAddressSize>(view, side);
+    const auto entry = table.find_entry(key, table.compute_hash(key), get_tick(clock));
+    return entry ? &entry->value : nullptr;
   }
 
   // Returns the number of packets visited.
@@ -133,7 +160,10 @@ class FlowTable {
 
   Table<FlowKey<4>, Value> ipv4_table_;
   Table<FlowKey<16>, Value> ipv6_table_;
-  uint64_t max_flow_count_ = 0;
+  FlowLimiter limiter_;
+  // The current batch's clock.
+  Time clock_{};
+  proto::DropReason refusal_reason_ = proto::DROP_REASON_TABLE_FULL;
 };
 
 }  // namespace zinnia

@@ -17,7 +17,7 @@ void Meter::process_batch(PacketBatch& batch) {
     counters.packet_count += 1;
     counters.byte_count += packet.view.get_frame().size();
     if (!lookup.write_entry(counters, deadline)) {
-      batch.drop_packet(packet, proto::DROP_REASON_TABLE_FULL);
+      batch.drop_packet(packet, flows_.get_refusal_reason());
     } else if (is_new) {
       ++created_flow_count_;
     }

@@ -27,6 +27,9 @@ struct Packet {
   uint32_t output_port = kNoPort;
   // The position in the input of this packet, or of the one that caused it.
   uint16_t order = 0;
+  // If not zero, the packet leaves the vswitch in IP fragments of at most this size. Reassembly
+  // sets it to the size of the largest fragment that arrived.
+  uint16_t max_fragment_size = 0;
   bool is_removed = false;
 };
 

@@ -1,5 +1,7 @@
 #include "packet/packet_view.h"
 
+#include <algorithm>
+
 #include "packet/checksum.h"
 
 namespace zinnia {
@@ -15,6 +17,8 @@ constexpr size_t kIcmpHeaderSize = 8;
 
 constexpr uint16_t kEtherTypeIpv4 = 0x0800;
 constexpr uint16_t kEtherTypeIpv6 = 0x86dd;
+
+constexpr size_t kMinQuotedTransportSize = 8;
 
 constexpr uint8_t kIpv6HopByHop = 0;
 constexpr uint8_t kIpv6Routing = 43;
@@ -51,15 +55,33 @@ ParseResult PacketView::parse_frame(MutableBytes frame) {
     ether_type = load_be16(get_network_header() - 2);
   }
   if (ether_type == kEtherTypeIpv4) {
-    return parse_ipv4();
+    return parse_ipv4<false>();
   }
   if (ether_type == kEtherTypeIpv6) {
-    return parse_ipv6();
+    return parse_ipv6<false>();
   }
   // Reporting a second tag as "not IP" would let the packet behind it bypass a firewall.
   return is_vlan_type(ether_type) ? ParseResult::kUnsupported : ParseResult::kOk;
 }
 
+ParseResult PacketView::parse_quoted_packet(const PacketView& error) {
+  *this = PacketView();
+  const MutableBytes quoted = error.get_transport_bytes().subspan(kIcmpHeaderSize);
+  data_ = quoted.data();
+  frame_size_ = quoted.size();
+  vlan_id_ = error.vlan_id_;
+  const ParseResult result = error.is_ipv4() ? parse_ipv4<true>() : parse_ipv6<true>();
+  if (result != ParseResult::kOk) {
+    return result;
+  }
+  const bool is_addressed_to_source =
+      std::equal(get_source_address(), get_destination_address(), error.get_destination_address());
+  return is_addressed_to_source && !is_fragment_ && transport_size_ >= kMinQuotedTransportSize
+             ? ParseResult::kOk
+             : ParseResult::kMalformed;
+}
+
+template <bool kIsQuoted>
 ParseResult PacketView::parse_ipv4() {
   const uint8_t* header = get_network_header();
   const size_t available = frame_size_ - network_offset_;
@@ -67,7 +89,8 @@ ParseResult PacketView::parse_ipv4() {
     return ParseResult::kMalformed;
   }
   const size_t header_size = (header[0] & 0x0f) * 4;
-  const size_t total_size = load_be16(header + 2);
+  const size_t declared_size = load_be16(header + 2);
+  const size_t total_size = kIsQuoted ? std::min(declared_size, available) : declared_size;
   if (header_size < kIpv4HeaderSize || total_size < header_size || total_size > available) {
     return ParseResult::kMalformed;
   }
@@ -80,23 +103,24 @@ ParseResult PacketView::parse_ipv4() {
   }
   network_protocol_ = NetworkProtocol::kIpv4;
   protocol_ = header[9];
-  is_fragment_ = (load_be16(header + 6) & 0x3fff) != 0;
+  is_fragment_ = (load_be16(header + 6) & (kIsQuoted ? 0x1fff : 0x3fff)) != 0;
   transport_offset_ = network_offset_ + header_size;
   transport_size_ = total_size - header_size;
-  return check_transport_header();
+  return kIsQuoted ? ParseResult::kOk : check_transport_header();
 }
 
+template <bool kIsQuoted>
 ParseResult PacketView::parse_ipv6() {
   const uint8_t* header = get_network_header();
   const size_t available = frame_size_ - network_offset_;
   if (available < kIpv6HeaderSize || header[0] >> 4 != 6 ||
-      load_be16(header + 4) > available - kIpv6HeaderSize) {
+      (!kIsQuoted && load_be16(header + 4) > available - kIpv6HeaderSize)) {
     return ParseResult::kMalformed;
   }
   network_protocol_ = NetworkProtocol::kIpv6;
   protocol_ = header[6];
   transport_offset_ = network_offset_ + kIpv6HeaderSize;
-  transport_size_ = load_be16(header + 4);
+  transport_size_ = std::min<size_t>(load_be16(header + 4), available - kIpv6HeaderSize);
   for (int count = 0; !is_fragment_ && is_extension_header(protocol_); ++count) {
     if (count == kMaxExtensionHeaderCount) {
       return ParseResult::kUnsupported;
@@ -110,12 +134,13 @@ ParseResult PacketView::parse_ipv6() {
       return ParseResult::kMalformed;
     }
     // With offset 0 and no further fragments, the packet is whole (RFC 6946).
-    is_fragment_ = protocol_ == kIpv6Fragment && (load_be16(extension + 2) & 0xfff9) != 0;
+    is_fragment_ = protocol_ == kIpv6Fragment &&
+                   (load_be16(extension + 2) & (kIsQuoted ? 0xfff8 : 0xfff9)) != 0;
     protocol_ = extension[0];
     transport_offset_ += size;
     transport_size_ -= size;
   }
-  return check_transport_header();
+  return kIsQuoted ? ParseResult::kOk : check_transport_header();
 }
 
 ParseResult PacketView::check_transport_header() const {
@@ -167,6 +192,10 @@ IcmpKind PacketView::get_icmp_kind() const {
   }
   if (type == (is_ipv4() ? 0 : 129)) {
     return IcmpKind::kReply;
+  }
+  // Destination unreachable, time exceeded, parameter problem and ICMPv6's packet too big.
+  if (is_ipv4() ? type == 3 || type == 11 || type == 12 : type >= 1 && type <= 4) {
+    return IcmpKind::kError;
   }
   if (is_ipv4()) {
     return IcmpKind::kOther;

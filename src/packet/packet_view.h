@@ -32,7 +32,8 @@ enum class IcmpKind : uint8_t {
   kReply,
   // Neighbor discovery and multicast listener messages, which do for IPv6 what ARP does for IPv4.
   kLinkLocalControl,
-  // Errors and unknown types.
+  // An error that quotes the packet that caused it. Redirects are not included.
+  kError,
   kOther,
 };
 
@@ -42,6 +43,13 @@ class PacketView {
  public:
   // Checks all lengths and the IPv4 header checksum. A frame that is not IP parses as kOther.
   ParseResult parse_frame(MutableBytes frame);
+
+  // Parses the packet that `error`, an ICMP packet of IcmpKind::kError, quotes. The view points
+  // into the error's frame and inherits its VLAN ID. get_transport_bytes() has at least 8 bytes but
+  // may be truncated: ports and the ICMP type and identifier are readable, TCP flags may not be,
+  // and the transport checksum cannot be verified. A quoted first fragment counts as a whole
+  // packet. Fails for other fragments, and unless the error is addressed to the quoted source.
+  ParseResult parse_quoted_packet(const PacketView& error);
 
   MutableBytes get_frame() const { return {data_, frame_size_}; }
   NetworkProtocol get_network_protocol() const { return network_protocol_; }
@@ -86,7 +94,9 @@ class PacketView {
 
  private:
   bool is_ipv4() const { return network_protocol_ == NetworkProtocol::kIpv4; }
+  template <bool kIsQuoted>
   ParseResult parse_ipv4();
+  template <bool kIsQuoted>
   ParseResult parse_ipv6();
   ParseResult check_transport_header() const;
 

@@ -8,6 +8,7 @@ namespace zinnia {
 namespace {
 
 constexpr int kMaxFreedPagesPerStep = 32;
+constexpr size_t kIndexBytesPerEntry = 16;
 
 // Spreads a sweep over time, so that it delays packets by one step at most.
 constexpr Duration kExpiryStepInterval = 50us;
@@ -164,6 +165,14 @@ size_t StateStore::get_entry_count() const {
     count += table->get_entry_count();
   }
   return count;
+}
+
+size_t StateStore::get_charged_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [id, table] : tables_) {
+    bytes += table->get_entry_count() * (table->get_entry_size() + kIndexBytesPerEntry);
+  }
+  return bytes;
 }
 
 size_t StateStore::get_memory_bytes() const {

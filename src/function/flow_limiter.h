@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "base/token_bucket.h"
+#include "state/state_store.h"
+#include "zinnia/slice.pb.h"
+
+namespace zinnia {
+
+// Enforces a slice's limits on the entries that one function creates. A refusal evicts nothing.
+class FlowLimiter {
+ public:
+  explicit FlowLimiter(const StateStore& store) : store_(store) {}
+
+  // A limit of zero sets none.
+  void set_limits(const proto::SliceLimits& limits);
+
+  // Call once before creating a flow in a function that has `flow_count` flows. Returns
+  // DROP_REASON_UNSPECIFIED if the flow is admitted, and otherwise the limit that refuses it.
+  proto::DropReason admit_flow(size_t flow_count, Time clock);
+
+ private:
+  const StateStore& store_;
+  proto::SliceLimits limits_;
+  // Not replicated: a new primary starts with a full burst.
+  std::optional<TokenBucket> new_flow_tokens_;
+};
+
+}  // namespace zinnia
