@@ -38,6 +38,7 @@ class LinkPort {
 
   const LinkEnd& get_end() const { return sender_->get_end(); }
   LinkSender& get_sender() { return *sender_; }
+  const LinkSender& get_sender() const { return *sender_; }
   LinkReceiver& get_receiver() { return *receiver_; }
   LinkCursors get_cursors() const { return {receiver_->get_cursor(), sender_->get_cursor()}; }
 

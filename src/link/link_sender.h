@@ -52,6 +52,8 @@ class LinkSender {
   Time transmit(Time now);
 
   bool is_drained() const { return queue_.get_size() == 0; }
+  // The packets that the receiver has not committed.
+  const ByteQueue& get_queue() const { return queue_; }
 
  private:
   void follow_peer(const Location& peer);

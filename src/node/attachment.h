@@ -26,6 +26,7 @@ class Attachment {
   void resume_egress();
 
   proto::AttachmentStatus build_status() const;
+  const LinkPort& get_link() const { return *link_; }
 
  private:
   void close_port();

@@ -26,6 +26,7 @@ class HostedVSwitch {
 
   const proto::Placement& get_placement() const { return desired_.placement; }
   const Replica* get_replica() const { return replica_.get(); }
+  const Replica::RetiredPrimaries& get_retired_primaries() const { return retired_; }
   proto::VSwitchStatus build_status() const;
   void add_statistics(proto::EndpointStatistics& statistics) const;
 

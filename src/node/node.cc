@@ -85,6 +85,11 @@ class Node::Implementation {
     } while (frame.slice_id != 0);
   }
 
+  const HostedVSwitch* find_vswitch(EndpointId id) const {
+    const HostedSlice* slice = find_slice_of(id);
+    return slice == nullptr ? nullptr : slice->find_vswitch(id);
+  }
+
   Attachment* find_attachment(EndpointId id) const {
     const HostedSlice* slice = find_slice_of(id);
     return slice == nullptr ? nullptr : slice->find_attachment(id);
@@ -180,11 +185,6 @@ class Node::Implementation {
   HostedSlice* find_slice_of(EndpointId id) const {
     const auto record = records_.find(id);
     return record == records_.end() ? nullptr : find_slice(record->second.slice_id);
-  }
-
-  const HostedVSwitch* find_vswitch(EndpointId id) const {
-    const HostedSlice* slice = find_slice_of(id);
-    return slice == nullptr ? nullptr : slice->find_vswitch(id);
   }
 
   const Replica* find_replica(EndpointId id) const {
@@ -381,6 +381,14 @@ proto::SwitchMessage Node::build_full_report() const {
 
 proto::LoadReport Node::build_load_report(SliceId slice_id) const {
   return implementation_->build_load_report(slice_id);
+}
+
+const HostedVSwitch* Node::find_vswitch(EndpointId id) const {
+  return implementation_->find_vswitch(id);
+}
+
+const Attachment* Node::find_attachment(EndpointId id) const {
+  return implementation_->find_attachment(id);
 }
 
 }  // namespace zinnia

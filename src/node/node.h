@@ -8,6 +8,9 @@
 
 namespace zinnia {
 
+class Attachment;
+class HostedVSwitch;
+
 struct NodeOptions {
   // The address that peers send to. A node never uses the source address of a datagram.
   Address address;
@@ -59,6 +62,10 @@ class Node {
 
   // Returns `endpoints` and `drops` of one slice, or of all if `slice_id` is zero.
   proto::LoadReport build_load_report(SliceId slice_id) const;
+
+  // Read-only access for the simulator's checkers. Null if the switch does not hold the endpoint.
+  const HostedVSwitch* find_vswitch(EndpointId id) const;
+  const Attachment* find_attachment(EndpointId id) const;
 
  private:
   class Implementation;

@@ -36,6 +36,7 @@ class Primary {
 
   // The first epoch of this unbroken period as primary.
   Epoch get_first_epoch() const { return first_epoch_; }
+  const std::vector<std::unique_ptr<LinkPort>>& get_ports() const { return ports_; }
 
   // Hands the unread input to the successor in the forwarding table. Leaves this object unusable.
   std::unique_ptr<RetiredPrimary> retire();

@@ -26,6 +26,7 @@ class RetiredPrimary {
   Time transmit(Time now);
 
   bool holds_outputs() const { return !senders_.empty(); }
+  const std::vector<std::unique_ptr<LinkSender>>& get_senders() const { return senders_; }
 
   // True once a later epoch has committed, so the former primary's log is no longer needed.
   bool has_successor() const { return has_successor_; }

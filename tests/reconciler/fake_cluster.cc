@@ -8,33 +8,6 @@
 
 namespace zinnia::testing {
 
-bool FakeStore::commit_transaction(const StateTransaction& transaction) {
-  for (const auto& [key, mod_revision] : transaction.comparisons) {
-    if ((entries.contains(key) ? entries.at(key).mod_revision : 0) != mod_revision) {
-      return false;
-    }
-  }
-  ++revision;
-  for (const auto& [key, value] : transaction.writes) {
-    log.push_back({key, value, revision});
-    if (value) {
-      entries[key] = log.back();
-    } else {
-      entries.erase(key);
-    }
-  }
-  return true;
-}
-
-std::vector<StateEvent> FakeStore::read_snapshot() const {
-  std::vector<StateEvent> snapshot;
-  snapshot.reserve(entries.size());
-  for (const auto& [key, entry] : entries) {
-    snapshot.push_back(entry);
-  }
-  return snapshot;
-}
-
 FakeCluster::FakeCluster() {
   for (size_t index = 0; index < replicas.size(); ++index) {
     start_replica(index);

@@ -7,21 +7,11 @@
 #include <random>
 #include <set>
 
+#include "reconciler/fake_store.h"
 #include "reconciler/reconciler.h"
 #include "zinnia/store.pb.h"
 
 namespace zinnia::testing {
-
-// A store with etcd's compare-and-swap and watch semantics.
-class FakeStore {
- public:
-  bool commit_transaction(const StateTransaction& transaction);
-  std::vector<StateEvent> read_snapshot() const;
-
-  int64_t revision = 1;
-  std::map<std::string, StateEvent> entries;
-  std::vector<StateEvent> log;
-};
 
 // Reacts to updates as a switch does, without any packets or log records.
 struct FakeSwitch {
