@@ -1,0 +1,237 @@
+"""Drives a lab cluster of real processes through its HTTP API and stream attachments."""
+
+import contextlib
+import itertools
+import json
+import os
+import pathlib
+import re
+import signal
+import socket
+import struct
+import subprocess
+import time
+import urllib.error
+import urllib.request
+
+from scapy.layers.l2 import Ether
+
+TIMEOUT_S = 60
+# Explicit addresses keep Scapy from resolving any on the host's network.
+ETHERNET = Ether(src="02:00:00:00:00:01", dst="02:00:00:00:00:02")
+SCENARIO = """
+topology:
+  failure_timeout_ms: 1000
+  sites:
+    - name: core
+      machines:
+        - {name: host, count: 6, switches: [{name: s}]}
+        - {name: edge, count: 2, switches: [{name: gw, gateway: true}]}
+"""
+
+
+def wait_until(condition, description):
+    """Returns the first true result of `condition`."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"timeout after {TIMEOUT_S} s: {description}"
+        time.sleep(0.02)
+    return result
+
+
+def serialize_frame(packet):
+    """Returns the bytes of `packet`, behind ETHERNET if it is a Scapy packet without one."""
+    return bytes(packet if isinstance(packet, (bytes, Ether)) else ETHERNET / packet)
+
+
+class Attachment:
+    """The client of one stream attachment."""
+
+    def __init__(self, path):
+        self.socket = socket.socket(socket.AF_UNIX)
+        self.socket.settimeout(TIMEOUT_S)
+        self.socket.connect(str(path))
+        self.reader = self.socket.makefile("rb")
+
+    def send_packets(self, *packets):
+        frames = map(serialize_frame, packets)
+        self.socket.sendall(b"".join(struct.pack("!I", len(frame)) + frame for frame in frames))
+
+    def receive_frame(self):
+        (size,) = struct.unpack("!I", self.reader.read(4))
+        return self.reader.read(size)
+
+    def receive_packet(self):
+        return Ether(self.receive_frame())
+
+    def expect_packets(self, *packets):
+        """Asserts that the next frames equal `packets` byte for byte."""
+        for expected in map(serialize_frame, packets):
+            actual = self.receive_frame()
+            assert actual == expected, f"received {Ether(actual)!r}, expected {Ether(expected)!r}"
+
+    def close_socket(self):
+        self.reader.close()
+        self.socket.close()
+
+
+class Slice:
+    """A slice whose attachments are attributes, such as `lan` and `wan`."""
+
+    def __init__(self, cluster, spec):
+        self.cluster = cluster
+        self.spec = spec
+        self.path = f"slices/{spec['name']}"
+        self.attachments = {}
+        self.apply_spec()
+
+    def __getattr__(self, name):
+        return self.attachments[name]
+
+    def apply_spec(self):
+        """Applies `spec`, which the caller may have edited, and waits until it is in effect."""
+        for index, attachment in enumerate(self.spec["attachments"]):
+            attachment.setdefault("gateway", f"gw{index % 2 + 1}")
+            attachment["stream"] = {"listen": f"unix:{self.get_socket_path(attachment)}"}
+        previous = self.get_view() if self.attachments else None
+        self.cluster.call_api("PUT", self.path, self.spec)
+        if previous:
+            wait_until(lambda: any(
+                int(new["config_version"]) > int(old["config_version"])
+                for old, new in zip(previous["vswitches"], self.get_view()["vswitches"])),
+                "a higher config_version")
+        self.wait_until_protected()
+        for attachment in self.spec["attachments"]:
+            if attachment["name"] not in self.attachments:
+                self.attachments[attachment["name"]] = Attachment(self.get_socket_path(attachment))
+
+    def get_socket_path(self, attachment):
+        return self.cluster.directory / f"{self.spec['name']}-{attachment['name']}"
+
+    def get_view(self):
+        return self.cluster.call_api("GET", self.path)
+
+    def get_vswitch(self, name=None):
+        return next(view for view in self.get_view()["vswitches"] if name in (None, view["name"]))
+
+    def wait_until_protected(self):
+        wait_until(lambda: self.get_view()["health"] == "HEALTH_PROTECTED", "HEALTH_PROTECTED")
+
+    def get_statistics(self):
+        return self.cluster.call_api("GET", f"{self.path}/statistics")
+
+    def get_drop_count(self, reason):
+        return int(self.get_statistics()["drops"].get(reason, 0))
+
+    def get_counters(self, function_name):
+        """Returns a function's counters, including `flow_count`."""
+        function = next(function for endpoint in self.get_statistics()["endpoints"]
+                        for function in endpoint["statistics"]["functions"]
+                        if function["name"] == function_name)
+        counters = {**function["counters"], "flow_count": function["flow_count"]}
+        return {name: int(value) for name, value in counters.items()}
+
+    def get_flows(self):
+        flows = []
+        cursor = 0
+        while True:
+            page = self.cluster.call_api("GET", f"{self.path}/flows?limit=1000&cursor={cursor}")
+            flows += page["flows"]
+            if not (cursor := int(page["next_cursor"])):
+                return flows
+
+    @contextlib.contextmanager
+    def expect_drops(self, reason, count=1):
+        """Asserts that the block causes exactly `count` drops for `reason`."""
+        expected = self.get_drop_count(reason) + count
+        yield
+        wait_until(lambda: self.get_drop_count(reason) >= expected, f"{expected} {reason} drops")
+        assert self.get_drop_count(reason) == expected
+
+    def move_vswitch(self, name=None):
+        """Moves a vswitch to a switch without a replica, so that its state is copied."""
+        view = self.get_vswitch(name)
+        target = next(switch["name"] for switch in self.cluster.get_switches()
+                      if not switch["gateway"] and switch["connected"]
+                      and switch["name"] not in [view["primary"], *view["backups"]])
+        request = {"move": {"slice": self.spec["name"], "vswitch": view["name"], "to": target}}
+        operation = self.cluster.call_api("POST", "operations", request)
+        operation = self.cluster.call_api("GET", f"operations/{operation['id']}?wait_s=50")
+        assert operation["state"] == "STATE_SUCCEEDED", operation
+        self.wait_until_protected()
+
+    def kill_primary(self, name=None):
+        """Kills the primary's process, waits for the failover and restarts the process."""
+        primary = self.get_vswitch(name)["primary"]
+        arguments = self.cluster.kill_switch(primary)
+        wait_until(lambda: self.get_vswitch(name)["primary"] != primary, "a new primary")
+        self.cluster.start_switch(primary, arguments)
+        self.wait_until_protected()
+
+    def delete_slice(self):
+        for attachment in self.attachments.values():
+            attachment.close_socket()
+        self.cluster.call_api("DELETE", self.path)
+
+
+class Cluster:
+    """Three controllers, the switches s1 to s6 and the gateways gw1 and gw2."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.slice_numbers = itertools.count(1)
+        self.restarted_switches = {}
+        scenario_path = directory / "scenario.yaml"
+        scenario_path.write_text(SCENARIO)
+        program = pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"]) / "zinnia-lab"
+        self.lab = start_child([program, "up", "--foreground", scenario_path], text=True,
+                               stdout=subprocess.PIPE,
+                               env={**os.environ, "XDG_CONFIG_HOME": str(directory)})
+        for line in self.lab.stdout:
+            if match := re.match(r" +API +([^,\s]+)", line):
+                self.endpoint = match[1]
+                return
+        raise RuntimeError(f"zinnia-lab exited with code {self.lab.wait()}")
+
+    def call_api(self, method, path, body=None):
+        request = urllib.request.Request(f"http://{self.endpoint}/v1/{path}", method=method,
+                                         data=body and json.dumps(body).encode(),
+                                         headers={"Content-Type": "application/json"})
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with opener.open(request, timeout=TIMEOUT_S) as response:
+                return json.loads(response.read() or "{}")
+        except urllib.error.HTTPError as error:
+            raise RuntimeError(f"{method} {path}: {error.code} {error.read().decode()}") from None
+
+    def get_switches(self):
+        return self.call_api("GET", "switches")["switches"]
+
+    def kill_switch(self, name):
+        """Kills the switch `name` of this cluster and returns its command line."""
+        if process := self.restarted_switches.pop(name, None):
+            process.kill()
+            process.wait()
+            return process.args[process.args.index("--") + 1:]
+        for path in pathlib.Path(f"/proc/{self.lab.pid}/task").glob("*/children"):
+            for process_id in path.read_text().split():
+                arguments = pathlib.Path(f"/proc/{process_id}/cmdline").read_text().split("\0")[:-1]
+                if arguments[1:3] == ["--name", name]:
+                    os.kill(int(process_id), signal.SIGKILL)
+                    return arguments
+        raise RuntimeError(f"the lab has no process named {name}")
+
+    def start_switch(self, name, arguments):
+        self.restarted_switches[name] = start_child(arguments)
+        wait_until(lambda: all(switch["connected"] for switch in self.get_switches()),
+                   f"{name} connected")
+
+    def stop_processes(self):
+        for process in [*self.restarted_switches.values(), self.lab]:
+            process.terminate()
+            process.communicate()
+
+
+def start_child(arguments, **options):
+    """Starts a process that ends when this one does."""
+    return subprocess.Popen(["setpriv", "--pdeathsig", "TERM", "--", *arguments], **options)
