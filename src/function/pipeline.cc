@@ -25,6 +25,8 @@ std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, State
       return std::make_unique<Meter>(store, spec.id());
     case proto::FunctionSpec::kRouter:
     case proto::FunctionSpec::kLoadBalancer:
+    case proto::FunctionSpec::kNat:
+    case proto::FunctionSpec::kPolicer:
     case proto::FunctionSpec::KIND_NOT_SET:
       break;
   }

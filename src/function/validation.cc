@@ -42,6 +42,8 @@ std::optional<FunctionError> validate_function(const proto::FunctionSpec& spec) 
       return validate_timeouts(spec.meter(), "meter");
     case proto::FunctionSpec::kRouter:
     case proto::FunctionSpec::kLoadBalancer:
+    case proto::FunctionSpec::kNat:
+    case proto::FunctionSpec::kPolicer:
     case proto::FunctionSpec::KIND_NOT_SET:
       break;
   }
