@@ -22,6 +22,9 @@ std::span<const PipelineOutput> FunctionChain::process_frames(uint32_t port,
                                                               Time clock) {
   begin_call(clock);
   batch_.side_ = port == side_ports_[0] ? Side::kInside : Side::kOutside;
+  if (batch_.side_ == Side::kOutside) {
+    batch_.outside_port_ = port;
+  }
   uint16_t order = 0;
   for (const MutableBytes frame : frames) {
     batch_.append_frame(frame, order++, batch_.packets_);
@@ -49,6 +52,7 @@ void FunctionChain::begin_call(Time clock) {
   outputs_.clear();
   batch_.originated_frames_.clear();
   batch_.clock_ = clock;
+  batch_.outside_port_ = side_ports_[1];
 }
 
 void FunctionChain::run_steps(size_t first_step, int reversal_count) {
@@ -57,7 +61,8 @@ void FunctionChain::run_steps(size_t first_step, int reversal_count) {
         batch_);
     finish_step(step, reversal_count);
   }
-  const uint32_t default_port = side_ports_[static_cast<size_t>(get_opposite_side(batch_.side_))];
+  const uint32_t default_port =
+      batch_.side_ == Side::kInside ? batch_.outside_port_ : side_ports_[0];
   size_t output_count = outputs_.size();
   outputs_.resize(output_count + batch_.packets_.size());
   for (const Packet& packet : batch_.packets_) {
@@ -81,6 +86,14 @@ void FunctionChain::finish_step(size_t step, int reversal_count) {
     packets.insert(std::ranges::upper_bound(packets, packet.order, {}, &Packet::order), packet);
   }
   batch_.forward_packets_.clear();
+  const auto has_port = [](const Packet& packet) { return packet.output_port != kNoPort; };
+  if (step + 1 < functions_.size() && std::ranges::any_of(packets, has_port)) {
+    // As a batch that starts after the last step, these go straight to the output.
+    ReversedBatch& redirected =
+        reversed_batches_.emplace_back(ReversedBatch{{}, batch_.side_, functions_.size(), 0});
+    std::ranges::copy_if(packets, std::back_inserter(redirected.packets), has_port);
+    std::erase_if(packets, has_port);
+  }
   if (!batch_.reverse_packets_.empty()) {
     reversed_batches_.push_back({std::exchange(batch_.reverse_packets_, {}),
                                  get_opposite_side(batch_.side_), functions_.size() - step,

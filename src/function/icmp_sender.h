@@ -39,6 +39,20 @@ class IcmpSender {
     }
   }
 
+  // Answers a packet for a closed port as a host does: TCP with a reset, UDP with an error.
+  void refuse_port(PacketBatch& batch, const Packet& cause) {
+    const PacketView& view = cause.view;
+    if (!view.has_ports()) {
+      return;
+    }
+    if (view.get_protocol() == kProtocolUdp) {
+      send_error(batch, cause, IcmpError::kPortUnreachable);
+    } else if ((view.get_tcp_flags() & kTcpRst) == 0 && can_answer_with_error(view)) {
+      // A reset is no larger than its cause, so it needs no limit.
+      batch.originate_packet(make_tcp_reset(view), get_opposite_side(batch.get_side()));
+    }
+  }
+
   uint64_t get_suppressed_count() const { return suppressed_count_; }
 
  private:

@@ -1,5 +1,6 @@
 #include "function/packet_batch.h"
 
+#include <algorithm>
 #include <limits>
 #include <utility>
 
@@ -11,6 +12,24 @@ void PacketBatch::originate_packet(ByteVector frame, Side side, const Packet* ca
   append_frame(originated_frames_.emplace_back(std::move(frame)),
                follows_cause ? cause->order : std::numeric_limits<uint16_t>::max(),
                side == side_ ? forward_packets_ : reverse_packets_);
+}
+
+void PacketBatch::reverse_packet(Packet& packet) {
+  constexpr size_t kMacAddressSize = 6;
+  uint8_t* destination = packet.view.get_frame().data();
+  std::swap_ranges(destination, destination + kMacAddressSize, destination + kMacAddressSize);
+  reverse_packets_.push_back(packet);
+  reverse_packets_.back().order = std::numeric_limits<uint16_t>::max();
+  consume_packet(packet);
+}
+
+void PacketBatch::answer_packet(Packet& packet, ByteVector reply) {
+  const size_t index = reverse_packets_.size();
+  originate_packet(std::move(reply), get_opposite_side(side_));
+  if (index < reverse_packets_.size()) {
+    reverse_packets_[index].max_fragment_size = packet.max_fragment_size;
+  }
+  consume_packet(packet);
 }
 
 void PacketBatch::append_frame(MutableBytes frame, uint16_t order, std::vector<Packet>& packets) {

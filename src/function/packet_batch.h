@@ -22,8 +22,8 @@ inline constexpr uint32_t kNoPort = ~uint32_t{0};
 struct Packet {
   // A function may edit the frame in place. It calls parse_frame() again if the layout changes.
   PacketView view;
-  // An index into VSwitchConfig.ports that redirects the packet. With kNoPort, the packet leaves on
-  // the side opposite to the one from which it came.
+  // An index into VSwitchConfig.ports that sends the packet there at once, past the remaining
+  // functions. With kNoPort, the packet leaves on the side opposite to the one from which it came.
   uint32_t output_port = kNoPort;
   // The position in the input of this packet, or of the one that caused it.
   uint16_t order = 0;
@@ -39,6 +39,8 @@ class PacketBatch {
   std::span<Packet> get_packets() { return packets_; }
   // The side from which the packets came.
   Side get_side() const { return side_; }
+  // The port that the outside stands for. With a router, which has many, it is the input port.
+  uint32_t get_outside_port() const { return outside_port_; }
   Time get_clock() const { return clock_; }
 
   void drop_packet(Packet& packet, proto::DropReason reason) {
@@ -57,6 +59,12 @@ class PacketBatch {
   // direction. If that is the batch's direction, it follows `cause`, which may be null.
   void originate_packet(ByteVector frame, Side side, const Packet* cause = nullptr);
 
+  // Sends `packet` back to the side from which it came, and swaps its MAC addresses.
+  void reverse_packet(Packet& packet);
+  // Consumes `packet` and sends `reply` to the side from which it came, in fragments if `packet`
+  // arrived in fragments.
+  void answer_packet(Packet& packet, ByteVector reply);
+
  private:
   friend class FunctionChain;
 
@@ -67,6 +75,7 @@ class PacketBatch {
 
   DropCounters& drops_;
   Side side_ = Side::kInside;
+  uint32_t outside_port_ = kNoPort;
   Time clock_{};
   std::vector<Packet> packets_;
   bool has_removed_packets_ = false;

@@ -10,6 +10,8 @@
 #include "function/firewall.h"
 #include "function/function_chain.h"
 #include "function/meter.h"
+#include "function/router.h"
+#include "function/router_settings.h"
 
 namespace zinnia {
 namespace {
@@ -24,6 +26,7 @@ std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, State
     case proto::FunctionSpec::kMeter:
       return std::make_unique<Meter>(store, spec.id());
     case proto::FunctionSpec::kRouter:
+      return std::make_unique<Router>();
     case proto::FunctionSpec::kLoadBalancer:
     case proto::FunctionSpec::kNat:
     case proto::FunctionSpec::kPolicer:
@@ -31,6 +34,31 @@ std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, State
       break;
   }
   return nullptr;
+}
+
+absl::Status validate_ports(const proto::VSwitchConfig& config) {
+  const proto::RouterSpec* router = find_router(config);
+  if (std::ranges::count_if(config.functions(), &proto::FunctionSpec::has_router) !=
+      (router != nullptr ? 1 : 0)) {
+    return absl::InvalidArgumentError("a router must be the last function");
+  }
+  if (router != nullptr && !is_route_table_valid(config.route_table(), router->ports_size())) {
+    return absl::InvalidArgumentError("route_table is not a result of compile_routes()");
+  }
+  std::set<std::string_view> unused_names = {"inside", "outside"};
+  if (router != nullptr) {
+    unused_names.clear();
+    for (const proto::RouterPort& port : router->ports()) {
+      unused_names.insert(port.name());
+    }
+  }
+  for (const proto::Port& port : config.ports()) {
+    if (unused_names.erase(port.name()) == 0) {
+      return absl::InvalidArgumentError(
+          fmt::format("port \"{}\" is repeated, or is not a port of the functions", port.name()));
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status validate_config(const proto::VSwitchConfig& config) {
@@ -48,14 +76,7 @@ absl::Status validate_config(const proto::VSwitchConfig& config) {
       return absl::InvalidArgumentError(fmt::format("function ID {} is repeated", spec.id()));
     }
   }
-  std::set<std::string> port_names;
-  for (const proto::Port& port : config.ports()) {
-    if (!parse_side(port.name()) || !port_names.insert(port.name()).second) {
-      return absl::InvalidArgumentError(
-          fmt::format("port \"{}\" is repeated, or is neither inside nor outside", port.name()));
-    }
-  }
-  return absl::OkStatus();
+  return validate_ports(config);
 }
 
 }  // namespace
@@ -93,7 +114,9 @@ absl::Status Pipeline::configure(const proto::VSwitchConfig& config) {
   }
   std::array<uint32_t, 2> side_ports = {kNoPort, kNoPort};
   for (int index = 0; index < config.ports_size(); ++index) {
-    side_ports[static_cast<size_t>(*parse_side(config.ports(index).name()))] = index;
+    if (const std::optional<Side> side = parse_side(config.ports(index).name())) {
+      side_ports[static_cast<size_t>(*side)] = index;
+    }
   }
   chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
   return absl::OkStatus();

@@ -39,7 +39,8 @@ class Pipeline {
   ~Pipeline();
 
   // Every replica calls this at the same log position. It creates and drops tables and writes no
-  // entries. Ports are named "inside" and "outside", and function IDs are distinct. On error the
+  // entries. Ports are named "inside" and "outside", or are those of a router, whose routes
+  // compile_routes() has replaced. Function IDs are distinct. On error the
   // previous configuration stays.
   absl::Status configure(const proto::VSwitchConfig& config);
 

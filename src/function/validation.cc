@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "function/router_settings.h"
 #include "function/rule.h"
 #include "function/timeout.h"
 
@@ -41,6 +42,7 @@ std::optional<FunctionError> validate_function(const proto::FunctionSpec& spec) 
     case proto::FunctionSpec::kMeter:
       return validate_timeouts(spec.meter(), "meter");
     case proto::FunctionSpec::kRouter:
+      return validate_router(spec.router());
     case proto::FunctionSpec::kLoadBalancer:
     case proto::FunctionSpec::kNat:
     case proto::FunctionSpec::kPolicer:

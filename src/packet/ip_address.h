@@ -20,6 +20,19 @@ struct IpPrefix {
 // Parses ADDRESS/LENGTH or a single address. The bits after LENGTH must be zero.
 absl::StatusOr<IpPrefix> parse_ip_prefix(std::string_view text);
 
+// An address with the prefix of its subnet.
+struct InterfaceAddress {
+  // 4 or 16 bytes in network order.
+  ByteVector bytes;
+  IpPrefix prefix;
+
+  // The prefix that contains only this address.
+  IpPrefix get_host_prefix() const;
+};
+
+// Parses ADDRESS/LENGTH, such as 10.0.0.1/24, or a single address.
+absl::StatusOr<InterfaceAddress> parse_interface_address(std::string_view text);
+
 // `address` has 4 or 16 bytes in network order.
 std::string format_ip_address(Bytes address);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "function/router_settings.h"
 #include "spec/link_end.h"
 
 namespace zinnia::reconciler {
@@ -124,6 +125,7 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
         *config.add_ports() = *port;
       }
     }
+    compile_routes(config);
     config.set_version(previous_entry.config().version());
     if (!google::protobuf::util::MessageDifferencer::Equals(config, previous_entry.config())) {
       config.set_version(step.store.get_successor(config.version()));

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "function/router_settings.h"
+
 namespace zinnia {
 
 absl::StatusOr<LinkEnd> parse_link_end(std::string_view text) {
@@ -21,8 +23,16 @@ std::string format_link_end(const LinkEnd& end) {
   return end.is_attachment() ? end.endpoint : end.endpoint + "." + end.port;
 }
 
-std::vector<std::string> get_port_names(const proto::VSwitchSpec& /*vswitch*/) {
-  return {"inside", "outside"};
+std::vector<std::string> get_port_names(const proto::VSwitchSpec& vswitch) {
+  const proto::RouterSpec* router = find_router(vswitch);
+  if (router == nullptr) {
+    return {"inside", "outside"};
+  }
+  std::vector<std::string> names;
+  for (const proto::RouterPort& port : router->ports()) {
+    names.push_back(port.name());
+  }
+  return names;
 }
 
 }  // namespace zinnia

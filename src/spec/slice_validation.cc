@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/suggestion.h"
+#include "function/router_settings.h"
 #include "function/validation.h"
 #include "spec/link_end.h"
 #include "spec/listen_address.h"
@@ -142,12 +143,35 @@ class SliceValidator {
       if (const auto error = validate_function(function)) {
         add_error(function_path + (error->path.empty() ? "" : ".") + error->path, error->message);
       }
+      if (function.has_router()) {
+        check_router(function_path + ".router", vswitch, index);
+      }
       if (const std::string name = get_function_name(function);
           !function_names.insert(name).second) {
         add_error(function_path + ".name",
                   fmt::format("two functions are named \"{}\"; give each its own name", name));
       }
     }
+  }
+
+  void check_router(const std::string& path, const proto::VSwitchSpec& vswitch, int index) {
+    const proto::RouterSpec& router = vswitch.functions(index).router();
+    if (index + 1 != vswitch.functions_size()) {
+      add_error(path, "a router must be the last function of its vswitch");
+    }
+    bool has_inside_port = false;
+    for (int port = 0; port < router.ports_size(); ++port) {
+      const std::string& name = router.ports(port).name();
+      add_status(fmt::format("{}.ports[{}].name", path, port), validate_name(name));
+      has_inside_port |= name == "inside";
+    }
+    if (index > 0 && !has_inside_port) {
+      add_error(path + ".ports",
+                "the functions before a router lie on its port \"inside\", which is missing");
+    }
+    route_prefix_count_ += count_route_prefixes(router);
+    check_maximum(path + ".routes", route_prefix_count_, kMaxRoutePrefixCount,
+                  " prefixes in all routers");
   }
 
   // Records that the field at `path` links the port or attachment `text`.
@@ -238,6 +262,7 @@ class SliceValidator {
 
   const proto::SliceSpec& slice_;
   absl::Status status_;
+  int route_prefix_count_ = 0;
   std::map<std::string, Endpoint> endpoints_;
   // The values are the field paths of the first use.
   std::map<LinkEnd, std::string> link_paths_;

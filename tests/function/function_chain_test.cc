@@ -78,7 +78,7 @@ TEST_F(FunctionChainTest, FunctionsRedirectConsumeAndOriginate) {
       batch.originate_packet(make_frame('r'), Side::kOutside, &packet);
     }
   };
-  EXPECT_THAT(send_frames("abc"), ElementsAre("a7>5", "f4>1", "c7>1", "r1>0"));
+  EXPECT_THAT(send_frames("abc"), ElementsAre("f4>1", "c7>1", "a3>5", "r1>0"));
 }
 
 TEST_F(FunctionChainTest, TimersOriginateInBothDirections) {
