@@ -5,7 +5,7 @@
 #include <map>
 
 #include "config/yaml_message.h"
-#include "spec/listen_address.h"
+#include "spec/attachment_spec.h"
 #include "spec/slice_validation.h"
 
 namespace zinnia::cli {
@@ -59,23 +59,17 @@ absl::StatusOr<std::vector<SliceDocument>> load_slice_files(const std::vector<st
   if (!documents.ok()) {
     return documents;
   }
-  std::map<std::pair<std::string, ListenAddress>, std::string> owners;
+  std::map<std::string, GatewayClaims> claims;
   for (const SliceDocument& document : *documents) {
     if (const absl::Status status = validate_slice(document.spec); !status.ok()) {
       return document.source.locate_error(status);
     }
     for (int index = 0; index < document.spec.attachments_size(); ++index) {
       const proto::AttachmentSpec& attachment = document.spec.attachments(index);
-      if (!attachment.has_stream()) {
-        continue;
-      }
-      const std::string& listen = attachment.stream().listen();
-      const auto [owner, is_new] = owners.emplace(
-          std::pair(attachment.gateway(), *parse_listen_address(listen)), document.spec.name());
-      if (!is_new) {
-        return make_error(document, fmt::format("attachments[{}].stream.listen", index),
-                          fmt::format("slice \"{}\" already listens on \"{}\" at gateway {}",
-                                      owner->second, listen, attachment.gateway()));
+      if (const auto conflict = claims[attachment.gateway()].add_claim(
+              *parse_claim(attachment), fmt::format("slice \"{}\"", document.spec.name()))) {
+        return document.source.locate_error(absl::InvalidArgumentError(fmt::format(
+            "attachments[{}].{} at gateway {}", index, *conflict, attachment.gateway())));
       }
     }
   }

@@ -77,7 +77,7 @@ absl::Status Lab::check_controller(const std::string& name) {
 
 proto::SliceSpec Lab::assign_sockets(proto::SliceSpec slice) {
   for (proto::AttachmentSpec& attachment : *slice.mutable_attachments()) {
-    if (attachment.stream().listen().empty()) {
+    if (!attachment.has_tap() && !attachment.has_vxlan() && attachment.stream().listen().empty()) {
       attachment.mutable_stream()->set_listen(
           cluster_->get_attachment_socket(slice.name(), attachment.name()));
     }

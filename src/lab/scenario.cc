@@ -82,7 +82,8 @@ class PatternResolver {
 
 absl::Status validate_slice_without_sockets(proto::SliceSpec slice) {
   for (int index = 0; index < slice.attachments_size(); ++index) {
-    if (slice.attachments(index).stream().listen().empty()) {
+    const proto::AttachmentSpec& attachment = slice.attachments(index);
+    if (!attachment.has_tap() && !attachment.has_vxlan() && attachment.stream().listen().empty()) {
       slice.mutable_attachments(index)->mutable_stream()->set_listen(absl::StrCat("unix:/", index));
     }
   }

@@ -8,7 +8,7 @@
 #include "reconciler/candidates.h"
 #include "reconciler/move_machine.h"
 #include "reconciler/slice_compiler.h"
-#include "spec/listen_address.h"
+#include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -34,17 +34,20 @@ absl::Status check_attachment(const StoreCache& store, const proto::SliceSpec& s
     return absl::InvalidArgumentError(fmt::format(
         "attachments[{}].gateway: switch {} is not a gateway", index, attachment.gateway()));
   }
-  const auto address = parse_listen_address(attachment.stream().listen());
+  GatewayClaims claims;
   for (const EndpointId id :
        store.get_indexes().attachments_by_gateway.get_values(attachment.gateway())) {
     const proto::AttachmentRecord& other = *store.find_attachment(id);
-    if (other.slice_name() != spec.name() && address.ok() &&
-        parse_listen_address(other.update().spec().stream().listen()) == address) {
-      return absl::FailedPreconditionError(fmt::format(
-          "attachments[{}].stream.listen: attachment {}/{} already listens on {} at gateway {}",
-          index, other.slice_name(), other.update().spec().name(), attachment.stream().listen(),
-          attachment.gateway()));
+    const auto claim = parse_claim(other.update().spec());
+    if (other.slice_name() != spec.name() && claim.ok()) {
+      claims.add_granted_claim(*claim, fmt::format("attachment {}/{}", other.slice_name(),
+                                                   other.update().spec().name()));
     }
+  }
+  const auto claim = parse_claim(attachment);
+  if (const auto conflict = claim.ok() ? claims.add_claim(*claim, "") : std::nullopt) {
+    return absl::FailedPreconditionError(
+        fmt::format("attachments[{}].{} at gateway {}", index, *conflict, attachment.gateway()));
   }
   return absl::OkStatus();
 }
@@ -68,6 +71,11 @@ void write_attachment(Step& step, const CompiledSlice& slice, int index) {
       MessageDifferencer::Equals(previous->update().limits(), spec.limits()) &&
       MessageDifferencer::Equals(previous->update().port(), slice.attachment_ports[index])) {
     return;
+  }
+  if (previous == nullptr ||
+      !MessageDifferencer::Equals(previous->update().spec(), spec.attachments(index))) {
+    // Rewriting the gateway's record makes concurrent claims on that gateway conflict.
+    step.edit_record(make_key(kSwitchPrefix, spec.attachments(index).gateway()));
   }
   proto::AttachmentRecord& attachment = step.edit_attachment(id);
   attachment.set_slice_name(spec.name());

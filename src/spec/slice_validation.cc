@@ -10,8 +10,8 @@
 #include "base/suggestion.h"
 #include "function/router_settings.h"
 #include "function/validation.h"
+#include "spec/attachment_spec.h"
 #include "spec/link_end.h"
-#include "spec/listen_address.h"
 #include "spec/slice_defaults.h"
 
 namespace zinnia {
@@ -100,21 +100,19 @@ class SliceValidator {
     add_endpoint(path, attachment.name(), {});
     add_status(path + ".gateway", validate_name(attachment.gateway()));
     if (attachment.kind_case() == proto::AttachmentSpec::KIND_NOT_SET) {
-      add_error(path, "the attachment has no kind; expected stream");
+      add_error(path, "the attachment has no kind; expected stream, tap or vxlan");
     }
-    if (!attachment.has_stream()) {
-      return;
+    const auto add_field_error = [&](const std::string& message) {
+      status_.Update(absl::InvalidArgumentError(path + "." + message));
+    };
+    const absl::StatusOr<AttachmentClaim> claim = parse_claim(attachment);
+    if (!claim.ok()) {
+      add_field_error(std::string(claim.status().message()));
+    } else if (const auto conflict = claims_[attachment.gateway()].add_claim(*claim, path)) {
+      add_field_error(*conflict);
     }
-    const std::string listen_path = path + ".stream.listen";
-    const auto address = parse_listen_address(attachment.stream().listen());
-    add_status(listen_path, address.status());
-    if (address.ok()) {
-      const auto [first, is_new] =
-          listeners_.emplace(std::pair(attachment.gateway(), *address), path);
-      if (!is_new) {
-        add_error(listen_path, fmt::format("{} already listens on \"{}\"", first->second,
-                                           attachment.stream().listen()));
-      }
+    if (const auto routing = parse_routing_config(attachment, 0); !routing.ok()) {
+      add_field_error(std::string(routing.status().message()));
     }
   }
 
@@ -266,7 +264,8 @@ class SliceValidator {
   std::map<std::string, Endpoint> endpoints_;
   // The values are the field paths of the first use.
   std::map<LinkEnd, std::string> link_paths_;
-  std::map<std::pair<std::string, ListenAddress>, std::string> listeners_;
+  // By gateway.
+  std::map<std::string, GatewayClaims> claims_;
 };
 
 }  // namespace

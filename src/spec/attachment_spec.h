@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "packet/ip_address.h"
+#include "spec/listen_address.h"
+#include "zinnia/slice.pb.h"
+
+namespace zinnia {
+
+// The parsed forms of an AttachmentSpec. Errors have the message "PATH: CAUSE", where PATH is
+// relative to the attachment.
+
+inline constexpr uint16_t kDefaultVxlanPort = 4789;
+inline constexpr uint32_t kDefaultVxlanMtu = 1450;
+inline constexpr int kMaxRoutingListSize = 64;
+
+struct VxlanConfig {
+  Address local;
+  Address remote;
+  uint32_t vni = 0;
+  uint32_t mtu = 0;
+};
+
+absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::VxlanAttachment& spec);
+
+using MacAddress = std::array<uint8_t, 6>;
+
+struct RoutingConfig {
+  struct Route {
+    IpPrefix prefix;
+    // The gateway's own address in `addresses`, and the next hop in `next_hops`.
+    absl::uint128 address = 0;
+  };
+  MacAddress mac_address{};
+  // Empty for a bridged attachment.
+  std::vector<Route> addresses;
+  std::vector<Route> next_hops;
+  std::vector<IpPrefix> proxy_prefixes;
+};
+
+// Derives the MAC address from `attachment_id` unless `spec` has one.
+absl::StatusOr<RoutingConfig> parse_routing_config(const proto::AttachmentSpec& spec,
+                                                   uint64_t attachment_id);
+
+// What an attachment holds exclusively on its gateway.
+struct AttachmentClaim {
+  std::optional<ListenAddress> stream;
+  std::string tap_name;
+  std::optional<VxlanConfig> vxlan;
+};
+
+// Also validates the attachment's kind.
+absl::StatusOr<AttachmentClaim> parse_claim(const proto::AttachmentSpec& spec);
+
+// The claims on one gateway.
+class GatewayClaims {
+ public:
+  // Returns "PATH: OTHER_OWNER already ..." if an earlier claim excludes `claim`.
+  std::optional<std::string> add_claim(const AttachmentClaim& claim, std::string owner);
+  // Adds a claim that is known to conflict with no other.
+  void add_granted_claim(const AttachmentClaim& claim, std::string owner) {
+    claims_.emplace_back(claim, std::move(owner));
+  }
+
+ private:
+  std::vector<std::pair<AttachmentClaim, std::string>> claims_;
+};
+
+}  // namespace zinnia
