@@ -1,6 +1,7 @@
 #include "switch/packet_loop.h"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include "transport/event_loop.h"
 
@@ -14,6 +15,12 @@ constexpr size_t kMaxAggregatesPerBatch = 32;
 // batch reads far enough to reach the newest acknowledgements.
 constexpr Duration kStallThreshold = 5ms;
 constexpr size_t kMaxAggregatesAfterStall = 4096;
+
+long count_preemptions() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
+}
 
 }  // namespace
 
@@ -73,7 +80,7 @@ void PacketLoop::wait_for_work(Time now, Time deadline) {
   while (now < spin_end) {
     const bool has_events = poller_.wait_for_events(Duration::zero());
     const Time iteration_start = std::exchange(now, read_clock());
-    spin_policy_.record_spin_iteration(iteration_start, now);
+    spin_policy_.record_spin_iteration(iteration_start, now, count_preemptions);
     if (has_events) {
       return;
     }

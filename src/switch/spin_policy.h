@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "base/time.h"
 
@@ -22,21 +25,26 @@ class SpinPolicy {
     mean_idle_time_ += (std::min(idle_time, limit_ * kWeight) - mean_idle_time_) / kWeight;
   }
 
-  // Records one iteration of the spin loop. A long one means that the thread was preempted.
-  void record_spin_iteration(Time start, Time end) {
+  // Records one iteration of the spin loop. A long one means that another thread needed the core,
+  // unless the hypervisor or an interrupt took the time, so `count_preemptions` is consulted too.
+  void record_spin_iteration(Time start, Time end, absl::FunctionRef<long()> count_preemptions) {
     if (end - start > kPreemptionThreshold) {
-      suspended_until_ = end + kSuspension;
+      const long count = count_preemptions();
+      if (std::exchange(preemption_count_, count) != count) {
+        suspended_until_ = end + kSuspension;
+      }
     }
   }
 
  private:
   static constexpr int kWeight = 8;
-  static constexpr Duration kPreemptionThreshold = 100us;
+  static constexpr Duration kPreemptionThreshold = 500us;
   static constexpr Duration kSuspension = 50ms;
 
   Duration limit_;
   Duration mean_idle_time_;
   Time suspended_until_{};
+  long preemption_count_ = 0;
 };
 
 }  // namespace zinnia

@@ -21,7 +21,7 @@ struct SwitchOptions {
   bool is_gateway = false;
   size_t mtu = 1400;
   uint32_t failure_timeout_ms = 30;
-  uint32_t poll_us = 100;
+  uint32_t poll_us = 250;
   uint64_t capacity_flows = 20'000'000;
   uint64_t capacity_packets_per_s = 4'000'000;
   uint64_t capacity_memory_bytes = uint64_t{4} << 30;

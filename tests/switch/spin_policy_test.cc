@@ -32,7 +32,9 @@ TEST(SpinPolicy, SleepsBetweenSparseBursts) {
 TEST(SpinPolicy, PausesAfterPreemption) {
   SpinPolicy policy(100us);
   record_idle_times(policy, 50, 20us);
-  policy.record_spin_iteration(1s, 1s + 3ms);
+  policy.record_spin_iteration(500ms, 503ms, [] { return 0L; });
+  EXPECT_EQ(policy.get_spin_duration(504ms), 100us);
+  policy.record_spin_iteration(1s, 1s + 3ms, [] { return 1L; });
   EXPECT_EQ(policy.get_spin_duration(1s + 4ms), 0us);
   EXPECT_EQ(policy.get_spin_duration(2s), 100us);
 }
