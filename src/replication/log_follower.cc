@@ -3,12 +3,6 @@
 #include "replication/log_shipper.h"
 
 namespace zinnia {
-namespace {
-
-constexpr uint64_t kApplyBudgetBytes = 128 * 1024;
-constexpr size_t kRecordsPerBatch = 64;
-
-}  // namespace
 
 LogFollower::LogFollower(const VSwitchContext& context, ReplicaId replica_id, ByteQueue& log,
                          ReplicaState& state)
@@ -24,25 +18,19 @@ void LogFollower::handle_segment(const LogHeader& header, const Segment& segment
   tail_ = std::max(tail_, header.tail);
 }
 
-bool LogFollower::apply_records(Time now) {
-  const uint64_t budget_end = stream_.get_position() + kApplyBudgetBytes;
+bool LogFollower::apply_records(uint64_t max_bytes, Time now) {
+  const uint64_t budget_end = stream_.get_position() + max_bytes;
   RecordBatch& batch = context_.slice.local.batch;
-  while (!has_failed_ && stream_.get_position() < budget_end &&
-         stream_.peek_records(kRecordsPerBatch, batch)) {
-    uint64_t end = stream_.get_position();
-    for (const Bytes record : batch.bodies) {
-      end += kRecordHeaderSize + record.size();
-      has_failed_ = has_failed_ || !state_.apply_record(record, end, now);
-    }
+  while (!has_failed_ && stream_.get_position() < budget_end && stream_.peek_records(1, batch)) {
     stream_.consume(batch);
+    has_failed_ = !state_.apply_record(batch.bodies.front(), stream_.get_position(), now);
   }
   log_.trim(std::min(tail_, stream_.get_position()));
   return !has_failed_ && stream_.get_position() >= budget_end;
 }
 
 void LogFollower::seal(Time now) {
-  while (apply_records(now)) {
-  }
+  apply_records(log_.get_size(), now);
   stream_.discard_unread();
 }
 

@@ -15,8 +15,8 @@ class LogFollower {
   // The caller has checked that no seal excludes `header.epoch`.
   void handle_segment(const LogHeader& header, const Segment& segment, Address primary, Time now);
 
-  // Applies a bounded number of records. Returns true if more may be ready.
-  bool apply_records(Time now);
+  // Applies records until they exceed `max_bytes`. Returns true if more may be ready.
+  bool apply_records(uint64_t max_bytes, Time now);
 
   // Applies every whole record and discards the rest, which the next epoch may replace.
   void seal(Time now);

@@ -10,6 +10,10 @@ using proto::Placement;
 constexpr Duration kFailoverSkipWait = 1500us;
 constexpr int kHandoffSkipWaitTimeouts = 3;
 
+// A learner takes shorter turns, because each changed entry may need a new page.
+constexpr uint64_t kApplyBytesPerTurn = 64 * 1024;
+constexpr uint64_t kLearnBytesPerTurn = 4 * 1024;
+
 constexpr size_t kMaxEarlyBytes = 2 << 20;
 
 }  // namespace
@@ -231,8 +235,14 @@ Time Replica::run(Time now) {
 }
 
 Time Replica::run_follower(Time now) {
+  // The log touches pages all over a learner's empty tables, and no commit waits for a learner.
+  if (!snapshots_.is_complete() && !context_.slice.local.allocator.has_reserve()) {
+    follower_->send_acks(false, now);
+    return now + kReservePollInterval;
+  }
   const Epoch epoch = state_.get_epoch();
-  const bool has_more_records = follower_->apply_records(now);
+  const bool has_more_records = follower_->apply_records(
+      snapshots_.is_complete() ? kApplyBytesPerTurn : kLearnBytesPerTurn, now);
   snapshots_.update_learning(log_start_);
   follower_->send_acks(snapshots_.is_complete(), now);
   if (state_.get_epoch() == epoch) {

@@ -8,7 +8,6 @@ namespace {
 constexpr uint64_t kWindow = uint64_t{128} << 20;
 constexpr int kChunksPerTurn = 4;
 constexpr Duration kMaxRequestInterval = 50ms;
-constexpr Duration kMemoryPollInterval = 250us;
 
 }  // namespace
 
@@ -57,7 +56,7 @@ Time SnapshotClient::apply_chunks(Time now) {
       return kNever;
     }
     if (!context_.slice.local.allocator.has_reserve()) {
-      return now + kMemoryPollInterval;
+      return now + kReservePollInterval;
     }
     has_failed_ = !apply_chunk(batch.bodies.front());
     stream_.consume(batch);

@@ -4,6 +4,9 @@
 
 namespace zinnia {
 
+// How often a learner that waits for PageAllocator::has_reserve() asks again.
+inline constexpr Duration kReservePollInterval = 250us;
+
 // Requests one scan from a snapshot source and applies it to a learner's tables, in the background.
 class SnapshotClient {
  public:
