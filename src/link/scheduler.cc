@@ -60,7 +60,7 @@ void Scheduler::run_tasks(Priority priority, Time now) {
 }
 
 Time Scheduler::get_next_deadline(Time now) const {
-  if (!ready_tasks_[0].empty() || !ready_tasks_[1].empty()) {
+  if (!std::ranges::all_of(ready_tasks_, &std::vector<Task*>::empty)) {
     return now;
   }
   return timers_.empty() ? kNever : timers_.begin()->first.first;

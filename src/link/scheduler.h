@@ -12,8 +12,10 @@ namespace zinnia {
 
 class Scheduler;
 
-// Foreground output is sent before background work starts.
-enum class Priority { kForeground, kBackground };
+// The output of each priority is sent before the tasks of the next one run.
+enum class Priority { kRelease, kForeground, kBackground };
+inline constexpr std::array kPriorities{Priority::kRelease, Priority::kForeground,
+                                        Priority::kBackground};
 
 // Work that runs when it is woken or its deadline passes. The callback does a bounded amount of
 // work and returns its next deadline; returning `now` queues it behind every other ready task. It
@@ -57,7 +59,7 @@ class Scheduler {
   }
 
   // A destroyed task leaves a null entry.
-  std::array<std::vector<Task*>, 2> ready_tasks_;
+  std::array<std::vector<Task*>, kPriorities.size()> ready_tasks_;
   absl::btree_map<std::pair<Time, uint64_t>, Task*> timers_;
   uint64_t next_task_id_ = 0;
 };

@@ -103,7 +103,7 @@ class Node::Implementation {
 
   Time poll(Time now) {
     deliver_local_datagrams(now);
-    for (const Priority priority : {Priority::kForeground, Priority::kBackground}) {
+    for (const Priority priority : kPriorities) {
       scheduler_.run_tasks(priority, now);
       outbox_.flush();
     }

@@ -19,7 +19,11 @@ Primary::Primary(const VSwitchContext& context, ReplicaState& state, ByteQueue& 
       state_(state),
       log_(log),
       epoch_(state.get_epoch()),
-      generation_(state.get_generation()) {
+      generation_(state.get_generation()),
+      release_task_(context.slice.local.scheduler, Priority::kRelease, [this](Time now) {
+        transmit(now);
+        return kNever;
+      }) {
   for (const ReplicaState::Link& link : state.get_links()) {
     ports_.push_back(
         create_port(state.get_config().ports(static_cast<int>(ports_.size())), link, skip_wait));
@@ -158,6 +162,7 @@ void Primary::commit(uint64_t log_position) {
   for (const auto& port : ports_) {
     port->commit(log_position);
   }
+  release_task_.wake();
 }
 
 Time Primary::transmit(Time now) {

@@ -63,6 +63,8 @@ class Primary {
   std::vector<std::unique_ptr<LinkPort>> ports_;
   std::vector<ReplicaState::Link> links_;
   std::deque<UncommittedRecord> uncommitted_;
+  // Sends what a commit has released before the switch processes more input.
+  Task release_task_;
 };
 
 }  // namespace zinnia
