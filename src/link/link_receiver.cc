@@ -12,7 +12,9 @@ constexpr uint64_t kMaxRelayBytes = 1 << 20;
 }  // namespace
 
 LinkReceiver::LinkReceiver(SliceContext& slice, const LinkEnd& end, uint64_t cursor)
-    : slice_(slice), end_(end), queue_(slice.local.allocator, cursor), stream_(queue_, 0) {}
+    : slice_(slice), end_(end), queue_(slice.local.allocator, cursor), stream_(queue_, 0) {
+  stream_.enable_flow_control();
+}
 
 void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segment, Time now) {
   StreamReceiver::Sender& sender = stream_.get_sender(header.from_epoch, header.origin);

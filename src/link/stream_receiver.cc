@@ -137,7 +137,10 @@ Time StreamReceiver::send_acks(uint64_t consumed, Time now,
       AckHeader header;
       std::array<AckRange, kMaxAckRanges> ranges;
     } ack;
-    ack.header = {consumed, received_, sender.serial, ranges_.size() > range_count};
+    const uint64_t backlog_kib = has_flow_control_ ? (received_ - position_) / 1024 : 0;
+    ack.header = {consumed, received_, sender.serial,
+                  static_cast<uint16_t>(std::min<uint64_t>(backlog_kib, UINT16_MAX)),
+                  ranges_.size() > range_count};
     for (size_t index = 0; index < range_count; ++index) {
       ack.ranges[index] = {static_cast<uint32_t>(ranges_[index].begin - received_),
                            static_cast<uint32_t>(ranges_[index].end - received_)};

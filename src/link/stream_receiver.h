@@ -37,6 +37,10 @@ class StreamReceiver {
 
   void set_window(uint64_t window) { window_ = window; }
 
+  // Makes senders wait while bytes are unread, so that a queue forms at the sender, where it is
+  // retained anyway, and not in both places. Every record must be smaller than the smallest window.
+  void enable_flow_control() { has_flow_control_ = true; }
+
   // Returns the record of the sender in `epoch`, creating it if necessary.
   Sender& get_sender(Epoch epoch, Address address);
   const std::vector<Sender>& get_senders() const { return senders_; }
@@ -79,6 +83,7 @@ class StreamReceiver {
 
   ByteQueue& queue_;
   uint64_t window_;
+  bool has_flow_control_ = false;
   // The start of the first unread record.
   uint64_t position_;
   uint64_t received_;

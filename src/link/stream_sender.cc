@@ -18,7 +18,7 @@ void StreamSender::restart(uint64_t begin, Duration initial_rtt) {
   congestion_control_ = CongestionControl(traffic_class_, initial_rtt);
   segments_.clear();
   consumed_ = next_offset_ = next_record_ = begin;
-  bytes_in_flight_ = 0;
+  bytes_in_flight_ = receiver_backlog_ = 0;
   loss_check_time_ = timed_at_ = kNever;
   probe_count_ = unanswered_probe_count_ = 0;
 }
@@ -33,6 +33,7 @@ void StreamSender::handle_ack(const Ack& ack, Time now) {
     timed_at_ = kNever;
   }
   congestion_control_.handle_delivery(delivered_bytes, is_window_limited_);
+  receiver_backlog_ = uint64_t{ack.header.backlog_kib} * 1024;
   unanswered_probe_count_ = 0;
   if (delivered_bytes > 0 || consumed_ > previous_consumed) {
     probe_count_ = 0;
@@ -134,16 +135,16 @@ uint64_t StreamSender::write_segment(const StreamRoute& route, uint64_t begin, u
 uint64_t StreamSender::send_new_bytes(const StreamRoute& route, uint64_t limit, uint64_t budget,
                                       Time now) {
   const uint64_t first_offset = next_offset_;
-  const uint64_t window = congestion_control_.get_window();
-  while (next_offset_ < limit && next_offset_ - first_offset < budget &&
-         bytes_in_flight_ < window) {
+  // A reordered acknowledgement may report a backlog that no longer exists.
+  receiver_backlog_ = std::min(receiver_backlog_, next_offset_ - consumed_);
+  while (next_offset_ < limit && next_offset_ - first_offset < budget && is_window_open()) {
     const uint64_t record = next_record_;
     const uint64_t end = write_segment(route, next_offset_, limit, next_record_);
     segments_.push_back({next_offset_, end, record, now, serial_});
     bytes_in_flight_ += end - next_offset_;
     next_offset_ = end;
   }
-  is_window_limited_ = 2 * bytes_in_flight_ >= window;
+  is_window_limited_ = 2 * bytes_in_flight_ >= congestion_control_.get_window();
   return next_offset_ - first_offset;
 }
 
@@ -211,7 +212,7 @@ Time StreamSender::get_probe_time() const {
 }
 
 Time StreamSender::get_deadline(uint64_t limit, Time now) const {
-  const bool can_send = next_offset_ < limit && bytes_in_flight_ < congestion_control_.get_window();
+  const bool can_send = next_offset_ < limit && is_window_open();
   const Time send_time =
       std::max(can_send ? now : loss_check_time_, congestion_control_.get_next_send_time());
   return std::min(send_time, get_probe_time());

@@ -63,6 +63,9 @@ class StreamSender {
   uint64_t advance_received(uint64_t offset);
   uint64_t mark_ranges(const Ack& ack);
   Time get_probe_time() const;
+  bool is_window_open() const {
+    return bytes_in_flight_ + receiver_backlog_ < congestion_control_.get_window();
+  }
 
   const ByteQueue& queue_;
   TrafficClass traffic_class_;
@@ -75,6 +78,7 @@ class StreamSender {
   uint64_t next_record_;
   uint64_t limit_;
   uint64_t bytes_in_flight_ = 0;
+  uint64_t receiver_backlog_ = 0;
   uint64_t retransmitted_bytes_ = 0;
   bool is_window_limited_ = false;
 

@@ -77,8 +77,10 @@ struct AckHeader {
   uint64_t received;
   // The highest serial received from the addressed sender.
   uint32_t serial;
+  // Received bytes that wait to be read, in KiB. They count against the sender's window.
+  uint16_t backlog_kib;
   // Non-zero if the receiver holds more ranges than it lists.
-  uint32_t is_truncated;
+  uint16_t is_truncated;
 };
 
 // Bytes held above a gap, relative to AckHeader::received.
