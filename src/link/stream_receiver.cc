@@ -6,6 +6,7 @@ namespace zinnia {
 namespace {
 
 constexpr size_t kMaxAckRanges = 32;
+constexpr size_t kPrefetchDistance = 1024;
 constexpr size_t kMaxStoredRanges = 4096;
 
 }  // namespace
@@ -75,11 +76,13 @@ bool StreamReceiver::peek_records(size_t max_count, RecordBatch& batch) const {
   const MutableBytes page = queue_.get_contiguous(position_, received_);
   size_t size = 0;
   while (batch.bodies.size() < max_count && size + kRecordHeaderSize <= page.size()) {
+    // Each length locates the next, so without this every cache miss would be waited for in turn.
+    __builtin_prefetch(page.data() + size + kPrefetchDistance);
     const size_t body_size = load_be32(page.data() + size);
     if (size + kRecordHeaderSize + body_size > page.size()) {
       break;
     }
-    batch.bodies.push_back(page.subspan(size + kRecordHeaderSize, body_size));
+    batch.bodies.emplace_back(page.data() + size + kRecordHeaderSize, body_size);
     size += kRecordHeaderSize + body_size;
   }
   batch.bytes = page.first(size);
