@@ -30,6 +30,10 @@ void split_aggregate(const mmsghdr& message, absl::FunctionRef<void(MutableBytes
       control != nullptr ? load<int>(CMSG_DATA(control)) : remaining.size();
   do {
     const size_t size = std::min(datagram_size, remaining.size());
+    // The kernel's copy does not leave the aggregate in the nearest caches.
+    for (size_t offset = size; offset < std::min(2 * size, remaining.size()); offset += 64) {
+      __builtin_prefetch(&remaining[offset]);
+    }
     handler(remaining.first(size));
     remaining = remaining.subspan(size);
   } while (!remaining.empty());
