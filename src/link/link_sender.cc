@@ -19,6 +19,16 @@ LinkSender::LinkSender(SliceContext& slice, EndpointCounters& counters, const Li
       floor_(floor),
       skip_wait_(skip_wait) {}
 
+void LinkSender::queue_records(Bytes records) {
+  if (queue_.get_size() + records.size() <= retention_limit_) {
+    queue_.append(records);
+    return;
+  }
+  for (ByteReader reader(records); !reader.is_empty();) {
+    queue_packet(reader.read_bytes(load_be32(reader.read_bytes(kRecordHeaderSize).data())));
+  }
+}
+
 void LinkSender::stage(uint64_t log_position) {
   floor_log_position_ = floor_log_position_.value_or(log_position);
   released_.stage(queue_.get_end(), log_position);

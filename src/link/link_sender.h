@@ -28,6 +28,9 @@ class LinkSender {
     queue_.append_record(packet);
   }
 
+  // The same for whole records, with one copy unless they exceed the retention limit.
+  void queue_records(Bytes records);
+
   // The end of the queued packets.
   uint64_t get_cursor() const { return queue_.get_end(); }
 

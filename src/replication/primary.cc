@@ -11,6 +11,13 @@ constexpr size_t kBytesPerTurn = 256 * 1024;
 // this primary is deposed, whereas waiting ones are retransmitted to its successor.
 constexpr Duration kCommitDelayMargin = 500us;
 
+// True if `frame` is the body of a whole record at `offset` in `records`.
+bool is_record_at(Bytes records, uintptr_t offset, Bytes frame) {
+  return offset < records.size() && kRecordHeaderSize + frame.size() <= records.size() - offset &&
+         frame.data() == &records[offset] + kRecordHeaderSize &&
+         load_be32(&records[offset]) == frame.size();
+}
+
 }  // namespace
 
 Primary::Primary(const VSwitchContext& context, ReplicaState& state, ByteQueue& log,
@@ -114,7 +121,7 @@ Time Primary::process_input(Duration commit_rtt, Time now) {
     has_more_input |= process_port(port_index, clock);
   }
   if (pipeline.get_next_timer(clock) <= clock) {
-    queue_outputs(pipeline.run_timers(clock));
+    queue_outputs(pipeline.run_timers(clock), {});
   }
   if (state_.get_store().has_changes() ||
       !std::ranges::equal(collect_links(), state_.get_links(), {}, &ReplicaState::Link::cursors,
@@ -132,7 +139,7 @@ bool Primary::process_port(uint32_t port_index, Time clock) {
   size_t byte_count = 0;
   while (packet_count < kPacketsPerTurn && byte_count < kBytesPerTurn &&
          receiver.peek_packets(kMaxBatchSize, batch)) {
-    queue_outputs(state_.get_pipeline().process(port_index, batch.bodies, clock));
+    queue_outputs(state_.get_pipeline().process(port_index, batch.bodies, clock), batch.bytes);
     packet_count += batch.bodies.size();
     byte_count += batch.bytes.size();
     receiver.consume(batch);
@@ -142,11 +149,27 @@ bool Primary::process_port(uint32_t port_index, Time clock) {
   return packet_count >= kPacketsPerTurn || byte_count >= kBytesPerTurn;
 }
 
-void Primary::queue_outputs(std::span<const Pipeline::Output> outputs) {
+// Most outputs are records of `input` that were edited in place, and a run of them takes one copy.
+void Primary::queue_outputs(std::span<const Pipeline::Output> outputs, Bytes input) {
   size_t byte_count = 0;
-  for (const Pipeline::Output& output : outputs) {
-    ports_[output.port]->get_sender().queue_packet(output.frame);
-    byte_count += output.frame.size();
+  for (size_t index = 0; index < outputs.size();) {
+    const auto& [first_frame, port] = outputs[index];
+    const uintptr_t begin = reinterpret_cast<uintptr_t>(first_frame.data()) -
+                            reinterpret_cast<uintptr_t>(input.data()) - kRecordHeaderSize;
+    uintptr_t end = begin;
+    for (; index < outputs.size() && outputs[index].port == port &&
+           is_record_at(input, end, outputs[index].frame);
+         ++index) {
+      end += kRecordHeaderSize + outputs[index].frame.size();
+      byte_count += outputs[index].frame.size();
+    }
+    if (end != begin) {
+      ports_[port]->get_sender().queue_records(input.subspan(begin, end - begin));
+    } else {
+      ports_[port]->get_sender().queue_packet(first_frame);
+      byte_count += first_frame.size();
+      ++index;
+    }
   }
   context_.counters.packets_out += outputs.size();
   context_.counters.bytes_out += byte_count;

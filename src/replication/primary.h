@@ -50,7 +50,7 @@ class Primary {
   std::unique_ptr<LinkPort> create_port(const proto::Port& port, const ReplicaState::Link& link,
                                         Duration skip_wait);
   bool process_port(uint32_t port_index, Time clock);
-  void queue_outputs(std::span<const Pipeline::Output> outputs);
+  void queue_outputs(std::span<const Pipeline::Output> outputs, Bytes input);
   const std::vector<ReplicaState::Link>& collect_links();
   void stage_record(Time now);
 
