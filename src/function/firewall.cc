@@ -67,9 +67,6 @@ inline const DeadlineRange& Firewall::get_deadlines(const PacketView& view,
 
 template <typename Lookup>
 proto::DropReason Firewall::filter_packet(const PacketView& view, Side side, Lookup& lookup) {
-  if (view.is_fragment()) {
-    return proto::DROP_REASON_FRAGMENT;
-  }
   const bool is_tcp = view.get_protocol() == kProtocolTcp;
   if (is_tcp && !are_tcp_flags_valid(view.get_tcp_flags())) {
     return proto::DROP_REASON_INVALID_TCP;

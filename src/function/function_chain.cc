@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/protocol.h"
+#include "packet/rewrite.h"
+
 namespace zinnia {
 namespace {
 
@@ -27,7 +30,10 @@ std::span<const PipelineOutput> FunctionChain::process_frames(uint32_t port,
   }
   uint16_t order = 0;
   for (const MutableBytes frame : frames) {
-    batch_.append_frame(frame, order++, batch_.packets_);
+    if (batch_.append_frame(frame, order++, batch_.packets_) &&
+        batch_.packets_.back().view.is_fragment()) {
+      reassemble_last_packet(port);
+    }
   }
   run_steps(0, 0);
   run_reversed_batches();
@@ -36,6 +42,7 @@ std::span<const PipelineOutput> FunctionChain::process_frames(uint32_t port,
 
 std::span<const PipelineOutput> FunctionChain::run_timers(Time clock) {
   begin_call(clock);
+  reassembler_.expire_datagrams(clock);
   for (size_t step = 0; step < functions_.size(); ++step) {
     if (functions_[step]->get_next_timer() <= clock) {
       batch_.side_ = Side::kInside;
@@ -55,6 +62,35 @@ void FunctionChain::begin_call(Time clock) {
   batch_.outside_port_ = side_ports_[1];
 }
 
+void FunctionChain::reassemble_last_packet(uint32_t port) {
+  Packet& packet = batch_.packets_.back();
+  std::optional<Reassembler::Datagram> datagram =
+      reassembler_.add_fragment(packet.view, port, batch_.clock_);
+  if (!datagram) {
+    batch_.packets_.pop_back();
+    return;
+  }
+  packet.view.parse_frame(batch_.originated_frames_.emplace_back(std::move(datagram->frame)));
+  packet.fragment_id = datagram->identification;
+  packet.max_fragment_size = datagram->max_fragment_size;
+}
+
+void FunctionChain::append_fragments(const Packet& packet, uint32_t port) {
+  const size_t network_offset = packet.view.get_network_header() - packet.view.get_frame().data();
+  const size_t max_size =
+      std::min<size_t>(packet.max_fragment_size, kMaxPacketSize - network_offset);
+  if (get_ip_packet_size(packet.view) <= max_size) {
+    outputs_.push_back({packet.view.get_frame(), port});
+    return;
+  }
+  std::vector<ByteVector>& frames = batch_.originated_frames_;
+  const size_t first_index = frames.size();
+  split_datagram(packet.view, max_size, packet.fragment_id, frames);
+  for (const ByteVector& frame : std::span(frames).subspan(first_index)) {
+    outputs_.push_back({frame, port});
+  }
+}
+
 void FunctionChain::run_steps(size_t first_step, int reversal_count) {
   for (size_t step = first_step; step < functions_.size() && !batch_.packets_.empty(); ++step) {
     functions_[batch_.side_ == Side::kInside ? step : functions_.size() - 1 - step]->process_batch(
@@ -69,8 +105,13 @@ void FunctionChain::run_steps(size_t first_step, int reversal_count) {
     const uint32_t port = packet.output_port == kNoPort ? default_port : packet.output_port;
     if (port == kNoPort) {
       batch_.drops_.count_drop(proto::DROP_REASON_NO_ROUTE);
-    } else {
+    } else if (packet.max_fragment_size == 0) [[likely]] {
       outputs_[output_count++] = {packet.view.get_frame(), port};
+    } else {
+      outputs_.resize(output_count);
+      append_fragments(packet, port);
+      output_count = outputs_.size();
+      outputs_.resize(output_count + batch_.packets_.size());
     }
   }
   outputs_.resize(output_count);

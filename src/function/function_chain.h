@@ -6,13 +6,18 @@
 
 #include "function/function.h"
 #include "function/pipeline.h"
+#include "function/reassembler.h"
 
 namespace zinnia {
 
-// Passes batches, and the packets that functions originate, through functions in order.
+// Passes batches, and the packets that functions originate, through functions in order. Functions
+// see whole datagrams: fragments are reassembled before the first and made again after the last.
 class FunctionChain {
  public:
-  explicit FunctionChain(DropCounters& drops) : batch_(drops) {}
+  FunctionChain(StateStore& store, DropCounters& drops)
+      : batch_(drops), reassembler_(store, drops) {}
+
+  Reassembler& get_reassembler() { return reassembler_; }
 
   // A side without a port has kNoPort.
   void configure(std::vector<Function*> functions, uint32_t inside_port, uint32_t outside_port);
@@ -32,6 +37,9 @@ class FunctionChain {
   };
 
   void begin_call(Time clock);
+  // Replaces the batch's last packet, a fragment, with its datagram if that is now complete.
+  void reassemble_last_packet(uint32_t port);
+  void append_fragments(const Packet& packet, uint32_t port);
   // A step is a function's position, counted from the side from which the batch came.
   void run_steps(size_t first_step, int reversal_count);
   void finish_step(size_t step, int reversal_count);
@@ -41,6 +49,7 @@ class FunctionChain {
   // Indexed by Side.
   std::array<uint32_t, 2> side_ports_{kNoPort, kNoPort};
   PacketBatch batch_;
+  Reassembler reassembler_;
   std::vector<ReversedBatch> reversed_batches_;
   std::vector<PipelineOutput> outputs_;
 };

@@ -28,16 +28,17 @@ void PacketBatch::answer_packet(Packet& packet, ByteVector reply) {
   originate_packet(std::move(reply), get_opposite_side(side_));
   if (index < reverse_packets_.size()) {
     reverse_packets_[index].max_fragment_size = packet.max_fragment_size;
+    reverse_packets_[index].fragment_id = packet.fragment_id;
   }
   consume_packet(packet);
 }
 
-void PacketBatch::append_frame(MutableBytes frame, uint16_t order, std::vector<Packet>& packets) {
+bool PacketBatch::append_frame(MutableBytes frame, uint16_t order, std::vector<Packet>& packets) {
   Packet& packet = packets.emplace_back();
   packet.order = order;
   switch (packet.view.parse_frame(frame)) {
     case ParseResult::kOk:
-      return;
+      return true;
     case ParseResult::kMalformed:
       drops_.count_drop(proto::DROP_REASON_MALFORMED);
       break;
@@ -49,6 +50,7 @@ void PacketBatch::append_frame(MutableBytes frame, uint16_t order, std::vector<P
       break;
   }
   packets.pop_back();
+  return false;
 }
 
 }  // namespace zinnia

@@ -25,6 +25,8 @@ struct Packet {
   // An index into VSwitchConfig.ports that sends the packet there at once, past the remaining
   // functions. With kNoPort, the packet leaves on the side opposite to the one from which it came.
   uint32_t output_port = kNoPort;
+  // The identification of the packet's IPv6 fragments.
+  uint32_t fragment_id = 0;
   // The position in the input of this packet, or of the one that caused it.
   uint16_t order = 0;
   // If not zero, the packet leaves the vswitch in IP fragments of at most this size. Reassembly
@@ -70,8 +72,9 @@ class PacketBatch {
 
   explicit PacketBatch(DropCounters& drops) : drops_(drops) {}
 
-  // Appends a packet to `packets` if `frame` is well-formed, and counts a drop otherwise.
-  void append_frame(MutableBytes frame, uint16_t order, std::vector<Packet>& packets);
+  // Appends a packet to `packets` if `frame` is well-formed. Otherwise counts a drop and returns
+  // false.
+  bool append_frame(MutableBytes frame, uint16_t order, std::vector<Packet>& packets);
 
   DropCounters& drops_;
   Side side_ = Side::kInside;

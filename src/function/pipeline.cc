@@ -72,8 +72,9 @@ absl::Status validate_config(const proto::VSwitchConfig& config) {
       return absl::InvalidArgumentError(
           fmt::format("function {}: {}: {}", spec.id(), error->path, error->message));
     }
-    if (!ids.insert(spec.id()).second) {
-      return absl::InvalidArgumentError(fmt::format("function ID {} is repeated", spec.id()));
+    if (!ids.insert(spec.id()).second || spec.id() == Reassembler::kTableOwnerId) {
+      return absl::InvalidArgumentError(
+          fmt::format("function ID {} is repeated or reserved", spec.id()));
     }
   }
   return validate_ports(config);
@@ -82,7 +83,7 @@ absl::Status validate_config(const proto::VSwitchConfig& config) {
 }  // namespace
 
 Pipeline::Pipeline(StateStore& store, DropCounters& drops)
-    : store_(store), chain_(std::make_unique<FunctionChain>(drops)) {}
+    : store_(store), chain_(std::make_unique<FunctionChain>(store, drops)) {}
 
 Pipeline::~Pipeline() = default;
 
@@ -118,6 +119,7 @@ absl::Status Pipeline::configure(const proto::VSwitchConfig& config) {
       side_ports[static_cast<size_t>(*side)] = index;
     }
   }
+  chain_->get_reassembler().set_limits(config.limits());
   chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
   return absl::OkStatus();
 }
@@ -134,7 +136,7 @@ std::span<const Pipeline::Output> Pipeline::run_timers(Time clock) {
 }
 
 Time Pipeline::get_next_timer(Time clock) const {
-  Time next = store_.get_next_expiry();
+  Time next = std::min(store_.get_next_expiry(), chain_->get_reassembler().get_next_expiry());
   for (const Stage& stage : stages_) {
     next = std::min(next, stage.function->get_next_timer());
   }

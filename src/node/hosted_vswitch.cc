@@ -236,7 +236,7 @@ void HostedVSwitch::add_statistics(proto::EndpointStatistics& statistics) const 
     return;
   }
   const ReplicaState& state = replica_->get_state();
-  statistics.set_entry_count(state.get_store().get_entry_count());
+  statistics.set_entry_count(state.get_store().get_flow_count());
   statistics.set_state_bytes(state.get_store().get_memory_bytes());
   statistics.set_entries_copied(replica_->get_snapshots().get_copied_entry_count());
   state.get_pipeline().read_statistics(*statistics.mutable_functions());

@@ -9,8 +9,6 @@ namespace {
 
 constexpr size_t kEthernetHeaderSize = 14;
 constexpr size_t kVlanTagSize = 4;
-constexpr size_t kIpv4HeaderSize = 20;
-constexpr size_t kIpv6HeaderSize = 40;
 constexpr size_t kTcpHeaderSize = 20;
 constexpr size_t kUdpHeaderSize = 8;
 constexpr size_t kIcmpHeaderSize = 8;
@@ -20,10 +18,6 @@ constexpr uint16_t kEtherTypeIpv6 = 0x86dd;
 
 constexpr size_t kMinQuotedTransportSize = 8;
 
-constexpr uint8_t kIpv6HopByHop = 0;
-constexpr uint8_t kIpv6Routing = 43;
-constexpr uint8_t kIpv6Fragment = 44;
-constexpr uint8_t kIpv6DestinationOptions = 60;
 constexpr int kMaxExtensionHeaderCount = 8;
 
 bool is_vlan_type(uint16_t ether_type) {

@@ -167,10 +167,20 @@ size_t StateStore::get_entry_count() const {
   return count;
 }
 
+size_t StateStore::get_flow_count() const {
+  size_t count = 0;
+  for (const auto& [id, table] : tables_) {
+    count += id.index < kFirstAuxiliaryTableIndex ? table->get_entry_count() : 0;
+  }
+  return count;
+}
+
 size_t StateStore::get_charged_bytes() const {
   size_t bytes = 0;
   for (const auto& [id, table] : tables_) {
-    bytes += table->get_entry_count() * (table->get_entry_size() + kIndexBytesPerEntry);
+    if (id.index < kFirstAuxiliaryTableIndex) {
+      bytes += table->get_entry_count() * (table->get_entry_size() + kIndexBytesPerEntry);
+    }
   }
   return bytes;
 }

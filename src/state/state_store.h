@@ -70,7 +70,9 @@ class StateStore {
   Time get_next_expiry() const;
 
   size_t get_entry_count() const;
-  // What a memory limit counts: the entries and their share of the indexes. Unlike
+  // The entries of all tables but the auxiliary ones.
+  size_t get_flow_count() const;
+  // What a memory limit counts: those entries and their share of the indexes. Unlike
   // get_memory_bytes(), it is equal on all replicas and falls with every deletion.
   size_t get_charged_bytes() const;
   // Includes dropped tables that run_maintenance() has not freed yet.

@@ -101,6 +101,15 @@ class Table {
     table_.erase_slot(reference.slot, compute_hash(reference->key));
   }
 
+  // Calls `visit(entry)`, which must not change the table, for at most `max_count` entries from
+  // `cursor` (0 at first) on. Returns the next cursor, or kNoSlot at the end.
+  template <typename Visitor>
+  Slot scan_entries(Slot cursor, size_t max_count, Visitor visit) const {
+    return table_.scan_entries(cursor, max_count, [&](Slot, const uint8_t* entry) {
+      visit(*reinterpret_cast<const Entry*>(entry));
+    });
+  }
+
  private:
   static bool has_key(const Entry& entry, const Key& key) {
     return std::memcmp(&entry.key, &key, sizeof(Key)) == 0;

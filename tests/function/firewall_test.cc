@@ -98,7 +98,7 @@ TEST_P(FirewallTest, InvalidPacketsChangeNoState) {
   ByteVector bad_header = build_frame({});
   bad_header[22] ^= 1;
   EXPECT_EQ(send_frame(kInside, bad_header), "bad_checksum");
-  FrameSpec fragment = udp;
+  FrameSpec fragment = udp;  // Its size is not a multiple of 8.
   fragment.fragment_field = 0x2000;
   fragment.extensions = {{44, 1}};
   EXPECT_EQ(send_packet(kInside, fragment), "fragment");

@@ -65,7 +65,9 @@ class FunctionChainTest : public testing::Test {
 
   std::array<ScriptedFunction, 3> functions;
   DropCounters drops;
-  FunctionChain chain{drops};
+  HeapPageAllocator allocator;
+  StateStore store{allocator};
+  FunctionChain chain{store, drops};
 };
 
 TEST_F(FunctionChainTest, FunctionsRedirectConsumeAndOriginate) {

@@ -1,0 +1,206 @@
+#include "function/reassembler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "packet/rewrite.h"
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kMaxPayloadSize = 0xffff;
+constexpr Duration kScanInterval = 1s;
+constexpr Duration kScanStepInterval = 100us;
+constexpr size_t kMaxScanStepCount = 16;
+
+// True if the first fragment, whose data ends `remaining_size` bytes before the end of `whole`,
+// holds all extension headers and the fixed transport header (RFC 1858, RFC 7112).
+bool has_headers_in_first_fragment(const PacketView& whole, size_t remaining_size) {
+  const size_t header_size = whole.get_protocol() == kProtocolTcp ? 20 : 8;
+  return whole.get_transport_bytes().size() >= remaining_size + header_size;
+}
+
+}  // namespace
+
+Reassembler::Reassembler(StateStore& store, DropCounters& drops)
+    : drops_(drops),
+      datagrams_(store, {kTableOwnerId, kFirstAuxiliaryTableIndex}),
+      chunks_(store, {kTableOwnerId, kFirstAuxiliaryTableIndex + 1}) {}
+
+Reassembler::Key Reassembler::make_key(const PacketView& fragment, const FragmentHeader& header,
+                                       uint32_t port) {
+  Key key{.identification = header.identification,
+          .port = port,
+          .vlan_id = fragment.get_vlan_id(),
+          .network_protocol = fragment.get_network_protocol()};
+  if (key.network_protocol == NetworkProtocol::kIpv4) {
+    key.protocol = fragment.get_protocol();
+  }
+  std::copy_n(fragment.get_source_address(), 2 * fragment.get_address_size(), key.addresses.data());
+  return key;
+}
+
+std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView& fragment,
+                                                               uint32_t port, Time clock) {
+  const FragmentHeader header = read_fragment_header(fragment);
+  const size_t size = fragment.get_transport_bytes().size();
+  if (size == 0 || header.offset + size > kMaxPayloadSize ||
+      (header.has_more_fragments && size % 8 != 0)) {
+    drops_.count_drop(proto::DROP_REASON_FRAGMENT);
+    return std::nullopt;
+  }
+  const Key key = make_key(fragment, header, port);
+  const uint32_t hash = datagrams_.compute_hash(key);
+  auto entry = datagrams_.find_entry(key, hash, 0);
+  if (entry && entry->value.expiry <= get_tick(clock)) {
+    drops_.count_drop(proto::DROP_REASON_FRAGMENT_TIMEOUT, take_frames(key).size());
+    entry = {};
+  }
+  PartialDatagram datagram =
+      entry ? entry->value : PartialDatagram{.expiry = get_tick(clock + kTimeout) + 1};
+  if (const Fit fit = add_extent(datagram, header, size); fit != Fit::kFits) {
+    // A conflict discards the whole datagram (RFC 5722).
+    drops_.count_drop(proto::DROP_REASON_FRAGMENT,
+                      1 + (fit == Fit::kConflict ? take_frames(key).size() : 0));
+    return std::nullopt;
+  }
+  datagram.max_fragment_size =
+      std::max<size_t>(datagram.max_fragment_size, get_ip_packet_size(fragment));
+
+  if (datagram.received_size == datagram.total_size) {
+    std::vector<ByteVector> frames = take_frames(key);
+    append_bytes(frames.emplace_back(), fragment.get_frame());
+    std::optional<Datagram> result = join_frames(std::move(frames), datagram);
+    if (!result) {
+      drops_.count_drop(proto::DROP_REASON_FRAGMENT, datagram.fragment_count);
+    }
+    return result;
+  }
+  if (!store_frame(key, datagram, fragment.get_frame(), !entry)) {
+    // The datagram can no longer complete, so its memory is better spent on others.
+    drops_.count_drop(proto::DROP_REASON_FRAGMENT_LIMIT, 1 + take_frames(key).size());
+  } else if (entry) {
+    datagrams_.update_entry(entry, datagram, kNoDeadline);
+  } else {
+    datagrams_.insert_entry(key, hash, datagram, kNoDeadline);
+  }
+  return std::nullopt;
+}
+
+Reassembler::Fit Reassembler::add_extent(PartialDatagram& datagram, const FragmentHeader& header,
+                                         size_t size) {
+  if (datagram.fragment_count >= kMaxFragmentCount) {
+    return Fit::kConflict;
+  }
+  const size_t end = header.offset + size;
+  for (const Extent& extent : std::span(datagram.extents).first(datagram.fragment_count)) {
+    if (extent.offset == header.offset && extent.size == size) {
+      return Fit::kDuplicate;
+    }
+    const size_t extent_end = extent.offset + extent.size;
+    if (extent_end > header.offset && (extent.offset < end || !header.has_more_fragments)) {
+      return Fit::kConflict;
+    }
+  }
+  if (datagram.total_size != 0 && end > datagram.total_size) {
+    return Fit::kConflict;
+  }
+  if (!header.has_more_fragments) {
+    datagram.total_size = end;
+  }
+  datagram.received_size += size;
+  datagram.extents[datagram.fragment_count++] = {static_cast<uint16_t>(header.offset),
+                                                 static_cast<uint16_t>(size)};
+  return Fit::kFits;
+}
+
+bool Reassembler::store_frame(Key key, PartialDatagram& datagram, Bytes frame, bool is_new) {
+  constexpr size_t kChunkSize = sizeof(Chunk::bytes);
+  const size_t chunk_count = chunks_.get_entry_count() + (frame.size() - 1) / kChunkSize + 1;
+  const size_t datagram_count = datagrams_.get_entry_count() + (is_new ? 1 : 0);
+  // The second limit keeps both tables below the size at which an insertion fails.
+  if (chunk_count * sizeof(TableEntry<Key, Chunk>) +
+          datagram_count * sizeof(TableEntry<Key, PartialDatagram>) >
+      std::min(max_bytes_, uint64_t{1} << 30)) {
+    return false;
+  }
+  while (!frame.empty()) {
+    const size_t size = std::min(frame.size(), kChunkSize);
+    Chunk chunk{static_cast<uint16_t>(size), static_cast<uint16_t>(size == frame.size()), {}};
+    std::copy_n(frame.data(), size, chunk.bytes.data());
+    key.chunk_index = datagram.chunk_count++;
+    chunks_.insert_entry(key, chunks_.compute_hash(key), chunk, kNoDeadline);
+    frame = frame.subspan(size);
+  }
+  return true;
+}
+
+std::vector<ByteVector> Reassembler::take_frames(Key key) {
+  std::vector<ByteVector> frames;
+  if (const auto entry = datagrams_.find_entry(key, datagrams_.compute_hash(key), 0)) {
+    datagrams_.erase_entry(entry);
+  }
+  ByteVector frame;
+  for (; const auto entry = chunks_.find_entry(key, chunks_.compute_hash(key), 0);
+       ++key.chunk_index) {
+    const Chunk& chunk = entry->value;
+    append_bytes(frame, Bytes(chunk.bytes).first(std::min<size_t>(chunk.size, chunk.bytes.size())));
+    if (chunk.is_frame_end != 0) {
+      frames.push_back(std::exchange(frame, {}));
+    }
+    chunks_.erase_entry(entry);
+  }
+  return frames;
+}
+
+std::optional<Reassembler::Datagram> Reassembler::join_frames(std::vector<ByteVector> frames,
+                                                              const PartialDatagram& datagram) {
+  ByteVector payload(datagram.total_size);
+  std::optional<PacketView> first;
+  for (ByteVector& frame : frames) {
+    // The frames are checked again because another replica may have written them.
+    PacketView view;
+    if (view.parse_frame(frame) != ParseResult::kOk || !view.is_fragment()) {
+      return std::nullopt;
+    }
+    const size_t offset = read_fragment_header(view).offset;
+    if (offset + view.get_transport_bytes().size() > payload.size()) {
+      return std::nullopt;
+    }
+    std::ranges::copy(view.get_transport_bytes(), payload.data() + offset);
+    if (offset == 0) {
+      first = view;
+    }
+  }
+  if (!first) {
+    return std::nullopt;
+  }
+  Datagram result{make_whole_datagram(*first, payload), read_fragment_header(*first).identification,
+                  datagram.max_fragment_size};
+  PacketView whole;
+  if (whole.parse_frame(result.frame) != ParseResult::kOk || whole.is_fragment() ||
+      !has_headers_in_first_fragment(whole, payload.size() - first->get_transport_bytes().size())) {
+    return std::nullopt;
+  }
+  return result;
+}
+
+void Reassembler::expire_datagrams(Time clock) {
+  if (clock < get_next_expiry()) {
+    return;
+  }
+  std::vector<Key> expired;
+  const Slot next =
+      datagrams_.scan_entries(scan_cursor_, kMaxScanStepCount, [&](const auto& entry) {
+        if (entry.value.expiry <= get_tick(clock)) {
+          expired.push_back(entry.key);
+        }
+      });
+  for (const Key& key : expired) {
+    drops_.count_drop(proto::DROP_REASON_FRAGMENT_TIMEOUT, take_frames(key).size());
+  }
+  scan_cursor_ = next == kNoSlot ? 0 : next;
+  next_scan_ = clock + (next == kNoSlot ? kScanInterval : kScanStepInterval);
+}
+
+}  // namespace zinnia

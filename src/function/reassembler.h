@@ -1,0 +1,100 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/drop_counters.h"
+#include "packet/fragment.h"
+#include "state/table.h"
+#include "zinnia/slice.pb.h"
+
+namespace zinnia {
+
+// Collects IP fragments in replicated tables until their datagram is complete. Each fragment ends
+// either in a datagram or under a drop counter.
+class Reassembler {
+ public:
+  // No function has this ID.
+  static constexpr uint64_t kTableOwnerId = ~uint64_t{0};
+  static constexpr size_t kMaxFragmentCount = 128;
+  static constexpr Duration kTimeout = 15s;
+  static constexpr uint64_t kDefaultMaxBytes = 4 << 20;
+
+  struct Datagram {
+    ByteVector frame;
+    uint32_t identification;
+    // The IP size of the largest fragment.
+    uint16_t max_fragment_size;
+  };
+
+  Reassembler(StateStore& store, DropCounters& drops);
+
+  void set_limits(const proto::SliceLimits& limits) {
+    max_bytes_ = limits.fragment_bytes() == 0 ? kDefaultMaxBytes : limits.fragment_bytes();
+  }
+
+  // Takes a fragment that arrived on `port`. Returns the datagram if the fragment completes it.
+  std::optional<Datagram> add_fragment(const PacketView& fragment, uint32_t port, Time clock);
+
+  // Discards a bounded number of datagrams that are older than kTimeout.
+  void expire_datagrams(Time clock);
+  Time get_next_expiry() const { return datagrams_.get_entry_count() == 0 ? kNever : next_scan_; }
+
+ private:
+  struct Key {
+    // The source, then the destination, then zeros for IPv4.
+    std::array<uint8_t, 32> addresses;
+    uint32_t identification;
+    uint32_t port;
+    // Zero in datagrams_.
+    uint32_t chunk_index;
+    uint16_t vlan_id;
+    NetworkProtocol network_protocol;
+    // Zero for IPv6, where only the first fragment's protocol counts.
+    uint8_t protocol;
+  };
+
+  // The data of one fragment within its datagram.
+  struct Extent {
+    uint16_t offset;
+    uint16_t size;
+  };
+
+  struct PartialDatagram {
+    // The table's own expiry would not count the fragments that it deletes.
+    Tick expiry;
+    uint32_t chunk_count;
+    // The payload size, or zero until the last fragment arrives.
+    uint16_t total_size;
+    uint16_t received_size;
+    uint16_t fragment_count;
+    uint16_t max_fragment_size;
+    std::array<Extent, kMaxFragmentCount> extents;
+  };
+
+  // The frames of a datagram's fragments, in order of arrival, each in one or more chunks.
+  struct Chunk {
+    uint16_t size;
+    uint16_t is_frame_end;
+    std::array<uint8_t, 520> bytes;
+  };
+
+  enum class Fit : uint8_t { kFits, kDuplicate, kConflict };
+
+  static Key make_key(const PacketView& fragment, const FragmentHeader& header, uint32_t port);
+  static Fit add_extent(PartialDatagram& datagram, const FragmentHeader& header, size_t size);
+  bool store_frame(Key key, PartialDatagram& datagram, Bytes frame, bool is_new);
+  // Erases the datagram's entries and returns the frames that they held.
+  std::vector<ByteVector> take_frames(Key key);
+  static std::optional<Datagram> join_frames(std::vector<ByteVector> frames,
+                                             const PartialDatagram& datagram);
+
+  DropCounters& drops_;
+  Table<Key, PartialDatagram> datagrams_;
+  Table<Key, Chunk> chunks_;
+  uint64_t max_bytes_ = kDefaultMaxBytes;
+  Slot scan_cursor_ = 0;
+  Time next_scan_{};
+};
+
+}  // namespace zinnia
