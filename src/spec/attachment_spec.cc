@@ -43,7 +43,7 @@ absl::StatusOr<IpPrefix> parse_unicast_address(const std::string& text) {
 }
 
 // Parses ADDRESS/LENGTH.
-absl::StatusOr<Route> parse_interface_address(const std::string& text) {
+absl::StatusOr<Route> parse_connected_route(const std::string& text) {
   const size_t slash = text.find('/');
   const absl::StatusOr<IpPrefix> address = parse_unicast_address(text.substr(0, slash));
   if (address.ok() && slash != std::string::npos) {
@@ -198,7 +198,7 @@ absl::StatusOr<RoutingConfig> parse_routing_config(const proto::AttachmentSpec& 
     return make_error("addresses", "next_hops, proxy_prefixes and mac_address need an address");
   }
   absl::Status status =
-      parse_list("addresses", spec.addresses(), parse_interface_address, config.addresses);
+      parse_list("addresses", spec.addresses(), parse_connected_route, config.addresses);
   status.Update(parse_list(
       "next_hops", spec.next_hops(),
       [&](const std::string& text) { return parse_next_hop(text, config.addresses); },
