@@ -1,0 +1,17 @@
+file(GLOB checker_sources CONFIGURE_DEPENDS checkers/*.cc)
+zinnia_add_library(simulation zinnia_node zinnia_reconciler)
+target_sources(zinnia_simulation PRIVATE ${checker_sources})
+target_include_directories(zinnia_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+# An object library, so that the mutated variants do not compile it again.
+add_library(zinnia_simulation_main OBJECT main.cc)
+target_compile_options(zinnia_simulation_main PRIVATE ${ZINNIA_WARNINGS})
+target_link_libraries(zinnia_simulation_main PUBLIC zinnia_simulation)
+
+add_executable(zinnia-simulator)
+set_target_properties(zinnia-simulator PROPERTIES
+                      RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(zinnia-simulator PRIVATE zinnia_simulation_main)
+
+add_test(NAME simulation.SeededSample COMMAND zinnia-simulator --seeds 40)
+set_tests_properties(simulation.SeededSample PROPERTIES LABELS unit TIMEOUT 900)

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "simulation/process.h"
+
+namespace zinnia::simulation {
+
+// The paths between processes. Datagrams are lost, duplicated and reordered. Control messages are
+// reliable and ordered on each path, as over TCP, so a cut only delays them.
+class Network {
+ public:
+  // Each counts the active faults on one direction of a path.
+  struct PathFaults {
+    int cut_count = 0;
+    // Cuts that affect datagrams only.
+    int datagram_cut_count = 0;
+    int loss_burst_count = 0;
+    int control_delay_count = 0;
+  };
+
+  Network(Environment& environment, size_t process_count)
+      : environment_(environment),
+        process_count_(process_count),
+        paths_(process_count * process_count) {}
+
+  PathFaults& get_faults(const Process& from, const Process& to) {
+    return get_path(from, to).faults;
+  }
+  bool is_dropping_datagrams(const Process& from, const Process& to) {
+    const PathFaults& faults = get_faults(from, to);
+    return faults.cut_count + faults.datagram_cut_count + faults.loss_burst_count > 0;
+  }
+
+  // Returns how many copies of a datagram arrive.
+  int draw_copy_count(const Process& from, const Process& to);
+  Duration draw_datagram_delay(const Process& from, const Process& to);
+  // Posts `action` to `to`, after all earlier ones of this path.
+  void send_control_message(const Process& from, Process& to, Action action);
+
+ private:
+  struct Path {
+    PathFaults faults;
+    std::deque<std::pair<Time, Action>> control_messages;
+  };
+
+  Path& get_path(const Process& from, const Process& to) {
+    return paths_[from.index * process_count_ + to.index];
+  }
+  Duration draw_delay(const Process& from, const Process& to);
+  void deliver_control_messages(Path& path, Process& to);
+
+  Environment& environment_;
+  size_t process_count_;
+  std::vector<Path> paths_;
+};
+
+}  // namespace zinnia::simulation

@@ -1,0 +1,136 @@
+#include "simulation/operator.h"
+
+#include "simulation/slice_specs.h"
+
+namespace zinnia::simulation {
+namespace {
+
+constexpr int kClientsPerSlice = 2;
+// Longer than ReconcilerOptions::request_timeout.
+constexpr Duration kResponseTimeout = 3500ms;
+
+}  // namespace
+
+Operator::Operator(Cluster& cluster) : cluster_(cluster), environment_(cluster.environment) {
+  for (Slice& slice : cluster.slices) {
+    for (int index = 0; index < kClientsPerSlice; ++index) {
+      finish_request(clients_.emplace_back(Client{slice}), 0);
+    }
+  }
+}
+
+std::string Operator::get_idempotency_key(const Client& client) {
+  return std::to_string(client.request_number);
+}
+
+void Operator::finish_request(Client& client, uint64_t request_number) {
+  if (request_number == client.request_number) {
+    client.request_number = cluster_.allocate_id();
+    client.operation_id = 0;
+    environment_.schedule_action(environment_.random.draw_scaled_duration(200us, 30ms),
+                                 [this, &client] { start_request(client); });
+  }
+}
+
+void Operator::start_request(Client& client) {
+  Slice& slice = client.slice;
+  if (is_stopped_ && slice.id != 0) {
+    return;
+  }
+  const uint64_t number = client.request_number;
+  environment_.schedule_action(kResponseTimeout, [this, &client, number] {
+    if (client.operation_id == 0) {
+      finish_request(client, number);
+    }
+  });
+  if (slice.id == 0 || environment_.random.draw_boolean(0.1)) {
+    if (slice.id != 0) {
+      draw_spec_change(environment_.random, slice.spec);
+    }
+    ++slice.apply_count;
+    submit_request(ApplySliceRequest{slice.spec},
+                   [this, &client, number](const ApiResponse&) { finish_request(client, number); });
+    return;
+  }
+  submit_request(draw_move(client), [this, &client, number](const ApiResponse& response) {
+    if (!response.status.ok()) {
+      finish_request(client, number);
+    }
+  });
+}
+
+proto::OperationRequest Operator::draw_move(const Client& client) {
+  Random& random = environment_.random;
+  const proto::SliceSpec& spec = client.slice.spec;
+  proto::OperationRequest request;
+  request.set_idempotency_key(get_idempotency_key(client));
+  // A slow copy overlaps with more changes of the tables.
+  request.set_copy_bytes_per_s(random.draw_option({0, 0, 1'000'000}));
+  proto::MoveRequest& move = *request.mutable_move();
+  move.set_slice(spec.name());
+  move.set_to(cluster_.draw_host_switch().name);
+  if (random.draw_boolean(0.7)) {
+    move.set_vswitch(random.draw_element(spec.vswitches()).name());
+  }
+  if (random.draw_boolean(0.4)) {
+    for (uint32_t index = 0; index < spec.backups(); ++index) {
+      move.add_backups(cluster_.draw_host_switch().name);
+    }
+  }
+  return request;
+}
+
+void Operator::submit_request(ApiRequest request, SimulatedController::ResponseHandler handler) {
+  // Like the real client, this one tries another endpoint if the connection is refused.
+  SimulatedController* controller = nullptr;
+  for (int attempt = 0; attempt < 8 && (controller == nullptr || !controller->is_alive());
+       ++attempt) {
+    controller = environment_.random.draw_element(cluster_.controllers).get();
+  }
+  const uint64_t access_count = controller->get_store_access_count();
+  controller->submit_request(
+      std::move(request),
+      [this, controller, access_count, handler = std::move(handler)](const ApiResponse& response) {
+        environment_.write_trace("{} answers: {}", controller->name, response.status.ToString());
+        if (controller->get_store_access_count() == access_count) {
+          environment_.counters["requests_refused_without_quorum"] +=
+              absl::IsUnavailable(response.status) ? 1 : 0;
+          if (response.status.ok()) {
+            environment_.report_violation("P3: {} accepted a request without a quorum",
+                                          controller->name);
+          }
+        }
+        handler(response);
+      });
+}
+
+void Operator::schedule_cancellation(uint64_t operation_id, Duration delay) {
+  environment_.schedule_action(delay, [this, operation_id] {
+    submit_request(CancelRequest{operation_id}, [](const ApiResponse&) {});
+  });
+}
+
+void Operator::handle_transaction(const std::vector<RecordWrite>& writes) {
+  Random& random = environment_.random;
+  for (const RecordWrite& write : writes) {
+    const proto::MoveView& move = write.after.move().view();
+    if (move.operation_id() != 0 && move.state() <= proto::MoveView::STATE_ARMED && !is_stopped_ &&
+        random.draw_boolean(environment_.profile.cancel_probability / 3)) {
+      schedule_cancellation(move.operation_id(), random.draw_scaled_duration(10us, 20ms));
+    }
+    if (!write.after.has_operation()) {
+      continue;
+    }
+    const proto::OperationView& operation = write.after.operation().view();
+    for (Client& client : clients_) {
+      if (operation.request().idempotency_key() == get_idempotency_key(client)) {
+        client.operation_id = operation.id();
+        if (operation.state() != proto::OperationView::STATE_RUNNING) {
+          finish_request(client, client.request_number);
+        }
+      }
+    }
+  }
+}
+
+}  // namespace zinnia::simulation

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <set>
+
+#include "node/hosted_vswitch.h"
+#include "node/node.h"
+#include "reconciler/interface.h"
+#include "simulation/process.h"
+
+namespace zinnia::simulation {
+
+class Cluster;
+
+// A production Node with the part of the switch daemon that surrounds it.
+class SimulatedSwitch : public Process, private Host {
+ public:
+  SimulatedSwitch(Cluster& cluster, size_t index, std::string name, size_t site, size_t machine);
+
+  // These two run in an action posted to this process.
+  void handle_control_message(size_t controller_index, ConnectionId connection,
+                              const proto::ControllerMessage& message);
+  void handle_connection_reset(size_t controller_index, ConnectionId connection);
+
+  // Resets the connection at both ends.
+  void close_connection(size_t controller_index);
+  bool can_accept_ingress(EndpointId id) const {
+    return is_running() && open_attachments_.contains(id);
+  }
+  void send_ingress(EndpointId id, Bytes records);
+  // Blocks nest.
+  void block_egress() { ++egress_block_count_; }
+  void unblock_egress();
+
+  Address get_address() const { return Address::from_parts(0x0a000001, index + 1); }
+  const std::string& get_incarnation() const { return incarnation_; }
+  // Each returns null if the switch has crashed or does not hold the endpoint.
+  const Attachment* find_attachment(EndpointId id) const;
+  const HostedVSwitch* find_vswitch(EndpointId id) const;
+  const Replica* find_replica(EndpointId id) const;
+
+  const size_t machine;
+
+ private:
+  void handle_start() override;
+  void handle_crash(bool is_silent) override;
+  Time poll_core() override;
+
+  void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
+  absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) override;
+  void close_attachment(EndpointId id) override { open_attachments_.erase(id); }
+  EgressResult write_egress(EndpointId id, Bytes records) override;
+  void send_report(proto::SwitchMessage message) override;
+
+  void receive_datagram(ByteVector datagram);
+  void schedule_connection(size_t controller_index);
+  void open_connection(size_t controller_index);
+  void send_message(size_t controller_index, std::shared_ptr<const proto::SwitchMessage> message);
+  void send_reset(size_t controller_index, ConnectionId connection);
+  void send_load_report();
+
+  Cluster& cluster_;
+  std::string incarnation_;
+  // By controller index. Zero while there is no connection.
+  std::array<ConnectionId, kControllerCount> connections_{};
+  std::set<EndpointId> open_attachments_;
+  int egress_block_count_ = 0;
+  std::unique_ptr<Node> node_;
+};
+
+}  // namespace zinnia::simulation
