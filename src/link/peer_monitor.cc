@@ -78,6 +78,7 @@ void PeerMonitor::handle_reply(Address address) {
   Peer& peer = *entry->second;
   if (peer.probe_count >= kIntervalCount) {
     set_suspected(address, false);
+    refuted_suspects_.push_back(address);
   }
   peer.is_waiting = false;
   peer.probe_count = 0;

@@ -39,6 +39,7 @@ class PeerMonitor {
   const std::set<Address>& get_suspects() const { return suspects_; }
 
   // Returns true once after each change of get_suspects().
+  std::vector<Address> take_refuted_suspects() { return std::exchange(refuted_suspects_, {}); }
   bool take_suspects_change() { return std::exchange(have_suspects_changed_, false); }
 
  private:
@@ -53,6 +54,7 @@ class PeerMonitor {
   Duration failure_timeout_;
   absl::flat_hash_map<Address, std::unique_ptr<Peer>> peers_;
   std::set<Address> suspects_;
+  std::vector<Address> refuted_suspects_;
   bool have_suspects_changed_ = false;
 };
 

@@ -187,11 +187,10 @@ HostedVSwitch::StatusSummary HostedVSwitch::summarize_status() const {
   StatusSummary summary;
   summary.holds_outputs = std::ranges::any_of(retired_, &RetiredPrimary::holds_outputs);
   if (replica_ != nullptr) {
-    const LogShipper* shipper = replica_->get_shipper();
     summary.role = replica_->get_role();
     summary.log_epoch = replica_->get_state().get_epoch();
     summary.config_version = replica_->get_state().get_config().version();
-    summary.lagging_count = shipper != nullptr ? shipper->get_lagging_ids().size() : 0;
+    summary.lagging_count = replica_->get_lagging_ids().size();
     summary.has_committed = replica_->has_committed();
   }
   return summary;
@@ -223,10 +222,8 @@ proto::VSwitchStatus HostedVSwitch::build_status() const {
     status.set_refused_epoch(replica_->get_refused_epoch());
     status.set_entries_copied(replica_->get_snapshots().get_copied_entry_count());
     status.set_bytes_copied(replica_->get_snapshots().get_copied_byte_count());
-    if (const LogShipper* shipper = replica_->get_shipper()) {
-      status.mutable_lagging_replica_ids()->Add(shipper->get_lagging_ids().begin(),
-                                                shipper->get_lagging_ids().end());
-    }
+    status.mutable_lagging_replica_ids()->Add(replica_->get_lagging_ids().begin(),
+                                              replica_->get_lagging_ids().end());
   }
   return status;
 }

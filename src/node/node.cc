@@ -109,6 +109,9 @@ class Node::Implementation {
     }
     if (monitor_.take_suspects_change()) {
       add_suspicions(report_);
+      for (const Address address : monitor_.take_refuted_suspects()) {
+        report_.mutable_suspicions()->add_refuted_addresses(address.value);
+      }
     }
     if (!report_.vswitches().empty() || !report_.attachments().empty() ||
         report_.has_suspicions()) {

@@ -10,6 +10,13 @@
 namespace zinnia::reconciler {
 namespace {
 
+// The senders and members. A learner is left out: the copy loads it, and others report a real loss.
+std::vector<proto::Member> list_peers(const VSwitchStep& vswitch, const proto::ReplicaSet& set) {
+  std::vector<proto::Member> peers = vswitch.state.list_senders(vswitch.record);
+  peers.insert(peers.end(), set.members().begin(), set.members().end());
+  return peers;
+}
+
 // Returns the reason to seal, or an empty string.
 std::string find_primary_failure(const VSwitchStep& vswitch, const proto::ReplicaSet& set) {
   const ClusterState& state = vswitch.state;
@@ -17,24 +24,29 @@ std::string find_primary_failure(const VSwitchStep& vswitch, const proto::Replic
   if (state.is_gone(primary)) {
     return fmt::format("primary {} restarted", primary.switch_name());
   }
-  std::vector<proto::Member> reporters = state.list_senders(vswitch.record);
-  for (const proto::Member* member : list_replicas(vswitch.placement)) {
-    reporters.push_back(*member);
+  // Without all backups no quorum excludes the primary, so a seal would only interrupt the repair.
+  const MemberList backups = list_backups(set);
+  if (backups.empty() || std::ranges::any_of(backups, [&](const proto::Member* backup) {
+        return state.is_gone(*backup);
+      })) {
+    return "";
   }
-  for (const proto::Member& reporter : reporters) {
+  for (const proto::Member& reporter : list_peers(vswitch, set)) {
     const Time since = state.get_suspected_since(reporter, primary);
     // If the primary suspects the reporter too, both are running and the reporter may be the
     // isolated one. A suspicion that the last seal refuted counts again only if the primary goes
     // silent.
     if (since != kNever && state.get_suspected_since(primary, reporter) == kNever &&
         (since > vswitch.timers.recovered_at ||
-         vswitch.step.has_elapsed(state.get_unreachable_since(primary), kMemberFailureTimeout))) {
+         vswitch.step.has_elapsed(state.get_unreachable_since(primary), kMemberFailureTimeout)) &&
+        (!state.is_reachable(primary) || !is_stall_likely(vswitch, set) ||
+         vswitch.step.has_elapsed(since, kStallTimeout))) {
       return fmt::format("switch {} suspects primary {}", reporter.switch_name(),
                          primary.switch_name());
     }
   }
   const auto can_answer = [&](const proto::Member* backup) { return state.is_reachable(*backup); };
-  if (is_primary_isolated(vswitch, set) && std::ranges::all_of(list_backups(set), can_answer) &&
+  if (is_primary_isolated(vswitch, set) && std::ranges::all_of(backups, can_answer) &&
       vswitch.step.has_elapsed(vswitch.timers.recovered_at, kMemberAnswerTimeout)) {
     return fmt::format("primary {} reaches none of its backups", primary.switch_name());
   }
@@ -43,6 +55,16 @@ std::string find_primary_failure(const VSwitchStep& vswitch, const proto::Replic
 
 }  // namespace
 
+bool is_stall_likely(const VSwitchStep& vswitch, const proto::ReplicaSet& set) {
+  std::set<uint64_t> stalled_addresses;
+  for (const proto::Member& peer : list_peers(vswitch, set)) {
+    if (vswitch.state.observations.has_stalled_recently(peer.address(), vswitch.step.now)) {
+      stalled_addresses.insert(peer.address());
+    }
+  }
+  return stalled_addresses.contains(get_primary(set).address()) || stalled_addresses.size() >= 2;
+}
+
 bool is_primary_isolated(const VSwitchStep& vswitch, const proto::ReplicaSet& set) {
   const ClusterState& state = vswitch.state;
   const proto::Member& primary = get_primary(set);
@@ -50,7 +72,10 @@ bool is_primary_isolated(const VSwitchStep& vswitch, const proto::ReplicaSet& se
   const auto is_cut_off = [&](const proto::Member* member) {
     return state.is_path_broken(primary, *member);
   };
-  if (backups.empty() || !std::ranges::all_of(backups, is_cut_off)) {
+  // A stalled primary is suspected by everyone too, but suspects nobody.
+  if (backups.empty() || std::ranges::any_of(backups, [&](const proto::Member* backup) {
+        return state.get_suspected_since(primary, *backup) == kNever;
+      })) {
     return false;
   }
   Time all_suspect_since = Time::min();

@@ -5,7 +5,14 @@
 namespace zinnia::reconciler {
 namespace {
 
+// Reports that queued during a stall follow each other closely, and would measure the burst.
+constexpr uint64_t kMinLoadIntervalNs = 500'000'000;
+
 void record_load(Session& session, const proto::LoadReport& report) {
+  if (session.report_time_ns != 0 && report.time_ns() > session.report_time_ns &&
+      report.time_ns() - session.report_time_ns < kMinLoadIntervalNs) {
+    return;
+  }
   const bool has_interval =
       session.report_time_ns != 0 && report.time_ns() > session.report_time_ns;
   const auto compute_rate = [&](uint64_t before, uint64_t after) {
@@ -17,8 +24,9 @@ void record_load(Session& session, const proto::LoadReport& report) {
   std::map<EndpointId, EndpointLoad> loads;
   for (const proto::EndpointStatistics& endpoint : report.endpoints()) {
     const EndpointLoad* previous = find_value(session.loads, endpoint.endpoint_id());
+    // A counter outlives its endpoint on the switch, so a first sample gives no rate.
     const double packets_per_s =
-        compute_rate(previous != nullptr ? previous->packets_in : 0, endpoint.packets_in());
+        previous != nullptr ? compute_rate(previous->packets_in, endpoint.packets_in()) : 0.0;
     loads[endpoint.endpoint_id()] = {
         .resources = {.flows = endpoint.entry_count(),
                       .packets_per_s = static_cast<uint64_t>(packets_per_s),
@@ -75,6 +83,7 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
   if (message.has_suspicions()) {
     session.reported_suspicions = message.suspicions();
   }
+  record_stalls(session, message, now);
   set_reachable(session, true, now);
   if (message.has_load()) {
     record_load(session, message.load());
@@ -85,6 +94,37 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
   for (const proto::AttachmentStatus& status : message.attachments()) {
     record_status(session, session.attachments, status.attachment_id(), status);
   }
+}
+
+void Observations::record_stalls(const Session& session, const proto::SwitchMessage& message,
+                                 Time now) {
+  for (const uint64_t address : message.suspicions().refuted_addresses()) {
+    const Time* since = find_value(session.suspicions, address);
+    if (since != nullptr && now < *since + kStallTimeout) {
+      stalls_by_address_[address].stalled_at = now;
+    }
+  }
+  for (const uint64_t address : message.suspicions().addresses()) {
+    if (get_suspecting_switches(address).empty()) {
+      stalls_by_address_[address].suspected_at = now;
+      stalls_by_address_[address].reporter_address = session.identity.address();
+    }
+  }
+  // Nobody probes a deposed primary, so its own message is the refutation. A mutual suspicion shows
+  // a partition instead, and a Hello may come from a successor at the same address.
+  if (StallRecord* record = find_value(stalls_by_address_, session.identity.address())) {
+    const Time suspected_at = std::exchange(record->suspected_at, Time::min());
+    if (now < suspected_at + kStallTimeout && !message.has_hello() &&
+        std::ranges::count(session.reported_suspicions.addresses(), record->reporter_address) ==
+            0) {
+      record->stalled_at = now;
+    }
+  }
+}
+
+bool Observations::has_stalled_recently(uint64_t address, Time now) const {
+  const StallRecord* record = find_value(stalls_by_address_, address);
+  return record != nullptr && now < record->stalled_at + kStallHistory;
 }
 
 void Observations::set_reachable(Session& session, bool reachable, Time now) {
@@ -132,6 +172,7 @@ void Observations::close_connection(ConnectionId connection, Time now) {
 
 void Observations::erase_session(const IncarnationId& incarnation) {
   if (const auto node = sessions_.extract(incarnation)) {
+    stalls_by_address_.erase(node.mapped().identity.address());
     incarnations_by_name_.update(node.mapped().identity.name(), incarnation, false);
   }
 }

@@ -65,9 +65,18 @@ class Observations {
   // The processes that have connected under a switch name.
   const std::set<IncarnationId>& get_incarnations(const std::string& name) const;
   const std::set<IncarnationId>& get_suspecting_switches(uint64_t address) const;
+  // Whether the switch at `address` refuted a suspicion quickly, within the last kStallHistory.
+  bool has_stalled_recently(uint64_t address, Time now) const;
   const std::map<IncarnationId, Session>& get_sessions() const { return sessions_; }
 
  private:
+  struct StallRecord {
+    Time suspected_at = Time::min();
+    uint64_t reporter_address = 0;
+    Time stalled_at = Time::min();
+  };
+
+  void record_stalls(const Session& session, const proto::SwitchMessage& message, Time now);
   void set_reachable(Session& session, bool reachable, Time now);
   void update_suspicions(Session& session, Time now);
 
@@ -75,6 +84,7 @@ class Observations {
   std::map<ConnectionId, Session*> connections_;
   Index<std::string, IncarnationId> incarnations_by_name_;
   Index<uint64_t, IncarnationId> suspecting_by_address_;
+  std::map<uint64_t, StallRecord> stalls_by_address_;
   // last_heard of each reachable session.
   std::set<std::pair<Time, IncarnationId>> silence_queue_;
   LivenessChanges changes_;

@@ -29,12 +29,19 @@ bool is_sealed(const ClusterState& state, const Placement& placement, const prot
          state.get_replica_status(placement, member).sealed_epoch() == placement.seal_epoch();
 }
 
+int get_member_index(const Placement& placement, const proto::Member& member) {
+  const MemberList members = list_replicas(placement);
+  return static_cast<int>(
+      std::ranges::find(members, member.replica_id(), &proto::Member::replica_id) -
+      members.begin());
+}
+
 SealedReplicas list_sealed_replicas(const ClusterState& state, const Placement& placement) {
   SealedReplicas replicas;
   for (const proto::Member* member : list_replicas(placement)) {
     if (is_sealed(state, placement, *member)) {
       replicas.push_back({member, &state.get_replica_status(placement, *member),
-                          static_cast<int>(replicas.size())});
+                          get_member_index(placement, *member)});
     }
   }
   const uint64_t primary_id = get_primary(state.get_serving_set(placement)).replica_id();
@@ -96,11 +103,27 @@ void ignore_isolated_primary(const VSwitchStep& vswitch, SealedReplicas& replica
   }
 }
 
+// Whether `base` wrote the newest epoch. The log of each member of the serving set is then a prefix
+// of its log and stays one, whether or not the member is sealed.
+bool is_log_author(const VSwitchStep& vswitch, const SealedReplica& base) {
+  const proto::ReplicaSet& serving = vswitch.state.get_serving_set(vswitch.placement);
+  return base.member->replica_id() == get_primary(serving).replica_id() &&
+         (&serving == &vswitch.placement.current() || base.status->log_epoch() == serving.epoch());
+}
+
 // The base, then backups on distinct machines. Their logs are prefixes of the base's log.
 proto::ReplicaSet choose_replica_set(const VSwitchStep& vswitch, SealedReplicas replicas) {
   const ClusterState& state = vswitch.state;
   const Placement& placement = vswitch.placement;
   const proto::ReplicaSet& serving = state.get_serving_set(placement);
+  if (is_log_author(vswitch, replicas.front())) {
+    for (const proto::Member* backup : list_backups(serving)) {
+      if (find_status(replicas, *backup) == nullptr && !state.is_gone(*backup) &&
+          state.has_complete_replica(placement, *backup)) {
+        replicas.push_back({backup, nullptr, get_member_index(placement, *backup)});
+      }
+    }
+  }
   std::ranges::sort(replicas.begin() + 1, replicas.end(), {}, [&](const SealedReplica& replica) {
     return std::pair(find_member(serving, replica.member->incarnation()) == nullptr, replica.index);
   });
@@ -121,6 +144,24 @@ proto::ReplicaSet choose_replica_set(const VSwitchStep& vswitch, SealedReplicas 
   return set;
 }
 
+Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& member,
+                            const proto::ReplicaSet& set) {
+  const ClusterState& state = vswitch.state;
+  if (!state.is_reachable(member)) {
+    return kSuspectAnswerTimeout;
+  }
+  Duration timeout = kSuspectAnswerTimeout;
+  if (!state.is_suspected_dead(member)) {
+    timeout = is_stall_likely(vswitch, state.get_serving_set(vswitch.placement))
+                  ? kStallTimeout
+                  : kMemberAnswerTimeout;
+  }
+  const auto entry_count = static_cast<int64_t>(state.get_demand(vswitch.placement).flows);
+  return set.members_size() > 1
+             ? timeout
+             : std::clamp(entry_count * kLoneBackupWaitPerEntry, timeout, kLoneBackupWaitLimit);
+}
+
 // A member that is left out loses its copy, and a primary that is left out its unreleased packets.
 bool should_await_members(const VSwitchStep& vswitch, const MemberList& awaited,
                           const proto::ReplicaSet& set) {
@@ -129,9 +170,8 @@ bool should_await_members(const VSwitchStep& vswitch, const MemberList& awaited,
   quorum_seen_at = std::min(quorum_seen_at, vswitch.step.now);
   std::set<std::string> excluded = vswitch.list_failed_learners();
   for (const proto::Member* member : awaited) {
-    const bool is_suspect = !state.is_reachable(*member) || state.is_suspected_dead(*member);
-    if (!vswitch.step.has_elapsed(quorum_seen_at,
-                                  is_suspect ? kSuspectAnswerTimeout : kMemberAnswerTimeout)) {
+    if (find_member(set, member->incarnation()) == nullptr &&
+        !vswitch.step.has_elapsed(quorum_seen_at, get_answer_timeout(vswitch, *member, set))) {
       return true;
     }
     excluded.insert(member->switch_name());

@@ -34,6 +34,15 @@ inline constexpr Duration kAbortTimeout = 5s;
 // Once a seal has its quorum, the further wait for a suspected member, and for any other member.
 inline constexpr Duration kSuspectAnswerTimeout = 3ms;
 inline constexpr Duration kMemberAnswerTimeout = 100ms;
+// A suspicion that is refuted within this time shows a stall. After stalls, a primary is sealed
+// only for a suspicion this old (journal/failure-policy-under-load.md).
+inline constexpr Duration kStallTimeout = 500ms;
+// How long a stall affects the decisions.
+inline constexpr Duration kStallHistory = 30s;
+// Deposing a primary for a lone backup stops traffic for a whole copy. The recovery first waits for
+// about half of that time, and at most for the limit.
+inline constexpr Duration kLoneBackupWaitPerEntry = 300ns;
+inline constexpr Duration kLoneBackupWaitLimit = 2s;
 // A primary whose backups all suspect it for this long is replaced without further evidence.
 inline constexpr Duration kIsolationTimeout = 2s;
 

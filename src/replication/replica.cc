@@ -52,6 +52,9 @@ void Replica::apply_desired_state(Time now) {
     seal(placement.seal_epoch(), now);
   }
   if (current.epoch() > state_.get_epoch()) {
+    if (current.epoch() >= sealed_epoch_) {
+      lagging_ids_at_seal_.clear();
+    }
     if (!is_primary_of(current)) {
       if (primary_ != nullptr) {
         shipper_.reset();
@@ -75,6 +78,7 @@ void Replica::seal(Epoch epoch, Time now) {
     return;
   }
   sealed_epoch_ = epoch;
+  lagging_ids_at_seal_ = get_lagging_ids();
   gate_.reset();
   shipper_.reset();
   if (follower_ != nullptr) {

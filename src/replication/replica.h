@@ -52,6 +52,10 @@ class Replica {
   const SnapshotExchange& get_snapshots() const { return snapshots_; }
   // Null unless this is a primary that is not sealed.
   const LogShipper* get_shipper() const { return primary_ ? shipper_.get() : nullptr; }
+  // The followers that fell behind this primary's log. A seal keeps them for the recovery.
+  const std::vector<ReplicaId>& get_lagging_ids() const {
+    return get_shipper() != nullptr ? shipper_->get_lagging_ids() : lagging_ids_at_seal_;
+  }
   proto::VSwitchStatus::Role get_role() const;
   Epoch get_sealed_epoch() const { return sealed_epoch_; }
   Epoch get_refused_epoch() const { return refused_epoch_; }
@@ -81,6 +85,7 @@ class Replica {
   SnapshotExchange snapshots_;
   Epoch sealed_epoch_ = 0;
   Epoch refused_epoch_ = 0;
+  std::vector<ReplicaId> lagging_ids_at_seal_;
 
   // At most one of these two exists. A learner has neither before its first log message.
   std::unique_ptr<LogFollower> follower_;

@@ -181,6 +181,11 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
         find_changes(previous.vswitches(), state.vswitches(), &VSwitchStatus::vswitch_id);
     *message.mutable_attachments() = find_changes(previous.attachments(), state.attachments(),
                                                   &proto::AttachmentStatus::attachment_id);
+    for (const uint64_t address : previous.suspicions().addresses()) {
+      if (std::ranges::count(state.suspicions().addresses(), address) == 0) {
+        message.mutable_suspicions()->add_refuted_addresses(address);
+      }
+    }
     if (is_new) {
       *message.mutable_hello() = fake.hello;
     }
