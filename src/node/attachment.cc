@@ -1,5 +1,7 @@
 #include "node/attachment.h"
 
+#include "attachment/records.h"
+
 namespace zinnia {
 namespace {
 
@@ -15,6 +17,15 @@ std::optional<TokenBucket> create_limit(double rate, double min_burst) {
     return std::nullopt;
   }
   return TokenBucket(rate, std::max(rate * kBurstSeconds, min_burst));
+}
+
+// The part of `spec` that the host uses. A change of the rest must not recreate a TAP device.
+std::string serialize_port(proto::AttachmentSpec spec) {
+  spec.clear_addresses();
+  spec.clear_next_hops();
+  spec.clear_proxy_prefixes();
+  spec.clear_mac_address();
+  return spec.SerializeAsString();
 }
 
 }  // namespace
@@ -33,8 +44,11 @@ Attachment::~Attachment() { close_port(); }
 void Attachment::apply_update(const proto::AttachmentUpdate& update) {
   is_report_due_ |= std::exchange(version_, update.version()) != update.version();
   if (update.spec().SerializeAsString() != spec_.SerializeAsString()) {
-    close_port();
+    if (serialize_port(update.spec()) != serialize_port(spec_)) {
+      close_port();
+    }
     spec_ = update.spec();
+    update_routing();
   }
   if (link_ == nullptr || link_->get_end().link_id != update.port().link_id()) {
     const LinkEnd end{update.port().link_id(), update.port().peer_id(), 0, update.generation(),
@@ -52,6 +66,21 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
                                kMinBurstPackets * kMaxPacketSize);
   }
   task_.wake();
+}
+
+void Attachment::update_routing() {
+  // The controller has validated the specification.
+  RoutingConfig config = parse_routing_config(spec_, id_).value_or(RoutingConfig{});
+  if (config.addresses.empty()) {
+    interface_.reset();
+  } else if (!interface_.has_value()) {
+    interface_.emplace(std::move(config), counters_.drops);
+  } else {
+    interface_->set_config(std::move(config));
+  }
+  if (is_open_ && interface_.has_value()) {
+    interface_->announce_addresses();
+  }
 }
 
 void Attachment::handle_forwarding_change(EndpointId endpoint_id) {
@@ -84,7 +113,9 @@ void Attachment::handle_ingress(Bytes records, Time now) {
       if (byte_limit_) {
         byte_limit_->consume(static_cast<double>(frame.size()));
       }
-      sender.queue_packet(frame);
+      if (!interface_.has_value() || interface_->filter_ingress(frame, now)) {
+        sender.queue_packet(frame);
+      }
     }
   }
   task_.wake();
@@ -102,10 +133,17 @@ void Attachment::resume_egress() {
   task_.wake();
 }
 
+void Attachment::reopen_port() {
+  is_open_ = false;
+  next_open_time_ = Time::min();
+  task_.wake();
+}
+
 void Attachment::close_port() {
-  if (std::exchange(is_open_, false)) {
+  if (std::exchange(needs_close_, false)) {
     host_.close_attachment(id_);
   }
+  is_open_ = false;
   is_egress_blocked_ = false;
   next_open_time_ = Time::min();
 }
@@ -113,7 +151,11 @@ void Attachment::close_port() {
 Time Attachment::open_port(Time now) {
   if (!is_open_ && now >= next_open_time_) {
     const absl::Status status = host_.open_attachment(id_, spec_);
+    needs_close_ = true;
     is_open_ = status.ok();
+    if (is_open_ && interface_.has_value()) {
+      interface_->announce_addresses();
+    }
     is_report_due_ |= open_error_ != status.message();
     open_error_ = std::string(status.message());
     next_open_time_ = now + kOpenRetryInterval;
@@ -121,24 +163,52 @@ Time Attachment::open_port(Time now) {
   return is_open_ ? kNever : next_open_time_;
 }
 
+// Returns false if the host took nothing.
+bool Attachment::write_records(Bytes records) {
+  if (records.empty()) {
+    return true;
+  }
+  const EgressResult result = is_open_ ? host_.write_egress(id_, records) : EgressResult::kDown;
+  if (result == EgressResult::kBlocked) {
+    is_egress_blocked_ = true;
+    return false;
+  }
+  size_t count = 0;
+  for (Bytes remaining = records; !remaining.empty(); take_record(remaining)) {
+    ++count;
+  }
+  if (result == EgressResult::kDown) {
+    counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, count);
+  } else {
+    counters_.packets_out += count;
+    counters_.bytes_out += records.size() - count * kRecordHeaderSize;
+  }
+  return true;
+}
+
 // Returns true if more packets may be ready.
-bool Attachment::write_egress() {
+bool Attachment::write_egress(Time now) {
   LinkReceiver& receiver = link_->get_receiver();
   RecordBatch& batch = slice_.local.batch;
   size_t byte_count = 0;
-  while (!is_egress_blocked_ && byte_count < kEgressBytesPerTurn &&
-         receiver.peek_packets(SIZE_MAX, batch)) {
-    const EgressResult result =
-        is_open_ ? host_.write_egress(id_, batch.bytes) : EgressResult::kDown;
-    if (result == EgressResult::kBlocked) {
-      is_egress_blocked_ = true;
+  while (!is_egress_blocked_ && byte_count < kEgressBytesPerTurn) {
+    if (interface_.has_value()) {
+      if (!write_records(interface_->get_output())) {
+        break;
+      }
+      interface_->get_output() = {};
+    }
+    if (!receiver.peek_packets(SIZE_MAX, batch)) {
       break;
     }
-    if (result == EgressResult::kDown) {
-      counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, batch.bodies.size());
-    } else {
-      counters_.packets_out += batch.bodies.size();
-      counters_.bytes_out += batch.bytes.size() - batch.bodies.size() * kRecordHeaderSize;
+    if (interface_.has_value()) {
+      // Routing has effects, so the batch is consumed even if the host blocks.
+      const Bytes records = interface_->route_egress(batch.bytes, now);
+      if (!write_records(records)) {
+        append_bytes(interface_->get_output(), records);
+      }
+    } else if (!write_records(batch.bytes)) {
+      break;
     }
     byte_count += batch.bytes.size();
     receiver.consume(batch);
@@ -149,7 +219,11 @@ bool Attachment::write_egress() {
 Time Attachment::run(Time now) {
   const Time open_deadline = open_port(now);
   link_->follow_peer_generation();
-  const bool has_more_egress = write_egress();
+  if (interface_.has_value()) {
+    interface_->run_timers(now);
+  }
+  const bool has_more_egress = write_egress(now);
+  const Time neighbor_deadline = interface_.has_value() ? interface_->get_deadline() : kNever;
   link_->stage(0);
   link_->commit(0);
   const Time link_deadline = link_->transmit(now);
@@ -160,7 +234,7 @@ Time Attachment::run(Time now) {
     const Location peer = slice_.forwarding.get_location(link_->get_end().peer_id);
     watch_ = peer.epoch != 0 ? slice_.watch_peer(peer.address) : nullptr;
   }
-  return has_more_egress ? now : std::min(open_deadline, link_deadline);
+  return has_more_egress ? now : std::min({open_deadline, link_deadline, neighbor_deadline});
 }
 
 proto::AttachmentStatus Attachment::build_status() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "attachment/routed_interface.h"
 #include "base/token_bucket.h"
 #include "link/link_port.h"
 #include "node/host.h"
@@ -24,6 +25,7 @@ class Attachment {
   void handle_ingress(Bytes records, Time now);
   void handle_link_message(const LinkMessage& message, Time now);
   void resume_egress();
+  void reopen_port();
 
   proto::AttachmentStatus build_status() const;
   const LinkPort& get_link() const { return *link_; }
@@ -31,7 +33,9 @@ class Attachment {
  private:
   void close_port();
   Time open_port(Time now);
-  bool write_egress();
+  void update_routing();
+  bool write_records(Bytes records);
+  bool write_egress(Time now);
   Time run(Time now);
 
   SliceContext& slice_;
@@ -43,9 +47,12 @@ class Attachment {
   proto::AttachmentSpec spec_;
   proto::SliceLimits limits_;
   std::unique_ptr<LinkPort> link_;
+  // Empty if the attachment is bridged.
+  std::optional<RoutedInterface> interface_;
   std::optional<TokenBucket> packet_limit_;
   std::optional<TokenBucket> byte_limit_;
   PeerMonitor::Watch watch_;
+  bool needs_close_ = false;
   bool is_open_ = false;
   bool is_egress_blocked_ = false;
   std::string open_error_;

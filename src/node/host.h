@@ -19,7 +19,8 @@ enum class EgressResult {
 };
 
 // Everything that a Node does to the outside. The daemon implements it with sockets and the
-// simulator with queues. No method may block or call back into the node.
+// simulator with queues. No method may block or call back into the node, except
+// for Node::count_ingress_drop().
 class Host {
  public:
   virtual ~Host() = default;
@@ -29,7 +30,9 @@ class Host {
   // may drop them.
   virtual void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) = 0;
 
-  // Opens the tenant's port. After an error the node reports it and retries every second.
+  // Opens the tenant's port. After an error the node reports it and retries every second, or at
+  // once after Node::reopen_attachment(). It closes the port before `spec` changes, whatever the
+  // result was.
   virtual absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) = 0;
   virtual void close_attachment(EndpointId id) = 0;
 

@@ -372,6 +372,12 @@ void Node::resume_egress(EndpointId id) {
   }
 }
 
+void Node::reopen_attachment(EndpointId id) {
+  if (Attachment* attachment = implementation_->find_attachment(id)) {
+    attachment->reopen_port();
+  }
+}
+
 Time Node::poll(Time now) { return implementation_->poll(now); }
 
 proto::QueryReply Node::answer_query(const proto::Query& query, Time now) {

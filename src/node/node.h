@@ -50,6 +50,9 @@ class Node {
   // Reports that the attachment accepts records again after EgressResult::kBlocked.
   void resume_egress(EndpointId id);
 
+  // Makes the next poll call Host::open_attachment() again, because its result has changed.
+  void reopen_attachment(EndpointId id);
+
   // Does a bounded amount of work and sends what it produced. Returns the next deadline: at most
   // `now` if work remains, kNever if there is none.
   Time poll(Time now);

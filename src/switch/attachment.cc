@@ -1,15 +1,38 @@
 #include "switch/attachment.h"
 
 #include "switch/stream_attachment.h"
+#include "switch/tap_attachment.h"
+#include "switch/vxlan_attachment.h"
 
 namespace zinnia {
 
+AttachmentContext::~AttachmentContext() {
+  if (setup_thread_.joinable()) {
+    setup_loop_->post_task([this] { setup_loop_->stop(); });
+    setup_thread_.join();
+  }
+}
+
+EventLoop& AttachmentContext::get_setup_thread() {
+  if (!setup_loop_.has_value()) {
+    setup_loop_.emplace();
+    setup_thread_ = std::thread([this] { setup_loop_->run(); });
+  }
+  return *setup_loop_;
+}
+
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(const proto::AttachmentSpec& spec,
-                                                                  Poller& poller,
-                                                                  MutableBytes buffer,
+                                                                  AttachmentContext& context,
                                                                   AttachmentHandlers handlers) {
   if (spec.has_stream()) {
-    return create_stream_attachment(spec.stream(), poller, buffer, std::move(handlers));
+    return create_stream_attachment(spec.stream(), context.poller, context.buffer,
+                                    std::move(handlers));
+  }
+  if (spec.has_tap()) {
+    return create_tap_attachment(spec.tap(), context, std::move(handlers));
+  }
+  if (spec.has_vxlan()) {
+    return create_vxlan_attachment(spec.vxlan(), context, std::move(handlers));
   }
   return absl::UnimplementedError(
       "this version of zinnia-switch does not know the attachment kind");

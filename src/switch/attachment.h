@@ -3,10 +3,15 @@
 #include <absl/status/statusor.h>
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <optional>
+#include <thread>
 
 #include "node/host.h"
 #include "switch/poller.h"
+#include "switch/task_queue.h"
+#include "transport/event_loop.h"
 
 namespace zinnia {
 
@@ -15,7 +20,11 @@ class AttachmentPort {
  public:
   virtual ~AttachmentPort() = default;
 
-  // See Host::write_egress(). Runs no handler.
+  // An error is final unless is_opening().
+  virtual absl::Status get_status() const { return absl::OkStatus(); }
+  virtual bool is_opening() const { return false; }
+
+  // See Host::write_egress(). Runs no handler other than `on_drop`.
   virtual EgressResult write_egress(Bytes records) = 0;
 };
 
@@ -24,16 +33,45 @@ struct AttachmentHandlers {
   std::function<void(Bytes records)> on_ingress;
   std::function<void(proto::DropReason)> on_drop;
   std::function<void()> on_egress_resumed;
+  // May also run from a task of AttachmentContext::tasks.
+  std::function<void()> on_status_changed;
 };
 
 // The size of the buffer that all attachments of a gateway read into, which bounds the work per
 // attachment and dispatch.
 inline constexpr size_t kAttachmentBufferSize = size_t{256} * 1024;
 
-// Opens the kind of attachment that `spec` names. `poller` and `buffer` must outlive it.
+class VxlanSocket;
+
+// What the attachments of one gateway share. It outlives them.
+class AttachmentContext {
+ public:
+  AttachmentContext(Poller& poller, TaskQueue& tasks) : poller(poller), tasks(tasks) {}
+  // Waits for the setup thread's tasks.
+  ~AttachmentContext();
+
+  // For calls that block. The thread starts at the first use, and runs its tasks in order.
+  EventLoop& get_setup_thread();
+
+  Poller& poller;
+  TaskQueue& tasks;
+  // Scratch space, valid within one handler or one write.
+  ByteVector buffer = ByteVector(kAttachmentBufferSize);
+  ByteVector records;
+  ByteVector datagrams;
+  // By local address. A socket removes its own entry.
+  std::map<Address, std::weak_ptr<VxlanSocket>> vxlan_sockets;
+  // Drops that belong to no attachment, by counter name.
+  std::map<std::string_view, uint64_t> drop_counts;
+
+ private:
+  std::optional<EventLoop> setup_loop_;
+  std::thread setup_thread_;
+};
+
+// Opens the kind of attachment that `spec` names.
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(const proto::AttachmentSpec& spec,
-                                                                  Poller& poller,
-                                                                  MutableBytes buffer,
+                                                                  AttachmentContext& context,
                                                                   AttachmentHandlers handlers);
 
 }  // namespace zinnia

@@ -30,9 +30,11 @@ PacketLoop::PacketLoop(const SwitchOptions& options, const NodeOptions& node_opt
       pages_(pages),
       tasks_(poller_),
       tunnel_(std::move(tunnel)),
-      attachment_buffer_(options.is_gateway ? kAttachmentBufferSize : 0),
       spin_policy_(std::chrono::microseconds(options.poll_us)),
       node_(node_options, *this, pages) {
+  if (options.is_gateway) {
+    attachment_context_.emplace(poller_, tasks_);
+  }
   const bool is_watched =
       poller_.watch_descriptor(tunnel_.get_descriptor(), EPOLLIN, tunnel_handler_).ok();
   check_system_call(is_watched ? 0 : -1, "epoll_ctl");
@@ -98,6 +100,11 @@ void PacketLoop::complete_load_report(proto::LoadReport& report) const {
   if (const uint64_t count = tunnel_.read_receive_drop_count(); count > 0) {
     (*report.mutable_drops())["tunnel_receive_overflow"] = count;
   }
+  if (attachment_context_.has_value()) {
+    for (const auto& [name, count] : attachment_context_->drop_counts) {
+      (*report.mutable_drops())[std::string(name)] = count;
+    }
+  }
 }
 
 void PacketLoop::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
@@ -105,22 +112,30 @@ void PacketLoop::send_datagrams(Address destination, Bytes datagrams, size_t dat
 }
 
 absl::Status PacketLoop::open_attachment(EndpointId id, const proto::AttachmentSpec& spec) {
-  if (attachment_buffer_.empty()) {
+  if (!attachment_context_.has_value()) {
     return absl::FailedPreconditionError("the switch was started without --gateway");
   }
-  close_attachment(id);
-  auto attachment = create_attachment(
-      spec, poller_, attachment_buffer_,
-      {
-          .on_ingress = [this, id](Bytes records) { node_.handle_ingress(id, records, now_); },
-          .on_drop = [this, id](proto::DropReason reason) { node_.count_ingress_drop(id, reason); },
-          .on_egress_resumed = [this, id] { node_.resume_egress(id); },
-      });
-  if (!attachment.ok()) {
-    return attachment.status();
+  if (!attachments_.contains(id)) {
+    auto attachment = create_attachment(
+        spec, *attachment_context_,
+        {
+            .on_ingress = [this, id](Bytes records) { node_.handle_ingress(id, records, now_); },
+            .on_drop = [this,
+                        id](proto::DropReason reason) { node_.count_ingress_drop(id, reason); },
+            .on_egress_resumed = [this, id] { node_.resume_egress(id); },
+            .on_status_changed = [this, id] { node_.reopen_attachment(id); },
+        });
+    if (!attachment.ok()) {
+      return attachment.status();
+    }
+    attachments_[id] = *std::move(attachment);
   }
-  attachments_[id] = *std::move(attachment);
-  return absl::OkStatus();
+  const AttachmentPort& attachment = *attachments_[id];
+  absl::Status status = attachment.get_status();
+  if (!status.ok() && !attachment.is_opening()) {
+    close_attachment(id);
+  }
+  return status;
 }
 
 void PacketLoop::close_attachment(EndpointId id) { attachments_.erase(id); }

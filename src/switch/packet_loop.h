@@ -60,7 +60,7 @@ class PacketLoop final : private Host {
   Poller::Handler tunnel_handler_ = [](uint32_t /*events*/) {};
   TunnelSocket tunnel_;
   // Empty unless the switch is a gateway.
-  ByteVector attachment_buffer_;
+  std::optional<AttachmentContext> attachment_context_;
   absl::flat_hash_map<EndpointId, std::unique_ptr<AttachmentPort>> attachments_;
   SpinPolicy spin_policy_;
   Time now_{};

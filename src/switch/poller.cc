@@ -20,6 +20,10 @@ absl::Status Poller::watch_descriptor(const FileDescriptor& descriptor, uint32_t
   return absl::OkStatus();
 }
 
+void Poller::unwatch_descriptor(const FileDescriptor& descriptor) {
+  epoll_ctl(epoll_.get_value(), EPOLL_CTL_DEL, descriptor.get_value(), nullptr);
+}
+
 bool Poller::wait_for_events(Duration timeout) {
   timeout = std::max(timeout, Duration::zero());
   const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};

@@ -24,6 +24,8 @@ class Poller {
   // outlive the descriptor and must not be destroyed between a wait and its dispatch.
   absl::Status watch_descriptor(const FileDescriptor& descriptor, uint32_t events,
                                 Handler& handler);
+  // For a descriptor that outlives its handler.
+  void unwatch_descriptor(const FileDescriptor& descriptor);
 
   // Waits for at most `timeout`, with nanosecond resolution. Returns whether any event is ready.
   bool wait_for_events(Duration timeout);

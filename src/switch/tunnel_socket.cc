@@ -14,20 +14,15 @@ namespace {
 // free.
 constexpr int kSocketBufferSize = 16 << 20;
 constexpr size_t kMaxAggregateSize = 65536;
-// Every switch keeps this many aggregate buffers resident.
-constexpr size_t kReceiveBatchSize = 4;
+constexpr size_t kMaxBatchSize = 16;
 
 template <typename Value>
 struct alignas(cmsghdr) ControlBuffer {
   std::array<uint8_t, CMSG_SPACE(sizeof(Value))> bytes;
 };
 
-void split_aggregate(const mmsghdr& message, absl::FunctionRef<void(MutableBytes)> handler) {
-  MutableBytes remaining(static_cast<uint8_t*>(message.msg_hdr.msg_iov->iov_base), message.msg_len);
-  // UDP_GRO is the only control message that the socket asks for.
-  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
-  const size_t datagram_size =
-      control != nullptr ? load<int>(CMSG_DATA(control)) : remaining.size();
+void split_aggregate(MutableBytes remaining, size_t datagram_size,
+                     absl::FunctionRef<void(MutableBytes)> handler) {
   do {
     const size_t size = std::min(datagram_size, remaining.size());
     // The kernel's copy does not leave the aggregate in the nearest caches.
@@ -41,7 +36,7 @@ void split_aggregate(const mmsghdr& message, absl::FunctionRef<void(MutableBytes
 
 }  // namespace
 
-absl::StatusOr<TunnelSocket> TunnelSocket::open_socket(Address address) {
+absl::StatusOr<TunnelSocket> TunnelSocket::open_socket(Address address, size_t batch_size) {
   const std::string operation = "cannot listen on UDP " + format_address(address);
   FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   sockaddr_in local = convert_address(address);
@@ -56,15 +51,16 @@ absl::StatusOr<TunnelSocket> TunnelSocket::open_socket(Address address) {
   }
   set_socket_buffer_sizes(descriptor, kSocketBufferSize);
   return TunnelSocket(std::move(descriptor),
-                      Address::from_parts(address.get_ip(), ntohs(local.sin_port)));
+                      Address::from_parts(address.get_ip(), ntohs(local.sin_port)),
+                      std::min(batch_size, kMaxBatchSize));
 }
 
-TunnelSocket::TunnelSocket(FileDescriptor socket, Address address)
+TunnelSocket::TunnelSocket(FileDescriptor socket, Address address, size_t batch_size)
     : socket_(std::move(socket)),
       address_(address),
-      receive_buffer_(kReceiveBatchSize * kMaxAggregateSize) {}
+      receive_buffer_(batch_size * kMaxAggregateSize) {}
 
-void TunnelSocket::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
+int TunnelSocket::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
   sockaddr_in remote = convert_address(destination);
   iovec data{const_cast<uint8_t*>(datagrams.data()), datagrams.size()};
   msghdr message{
@@ -82,31 +78,55 @@ void TunnelSocket::send_datagrams(Address destination, Bytes datagrams, size_t d
   if (sendmsg(socket_.get_value(), &message, 0) < 0) {
     ++send_failure_count_;
     last_send_error_ = errno;
+    return last_send_error_;
   }
+  return 0;
 }
 
 bool TunnelSocket::receive_datagrams(size_t max_aggregates,
                                      absl::FunctionRef<void(MutableBytes)> handler) {
-  std::array<mmsghdr, kReceiveBatchSize> messages{};
-  std::array<iovec, kReceiveBatchSize> buffers{};
-  std::array<ControlBuffer<int>, kReceiveBatchSize> controls{};
-  for (size_t total = 0; total < max_aggregates; total += kReceiveBatchSize) {
-    for (size_t index = 0; index < kReceiveBatchSize; ++index) {
-      buffers[index] = {&receive_buffer_[index * kMaxAggregateSize], kMaxAggregateSize};
-      messages[index].msg_hdr = {.msg_iov = &buffers[index],
-                                 .msg_iovlen = 1,
-                                 .msg_control = &controls[index],
-                                 .msg_controllen = sizeof(controls[index])};
-    }
-    const int count = recvmmsg(socket_.get_value(), messages.data(), messages.size(), 0, nullptr);
-    for (int index = 0; index < count; ++index) {
-      split_aggregate(messages[index], handler);
-    }
-    if (count < static_cast<int>(kReceiveBatchSize)) {
+  const size_t batch_size = receive_buffer_.size() / kMaxAggregateSize;
+  for (size_t total = 0; total < max_aggregates; total += batch_size) {
+    if (receive_aggregates([&](Address /*source*/, MutableBytes aggregate, size_t datagram_size) {
+          split_aggregate(aggregate, datagram_size, handler);
+        })) {
       return true;
     }
   }
   return false;
+}
+
+bool TunnelSocket::receive_aggregates(
+    absl::FunctionRef<void(Address, MutableBytes, size_t)> handler) {
+  struct Slot {
+    iovec buffer;
+    sockaddr_in source;
+    ControlBuffer<int> control;
+  };
+  const size_t batch_size = receive_buffer_.size() / kMaxAggregateSize;
+  std::array<mmsghdr, kMaxBatchSize> messages;
+  std::array<Slot, kMaxBatchSize> slots;
+  for (size_t index = 0; index < batch_size; ++index) {
+    Slot& slot = slots[index];
+    slot.buffer = {&receive_buffer_[index * kMaxAggregateSize], kMaxAggregateSize};
+    messages[index] = {{.msg_name = &slot.source,
+                        .msg_namelen = sizeof(slot.source),
+                        .msg_iov = &slot.buffer,
+                        .msg_iovlen = 1,
+                        .msg_control = &slot.control,
+                        .msg_controllen = sizeof(slot.control)}};
+  }
+  const int count = recvmmsg(socket_.get_value(), messages.data(), batch_size, 0, nullptr);
+  for (int index = 0; index < count; ++index) {
+    const Slot& slot = slots[index];
+    const size_t size = messages[index].msg_len;
+    // UDP_GRO is the only control message that the socket asks for.
+    const cmsghdr* control = CMSG_FIRSTHDR(&messages[index].msg_hdr);
+    handler(Address::from_parts(ntohl(slot.source.sin_addr.s_addr), ntohs(slot.source.sin_port)),
+            {static_cast<uint8_t*>(slot.buffer.iov_base), size},
+            control != nullptr ? load<int>(CMSG_DATA(control)) : size);
+  }
+  return count < static_cast<int>(batch_size);
 }
 
 uint64_t TunnelSocket::read_receive_drop_count() const {

@@ -9,21 +9,28 @@
 
 namespace zinnia {
 
-// The non-blocking UDP socket that carries all traffic between switches, with GSO and GRO.
+// A non-blocking UDP socket with GSO and GRO. One carries all traffic between switches, and others
+// serve VXLAN attachments.
 class TunnelSocket {
  public:
-  static absl::StatusOr<TunnelSocket> open_socket(Address address);
+  // Each of the `batch_size` buffers holds one aggregate of up to 64 KiB.
+  static absl::StatusOr<TunnelSocket> open_socket(Address address, size_t batch_size = 4);
 
   const FileDescriptor& get_descriptor() const { return socket_; }
   Address get_address() const { return address_; }
 
   // See Host::send_datagrams(). Datagrams that the kernel refuses are dropped and counted.
-  void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size);
+  // Returns zero or the errno.
+  int send_datagrams(Address destination, Bytes datagrams, size_t datagram_size);
 
   // Passes each waiting datagram to `handler`, until none is left or the kernel has returned about
   // `max_aggregates` GRO aggregates. A datagram is valid during the call. Returns whether none is
   // left.
   bool receive_datagrams(size_t max_aggregates, absl::FunctionRef<void(MutableBytes)> handler);
+
+  // Passes one batch of aggregates to `handler`, each with its source and the size of its
+  // datagrams. Returns whether none is left.
+  bool receive_aggregates(absl::FunctionRef<void(Address, MutableBytes, size_t)> handler);
 
   uint64_t get_send_failure_count() const { return send_failure_count_; }
   // The errno of the last failed send.
@@ -32,7 +39,7 @@ class TunnelSocket {
   uint64_t read_receive_drop_count() const;
 
  private:
-  TunnelSocket(FileDescriptor socket, Address address);
+  TunnelSocket(FileDescriptor socket, Address address, size_t batch_size);
 
   FileDescriptor socket_;
   Address address_;

@@ -19,7 +19,7 @@ class StreamAttachmentTest : public SocketDirectoryTest {
     proto::AttachmentSpec spec;
     spec.mutable_stream()->set_listen(address);
     return create_attachment(
-        spec, poller, buffer,
+        spec, context,
         {
             .on_ingress = [this](Bytes records) { append_bytes(ingress, records); },
             .on_drop = [this](proto::DropReason reason) { drops.push_back(reason); },
@@ -63,7 +63,8 @@ class StreamAttachmentTest : public SocketDirectoryTest {
   std::string path = directory + "/port.sock";
   std::string address = "unix:" + path;
   Poller poller;
-  ByteVector buffer = ByteVector(kAttachmentBufferSize);
+  TaskQueue tasks{poller};
+  AttachmentContext context{poller, tasks};
   ByteVector ingress;
   std::vector<proto::DropReason> drops;
   int resume_count = 0;

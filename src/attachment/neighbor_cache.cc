@@ -1,0 +1,94 @@
+#include "attachment/neighbor_cache.h"
+
+#include "attachment/records.h"
+
+namespace zinnia {
+
+bool NeighborCache::resolve_frame(const HostAddress& neighbor, MutableBytes frame, Time now) {
+  if (const auto found = index_.find(neighbor);
+      found != index_.end() && found->second->is_resolved) {
+    const auto entry = found->second;
+    const bool is_request_due = now >= entry->next_request_time;
+    if (!is_request_due || entry->request_count < kMaxRequestCount) {
+      if (is_request_due) {
+        send_request(*entry, now);
+      }
+      resolved_.splice(resolved_.end(), resolved_, entry);
+      store(frame.data(), entry->mac_address);
+      return true;
+    }
+    erase_entry(entry);
+  }
+  if (!index_.contains(neighbor)) {
+    if (unresolved_.size() == kMaxUnresolvedCount) {
+      erase_entry(unresolved_.begin());
+    }
+    index_[neighbor] = unresolved_.insert(unresolved_.end(), Entry{neighbor});
+    send_request(unresolved_.back(), now);
+  }
+  ByteVector& queue = index_.at(neighbor)->queue;
+  const size_t size = kRecordHeaderSize + frame.size();
+  if (queue.size() + size > kMaxQueuedBytesPerNeighbor ||
+      queued_byte_count_ + size > kMaxQueuedBytes) {
+    handlers_.count_drops(1);
+  } else {
+    append_record(queue, frame);
+    queued_byte_count_ += size;
+  }
+  return false;
+}
+
+void NeighborCache::learn_address(const HostAddress& neighbor, const MacAddress& mac_address,
+                                  bool may_create, Time now) {
+  const auto found = index_.find(neighbor);
+  Entries::iterator entry;
+  if (found != index_.end()) {
+    entry = found->second;
+    resolved_.splice(resolved_.end(), entry->is_resolved ? resolved_ : unresolved_, entry);
+  } else if (may_create && resolved_.size() < kMaxResolvedCount) {
+    entry = resolved_.insert(resolved_.end(), Entry{neighbor});
+    index_[neighbor] = entry;
+  } else {
+    return;
+  }
+  ByteVector queue = std::move(entry->queue);
+  *entry = {neighbor, mac_address, true, 0, now + kReachableTime};
+  queued_byte_count_ -= queue.size();
+  for (MutableBytes records = queue; !records.empty();) {
+    store(take_record(records).data(), mac_address);
+  }
+  handlers_.send_records(queue);
+  if (resolved_.size() > kMaxResolvedCount) {
+    erase_entry(resolved_.begin());
+  }
+}
+
+void NeighborCache::run_timers(Time now) {
+  while (get_deadline() <= now) {
+    if (unresolved_.front().request_count == kMaxRequestCount) {
+      erase_entry(unresolved_.begin());
+    } else {
+      send_request(unresolved_.front(), now);
+      unresolved_.splice(unresolved_.end(), unresolved_, unresolved_.begin());
+    }
+  }
+}
+
+void NeighborCache::send_request(Entry& entry, Time now) {
+  ++entry.request_count;
+  entry.next_request_time = now + kRequestInterval;
+  handlers_.send_request(entry.address);
+}
+
+void NeighborCache::erase_entry(Entries::iterator entry) {
+  size_t frame_count = 0;
+  for (Bytes records = entry->queue; !records.empty(); take_record(records)) {
+    ++frame_count;
+  }
+  handlers_.count_drops(frame_count);
+  queued_byte_count_ -= entry->queue.size();
+  index_.erase(entry->address);
+  (entry->is_resolved ? resolved_ : unresolved_).erase(entry);
+}
+
+}  // namespace zinnia

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <list>
+
+#include "attachment/neighbor_message.h"
+#include "base/time.h"
+
+namespace zinnia {
+
+// The MAC addresses of a routed attachment's neighbors, and the frames that wait for one.
+//
+// A known address stays in use while it is verified again, so only first contact delays a frame.
+// Unresolved entries have a limit of their own, so a scan of a subnet evicts no live neighbor.
+class NeighborCache {
+ public:
+  static constexpr size_t kMaxResolvedCount = 8192;
+  static constexpr size_t kMaxUnresolvedCount = 512;
+  static constexpr size_t kMaxQueuedBytesPerNeighbor = 1 << 20;
+  static constexpr size_t kMaxQueuedBytes = 4 << 20;
+  static constexpr Duration kReachableTime = 30s;
+  static constexpr Duration kRequestInterval = 1s;
+  static constexpr int kMaxRequestCount = 3;
+
+  struct Handlers {
+    std::function<void(const HostAddress&)> send_request;
+    // Receives the records that waited, in order, with their destination address set.
+    std::function<void(Bytes records)> send_records;
+    std::function<void(size_t frame_count)> count_drops;
+  };
+
+  explicit NeighborCache(Handlers handlers) : handlers_(std::move(handlers)) {}
+
+  // Sets the destination address of `frame` and returns true, or else queues or drops the frame.
+  bool resolve_frame(const HostAddress& neighbor, MutableBytes frame, Time now);
+
+  // Records a binding. Without `may_create`, only for a neighbor that has an entry.
+  void learn_address(const HostAddress& neighbor, const MacAddress& mac_address, bool may_create,
+                     Time now);
+
+  // Repeats requests and ends resolutions that have failed.
+  void run_timers(Time now);
+  Time get_deadline() const {
+    return unresolved_.empty() ? kNever : unresolved_.front().next_request_time;
+  }
+
+ private:
+  struct Entry {
+    HostAddress address;
+    MacAddress mac_address{};
+    bool is_resolved = false;
+    // Requests since the last answer.
+    int request_count = 0;
+    Time next_request_time{};
+    ByteVector queue;
+  };
+  using Entries = std::list<Entry>;
+
+  void send_request(Entry& entry, Time now);
+  void erase_entry(Entries::iterator entry);
+
+  Handlers handlers_;
+  // Least recently used first.
+  Entries resolved_;
+  // Earliest `next_request_time` first.
+  Entries unresolved_;
+  absl::flat_hash_map<HostAddress, Entries::iterator> index_;
+  size_t queued_byte_count_ = 0;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "packet/packet_view.h"
+#include "spec/attachment_spec.h"
+
+namespace zinnia {
+
+// An IP address of either family, in host order.
+struct HostAddress {
+  absl::uint128 value = 0;
+  bool is_ipv6 = false;
+
+  bool operator==(const HostAddress&) const = default;
+  bool is_in(const IpPrefix& prefix) const {
+    return is_ipv6 == prefix.is_ipv6 && prefix.first <= value && value <= prefix.last;
+  }
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const HostAddress& address) {
+    return Hash::combine(std::move(hash), address.value, address.is_ipv6);
+  }
+};
+
+inline HostAddress load_host_address(const uint8_t* source, size_t size) {
+  return size == 4 ? HostAddress{load_be32(source), false} : HostAddress{load_be128(source), true};
+}
+
+inline constexpr MacAddress kBroadcastAddress = {0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
+
+// An ARP packet (RFC 826), or a neighbor solicitation or advertisement (RFC 4861).
+struct NeighborMessage {
+  bool is_request = false;
+  // The binding that the message states. The address is zero in a duplicate address probe.
+  HostAddress sender;
+  MacAddress sender_mac{};
+  // The address that a request asks for, or the one that a reply goes to.
+  HostAddress target;
+};
+
+// Returns nothing for any other frame, and for a message that the RFCs tell a host to discard.
+std::optional<NeighborMessage> parse_neighbor_message(const PacketView& view);
+
+// For IPv6, a `destination` of kBroadcastAddress selects the multicast group that the RFC requires.
+ByteVector make_neighbor_frame(const NeighborMessage& message, const MacAddress& destination);
+
+}  // namespace zinnia

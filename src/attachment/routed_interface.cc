@@ -1,0 +1,197 @@
+#include "attachment/routed_interface.h"
+
+#include <algorithm>
+
+#include "attachment/records.h"
+#include "packet/reply.h"
+
+namespace zinnia {
+namespace {
+
+// The interface originates no frame while this much output waits for the tenant.
+constexpr size_t kMaxOutputSize = 2 * NeighborCache::kMaxQueuedBytes;
+
+using Route = RoutingConfig::Route;
+
+bool is_link_local(const HostAddress& address) {
+  return address.is_ipv6 && address.value >> 118 == 0x3fa;
+}
+
+const Route* find_longest_match(const std::vector<Route>& routes, const HostAddress& address) {
+  const Route* best = nullptr;
+  for (const Route& route : routes) {
+    if (address.is_in(route.prefix) &&
+        (best == nullptr ||
+         route.prefix.last - route.prefix.first < best->prefix.last - best->prefix.first)) {
+      best = &route;
+    }
+  }
+  return best;
+}
+
+// Reads the destination of an untagged IP packet without validating the rest of its header.
+Bytes get_destination_address(Bytes frame) {
+  const uint16_t ether_type = load_be16(&frame[12]);
+  const Bytes packet = frame.subspan(kEthernetHeaderLength);
+  if (ether_type == 0x0800 && packet.size() >= 20) {
+    return packet.subspan(16, 4);
+  }
+  return ether_type == 0x86dd && packet.size() >= 40 ? packet.subspan(24, 16) : Bytes();
+}
+
+}  // namespace
+
+RoutedInterface::RoutedInterface(RoutingConfig config, DropCounters& drops)
+    : config_(std::move(config)),
+      drops_(drops),
+      neighbors_({
+          .send_request = [this](const HostAddress& neighbor) { send_request(neighbor); },
+          .send_records = [this](Bytes records) { append_bytes(output_, records); },
+          .count_drops =
+              [this](size_t count) {
+                drops_.count_drop(proto::DROP_REASON_NEIGHBOR_UNRESOLVED, count);
+              },
+      }) {}
+
+bool RoutedInterface::filter_ingress(Bytes frame, Time now) {
+  const auto destination_mac = load<MacAddress>(frame.data());
+  const bool is_unicast = destination_mac == config_.mac_address;
+  PacketView view;
+  // PacketView does not write to the frame.
+  const ParseResult result = view.parse_frame({const_cast<uint8_t*>(frame.data()), frame.size()});
+  if (result == ParseResult::kOk && (is_unicast || (destination_mac[0] & 1) != 0) &&
+      view.get_vlan_id() == 0) {
+    if (const std::optional<NeighborMessage> message = parse_neighbor_message(view)) {
+      handle_neighbor_message(*message, now);
+      return false;
+    }
+  }
+  const Bytes destination_bytes = get_destination_address(frame);
+  if (!is_unicast || destination_bytes.empty()) {
+    drops_.count_drop(proto::DROP_REASON_NOT_FOR_GATEWAY);
+    return false;
+  }
+  // The vswitch drops and counts a malformed packet.
+  if (result != ParseResult::kOk) {
+    return true;
+  }
+  const HostAddress destination =
+      load_host_address(destination_bytes.data(), destination_bytes.size());
+  if (view.is_icmp() && view.get_icmp_kind() == IcmpKind::kQuery && is_own_address(destination) &&
+      !is_proxied(destination) && view.has_valid_transport_checksum()) {
+    send_frame(make_echo_reply(view));
+    return false;
+  }
+  if (is_link_local(destination) ||
+      is_link_local(load_host_address(view.get_source_address(), view.get_address_size()))) {
+    drops_.count_drop(proto::DROP_REASON_NOT_ROUTABLE);
+    return false;
+  }
+  return true;
+}
+
+Bytes RoutedInterface::route_egress(MutableBytes records, Time now) {
+  size_t size = 0;
+  for (MutableBytes remaining = records; !remaining.empty();) {
+    const uint8_t* record = remaining.data();
+    const MutableBytes frame = take_record(remaining);
+    const Bytes destination =
+        frame.size() < kMinPacketSize ? Bytes() : get_destination_address(frame);
+    if (destination.empty() || !is_unicast_address(destination)) {
+      drops_.count_drop(proto::DROP_REASON_NOT_ROUTABLE);
+      continue;
+    }
+    const std::optional<HostAddress> next_hop =
+        find_next_hop(load_host_address(destination.data(), destination.size()));
+    if (!next_hop.has_value()) {
+      drops_.count_drop(proto::DROP_REASON_NO_ROUTE);
+      continue;
+    }
+    store(&frame[6], config_.mac_address);
+    if (neighbors_.resolve_frame(*next_hop, frame, now)) {
+      if (record != &records[size]) {
+        std::memmove(&records[size], record, kRecordHeaderSize + frame.size());
+      }
+      size += kRecordHeaderSize + frame.size();
+    }
+  }
+  return records.first(size);
+}
+
+void RoutedInterface::announce_addresses() {
+  for (const Route& own : config_.addresses) {
+    // A gratuitous ARP request, or an unsolicited advertisement.
+    const bool is_ipv6 = own.prefix.is_ipv6;
+    send_frame(make_neighbor_frame({.is_request = !is_ipv6,
+                                    .sender = {own.address, is_ipv6},
+                                    .sender_mac = config_.mac_address,
+                                    .target = {is_ipv6 ? 0 : own.address, is_ipv6}},
+                                   kBroadcastAddress));
+  }
+}
+
+bool RoutedInterface::is_own_address(const HostAddress& address) const {
+  return std::ranges::any_of(config_.addresses, [&](const Route& own) {
+    return address == HostAddress{own.address, own.prefix.is_ipv6};
+  });
+}
+
+bool RoutedInterface::is_proxied(const HostAddress& address) const {
+  return std::ranges::any_of(config_.proxy_prefixes,
+                             [&](const IpPrefix& prefix) { return address.is_in(prefix); });
+}
+
+// Returns the address from which the interface talks to the neighbor `address`, if it is one.
+const Route* RoutedInterface::find_subnet(const HostAddress& address) const {
+  if (!is_link_local(address)) {
+    return find_longest_match(config_.addresses, address);
+  }
+  const auto own = std::ranges::find_if(config_.addresses,
+                                        [](const Route& route) { return route.prefix.is_ipv6; });
+  return own == config_.addresses.end() ? nullptr : &*own;
+}
+
+std::optional<HostAddress> RoutedInterface::find_next_hop(const HostAddress& destination) const {
+  const Route* subnet = find_longest_match(config_.addresses, destination);
+  const Route* route = find_longest_match(config_.next_hops, destination);
+  if (route != nullptr && (subnet == nullptr || route->prefix.last - route->prefix.first <
+                                                    subnet->prefix.last - subnet->prefix.first)) {
+    return HostAddress{route->address, destination.is_ipv6};
+  }
+  if (subnet == nullptr || is_own_address(destination)) {
+    return std::nullopt;
+  }
+  return destination;
+}
+
+void RoutedInterface::handle_neighbor_message(const NeighborMessage& message, Time now) {
+  // A host that announces or probes for an address in a proxied prefix gets no objection.
+  const bool is_announcement = message.sender.value == 0 || message.sender == message.target;
+  const bool needs_reply = message.is_request && (is_own_address(message.target) ||
+                                                  (is_proxied(message.target) && !is_announcement));
+  if (message.sender.value != 0 && find_subnet(message.sender) != nullptr) {
+    neighbors_.learn_address(message.sender, message.sender_mac, needs_reply, now);
+  }
+  if (needs_reply) {
+    send_frame(make_neighbor_frame({false, message.target, config_.mac_address, message.sender},
+                                   message.sender_mac));
+  }
+}
+
+void RoutedInterface::send_request(const HostAddress& neighbor) {
+  if (const Route* subnet = find_subnet(neighbor)) {
+    send_frame(make_neighbor_frame(
+        {true, {subnet->address, neighbor.is_ipv6}, config_.mac_address, neighbor},
+        kBroadcastAddress));
+  }
+}
+
+void RoutedInterface::send_frame(Bytes frame) {
+  if (output_.size() < kMaxOutputSize) {
+    append_record(output_, frame);
+  } else {
+    drops_.count_drop(proto::DROP_REASON_QUEUE_FULL);
+  }
+}
+
+}  // namespace zinnia

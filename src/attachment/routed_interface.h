@@ -1,0 +1,53 @@
+#pragma once
+
+#include "attachment/neighbor_cache.h"
+#include "base/drop_counters.h"
+
+namespace zinnia {
+
+// The gateway's interface on the tenant's Ethernet segment, for a routed attachment of any kind.
+//
+// To keep the order of frames, the caller writes get_output() to the tenant before each call of
+// route_egress().
+class RoutedInterface {
+ public:
+  RoutedInterface(RoutingConfig config, DropCounters& drops);
+  RoutedInterface(const RoutedInterface&) = delete;
+  RoutedInterface& operator=(const RoutedInterface&) = delete;
+
+  // Keeps the neighbors and the queued frames.
+  void set_config(RoutingConfig config) { config_ = std::move(config); }
+
+  // Returns whether the tenant's `frame` enters the slice. Otherwise it is answered or counted.
+  bool filter_ingress(Bytes frame, Time now);
+
+  // Sets the MAC addresses in `records`. Frames that wait for a neighbor or are dropped are
+  // removed, and the others are returned.
+  Bytes route_egress(MutableBytes records, Time now);
+
+  // Announces the interface's addresses, which replaces an outdated MAC address at its neighbors.
+  void announce_addresses();
+
+  void run_timers(Time now) { neighbors_.run_timers(now); }
+  Time get_deadline() const { return neighbors_.get_deadline(); }
+
+  // Records for the tenant: neighbor messages, echo replies and frames that have waited. The caller
+  // removes what it has written, and may append what it could not write.
+  ByteVector& get_output() { return output_; }
+
+ private:
+  bool is_own_address(const HostAddress& address) const;
+  bool is_proxied(const HostAddress& address) const;
+  const RoutingConfig::Route* find_subnet(const HostAddress& address) const;
+  std::optional<HostAddress> find_next_hop(const HostAddress& destination) const;
+  void handle_neighbor_message(const NeighborMessage& message, Time now);
+  void send_request(const HostAddress& neighbor);
+  void send_frame(Bytes frame);
+
+  RoutingConfig config_;
+  DropCounters& drops_;
+  ByteVector output_;
+  NeighborCache neighbors_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,139 @@
+#include "attachment/vxlan.h"
+
+#include <algorithm>
+
+#include "attachment/offload.h"
+#include "attachment/records.h"
+#include "packet/checksum.h"
+#include "packet/rewrite.h"
+
+namespace zinnia {
+namespace {
+
+constexpr uint8_t kVniFlag = 0x08;
+constexpr size_t kMaxDatagramsPerSend = 64;
+constexpr size_t kMaxBytesPerSend = 65000;
+constexpr size_t kMinPathMtu = 296;
+
+// Whether `aggregate` is one packet with an unsegmented UDP packet inside.
+bool is_unsegmented_udp(MutableBytes aggregate, size_t segment_size) {
+  PacketView view;
+  if (view.parse_frame(aggregate.subspan(kVxlanHeaderSize)) != ParseResult::kOk ||
+      view.get_protocol() != kProtocolUdp || !has_partial_checksum(view) ||
+      kVxlanHeaderSize + get_transport_offset(view) + view.get_transport_bytes().size() !=
+          aggregate.size()) {
+    return false;
+  }
+  // A frame that overstates its length must not absorb the following datagrams, which may belong
+  // to another VNI.
+  const Bytes next = aggregate.subspan(segment_size);
+  return next.size() < kVxlanHeaderSize || load_be32(next.data()) != kVniFlag << 24 || next[7] != 0;
+}
+
+// Returns zero if the TCP segment `view` has no MSS option.
+size_t find_mss_option(const PacketView& view) {
+  const size_t start = get_transport_offset(view) + 20;
+  ByteReader options(view.get_frame().subspan(start, get_payload_offset(view) - start));
+  for (uint8_t kind = 0; (kind = options.read_object<uint8_t>()) != 0;) {
+    if (kind != 1) {
+      const Bytes value = options.read_bytes(options.read_object<uint8_t>() - size_t{2});
+      if (kind == 2 && value.size() == 2) {
+        return load_be16(value.data());
+      }
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+std::optional<VxlanPacket> take_vxlan_packet(MutableBytes& aggregate, size_t segment_size) {
+  const bool is_split = segment_size > 0 && segment_size < aggregate.size();
+  const bool is_unsegmented = is_split && aggregate.size() > kVxlanHeaderSize &&
+                              is_unsegmented_udp(aggregate, segment_size);
+  const MutableBytes datagram =
+      is_split && !is_unsegmented ? aggregate.first(segment_size) : aggregate;
+  aggregate = aggregate.subspan(datagram.size());
+  if (datagram.size() < kVxlanHeaderSize || (datagram[0] & kVniFlag) == 0) {
+    return std::nullopt;
+  }
+  return VxlanPacket{load_be32(&datagram[4]) >> 8, datagram.subspan(kVxlanHeaderSize),
+                     is_unsegmented ? segment_size : 0};
+}
+
+VxlanCodec::VxlanCodec(uint32_t vni, uint16_t mtu) : vni_(vni) { path_mtus_.fill(mtu); }
+
+std::optional<proto::DropReason> VxlanCodec::append_frames(const VxlanPacket& packet,
+                                                           ByteVector& records) {
+  PacketView view;
+  // A complete checksum that happens to look partial is recomputed to the same value.
+  if (view.parse_frame(packet.frame) != ParseResult::kOk || !has_partial_checksum(view)) {
+    append_record(records, packet.frame);
+    return std::nullopt;
+  }
+  size_t segment_size = packet.udp_segment_size > 0 ? packet.udp_segment_size : UINT16_MAX;
+  if (view.get_protocol() == kProtocolTcp) {
+    const size_t mtu = find_path_mtu({view.get_destination_address(), view.get_address_size()});
+    const size_t header_size =
+        packet.frame.data() + get_payload_offset(view) - view.get_network_header();
+    segment_size = mtu - std::min(mtu, header_size);
+  }
+  if (!append_segments(view, segment_size, records)) {
+    return proto::DROP_REASON_MALFORMED;
+  }
+  return std::nullopt;
+}
+
+size_t VxlanCodec::take_datagrams(Bytes& records, ByteVector& datagrams) {
+  const std::array<uint32_t, 2> header = {kVniFlag, __builtin_bswap32(vni_ << 8)};
+  const size_t frame_size = load_be32(records.data());
+  const size_t datagram_size = kVxlanHeaderSize + frame_size;
+  const size_t max_count =
+      std::clamp<size_t>(kMaxBytesPerSend / datagram_size, 1, kMaxDatagramsPerSend);
+  datagrams.clear();
+  for (size_t count = 0;
+       count < max_count && !records.empty() && load_be32(records.data()) <= frame_size; ++count) {
+    const Bytes frame = take_record(records);
+    learn_path_mtu(frame);
+    append_object(datagrams, header);
+    append_bytes(datagrams, frame);
+    if (frame.size() < frame_size) {
+      break;
+    }
+  }
+  return datagram_size;
+}
+
+uint16_t& VxlanCodec::find_path_mtu(Bytes address) {
+  Checksum hash;
+  hash.add_bytes(address);
+  return path_mtus_[hash.get_result() * 40503U / 64 % path_mtus_.size()];
+}
+
+void VxlanCodec::learn_path_mtu(Bytes frame) {
+  PacketView view;
+  // PacketView does not write to the frame.
+  if (view.parse_frame({const_cast<uint8_t*>(frame.data()), frame.size()}) != ParseResult::kOk) {
+    return;
+  }
+  const size_t address_size = view.get_address_size();
+  const bool is_ipv4 = address_size == 4;
+  const size_t ip_header_size = is_ipv4 ? 20 : 40;
+  const Bytes transport = view.get_transport_bytes();
+  const auto lower_mtu = [&](Bytes address, size_t mtu) {
+    uint16_t& entry = find_path_mtu(address);
+    entry = std::min<size_t>(entry, std::max(mtu, kMinPathMtu));
+  };
+  if (view.has_ports() && view.get_protocol() == kProtocolTcp &&
+      (view.get_tcp_flags() & kTcpSyn) != 0) {
+    if (const size_t mss = find_mss_option(view); mss > 0) {
+      lower_mtu({view.get_source_address(), address_size}, ip_header_size + 20 + mss);
+    }
+  } else if (view.is_icmp() && transport.size() >= 8 + ip_header_size &&
+             load_be16(transport.data()) == (is_ipv4 ? 0x0304 : 0x0200)) {
+    // The quoted header ends with its destination address.
+    lower_mtu(transport.first(8 + ip_header_size).last(address_size), load_be32(&transport[4]));
+  }
+}
+
+}  // namespace zinnia

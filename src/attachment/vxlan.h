@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "packet/packet_view.h"
+#include "zinnia/function.pb.h"
+
+namespace zinnia {
+
+inline constexpr size_t kVxlanHeaderSize = 8;
+
+struct VxlanPacket {
+  uint32_t vni = 0;
+  MutableBytes frame;
+  // Non-zero if `frame` is a UDP packet that the sender left to be segmented to this size.
+  size_t udp_segment_size = 0;
+};
+
+// Removes the first packet from `aggregate`, which one read with UDP_GRO returned along with
+// `segment_size`. Returns nothing if that packet has no valid VXLAN header.
+std::optional<VxlanPacket> take_vxlan_packet(MutableBytes& aggregate, size_t segment_size);
+
+// Translates between the frames of a virtual link and the packets of one VNI.
+//
+// A kernel VXLAN device on the same machine hands over packets with its offloads unfinished, and a
+// UDP socket does not say so. A partial checksum is recognized by its value. The segment size of an
+// oversized TCP packet is lost, so it is derived from what the sender has been told.
+class VxlanCodec {
+ public:
+  VxlanCodec(uint32_t vni, uint16_t mtu);
+
+  // Appends the frames of `packet`, or returns why it is dropped.
+  std::optional<proto::DropReason> append_frames(const VxlanPacket& packet, ByteVector& records);
+
+  // Removes frames from `records`, which is not empty, and replaces `datagrams` with as many as one
+  // send with UDP_SEGMENT takes. Returns the size of each, except that the last may be shorter.
+  size_t take_datagrams(Bytes& records, ByteVector& datagrams);
+
+ private:
+  uint16_t& find_path_mtu(Bytes address);
+  void learn_path_mtu(Bytes frame);
+
+  uint32_t vni_;
+  // By a hash of the peer's address: the least size that an MSS option or an ICMP error has
+  // allowed. Entries only fall, since segments that are too small merely cost throughput.
+  std::array<uint16_t, 1024> path_mtus_{};
+};
+
+}  // namespace zinnia

@@ -1,0 +1,179 @@
+#include "switch/tap_attachment.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+#include <sys/uio.h>
+
+#include "attachment/offload.h"
+#include "attachment/tcp_coalescer.h"
+
+namespace zinnia {
+namespace {
+
+// The kernel's default of 1,000 packets holds 10 ms of small packets while a gateway stalls.
+constexpr int kQueueLength = 10000;
+constexpr size_t kMaxReadsPerDispatch = 64;
+
+absl::StatusOr<FileDescriptor> open_device(const std::string& name) {
+  const auto make_error = [&](std::string_view operation) {
+    const bool is_denied = errno == EPERM || errno == EACCES;
+    return absl::UnavailableError(fmt::format(
+        "cannot open TAP device {}: {}{}", name,
+        std::string(make_errno_status(operation).message()),
+        is_denied ? "; give the gateway CAP_NET_ADMIN, or create the device for its user" : ""));
+  };
+  FileDescriptor device(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  if (!device.is_open()) {
+    return make_error("/dev/net/tun");
+  }
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+  if (ioctl(device.get_value(), TUNSETIFF, &request) != 0) {
+    return make_error(errno == EINVAL ? "the name belongs to another kind of device" : "TUNSETIFF");
+  }
+  // A persistent device keeps the header size of its previous user.
+  const int header_size = sizeof(VirtioHeader);
+  if (ioctl(device.get_value(), TUNSETVNETHDRSZ, &header_size) != 0 ||
+      ioctl(device.get_value(), TUNSETOFFLOAD,
+            TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN) != 0 ||
+      ioctl(device.get_value(), TUNGETIFF, &request) != 0) {
+    return make_error("enable offloads");
+  }
+  if ((request.ifr_flags & IFF_PERSIST) != 0) {
+    // Whoever created the device configures it.
+    return device;
+  }
+  const FileDescriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  request.ifr_qlen = kQueueLength;
+  // This is refused in a user namespace, where the device works with the default length.
+  ioctl(control.get_value(), SIOCSIFTXQLEN, &request);
+  request.ifr_flags = IFF_UP | IFF_BROADCAST | IFF_MULTICAST;
+  if (ioctl(control.get_value(), SIOCSIFFLAGS, &request) != 0) {
+    return make_error("set up");
+  }
+  return device;
+}
+
+// Passes from the setup thread to the packet thread and back.
+struct Device {
+  absl::StatusOr<FileDescriptor> descriptor;
+  // Used only on the packet thread. Empty once the attachment is destroyed.
+  std::function<void()> on_opened;
+};
+
+class TapAttachment final : public AttachmentPort {
+ public:
+  TapAttachment(const std::string& name, AttachmentContext& context, AttachmentHandlers handlers)
+      : name_(name),
+        context_(context),
+        handlers_(std::move(handlers)),
+        handler_([this](uint32_t /*events*/) { read_packets(); }),
+        status_(absl::StatusCode::kUnavailable, fmt::format("opening TAP device {}", name)),
+        device_(std::make_shared<Device>()) {
+    device_->on_opened = [this] { finish_opening(); };
+    context_.get_setup_thread().post_task([device = device_, name, &tasks = context_.tasks] {
+      device->descriptor = open_device(name);
+      tasks.post_task([device] {
+        if (device->on_opened) {
+          device->on_opened();
+        }
+      });
+    });
+  }
+
+  ~TapAttachment() override {
+    device_->on_opened = nullptr;
+    if (status_.ok()) {
+      context_.poller.unwatch_descriptor(*device_->descriptor);
+    }
+    context_.get_setup_thread().post_task(
+        [device = device_] { device->descriptor = FileDescriptor(); });
+  }
+
+  absl::Status get_status() const override { return status_; }
+  bool is_opening() const override { return is_opening_; }
+
+  // A TAP device passes each packet to the network stack at once, so it never blocks.
+  EgressResult write_egress(Bytes records) override {
+    for (bool is_first = true; !records.empty(); is_first = false) {
+      if (!status_.ok()) {
+        return EgressResult::kDown;
+      }
+      const TcpCoalescer::Packet packet = coalescer_.take_packet(records);
+      vectors_.clear();
+      for (const Bytes piece : packet.pieces) {
+        vectors_.push_back({const_cast<uint8_t*>(piece.data()), piece.size()});
+      }
+      if (writev(device_->descriptor->get_value(), vectors_.data(),
+                 static_cast<int>(vectors_.size())) >= 0) {
+        continue;
+      }
+      const bool is_malformed = errno == EINVAL;
+      if (is_first && !is_malformed) {
+        return EgressResult::kDown;
+      }
+      for (size_t index = 0; index < packet.frame_count; ++index) {
+        handlers_.on_drop(is_malformed ? proto::DROP_REASON_MALFORMED
+                                       : proto::DROP_REASON_ATTACHMENT_DOWN);
+      }
+    }
+    return EgressResult::kWritten;
+  }
+
+ private:
+  void finish_opening() {
+    is_opening_ = false;
+    status_ = device_->descriptor.ok()
+                  ? context_.poller.watch_descriptor(*device_->descriptor, EPOLLIN, handler_)
+                  : device_->descriptor.status();
+    handlers_.on_status_changed();
+  }
+
+  void read_packets() {
+    ByteVector& records = context_.records;
+    const MutableBytes buffer = context_.buffer;
+    records.clear();
+    for (size_t count = 0; count < kMaxReadsPerDispatch && records.size() < kAttachmentBufferSize;
+         ++count) {
+      const ssize_t size = read(device_->descriptor->get_value(), buffer.data(), buffer.size());
+      if (size < 0) {
+        if (errno == EBADFD) {
+          context_.poller.unwatch_descriptor(*device_->descriptor);
+          status_ = absl::UnavailableError(fmt::format("TAP device {} was deleted", name_));
+          handlers_.on_status_changed();
+        }
+        break;
+      }
+      // read() returns the full size of a packet that it truncates.
+      const bool is_truncated = static_cast<size_t>(size) > buffer.size();
+      if (const auto reason = append_tap_packet(buffer.first(is_truncated ? 0 : size), records)) {
+        handlers_.on_drop(*reason);
+      }
+    }
+    handlers_.on_ingress(records);
+  }
+
+  std::string name_;
+  AttachmentContext& context_;
+  AttachmentHandlers handlers_;
+  Poller::Handler handler_;
+  absl::Status status_;
+  bool is_opening_ = true;
+  std::shared_ptr<Device> device_;
+  TcpCoalescer coalescer_;
+  std::vector<iovec> vectors_;
+};
+
+}  // namespace
+
+std::unique_ptr<AttachmentPort> create_tap_attachment(const proto::TapAttachment& spec,
+                                                      AttachmentContext& context,
+                                                      AttachmentHandlers handlers) {
+  return std::make_unique<TapAttachment>(spec.name(), context, std::move(handlers));
+}
+
+}  // namespace zinnia

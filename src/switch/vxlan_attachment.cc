@@ -1,0 +1,224 @@
+#include "switch/vxlan_attachment.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include "attachment/vxlan.h"
+#include "spec/attachment_spec.h"
+#include "switch/tunnel_socket.h"
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kReceiveBatchSize = 16;
+constexpr size_t kMaxAggregatesPerDispatch = 128;
+
+class VxlanAttachment;
+
+}  // namespace
+
+class VxlanSocket {
+ public:
+  // The remote IP address and the VNI.
+  using Key = std::pair<uint32_t, uint32_t>;
+
+  VxlanSocket(TunnelSocket socket, AttachmentContext& context)
+      : context_(context),
+        handler_([this](uint32_t events) { handle_events(events); }),
+        socket_(std::move(socket)) {}
+  ~VxlanSocket() { context_.vxlan_sockets.erase(socket_.get_address()); }
+
+  absl::Status watch_events(uint32_t events) {
+    return context_.poller.watch_descriptor(socket_.get_descriptor(), events, handler_);
+  }
+  TunnelSocket& get_socket() { return socket_; }
+  absl::flat_hash_map<Key, VxlanAttachment*>& get_attachments() { return attachments_; }
+
+ private:
+  void handle_events(uint32_t events);
+  void receive_packets();
+
+  AttachmentContext& context_;
+  Poller::Handler handler_;
+  TunnelSocket socket_;
+  absl::flat_hash_map<Key, VxlanAttachment*> attachments_;
+  uint64_t overflow_count_ = 0;
+};
+
+namespace {
+
+class VxlanAttachment final : public AttachmentPort {
+ public:
+  VxlanAttachment(const VxlanConfig& config, std::shared_ptr<VxlanSocket> socket,
+                  AttachmentContext& context, AttachmentHandlers handlers)
+      : config_(config),
+        socket_(std::move(socket)),
+        context_(context),
+        handlers_(std::move(handlers)),
+        codec_(config.vni, config.mtu) {
+    socket_->get_attachments()[get_key()] = this;
+  }
+  ~VxlanAttachment() override { socket_->get_attachments().erase(get_key()); }
+
+  EgressResult write_egress(Bytes records) override {
+    if (!unsent_records_.empty()) {
+      return EgressResult::kBlocked;
+    }
+    send_records(records);
+    return EgressResult::kWritten;
+  }
+
+  void resume_output() {
+    if (!unsent_records_.empty()) {
+      send_records(std::exchange(unsent_records_, {}));
+      handlers_.on_egress_resumed();
+    }
+  }
+
+  void append_frames(const VxlanPacket& packet, ByteVector& records) {
+    if (const auto reason = codec_.append_frames(packet, records)) {
+      handlers_.on_drop(*reason);
+    }
+  }
+
+  void deliver_records(Bytes records) const { handlers_.on_ingress(records); }
+
+ private:
+  VxlanSocket::Key get_key() const { return {config_.remote.get_ip(), config_.vni}; }
+
+  void send_records(Bytes records) {
+    ByteVector& datagrams = context_.datagrams;
+    // After a failed send, its frames are sent one by one, so that only those at fault are lost.
+    const uint8_t* single_send_end = records.data();
+    while (!records.empty()) {
+      Bytes input = records.data() < single_send_end
+                        ? records.first(kRecordHeaderSize + load_be32(records.data()))
+                        : records;
+      const size_t datagram_size = codec_.take_datagrams(input, datagrams);
+      const int error =
+          socket_->get_socket().send_datagrams(config_.remote, datagrams, datagram_size);
+      if (error == EAGAIN) {
+        unsent_records_.assign(records.begin(), records.end());
+        // Changing the events of a watched descriptor cannot fail.
+        socket_->watch_events(EPOLLIN | EPOLLOUT).IgnoreError();
+        return;
+      }
+      if (error != 0 && datagrams.size() > datagram_size) {
+        single_send_end = input.data();
+        continue;
+      }
+      if (error != 0) {
+        handlers_.on_drop(error == EMSGSIZE ? proto::DROP_REASON_UNDERLAY_MTU
+                                            : proto::DROP_REASON_ATTACHMENT_DOWN);
+      }
+      records = records.subspan(input.data() - records.data());
+    }
+  }
+
+  VxlanConfig config_;
+  std::shared_ptr<VxlanSocket> socket_;
+  AttachmentContext& context_;
+  AttachmentHandlers handlers_;
+  VxlanCodec codec_;
+  ByteVector unsent_records_;
+};
+
+absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(Address address,
+                                                            AttachmentContext& context) {
+  if (const auto entry = context.vxlan_sockets.find(address);
+      entry != context.vxlan_sockets.end()) {
+    return entry->second.lock();
+  }
+  absl::StatusOr<TunnelSocket> opened = TunnelSocket::open_socket(address, kReceiveBatchSize);
+  if (!opened.ok()) {
+    return opened.status();
+  }
+  auto socket = std::make_shared<VxlanSocket>(*std::move(opened), context);
+  if (absl::Status status = socket->watch_events(EPOLLIN); !status.ok()) {
+    return status;
+  }
+  context.vxlan_sockets[address] = socket;
+  return socket;
+}
+
+}  // namespace
+
+void VxlanSocket::handle_events(uint32_t events) {
+  if ((events & EPOLLOUT) != 0) {
+    watch_events(EPOLLIN).IgnoreError();
+    for (const auto& [key, attachment] : attachments_) {
+      attachment->resume_output();
+    }
+  }
+  if ((events & ~EPOLLOUT) != 0) {
+    receive_packets();
+  }
+}
+
+void VxlanSocket::receive_packets() {
+  ByteVector& records = context_.records;
+  records.clear();
+  VxlanAttachment* owner = nullptr;
+  const auto deliver_records = [&] {
+    if (!records.empty()) {
+      owner->deliver_records(records);
+      records.clear();
+    }
+  };
+  size_t byte_count = 0;
+  const auto handle_aggregate = [&](Address source, MutableBytes aggregate, size_t segment_size) {
+    byte_count += aggregate.size();
+    do {
+      const std::optional<VxlanPacket> packet = take_vxlan_packet(aggregate, segment_size);
+      if (!packet.has_value()) {
+        ++context_.drop_counts["vxlan_malformed"];
+        continue;
+      }
+      const auto entry = attachments_.find(Key{source.get_ip(), packet->vni});
+      if (entry == attachments_.end()) {
+        ++context_.drop_counts["vxlan_unknown_vni"];
+        continue;
+      }
+      if (entry->second != owner || records.size() >= kAttachmentBufferSize / 4) {
+        deliver_records();
+        owner = entry->second;
+      }
+      owner->append_frames(*packet, records);
+    } while (!aggregate.empty());
+  };
+  bool is_drained = false;
+  for (size_t count = 0;
+       !is_drained && count < kMaxAggregatesPerDispatch && byte_count < kAttachmentBufferSize;
+       count += kReceiveBatchSize) {
+    is_drained = socket_.receive_aggregates(handle_aggregate);
+  }
+  deliver_records();
+  if (!is_drained) {
+    const uint64_t count = socket_.read_receive_drop_count();
+    if (count > overflow_count_) {
+      context_.drop_counts["vxlan_receive_overflow"] +=
+          count - std::exchange(overflow_count_, count);
+    }
+  }
+}
+
+absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
+    const proto::VxlanAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers) {
+  const absl::StatusOr<VxlanConfig> config = parse_vxlan_config(spec);
+  if (!config.ok()) {
+    return config.status();
+  }
+  auto socket = acquire_socket(config->local, context);
+  if (!socket.ok()) {
+    return socket.status();
+  }
+  // The attachment of a deleted slice may still be open when its successor arrives.
+  if ((*socket)->get_attachments().contains({config->remote.get_ip(), config->vni})) {
+    return absl::UnavailableError(fmt::format("another attachment still uses VNI {} with remote {}",
+                                              config->vni, format_address(config->remote)));
+  }
+  return std::make_unique<VxlanAttachment>(*config, *std::move(socket), context,
+                                           std::move(handlers));
+}
+
+}  // namespace zinnia

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "switch/attachment.h"
+
+namespace zinnia {
+
+// One VNI and remote address on a UDP socket, which all attachments with its address share.
+absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
+    const proto::VxlanAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers);
+
+}  // namespace zinnia
