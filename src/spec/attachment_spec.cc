@@ -45,14 +45,10 @@ absl::StatusOr<IpPrefix> parse_unicast_address(const std::string& text) {
 // Parses ADDRESS/LENGTH.
 absl::StatusOr<Route> parse_connected_route(const std::string& text) {
   const size_t slash = text.find('/');
-  const absl::StatusOr<IpPrefix> address = parse_unicast_address(text.substr(0, slash));
-  if (address.ok() && slash != std::string::npos) {
-    const auto host_range =
-        parse_ip_prefix((address->is_ipv6 ? "::" : "0.0.0.0") + text.substr(slash));
-    if (host_range.ok()) {
-      const absl::uint128 first = address->first & ~host_range->last;
-      return Route{{address->is_ipv6, first, first | host_range->last}, address->first};
-    }
+  const absl::StatusOr<IpPrefix> host = parse_unicast_address(text.substr(0, slash));
+  const absl::StatusOr<InterfaceAddress> address = parse_interface_address(text);
+  if (host.ok() && address.ok() && slash != std::string::npos) {
+    return Route{address->prefix, host->first};
   }
   return absl::InvalidArgumentError(fmt::format(
       "expected a unicast ADDRESS/LENGTH such as 10.0.0.1/24 or fd00::1/64, got {:?}", text));
