@@ -64,6 +64,17 @@ TEST_F(SliceTest, RefusalNamesTheFieldAndChangesNothing) {
   expect_refusal(spec, "attachment acme/lan already listens");
 }
 
+TEST_F(SliceTest, ConcurrentAppliesCannotClaimOnePort) {
+  proto::SliceSpec first = make_spec(1, "first");
+  proto::SliceSpec second = make_spec(1, "second");
+  first.mutable_attachments(0)->mutable_tap()->set_name("tap0");
+  second.mutable_attachments(0)->mutable_tap()->set_name("tap0");
+  replicas[1].core->handle_request(1'000'000, ApplySliceRequest{first}, now);
+  send_request(ApplySliceRequest{second}, 2);
+  run_for(3s);
+  EXPECT_NE(get_core().get_slice("first").ok(), get_core().get_slice("second").ok());
+}
+
 TEST_F(SliceTest, PlacementSpreadsPrimariesOverTheSiteOfTheFirstGateway) {
   start_switch("a1", "west");
   run_for(500ms);

@@ -41,6 +41,39 @@ TEST(SliceValidation, AcceptsASliceBeforeAndAfterDefaults) {
   EXPECT_EQ(get_error(slice), "");
 }
 
+TEST(SliceValidation, AttachmentErrorsNameFieldAndCause) {
+  // The first attachment's kind, the second one's fields, and the error after "attachments[1].".
+  const std::string tap = "tap: {name: t0}";
+  const std::string routed = "tap: {name: t1}, addresses: [10.0.0.1/24, 'fd00::1/64'], ";
+  const std::string vxlan = "vxlan: {vni: 7, remote: 192.0.2.1}";
+  const std::vector<std::array<std::string, 3>> cases{
+      {tap, tap, "tap.name: attachments[0] already uses TAP device t0"},
+      {tap, "tap: {name: 'tap%d'}", "tap.name: expected 1 to 15 letters"},
+      {vxlan, "vxlan: {vni: 7, remote: '192.0.2.1:9'}", "vxlan.vni: attachments[0] already uses"},
+      {vxlan, "vxlan: {vni: 8, remote: 192.0.2.1, listen: 10.0.0.1}", "vxlan.listen: attachments"},
+      {vxlan, "vxlan: {vni: 8, remote: 192.0.2.1}", ""},
+      {vxlan, "vxlan: {vni: 7, remote: 192.0.2.2}", ""},
+      {tap, "vxlan: {vni: 16777216, remote: 192.0.2.1}", "vxlan.vni: expected 1 to 16777215"},
+      {tap, "vxlan: {vni: 1, remote: 239.1.1.1}", "vxlan.remote: expected a unicast"},
+      {tap, "vxlan: {vni: 1, remote: 192.0.2.1, mtu: 100}", "vxlan.mtu: expected 576 to 9216"},
+      {"stream: {listen: '0.0.0.0:1'}", "stream: {listen: '10.0.0.1:1'}", "stream.listen: attach"},
+      {tap, vxlan + ", addresses: 10.0.0.1", "addresses[0]: expected a unicast ADDRESS/LENGTH"},
+      {tap, vxlan + ", next_hops: 10.0.0.1", "addresses: next_hops, proxy_prefixes and"},
+      {tap, routed + "next_hops: [10.0.0.2, '::/0 via fe80::1']", ""},
+      {tap, routed + "next_hops: 10.0.1.2", "next_hops[0]: 10.0.1.2 is not another host"},
+      {tap, routed + "next_hops: '::/0 via 10.0.0.2'", "next_hops[0]: \"::/0 via 10.0.0.2\" mixes"},
+      {tap, routed + "proxy_prefixes: 10.0.0.1/8", "proxy_prefixes[0]: invalid prefix"},
+      {tap, routed + "mac_address: '01:00:5e:00:00:01'", "mac_address: expected a unicast"},
+  };
+  for (const auto& [first, second, expected] : cases) {
+    const std::string error = get_error(parse_slice(
+        absl::StrReplaceAll(kSlice, {{R"(stream: {listen: "unix:/run/lan.sock"})", first},
+                                     {R"(stream: {listen: "127.0.0.1:7001"})", second}})));
+    EXPECT_EQ(error.empty(), expected.empty()) << second << ": " << error;
+    EXPECT_THAT(error, StartsWith(expected.empty() ? "" : "attachments[1]." + expected));
+  }
+}
+
 TEST(SliceValidation, ErrorsNameFieldAndCause) {
   struct Case {
     std::string old_text;

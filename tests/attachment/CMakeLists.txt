@@ -1,0 +1,1 @@
+zinnia_add_test(attachment unit zinnia_attachment)
