@@ -249,6 +249,16 @@ absl::StatusOr<proto::OperationView> ApiClient::cancel_operation(uint64_t id) {
       send_request("POST", fmt::format("/v1/operations/{}/cancel", id), "{}"));
 }
 
+absl::Status ApiClient::force_recovery(const proto::RecoverRequest& request) {
+  return send_request("POST", get_slice_target(request.slice()) + "/recover",
+                      format_json_message(request))
+      .status();
+}
+
+absl::StatusOr<proto::BackupReply> ApiClient::write_backup() {
+  return parse_reply<proto::BackupReply>(send_request("POST", "/v1/backup", "{}"));
+}
+
 absl::StatusOr<proto::MoveList> ApiClient::list_moves() {
   return parse_reply<proto::MoveList>(send_request("GET", "/v1/moves"));
 }

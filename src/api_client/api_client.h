@@ -62,6 +62,10 @@ class ApiClient {
   absl::StatusOr<proto::MoveList> list_moves();
   absl::StatusOr<proto::MoveView> get_move(uint64_t id);
 
+  // Returns once the request is stored. The slice's health shows the result.
+  absl::Status force_recovery(const proto::RecoverRequest& request);
+  absl::StatusOr<proto::BackupReply> write_backup();
+
  private:
   // Returns the reply's body. `target` is percent-encoded.
   absl::StatusOr<std::string> send_request(const std::string& method, const std::string& target,

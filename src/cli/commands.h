@@ -74,5 +74,6 @@ void add_slice_commands(CommandTable& commands);
 void add_get_commands(CommandTable& commands);
 void add_operation_commands(CommandTable& commands);
 void add_flows_command(CommandTable& commands);
+void add_recovery_commands(CommandTable& commands);
 
 }  // namespace zinnia::cli

@@ -106,6 +106,7 @@ std::vector<HttpRoute> Api::create_routes() {
        {},
        [this](auto& request) { return apply_slice(request, true); }},
       {"DELETE", "/v1/slices/*", {}, std::bind_front(&Api::delete_slice, this)},
+      {"POST", "/v1/slices/*/recover", {}, std::bind_front(&Api::force_recovery, this)},
       {"GET", "/v1/slices/*/statistics", {"stale"}, std::bind_front(&Api::get_statistics, this)},
       {"GET",
        "/v1/slices/*/flows",
@@ -229,6 +230,16 @@ Api::Reply Api::apply_slice(const HttpRequest& request, bool is_dry_run) {
 Api::Reply Api::delete_slice(const HttpRequest& request) {
   const absl::Status status = submit_request(DeleteSliceRequest{request.path_parameter}).status;
   return status.ok() ? Reply(HttpReply{.body = "{}"}) : status;
+}
+
+Api::Reply Api::force_recovery(const HttpRequest& request) {
+  proto::RecoverRequest recovery;
+  absl::Status status = parse_body(request, recovery);
+  if (status.ok()) {
+    recovery.set_slice(request.path_parameter);
+    status = submit_request(std::move(recovery)).status;
+  }
+  return status.ok() ? Reply(HttpReply{.status = 202, .body = "{}"}) : status;
 }
 
 Api::Reply Api::start_operation(const HttpRequest& request) {

@@ -38,6 +38,10 @@ proto::Member ClusterState::make_member(const std::string& switch_name) const {
   return member;
 }
 
+std::string ClusterState::describe_switch(const std::string& switch_name) const {
+  return switch_name + " on machine " + get_identity(switch_name).machine();
+}
+
 bool ClusterState::is_gone(const proto::Member& member) const {
   return get_identity(member.switch_name()).incarnation() != member.incarnation();
 }

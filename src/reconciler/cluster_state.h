@@ -14,6 +14,9 @@ struct ClusterState {
   proto::Member make_member(const std::string& switch_name) const;
   const proto::Hello& get_identity(const std::string& switch_name) const;
 
+  // Returns "SWITCH on machine MACHINE".
+  std::string describe_switch(const std::string& switch_name) const;
+
   // Whether another process has registered under the member's switch name.
   bool is_gone(const proto::Member& member) const;
   bool is_reachable(const proto::Member& member) const;

@@ -105,7 +105,9 @@ void seal_failed_primary(const VSwitchStep& vswitch) {
   if (placement.phase() == proto::Placement::PHASE_SEALING) {
     return;
   }
-  std::string reason = find_primary_failure(vswitch, placement.current());
+  std::string reason = vswitch.record.state_loss_accepted()
+                           ? "an operator forced a recovery"
+                           : find_primary_failure(vswitch, placement.current());
   if (reason.empty() && vswitch.state.is_handoff_observed(placement)) {
     reason = find_primary_failure(vswitch, placement.pending());
   }

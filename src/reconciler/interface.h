@@ -65,8 +65,8 @@ struct CancelRequest {
   uint64_t id = 0;
 };
 
-using ApiRequest =
-    std::variant<ApplySliceRequest, DeleteSliceRequest, proto::OperationRequest, CancelRequest>;
+using ApiRequest = std::variant<ApplySliceRequest, DeleteSliceRequest, proto::OperationRequest,
+                                CancelRequest, proto::RecoverRequest>;
 
 struct ApiResponse {
   RequestId request_id = 0;

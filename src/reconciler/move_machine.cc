@@ -6,6 +6,7 @@
 
 #include "reconciler/candidates.h"
 #include "reconciler/recovery.h"
+#include "reconciler/sender_repair.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -197,6 +198,9 @@ void advance_copying(const VSwitchStep& vswitch, const proto::MoveRecord& move) 
       vswitch.drop_pending_set();
       finish_move(vswitch, move, MoveView::STATE_ABORTED, "the copy stopped making progress");
     }
+    return;
+  }
+  if (move.probes_senders() && !check_sender_probes(vswitch, move)) {
     return;
   }
   if (!are_siblings_ready(state, move)) {

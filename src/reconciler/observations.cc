@@ -67,7 +67,10 @@ std::optional<ConnectionId> Observations::open_session(ConnectionId connection,
   }
   session.identity = hello;
   session.identity.clear_placements();
-  session.had_placements = !hello.placements().empty();
+  session.placements.clear();
+  for (const proto::Placement& placement : hello.placements()) {
+    session.placements[placement.vswitch_id()] = placement;
+  }
   session.connection = connection;
   session.vswitches.clear();
   session.attachments.clear();

@@ -18,8 +18,8 @@ struct EndpointLoad {
 struct Session {
   // Without placements. Empty until the process first connects.
   proto::Hello identity;
-  // Whether the Hello listed placements.
-  bool had_placements = false;
+  // As listed in the last Hello.
+  std::map<EndpointId, proto::Placement> placements;
   std::optional<ConnectionId> connection;
   // Connected, and heard from within kSilenceTimeout.
   bool reachable = false;

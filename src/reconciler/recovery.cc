@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "reconciler/adoption.h"
 #include "reconciler/candidates.h"
 #include "reconciler/failure_detection.h"
 #include "reconciler/move_machine.h"
+#include "reconciler/slices.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -190,6 +192,7 @@ void install_recovered_set(const VSwitchStep& vswitch, const proto::ReplicaSet& 
                            Placement::Origin origin, uint64_t base_position) {
   vswitch.step.is_failover = true;
   vswitch.install_replica_set(set, origin, base_position);
+  vswitch.edit_record().clear_state_loss_accepted();
   vswitch.log_event(fmt::format("recovered in epoch {} with primary {} and {} backups", set.epoch(),
                                 get_primary(set).switch_name(), set.members_size() - 1));
   const proto::MoveRecord* move = vswitch.find_first_move();
@@ -204,7 +207,7 @@ void install_recovered_set(const VSwitchStep& vswitch, const proto::ReplicaSet& 
   }
 }
 
-// Restarts from the longest remaining log, or from no state. Every other replica must be gone.
+// Restarts from the longest remaining log, or from no state.
 void restart_with_state_loss(const VSwitchStep& vswitch, const SealedReplicas& replicas) {
   if (!replicas.empty()) {
     install_recovered_set(vswitch, choose_replica_set(vswitch, replicas),
@@ -227,9 +230,12 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const SealedReplicas& r
     }
     install_recovered_set(vswitch, set, Placement::ORIGIN_CREATION, 0);
   }
-  vswitch.edit_placement().set_generation(vswitch.placement.generation() + 1);
+  vswitch.edit_placement().set_generation(
+      vswitch.state.store.get_next_link_generation(vswitch.placement.generation()));
   vswitch.edit_record().set_state_lost_at_s(vswitch.step.unix_time_s);
-  vswitch.log_event("StateLost: the replicas that may have held the last commits have restarted");
+  vswitch.log_event(fmt::format(
+      "StateLost: the replicas that may have held the last commits {}",
+      vswitch.record.state_loss_accepted() ? "were abandoned by an operator" : "have restarted"));
 }
 
 }  // namespace
@@ -243,6 +249,36 @@ MemberList list_awaited_members(const ClusterState& state, const Placement& plac
     return state.is_gone(*member) || is_sealed(state, placement, *member) || is_sealed_incomplete;
   });
   return members;
+}
+
+absl::Status force_recovery(Step& step, const proto::RecoverRequest& request) {
+  const auto slice = get_slice_record(step.store, request.slice());
+  if (!slice.ok()) {
+    return slice.status();
+  }
+  absl::Status status = absl::NotFoundError(
+      fmt::format("slice {} has no vswitch \"{}\"", request.slice(), request.vswitch()));
+  for (const proto::SliceRecord::VSwitch& entry : (*slice)->vswitches()) {
+    if (!request.vswitch().empty() && request.vswitch() != entry.config().name()) {
+      continue;
+    }
+    status = absl::FailedPreconditionError(
+        fmt::format("slice {}: no selected vswitch waits for a missing replica", request.slice()));
+    const Placement& placement = step.store.find_vswitch(entry.id())->placement();
+    if (placement.phase() == Placement::PHASE_SEALING || !is_confirmed(step.store, placement) ||
+        !step.state.is_reachable(get_primary(step.state.get_serving_set(placement)))) {
+      // The placement keeps its version, which an unconfirmed one must.
+      step.edit_record(make_key(kVSwitchPrefix, entry.id()))
+          .mutable_vswitch()
+          ->set_state_loss_accepted(request.accept_state_loss());
+    }
+  }
+  if (step.has_writes() && !request.accept_state_loss()) {
+    return absl::InvalidArgumentError(
+        "a forced recovery may discard flow state; confirm it with --accept-state-loss "
+        "(accept_state_loss in the API)");
+  }
+  return step.has_writes() ? absl::OkStatus() : status;
 }
 
 void seal_replicas(const VSwitchStep& vswitch, const std::string& reason) {
@@ -267,7 +303,11 @@ void complete_recovery(const VSwitchStep& vswitch) {
   SealedReplicas replicas = list_sealed_replicas(vswitch.state, placement);
   const MemberList awaited = list_awaited_members(vswitch.state, placement);
   if (!hold_all_commits(replicas, placement)) {
-    if (awaited.empty()) {
+    Time& forced_at = vswitch.timers.forced_at;
+    forced_at =
+        vswitch.record.state_loss_accepted() ? std::min(forced_at, vswitch.step.now) : kNever;
+    // Running replicas get time to answer, since they may make the loss smaller or unnecessary.
+    if (awaited.empty() || vswitch.step.has_elapsed(forced_at, kStallTimeout)) {
       restart_with_state_loss(vswitch, replicas);
     }
     return;

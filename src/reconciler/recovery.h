@@ -12,6 +12,9 @@ void seal_replicas(const VSwitchStep& vswitch, const std::string& reason);
 // committed, or once every other replica is provably gone.
 void complete_recovery(const VSwitchStep& vswitch);
 
+// Lets the selected vswitches that wait for a switch recover without it.
+absl::Status force_recovery(Step& step, const proto::RecoverRequest& request);
+
 // The replicas that have neither answered the seal nor restarted.
 MemberList list_awaited_members(const ClusterState& state, const proto::Placement& placement);
 

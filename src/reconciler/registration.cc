@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/address.h"
+#include "reconciler/adoption.h"
 #include "spec/slice_validation.h"
 
 namespace zinnia::reconciler {
@@ -40,9 +41,12 @@ void register_switch(Step& step, const std::string& name) {
   const IncarnationId& registered = step.state.get_identity(name).incarnation();
   for (const IncarnationId& incarnation : step.state.observations.get_incarnations(name)) {
     const Session& session = *step.state.observations.find_session(incarnation);
-    // An unregistered process can have placements only from a store that has since been lost or
-    // rolled back. Leaving it unregistered keeps its state and its traffic.
-    if (incarnation == registered || !session.reachable || session.had_placements ||
+    // Placements from an earlier generation are adopted. Others come from a store that was lost,
+    // whose IDs this one reuses. Leaving the process unregistered keeps its state and its traffic.
+    const bool is_from_lost_store = std::ranges::any_of(session.placements, [&](const auto& entry) {
+      return is_confirmed(step.store, entry.second);
+    });
+    if (incarnation == registered || !session.reachable || is_from_lost_store ||
         !check_hello(step.store, session.identity).ok()) {
       continue;
     }

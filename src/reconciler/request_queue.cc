@@ -3,7 +3,9 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include "reconciler/adoption.h"
 #include "reconciler/operations.h"
+#include "reconciler/recovery.h"
 #include "reconciler/slices.h"
 #include "reconciler/views.h"
 #include "spec/slice_defaults.h"
@@ -108,6 +110,11 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
     const absl::Status status = delete_slice(step, deletion->name);
     return absl::IsNotFound(status) && request.uncertain_count != 0 ? absl::OkStatus() : status;
   }
+  if (const auto* recovery = std::get_if<proto::RecoverRequest>(&request.body)) {
+    const absl::Status status = force_recovery(step, *recovery);
+    return absl::IsFailedPrecondition(status) && request.uncertain_count != 0 ? absl::OkStatus()
+                                                                              : status;
+  }
   absl::StatusOr<uint64_t> operation_id = 0;
   if (const auto* operation = std::get_if<proto::OperationRequest>(&request.body)) {
     operation_id = create_operation(step, *operation);
@@ -155,7 +162,8 @@ void RequestQueue::handle_result(RequestId id, TransactionOutcome outcome) {
 }
 
 void RequestQueue::run_request(RequestId id, Request& request, Step step) {
-  const absl::Status status = evaluate_request(step, request);
+  absl::Status status = evaluate_request(step, request);
+  status.Update(check_placement_writes(step));
   if (!status.ok() || !step.has_writes() || is_dry_run(request.body)) {
     complete_request(id, status, step.has_writes() ? &step : nullptr);
     return;

@@ -1,4 +1,5 @@
 #include "reconciler/scheduler.h"
+#include "reconciler/adoption.h"
 
 #include <algorithm>
 
@@ -139,6 +140,10 @@ void Scheduler::run_task(const std::string& key, Time now, double unix_time_s) {
   timers_.erase({task.wakeup, key});
   Step step = committer_.create_step(now, unix_time_s);
   evaluate_record(key, step, task);
+  if (!key.starts_with(kVSwitchPrefix) && !check_placement_writes(step).ok()) {
+    step.writes.clear();
+    step.schedule_retry(kRepairRetryInterval);
+  }
   const int64_t revision = state_.store.get_mod_revision(key);
   if (!step.has_writes() || std::exchange(task.due_revision, revision) != revision) {
     task.due_since = kNever;

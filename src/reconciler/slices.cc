@@ -58,7 +58,7 @@ void bind_attachment(const ClusterState& state, proto::AttachmentRecord& attachm
   const proto::Hello& gateway = state.get_identity(update.spec().gateway());
   update.set_incarnation(gateway.incarnation());
   update.set_epoch(state.store.get_successor(update.epoch()));
-  update.set_generation(update.generation() + 1);
+  update.set_generation(state.store.get_next_link_generation(update.generation()));
   attachment.set_address(gateway.address());
 }
 

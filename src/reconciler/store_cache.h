@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <set>
@@ -65,6 +66,11 @@ class StoreCache {
   uint32_t get_generation() const { return generation_; }
   // Returns the next ID, epoch or version after `value`, prefixed with the store's generation.
   uint64_t get_successor(uint64_t value) const;
+
+  // Returns the next link generation. A restored `value` may be below one that switches have used.
+  uint32_t get_next_link_generation(uint32_t value) const {
+    return std::max(value, generation_) + 1;
+  }
 
   // Zero if `key` is absent.
   int64_t get_mod_revision(const std::string& key) const;

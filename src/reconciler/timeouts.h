@@ -46,6 +46,13 @@ inline constexpr Duration kLoneBackupWaitLimit = 2s;
 // A primary whose backups all suspect it for this long is replaced without further evidence.
 inline constexpr Duration kIsolationTimeout = 2s;
 
+// A move that is to restore the path to a sender waits this long for its target's probes, which
+// exceeds a switch's timeout for a first contact. A failed attempt is repeated after the interval.
+inline constexpr Duration kSenderProbeTimeout = 1500ms;
+inline constexpr Duration kSenderProbeInterval = 10s;
+// After a rebuild or a restore, the time in which every running switch connects.
+inline constexpr Duration kReconnectTimeout = 3s;
+
 inline constexpr Duration kRepairRetryInterval = 500ms;
 // A switch that failed as a learner is not chosen for the same vswitch for this long.
 inline constexpr Duration kFailedLearnerExclusion = 5s;

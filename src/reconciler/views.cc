@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/address.h"
+#include "reconciler/adoption.h"
 #include "reconciler/recovery.h"
 
 namespace zinnia::reconciler {
@@ -29,8 +30,7 @@ int get_severity(Health health) {
 std::string describe_recovery(const ClusterState& state, const Placement& placement) {
   std::vector<std::string> names;
   for (const proto::Member* member : list_awaited_members(state, placement)) {
-    names.push_back(fmt::format("{} on machine {}", member->switch_name(),
-                                state.get_identity(member->switch_name()).machine()));
+    names.push_back(state.describe_switch(member->switch_name()));
   }
   return names.empty() ? "recovering"
                        : fmt::format("recovering; waiting for {}", fmt::join(names, ", "));
@@ -38,14 +38,17 @@ std::string describe_recovery(const ClusterState& state, const Placement& placem
 
 Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   const Placement& placement = vswitch.placement();
+  if (!is_confirmed(state.store, placement)) {
+    return {proto::HEALTH_UNAVAILABLE, describe_adoption(state, placement)};
+  }
   if (placement.phase() == Placement::PHASE_SEALING) {
     return {proto::HEALTH_UNAVAILABLE, describe_recovery(state, placement)};
   }
   const proto::ReplicaSet& set = state.get_serving_set(placement);
   const proto::Member& primary = get_primary(set);
   if (!state.is_reachable(primary)) {
-    return {proto::HEALTH_UNAVAILABLE,
-            fmt::format("primary {} is not connected", primary.switch_name())};
+    return {proto::HEALTH_UNAVAILABLE, fmt::format("primary {} is not connected",
+                                                   state.describe_switch(primary.switch_name()))};
   }
   const proto::VSwitchStatus& status = state.get_replica_status(placement, primary);
   const bool commits = status.role() == proto::VSwitchStatus::ROLE_PRIMARY && status.committed() &&
@@ -56,7 +59,7 @@ Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord
     if (state.is_backup_healthy(placement, *backup)) {
       ++healthy_count;
     } else {
-      unhealthy.push_back(backup->switch_name());
+      unhealthy.push_back(state.describe_switch(backup->switch_name()));
     }
   }
   const uint32_t expected_count = state.store.get_slice_of(vswitch).spec().backups();
@@ -76,6 +79,10 @@ Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord
   }
   if (healthy_count < expected_count) {
     return {proto::HEALTH_DEGRADED, backup_detail};
+  }
+  if (status.config_version() > state.store.get_config(vswitch).version()) {
+    return {proto::HEALTH_DEGRADED,
+            "it runs a newer configuration than the store holds; apply the slice again"};
   }
   return {proto::HEALTH_PROTECTED, ""};
 }
@@ -107,8 +114,17 @@ void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) 
     }
   }
   for (const auto& [incarnation, session] : state.observations.get_sessions()) {
-    if (session.reachable && session.had_placements &&
-        state.get_identity(session.identity.name()).incarnation() != incarnation) {
+    const auto unknown_count = std::ranges::count_if(session.vswitches, [&](const auto& entry) {
+      return entry.first >> 32 < state.store.get_generation() &&
+             state.store.find_vswitch(entry.first) == nullptr;
+    });
+    if (session.reachable && unknown_count != 0) {
+      status.add_problems(fmt::format(
+          "switch {} runs {} vswitches that the restored store lacks; they have no failover, and "
+          "end when the switch restarts",
+          session.identity.name(), unknown_count));
+    } else if (session.reachable && !session.placements.empty() &&
+               state.get_identity(session.identity.name()).incarnation() != incarnation) {
       status.add_problems(fmt::format(
           "switch {} holds vswitches of another store; restore that store or restart the switch",
           session.identity.name()));
@@ -139,6 +155,7 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
   view.set_flow_count(demand.flows);
   view.set_state_bytes(demand.memory_bytes);
   view.set_packets_per_s(static_cast<double>(demand.packets_per_s));
+  view.set_state_lost_at_s(vswitch.state_lost_at_s());
   view.set_active_move_id(vswitch.move_ids().empty() ? 0 : vswitch.move_ids(0));
   return view;
 }
@@ -251,7 +268,7 @@ proto::ClusterStatus build_cluster_status(const ClusterState& state) {
           fmt::format("vswitch {}: {}", state.store.get_full_name(vswitch), diagnosis.detail));
     }
     if (vswitch.state_lost_at_s() != 0) {
-      status.add_problems(fmt::format("vswitch {} lost state at Unix time {:.0f}",
+      status.add_problems(fmt::format("StateLost: vswitch {} lost state at Unix time {:.0f}",
                                       state.store.get_full_name(vswitch),
                                       vswitch.state_lost_at_s()));
     }

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "reconciler/adoption.h"
 #include "reconciler/cleanup.h"
 #include "reconciler/failure_detection.h"
 #include "reconciler/move_machine.h"
 #include "reconciler/recovery.h"
 #include "reconciler/repair.h"
+#include "reconciler/sender_repair.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -27,6 +29,7 @@ VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitch
     timers.progress_seen_at = step.now;
     timers.handoff_seen_at = kNever;
     timers.quorum_seen_at = kNever;
+    timers.forced_at = kNever;
   }
 }
 
@@ -97,9 +100,15 @@ proto::Member allocate_member(const ClusterState& state, proto::VSwitchRecord& r
 }
 
 void reconcile_vswitch(const VSwitchStep& vswitch) {
+  if (!is_confirmed(vswitch.state.store, vswitch.placement)) {
+    adopt_placement(vswitch);
+    return;
+  }
+  vswitch.timers.adoption_started_at = kNever;
   // In order of precedence. A complete handoff is recorded even if its source has failed since.
-  for (const auto decide : {complete_recovery, commit_handoff, seal_failed_primary, advance_move,
-                            stop_queued_moves, repair_backups, remove_retired_members}) {
+  for (const auto decide :
+       {complete_recovery, commit_handoff, seal_failed_primary, advance_move, stop_queued_moves,
+        repair_backups, remove_retired_members, move_primary_to_senders}) {
     decide(vswitch);
     if (vswitch.step.has_writes()) {
       return;

@@ -13,11 +13,14 @@ struct VSwitchTimers {
   Time phase_started_at = kNever;
   Time handoff_seen_at = kNever;
   Time quorum_seen_at = kNever;
+  Time forced_at = kNever;
   Time progress_seen_at = kNever;
   uint64_t copied_entry_count = 0;
   Epoch current_epoch = 0;
   // Suspicions older than the last recovery have been acted on.
   Time recovered_at = Time::min();
+  Time senders_probed_at = Time::min();
+  Time adoption_started_at = kNever;
   // When each switch last failed as a learner.
   std::map<std::string, Time> failed_learners;
 };

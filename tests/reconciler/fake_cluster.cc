@@ -30,7 +30,8 @@ void FakeCluster::start_replica(size_t index) {
                                            .history_limit = 20},
                          now),
                      .watch_index = store.log.size()};
-  replicas[index].core->handle_store_snapshot(store.read_snapshot(), store.revision, 0, now);
+  replicas[index].core->handle_store_snapshot(store.read_snapshot(), store.revision,
+                                              store.generation, now);
   replicas[index].core->set_live_replicas({"c0", "c1", "c2"});
   for (auto& [name, fake] : switches) {
     if (fake.connections.contains(index)) {

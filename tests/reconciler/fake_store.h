@@ -15,6 +15,7 @@ class FakeStore {
   std::vector<StateEvent> read_snapshot() const;
 
   int64_t revision = 1;
+  uint32_t generation = 0;
   std::map<std::string, StateEvent> entries;
   std::vector<StateEvent> log;
 };

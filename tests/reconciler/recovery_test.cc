@@ -212,6 +212,45 @@ TEST_F(RecoveryTest, StateIsDeclaredLostOnlyWhenEveryMissingReplicaHasRestarted)
   EXPECT_THAT(get_core().get_cluster_status().DebugString(), HasSubstr("lost state"));
 }
 
+TEST_F(RecoveryTest, OperatorForcesARestartFromTheRemainingReplica) {
+  proto::RecoverRequest request;
+  request.set_slice("acme");
+  EXPECT_TRUE(absl::IsFailedPrecondition(send_request(request).status));
+  lose_switch("s1");
+  lose_switch("s2");
+  expect_sealed_for_long();
+  EXPECT_TRUE(absl::IsInvalidArgument(send_request(request).status));
+  request.set_accept_state_loss(true);
+  ASSERT_EQ(send_request(request).status, absl::OkStatus());
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_THAT(read_members(), ElementsAre("s3", "s4", "s5"));
+  EXPECT_EQ(read_placement().generation(), 2U);
+  EXPECT_THAT(get_core().get_cluster_status().DebugString(), HasSubstr("StateLost"));
+  // The consent covers one recovery.
+  lose_switch("s3");
+  lose_switch("s4");
+  expect_sealed_for_long();
+}
+
+TEST_F(RecoveryTest, PrimaryCutOffFromASenderMovesToABackupThatReachesIt) {
+  for (const char* name : {"s1", "s3"}) {
+    cut_path(name, "gw1");
+  }
+  ASSERT_TRUE(run_until([&] { return read_members()[0] != "s1"; }));
+  run_for(30s);
+  EXPECT_EQ(read_members()[0], "s2");
+  EXPECT_EQ(read_placement().origin(), Placement::ORIGIN_HANDOFF);
+}
+
+TEST_F(RecoveryTest, IsolatedSenderMovesNoPrimary) {
+  for (const char* name : {"s1", "s2", "s3"}) {
+    cut_path(name, "gw1");
+  }
+  run_for(30s);
+  EXPECT_EQ(read_placement().current().epoch(), 1U);
+  EXPECT_EQ(get_core().list_moves().moves_size(), 3);
+}
+
 TEST_F(RecoveryTest, RestartOfAllReplicasRecreatesTheVSwitch) {
   for (const char* name : {"s1", "s2", "s3"}) {
     start_switch(name);

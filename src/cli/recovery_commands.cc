@@ -1,0 +1,42 @@
+// `recover` and `backup`.
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+
+namespace zinnia::cli {
+namespace {
+
+absl::Status run_recover(const proto::RecoverRequest& request, ApiClient& client,
+                         Console& console) {
+  const absl::Status status = client.force_recovery(request);
+  if (status.ok() && !console.print_if_structured(request)) {
+    console.print_line(fmt::format(
+        "slice {} recovers without its missing replicas; `zinnia status` shows any state loss",
+        request.slice()));
+  }
+  return status;
+}
+
+absl::Status run_backup(ApiClient& client, Console& console) {
+  return console.print_reply(client.write_backup(), [](const auto& reply, Console& output) {
+    output.print_line(fmt::format("controller {} wrote {} bytes to {}", reply.controller(),
+                                  reply.size_bytes(), reply.path()));
+  });
+}
+
+}  // namespace
+
+void add_recovery_commands(CommandTable& commands) {
+  const auto request = std::make_shared<proto::RecoverRequest>();
+  CLI::App& recover = commands.add_command(
+      "recover", "Restart unavailable vswitches without their missing replicas",
+      {bind_options(run_recover, request)});
+  add_vswitch_argument(recover, *request->mutable_slice(), *request->mutable_vswitch());
+  recover.add_flag_callback(
+      "--accept-state-loss", [request] { request->set_accept_state_loss(true); },
+      "Required: flow state that only the missing replicas hold is discarded");
+  commands.add_command("backup", "Write a backup of the store in a controller's data directory",
+                       {run_backup});
+}
+
+}  // namespace zinnia::cli

@@ -1,0 +1,135 @@
+// A store that is older than the switches must never roll them back.
+
+#include "reconciler/fake_cluster.h"
+
+namespace zinnia::testing {
+namespace {
+
+using proto::OperationView;
+using proto::Placement;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+constexpr uint32_t kRestoredGeneration = 1'800'000'000;
+
+class RestoreTest : public FakeCluster {
+ protected:
+  RestoreTest() {
+    create_slice();
+    backup = store;
+  }
+
+  void restore_store(uint32_t generation = kRestoredGeneration) {
+    store = backup;
+    store.generation = generation;
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      start_replica(index);
+    }
+  }
+  // Moves the whole replica set to switches that the backup does not know.
+  void move_to_new_switches() {
+    for (const char* name : {"w1", "w2", "w3"}) {
+      start_switch(name, "west");
+    }
+    run_for(10ms);
+    ASSERT_EQ(wait_for_operation(start_operation(make_move("w1"))).state(),
+              OperationView::STATE_SUCCEEDED);
+    run_for(1s);
+  }
+  std::string get_detail() { return get_core().get_slice("acme")->vswitches(0).detail(); }
+
+  FakeStore backup;
+};
+
+TEST_F(RestoreTest, AdoptsAReplicaSetOnSwitchesThatJoinedAfterTheBackup) {
+  move_to_new_switches();
+  const uint64_t replica_id = get_status("w1").replica_id();
+  restore_store();
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_THAT(read_members(), ElementsAre("w1", "w2", "w3"));
+  EXPECT_EQ(get_status("w1").replica_id(), replica_id);
+  EXPECT_EQ(wait_for_operation(start_operation(make_move("s4"))).state(),
+            OperationView::STATE_SUCCEEDED);
+  EXPECT_EQ(read_placement().generation(), 1U);
+}
+
+TEST_F(RestoreTest, DeposedPrimaryAloneConfirmsNothing) {
+  lose_switch("s1");
+  run_for(1s);
+  for (const char* name : {"s2", "s3", "s4"}) {
+    disconnect_switch(name);
+  }
+  restore_store();
+  switches["s1"].inbox.clear();
+  resume_switch("s1");
+  const uint64_t version = read_placement().version();
+  run_for(30s);
+  proto::OperationRequest request = make_move("s5");
+  request.mutable_move()->add_backups("s1");
+  const absl::Status status = send_request(request).status;
+  EXPECT_TRUE(absl::IsUnavailable(status)) << status;
+  EXPECT_EQ(read_placement().version(), version);
+  EXPECT_THAT(get_detail(), HasSubstr("machine-s2"));
+  connect_switch("s2");
+  connect_switch("s3");
+  connect_switch("s4");
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_THAT(read_members(), ElementsAre("s2", "s3", "s4"));
+}
+
+TEST_F(RestoreTest, AHandoffWithoutAMoveRecordEndsThroughRecovery) {
+  switches["s2"].receives_handoff = false;
+  start_operation(make_move("s4"));
+  ASSERT_TRUE(run_until([&] { return read_placement().phase() == Placement::PHASE_ARMED; }));
+  run_for(10ms);
+  restore_store();
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  run_for(1s);
+  EXPECT_THAT(read_members(), ElementsAre("s4", "s2", "s3"));
+  EXPECT_EQ(read_placement().phase(), Placement::PHASE_STABLE);
+  EXPECT_EQ(read_placement().generation(), 1U);
+}
+
+TEST_F(RestoreTest, LostPrimaryFailsOverAfterARebuild) {
+  lose_switch("s1");
+  restore_store(1);
+  EXPECT_TRUE(run_until([&] { return read_members()[0] == "s2"; }));
+}
+
+TEST_F(RestoreTest, LostPrimaryNeedsAnOperatorAfterARestoreButLosesNoState) {
+  lose_switch("s1");
+  restore_store();
+  run_for(30s);
+  EXPECT_EQ(read_members()[0], "s1");
+  proto::RecoverRequest request;
+  request.set_slice("acme");
+  request.set_accept_state_loss(true);
+  ASSERT_EQ(send_request(request).status, absl::OkStatus());
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_EQ(read_members()[0], "s2");
+  EXPECT_EQ(read_placement().generation(), 1U);
+}
+
+TEST_F(RestoreTest, SliceCreatedAfterTheBackupKeepsRunningAndIsReported) {
+  ASSERT_EQ(send_request(ApplySliceRequest{make_spec(1, "later")}).status, absl::OkStatus());
+  run_for(1s);
+  restore_store();
+  run_for(70s);
+  EXPECT_EQ(switches["s1"].statuses.size(), 2U);
+  EXPECT_THAT(get_core().get_cluster_status().DebugString(),
+              HasSubstr("s1 runs 1 vswitches that the restored store lacks"));
+}
+
+TEST_F(RestoreTest, GatewayThatRestartedAfterTheBackupGetsAHigherGeneration) {
+  for (int count = 0; count < 2; ++count) {
+    start_switch("gw1");
+    run_for(1s);
+  }
+  const uint32_t generation = switches["gw1"].attachments.begin()->second.generation();
+  restore_store();
+  run_for(1s);
+  EXPECT_GT(switches["gw1"].attachments.begin()->second.generation(), generation);
+}
+
+}  // namespace
+}  // namespace zinnia::testing
