@@ -223,6 +223,7 @@ TEST_F(RecoveryTest, OperatorForcesARestartFromTheRemainingReplica) {
   request.set_accept_state_loss(true);
   ASSERT_EQ(send_request(request).status, absl::OkStatus());
   ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  run_for(10ms);
   EXPECT_THAT(read_members(), ElementsAre("s3", "s4", "s5"));
   EXPECT_EQ(read_placement().generation(), 2U);
   EXPECT_THAT(get_core().get_cluster_status().DebugString(), HasSubstr("StateLost"));
