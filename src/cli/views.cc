@@ -164,7 +164,8 @@ void print_switch_details(const proto::SwitchView& view, Console& console) {
                                    format_count(capacity.packets_per_s()))},
        {"Memory:", format_usage(format_bytes(view.memory_bytes()), capacity.memory_bytes(),
                                 format_bytes(capacity.memory_bytes()))},
-       {"CPU:", format_cpu(view)}});
+       {"CPU:", format_cpu(view)},
+       {"Drops:", format_counters(view.drops())}});
   std::vector<Row> replicas{{"VSWITCH", "ROLE"}};
   for (const std::string& name : view.primaries()) {
     replicas.push_back({name, "primary"});

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kOpenRetryInterval = 1s;
 constexpr size_t kEgressBytesPerTurn = 256 * 1024;
+// TAP and VXLAN cost microseconds of kernel time per frame, during which other slices wait.
+constexpr size_t kKernelFramesPerTurn = 128;
 
 // A stalled gateway reads its backlog at once, which must not count as a burst of the tenant's.
 constexpr double kBurstSeconds = 0.25;
@@ -191,14 +193,15 @@ bool Attachment::write_egress(Time now) {
   LinkReceiver& receiver = link_->get_receiver();
   RecordBatch& batch = slice_.local.batch;
   size_t byte_count = 0;
-  while (!is_egress_blocked_ && byte_count < kEgressBytesPerTurn) {
+  size_t frame_budget = spec_.has_tap() || spec_.has_vxlan() ? kKernelFramesPerTurn : SIZE_MAX;
+  while (!is_egress_blocked_ && byte_count < kEgressBytesPerTurn && frame_budget > 0) {
     if (interface_.has_value()) {
       if (!write_records(interface_->get_output())) {
         break;
       }
       interface_->get_output() = {};
     }
-    if (!receiver.peek_packets(SIZE_MAX, batch)) {
+    if (!receiver.peek_packets(frame_budget, batch)) {
       break;
     }
     if (interface_.has_value()) {
@@ -211,9 +214,10 @@ bool Attachment::write_egress(Time now) {
       break;
     }
     byte_count += batch.bytes.size();
+    frame_budget -= batch.bodies.size();
     receiver.consume(batch);
   }
-  return byte_count >= kEgressBytesPerTurn;
+  return byte_count >= kEgressBytesPerTurn || frame_budget == 0;
 }
 
 Time Attachment::run(Time now) {

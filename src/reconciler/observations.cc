@@ -38,6 +38,7 @@ void record_load(Session& session, const proto::LoadReport& report) {
   session.cpu_utilization = compute_rate(session.busy_ns, report.busy_ns()) / 1e9;
   session.report_time_ns = report.time_ns();
   session.busy_ns = report.busy_ns();
+  session.drops = report.drops();
   session.memory_bytes = report.memory_bytes();
 }
 

@@ -34,6 +34,7 @@ struct Session {
   std::map<EndpointId, EndpointLoad> loads;
   uint64_t report_time_ns = 0;
   uint64_t busy_ns = 0;
+  google::protobuf::Map<std::string, uint64_t> drops;
   uint64_t memory_bytes = 0;
   double cpu_utilization = 0;
 };

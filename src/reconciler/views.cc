@@ -210,6 +210,7 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
     view.set_packets_per_s(static_cast<double>(total.packets_per_s));
     view.set_cpu_utilization(session->cpu_utilization);
     view.set_memory_bytes(session->memory_bytes);
+    *view.mutable_drops() = session->drops;
   }
   for (const EndpointId id :
        state.store.get_indexes().vswitches_by_incarnation.get_values(identity.incarnation())) {
