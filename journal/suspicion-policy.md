@@ -37,8 +37,11 @@ spare exists; otherwise the recovery would discard copies and gain nothing.
 Each of these deliberate faults made at least one test fail: accepting one backup of two, ignoring
 the pending set, ignoring the base position, and aborting without the source.
 
-## Open
+## A primary that cannot reach a sender
 
-A primary that reaches a backup but not one of its senders stays where it is, although moving it to
-a backup might restore the traffic. The reports cannot tell this from an isolated sender, which would
-then move the primary back and forth.
+The reports cannot tell this from an isolated sender, because backups do not probe senders, and
+moving on suspicion alone would move the primary back and forth. The target of a move does probe
+them. So the controller starts a move to a backup, which copies nothing, and arms it only if the
+target suspects no sender after 1.5 s. Each such move strictly improves the paths.
+
+[failure-policy-under-load.md](failure-policy-under-load.md) records later changes to this policy.

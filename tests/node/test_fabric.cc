@@ -97,7 +97,8 @@ class TestFabric::Machine : public Host {
   size_t index_;
 };
 
-TestFabric::TestFabric(uint64_t seed) : random_(seed) {
+TestFabric::TestFabric(uint64_t seed, Duration clock_offset)
+    : random_(seed), clock_offset_(clock_offset) {
   for (size_t index = 0; index < kNodeCount; ++index) {
     machines_.push_back(std::make_unique<Machine>(*this, index));
   }
@@ -149,7 +150,7 @@ void TestFabric::publish_placement() {
                                            Address{placement.current().members(0).address()});
   for (size_t node = 0; node < kNodeCount; ++node) {
     if (!is_paused[node]) {
-      machines_[node]->node.handle_control(message, now_);
+      machines_[node]->node.handle_control(message, get_clock(node));
       machines_[node]->deadline = now_;
     }
   }
@@ -164,7 +165,7 @@ void TestFabric::send_packet() {
   store_be16(frame + 16, packet_size - 14);
   frame[22] = 64;
   frame[23] = 17;
-  store_be32(frame + kSourceAddressOffset, 0x0a000000 + sent_count++);
+  store_be32(frame + kSourceAddressOffset, 0x0a000000 + sent_count++ % flow_count);
   store_be32(frame + 30, 0xc0000201);
   store_be32(frame + 34, 0x10000035);
   store_be16(frame + 38, packet_size - 34);
@@ -186,11 +187,13 @@ void TestFabric::run_step(Time limit) {
   for (size_t node = 0; node < kNodeCount; ++node) {
     Machine& machine = *machines_[node];
     while (!is_paused[node] && !machine.inbox.empty() && machine.inbox.begin()->first <= now_) {
-      machine.node.handle_datagram(machine.inbox.extract(machine.inbox.begin()).mapped(), now_);
+      machine.node.handle_datagram(machine.inbox.extract(machine.inbox.begin()).mapped(),
+                                   get_clock(node));
       machine.deadline = now_;
     }
     if (!is_paused[node] && machine.deadline <= now_) {
-      machine.deadline = machine.node.poll(now_);
+      const Time deadline = machine.node.poll(get_clock(node));
+      machine.deadline = deadline == kNever ? kNever : now_ + (deadline - get_clock(node));
     }
   }
   for (size_t node = 0; node < kNodeCount; ++node) {

@@ -15,8 +15,8 @@ class TestFabric {
  public:
   static constexpr size_t kNodeCount = 7;
 
-  // The vswitch starts on nodes 1, 2 and 3.
-  explicit TestFabric(uint64_t seed = 1);
+  // The vswitch starts on nodes 1, 2 and 3. The clock of node N is N * `clock_offset` ahead.
+  explicit TestFabric(uint64_t seed = 1, Duration clock_offset = {});
   ~TestFabric();
 
   // Offers one packet every `packet_interval` meanwhile.
@@ -44,6 +44,8 @@ class TestFabric {
   proto::Placement placement;
   Duration packet_interval = 50us;
   size_t packet_size = 200;
+  // The packets' numbers, and so their flows, repeat with this period.
+  uint32_t flow_count = 1U << 24;
   double loss_probability = 0;
   Duration jitter{};
   // Datagrams for a paused node wait.
@@ -58,10 +60,12 @@ class TestFabric {
   class Machine;
 
   proto::Member create_member(size_t node);
+  Time get_clock(size_t node) const { return now_ + static_cast<int64_t>(node) * clock_offset_; }
   void send_packet();
   void run_step(Time limit);
 
   std::mt19937_64 random_;
+  Duration clock_offset_;
   HeapPageAllocator allocator_;
   std::vector<std::unique_ptr<Machine>> machines_;
   Time now_ = 1s;
