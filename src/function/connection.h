@@ -23,15 +23,41 @@ enum class ConnectionState : uint8_t {
   kReplied,
 };
 
+// The sequence numbers that one TCP endpoint can receive. The values are coarse, so that a bulk
+// transfer changes them once per window and not with each segment: the endpoint's highest
+// acknowledgment number is in [base, base + size), and each window that it offered is below size.
+struct [[gnu::packed]] ReceiveWindow {
+  static constexpr int kMinSizeBits = 16;
+  // The value of `scale` after a SYN without the window scale option.
+  static constexpr uint8_t kNoScale = 15;
+
+  uint32_t get_size() const { return 1U << (kMinSizeBits + extra_size_bits); }
+  // True from the oldest possible retransmission to the furthest possible edge of the window.
+  bool contains(uint32_t number) const { return number - base + get_size() <= 3 * get_size(); }
+
+  bool operator==(const ReceiveWindow&) const = default;
+
+  uint32_t base = 0;
+  uint8_t extra_size_bits : 4 = 0;
+  uint8_t scale : 4 = 0;
+};
+
 // The tracked state of a connection. With an IPv4 key and a deadline it fills half a cache line.
 struct TrackedConnection {
+  const ReceiveWindow& get_window(Side side) const { return windows[static_cast<size_t>(side)]; }
+  ReceiveWindow& get_window(Side side) { return windows[static_cast<size_t>(side)]; }
+
+  bool operator==(const TrackedConnection&) const = default;
+
   ConnectionState state = ConnectionState::kUnreplied;
   Side originator : 1 = Side::kInside;
   // One bit per Side.
   uint8_t fin_sides : 2 = 0;
-  uint8_t reserved_flags : 5 = 0;
-  // Zero. Sized for a 4-byte sequence number and a 1-byte window and scale exponent per side.
-  std::array<uint8_t, 10> reserved{};
+  uint8_t was_established : 1 = 0;
+  // The originator sent a SYN although the connection is open, as it does after a reboot.
+  uint8_t has_pending_syn : 1 = 0;
+  uint8_t reserved_flags : 3 = 0;
+  std::array<ReceiveWindow, 2> windows{};
 };
 
 std::string_view get_state_name(ConnectionState state);
@@ -45,7 +71,24 @@ inline bool are_tcp_flags_valid(uint8_t flags) {
 
 inline bool is_initial_syn(uint8_t flags) { return (flags & (kTcpSyn | kTcpAck)) == kTcpSyn; }
 
-// Applies a segment with valid `flags` from `side`. Returns false if the state does not admit it.
-bool track_tcp_segment(TrackedConnection& connection, uint8_t flags, Side side);
+// The fast path: true only if track_tcp_segment() would accept `view` and change nothing.
+inline bool is_steady_segment(const TrackedConnection& connection, const PacketView& view,
+                              Side side) {
+  const uint8_t* header = view.get_transport_bytes().data();
+  const ReceiveWindow& own = connection.get_window(side);
+  return connection.state == ConnectionState::kEstablished &&
+         (view.get_tcp_flags() & (kTcpFin | kTcpSyn | kTcpRst | kTcpAck)) == kTcpAck &&
+         connection.get_window(get_opposite_side(side)).contains(load_be32(header + 4)) &&
+         load_be32(header + 8) - own.base < own.get_size() &&
+         uint32_t{load_be16(header + 14)} << own.scale < own.get_size();
+}
+
+// The state after the first segment, which is a SYN or, in the middle of a stream, an ACK.
+TrackedConnection start_tcp_connection(const PacketView& view, Side side);
+
+// Applies a segment with valid flags from `side`. Returns DROP_REASON_UNSPECIFIED if the connection
+// admits it.
+proto::DropReason track_tcp_segment(TrackedConnection& connection, const PacketView& view,
+                                    Side side);
 
 }  // namespace zinnia

@@ -8,6 +8,8 @@ namespace zinnia {
 namespace {
 
 constexpr proto::DropReason kForward = proto::DROP_REASON_UNSPECIFIED;
+constexpr uint16_t kEtherTypeArp = 0x0806;
+constexpr Duration kCounterUpdateInterval = 100us;
 
 static_assert(sizeof(TableEntry<FlowKey<4>, TrackedConnection>) == 32);
 
@@ -15,19 +17,14 @@ static_assert(sizeof(TableEntry<FlowKey<4>, TrackedConnection>) == 32);
 
 void Firewall::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   flows_.set_limits(config.limits());
-  std::string settings = spec.SerializeAsString();
-  if (settings == settings_) {
-    return;
-  }
-  settings_ = std::move(settings);
-
   std::vector<Rule> rules;
-  parse_rules(spec.firewall(), rules);
-  classifier_ = Classifier(rules);
-  rule_allows_.clear();
-  for (const Rule& rule : rules) {
-    rule_allows_.push_back(rule.allows);
+  parse_rules(spec.firewall(), &rules);
+  if (rules != classifier_.get_rules()) {
+    classifier_ = Classifier(std::move(rules));
+    rule_counters_.invalidate_entries();
   }
+  // One step completes a short list of rules.
+  classifier_.run_build_step();
   midstream_pickup_ = spec.firewall().midstream_pickup();
 
   // The defaults are those of Linux connection tracking.
@@ -46,12 +43,29 @@ void Firewall::process_batch(PacketBatch& batch) {
   for (size_t kind = 0; kind < kTimeoutKindCount; ++kind) {
     deadlines_[kind] = DeadlineRange(batch.get_clock(), timeouts_[kind]);
   }
+  size_t ip_packet_count = 0;
   flows_.visit_flows(batch, false, [&](Packet& packet, auto& lookup) {
-    const proto::DropReason reason = filter_packet(packet.view, batch.get_side(), lookup);
-    if (reason != kForward) {
+    ++ip_packet_count;
+    if (const proto::DropReason reason = filter_packet(batch, packet, lookup); reason != kForward) {
       batch.drop_packet(packet, reason);
     }
   });
+  rule_counters_.write_counts(classifier_.get_rules());
+  if (ip_packet_count == batch.get_packets().size()) {
+    return;
+  }
+  // Any other frame, such as MPLS, PPPoE or SNAP, could carry IP past the rules.
+  for (Packet& packet : batch.get_packets()) {
+    if (packet.view.get_network_protocol() == NetworkProtocol::kOther &&
+        packet.view.get_ether_type() != kEtherTypeArp) {
+      batch.drop_packet(packet, proto::DROP_REASON_NOT_IP);
+    }
+  }
+}
+
+void Firewall::run_timer(PacketBatch& batch) {
+  rule_counters_.update_entries(classifier_.get_rules());
+  next_counter_update_ = batch.get_clock() + kCounterUpdateInterval;
 }
 
 inline const DeadlineRange& Firewall::get_deadlines(const PacketView& view,
@@ -66,37 +80,53 @@ inline const DeadlineRange& Firewall::get_deadlines(const PacketView& view,
 }
 
 template <typename Lookup>
-proto::DropReason Firewall::filter_packet(const PacketView& view, Side side, Lookup& lookup) {
+inline proto::DropReason Firewall::filter_packet(PacketBatch& batch, const Packet& packet,
+                                                 Lookup& lookup) {
+  const PacketView& view = packet.view;
+  if (view.is_source_routed()) {
+    return proto::DROP_REASON_UNSUPPORTED_HEADER;
+  }
   const bool is_tcp = view.get_protocol() == kProtocolTcp;
+  if (lookup.has_entry()) {
+    const TrackedConnection& current = lookup.get_value();
+    const bool is_steady = is_tcp ? is_steady_segment(current, view, batch.get_side())
+                                  : current.state == ConnectionState::kReplied ||
+                                        current.originator == batch.get_side();
+    if (is_steady && get_deadlines(view, current.state).contains(lookup.get_deadline())) {
+      return kForward;
+    }
+  }
   if (is_tcp && !are_tcp_flags_valid(view.get_tcp_flags())) {
     return proto::DROP_REASON_INVALID_TCP;
   }
-  if (!lookup.has_entry()) {
-    return open_flow(view, side, lookup);
-  }
+  return lookup.has_entry() ? update_flow(batch, packet, lookup) : open_flow(batch, packet, lookup);
+}
 
+template <typename Lookup>
+proto::DropReason Firewall::update_flow(PacketBatch& batch, const Packet& packet, Lookup& lookup) {
+  const PacketView& view = packet.view;
   const TrackedConnection& current = lookup.get_value();
-  const uint8_t flags = is_tcp ? view.get_tcp_flags() : 0;
-  const bool is_steady =
-      is_tcp ? current.state == ConnectionState::kEstablished && (flags & (kTcpFin | kTcpRst)) == 0
-             : current.state == ConnectionState::kReplied;
-  if (is_steady && get_deadlines(view, current.state).contains(lookup.get_deadline())) {
-    return kForward;
-  }
-
   TrackedConnection next = current;
-  if (!is_tcp) {
-    if (side != current.originator) {
-      next.state = ConnectionState::kReplied;
+  if (view.get_protocol() == kProtocolTcp) {
+    const bool is_syn = is_initial_syn(view.get_tcp_flags());
+    if (is_syn &&
+        (current.state == ConnectionState::kTimeWait || current.state == ConnectionState::kReset)) {
+      return open_flow(batch, packet, lookup);
     }
-  } else if (is_initial_syn(flags) && (current.state == ConnectionState::kTimeWait ||
-                                       current.state == ConnectionState::kReset)) {
-    return open_flow(view, side, lookup);
-  } else if (!track_tcp_segment(next, flags, side)) {
-    return proto::DROP_REASON_INVALID_TCP;
+    // This SYN may become a new connection.
+    proto::DropReason reason =
+        is_syn && current.was_established != 0 ? apply_rules(batch, packet) : kForward;
+    if (reason == kForward) {
+      reason = track_tcp_segment(next, view, batch.get_side());
+    }
+    if (reason != kForward) {
+      return reason;
+    }
+  } else if (batch.get_side() != current.originator) {
+    next.state = ConnectionState::kReplied;
   }
   const DeadlineRange& deadlines = get_deadlines(view, next.state);
-  if (next.state == current.state && deadlines.contains(lookup.get_deadline())) {
+  if (next == current && deadlines.contains(lookup.get_deadline())) {
     return kForward;
   }
   // Only a packet that changes state pays for reading its payload.
@@ -108,32 +138,69 @@ proto::DropReason Firewall::filter_packet(const PacketView& view, Side side, Loo
 }
 
 template <typename Lookup>
-proto::DropReason Firewall::open_flow(const PacketView& view, Side side, Lookup& lookup) {
-  TrackedConnection connection{.originator = side};
+proto::DropReason Firewall::open_flow(PacketBatch& batch, const Packet& packet, Lookup& lookup) {
+  const PacketView& view = packet.view;
+  TrackedConnection connection{.originator = batch.get_side()};
   if (view.get_protocol() == kProtocolTcp) {
-    if (is_initial_syn(view.get_tcp_flags())) {
-      connection.state = ConnectionState::kSynSent;
-    } else if (midstream_pickup_ && (view.get_tcp_flags() & (kTcpSyn | kTcpFin | kTcpRst)) == 0) {
-      connection.state = ConnectionState::kEstablished;
-    } else {
+    const uint8_t flags = view.get_tcp_flags();
+    if (!is_initial_syn(flags) &&
+        !(midstream_pickup_ && (flags & (kTcpSyn | kTcpFin | kTcpRst)) == 0)) {
       return proto::DROP_REASON_NO_STATE;
     }
+    connection = start_tcp_connection(view, batch.get_side());
   } else if (view.is_icmp() && view.get_icmp_kind() != IcmpKind::kQuery) {
-    return view.get_icmp_kind() == IcmpKind::kLinkLocalControl ? kForward
-                                                               : proto::DROP_REASON_NO_STATE;
-  }
-  const std::optional<size_t> rule = classifier_.find_rule(view, side);
-  if (!rule || !rule_allows_[*rule]) {
-    return proto::DROP_REASON_POLICY;
+    return filter_icmp(batch, packet);
   }
   if (!view.has_valid_transport_checksum()) {
     return proto::DROP_REASON_BAD_CHECKSUM;
+  }
+  if (const proto::DropReason reason = apply_rules(batch, packet); reason != kForward) {
+    return reason;
   }
   if (!lookup.write_entry(connection, get_deadlines(view, connection.state).get_latest())) {
     return flows_.get_refusal_reason();
   }
   ++created_flow_count_;
   return kForward;
+}
+
+proto::DropReason Firewall::filter_icmp(const PacketBatch& batch, const Packet& packet) {
+  const IcmpKind kind = packet.view.get_icmp_kind();
+  if (kind == IcmpKind::kLinkLocalControl) {
+    // RFC 6980 forbids fragmented neighbor discovery.
+    return packet.max_fragment_size == 0 ? kForward : proto::DROP_REASON_FRAGMENT;
+  }
+  if (kind != IcmpKind::kError) {
+    return proto::DROP_REASON_NO_STATE;
+  }
+  if (!packet.view.has_valid_transport_checksum()) {
+    return proto::DROP_REASON_BAD_CHECKSUM;
+  }
+  PacketView quoted;
+  if (quoted.parse_quoted_packet(packet.view) != ParseResult::kOk) {
+    return proto::DROP_REASON_MALFORMED;
+  }
+  // An error neither refreshes nor ends its flow.
+  return flows_.find_flow(quoted, get_opposite_side(batch.get_side()), batch.get_clock()) != nullptr
+             ? kForward
+             : proto::DROP_REASON_NO_STATE;
+}
+
+proto::DropReason Firewall::apply_rules(PacketBatch& batch, const Packet& packet) {
+  const std::optional<size_t> index = classifier_.find_rule(packet.view, batch.get_side());
+  if (!index) {
+    return proto::DROP_REASON_POLICY;
+  }
+  const Rule& rule = classifier_.get_rules()[*index];
+  rule_counters_.add_packet(*index);
+  if (rule.action == proto::FirewallRule::ACTION_REJECT &&
+      reply_limiter_.admit_error(packet.view, batch.get_clock())) {
+    batch.originate_packet(packet.view.get_protocol() == kProtocolTcp
+                               ? make_tcp_reset(packet.view)
+                               : make_icmp_error(packet.view, IcmpError::kProhibited),
+                           get_opposite_side(batch.get_side()));
+  }
+  return rule.action == proto::FirewallRule::ACTION_ALLOW ? kForward : proto::DROP_REASON_POLICY;
 }
 
 bool Firewall::describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const {
@@ -146,6 +213,7 @@ bool Firewall::describe_entry(uint8_t table_index, const uint8_t* entry, proto::
 void Firewall::read_statistics(proto::FunctionStatistics& statistics) const {
   statistics.set_flow_count(flows_.get_flow_count());
   (*statistics.mutable_counters())["flows_created"] = created_flow_count_;
+  rule_counters_.read_counts(classifier_.get_rules(), statistics);
 }
 
 }  // namespace zinnia

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <array>
-#include <string>
-#include <vector>
 
 #include "function/classifier.h"
 #include "function/connection.h"
 #include "function/flow_table.h"
 #include "function/function.h"
+#include "function/icmp_sender.h"
+#include "function/rule_counters.h"
 
 namespace zinnia {
 
@@ -15,10 +15,16 @@ namespace zinnia {
 // so a change of rules affects new flows only.
 class Firewall final : public Function {
  public:
-  Firewall(StateStore& store, uint64_t id) : flows_(store, id) {}
+  Firewall(StateStore& store, uint64_t id) : flows_(store, id), rule_counters_(store, id) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  bool is_prepared() const override { return classifier_.is_built(); }
+  void run_preparation_step() override { classifier_.run_build_step(); }
   void process_batch(PacketBatch& batch) override;
+  void run_timer(PacketBatch& batch) override;
+  Time get_next_timer() const override {
+    return rule_counters_.is_current() ? kNever : next_counter_update_;
+  }
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;
 
@@ -37,17 +43,23 @@ class Firewall final : public Function {
 
   // Each of these returns DROP_REASON_UNSPECIFIED to forward the packet.
   template <typename Lookup>
-  proto::DropReason filter_packet(const PacketView& view, Side side, Lookup& lookup);
+  proto::DropReason filter_packet(PacketBatch& batch, const Packet& packet, Lookup& lookup);
   template <typename Lookup>
-  proto::DropReason open_flow(const PacketView& view, Side side, Lookup& lookup);
+  proto::DropReason update_flow(PacketBatch& batch, const Packet& packet, Lookup& lookup);
+  template <typename Lookup>
+  proto::DropReason open_flow(PacketBatch& batch, const Packet& packet, Lookup& lookup);
+  // For ICMP other than an echo request, without a flow of its own.
+  proto::DropReason filter_icmp(const PacketBatch& batch, const Packet& packet);
+  proto::DropReason apply_rules(PacketBatch& batch, const Packet& packet);
 
   const DeadlineRange& get_deadlines(const PacketView& view, ConnectionState state) const;
 
   FlowTable<TrackedConnection> flows_;
-  // The serialized settings, to keep the classifier when they are unchanged.
-  std::string settings_;
   Classifier classifier_;
-  std::vector<bool> rule_allows_;
+  RuleCounters rule_counters_;
+  Time next_counter_update_{};
+  // Limits the answers of reject rules, RSTs included.
+  IcmpSender reply_limiter_;
   bool midstream_pickup_ = false;
   std::array<Duration, kTimeoutKindCount> timeouts_{};
   // The ranges for the current batch's clock.

@@ -15,6 +15,11 @@ class Function {
   // vswitch's configuration. It must not write entries.
   virtual void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) = 0;
 
+  // Work that follows from configure() and is too long for one call. It runs in bounded steps on
+  // every replica, must not write entries, and must not affect what happens to packets.
+  virtual bool is_prepared() const { return true; }
+  virtual void run_preparation_step() {}
+
   // Forwards every packet that it does not drop or consume.
   virtual void process_batch(PacketBatch& batch) = 0;
 

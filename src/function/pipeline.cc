@@ -19,6 +19,8 @@ namespace {
 // A flow cursor has 8 bits for the stage, 8 for the table index and 32 for the slot.
 constexpr int kMaxFunctionCount = 255;
 
+constexpr Duration kPreparationStepInterval = 100us;
+
 std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, StateStore& store) {
   switch (spec.kind_case()) {
     case proto::FunctionSpec::kFirewall:
@@ -119,6 +121,7 @@ absl::Status Pipeline::configure(const proto::VSwitchConfig& config) {
       side_ports[static_cast<size_t>(*side)] = index;
     }
   }
+  next_preparation_ = std::ranges::all_of(functions, &Function::is_prepared) ? kNever : Time{};
   chain_->get_reassembler().set_limits(config.limits());
   chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
   return absl::OkStatus();
@@ -130,13 +133,29 @@ std::span<const Pipeline::Output> Pipeline::process(uint32_t port,
   return chain_->process_frames(port, frames, clock);
 }
 
+void Pipeline::prepare_functions(Time clock) {
+  if (clock < next_preparation_) {
+    return;
+  }
+  next_preparation_ = kNever;
+  for (const Stage& stage : stages_) {
+    if (!stage.function->is_prepared()) {
+      stage.function->run_preparation_step();
+      next_preparation_ = clock + kPreparationStepInterval;
+      return;
+    }
+  }
+}
+
 std::span<const Pipeline::Output> Pipeline::run_timers(Time clock) {
+  prepare_functions(clock);
   store_.expire_entries(clock);
   return chain_->run_timers(clock);
 }
 
 Time Pipeline::get_next_timer(Time clock) const {
-  Time next = std::min(store_.get_next_expiry(), chain_->get_reassembler().get_next_expiry());
+  Time next = std::min(
+      {store_.get_next_expiry(), chain_->get_reassembler().get_next_expiry(), next_preparation_});
   for (const Stage& stage : stages_) {
     next = std::min(next, stage.function->get_next_timer());
   }

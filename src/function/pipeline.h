@@ -48,6 +48,10 @@ class Pipeline {
   // result is in order, and valid until the next call while `frames` are.
   std::span<const Output> process(uint32_t port, std::span<const MutableBytes> frames, Time clock);
 
+  // Runs a step of Function::run_preparation_step() if one is due. A follower calls it when
+  // convenient, so that it is prepared when it becomes the primary. run_timers() includes it.
+  void prepare_functions(Time clock);
+
   // Runs a bounded step of expiry and of the functions' timers.
   std::span<const Output> run_timers(Time clock);
   // Returns a time not before `clock`, or kNever.
@@ -71,6 +75,7 @@ class Pipeline {
   StateStore& store_;
   std::vector<Stage> stages_;
   std::unique_ptr<FunctionChain> chain_;
+  Time next_preparation_ = kNever;
 };
 
 }  // namespace zinnia

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "function/packet_batch.h"
@@ -16,23 +19,32 @@ inline constexpr int kMaxRuleValueCount = 16384;
 struct PortRange {
   uint16_t first = 0;
   uint16_t last = 0;
+
+  bool operator==(const PortRange&) const = default;
 };
 
-// A parsed FirewallRule. An empty list matches everything.
+// A parsed FirewallRule. An empty list matches everything. Short lists are inline, because the
+// packet thread parses the rules.
 struct Rule {
-  bool allows = false;
+  bool operator==(const Rule&) const = default;
+
+  proto::FirewallRule::Action action = proto::FirewallRule::ACTION_DROP;
   std::optional<Side> side;
-  std::vector<uint8_t> protocols;
-  std::vector<IpPrefix> sources;
-  std::vector<IpPrefix> destinations;
-  std::vector<PortRange> source_ports;
-  std::vector<PortRange> destination_ports;
+  absl::InlinedVector<uint8_t, 2> protocols;
+  absl::InlinedVector<IpPrefix, 1> sources;
+  absl::InlinedVector<IpPrefix, 1> destinations;
+  absl::InlinedVector<PortRange, 2> source_ports;
+  absl::InlinedVector<PortRange, 2> destination_ports;
+  std::string name;
+  // A hash of the name, or of the content if there is no name. It is part of the state format.
+  uint64_t identity = 0;
 };
 
 // Returns the side that a port name denotes.
 std::optional<Side> parse_side(std::string_view port_name);
 
-// Fills `rules`, or returns the first error with a path relative to the FunctionSpec.
-std::optional<FunctionError> parse_rules(const proto::FirewallSpec& spec, std::vector<Rule>& rules);
+// Fills `rules` unless it is null, or returns the first error with a path relative to the
+// FunctionSpec.
+std::optional<FunctionError> parse_rules(const proto::FirewallSpec& spec, std::vector<Rule>* rules);
 
 }  // namespace zinnia

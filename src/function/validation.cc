@@ -35,8 +35,7 @@ std::optional<FunctionError> validate_timeouts(const google::protobuf::Message& 
 std::optional<FunctionError> validate_function(const proto::FunctionSpec& spec) {
   switch (spec.kind_case()) {
     case proto::FunctionSpec::kFirewall: {
-      std::vector<Rule> rules;
-      const std::optional<FunctionError> error = parse_rules(spec.firewall(), rules);
+      const std::optional<FunctionError> error = parse_rules(spec.firewall(), nullptr);
       return error ? error : validate_timeouts(spec.firewall().timeouts(), "firewall.timeouts");
     }
     case proto::FunctionSpec::kMeter:

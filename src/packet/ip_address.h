@@ -15,6 +15,8 @@ struct IpPrefix {
   bool is_ipv6 = false;
   absl::uint128 first = 0;
   absl::uint128 last = 0;
+
+  bool operator==(const IpPrefix&) const = default;
 };
 
 // Parses ADDRESS/LENGTH or a single address. The bits after LENGTH must be zero.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "packet/checksum.h"
+#include "packet/ip_options.h"
 
 namespace zinnia {
 namespace {
@@ -27,6 +28,16 @@ bool is_vlan_type(uint16_t ether_type) {
 bool is_extension_header(uint8_t protocol) {
   return protocol == kIpv6HopByHop || protocol == kIpv6Routing || protocol == kIpv6Fragment ||
          protocol == kIpv6DestinationOptions;
+}
+
+[[gnu::noinline]] bool has_source_route_option(MutableBytes options) {
+  constexpr uint8_t kLooseSourceRoute = 131;
+  constexpr uint8_t kStrictSourceRoute = 137;
+  bool is_found = false;
+  visit_options(options, [&](Bytes option) {
+    is_found = is_found || option[0] == kLooseSourceRoute || option[0] == kStrictSourceRoute;
+  });
+  return is_found;
 }
 
 }  // namespace
@@ -95,6 +106,10 @@ ParseResult PacketView::parse_ipv4() {
   if (checksum.get_result() != 0) {
     return ParseResult::kBadHeaderChecksum;
   }
+  if (header_size > kIpv4HeaderSize) [[unlikely]] {
+    is_source_routed_ = has_source_route_option(
+        {get_network_header() + kIpv4HeaderSize, header_size - kIpv4HeaderSize});
+  }
   network_protocol_ = NetworkProtocol::kIpv4;
   protocol_ = header[9];
   is_fragment_ = (load_be16(header + 6) & (kIsQuoted ? 0x1fff : 0x3fff)) != 0;
@@ -130,6 +145,7 @@ ParseResult PacketView::parse_ipv6() {
     // With offset 0 and no further fragments, the packet is whole (RFC 6946).
     is_fragment_ = protocol_ == kIpv6Fragment &&
                    (load_be16(extension + 2) & (kIsQuoted ? 0xfff8 : 0xfff9)) != 0;
+    is_source_routed_ = is_source_routed_ || (protocol_ == kIpv6Routing && extension[3] != 0);
     protocol_ = extension[0];
     transport_offset_ += size;
     transport_size_ -= size;
@@ -197,7 +213,8 @@ IcmpKind PacketView::get_icmp_kind() const {
   // The hop limits are those that RFC 4861 and RFC 3810 require of on-link senders.
   const uint8_t hop_limit = get_network_header()[7];
   const bool is_neighbor_discovery = type >= 133 && type <= 137 && hop_limit == 255;
-  const bool is_listener_message = ((type >= 130 && type <= 132) || type == 143) && hop_limit == 1;
+  const bool is_listener_message = ((type >= 130 && type <= 132) || type == 143) &&
+                                   hop_limit == 1 && get_destination_address()[0] == 0xff;
   return is_neighbor_discovery || is_listener_message ? IcmpKind::kLinkLocalControl
                                                       : IcmpKind::kOther;
 }

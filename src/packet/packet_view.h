@@ -64,6 +64,8 @@ class PacketView {
   // Zero for an untagged frame.
   uint16_t get_vlan_id() const { return vlan_id_; }
 
+  uint16_t get_ether_type() const { return load_be16(get_network_header() - 2); }
+
   // For IP packets.
   uint8_t* get_network_header() const { return data_ + network_offset_; }
   size_t get_address_size() const { return is_ipv4() ? 4 : 16; }
@@ -76,6 +78,8 @@ class PacketView {
   uint8_t get_protocol() const { return protocol_; }
   // The transport header of a fragment, even the first, is not parsed.
   bool is_fragment() const { return is_fragment_; }
+  // True if an IPv4 option or an IPv6 routing header names further destinations.
+  bool is_source_routed() const { return is_source_routed_; }
   // Excludes Ethernet padding.
   MutableBytes get_transport_bytes() const { return {data_ + transport_offset_, transport_size_}; }
   bool has_ports() const {
@@ -116,7 +120,8 @@ class PacketView {
   uint8_t network_offset_ = 0;
   NetworkProtocol network_protocol_ = NetworkProtocol::kOther;
   uint8_t protocol_ = 0;
-  bool is_fragment_ = false;
+  bool is_fragment_ : 1 = false;
+  bool is_source_routed_ : 1 = false;
 };
 
 }  // namespace zinnia

@@ -125,6 +125,7 @@ bool ReplicaState::apply_record(Bytes record, uint64_t end, Time now) {
   if (is_valid) {
     clock_offset_ = Time(header.clock_ns) - now;
     position_ = end;
+    pipeline_.prepare_functions(Time(header.clock_ns));
   }
   return is_valid;
 }

@@ -62,8 +62,10 @@ TEST(ClassifierTest, AgreesWithALinearScan) {
   for (const size_t rule_count : {0, 1, 64, 65, 1000}) {
     std::vector<Rule> rules(rule_count);
     std::ranges::generate(rules, [&] { return make_rule(random); });
-    const Classifier classifier(rules);
+    Classifier classifier(rules);
     for (int round = 0; round < 2000; ++round) {
+      // The first rounds run between the steps of the build.
+      classifier.run_build_step();
       const std::string network = random() % 2 == 0 ? "0.0.0." : "::";
       const FrameSpec spec{.protocol = random() % 2 == 0 ? kProtocolTcp : kProtocolUdp,
                            .source = network + std::to_string(random() % 42),
@@ -79,8 +81,11 @@ TEST(ClassifierTest, AgreesWithALinearScan) {
       PacketView view;
       ASSERT_EQ(view.parse_frame(frame), ParseResult::kOk);
       ASSERT_EQ(classifier.find_rule(view, side), expected);
-      results.insert(expected);
+      if (classifier.is_built()) {
+        results.insert(expected);
+      }
     }
+    ASSERT_TRUE(classifier.is_built());
   }
   EXPECT_GT(results.size(), 128) << "the packets must reach rules in several words";
 }

@@ -65,7 +65,7 @@ TEST_P(FirewallTest, TracksCloseAndTupleReuse) {
   advance_clock(1h);
   expect_state(kOutside, tcp.make_reply(kTcpRst), "reset");
   advance_clock(12s);
-  EXPECT_EQ(store.get_entry_count(), 0);
+  EXPECT_EQ(store.get_flow_count(), 0);
 }
 
 TEST_P(FirewallTest, TracksSimultaneousOpen) {
@@ -113,7 +113,7 @@ TEST_P(FirewallTest, EchoAdmitsOnlyItsReplies) {
   expect_state(kInside, query, "unreplied");
   expect_state(kOutside, reply, "replied");
   EXPECT_EQ(send_packet(kOutside, query.make_reply(query.flags)), "policy");
-  EXPECT_EQ(send_packet(kOutside, query.make_reply(3)), "no_state");
+  EXPECT_EQ(send_packet(kOutside, query.make_reply(3)), "malformed");
 }
 
 TEST_P(FirewallTest, AddressResolutionPassesWithoutState) {

@@ -95,7 +95,7 @@ TEST(ValidationTest, NamesTheFieldAndTheCause) {
   }
   const std::vector<std::array<std::string, 3>> cases = {
       {"", "", "no kind"},
-      {"firewall {rules {}}", "firewall.rules[0].action", "allow or drop"},
+      {"firewall {rules {}}", "firewall.rules[0].action", "allow, drop or reject"},
       {rule + "from: 'lan'}}", "firewall.rules[1].from", "\"lan\""},
       {rule + "protocol: '256'}}", "firewall.rules[1].protocol", "\"256\""},
       {rule + "source: ['::/0', '10.0.0.1/8']}}", "firewall.rules[1].source[1]", "non-zero bits"},
