@@ -259,6 +259,10 @@ absl::StatusOr<proto::BackupReply> ApiClient::write_backup() {
   return parse_reply<proto::BackupReply>(send_request("POST", "/v1/backup", "{}"));
 }
 
+absl::StatusOr<proto::PlannerSettings> ApiClient::get_settings() {
+  return parse_reply<proto::PlannerSettings>(send_request("GET", "/v1/settings"));
+}
+
 absl::StatusOr<proto::MoveList> ApiClient::list_moves() {
   return parse_reply<proto::MoveList>(send_request("GET", "/v1/moves"));
 }

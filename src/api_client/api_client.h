@@ -59,6 +59,8 @@ class ApiClient {
   absl::StatusOr<proto::OperationView> get_operation(uint64_t id);
   absl::StatusOr<proto::OperationView> cancel_operation(uint64_t id);
 
+  absl::StatusOr<proto::PlannerSettings> get_settings();
+
   absl::StatusOr<proto::MoveList> list_moves();
   absl::StatusOr<proto::MoveView> get_move(uint64_t id);
 

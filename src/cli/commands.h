@@ -73,6 +73,7 @@ void add_status_command(CommandTable& commands);
 void add_slice_commands(CommandTable& commands);
 void add_get_commands(CommandTable& commands);
 void add_operation_commands(CommandTable& commands);
+void add_fleet_commands(CommandTable& commands);
 void add_flows_command(CommandTable& commands);
 void add_recovery_commands(CommandTable& commands);
 

@@ -29,7 +29,8 @@ std::string format_vswitch_path(const std::string& slice, const std::string& vsw
 // Empty until the move has finished.
 std::string format_move_duration(const proto::MoveView& move);
 std::string format_copy_progress(const proto::MoveView& move);
-// The request as a command line.
+// These two return command-line arguments.
+std::string format_selector(const proto::SwitchSelector& selector);
 std::string format_request(const proto::OperationRequest& request);
 
 }  // namespace zinnia::cli

@@ -31,10 +31,10 @@ absl::StatusOr<proto::OperationView> find_operation(uint64_t id, ApiClient& clie
         fmt::format("move {} was started by the controller and belongs to no operation", id));
   }
   operation = client.get_operation(move->operation_id());
-  if (operation.ok() && operation->moves_size() > 1) {
-    return absl::FailedPreconditionError(
-        fmt::format("move {0} is one of {1} in operation {2}; `zinnia cancel {2}` cancels them all",
-                    id, operation->moves_size(), operation->id()));
+  if (operation.ok() && operation->moves_size() + operation->pending_move_count() > 1) {
+    return absl::FailedPreconditionError(fmt::format(
+        "move {0} is one of {1} in operation {2}; `zinnia cancel {2}` cancels them all", id,
+        operation->moves_size() + operation->pending_move_count(), operation->id()));
   }
   return operation;
 }
@@ -49,9 +49,11 @@ absl::Status run_cancel(const CancelOptions& options, ApiClient& client, Console
   }
   absl::Status status = follow_operation(*operation, options.wait, client, console);
   if (operation->state() == proto::OperationView::STATE_SUCCEEDED) {
-    status.Update(absl::FailedPreconditionError(fmt::format(
-        "operation {} committed before it could be cancelled; `zinnia move` reverses it",
-        operation->id())));
+    status.Update(absl::FailedPreconditionError(
+        fmt::format("operation {} committed before it could be cancelled{}", operation->id(),
+                    operation->request().kind_case() > proto::OperationRequest::kMove
+                        ? ""
+                        : "; `zinnia move` reverses it")));
   }
   return status;
 }

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "cli/format.h"
+#include "cli/views.h"
 #include "config/scalar_text.h"
 
 namespace zinnia::cli {
@@ -14,6 +15,11 @@ using Operation = proto::OperationView;
 constexpr int kProgressBarWidth = 20;
 
 std::string format_route(const proto::MoveView& move) {
+  if (!move.reason().empty()) {
+    return fmt::format("{}: {} [{}] -> {} [{}]", format_vswitch_path(move.slice(), move.vswitch()),
+                       move.source(), join_names(move.former_backups()), move.target(),
+                       join_names(move.backups()));
+  }
   return fmt::format("{}: {} -> {}", format_vswitch_path(move.slice(), move.vswitch()),
                      move.source(), move.target());
 }
@@ -36,13 +42,29 @@ void show_operation_progress(const Operation& operation, Console& console) {
   for (const auto& [state, count] : state_counts) {
     states.push_back(fmt::format("{} {}", count, format_enum(state)));
   }
+  if (operation.pending_move_count() != 0) {
+    states.push_back(fmt::format("{} pending", operation.pending_move_count()));
+  }
   std::string phase = absl::StrJoin(states, ", ") + format_detail(operation.detail());
-  if (operation.moves_size() == 1) {
+  const bool is_planned = operation.request().kind_case() > proto::OperationRequest::kMove;
+  if (operation.moves_size() == 1 && !is_planned) {
     const proto::MoveView& move = operation.moves(0);
     phase = fmt::format("{} {}{}", format_route(move), format_enum(move.state()),
                         format_detail(move.detail()));
   }
   std::string bar(kProgressBarWidth, '.');
+  if (is_planned) {
+    const int committed_count = state_counts[proto::MoveView::STATE_COMMITTED];
+    const uint32_t move_count = operation.moves_size() + operation.pending_move_count();
+    std::fill_n(bar.begin(), committed_count * kProgressBarWidth / std::max(move_count, 1U), '#');
+    console.show_progress(
+        "moves", fmt::format("[{}] {}{}", bar, phase,
+                             operation.blockers().empty()
+                                 ? ""
+                                 : fmt::format("; {} blockers, first: {}",
+                                               operation.blockers_size(), operation.blockers(0))));
+    return;
+  }
   if (total.entries_total() != 0) {
     // The table can grow during the copy, so entries_copied can exceed entries_total.
     const uint64_t copied_count = std::min(total.entries_copied(), total.entries_total());
@@ -62,9 +84,15 @@ void print_result(const Operation& operation, Console& console) {
       outcome += fmt::format(" in {}, {} entries copied", format_move_duration(move),
                              move.entries_copied());
     }
-    console.print_line(
-        fmt::format("{} {}{}", format_route(move), outcome, format_detail(move.detail())));
+    console.print_line(fmt::format("{} {}{}", format_route(move), outcome,
+                                   format_detail(is_plan ? move.reason() : move.detail())));
   }
+  if (is_plan && operation.estimated_duration_s() > 0) {
+    console.print_line(fmt::format("estimate: {} moves copy {} in {}", operation.moves_size(),
+                                   format_bytes(operation.estimated_bytes()),
+                                   format_seconds(operation.estimated_duration_s())));
+  }
+  print_fleet_outcome(operation, console);
   console.print_line(
       (is_plan ? "dry run: nothing was changed"
                : fmt::format("operation {} {}", operation.id(), format_enum(operation.state()))) +

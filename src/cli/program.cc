@@ -83,6 +83,7 @@ absl::Status run_command(std::vector<std::string> arguments, const std::string& 
   add_slice_commands(commands);
   add_get_commands(commands);
   add_operation_commands(commands);
+  add_fleet_commands(commands);
   add_flows_command(commands);
   add_recovery_commands(commands);
 

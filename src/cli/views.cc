@@ -16,7 +16,8 @@ namespace {
 using std::to_string;
 
 std::string format_connection(const proto::SwitchView& view) {
-  return view.connected() ? "connected" : "disconnected";
+  return fmt::format("{}{}{}", view.connected() ? "connected" : "disconnected",
+                     view.cordoned() ? ",cordoned" : "", view.standby() ? ",standby" : "");
 }
 
 std::string format_cpu(const proto::SwitchView& view) {
@@ -114,7 +115,8 @@ std::vector<Row> build_rows(const Views<proto::OperationView>& operations) {
         operation.moves(), proto::MoveView::STATE_COMMITTED, &proto::MoveView::state);
     rows.push_back({to_string(operation.id()), format_request(operation.request()),
                     format_enum(operation.state()),
-                    fmt::format("{}/{}", committed_count, operation.moves_size()),
+                    fmt::format("{}/{}", committed_count,
+                                operation.moves_size() + operation.pending_move_count()),
                     operation.detail()});
   }
   return rows;
@@ -183,6 +185,9 @@ void print_move_details(const proto::MoveView& move, Console& console) {
        {"Vswitch:", format_vswitch_path(move.slice(), move.vswitch())},
        {"From:", move.source()},
        {"To:", move.target()},
+       {"Former backups:", join_names(move.former_backups())},
+       {"Backups:", join_names(move.backups())},
+       {"Reason:", move.reason()},
        {"State:", format_enum(move.state())},
        {"Detail:", move.detail()},
        {"Copied:", fmt::format("{} of {} entries", move.entries_copied(), move.entries_total())},
@@ -198,6 +203,20 @@ void print_operation_details(const proto::OperationView& operation, Console& con
                        {"State:", format_enum(operation.state())},
                        {"Detail:", operation.detail()}});
   console.print_section("Moves", build_rows(operation.moves()));
+  print_fleet_outcome(operation, console);
+}
+
+void print_fleet_outcome(const proto::OperationView& operation, Console& console) {
+  for (const std::string& blocker : operation.blockers()) {
+    console.print_line("blocker: " + blocker);
+  }
+  if (!operation.safe_to_stop().empty()) {
+    console.print_line(fmt::format("{}: {}",
+                                   operation.state() == proto::OperationView::STATE_PLANNED
+                                       ? "would be emptied"
+                                       : "safe to stop",
+                                   join_names(operation.safe_to_stop())));
+  }
 }
 
 }  // namespace zinnia::cli

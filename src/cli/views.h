@@ -20,5 +20,7 @@ void print_slice_details(const proto::DescribeSliceOutput& description, Console&
 void print_switch_details(const proto::SwitchView& view, Console& console);
 void print_move_details(const proto::MoveView& move, Console& console);
 void print_operation_details(const proto::OperationView& operation, Console& console);
+// Prints the blockers, and the switches that are safe to stop.
+void print_fleet_outcome(const proto::OperationView& operation, Console& console);
 
 }  // namespace zinnia::cli

@@ -119,6 +119,7 @@ std::vector<HttpRoute> Api::create_routes() {
       {"POST", "/v1/operations/*/cancel", {}, std::bind_front(&Api::cancel_operation, this)},
       create_view_route("/v1/moves", [](auto& views, Name) { return views.list_moves(); }),
       create_view_route("/v1/moves/*", get_move),
+      create_view_route("/v1/settings", [](auto& views, Name) { return views.get_settings(); }),
       {"POST", "/v1/backup", {}, [this](const auto&) { return write_backup(); }},
   };
 }

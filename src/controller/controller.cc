@@ -80,7 +80,8 @@ void Controller::submit_request(ApiRequest request, std::function<void(ApiRespon
 }
 
 void Controller::wait_for_operation(uint64_t id, Duration timeout, std::function<void()> callback) {
-  if (are_waits_stopped_ || waits_.size() >= kMaxWaitCount || !is_operation_running(id)) {
+  if (are_waits_stopped_ || waits_.size() >= kMaxWaitCount ||
+      !reconciler_.is_operation_running(id)) {
     callback();
     return;
   }
@@ -197,14 +198,9 @@ void Controller::commit_transaction(StateTransaction transaction) {
   });
 }
 
-bool Controller::is_operation_running(uint64_t id) const {
-  const absl::StatusOr<proto::OperationView> operation = reconciler_.get_operation(id);
-  return operation.ok() && operation->state() == proto::OperationView::STATE_RUNNING;
-}
-
 void Controller::finish_waits() {
   waits_.remove_if([this](const OperationWait& wait) {
-    if (!are_waits_stopped_ && is_operation_running(wait.operation_id)) {
+    if (!are_waits_stopped_ && reconciler_.is_operation_running(wait.operation_id)) {
       return false;
     }
     wait.callback();

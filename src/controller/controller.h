@@ -55,7 +55,6 @@ class Controller {
   void schedule_poll();
   void poll_reconciler();
   void commit_transaction(StateTransaction transaction);
-  bool is_operation_running(uint64_t id) const;
   void finish_waits();
   void remove_deleted_slice_counters();
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 namespace zinnia {
@@ -98,9 +99,11 @@ const Candidate* choose_backup(const PlacementRequest& request,
                check_capacity(candidate, get_backup_demand(request.demand)).ok();
       },
       [&](const Candidate& candidate) {
-        return std::tuple<bool, bool, bool, size_t, uint64_t, const std::string&>(
+        return std::tuple<bool, bool, bool, double, size_t, uint64_t, const std::string&>(
             candidate.site != primary_site, !candidate.holds_replica, candidate.is_primary,
-            candidate.replica_count, candidate.usage.flows, candidate.name);
+            // Whole milliseconds, so that jitter does not decide between equally distant sites.
+            std::floor(candidate.rtt_ms), candidate.replica_count, candidate.usage.flows,
+            candidate.name);
       });
 }
 
@@ -111,6 +114,12 @@ Resources& Resources::operator+=(const Resources& other) {
   packets_per_s += other.packets_per_s;
   memory_bytes += other.memory_bytes;
   return *this;
+}
+
+void Resources::raise_to(const Resources& other) {
+  flows = std::max(flows, other.flows);
+  packets_per_s = std::max(packets_per_s, other.packets_per_s);
+  memory_bytes = std::max(memory_bytes, other.memory_bytes);
 }
 
 Resources get_backup_demand(Resources demand) {

@@ -16,6 +16,8 @@ struct Resources {
   uint64_t memory_bytes = 0;
 
   Resources& operator+=(const Resources& other);
+  // Sets each field to the maximum of itself and that of `other`.
+  void raise_to(const Resources& other);
 };
 
 // Returns what a backup of a vswitch with `demand` consumes.
@@ -26,6 +28,8 @@ struct Candidate {
   std::string name;
   std::string site;
   std::string machine;
+  // From the primary's site; infinite if unknown.
+  double rtt_ms = 0;
   // A zero field is unlimited.
   Resources capacity;
   // Includes reservations of moves in progress, and excludes the vswitch being placed.

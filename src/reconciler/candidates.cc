@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "reconciler/fleet_policy.h"
+
 namespace zinnia::reconciler {
 namespace {
 
@@ -13,6 +17,27 @@ void add_load(Candidate& candidate, const Resources& demand, bool is_primary) {
   candidate.usage += is_primary ? demand : get_backup_demand(demand);
   candidate.primary_count += is_primary ? 1 : 0;
   ++candidate.replica_count;
+}
+
+absl::Status check_in_service(const ClusterState& state, const std::string& name) {
+  const proto::Hello& identity = state.get_identity(name);
+  return is_in_service(state.store, identity)
+             ? absl::OkStatus()
+             : absl::FailedPreconditionError(
+                   fmt::format("switch {} is {}; `zinnia uncordon` returns it to service", name,
+                               is_cordoned(state.store, identity) ? "cordoned" : "on standby"));
+}
+
+// Sites at equal or unknown distance follow `origin` cyclically, which spreads remote backups.
+std::vector<std::pair<double, const std::string*>> list_sites_by_distance(
+    const ClusterState& state, const std::string& origin) {
+  std::vector<std::pair<double, const std::string*>> sites;
+  for (const auto& [site, names] : state.store.get_indexes().switches_by_site.get_entries()) {
+    sites.emplace_back(state.load_history.get_site_rtt_ms(state.store, origin, site), &site);
+  }
+  std::ranges::stable_sort(
+      sites, {}, [&](const auto& site) { return std::pair(site.first, *site.second < origin); });
+  return sites;
 }
 
 }  // namespace
@@ -70,6 +95,9 @@ bool ReplicaSelector::is_selectable(const proto::VSwitchRecord& vswitch,
     return !state_.is_lagging(placement, *member) &&
            state_.get_suspected_since(get_primary(placement.current()), *member) == kNever;
   }
+  if (!is_in_service(state_.store, state_.get_identity(name))) {
+    return false;
+  }
   // A deposed primary that died silently still counts as reachable for some seconds.
   if (find_named_member(placement, process.incarnation()) != nullptr &&
       state_.get_switch_status(placement, process).placement_version() <
@@ -102,25 +130,24 @@ std::vector<Candidate> ReplicaSelector::collect_candidates(const proto::VSwitchR
       add_if_selectable(member.switch_name());
     }
   }
-  // Starting at the primary's site spreads remote backups over the sites.
-  const auto& sites = state_.store.get_indexes().switches_by_site.get_entries();
-  auto entry = sites.lower_bound(site);
-  for (size_t visited = 0; visited < sites.size(); ++visited, ++entry) {
-    entry = entry == sites.end() ? sites.begin() : entry;
-    for (const std::string& name : entry->second) {
-      if (!site.empty() && remote_machines.size() >= kRemoteMachineLimit) {
-        visited = sites.size();
-        break;
-      }
-      if (add_if_selectable(name) && entry->first != site) {
-        remote_machines.insert(state_.get_identity(name).machine());
+  if (request.primary.empty() || request.required_backups.size() < request.backup_count) {
+    for (const auto& [rtt_ms, other_site] : list_sites_by_distance(state_, site)) {
+      for (const std::string& name :
+           state_.store.get_indexes().switches_by_site.get_values(*other_site)) {
+        if (!site.empty() && remote_machines.size() >= kRemoteMachineLimit) {
+          break;
+        }
+        if (add_if_selectable(name) && *other_site != site) {
+          remote_machines.insert(state_.get_identity(name).machine());
+        }
       }
     }
   }
   std::vector<Candidate> candidates;
   candidates.reserve(names.size());
   for (const std::string& name : names) {
-    candidates.push_back(make_candidate(vswitch.placement(), name));
+    Candidate& candidate = candidates.emplace_back(make_candidate(vswitch.placement(), name));
+    candidate.rtt_ms = state_.load_history.get_site_rtt_ms(state_.store, site, candidate.site);
   }
   return candidates;
 }
@@ -131,8 +158,15 @@ absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_replicas(
   if (!request.primary.empty()) {
     status.Update(check_host_switch(state_, request.primary));
   }
+  const proto::ReplicaSet& current = vswitch.placement().current();
+  if (!request.primary.empty() && request.primary != get_primary(current).switch_name()) {
+    status.Update(check_in_service(state_, request.primary));
+  }
   for (const std::string& name : request.required_backups) {
     status.Update(check_host_switch(state_, name));
+    if (find_member(current, state_.get_identity(name).incarnation()) == nullptr) {
+      status.Update(check_in_service(state_, name));
+    }
   }
   if (!status.ok()) {
     return status;
@@ -143,6 +177,11 @@ absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_replicas(
     for (const std::string& name : *names) {
       add_load(reservations_[name], request.demand, name == names->front());
     }
+  } else if (absl::IsResourceExhausted(names.status()) &&
+             !state_.store.get_fleet().standby().empty()) {
+    return absl::ResourceExhaustedError(
+        fmt::format("{}; `zinnia uncordon --standby` returns the switches on standby to service",
+                    std::string(names.status().message())));
   }
   return names;
 }

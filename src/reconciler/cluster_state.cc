@@ -139,10 +139,7 @@ Resources ClusterState::get_demand(const proto::Placement& placement) const {
   Resources demand;
   for (const proto::Member* member : list_named_members(placement)) {
     if (is_reachable(*member)) {
-      const Resources& load = get_load(observations, placement, *member).resources;
-      demand.flows = std::max(demand.flows, load.flows);
-      demand.packets_per_s = std::max(demand.packets_per_s, load.packets_per_s);
-      demand.memory_bytes = std::max(demand.memory_bytes, load.memory_bytes);
+      demand.raise_to(get_load(observations, placement, *member).resources);
     }
   }
   return demand;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "reconciler/load_history.h"
 #include "reconciler/observations.h"
 #include "reconciler/store_cache.h"
 
@@ -9,6 +10,7 @@ namespace zinnia::reconciler {
 struct ClusterState {
   StoreCache store;
   Observations observations;
+  LoadHistory load_history;
 
   // The registered process of a switch, with a replica ID of zero.
   proto::Member make_member(const std::string& switch_name) const;

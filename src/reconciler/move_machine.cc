@@ -278,6 +278,8 @@ proto::MoveRecord& enqueue_move(Step& step, const proto::VSwitchRecord& vswitch,
 void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
                 const std::vector<std::string>& switch_names) {
   const proto::ReplicaSet& current = vswitch.placement.current();
+  // A cordon that commits first must prevent the move.
+  vswitch.step.require_unchanged(kFleetKey);
   Placement& edited = vswitch.edit_placement();
   edited.set_phase(Placement::PHASE_COPYING);
   edited.set_copy_bytes_per_s(move.copy_bytes_per_s());
@@ -305,7 +307,9 @@ void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
     for (const proto::Member* backup : list_backups(current)) {
       move.add_original_backups(backup->switch_name());
     }
+    *view.mutable_former_backups() = move.original_backups();
   }
+  view.mutable_backups()->Assign(switch_names.begin() + 1, switch_names.end());
   move.set_attempt_count(move.attempt_count() + 1);
   view.set_state(MoveView::STATE_COPYING);
   view.clear_detail();
@@ -335,7 +339,8 @@ void interrupt_move(const VSwitchStep& vswitch, const proto::MoveRecord& move,
                     const std::string& reason) {
   if (const auto stop = find_stop_request(vswitch.state.store, move)) {
     finish_move(vswitch, move, stop->state, stop->detail);
-  } else if (move.view().operation_id() == 0 || move.attempt_count() >= kMaxMoveAttempts ||
+  } else if (move.view().operation_id() == 0 || !move.view().reason().empty() ||
+             move.attempt_count() >= kMaxMoveAttempts ||
              vswitch.list_failed_learners().contains(move.view().target())) {
     finish_move(vswitch, move, MoveView::STATE_ABORTED, reason);
   } else {

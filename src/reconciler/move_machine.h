@@ -19,7 +19,7 @@ void set_final_state(Step& step, uint64_t move_id, proto::MoveView::State state,
 void finish_move(const VSwitchStep& vswitch, const proto::MoveRecord& move,
                  proto::MoveView::State state, const std::string& detail);
 // For a move whose pending set is being dropped: queues it again, or ends it if it has been
-// cancelled, is a repair or has no attempt left.
+// cancelled, is a repair, is the planner's or has no attempt left.
 void interrupt_move(const VSwitchStep& vswitch, const proto::MoveRecord& move,
                     const std::string& reason);
 

@@ -7,6 +7,7 @@ namespace {
 
 // Reports that queued during a stall follow each other closely, and would measure the burst.
 constexpr uint64_t kMinLoadIntervalNs = 500'000'000;
+constexpr double kCpuAverageWeight = 0.4;
 
 void record_load(Session& session, const proto::LoadReport& report) {
   if (session.report_time_ns != 0 && report.time_ns() > session.report_time_ns &&
@@ -36,6 +37,8 @@ void record_load(Session& session, const proto::LoadReport& report) {
   }
   session.loads = std::move(loads);
   session.cpu_utilization = compute_rate(session.busy_ns, report.busy_ns()) / 1e9;
+  session.average_cpu_utilization +=
+      kCpuAverageWeight * (session.cpu_utilization - session.average_cpu_utilization);
   session.report_time_ns = report.time_ns();
   session.busy_ns = report.busy_ns();
   session.drops = report.drops();

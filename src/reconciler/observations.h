@@ -37,6 +37,8 @@ struct Session {
   google::protobuf::Map<std::string, uint64_t> drops;
   uint64_t memory_bytes = 0;
   double cpu_utilization = 0;
+  // An exponential average over a few reports.
+  double average_cpu_utilization = 0;
 };
 
 // The switches whose reachability or suspicions changed, and the addresses that this concerns.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "reconciler/candidates.h"
+#include "reconciler/fleet_operations.h"
 #include "reconciler/move_machine.h"
 #include "reconciler/slices.h"
 
@@ -18,6 +19,8 @@ using proto::OperationView;
 // Keeps the deletion of the largest slice within the store's 2,047 writes per transaction.
 constexpr int kMaxQueuedMoves = 24;
 constexpr size_t kMaxDeletionsPerTransaction = 512;
+// A consolidation has thousands of moves, so their number has a limit of its own.
+constexpr size_t kMovesPerHistoryEntry = 10;
 
 absl::StatusOr<std::vector<const proto::VSwitchRecord*>> select_vswitches(
     const StoreCache& store, const proto::MoveRequest& request) {
@@ -115,16 +118,25 @@ absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequ
     }
     return view.id();
   }
-  if (request.move().slice().empty() || request.move().to().empty()) {
+  if (request.kind_case() == proto::OperationRequest::KIND_NOT_SET) {
+    return absl::InvalidArgumentError(
+        "an operation needs one of move, cordon, uncordon, drain, rebalance, consolidate and "
+        "configure");
+  }
+  if (request.has_move() && (request.move().slice().empty() || request.move().to().empty())) {
     return absl::InvalidArgumentError("an operation needs move.slice and move.to");
   }
   proto::OperationRecord& operation = *step.edit_record(key).mutable_operation();
-  operation.set_atomic(true);
+  operation.set_atomic(request.has_move());
   operation.set_created_at_s(step.unix_time_s);
   OperationView& view = *operation.mutable_view();
   view.set_id(step.allocate_id());
   view.set_state(OperationView::STATE_RUNNING);
   *view.mutable_request() = request;
+  if (!request.has_move()) {
+    const absl::Status status = start_fleet_operation(step, operation);
+    return status.ok() ? absl::StatusOr<uint64_t>(view.id()) : status;
+  }
   if (absl::Status status = enqueue_requested_moves(step, operation); !status.ok()) {
     return status;
   }
@@ -153,7 +165,7 @@ absl::StatusOr<uint64_t> cancel_operation(Step& step, uint64_t id) {
 }
 
 void reconcile_operation(Step& step, const proto::OperationRecord& operation) {
-  if (is_finished(operation)) {
+  if (is_finished(operation) || is_planned(operation)) {
     return;
   }
   std::vector<const proto::MoveRecord*> committed;
@@ -195,22 +207,27 @@ void reconcile_operation(Step& step, const proto::OperationRecord& operation) {
   }
 }
 
-void trim_history(Step& step, size_t history_limit) {
-  const auto& history = step.store.get_indexes().history;
+size_t count_excess_history(const StoreCache& store, size_t history_limit) {
+  const StoreIndexes& indexes = store.get_indexes();
   // The slack lets one transaction serve many operations.
-  if (history.size() <= history_limit + history_limit / 64) {
-    return;
+  if (indexes.history.size() > history_limit + history_limit / 64) {
+    return indexes.history.size() - history_limit;
   }
-  auto entry = history.begin();
-  for (size_t count = history.size(); count > history_limit; --count, ++entry) {
+  return indexes.move_count > history_limit * kMovesPerHistoryEntry && indexes.history.size() > 1
+             ? 1
+             : 0;
+}
+
+void trim_history(Step& step, size_t history_limit) {
+  auto entry = step.store.get_indexes().history.begin();
+  for (size_t count = count_excess_history(step.store, history_limit); count > 0;
+       --count, ++entry) {
     const RecordPointer record = step.store.find_record(entry->second);
-    for (const uint64_t move_id : record->operation().move_ids()) {
+    for (const uint64_t move_id : step.store.list_move_ids(record->operation())) {
       if (step.writes.size() >= kMaxDeletionsPerTransaction) {
         return;
       }
-      if (step.store.find_move(move_id) != nullptr) {
-        step.erase_record(make_key(kMovePrefix, move_id));
-      }
+      step.erase_record(make_key(kMovePrefix, move_id));
     }
     step.erase_record(entry->second);
     if (step.writes.size() >= kMaxDeletionsPerTransaction) {

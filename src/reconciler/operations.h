@@ -12,6 +12,8 @@ absl::StatusOr<uint64_t> cancel_operation(Step& step, uint64_t id);
 
 // Once every move has finished, records the result or queues the rollback.
 void reconcile_operation(Step& step, const proto::OperationRecord& operation);
+// How many of the oldest finished operations and repairs are due for deletion.
+size_t count_excess_history(const StoreCache& store, size_t history_limit);
 // Deletes the oldest finished operations and repairs beyond `history_limit`.
 void trim_history(Step& step, size_t history_limit);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "reconciler/distributor.h"
+#include "reconciler/fleet_policy.h"
 #include "reconciler/registration.h"
 #include "reconciler/request_queue.h"
 #include "reconciler/scheduler.h"
@@ -213,6 +214,10 @@ void Reconciler::handle_switch_message(ConnectionId connection, const proto::Swi
     return;
   }
   core.state.observations.record_message(connection, message, core.time);
+  if (message.has_load()) {
+    core.state.load_history.record_report(
+        core.state.store, *core.state.observations.find_connection(connection), message.load());
+  }
   core.scheduler.handle_report(message);
   if (is_new) {
     core.distributor.synchronize_connection(connection);
@@ -245,6 +250,7 @@ ReconcilerOutput Reconciler::poll(Time now) {
   } else if (core.has_snapshot && core.store_error.empty()) {
     const double unix_time_s =
         std::chrono::duration<double>(now + core.options.unix_time_offset).count();
+    core.state.load_history.advance_time(core.state.store, unix_time_s);
     core.state.observations.expire_silent_sessions(core.time);
     core.scheduler.handle_liveness_changes(core.state.observations.take_liveness_changes());
     core.committer.release_transactions(core.time);
@@ -322,6 +328,15 @@ absl::StatusOr<proto::OperationView> Reconciler::get_operation(uint64_t id) cons
     return build_operation_view(components_->state, *operation);
   }
   return absl::NotFoundError(fmt::format("unknown operation {}", id));
+}
+
+bool Reconciler::is_operation_running(uint64_t id) const {
+  const proto::OperationRecord* operation = components_->state.store.find_operation(id);
+  return operation != nullptr && !is_finished(*operation);
+}
+
+proto::PlannerSettings Reconciler::get_settings() const {
+  return reconciler::get_settings(components_->state.store);
 }
 
 proto::MoveList Reconciler::list_moves() const {

@@ -53,6 +53,8 @@ class Reconciler {
   absl::StatusOr<proto::SliceView> get_slice(const std::string& name) const;
   proto::OperationList list_operations() const;
   absl::StatusOr<proto::OperationView> get_operation(uint64_t id) const;
+  bool is_operation_running(uint64_t id) const;
+  proto::PlannerSettings get_settings() const;
   proto::MoveList list_moves() const;
   absl::StatusOr<proto::MoveView> get_move(uint64_t id) const;
   // The slice's vswitches, then its attachments.

@@ -76,4 +76,14 @@ bool is_finished(const proto::OperationRecord& operation) {
   return operation.view().state() != proto::OperationView::STATE_RUNNING;
 }
 
+bool is_planned(const proto::OperationRecord& operation) {
+  const proto::OperationRequest& request = operation.view().request();
+  return request.has_drain() || request.has_rebalance() || request.has_consolidate();
+}
+
+bool is_idle(const proto::VSwitchRecord& vswitch) {
+  return vswitch.move_ids().empty() &&
+         vswitch.placement().phase() == proto::Placement::PHASE_STABLE;
+}
+
 }  // namespace zinnia::reconciler

@@ -16,6 +16,9 @@ inline constexpr uint32_t kStoreFormatVersion = 1;
 
 // Keys are relative to kStateKeyPrefix.
 inline constexpr const char* kMetaKey = "meta";
+inline constexpr const char* kFleetKey = "fleet";
+inline constexpr const char* kExecutorKey = "executor";
+inline constexpr const char* kPeaksKey = "peaks";
 inline constexpr std::string_view kBarrierPrefix = "barriers/";
 inline constexpr std::string_view kSwitchPrefix = "switches/";
 inline constexpr std::string_view kSlicePrefix = "slices/";
@@ -51,5 +54,9 @@ const proto::Member* find_named_member(const proto::Placement& placement,
 bool is_handoff_possible(const proto::Placement& placement);
 bool is_finished(const proto::MoveRecord& move);
 bool is_finished(const proto::OperationRecord& operation);
+// Whether the operation is a drain, a rebalance or a consolidation.
+bool is_planned(const proto::OperationRecord& operation);
+// Whether the vswitch has no unfinished move and no recovery.
+bool is_idle(const proto::VSwitchRecord& vswitch);
 
 }  // namespace zinnia::reconciler

@@ -223,6 +223,7 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const SealedReplicas& r
       vswitch.step.schedule_retry(kRepairRetryInterval);
       return;
     }
+    vswitch.step.require_unchanged(kFleetKey);
     proto::ReplicaSet set;
     set.set_epoch(vswitch.allocate_epoch());
     for (const std::string& name : *names) {

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "reconciler/adoption.h"
+#include "reconciler/fleet_operations.h"
 #include "reconciler/operations.h"
 #include "reconciler/recovery.h"
 #include "reconciler/slices.h"
@@ -82,6 +83,7 @@ proto::OperationView build_planned_view(const Step& planned, const std::string& 
     move.clear_id();
     move.clear_operation_id();
   }
+  add_planned_moves(planned.state, operation, view);
   return view;
 }
 

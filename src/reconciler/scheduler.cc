@@ -35,24 +35,26 @@ void Scheduler::mark_vswitches_dirty(const std::set<EndpointId>& ids) {
 }
 
 void Scheduler::mark_moves_dirty(const proto::OperationRecord& operation) {
-  for (const uint64_t id : operation.move_ids()) {
-    const proto::MoveRecord* move = state_.store.find_move(id);
-    if (move != nullptr && !is_finished(*move)) {
-      mark_dirty(make_key(kVSwitchPrefix, move->vswitch_id()));
-    }
+  for (const uint64_t id :
+       state_.store.get_indexes().active_moves_by_operation.get_values(operation.view().id())) {
+    mark_dirty(make_key(kVSwitchPrefix, state_.store.find_move(id)->vswitch_id()));
   }
 }
 
 void Scheduler::handle_record_change(const RecordChange& change) {
   const StoreIndexes& indexes = state_.store.get_indexes();
   mark_dirty(change.key);
-  if (indexes.history.size() > options_.history_limit) {
+  if (count_excess_history(state_.store, options_.history_limit) > 0) {
     mark_dirty(kHistoryKey);
   }
   if (!change.after) {
     return;
   }
   const proto::StoreRecord& record = *change.after;
+  if (!indexes.running_planned_operation_ids.empty() &&
+      (record.has_operation() || (record.has_move() && is_finished(record.move())))) {
+    mark_dirty(kExecutorKey);
+  }
   if (record.has_slice()) {
     for (const proto::SliceRecord::VSwitch& entry : record.slice().vswitches()) {
       mark_dirty(make_key(kVSwitchPrefix, entry.id()));
@@ -120,10 +122,14 @@ int Scheduler::get_rank(const std::string& key) const {
   }));
 }
 
-void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) const {
+void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) {
   const RecordPointer record = state_.store.find_record(key);
   if (key == kHistoryKey) {
     trim_history(step, options_.history_limit);
+  } else if (key == kExecutorKey) {
+    run_executor(step, executor_timers_);
+  } else if (key == kPeaksKey) {
+    run_periodic_tasks(step, periodic_timers_, get_rank(key) == 0);
   } else if (key.starts_with(kSwitchPrefix)) {
     register_switch(step, key.substr(kSwitchPrefix.size()));
   } else if (record && record->has_vswitch()) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "reconciler/committer.h"
+#include "reconciler/executor.h"
+#include "reconciler/periodic_tasks.h"
 #include "reconciler/vswitch_step.h"
 
 namespace zinnia::reconciler {
@@ -37,7 +39,7 @@ class Scheduler {
 
   void mark_vswitches_dirty(const std::set<EndpointId>& ids);
   void mark_moves_dirty(const proto::OperationRecord& operation);
-  void evaluate_record(const std::string& key, Step& step, Task& task) const;
+  void evaluate_record(const std::string& key, Step& step, Task& task);
   void run_task(const std::string& key, Time now, double unix_time_s);
   int get_rank(const std::string& key) const;
 
@@ -45,7 +47,9 @@ class Scheduler {
   const ReconcilerOptions& options_;
   Committer& committer_;
   std::vector<std::string> live_replicas_;
-  std::set<std::string> dirty_keys_;
+  std::set<std::string> dirty_keys_{kExecutorKey, kPeaksKey};
+  ExecutorTimers executor_timers_;
+  PeriodicTimers periodic_timers_;
   std::map<std::string, Task> tasks_;
   std::set<std::pair<Time, std::string>> timers_;
 };

@@ -129,6 +129,8 @@ absl::Status create_vswitch(Step& step, ReplicaSelector& selector, const proto::
   if (!names.ok()) {
     return add_field_path(names.status(), path);
   }
+  // A cordon that commits first must prevent the placement.
+  step.require_unchanged(kFleetKey);
   proto::VSwitchRecord& record = step.edit_vswitch(slice.vswitches(index).id());
   proto::Placement& placement = *record.mutable_placement();
   record.set_slice_name(slice.spec().name());

@@ -26,12 +26,15 @@ bool StoreCache::update_record(const std::string& key, RecordPointer record, int
 
 void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord& record,
                                 bool present) {
-  const auto update_history = [&](double created_at_s) {
+  const auto update_set = [&](auto& values, const auto& value) {
     if (present) {
-      indexes_.history.emplace(created_at_s, key);
+      values.insert(value);
     } else {
-      indexes_.history.erase({created_at_s, key});
+      values.erase(value);
     }
+  };
+  const auto update_history = [&](double created_at_s) {
+    update_set(indexes_.history, std::pair(created_at_s, key));
   };
   if (record.has_vswitch()) {
     const proto::Placement& placement = record.vswitch().placement();
@@ -40,21 +43,38 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
                                                present);
       indexes_.vswitches_by_address.update(member->address(), placement.vswitch_id(), present);
     }
+    if (placement.has_pending()) {
+      update_set(indexes_.moving_vswitch_ids, placement.vswitch_id());
+    }
   } else if (record.has_attachment()) {
     const proto::AttachmentUpdate& update = record.attachment().update();
     indexes_.attachments_by_gateway.update(update.spec().gateway(), update.attachment_id(),
                                            present);
-  } else if (record.has_switch_record() && !record.switch_record().identity().gateway()) {
+  } else if (record.has_switch_record()) {
     const proto::Hello& identity = record.switch_record().identity();
-    indexes_.switches_by_site.update(identity.site(), identity.name(), present);
+    indexes_.sites_by_address.update(identity.address(), {identity.site(), identity.name()},
+                                     present);
+    if (!identity.gateway()) {
+      indexes_.switches_by_site.update(identity.site(), identity.name(), present);
+    }
   } else if (record.has_operation()) {
     indexes_.operation_keys_by_id.update(record.operation().view().id(), key, present);
     if (is_finished(record.operation())) {
       update_history(record.operation().created_at_s());
+    } else if (is_planned(record.operation())) {
+      update_set(indexes_.running_planned_operation_ids, record.operation().view().id());
     }
-  } else if (record.has_move() && record.move().view().operation_id() == 0 &&
-             is_finished(record.move())) {
-    update_history(record.move().created_at_s());
+  } else if (record.has_move()) {
+    const proto::MoveRecord& move = record.move();
+    const uint64_t operation_id = move.view().operation_id();
+    indexes_.move_count = present ? indexes_.move_count + 1 : indexes_.move_count - 1;
+    indexes_.moves_by_operation.update(operation_id, {move.created_at_s(), move.view().id()},
+                                       present);
+    if (!is_finished(move)) {
+      indexes_.active_moves_by_operation.update(operation_id, move.view().id(), present);
+    } else if (operation_id == 0) {
+      update_history(move.created_at_s());
+    }
   }
 }
 
@@ -122,6 +142,24 @@ const proto::OperationRecord* StoreCache::find_operation(uint64_t id) const {
 const proto::MoveRecord* StoreCache::find_move(uint64_t id) const {
   const RecordPointer record = find_record(make_key(kMovePrefix, id));
   return record ? &record->move() : nullptr;
+}
+
+const proto::FleetRecord& StoreCache::get_fleet() const {
+  const RecordPointer record = find_record(kFleetKey);
+  return record ? record->fleet() : proto::FleetRecord::default_instance();
+}
+
+std::vector<uint64_t> StoreCache::list_move_ids(const proto::OperationRecord& operation) const {
+  std::vector<uint64_t> ids;
+  if (is_planned(operation)) {
+    for (const auto& [created_at_s, id] :
+         indexes_.moves_by_operation.get_values(operation.view().id())) {
+      ids.push_back(id);
+    }
+  }
+  std::ranges::copy_if(operation.move_ids(), std::back_inserter(ids),
+                       [&](uint64_t id) { return find_move(id) != nullptr; });
+  return ids;
 }
 
 const proto::SliceRecord& StoreCache::get_slice_of(const proto::VSwitchRecord& vswitch) const {

@@ -48,7 +48,16 @@ struct StoreIndexes {
   Index<std::string, EndpointId> attachments_by_gateway;
   // Without gateways.
   Index<std::string, std::string> switches_by_site;
+  // The site and name of each switch, gateways included.
+  Index<uint64_t, std::pair<std::string, std::string>> sites_by_address;
   Index<uint64_t, std::string> operation_keys_by_id;
+  std::set<uint64_t> running_planned_operation_ids;
+  // Creation time and ID of each move, and the IDs of the unfinished ones.
+  Index<uint64_t, std::pair<double, uint64_t>> moves_by_operation;
+  Index<uint64_t, uint64_t> active_moves_by_operation;
+  size_t move_count = 0;
+  // The vswitches that have a pending replica set.
+  std::set<EndpointId> moving_vswitch_ids;
   // Creation time and key of each finished operation and finished automatic move.
   std::set<std::pair<double, std::string>> history;
 };
@@ -85,6 +94,11 @@ class StoreCache {
   const proto::AttachmentRecord* find_attachment(EndpointId id) const;
   const proto::OperationRecord* find_operation(uint64_t id) const;
   const proto::MoveRecord* find_move(uint64_t id) const;
+
+  // Empty if absent.
+  const proto::FleetRecord& get_fleet() const;
+  // The moves that the store holds of `operation`, oldest first.
+  std::vector<uint64_t> list_move_ids(const proto::OperationRecord& operation) const;
 
   // A slice and its vswitches are written together, so these always exist.
   const proto::SliceRecord& get_slice_of(const proto::VSwitchRecord& vswitch) const;

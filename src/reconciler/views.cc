@@ -6,6 +6,9 @@
 
 #include "base/address.h"
 #include "reconciler/adoption.h"
+#include "reconciler/blockers.h"
+#include "reconciler/dispatch.h"
+#include "reconciler/fleet_policy.h"
 #include "reconciler/recovery.h"
 
 namespace zinnia::reconciler {
@@ -109,7 +112,11 @@ void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) 
     status.set_switch_count(status.switch_count() + 1);
     if (state.is_reachable(state.make_member(name))) {
       status.set_connected_switch_count(status.connected_switch_count() + 1);
-    } else {
+    } else if (const proto::Hello& identity = record->switch_record().identity();
+               is_in_service(state.store, identity) ||
+               !state.store.get_indexes()
+                    .vswitches_by_incarnation.get_values(identity.incarnation())
+                    .empty()) {
       status.add_problems(fmt::format("switch {} is not connected", name));
     }
   }
@@ -199,6 +206,8 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
   view.set_address(format_address({identity.address()}));
   view.set_gateway(identity.gateway());
   *view.mutable_capacity() = identity.capacity();
+  view.set_cordoned(is_cordoned(state.store, identity));
+  view.set_standby(is_on_standby(state.store, identity));
   const Session* session = state.observations.find_session(identity.incarnation());
   if (session != nullptr && session->reachable) {
     Resources total;
@@ -246,10 +255,16 @@ proto::MoveView build_move_view(const ClusterState& state, const proto::MoveReco
 proto::OperationView build_operation_view(const ClusterState& state,
                                           const proto::OperationRecord& operation) {
   proto::OperationView view = operation.view();
-  for (const uint64_t id : operation.move_ids()) {
-    if (const proto::MoveRecord* move = state.store.find_move(id)) {
-      *view.add_moves() = build_move_view(state, *move);
+  for (const uint64_t id : state.store.list_move_ids(operation)) {
+    *view.add_moves() = build_move_view(state, *state.store.find_move(id));
+  }
+  view.set_pending_move_count(count_pending_moves(state.store, operation));
+  if (view.request().has_drain() && !is_finished(operation)) {
+    std::vector<std::string> blockers;
+    for (const std::string& name : operation.vacated_switches()) {
+      add_blockers(state, name, blockers);
     }
+    set_blockers(view, blockers);
   }
   return view;
 }

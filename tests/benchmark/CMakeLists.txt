@@ -1,7 +1,17 @@
 find_package(benchmark REQUIRED)
-add_executable(function_benchmark function_benchmark.cc)
-set_target_properties(function_benchmark PROPERTIES
+foreach(name IN ITEMS function planner)
+  add_executable(${name}_benchmark ${name}_benchmark.cc)
+  set_target_properties(${name}_benchmark PROPERTIES
+                        RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_include_directories(${name}_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_options(${name}_benchmark PRIVATE ${ZINNIA_WARNINGS})
+  target_link_libraries(${name}_benchmark PRIVATE zinnia_${name} benchmark::benchmark_main)
+endforeach()
+
+add_executable(move_cost_benchmark move_cost_benchmark.cc ../reconciler/fake_cluster.cc
+               ../reconciler/fake_switch.cc)
+set_target_properties(move_cost_benchmark PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-target_include_directories(function_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_compile_options(function_benchmark PRIVATE ${ZINNIA_WARNINGS})
-target_link_libraries(function_benchmark PRIVATE zinnia_function benchmark::benchmark_main)
+target_include_directories(move_cost_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_compile_options(move_cost_benchmark PRIVATE ${ZINNIA_WARNINGS})
+target_link_libraries(move_cost_benchmark PRIVATE zinnia_reconciler GTest::gmock GTest::gtest_main)

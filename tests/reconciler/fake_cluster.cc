@@ -50,7 +50,8 @@ FakeSwitch& FakeCluster::start_switch(const std::string& name, const std::string
                                       uint64_t flow_capacity) {
   disconnect_switch(name);
   FakeSwitch& fake = switches[name];
-  const uint64_t address = fake.hello.address() != 0 ? fake.hello.address() : ++last_id_;
+  const bool is_restart = fake.hello.address() != 0;
+  const uint64_t address = is_restart ? fake.hello.address() : ++last_id_;
   fake = {};
   fake.hello.set_protocol_version(kControlProtocolVersion);
   fake.hello.set_name(name);
@@ -61,7 +62,9 @@ FakeSwitch& FakeCluster::start_switch(const std::string& name, const std::string
   fake.hello.set_gateway(name.starts_with("gw"));
   fake.hello.mutable_capacity()->set_flows(flow_capacity);
   connect_switch(name);
-  resume_switch(name);
+  if (is_restart) {
+    resume_switch(name);
+  }
   return fake;
 }
 
@@ -121,6 +124,7 @@ void FakeCluster::run_replica(size_t index) {
     FakeSwitch& fake = switches[switch_names_[outgoing.connection]];
     if (fake.connections.contains(index) && fake.connections[index] == outgoing.connection) {
       ++fake.message_count;
+      fake.forwarding_count += outgoing.message.forwarding_size();
       if (!outgoing.message.refusal().empty()) {
         fake.refusal = outgoing.message.refusal();
         fake.connections.erase(index);
@@ -134,15 +138,19 @@ void FakeCluster::run_replica(size_t index) {
 }
 
 void FakeCluster::run_tick() {
-  now += 1ms;
+  now += tick;
   for (auto& [name, fake] : switches) {
-    if (fake.is_running) {
+    const bool is_idle =
+        !std::exchange(fake.has_new_log_record, false) && fake.inbox.empty() && now % 1s != 0s;
+    if (fake.is_running && !(skips_idle_switches && is_idle)) {
       run_switch(fake);
     }
   }
   for (size_t index = 0; index < replicas.size(); ++index) {
     if (replicas[index].is_running) {
+      const auto start = std::chrono::steady_clock::now();
       run_replica(index);
+      controller_time += std::chrono::steady_clock::now() - start;
     }
   }
 }

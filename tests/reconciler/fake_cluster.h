@@ -34,6 +34,9 @@ struct FakeSwitch {
   std::map<uint64_t, proto::ForwardingEntry> forwarding;
   std::vector<proto::ControllerMessage> inbox;
   size_t message_count = 0;
+  // Entries in ControllerMessage.forwarding.
+  size_t forwarding_count = 0;
+  bool has_new_log_record = false;
   std::string refusal;
 
   // By replica index.
@@ -95,6 +98,13 @@ class FakeCluster : public ::testing::Test {
   size_t count_commits() const;
 
   Time now{};
+  // Must divide one second, in which each switch reports its load.
+  Duration tick = 1ms;
+  // Runs a switch only when it has input. Changes to its fields then take up to a second.
+  bool skips_idle_switches = false;
+  // Real time inside the reconcilers: for periodic load reports, and for everything else.
+  Duration load_report_time{};
+  Duration controller_time{};
   FakeStore store;
   std::vector<FakeReplica> replicas{3};
   std::map<std::string, FakeSwitch> switches;

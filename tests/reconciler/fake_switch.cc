@@ -92,6 +92,7 @@ void FakeCluster::append_handoff(FakeSwitch& source, const Placement& placement)
     if (status != nullptr && fake.is_running && fake.receives_handoff &&
         status->sealed_epoch() < placement.pending().epoch()) {
       begin_epoch(*status, placement.pending(), position);
+      fake.has_new_log_record = true;
     }
   }
 }
@@ -197,7 +198,9 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
       endpoint.set_endpoint_id(id);
       endpoint.set_entry_count(fake.flow_count);
     }
+    const auto start = std::chrono::steady_clock::now();
     replicas[index].core->handle_switch_message(connection, message, now);
+    (is_load_due ? load_report_time : controller_time) += std::chrono::steady_clock::now() - start;
   }
 }
 

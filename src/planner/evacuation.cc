@@ -1,0 +1,168 @@
+#include "planner/evacuation.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "planner/assignment.h"
+
+namespace zinnia::planner {
+namespace {
+
+// CPU estimates are too coarse to block a drain.
+constexpr Load kFullUtilization{{1, 1, 1, kInfinity}};
+
+class Evacuation {
+ public:
+  Evacuation(const Fleet& fleet, std::span<const Index> evacuated_switches)
+      : fleet_(fleet),
+        assignment_(fleet),
+        is_evacuated_(fleet.switches.size()),
+        sites_by_distance_(fleet.site_rtts_ms.size()) {
+    for (const Index host : evacuated_switches) {
+      is_evacuated_[host] = true;
+    }
+  }
+
+  Plan build_plan(bool allow_degraded) {
+    Plan plan;
+    for (const Index vswitch : list_affected_vswitches()) {
+      const std::vector<Index>& replicas = fleet_.vswitches[vswitch].replicas;
+      const size_t replica_count = std::max<size_t>(replicas.size(), 2);
+      if (!place_vswitch(vswitch, replica_count) &&
+          !(allow_degraded && replica_count > 2 && place_vswitch(vswitch, 2))) {
+        assignment_.set_replicas(vswitch, replicas);
+        plan.unplaced_vswitches.push_back(vswitch);
+      }
+    }
+    plan.moves = assignment_.list_moves();
+    return plan;
+  }
+
+ private:
+  // Largest first, because small vswitches fit into what is left.
+  std::vector<Index> list_affected_vswitches() const {
+    std::vector<Index> affected;
+    for (Index index = 0; index < fleet_.vswitches.size(); ++index) {
+      const VSwitch& vswitch = fleet_.vswitches[index];
+      if (!vswitch.is_pinned &&
+          std::ranges::any_of(vswitch.replicas, [&](Index host) { return is_evacuated_[host]; })) {
+        affected.push_back(index);
+      }
+    }
+    std::ranges::stable_sort(affected, std::greater(), [&](Index index) {
+      const VSwitch& vswitch = fleet_.vswitches[index];
+      return compute_utilization(vswitch.primary_load,
+                                 fleet_.switches[vswitch.replicas.front()].capacity);
+    });
+    return affected;
+  }
+
+  const std::vector<Index>& get_sites_by_distance(Index origin) {
+    std::vector<Index>& sites = sites_by_distance_[origin];
+    if (sites.empty()) {
+      sites.resize(fleet_.site_rtts_ms.size());
+      std::iota(sites.begin(), sites.end(), 0);
+      std::ranges::stable_sort(sites, {}, [&](Index site) {
+        return std::pair(site != origin, fleet_.site_rtts_ms[origin][site]);
+      });
+    }
+    return sites;
+  }
+
+  bool is_within_bounds(const VSwitch& vswitch, Index site) const {
+    return (vswitch.required_site == kNoIndex || vswitch.required_site == site) &&
+           std::ranges::all_of(vswitch.gateway_sites, [&](Index gateway_site) {
+             return fleet_.site_rtts_ms[gateway_site][site] <= vswitch.max_rtt_ms;
+           });
+  }
+
+  // Tries the primary's sites in order of distance, each first with and then without headroom.
+  bool place_vswitch(Index index, size_t replica_count) {
+    const VSwitch& vswitch = fleet_.vswitches[index];
+    const Index origin = fleet_.switches[vswitch.replicas.front()].site;
+    for (const Index site : get_sites_by_distance(origin)) {
+      if (site != origin &&
+          !(is_evacuated_[vswitch.replicas.front()] && is_within_bounds(vswitch, site))) {
+        continue;
+      }
+      if (place_replicas(index, replica_count, site, fleet_.max_utilization,
+                         vswitch.avoided_switches) ||
+          place_replicas(index, replica_count, site, kFullUtilization, vswitch.avoided_switches) ||
+          place_replicas(index, replica_count, site, kFullUtilization, {})) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // The replicas of the vswitch must be unassigned.
+  Index choose_promoted_backup(Index index, Index site, const Load& max_utilization,
+                               std::span<const Index> avoided) const {
+    const VSwitch& vswitch = fleet_.vswitches[index];
+    Index best = kNoIndex;
+    for (const Index host : vswitch.replicas) {
+      if (fleet_.switches[host].accepts_replicas() && fleet_.switches[host].site == site &&
+          std::ranges::count(avoided, host) == 0 &&
+          assignment_.has_capacity(host, vswitch.primary_load, max_utilization) &&
+          (best == kNoIndex ||
+           assignment_.get_usage(host)[kPackets] < assignment_.get_usage(best)[kPackets])) {
+        best = host;
+      }
+    }
+    return best;
+  }
+
+  bool place_replicas(Index index, size_t replica_count, Index site, const Load& max_utilization,
+                      std::span<const Index> avoided) {
+    const VSwitch& vswitch = fleet_.vswitches[index];
+    assignment_.set_replicas(index, std::vector(replica_count, kNoIndex));
+    Index primary = vswitch.replicas.front();
+    if (is_evacuated_[primary]) {
+      primary = choose_promoted_backup(index, site, max_utilization, avoided);
+    }
+    assignment_.set_replica(index, 0, primary);
+    size_t next_index = 1;
+    for (const Index host : vswitch.replicas) {
+      if (next_index < replica_count && host != primary && !is_evacuated_[host] &&
+          fleet_.switches[host].is_available &&
+          !(vswitch.site_diversity && fleet_.switches[host].site == site)) {
+        assignment_.set_replica(index, next_index++, host);
+      }
+    }
+    if (primary == kNoIndex) {
+      primary = assignment_.find_target(index, 0, site, max_utilization, avoided);
+      assignment_.set_replica(index, 0, primary);
+    }
+    for (const Index backup_site : get_sites_by_distance(site)) {
+      while (primary != kNoIndex && next_index < replica_count &&
+             !(vswitch.site_diversity && backup_site == site)) {
+        Index host =
+            assignment_.find_target(index, next_index, backup_site, max_utilization, avoided);
+        if (host == kNoIndex) {
+          // A remote backup would add a WAN round trip to commits, which costs more than headroom.
+          host = assignment_.find_target(index, next_index, backup_site, kFullUtilization, avoided);
+        }
+        if (host == kNoIndex) {
+          break;
+        }
+        assignment_.set_replica(index, next_index++, host);
+      }
+    }
+    return primary != kNoIndex && next_index == replica_count;
+  }
+
+  const Fleet& fleet_;
+  Assignment assignment_;
+  std::vector<bool> is_evacuated_;
+  // Each is filled on first use.
+  std::vector<std::vector<Index>> sites_by_distance_;
+};
+
+}  // namespace
+
+Plan plan_evacuation(const Fleet& fleet, std::span<const Index> evacuated_switches,
+                     bool allow_degraded) {
+  return Evacuation(fleet, evacuated_switches).build_plan(allow_degraded);
+}
+
+}  // namespace zinnia::planner

@@ -1,0 +1,144 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "planner/consolidation.h"
+#include "planner/evacuation.h"
+#include "planner/random_fleet.h"
+#include "planner/rebalance.h"
+
+namespace zinnia::planner {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+constexpr FleetShape kFullSize{
+    .site_count = 64, .machines_per_site = 8, .switches_per_machine = 4, .vswitch_count = 2048};
+
+bool has_distinct_machines(const Fleet& fleet) {
+  return std::ranges::all_of(fleet.vswitches, [&](const VSwitch& vswitch) {
+    std::set<Index> machines;
+    for (const Index host : vswitch.replicas) {
+      machines.insert(fleet.switches[host].machine);
+    }
+    return machines.size() == vswitch.replicas.size();
+  });
+}
+
+double compute_max_utilization(const Fleet& fleet) {
+  const Assignment assignment(fleet);
+  double utilization = 0;
+  for (Index host = 0; host < fleet.switches.size(); ++host) {
+    utilization = std::max(utilization, assignment.get_utilization(host));
+  }
+  return utilization;
+}
+
+// Switches on machines of their own, in the given sites, and no vswitch.
+Fleet make_small_fleet(const std::vector<Index>& sites) {
+  Fleet fleet{.site_rtts_ms = {{0, 20, 5}, {20, 0, 20}, {5, 20, 0}}};
+  for (const Index site : sites) {
+    fleet.switches.push_back({.site = site, .machine = static_cast<Index>(fleet.switches.size())});
+  }
+  return fleet;
+}
+
+Plan evacuate_switches(Fleet fleet, const std::vector<Index>& hosts) {
+  for (const Index host : hosts) {
+    fleet.switches[host].is_cordoned = true;
+  }
+  return plan_evacuation(fleet, hosts, false);
+}
+
+TEST(ConsolidationTest, ReachesTheBoundWithValidReplicaSetsAndIsStable) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    Fleet fleet = make_random_fleet(kFullSize, seed);
+    EXPECT_GT(compute_max_utilization(fleet), 0.8);
+    const Plan plan = plan_consolidation(fleet);
+    for (const Move& move : plan.moves) {
+      for (const Index host : move.replicas) {
+        EXPECT_EQ(fleet.switches[host].site, move.vswitch % kFullSize.site_count);
+        EXPECT_EQ(std::ranges::count(plan.vacated_switches, host), 0);
+      }
+    }
+    apply_plan(plan, fleet);
+    EXPECT_TRUE(has_distinct_machines(fleet));
+    EXPECT_LE(compute_max_utilization(fleet), 0.800001);
+    EXPECT_LE(fleet.switches.size() - plan.vacated_switches.size(),
+              compute_lower_bound(fleet) * 105 / 100);
+    EXPECT_THAT(plan_rebalance(fleet, 0.85).moves, IsEmpty());
+    for (const Index host : plan.vacated_switches) {
+      fleet.switches[host].is_cordoned = true;
+    }
+    EXPECT_LE(plan_consolidation(fleet).moves.size(), plan.moves.size() / 10);
+  }
+}
+
+TEST(ConsolidationTest, KeepsPinnedVSwitchesAndPacksAroundThem) {
+  Fleet fleet = make_small_fleet({0, 0, 0, 0, 0, 0});
+  fleet.vswitches = {{.replicas = {0, 1, 2}}, {.replicas = {3, 4, 5}, .is_pinned = true}};
+  EXPECT_THAT(plan_consolidation(fleet).vacated_switches, ElementsAre(0, 1, 2));
+}
+
+TEST(EvacuationTest, EmptiesAMachineByPromotions) {
+  Fleet fleet = make_random_fleet({.machines_per_site = 8, .vswitch_count = 200}, 1);
+  const Plan plan = evacuate_switches(fleet, {0, 1});
+  for (const Move& move : plan.moves) {
+    EXPECT_THAT(fleet.vswitches[move.vswitch].replicas, ::testing::Contains(move.replicas[0]));
+  }
+  apply_plan(plan, fleet);
+  EXPECT_TRUE(has_distinct_machines(fleet));
+  EXPECT_EQ(Assignment(fleet).get_utilization(0) + Assignment(fleet).get_utilization(1), 0);
+}
+
+TEST(EvacuationTest, ObeysSiteLatencyAndDiversityBounds) {
+  Fleet fleet = make_small_fleet({0, 0, 1, 1, 2, 2});
+  fleet.vswitches = {{.replicas = {0, 1}}};
+  EXPECT_THAT(evacuate_switches(fleet, {0, 1}).moves.at(0).replicas, ElementsAre(4, 5));
+  fleet.vswitches[0].site_diversity = true;
+  EXPECT_THAT(evacuate_switches(fleet, {0, 1}).moves.at(0).replicas, ElementsAre(4, 2));
+  fleet.vswitches = {{.replicas = {0, 1}, .max_rtt_ms = 10, .gateway_sites = {1}}};
+  EXPECT_THAT(evacuate_switches(fleet, {0, 1}).moves.at(0).replicas, ElementsAre(2, 3));
+  fleet.vswitches[0].required_site = 0;
+  EXPECT_THAT(evacuate_switches(fleet, {0, 1}).unplaced_vswitches, ElementsAre(0));
+}
+
+TEST(RebalanceTest, MovesTheSmallestVSwitchThatSuffices) {
+  Fleet fleet = make_small_fleet({0, 0, 0});
+  for (const double cpu : {0.05, 0.4, 0.25, 0.1, 0.1}) {
+    fleet.vswitches.push_back({.replicas = {0, 1}, .primary_load = {{0, 0, 0, cpu}}});
+  }
+  const Plan plan = plan_rebalance(fleet, 0.85);
+  ASSERT_THAT(plan.moves, SizeIs(1));
+  EXPECT_EQ(plan.moves[0].vswitch, 2U);
+  EXPECT_THAT(plan.moves[0].replicas, ElementsAre(1, 0));
+}
+
+TEST(RebalanceTest, LeavesAVSwitchThatWouldOverloadAnySwitch) {
+  Fleet fleet = make_small_fleet({0, 0, 0});
+  fleet.vswitches = {{.replicas = {0, 1}, .primary_load = {{0, 0, 0, 0.9}}}};
+  const Plan plan = plan_rebalance(fleet, 0.85);
+  EXPECT_THAT(plan.moves, IsEmpty());
+  EXPECT_THAT(plan.remaining_hotspots, ElementsAre(0));
+}
+
+TEST(RebalanceTest, ASecondPlanIsEmpty) {
+  Fleet fleet = make_random_fleet(kFullSize, 1);
+  const Plan plan = plan_rebalance(fleet, 0.85);
+  EXPECT_GT(plan.moves.size(), 10U);
+  apply_plan(plan, fleet);
+  EXPECT_TRUE(has_distinct_machines(fleet));
+  EXPECT_LE(compute_max_utilization(fleet), 0.85);
+  EXPECT_THAT(plan_rebalance(fleet, 0.85).moves, IsEmpty());
+}
+
+TEST(SiteRttTest, AnUnmeasuredPairGetsTheShortestPath) {
+  std::vector<std::vector<double>> rtts_ms{{0, 2, kInfinity}, {2, 0, 3}, {kInfinity, 3, 0}};
+  complete_site_rtts(rtts_ms);
+  EXPECT_EQ(rtts_ms[0][2], 5);
+}
+
+}  // namespace
+}  // namespace zinnia::planner

@@ -1,0 +1,272 @@
+#include <fmt/format.h>
+#include <google/protobuf/text_format.h>
+
+#include "reconciler/fake_cluster.h"
+
+namespace zinnia::testing {
+namespace {
+
+using proto::MoveView;
+using proto::OperationView;
+using ::testing::Contains;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+using ::testing::SizeIs;
+
+class FleetTest : public FakeCluster {
+ protected:
+  FleetTest() { tick = 20ms; }
+
+  static proto::OperationRequest parse_request(const std::string& text) {
+    proto::OperationRequest request;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
+    return request;
+  }
+  OperationView run_operation(const std::string& text) {
+    return wait_for_operation(start_operation(parse_request(text)));
+  }
+  std::string get_refusal(const std::string& text) {
+    return send_request(parse_request(text)).status.ToString();
+  }
+  OperationView run_dry(const std::string& text, size_t replica_index = 0) {
+    const ApiResponse response =
+        send_request(parse_request("dry_run: true " + text), replica_index);
+    EXPECT_EQ(response.status, absl::OkStatus());
+    return response.status.ok() ? std::get<OperationView>(response.body) : OperationView();
+  }
+  int count_moves(MoveView::State state) {
+    const proto::MoveList list = get_core().list_moves();
+    return static_cast<int>(std::ranges::count(list.moves(), state, &MoveView::state));
+  }
+  void set_flow_counts(uint64_t flow_count) {
+    for (auto& [name, fake] : switches) {
+      fake.flow_count = flow_count;
+    }
+    run_for(2s);
+  }
+  void set_copies_finish(bool finishes_copies) {
+    for (auto& [name, fake] : switches) {
+      fake.finishes_copies = finishes_copies;
+    }
+  }
+  // Restarts s1 to s5 and adds switches up to `switch_count`, with slice acme spread over them.
+  void create_spread_slice(int switch_count, int vswitch_count, uint64_t flow_capacity) {
+    for (int index = 1; index <= switch_count; ++index) {
+      start_switch(fmt::format("s{}", index), "east", flow_capacity);
+    }
+    run_for(1s);
+    proto::SliceSpec spec = make_spec(vswitch_count);
+    for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+      vswitch.clear_initial_switch();
+      vswitch.clear_initial_backups();
+    }
+    create_slice(spec);
+  }
+};
+
+TEST_F(FleetTest, ACordonKeepsNewReplicasAwayAndLeavesPresentOnes) {
+  create_slice();
+  run_operation("cordon { machine: 'machine-s4' }");
+  run_operation("cordon { name: 's2' }");
+  EXPECT_THAT(send_request(make_move("s4")).status.ToString(), HasSubstr("s4 is cordoned"));
+  EXPECT_THAT(get_refusal("uncordon { name: 's4' }"), HasSubstr("with its machine machine-s4"));
+  EXPECT_THAT(get_refusal("cordon { site: 'west' }"), HasSubstr("unknown site \"west\""));
+  EXPECT_THAT(get_refusal("cordon {}"), HasSubstr("exactly one"));
+  lose_switch("s3");
+  ASSERT_TRUE(run_until([&] { return read_members().back() != "s3"; }));
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s5"));
+  run_operation("uncordon { machine: 'machine-s4' }");
+  EXPECT_EQ(wait_for_operation(start_operation(make_move("s4"))).state(),
+            OperationView::STATE_SUCCEEDED);
+}
+
+TEST_F(FleetTest, ADrainIsSafeOnlyAfterOutputsAndRelaysAreGone) {
+  create_slice();
+  get_status("s1").set_holds_outputs(true);
+  switches["gw1"].applies_forwarding = false;
+  const uint64_t id = start_operation(parse_request("drain { of { name: 's1' } }"));
+  run_for(3s);
+  EXPECT_THAT(get_core().get_operation(id)->blockers(),
+              ElementsAre("switch s1 holds unacknowledged outputs of acme/v0"));
+  EXPECT_THAT(get_refusal("uncordon { name: 's1' }"), HasSubstr("cancel it first"));
+  get_status("s1").set_holds_outputs(false);
+  run_for(3s);
+  EXPECT_THAT(get_core().get_operation(id)->blockers(), ElementsAre(HasSubstr("s1 relays")));
+  switches["gw1"].applies_forwarding = true;
+  const OperationView view = wait_for_operation(id);
+  EXPECT_THAT(view.safe_to_stop(), ElementsAre("s1"));
+  EXPECT_THAT(switches["s1"].statuses, IsEmpty());
+  EXPECT_THAT(read_members(), ElementsAre("s2", "s3", "s4"));
+  EXPECT_EQ(view.moves(0).reason(), "drains switch s1");
+  EXPECT_THAT(view.moves(0).former_backups(), ElementsAre("s2", "s3"));
+}
+
+TEST_F(FleetTest, ADrainNamesWhatCannotMove) {
+  create_slice();
+  run_operation("cordon { name: 's4' }");
+  run_operation("cordon { name: 's5' }");
+  const OperationView view = run_operation("drain { of { name: 's3' } }");
+  EXPECT_EQ(view.state(), OperationView::STATE_FAILED);
+  EXPECT_THAT(view.safe_to_stop(), IsEmpty());
+  EXPECT_THAT(view.blockers(), ElementsAre(HasSubstr("acme/v0: no switch in service"),
+                                           "switch s3 is a backup of acme/v0"));
+  EXPECT_THAT(run_operation("drain { of { name: 's3' } allow_degraded: true }").safe_to_stop(),
+              ElementsAre("s3"));
+  EXPECT_THAT(run_operation("drain { of { name: 'gw1' } }").blockers(),
+              ElementsAre(HasSubstr("terminates attachment acme/lan")));
+}
+
+TEST_F(FleetTest, ADrainReplansAroundAFailedTarget) {
+  create_slice();
+  switches["s4"].finishes_copies = false;
+  const uint64_t id = start_operation(parse_request("drain { of { name: 's1' } }"));
+  ASSERT_TRUE(wait_for_phase(proto::Placement::PHASE_COPYING));
+  lose_switch("s4");
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_EQ(count_moves(MoveView::STATE_ABORTED), 1);
+  EXPECT_THAT(read_members(), ElementsAre("s2", "s3", "s5"));
+}
+
+TEST_F(FleetTest, AnOperationSurvivesEachControllerAndKeepsItsLimit) {
+  create_slice(make_spec(12));
+  run_operation("configure { max_concurrent_moves: 2 }");
+  const auto request = parse_request("idempotency_key: 'k' drain { of { name: 's1' } }");
+  const uint64_t id = start_operation(request);
+  EXPECT_EQ(start_operation(request, 1), id);
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    replicas[index].is_running = false;
+    const int expected_count = 3 * static_cast<int>(index + 1);
+    ASSERT_TRUE(run_until([&] {
+      EXPECT_LE(get_core().get_cluster_status().active_move_count(), 2U);
+      return count_moves(MoveView::STATE_COMMITTED) >= expected_count;
+    }));
+    start_replica(index);
+  }
+  EXPECT_THAT(wait_for_operation(id).moves(), SizeIs(12));
+}
+
+TEST_F(FleetTest, CancellingStopsRunningAndPendingMovesUnderPerSwitchLimits) {
+  create_slice(make_spec(6));
+  run_operation("configure { max_moves_per_switch: 4 switch_copy_bytes_per_s: 8000000 }");
+  set_copies_finish(false);
+  const uint64_t id = start_operation(parse_request("drain { of { name: 's1' } }"));
+  run_for(2s);
+  EXPECT_EQ(count_moves(MoveView::STATE_COPYING), 4);
+  EXPECT_EQ(get_core().get_operation(id)->pending_move_count(), 2U);
+  EXPECT_EQ(read_placement().copy_bytes_per_s(), 2'000'000U);
+  EXPECT_EQ(send_request(CancelRequest{id}).status, absl::OkStatus());
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_CANCELLED);
+  EXPECT_EQ(count_moves(MoveView::STATE_CANCELLED), 4);
+  EXPECT_TRUE(get_core().get_switch("s1")->cordoned());
+}
+
+TEST_F(FleetTest, ADrainPrecedesAConsolidation) {
+  create_spread_slice(12, 12, 0);
+  run_operation("configure { max_concurrent_moves: 1 }");
+  set_copies_finish(false);
+  const uint64_t consolidation = start_operation(parse_request("consolidate {}"));
+  EXPECT_THAT(get_refusal("rebalance {}"), HasSubstr("already"));
+  start_switch("t1");
+  start_switch("t2");
+  run_for(1s);
+  const uint64_t drain = start_operation(parse_request("drain { of { name: 's1' } }"));
+  set_copies_finish(true);
+  ASSERT_TRUE(
+      run_until([&] { return get_core().get_operation(drain)->pending_move_count() == 0; }));
+  EXPECT_THAT(get_core().get_operation(consolidation)->moves(), SizeIs(1));
+  EXPECT_EQ(wait_for_operation(drain).state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_EQ(wait_for_operation(consolidation).state(), OperationView::STATE_SUCCEEDED);
+}
+
+TEST_F(FleetTest, ADryRunChangesNothingAndStandbySwitchesStayEmpty) {
+  create_spread_slice(9, 8, 5000);
+  set_flow_counts(1000);
+  const size_t commit_count = count_commits();
+  const OperationView plan = run_dry("consolidate {}");
+  EXPECT_EQ(count_commits(), commit_count);
+  EXPECT_GT(plan.estimated_duration_s(), 0);
+  const OperationView view = run_operation("consolidate {}");
+  ASSERT_THAT(view.safe_to_stop(), SizeIs(3));
+  EXPECT_EQ(view.moves_size(), plan.moves_size());
+  EXPECT_THAT(run_operation("consolidate {}").moves(), IsEmpty());
+  proto::SliceSpec spec = make_spec(1, "other");
+  spec.mutable_vswitches(0)->clear_initial_switch();
+  spec.mutable_vswitches(0)->clear_initial_backups();
+  EXPECT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  run_for(1s);
+  for (const std::string& name : view.safe_to_stop()) {
+    EXPECT_THAT(switches[name].statuses, IsEmpty());
+    EXPECT_THAT(send_request(make_move(name)).status.ToString(), HasSubstr("on standby"));
+  }
+  start_switch(view.safe_to_stop(0));
+  run_for(1s);
+  EXPECT_FALSE(get_core().get_switch(view.safe_to_stop(0))->standby());
+  EXPECT_EQ(run_operation("uncordon { standby: true }").detail(), "switches uncordoned: 2");
+}
+
+TEST_F(FleetTest, ThePeakSurvivesARestartOfEveryControllerUntilItsWindowEnds) {
+  create_spread_slice(9, 8, 5000);
+  run_operation("configure { peak_window_s: 70 }");
+  set_flow_counts(1000);
+  set_flow_counts(1);
+  run_for(60s);
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    start_replica(index);
+  }
+  run_for(10s);
+  EXPECT_THAT(run_dry("consolidate {}").safe_to_stop(), SizeIs(3));
+  run_for(70s);
+  EXPECT_THAT(run_dry("consolidate {}").safe_to_stop(), SizeIs(6));
+}
+
+TEST_F(FleetTest, TheDailyConsolidationRunsOnce) {
+  create_spread_slice(6, 4, 0);
+  EXPECT_THAT(get_refusal("configure { consolidate_at: '24:00' }"), HasSubstr("HH:MM"));
+  EXPECT_THAT(get_refusal("configure { max_utilization: 0.9 }"), HasSubstr("must exceed"));
+  run_operation("configure { consolidate_at: '00:01' }");
+  run_for(55s);
+  EXPECT_THAT(get_core().list_operations().operations(), SizeIs(1));
+  run_for(15s);
+  const proto::OperationList list = get_core().list_operations();
+  ASSERT_THAT(list.operations(), SizeIs(2));
+  EXPECT_THAT(list.operations(1).safe_to_stop(), SizeIs(3));
+}
+
+TEST_F(FleetTest, ContinuousRebalancingRelievesAHotspotOnce) {
+  start_switch("s1", "east", 10'000);
+  run_for(1s);
+  create_slice(make_spec(9));
+  run_operation("configure { rebalance_interval_s: 5 }");
+  set_flow_counts(1000);
+  run_for(30s);
+  const proto::OperationList list = get_core().list_operations();
+  ASSERT_THAT(list.operations(), SizeIs(2));
+  ASSERT_THAT(list.operations(1).moves(), SizeIs(1));
+  EXPECT_EQ(list.operations(1).moves(0).reason(), "relieves switch s1 at 90% of its flow capacity");
+  EXPECT_EQ(list.operations(1).state(), OperationView::STATE_SUCCEEDED);
+}
+
+TEST_F(FleetTest, ASiteDrainGoesToTheNearestSiteWithinTheLatencyBound) {
+  for (const char* name : {"f1", "f2", "f3", "n1", "n2", "n3"}) {
+    start_switch(name, name[0] == 'f' ? "far" : "near");
+  }
+  run_for(1s);
+  proto::SliceSpec spec = make_spec();
+  spec.set_max_rtt_ms(10);
+  create_slice(spec);
+  EXPECT_THAT(run_dry("drain { of { site: 'east' } }").blockers(),
+              Contains(HasSubstr("acme/v0: no switch in service")));
+  run_operation(
+      "configure { site_rtts { from: 'east' to: 'far' rtt_ms: 9 }"
+      "            site_rtts { from: 'near' to: 'east' rtt_ms: 3 } }");
+  const OperationView view = run_operation("drain { of { site: 'east' } }");
+  EXPECT_THAT(read_members(), Each(::testing::StartsWith("n")));
+  EXPECT_THAT(view.blockers(), Each(HasSubstr("terminates attachment")));
+  EXPECT_THAT(view.blockers(), Not(IsEmpty()));
+}
+
+}  // namespace
+}  // namespace zinnia::testing
