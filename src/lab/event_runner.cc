@@ -113,6 +113,8 @@ absl::Status EventRunner::run_action(Action& action) {
   switch (action.state.event.action_case()) {
     case proto::Event::kMove:
       return run_move(action);
+    case proto::Event::kOperation:
+      return run_fleet_operation(action);
     case proto::Event::kCancel:
       return cancel_move(action);
     case proto::Event::kCreate:

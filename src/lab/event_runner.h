@@ -13,6 +13,7 @@
 
 #include "lab/config_monitor.h"
 #include "lab/lab.h"
+#include "lab/placement_report.h"
 #include "lab/target_selection.h"
 #include "lab/workload.h"
 #include "traffic/verdict.h"
@@ -38,6 +39,8 @@ struct EventResults {
   uint64_t refused_count = 0;
   std::vector<FaultRecord> faults;
   std::vector<std::string> violations;
+  // Before the first `operation` event.
+  std::optional<PlacementSnapshot> placement_before;
 };
 
 // Runs a scenario's events, each on its own threads.
@@ -66,6 +69,8 @@ class EventRunner {
     Random random;
     // The operation whose phase triggered it, if any.
     const Operation* trigger = nullptr;
+    // The operation that it started, if any.
+    Operation* operation = nullptr;
   };
 
   // event_runner.cc: triggers and slice events.
@@ -80,6 +85,9 @@ class EventRunner {
   absl::Status update_slice(const Action& action);
   absl::Status delete_tenant(Action& action);
   absl::Status observe_slice(const std::string& name);
+
+  // fleet_events.cc
+  absl::Status run_fleet_operation(Action& action);
 
   // move_events.cc
   absl::StatusOr<std::vector<proto::VSwitchView>> select_vswitches(VSwitchName& name,

@@ -56,7 +56,8 @@ absl::Status validate_fault(const Scenario& scenario, const proto::Event::Fault&
 absl::Status validate_move_reference(const EventsByName& earlier_events, const std::string& name,
                                      const std::string& path) {
   const auto event = earlier_events.find(name);
-  return event != earlier_events.end() && event->second->has_move()
+  return event != earlier_events.end() &&
+                 (event->second->has_move() || event->second->has_operation())
              ? absl::OkStatus()
              : make_field_error(path, absl::StrCat("no earlier move is named '", name, "'"));
 }

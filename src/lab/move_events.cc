@@ -11,11 +11,19 @@ namespace zinnia::lab {
 namespace {
 
 constexpr Duration kOperationPollInterval = 5ms;
+// Each reply lists every move, so a large operation is polled less often.
+constexpr Duration kPollIntervalPerMove = 200us;
 
 // A phase that passes between two polls counts as reached.
 proto::Event::Phase get_phase(const proto::OperationView& operation) {
   if (is_finished(operation)) {
     return proto::Event::PHASE_FINISHED;
+  }
+  const int64_t committed_count = std::ranges::count(
+      operation.moves(), proto::MoveView::STATE_COMMITTED, &proto::MoveView::state);
+  if (committed_count > 0 &&
+      2 * committed_count >= int64_t{operation.pending_move_count()} + operation.moves_size()) {
+    return proto::Event::PHASE_HALFWAY;
   }
   proto::Event::Phase phase = proto::Event::PHASE_UNSPECIFIED;
   for (const proto::MoveView& move : operation.moves()) {
@@ -72,6 +80,11 @@ absl::StatusOr<std::vector<proto::VSwitchView>> EventRunner::select_vswitches(VS
 }
 
 absl::StatusOr<proto::OperationRequest> EventRunner::make_move_request(Action& action) {
+  if (action.state.event.has_operation()) {
+    proto::OperationRequest request = action.state.event.operation();
+    request.set_idempotency_key(fmt::format("lab-{:016x}", action.random()));
+    return request;
+  }
   const proto::Event::Move& move = action.state.event.move();
   VSwitchName name = parse_vswitch_name(move.of());
   ZINNIA_ASSIGN_OR_RETURN(auto vswitches, select_vswitches(name, action.random));
@@ -113,7 +126,7 @@ absl::Status EventRunner::run_move(Action& action) {
   }
   const absl::StatusOr<proto::OperationView> view = api.start_operation(request);
   if (!view.ok()) {
-    print_progress("move of {} to {}: refused ({})", request.move().slice(), request.move().to(),
+    print_progress("refused: {} ({})", request.ShortDebugString(),
                    std::string(view.status().message()));
     const std::scoped_lock lock(mutex_);
     ++results_.refused_count;
@@ -132,6 +145,7 @@ absl::Status EventRunner::run_move(Action& action) {
     const std::scoped_lock lock(mutex_);
     operation = &action.state.operations.emplace_back(Operation{.record = {.window = window}});
   }
+  action.operation = operation;
   return follow_operation(*operation, *view);
 }
 
@@ -143,7 +157,9 @@ absl::Status EventRunner::follow_operation(Operation& operation,
     for (int index = 0; index < view.moves_size(); ++index) {
       const proto::MoveView& move = view.moves(index);
       if (index >= former_moves.size() || former_moves[index].state() != move.state()) {
-        print_move(move);
+        if (move.reason().empty() || move.state() > proto::MoveView::STATE_COMMITTED) {
+          print_move(move);
+        }
         latest_moves_[move.slice() + "/"] = latest_moves_[move.slice() + "/" + move.vswitch()] =
             move;
       }
@@ -154,6 +170,9 @@ absl::Status EventRunner::follow_operation(Operation& operation,
     state_changed_.notify_all();
   };
   record_view(first_view);
+  if (is_finished(first_view)) {
+    return absl::OkStatus();
+  }
   const absl::Status status = lab_.wait_until(
       [&]() -> absl::Status {
         const auto view = lab_.get_api().get_operation(first_view.id());
@@ -163,7 +182,7 @@ absl::Status EventRunner::follow_operation(Operation& operation,
         }
         return view.status();
       },
-      kOperationPollInterval);
+      kOperationPollInterval + first_view.pending_move_count() * kPollIntervalPerMove);
   // After a timeout the report counts the operation's moves as unfinished.
   return absl::IsDeadlineExceeded(status) ? absl::OkStatus() : status;
 }

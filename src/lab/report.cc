@@ -303,6 +303,7 @@ proto::Report build_report(const Observations& observations) {
     add_steady_state(observations, report);
   }
   add_moves(observations, report);
+  add_placement(observations, report);
   add_faults(observations, report);
   add_violations(observations, report);
   return report;

@@ -34,6 +34,8 @@ struct Observations {
   proto::SwitchList switches;
   proto::SliceList slices;
   proto::MoveList moves;
+  // Before the traffic stopped. Read only if events.placement_before is set.
+  PlacementSnapshot placement_after;
 };
 
 proto::Report build_report(const Observations& observations);

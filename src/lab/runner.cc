@@ -89,6 +89,9 @@ class Runner {
     observations_.cpu = {{before.window.begin, after.window.begin},
                          after.primary_seconds - before.primary_seconds,
                          after.total_seconds - before.total_seconds};
+    if (observations_.events.placement_before) {
+      ZINNIA_ASSIGN_OR_RETURN(observations_.placement_after, read_placement(lab_));
+    }
     observations_.traffic_window.end = observations_.measurement.end = windows.steady.back().end =
         workload_.get_time();
     workload_.stop_traffic();

@@ -76,6 +76,28 @@ TEST_F(ScenarioTest, Operations) {
   EXPECT_EQ(expect_passing_run("operations.yaml", 8).moves().cancelled(), 1);
 }
 
+TEST_F(ScenarioTest, Drain) {
+  const proto::Report report = expect_passing_run("drain.yaml", 10);
+  EXPECT_EQ(report.moves().cancelled(), 5);
+  EXPECT_TRUE(report.placement().has_safe_to_stop_s());
+  EXPECT_EQ(report.placement().switches_after(), 3);
+}
+
+TEST_F(ScenarioTest, Hotspot) {
+  const proto::Report report = expect_passing_run("hotspot.yaml", 1);
+  EXPECT_GT(report.placement().max_utilization_before(), 0.85);
+  EXPECT_LT(report.placement().max_utilization_after(), 0.8);
+}
+
+TEST_F(ScenarioTest, Nightly) {
+  const proto::Report report =
+      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/nightly.yaml", 0);
+  EXPECT_EQ(report.faults().injected(), 1);
+  EXPECT_GT(report.placement().primary_copy_moves(), 0);
+  EXPECT_GE(report.placement().switches_after(), report.placement().lower_bound());
+  EXPECT_LE(report.placement().switches_after(), report.placement().lower_bound() + 1);
+}
+
 TEST_F(ScenarioTest, ProcessFaults) {
   const proto::Report report = expect_passing_run("process-faults.yaml", 2);
   EXPECT_EQ(report.faults().injected(), 4);

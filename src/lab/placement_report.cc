@@ -1,0 +1,152 @@
+#include "lab/placement_report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <map>
+
+#include "lab/report.h"
+#include "lab/status_macros.h"
+#include "lab/wait.h"
+
+namespace zinnia::lab {
+namespace {
+
+// Flows, packets per second and bytes of memory.
+using Amounts = std::array<double, 3>;
+
+constexpr size_t kTimedMoveCount = 300;
+
+bool holds_replica(const proto::SwitchView& view) {
+  return !view.primaries().empty() || !view.backups().empty();
+}
+
+double count_used_switches(const PlacementSnapshot& snapshot) {
+  return static_cast<double>(std::ranges::count_if(snapshot.switches.switches(), holds_replica));
+}
+
+// The highest CPU utilization of a switch, and the highest share of a flow or packet capacity.
+std::pair<double, double> find_highest_loads(const PlacementSnapshot& snapshot) {
+  double cpu = 0;
+  double utilization = 0;
+  for (const proto::SwitchView& view : snapshot.switches.switches()) {
+    if (!view.gateway()) {
+      cpu = std::max(cpu, view.cpu_utilization());
+      utilization = std::max(
+          {utilization, view.packets_per_s() / static_cast<double>(view.capacity().packets_per_s()),
+           static_cast<double>(view.flow_count()) / static_cast<double>(view.capacity().flows())});
+    }
+  }
+  return {cpu, utilization};
+}
+
+void add_operation(const OperationRecord& operation, proto::Report::Placement& placement) {
+  const proto::OperationView& view = operation.view;
+  if (view.request().has_drain() && view.state() == proto::OperationView::STATE_SUCCEEDED) {
+    placement.set_safe_to_stop_s(std::max(
+        placement.safe_to_stop_s(), to_seconds(operation.window.end - operation.window.begin)));
+  }
+  std::vector<double> finish_times_s;
+  for (const proto::MoveView& move : view.moves()) {
+    if (move.state() == proto::MoveView::STATE_COMMITTED && move.source() != move.target() &&
+        std::ranges::count(move.former_backups(), move.target()) == 0 &&
+        move.entries_copied() > 0) {
+      finish_times_s.push_back(move.finished_at_s());
+    }
+  }
+  placement.set_primary_copy_moves(placement.primary_copy_moves() +
+                                   static_cast<double>(finish_times_s.size()));
+  if (finish_times_s.size() >= kTimedMoveCount) {
+    std::ranges::sort(finish_times_s);
+    placement.set_first_300_moves_s(finish_times_s[kTimedMoveCount - 1] -
+                                    view.moves(0).started_at_s());
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<PlacementSnapshot> read_placement(Lab& lab) {
+  PlacementSnapshot snapshot;
+  ZINNIA_ASSIGN_OR_RETURN(snapshot.switches,
+                          lab.fetch_value([](ApiClient& api) { return api.list_switches(); }));
+  ZINNIA_ASSIGN_OR_RETURN(snapshot.slices,
+                          lab.fetch_value([](ApiClient& api) { return api.list_slices(); }));
+  ZINNIA_ASSIGN_OR_RETURN(snapshot.settings,
+                          lab.fetch_value([](ApiClient& api) { return api.get_settings(); }));
+  return snapshot;
+}
+
+size_t compute_lower_bound(const PlacementSnapshot& snapshot) {
+  struct Site {
+    Amounts demand{};
+    Amounts largest_capacity{};
+    size_t machine_count = 0;
+  };
+  std::map<std::string, Site> sites;
+  std::map<std::string, Site*> sites_by_switch;
+  for (const proto::SwitchView& view : snapshot.switches.switches()) {
+    Site& site = *(sites_by_switch[view.name()] = &sites[view.site()]);
+    const std::array capacity{view.capacity().flows(), view.capacity().packets_per_s(),
+                              view.capacity().memory_bytes()};
+    for (size_t index = 0; index < capacity.size() && !view.gateway(); ++index) {
+      site.largest_capacity.at(index) =
+          std::max(site.largest_capacity.at(index), static_cast<double>(capacity.at(index)));
+    }
+  }
+  for (const proto::SliceView& slice : snapshot.slices.slices()) {
+    for (const proto::VSwitchView& vswitch : slice.vswitches()) {
+      std::map<Site*, size_t> replica_counts{{sites_by_switch.at(vswitch.primary()), 1}};
+      replica_counts.begin()->first->demand[1] += vswitch.packets_per_s();
+      for (const std::string& backup : vswitch.backups()) {
+        ++replica_counts[sites_by_switch.at(backup)];
+      }
+      for (const auto& [site, count] : replica_counts) {
+        site->demand[0] += static_cast<double>(count * vswitch.flow_count());
+        site->demand[2] += static_cast<double>(count * vswitch.state_bytes());
+        site->machine_count = std::max(site->machine_count, count);
+      }
+    }
+  }
+  size_t bound = 0;
+  for (const auto& [name, site] : sites) {
+    size_t switch_count = site.machine_count;
+    for (size_t index = 0; index < site.demand.size() && site.machine_count > 0; ++index) {
+      const double usable = site.largest_capacity.at(index) * snapshot.settings.max_utilization();
+      switch_count =
+          std::max(switch_count, static_cast<size_t>(std::ceil(site.demand.at(index) / usable)));
+    }
+    bound += switch_count;
+  }
+  return bound;
+}
+
+void add_placement(const Observations& observations, proto::Report& report) {
+  const std::optional<PlacementSnapshot>& before = observations.events.placement_before;
+  if (!before) {
+    return;
+  }
+  const PlacementSnapshot& after = observations.placement_after;
+  proto::Report::Placement& placement = *report.mutable_placement();
+  placement.set_switches_before(count_used_switches(*before));
+  placement.set_switches_after(count_used_switches(after));
+  placement.set_lower_bound(static_cast<double>(compute_lower_bound(*before)));
+  placement.set_max_cpu_before(find_highest_loads(*before).first);
+  placement.set_max_cpu_after(find_highest_loads(after).first);
+  placement.set_max_utilization_before(find_highest_loads(*before).second);
+  placement.set_max_utilization_after(find_highest_loads(after).second);
+  for (const OperationRecord& operation : observations.events.operations) {
+    if (!operation.view.request().has_move()) {
+      add_operation(operation, placement);
+    }
+  }
+  for (const proto::SwitchView& view : after.switches.switches()) {
+    if (view.standby() && holds_replica(view)) {
+      report.add_violations(
+          fmt::format("switch {} is on standby and holds a replica", view.name()));
+    }
+  }
+}
+
+}  // namespace zinnia::lab
