@@ -10,9 +10,9 @@ namespace zinnia {
 // lie in memory, and the result is written with store(), not store_be16().
 class Checksum {
  public:
-  // Only the last `bytes` added may have an odd size.
+  // Only the last `bytes` added may have an odd size. They have at most 1 MiB.
   void add_bytes(Bytes bytes) {
-    size_t offset = 0;
+    size_t offset = bytes.size() >= kMinVectorSize ? add_vectors(bytes) : 0;
     for (; offset + 8 <= bytes.size(); offset += 8) {
       const auto word = load<uint64_t>(&bytes[offset]);
       sum_ += (word >> 32) + static_cast<uint32_t>(word);
@@ -38,6 +38,28 @@ class Checksum {
   }
 
  private:
+  using Vector = uint32_t __attribute__((vector_size(16)));
+  static constexpr size_t kMinVectorSize = 128;
+
+  // Adds a prefix of `bytes` and returns its size. `total` wraps, but removing the sum of the high
+  // halves from it leaves the exact sum of the low halves.
+  size_t add_vectors(Bytes bytes) {
+    Vector total{};
+    Vector high{};
+    size_t offset = 0;
+    for (; offset + 2 * sizeof(Vector) <= bytes.size(); offset += 2 * sizeof(Vector)) {
+      const auto first = load<Vector>(&bytes[offset]);
+      const auto second = load<Vector>(&bytes[offset + sizeof(Vector)]);
+      total += first + second;
+      high += (first >> 16) + (second >> 16);
+    }
+    const Vector low = total - (high << 16);
+    for (int lane = 0; lane < 4; ++lane) {
+      sum_ += uint64_t{low[lane]} + high[lane];
+    }
+    return offset;
+  }
+
   uint64_t sum_ = 0;
 };
 
