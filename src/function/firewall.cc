@@ -204,6 +204,9 @@ proto::DropReason Firewall::apply_rules(PacketBatch& batch, const Packet& packet
 }
 
 bool Firewall::describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const {
+  if (table_index >= kFirstAuxiliaryTableIndex) {
+    return false;
+  }
   const TrackedConnection connection =
       FlowTable<TrackedConnection>::describe_entry(table_index, entry, flow);
   flow.set_state(std::string(get_state_name(connection.state)));
