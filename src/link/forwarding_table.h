@@ -25,12 +25,7 @@ class ForwardingTable {
     return entry == locations_.end() ? Location{} : entry->second;
   }
 
-  void update_location(EndpointId endpoint_id, const Location& location) {
-    if (location.epoch > get_location(endpoint_id).epoch) {
-      locations_[endpoint_id] = location;
-      listener_(endpoint_id);
-    }
-  }
+  void update_location(EndpointId endpoint_id, const Location& location);
 
   // `listener` is called after each change. It must only schedule work.
   void set_listener(std::function<void(EndpointId)> listener) { listener_ = std::move(listener); }

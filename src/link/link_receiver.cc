@@ -32,6 +32,12 @@ void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip, Time 
   if (skip.floor <= stream_.get_received()) {
     return;
   }
+  // Unread packets may have closed a former sender's window, so its silence proves nothing.
+  if (stream_.get_received() - get_cursor() > kRecordHeaderSize + kMaxPacketSize) {
+    first_skip_time_ = kNever;
+    skip_count_ = 0;
+    return;
+  }
   first_skip_time_ = std::min(first_skip_time_, now);
   if (++skip_count_ < kMinSkipCount || now - first_skip_time_ < Duration(skip.wait_ns)) {
     return;

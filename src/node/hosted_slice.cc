@@ -103,6 +103,11 @@ bool HostedSlice::handle_link_message(MessageType type, Bytes body, Address send
     forward_link_message(context_.get_writer(location.address), header, *message);
   } else if (HostedVSwitch* vswitch = find_vswitch(header.to_endpoint)) {
     vswitch->handle_link_message(*message, now);
+  } else if (type != MessageType::kLinkAck && header.origin == sender &&
+             location.epoch > header.to_epoch) {
+    // The former primary has missed a failover of the receiver, which its successor knows of and is
+    // about to send a Skip to.
+    context_.send_redirect(sender, header.to_endpoint);
   }
   return true;
 }

@@ -46,6 +46,11 @@ class Node::Implementation {
   }
 
   void handle_control(const proto::ControllerMessage& message, Time now) {
+    if (!message.predecessor().empty()) {
+      proto::SwitchMessage answer;
+      answer.set_predecessor(message.predecessor());
+      host_.send_report(std::move(answer));
+    }
     for (const proto::VSwitchUpdate& update : message.vswitches()) {
       apply_update(update, now);
     }

@@ -105,6 +105,13 @@ bool ReplicaSelector::is_selectable(const proto::VSwitchRecord& vswitch,
       placement.origin() == proto::Placement::ORIGIN_RECOVERY) {
     return false;
   }
+  // A restarted switch lacks the keys to answer probes that are meant for its predecessor. Those
+  // suspicions end only when a repair, which may need this switch, has removed the predecessor.
+  const StoreIndexes& indexes = state_.store.get_indexes();
+  if (!std::ranges::includes(indexes.vswitches_by_incarnation.get_values(process.incarnation()),
+                             indexes.vswitches_by_address.get_values(process.address()))) {
+    return true;
+  }
   return !state_.is_suspected_dead(process) &&
          !state_.is_path_broken(state_.make_member(request.primary), process);
 }

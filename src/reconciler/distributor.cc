@@ -124,11 +124,23 @@ void Distributor::handle_attachment_change(const RecordChange& change) {
   }
 }
 
+void Distributor::handle_switch_change(const RecordChange& change) {
+  const proto::Hello& registered = get_or_empty(change.after).switch_record().identity();
+  for (const IncarnationId& incarnation : state_.observations.get_incarnations(registered.name())) {
+    if (Outbox* outbox =
+            incarnation != registered.incarnation() ? open_outbox(incarnation) : nullptr) {
+      outbox->is_predecessor_due = true;
+    }
+  }
+}
+
 void Distributor::handle_record_change(const RecordChange& change) {
   if (change.key.starts_with(kVSwitchPrefix)) {
     handle_vswitch_change(change);
   } else if (change.key.starts_with(kAttachmentPrefix)) {
     handle_attachment_change(change);
+  } else if (change.key.starts_with(kSwitchPrefix)) {
+    handle_switch_change(change);
   }
 }
 
@@ -137,6 +149,7 @@ void Distributor::synchronize_connection(ConnectionId connection) {
   const StoreIndexes& indexes = state_.store.get_indexes();
   Outbox& outbox = open_outbox(connection);
   outbox.sent_configs.clear();
+  outbox.is_predecessor_due = true;
   outbox.vswitches = indexes.vswitches_by_incarnation.get_values(session.identity.incarnation());
   outbox.attachments = indexes.attachments_by_gateway.get_values(session.identity.name());
   for (const auto& [id, status] : session.vswitches) {
@@ -260,10 +273,14 @@ void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
 void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
   const StoreCache& store = state_.store;
   for (const ConnectionId connection : std::exchange(pending_connections_, {})) {
-    const IncarnationId& incarnation =
-        state_.observations.find_connection(connection)->identity.incarnation();
+    const proto::Hello& identity = state_.observations.find_connection(connection)->identity;
+    const IncarnationId& incarnation = identity.incarnation();
     Outbox& outbox = outboxes_.at(connection);
     proto::ControllerMessage message = std::exchange(outbox.deletions, {});
+    if (std::exchange(outbox.is_predecessor_due, false) &&
+        state_.get_identity(identity.name()).incarnation() != incarnation) {
+      message.set_predecessor(state_.get_identity(identity.name()).incarnation());
+    }
     for (const EndpointId id : std::exchange(outbox.vswitches, {})) {
       if (const proto::VSwitchRecord* vswitch = store.find_vswitch(id)) {
         add_vswitch_update(*vswitch, incarnation, outbox, message);
@@ -277,7 +294,8 @@ void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
     for (const EndpointId id : std::exchange(outbox.forwarding, {})) {
       add_forwarding_entry(store, id, *message.mutable_forwarding());
     }
-    if (message.vswitches_size() + message.attachments_size() + message.forwarding_size() != 0) {
+    if (message.vswitches_size() + message.attachments_size() + message.forwarding_size() != 0 ||
+        !message.predecessor().empty()) {
       messages.push_back({connection, std::move(message)});
     }
   }

@@ -30,6 +30,8 @@ class Distributor {
  private:
   struct Outbox {
     bool blocked = false;
+    // Whether to tell the process which other one is registered under its name, if any.
+    bool is_predecessor_due = false;
     std::set<EndpointId> vswitches;
     std::set<EndpointId> attachments;
     std::set<EndpointId> forwarding;
@@ -46,6 +48,7 @@ class Distributor {
   // Marks the outbox as pending. Null if the process is not connected.
   Outbox* open_outbox(const IncarnationId& incarnation);
   Outbox& open_outbox(ConnectionId connection);
+  void handle_switch_change(const RecordChange& change);
   void handle_vswitch_change(const RecordChange& change);
   void handle_attachment_change(const RecordChange& change);
   void queue_forwarding(EndpointId endpoint_id, const proto::Port& port);

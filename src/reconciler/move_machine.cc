@@ -123,6 +123,18 @@ std::optional<MemberFailure> find_member_failure(const VSwitchStep& vswitch) {
   return std::nullopt;
 }
 
+// Whether no member sees a fault. The missing reports of a handoff are then probably only late, and
+// a seal would stop traffic that is flowing.
+bool may_reports_be_late(const VSwitchStep& vswitch) {
+  const ClusterState& state = vswitch.state;
+  const proto::Member& source = get_primary(vswitch.placement.current());
+  const proto::Member& target = get_primary(vswitch.placement.pending());
+  return std::ranges::none_of(vswitch.placement.pending().members(), [&](const auto& member) {
+    return state.is_gone(member) || state.is_lagging(vswitch.placement, member) ||
+           state.is_path_broken(source, member) || state.is_path_broken(target, member);
+  });
+}
+
 // Whether the rest of the operation allows `move` to be armed.
 bool are_siblings_ready(const ClusterState& state, const proto::MoveRecord& move) {
   return std::ranges::all_of(list_siblings(state.store, move), [&](const proto::MoveRecord* other) {
@@ -382,7 +394,8 @@ void advance_move(const VSwitchStep& vswitch) {
   if (vswitch.state.is_handoff_observed(vswitch.placement)) {
     Time& seen_at = vswitch.timers.handoff_seen_at;
     seen_at = std::min(seen_at, vswitch.step.now);
-    if (vswitch.step.has_elapsed(seen_at, kHandoffTimeout)) {
+    if (vswitch.step.has_elapsed(
+            seen_at, may_reports_be_late(vswitch) ? kUnreachableLearnerTimeout : kHandoffTimeout)) {
       seal_replicas(vswitch, "the handoff did not reach every member of the pending set");
     }
   } else if (phase == Placement::PHASE_COPYING) {

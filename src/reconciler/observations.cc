@@ -92,6 +92,9 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
   }
   record_stalls(session, message, now);
   set_reachable(session, true, now);
+  if (!message.predecessor().empty() && session.predecessors.insert(message.predecessor()).second) {
+    changes_.incarnations.insert(session.identity.incarnation());
+  }
   if (message.has_load()) {
     record_load(session, message.load());
   }

@@ -21,6 +21,8 @@ struct Session {
   // As listed in the last Hello.
   std::map<EndpointId, proto::Placement> placements;
   std::optional<ConnectionId> connection;
+  // The registered processes of the same name that this one is known to have outlived.
+  std::set<IncarnationId> predecessors;
   // Connected, and heard from within kSilenceTimeout.
   bool reachable = false;
   Time last_heard{};

@@ -50,6 +50,9 @@ void register_switch(Step& step, const std::string& name) {
         !check_hello(step.store, session.identity).ok()) {
       continue;
     }
+    if (!registered.empty() && !session.predecessors.contains(registered)) {
+      continue;
+    }
     proto::SwitchRecord& record =
         *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record();
     auto& former = *record.mutable_former_incarnations();

@@ -56,6 +56,11 @@ void FakeSwitch::handle_message(Peer& peer, const proto::ControllerMessage& mess
   if (!message.refusal().empty()) {
     refusal_ = message.refusal();
   }
+  if (!message.predecessor().empty()) {
+    proto::SwitchEnvelope envelope;
+    envelope.mutable_report()->set_predecessor(message.predecessor());
+    peer.connection->send_message(envelope);
+  }
   bool has_changed = false;
   const auto learn_epochs = [&](const auto& entries) {
     for (const proto::ForwardingEntry& entry : entries) {

@@ -109,6 +109,33 @@ TEST(Node, SkipsTheOutputsOfASourceThatDiesAfterTheHandoff) {
   EXPECT_THAT(finish_traffic(fabric, {4, 2, 3}), testing::AllOf(testing::Gt(0), testing::Le(10)));
 }
 
+TEST(Node, DoesNotSkipASourceThatFlowControlHoldsBack) {
+  TestFabric fabric;
+  fabric.packet_size = 1514;
+  fabric.packet_interval = 100us;
+  fabric.is_egress_blocked = true;
+  fabric.run_for(200ms);
+  ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
+  fabric.arm_move();
+  ASSERT_TRUE(fabric.commit_move());
+  fabric.run_for(200ms);
+  fabric.resume_egress();
+  EXPECT_EQ(finish_traffic(fabric, {4, 2, 3}), 0);
+}
+
+TEST(Node, SourceLearnsOfAFailoverOfTheReceiverFromTheTarget) {
+  TestFabric fabric;
+  fabric.filter = [](size_t from, size_t to, Bytes) { return from == 0 || to != 0; };
+  ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
+  fabric.run_for(10ms);
+  fabric.arm_move();
+  ASSERT_TRUE(fabric.commit_move());
+  fabric.relocate_egress(6, 4);
+  fabric.run_for(200ms);
+  fabric.filter = nullptr;
+  EXPECT_EQ(finish_traffic(fabric, {4, 2, 3}), 0);
+}
+
 TEST(Node, FailoverDropsOnlyUnreleasedPackets) {
   TestFabric fabric;
   fabric.run_for(200ms);

@@ -41,6 +41,19 @@ proto::ForwardingEntry create_entry(EndpointId id, Epoch epoch, Address address)
   return entry;
 }
 
+proto::AttachmentUpdate create_attachment(EndpointId id, Epoch epoch,
+                                          const proto::Member& gateway) {
+  auto update = parse_text<proto::AttachmentUpdate>("version: 1 generation: 1");
+  update.set_epoch(epoch);
+  update.set_slice_id(kSliceId);
+  update.set_attachment_id(id);
+  update.set_incarnation(gateway.incarnation());
+  update.mutable_port()->set_link_id(id + 10);
+  update.mutable_port()->set_peer_id(kVSwitchId);
+  *update.mutable_keys() = create_keys();
+  return update;
+}
+
 size_t get_node(const proto::Member& member) { return Address{member.address()}.get_port() - 1; }
 
 }  // namespace
@@ -70,6 +83,9 @@ class TestFabric::Machine : public Host {
   void close_attachment(EndpointId) override {}
 
   EgressResult write_egress(EndpointId, Bytes records) override {
+    if (fabric_.is_egress_blocked) {
+      return EgressResult::kBlocked;
+    }
     for (ByteReader reader(records); !reader.is_empty();) {
       const Bytes frame = reader.read_bytes(load_be32(reader.read_bytes(4).data()));
       fabric_.delivered.push_back(load_be32(&frame[kSourceAddressOffset]) & 0xffffff);
@@ -111,14 +127,7 @@ TestFabric::TestFabric(uint64_t seed, Duration clock_offset)
   }
   proto::ControllerMessage message;
   for (const EndpointId id : {kIngressId, kEgressId}) {
-    proto::AttachmentUpdate& update = *message.add_attachments();
-    update = parse_text<proto::AttachmentUpdate>("version: 1 epoch: 1 generation: 1");
-    update.set_slice_id(kSliceId);
-    update.set_attachment_id(id);
-    update.set_incarnation(create_member(0).incarnation());
-    update.mutable_port()->set_link_id(id + 10);
-    update.mutable_port()->set_peer_id(kVSwitchId);
-    *update.mutable_keys() = create_keys();
+    *message.add_attachments() = create_attachment(id, 1, create_member(0));
   }
   machines_[0]->node.handle_control(message, now_);
   publish_placement();
@@ -327,6 +336,21 @@ proto::LoadReport TestFabric::get_load_report(size_t node) const {
 
 proto::EndpointStatistics TestFabric::get_statistics(size_t node) const {
   return get_load_report(node).endpoints(0);
+}
+
+void TestFabric::resume_egress() {
+  is_egress_blocked = false;
+  machines_[0]->node.resume_egress(kEgressId);
+  machines_[0]->deadline = now_;
+}
+
+void TestFabric::relocate_egress(size_t node, size_t informed_node) {
+  proto::ControllerMessage message;
+  *message.add_forwarding() = create_entry(kEgressId, 2, get_address(node));
+  machines_[informed_node]->node.handle_control(message, now_);
+  machines_[informed_node]->deadline = now_;
+  *message.add_attachments() = create_attachment(kEgressId, 2, create_member(node));
+  machines_[node]->node.handle_control(message, now_);
 }
 
 void TestFabric::inject_datagram(size_t node, ByteVector datagram) {

@@ -39,6 +39,9 @@ class TestFabric {
   proto::EndpointStatistics get_statistics(size_t node) const;
   proto::LoadReport get_load_report(size_t node) const;
   static Address get_address(size_t node) { return Address::from_parts(0x7f000001, node + 1); }
+  void resume_egress();
+  // Stands in for a failover of the receiver: its next epoch starts on `node` at offset zero.
+  void relocate_egress(size_t node, size_t informed_node);
   void inject_datagram(size_t node, ByteVector datagram);
 
   proto::Placement placement;
@@ -48,6 +51,8 @@ class TestFabric {
   uint32_t flow_count = 1U << 24;
   double loss_probability = 0;
   Duration jitter{};
+  // Until resume_egress().
+  bool is_egress_blocked = false;
   // Datagrams for a paused node wait.
   std::array<bool, kNodeCount> is_paused{};
   // Returns false to drop a datagram.

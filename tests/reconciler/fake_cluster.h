@@ -38,6 +38,7 @@ struct FakeSwitch {
   size_t forwarding_count = 0;
   bool has_new_log_record = false;
   std::string refusal;
+  std::string predecessor;
 
   // By replica index.
   std::map<size_t, ConnectionId> connections;

@@ -61,6 +61,9 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
     }
   };
   apply_forwarding(message.forwarding());
+  if (!message.predecessor().empty()) {
+    fake.predecessor = message.predecessor();
+  }
   for (const proto::VSwitchUpdate& update : message.vswitches()) {
     const uint64_t id = update.placement().vswitch_id();
     Placement& known = fake.placements[id];
@@ -142,6 +145,7 @@ void FakeCluster::follow_placement(FakeSwitch& fake, const Placement& placement)
 
 proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
   proto::SwitchMessage report;
+  report.set_predecessor(fake.predecessor);
   proto::Suspicions& suspicions = *report.mutable_suspicions();
   for (const std::string& name : fake.suspects) {
     suspicions.add_addresses(switches.at(name).hello.address());

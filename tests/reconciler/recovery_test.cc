@@ -252,6 +252,37 @@ TEST_F(RecoveryTest, IsolatedSenderMovesNoPrimary) {
   EXPECT_EQ(get_core().list_moves().moves_size(), 3);
 }
 
+TEST_F(RecoveryTest, SuspicionOfAPredecessorDoesNotExcludeARestartedSwitch) {
+  remove_spares();
+  start_switch("s3");
+  switches["s1"].suspects.insert("s3");
+  run_for(100ms);
+  EXPECT_EQ(read_placement().pending().members_size(), 3);
+}
+
+TEST_F(RecoveryTest, LateHelloOfACrashedProcessDoesNotDisplaceItsSuccessor) {
+  proto::SwitchMessage late;
+  *late.mutable_hello() = switches["s1"].hello;
+  late.mutable_hello()->set_incarnation("never registered");
+  get_core().handle_switch_message(1'000'000, late, now);
+  run_for(1s);
+  EXPECT_EQ(switches["s1"].refusal, "");
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
+}
+
+TEST_F(RecoveryTest, LateReportsOfAHandoffCauseNoSeal) {
+  switches["s1"].appends_handoff = false;
+  const uint64_t id = start_operation(make_move("s4"));
+  ASSERT_TRUE(wait_for_phase(Placement::PHASE_ARMED));
+  disconnect_switch("s4");
+  switches["s1"].appends_handoff = true;
+  run_for(3s);
+  EXPECT_EQ(read_placement().phase(), Placement::PHASE_ARMED);
+  connect_switch("s4");
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_EQ(read_placement().origin(), Placement::ORIGIN_HANDOFF);
+}
+
 TEST_F(RecoveryTest, RestartOfAllReplicasRecreatesTheVSwitch) {
   for (const char* name : {"s1", "s2", "s3"}) {
     start_switch(name);

@@ -15,3 +15,18 @@ target_link_libraries(zinnia-simulator PRIVATE zinnia_simulation_main)
 
 add_test(NAME simulation.SeededSample COMMAND zinnia-simulator --seeds 40)
 set_tests_properties(simulation.SeededSample PROPERTIES LABELS unit TIMEOUT 900)
+
+# Two processes have different addresses and hash seeds, and only one of them writes a trace.
+add_test(NAME simulation.SameSeedGivesTheSameRun
+         COMMAND bash -ec [[
+           first=$("$0" --seeds 8 | grep '^digest')
+           traced=$("$0" --seeds 8 --trace | grep '^digest')
+           other=$("$0" --seeds 8 --seed 2 | grep '^digest')
+           [ "$first" = "$traced" ] && [ "$first" != "$other" ]
+         ]] $<TARGET_FILE:zinnia-simulator>)
+set_tests_properties(simulation.SameSeedGivesTheSameRun PROPERTIES LABELS unit TIMEOUT 900)
+
+# Sanitizers would make the search for a failing seed slow and add nothing to it.
+if(NOT ZINNIA_SANITIZERS)
+  add_subdirectory(mutations)
+endif()

@@ -24,7 +24,7 @@ std::string Profile::format_summary() const {
 
 Profile draw_profile(Random& random) {
   Profile profile;
-  profile.switch_count = random.draw_integer(4, 8);
+  profile.switch_count = random.draw_integer(3, 8);
   profile.site_count = random.draw_option<size_t>({1, 1, 2, 3});
   profile.slice_count = random.draw_integer(2, 3);
   profile.datagram_size = random.draw_option<size_t>({1252, 1372, 8972});

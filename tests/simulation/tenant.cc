@@ -19,14 +19,17 @@ Tenant::Tenant(Cluster& cluster, const Slice& slice)
 }
 
 void Tenant::schedule_traffic() {
-  environment_.schedule_action(
-      random_.draw_duration(2 * environment_.profile.packet_interval), [this] {
-        if (!is_stopped_) {
-          const size_t count = random_.draw_option<size_t>({1, 1, 1, 1, 2, 3, 3, 20});
-          send_packets(random_.draw_index(2), count);
-          schedule_traffic();
-        }
-      });
+  // Packets dominate the cost of a run, and test little while the slice waits for a timeout.
+  const Duration interval =
+      environment_.profile.packet_interval +
+      std::min<Duration>((environment_.get_time() - last_phase_change_) / 8, 100ms);
+  environment_.schedule_action(random_.draw_duration(2 * interval), [this] {
+    if (!is_stopped_) {
+      const size_t count = random_.draw_option<size_t>({1, 1, 1, 1, 2, 3, 3, 20});
+      send_packets(random_.draw_index(2), count);
+      schedule_traffic();
+    }
+  });
 }
 
 void Tenant::schedule_burst(size_t remaining_count, Duration interval) {
@@ -102,6 +105,9 @@ void Tenant::handle_transaction(const std::vector<RecordWrite>& writes) {
     if (after.generation() != before.generation()) {
       first_valid_flow_ = flows_.size();
       open_flow_indexes_.clear();
+    }
+    if (after.phase() != before.phase()) {
+      last_phase_change_ = environment_.get_time();
     }
     // Puts packets in flight at the handoff or the seal, without the cost of a high constant rate.
     if (after.phase() != before.phase() && after.phase() >= proto::Placement::PHASE_ARMED) {

@@ -50,6 +50,7 @@ class Tenant : public Observer {
   // The valid flows that `wan` has seen.
   std::vector<uint32_t> open_flow_indexes_;
   std::array<std::vector<Packet>, 2> packets_;
+  Time last_phase_change_{};
   bool is_stopped_ = false;
 };
 

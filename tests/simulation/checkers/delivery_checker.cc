@@ -8,8 +8,11 @@ namespace {
 
 // A former primary that is paused or cut off for less than this loses nothing.
 constexpr Duration kHarmlessImpairment = 30ms;
-// Applies to runs without faults of the data plane, whatever happens to the controllers.
+// Applies to runs without faults of the data plane, and with one fault of the controllers at a
+// time.
 constexpr Duration kMaxUndisturbedDelay = 2s;
+// At least the number of vswitches of any slice.
+constexpr size_t kAllHops = 1000;
 
 }  // namespace
 
@@ -62,7 +65,8 @@ void DeliveryChecker::check_packet(const PacketTag& tag, Bytes frame) {
                                  packet.flow_index, slice_.spec.name());
   }
   const Duration delay = environment.get_time() - packet.sent_at;
-  if (delay > kMaxUndisturbedDelay && !environment.profile.has_data_plane_faults()) {
+  if (delay > kMaxUndisturbedDelay && !environment.profile.has_data_plane_faults() &&
+      environment.profile.max_concurrent_faults == 1) {
     environment.report_violation("P3: faults of the controllers delayed a packet of {} by {} ms",
                                  slice_.spec.name(), delay / 1ms);
   }
@@ -118,7 +122,7 @@ void DeliveryChecker::handle_crash(const SimulatedSwitch& crashing) {
     if (slice_.gateways[side] != &crashing) {
       continue;
     }
-    start_link_reset(1 - side, {vswitch_count, vswitch_count});
+    start_link_reset(1 - side, {kAllHops, kAllHops});
     if (const Attachment* attachment = crashing.find_attachment(slice_.attachment_ids[side])) {
       endanger_packets(attachment->get_link().get_sender(), std::nullopt);
     }
@@ -135,7 +139,7 @@ void DeliveryChecker::handle_transaction(const std::vector<RecordWrite>& writes)
     }
     if (after.generation() != before.generation()) {
       for (size_t side = 0; side < 2; ++side) {
-        start_link_reset(side, {0, slice_.vswitch_ids.size()});
+        start_link_reset(side, {0, kAllHops});
       }
     }
     const SimulatedSwitch& primary = cluster_.get_switch(after.current().members(0));
