@@ -10,6 +10,8 @@
 #include "function/firewall.h"
 #include "function/function_chain.h"
 #include "function/meter.h"
+#include "function/nat.h"
+#include "function/policer.h"
 #include "function/router.h"
 #include "function/router_settings.h"
 
@@ -27,11 +29,13 @@ std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, State
       return std::make_unique<Firewall>(store, spec.id());
     case proto::FunctionSpec::kMeter:
       return std::make_unique<Meter>(store, spec.id());
+    case proto::FunctionSpec::kNat:
+      return std::make_unique<Nat>(store, spec.id());
+    case proto::FunctionSpec::kPolicer:
+      return std::make_unique<Policer>(store, spec.id());
     case proto::FunctionSpec::kRouter:
       return std::make_unique<Router>();
     case proto::FunctionSpec::kLoadBalancer:
-    case proto::FunctionSpec::kNat:
-    case proto::FunctionSpec::kPolicer:
     case proto::FunctionSpec::KIND_NOT_SET:
       break;
   }

@@ -19,21 +19,6 @@ bool parse_port(std::string_view text, uint16_t& port) {
   return error == std::errc() && end == text.end();
 }
 
-absl::StatusOr<PortRange> parse_port_range(const std::string& text) {
-  const std::string_view view = text;
-  const size_t dash = view.find('-');
-  PortRange range;
-  if (!parse_port(view.substr(0, dash), range.first) ||
-      !parse_port(dash == std::string::npos ? view : view.substr(dash + 1), range.last) ||
-      range.first > range.last) {
-    return absl::InvalidArgumentError(fmt::format(
-        "invalid port \"{}\": expected a number from 0 to 65535 or an ascending range such as "
-        "8000-8080",
-        absl::CHexEscape(text)));
-  }
-  return range;
-}
-
 template <typename Parser, typename List>
 std::optional<FunctionError> parse_list(
     std::string_view field, const google::protobuf::RepeatedPtrField<std::string>& texts,
@@ -133,6 +118,21 @@ uint64_t compute_identity(const Rule& rule) {
 }
 
 }  // namespace
+
+absl::StatusOr<PortRange> parse_port_range(const std::string& text) {
+  const std::string_view view = text;
+  const size_t dash = view.find('-');
+  PortRange range;
+  if (!parse_port(view.substr(0, dash), range.first) ||
+      !parse_port(dash == std::string::npos ? view : view.substr(dash + 1), range.last) ||
+      range.first > range.last) {
+    return absl::InvalidArgumentError(fmt::format(
+        "invalid port \"{}\": expected a number from 0 to 65535 or an ascending range such as "
+        "8000-8080",
+        absl::CHexEscape(text)));
+  }
+  return range;
+}
 
 std::optional<Side> parse_side(std::string_view port_name) {
   if (port_name == "inside") {

@@ -40,6 +40,9 @@ struct Rule {
   uint64_t identity = 0;
 };
 
+// Parses a port, or a range such as 8000-8080.
+absl::StatusOr<PortRange> parse_port_range(const std::string& text);
+
 // Returns the side that a port name denotes.
 std::optional<Side> parse_side(std::string_view port_name);
 

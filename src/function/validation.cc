@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "function/nat_settings.h"
+#include "function/policer.h"
 #include "function/router_settings.h"
 #include "function/rule.h"
 #include "function/timeout.h"
@@ -40,15 +42,22 @@ std::optional<FunctionError> validate_function(const proto::FunctionSpec& spec) 
     }
     case proto::FunctionSpec::kMeter:
       return validate_timeouts(spec.meter(), "meter");
+    case proto::FunctionSpec::kNat: {
+      NatSettings settings;
+      const auto error = validate_timeouts(spec.nat().timeouts(), "nat.timeouts");
+      return error ? error : parse_nat_settings(spec.nat(), settings);
+    }
+    case proto::FunctionSpec::kPolicer:
+      return validate_policer(spec.policer());
     case proto::FunctionSpec::kRouter:
       return validate_router(spec.router());
     case proto::FunctionSpec::kLoadBalancer:
-    case proto::FunctionSpec::kNat:
-    case proto::FunctionSpec::kPolicer:
     case proto::FunctionSpec::KIND_NOT_SET:
       break;
   }
-  return FunctionError{"", "the function has no kind: expected firewall or meter"};
+  return FunctionError{
+      "",
+      "the function has no kind: expected firewall, meter, nat, policer, router or load_balancer"};
 }
 
 }  // namespace zinnia

@@ -82,6 +82,13 @@ void RawTable::erase_slot(Slot slot, uint32_t hash) {
   mark_dirty(slot);
 }
 
+void RawTable::expire_slot(Slot slot, uint32_t hash, Tick now) {
+  if (expiry_handler_) {
+    expiry_handler_(storage_->slots.get_entry(slot), now);
+  }
+  erase_slot(slot, hash);
+}
+
 void RawTable::write_header(size_t offset, size_t write_count, size_t deletion_count,
                             ByteVector& output) const {
   store(&output[offset], SectionHeader{.table_index = id_.index,
@@ -241,9 +248,10 @@ void RawTable::expire_entries(Time clock) {
   const Tick now = get_tick(clock);
   std::array<Slot, kMaxDeletionsPerStep + kSlotsPerGroup> expired;
   size_t count = 0;
+  // A handler's cache misses do not overlap, so its table takes smaller steps.
+  const size_t max_count = expiry_handler_ ? kSlotsPerGroup / 2 : kMaxDeletionsPerStep;
   for (int budget = kMaxGroupsPerStep;
-       budget > 0 && count < kMaxDeletionsPerStep && sweep_cursor_ < slots.get_end_slot();
-       --budget) {
+       budget > 0 && count < max_count && sweep_cursor_ < slots.get_end_slot(); --budget) {
     const Slot slot = sweep_cursor_;
     const uint32_t page_number = get_page_number(slot);
     const bool is_page_start = slot == get_first_slot(page_number);
@@ -274,7 +282,7 @@ void RawTable::expire_entries(Time clock) {
     storage_->index.prefetch_bucket(hashes[position]);
   }
   for (size_t position = 0; position < count; ++position) {
-    erase_slot(expired[position], hashes[position]);
+    expire_slot(expired[position], hashes[position], now);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -63,6 +64,11 @@ class RawTable {
     record_deadline(slot, deadline);
   }
   void erase_slot(Slot slot, uint32_t hash);
+  // Runs the expiry handler and erases the slot.
+  void expire_slot(Slot slot, uint32_t hash, Tick now);
+
+  using ExpiryHandler = std::function<void(const uint8_t* entry, Tick now)>;
+  void set_expiry_handler(ExpiryHandler handler) { expiry_handler_ = std::move(handler); }
 
   bool has_changes() const { return !dirty_slots_.empty(); }
   void write_changes(ByteVector& output);
@@ -141,6 +147,7 @@ class RawTable {
   std::unique_ptr<TableStorage> storage_;
   std::vector<Slot> dirty_slots_;
   uint32_t erase_count_ = 0;
+  ExpiryHandler expiry_handler_;
 
   // A lower bound on all deadlines. During a sweep it covers only the part already swept.
   Tick earliest_deadline_ = kNoDeadline;

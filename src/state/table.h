@@ -63,19 +63,33 @@ class Table {
 
   // An expired entry is erased and reported as absent.
   Reference find_entry(const Key& key, uint32_t hash, Tick now) {
-    const Entry* entry = nullptr;
-    const Slot slot = table_.get_storage().index.find_slot(hash, [&](Slot candidate) {
-      entry = get_entry(candidate);
-      return has_key(*entry, key);
+    const Reference found = search_index(key, hash);
+    if (found && found->deadline <= now) {
+      table_.expire_slot(found.slot, hash, now);
+      return {};
+    }
+    return found;
+  }
+
+  // Ignores the deadline, so it changes nothing and may run on any replica.
+  Reference find_stored_entry(const Key& key) const { return search_index(key, compute_hash(key)); }
+
+  // Calls `handler(entry, now)` on the primary just before an expired entry is erased. The handler
+  // may write any table but this one, and its writes join the same change set.
+  template <typename Handler>
+  void set_expiry_handler(Handler handler) {
+    table_.set_expiry_handler([handler](const uint8_t* entry, Tick now) {
+      handler(*reinterpret_cast<const Entry*>(entry), now);
     });
-    if (slot == kNoSlot) {
-      return {};
+  }
+
+  // Updates `reference`, the result of a lookup of `key`, or inserts an entry if that is false.
+  Reference write_entry(Reference reference, const Key& key, const Value& value, Tick deadline) {
+    if (!reference) {
+      return insert_entry(key, compute_hash(key), value, deadline);
     }
-    if (entry->deadline <= now) {
-      table_.erase_slot(slot, hash);
-      return {};
-    }
-    return {entry, slot};
+    update_entry(reference, value, deadline);
+    return reference;
   }
 
   // find_entry() must have reported `key` as absent. Returns false if the table holds 4 GiB.
@@ -113,6 +127,15 @@ class Table {
  private:
   static bool has_key(const Entry& entry, const Key& key) {
     return std::memcmp(&entry.key, &key, sizeof(Key)) == 0;
+  }
+
+  Reference search_index(const Key& key, uint32_t hash) const {
+    const Entry* entry = nullptr;
+    const Slot slot = table_.get_storage().index.find_slot(hash, [&](Slot candidate) {
+      entry = get_entry(candidate);
+      return has_key(*entry, key);
+    });
+    return slot == kNoSlot ? Reference() : Reference{entry, slot};
   }
 
   Entry* get_entry(Slot slot) const {

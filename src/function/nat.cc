@@ -1,0 +1,372 @@
+#include "function/nat.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "function/connection.h"
+#include "function/protocol_names.h"
+#include "packet/rewrite.h"
+
+namespace zinnia {
+namespace {
+
+constexpr proto::DropReason kForward = proto::DROP_REASON_UNSPECIFIED;
+// Further unsolicited SYNs are dropped without an answer.
+constexpr size_t kMaxPendingErrorCount = 1024;
+
+// The end of a packet from `side` that the NAT rewrites.
+PacketEnd get_local_end(Side side) {
+  return side == Side::kInside ? PacketEnd::kSource : PacketEnd::kDestination;
+}
+
+// The identifier of an ICMP echo is the port of its local end.
+[[gnu::always_inline]] inline NatSessionKey read_endpoints(const PacketView& view, Side side) {
+  const uint8_t* addresses = view.get_network_header() + 12;
+  const size_t local_index = side == Side::kInside ? 0 : 1;
+  const size_t remote_index = 1 - local_index;
+  uint16_t local_port = 0;
+  uint16_t remote_port = 0;
+  if (view.has_ports()) {
+    local_port = load_be16(view.get_transport_bytes().data() + 2 * local_index);
+    remote_port = load_be16(view.get_transport_bytes().data() + 2 * remote_index);
+  } else if (view.is_icmp()) {
+    local_port = view.get_icmp_identifier();
+  }
+  return {{load_be32(addresses + 4 * local_index), local_port, view.get_protocol()},
+          {load_be32(addresses + 4 * remote_index), remote_port, view.get_protocol()}};
+}
+
+// Echo requests leave and echo replies return.
+bool can_have_session(const PacketView& view, Side side) {
+  return view.has_ports() ||
+         (view.is_icmp() &&
+          view.get_icmp_kind() == (side == Side::kInside ? IcmpKind::kQuery : IcmpKind::kReply));
+}
+
+bool is_icmp_error(const PacketView& view) {
+  return view.is_icmp() && view.get_icmp_kind() == IcmpKind::kError;
+}
+
+void rewrite_packet(const PacketView& view, Side side, NatEndpoint translation) {
+  rewrite_endpoint(view, get_local_end(side), translation.get_address_bytes(),
+                   translation.get_port());
+}
+
+bool is_resource_refusal(proto::DropReason reason) {
+  return reason == proto::DROP_REASON_NAT_QUOTA ||
+         reason == proto::DROP_REASON_NAT_PORTS_EXHAUSTED ||
+         reason == proto::DROP_REASON_TABLE_FULL || reason == proto::DROP_REASON_MEMORY_LIMIT;
+}
+
+}  // namespace
+
+Nat::Nat(StateStore& store, uint64_t id)
+    : mappings_(store, id, settings_),
+      sessions_(store, id, mappings_),
+      pending_errors_(store, {id, kNatPendingErrors}),
+      limiter_(store) {
+  pending_errors_.set_expiry_handler([this](const auto& entry, Tick) {
+    const auto& frame = entry.value.frame;
+    due_errors_.emplace_back(frame.begin(),
+                             frame.begin() + std::min<size_t>(entry.value.size, frame.size()));
+  });
+}
+
+void Nat::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
+  limiter_.set_limits(config.limits());
+  std::string serialized_spec = spec.nat().SerializeAsString();
+  if (serialized_spec == serialized_spec_) {
+    return;
+  }
+  serialized_spec_ = std::move(serialized_spec);
+  settings_ = {};
+  parse_nat_settings(spec.nat(), settings_);
+  remote_mask_ = NatEndpoint(
+      settings_.filtering == proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT ? 0 : ~uint32_t{0},
+      settings_.filtering == proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT ? 0xffff : 0,
+      0xff);
+}
+
+inline NatSessionKey Nat::make_key(const PacketView& view, Side side) const {
+  const NatSessionKey key = read_endpoints(view, side);
+  return {key.local,
+          view.get_protocol() == kProtocolTcp ? key.remote : key.remote.apply_mask(remote_mask_)};
+}
+
+inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState state) const {
+  if (protocol == kProtocolTcp) {
+    return tcp_deadlines_[static_cast<size_t>(state.get_phase())];
+  }
+  return protocol == kProtocolUdp ? udp_deadlines_ : icmp_deadlines_;
+}
+
+inline bool Nat::is_steady(const PacketView& view, Side side,
+                           const NatSessions::Entry& entry) const {
+  if (view.get_protocol() != kProtocolTcp) {
+    // Only outbound packets refresh, so a remote host cannot keep a mapping alive.
+    return side == Side::kOutside ||
+           get_deadlines(view.get_protocol(), {}).contains(entry.deadline);
+  }
+  constexpr auto kEstablished = NatTcpState::Phase::kEstablished;
+  return (view.get_tcp_flags() & (kTcpFin | kTcpSyn | kTcpRst | kTcpAck)) == kTcpAck &&
+         entry.value.tcp_state.get_phase() == kEstablished &&
+         get_tcp_sequence(view) - entry.value.tcp_sequence < NatTcpConnection::kSequenceStep &&
+         tcp_deadlines_[static_cast<size_t>(kEstablished)].contains(entry.deadline);
+}
+
+void Nat::process_batch(PacketBatch& batch) {
+  clock_ = batch.get_clock();
+  tcp_deadlines_ = {DeadlineRange(clock_, settings_.tcp_opening_timeout),
+                    DeadlineRange(clock_, settings_.tcp_established_timeout),
+                    DeadlineRange(clock_, settings_.tcp_closing_timeout)};
+  udp_deadlines_ = DeadlineRange(clock_, settings_.udp_timeout);
+  icmp_deadlines_ = DeadlineRange(clock_, settings_.icmp_timeout);
+  for (std::span<Packet> rest = batch.get_packets(); !rest.empty();) {
+    const size_t count = std::min(rest.size(), kMaxProbeCount);
+    process_packets(batch, rest.first(count));
+    rest = rest.subspan(count);
+  }
+}
+
+void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
+  const Side side = batch.get_side();
+  NatSessions::SessionTable& table = sessions_.get_table(side);
+  std::array<Packet*, kMaxProbeCount> members;
+  std::array<NatSessionKey, kMaxProbeCount> keys;
+  std::array<uint32_t, kMaxProbeCount> hashes;
+  size_t count = 0;
+  for (Packet& packet : packets) {
+    if (packet.view.get_network_protocol() == NetworkProtocol::kIpv4 &&
+        (settings_.exemptions.empty() || !is_exempt(packet.view, side))) {
+      members[count] = &packet;
+      keys[count] = make_key(packet.view, side);
+      hashes[count] = table.compute_hash(keys[count]);
+      ++count;
+    }
+  }
+  std::array<Probe, kMaxProbeCount> probes;
+  table.probe_entries(std::span(hashes).first(count), false, probes.data());
+  const Tick now = get_tick(clock_);
+  for (size_t index = 0; index < count; ++index) {
+    Packet& packet = *members[index];
+    const PacketView& view = packet.view;
+    const Reference session = table.find_entry(keys[index], hashes[index], now, probes[index]);
+    if (session && can_have_session(view, side) && is_steady(view, side, *session.entry) &&
+        mappings_.is_current(NatSessions::get_mapping(side, *session.entry))) {
+      rewrite_packet(view, side, NatSessions::get_translation(*session.entry));
+    } else {
+      process_packet(batch, packet);
+    }
+    if (side == Side::kInside && !packet.is_removed &&
+        settings_.own_addresses.contains_address(load_be32(view.get_network_header() + 16))) {
+      hairpin_packet(batch, packet);
+    }
+  }
+}
+
+bool Nat::is_exempt(const PacketView& view, Side side) const {
+  // A packet to an outside address is always translated, whatever its source port is.
+  if (settings_.own_addresses.contains_address(load_be32(view.get_destination_address()))) {
+    return false;
+  }
+  PacketView quoted;
+  if (is_icmp_error(view) && quoted.parse_quoted_packet(view) == ParseResult::kOk) {
+    return settings_.is_exempt(read_endpoints(quoted, get_opposite_side(side)).remote);
+  }
+  return settings_.is_exempt(read_endpoints(view, side).remote);
+}
+
+void Nat::process_packet(PacketBatch& batch, Packet& packet) {
+  const proto::DropReason reason = translate_packet(packet.view, batch.get_side());
+  if (reason == kForward) {
+    return;
+  }
+  if (batch.get_side() == Side::kInside && is_resource_refusal(reason)) {
+    // Host unreachable (RFC 6888 REQ-11) is a soft error, so a TCP sender tries again.
+    const NatEndpoint source(settings_.pool.get_address(0), 0, 0);
+    icmp_sender_.send_error(batch, packet, IcmpError::kHostUnreachable, source.get_address_bytes());
+  }
+  batch.drop_packet(packet, reason);
+}
+
+void Nat::hairpin_packet(PacketBatch& batch, Packet& packet) {
+  if (const proto::DropReason reason = translate_packet(packet.view, Side::kOutside)) {
+    batch.drop_packet(packet, reason);
+    return;
+  }
+  batch.reverse_packet(packet);
+}
+
+Nat::Reference Nat::find_session(Side side, const NatSessionKey& key) {
+  NatSessions::SessionTable& table = sessions_.get_table(side);
+  const Reference session = table.find_entry(key, table.compute_hash(key), get_tick(clock_));
+  if (session && !mappings_.is_current(NatSessions::get_mapping(side, *session.entry))) {
+    sessions_.erase_session(side, session, clock_);
+    return {};
+  }
+  return session;
+}
+
+proto::DropReason Nat::translate_packet(const PacketView& view, Side side) {
+  if (is_icmp_error(view)) {
+    return translate_error(view, side);
+  }
+  if (!can_have_session(view, side)) {
+    return can_have_session(view, get_opposite_side(side))
+               ? proto::DROP_REASON_NAT_NO_MAPPING
+               : proto::DROP_REASON_NAT_UNSUPPORTED_PROTOCOL;
+  }
+  if (view.get_protocol() == kProtocolTcp && !are_tcp_flags_valid(view.get_tcp_flags())) {
+    return proto::DROP_REASON_INVALID_TCP;
+  }
+  const NatSessionKey key = make_key(view, side);
+  Reference session = find_session(side, key);
+  const proto::DropReason reason =
+      session ? track_packet(view, side, session) : open_session(view, side, key, session);
+  if (reason == kForward) {
+    rewrite_packet(view, side, NatSessions::get_translation(*session.entry));
+  }
+  return reason;
+}
+
+proto::DropReason Nat::track_packet(const PacketView& view, Side side, Reference session) {
+  if (is_steady(view, side, *session.entry)) {
+    return kForward;
+  }
+  NatTcpConnection connection;
+  if (view.get_protocol() == kProtocolTcp) {
+    const NatTcpConnection previous = sessions_.read_connection(side, *session.entry);
+    connection = previous;
+    // The receiver validates a segment that does not seem to belong to the connection.
+    if (!connection.track_segment(view, side) ||
+        (connection == previous &&
+         get_deadlines(kProtocolTcp, previous.state).contains(session->deadline))) {
+      return kForward;
+    }
+  }
+  if (!view.has_valid_transport_checksum()) {
+    return proto::DROP_REASON_BAD_CHECKSUM;
+  }
+  sessions_.update_session(side, session, connection,
+                           get_deadlines(view.get_protocol(), connection.state).get_latest());
+  return kForward;
+}
+
+proto::DropReason Nat::open_session(const PacketView& view, Side side, const NatSessionKey& key,
+                                    Reference& session) {
+  const bool is_tcp = view.get_protocol() == kProtocolTcp;
+  if (is_tcp && !is_initial_syn(view.get_tcp_flags())) {
+    return proto::DROP_REASON_NO_STATE;
+  }
+  if (!view.has_valid_transport_checksum()) {
+    return proto::DROP_REASON_BAD_CHECKSUM;
+  }
+  NatEndpoint inside = key.local;
+  if (side == Side::kOutside) {
+    const std::optional<NatMapping> mapping = mappings_.find_mapping(side, key.local);
+    if (!mapping || (!mapping->is_static &&
+                     settings_.filtering != proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT)) {
+      if (is_tcp) {
+        defer_error(view, key);
+      }
+      return mapping ? proto::DROP_REASON_NAT_FILTERED : proto::DROP_REASON_NAT_NO_MAPPING;
+    }
+    inside = mapping->inside;
+  }
+  if (const proto::DropReason reason = limiter_.admit_flow(sessions_.get_session_count(), clock_)) {
+    return reason;
+  }
+  NatMapping mapping;
+  if (const proto::DropReason reason = mappings_.acquire_mapping(inside, clock_, mapping)) {
+    return reason;
+  }
+  NatTcpConnection connection;
+  if (is_tcp) {
+    connection.track_segment(view, side);
+    if (const auto error = pending_errors_.find_stored_entry({mapping.outside, key.remote})) {
+      pending_errors_.erase_entry(error);
+    }
+  }
+  const Tick deadline = get_deadlines(view.get_protocol(), connection.state).get_latest();
+  session = sessions_.insert_session(side, mapping, key.remote, connection, deadline, clock_);
+  created_session_count_ += session ? 1 : 0;
+  return session ? kForward : proto::DROP_REASON_TABLE_FULL;
+}
+
+proto::DropReason Nat::translate_error(const PacketView& view, Side side) {
+  if (!view.has_valid_transport_checksum()) {
+    return proto::DROP_REASON_BAD_CHECKSUM;
+  }
+  PacketView quoted;
+  if (const ParseResult result = quoted.parse_quoted_packet(view); result != ParseResult::kOk) {
+    return result == ParseResult::kBadHeaderChecksum ? proto::DROP_REASON_BAD_CHECKSUM
+                                                     : proto::DROP_REASON_MALFORMED;
+  }
+  // The quoted packet came from the other side, and the NAT translated it for `side`.
+  const Side quoted_side = get_opposite_side(side);
+  const Reference session = can_have_session(quoted, quoted_side)
+                                ? find_session(side, make_key(quoted, quoted_side))
+                                : Reference();
+  if (!session) {
+    return proto::DROP_REASON_NAT_NO_MAPPING;
+  }
+  const NatEndpoint translation = NatSessions::get_translation(*session.entry);
+  rewrite_packet(quoted, quoted_side, translation);
+  rewrite_packet(view, side, translation);
+  recompute_transport_checksum(view);
+  return kForward;
+}
+
+// RFC 5382 REQ-4: an immediate answer would abort a simultaneous open.
+void Nat::defer_error(const PacketView& syn, const NatSessionKey& key) {
+  if (!settings_.own_addresses.contains_address(key.local.get_address()) ||
+      settings_.own_addresses.contains_address(key.remote.get_address()) ||
+      pending_errors_.get_entry_count() >= kMaxPendingErrorCount ||
+      pending_errors_.find_stored_entry(key) || !can_answer_with_error(syn)) {
+    return;
+  }
+  const ByteVector frame = make_icmp_error(syn, IcmpError::kPortUnreachable);
+  PendingError error{static_cast<uint32_t>(frame.size()), {}};
+  if (frame.size() <= error.frame.size()) {
+    std::ranges::copy(frame, error.frame.begin());
+    pending_errors_.write_entry({}, key, error,
+                                get_tick(clock_ + settings_.unsolicited_syn_timeout) + 1);
+  }
+}
+
+void Nat::run_timer(PacketBatch& batch) {
+  for (ByteVector& frame : std::exchange(due_errors_, {})) {
+    batch.originate_packet(std::move(frame), Side::kInside);
+  }
+}
+
+bool Nat::describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const {
+  if (table_index != kNatInsideSessions) {
+    return false;
+  }
+  const auto session = load<NatSessions::Entry>(entry);
+  const NatMapping mapping = NatSessions::get_mapping(Side::kInside, session);
+  const NatEndpoint remote = session.key.remote;
+  flow.set_protocol(get_protocol_name(mapping.inside.get_protocol()));
+  flow.set_source(format_ip_address(mapping.inside.get_address_bytes()));
+  flow.set_source_port(mapping.inside.get_port());
+  flow.set_destination(format_ip_address(remote.get_address_bytes()));
+  flow.set_destination_port(remote.get_port());
+  flow.set_outside_address(format_ip_address(mapping.outside.get_address_bytes()));
+  flow.set_outside_port(mapping.outside.get_port());
+  constexpr std::array kPhaseNames = {"opening", "established", "closing"};
+  flow.set_state(mapping.inside.get_protocol() == kProtocolTcp
+                     ? kPhaseNames[static_cast<size_t>(session.value.tcp_state.get_phase())]
+                     : "mapped");
+  return mappings_.is_current(mapping);
+}
+
+void Nat::read_statistics(proto::FunctionStatistics& statistics) const {
+  statistics.set_flow_count(sessions_.get_session_count());
+  auto& counters = *statistics.mutable_counters();
+  counters["flows_created"] = created_session_count_;
+  counters["icmp_errors_suppressed"] = icmp_sender_.get_suppressed_count();
+  mappings_.read_counters(counters);
+}
+
+}  // namespace zinnia

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "state/table_id.h"
+
+namespace zinnia {
+
+// An IPv4 address, a port or ICMP identifier, and a protocol, all in host order. It is one word, so
+// that the hash of a key reads it with the store that wrote it.
+class NatEndpoint {
+ public:
+  NatEndpoint() = default;
+  NatEndpoint(uint32_t address, uint16_t port, uint8_t protocol)
+      : bits_(address | uint64_t{port} << 32 | uint64_t{protocol} << 48) {}
+
+  uint32_t get_address() const { return static_cast<uint32_t>(bits_); }
+  uint16_t get_port() const { return static_cast<uint16_t>(bits_ >> 32); }
+  uint8_t get_protocol() const { return static_cast<uint8_t>(bits_ >> 48); }
+  // In network order.
+  std::array<uint8_t, 4> get_address_bytes() const {
+    return std::bit_cast<std::array<uint8_t, 4>>(__builtin_bswap32(get_address()));
+  }
+
+  NatEndpoint apply_mask(NatEndpoint mask) const {
+    return std::bit_cast<NatEndpoint>(bits_ & mask.bits_);
+  }
+
+  auto operator<=>(const NatEndpoint&) const = default;
+
+ private:
+  uint64_t bits_;
+};
+
+// The table indexes of a NAT. They are part of the state format.
+enum NatTable : uint8_t {
+  kNatInsideSessions,
+  kNatOutsideSessions,
+  kNatMappings,
+  kNatPorts,
+  kNatPortBlocks,
+  kNatSubscribers,
+  // These have their own bounds, so they do not count toward the memory limit.
+  kNatLogRange = kFirstAuxiliaryTableIndex,
+  kNatLogRecords,
+  kNatPendingErrors,
+};
+
+}  // namespace zinnia

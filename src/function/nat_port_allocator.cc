@@ -1,0 +1,120 @@
+#include "function/nat_port_allocator.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace zinnia {
+namespace {
+
+constexpr uint32_t kMaxAddressAttemptCount = 8;
+
+// The bits of the 64 ports from `first_port` that are not above `last_port`.
+uint64_t make_mask_up_to(int first_port, int last_port) {
+  const int bit_count = std::clamp(last_port - first_port + 1, 0, 64);
+  return bit_count == 64 ? ~uint64_t{0} : (uint64_t{1} << bit_count) - 1;
+}
+
+// The position of the set bit of `words` that has `rank` set bits before it.
+uint32_t select_bit(std::span<const uint64_t> words, int rank) {
+  size_t index = 0;
+  for (; std::popcount(words[index]) <= rank; ++index) {
+    rank -= std::popcount(words[index]);
+  }
+  uint32_t position = 0;
+  for (int width = 32; width > 0; width /= 2) {
+    const int low_count = std::popcount(words[index] >> position << (64 - width));
+    const bool is_in_high_half = low_count <= rank;
+    rank -= is_in_high_half ? low_count : 0;
+    position += is_in_high_half ? width : 0;
+  }
+  return index * 64 + position;
+}
+
+}  // namespace
+
+NatPortAllocator::NatPortAllocator(StateStore& store, uint64_t function_id,
+                                   const NatSettings& settings)
+    : settings_(settings),
+      blocks_(store, {function_id, kNatPortBlocks}),
+      // No block has protocol 0, so the index never exposes the hashes of these keys.
+      random_hasher_(function_id ^ uint64_t{blocks_.compute_hash({0, 0, 0})} << 32 ^
+                     blocks_.compute_hash({1, 0, 0})) {}
+
+uint32_t NatPortAllocator::draw_below(uint32_t bound) {
+  ++draw_count_;
+  const uint64_t bits = random_hasher_.compute_hash(view_object(draw_count_).data(), 8);
+  return bits * bound >> 32;
+}
+
+std::optional<NatEndpoint> NatPortAllocator::allocate_port(uint32_t address, uint8_t protocol) {
+  const PortRange ports = settings_.ports;
+  const uint32_t first_block = ports.first / kPortsPerBlock;
+  const uint32_t last_block = ports.last / kPortsPerBlock;
+  uint32_t block = (ports.first + draw_below(ports.last - ports.first + 1)) / kPortsPerBlock;
+  for (uint32_t attempt = first_block; attempt <= last_block; ++attempt) {
+    if (const auto outside =
+            allocate_in_block(NatEndpoint(address, block * kPortsPerBlock, protocol))) {
+      return outside;
+    }
+    block = block == last_block ? first_block : block + 1;
+  }
+  return std::nullopt;
+}
+
+std::optional<NatEndpoint> NatPortAllocator::allocate_address_and_port(uint8_t protocol) {
+  const uint32_t address_count = settings_.pool.get_address_count();
+  const uint32_t first_index = draw_below(address_count);
+  for (uint32_t offset = 0; offset < std::min(address_count, kMaxAddressAttemptCount); ++offset) {
+    const uint32_t address = settings_.pool.get_address((first_index + offset) % address_count);
+    if (const std::optional<NatEndpoint> outside = allocate_port(address, protocol)) {
+      return outside;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<NatEndpoint> NatPortAllocator::allocate_in_block(NatEndpoint first) {
+  const auto entry = blocks_.find_stored_entry(first);
+  if (entry && entry->value.used_count == kPortsPerBlock) {
+    return std::nullopt;
+  }
+  Block block = entry ? entry->value : Block{};
+  auto used_bits = block.used_bits;
+  std::array<uint64_t, kWordsPerBlock> free_bits;
+  int free_count = 0;
+  for (int word = 0; word < int{kWordsPerBlock}; ++word) {
+    const int port = first.get_port() + word * 64;
+    free_bits[word] = ~used_bits[word] & make_mask_up_to(port, settings_.ports.last) &
+                      ~make_mask_up_to(port, settings_.ports.first - 1);
+    free_count += std::popcount(free_bits[word]);
+  }
+  for (; free_count > 0; --free_count) {
+    const uint32_t position = select_bit(free_bits, static_cast<int>(draw_below(free_count)));
+    const uint64_t bit = uint64_t{1} << (position % 64);
+    const NatEndpoint outside(first.get_address(), first.get_port() + position,
+                              first.get_protocol());
+    if (!settings_.static_mappings.find_translation(Side::kOutside, outside)) {
+      used_bits[position / 64] |= bit;
+      block = {used_bits, block.used_count + 1};
+      return blocks_.write_entry(entry, first, block, kNoDeadline) ? std::optional(outside)
+                                                                   : std::nullopt;
+    }
+    free_bits[position / 64] &= ~bit;
+  }
+  return std::nullopt;
+}
+
+void NatPortAllocator::free_port(NatEndpoint outside) {
+  const uint32_t position = outside.get_port() % kPortsPerBlock;
+  const auto entry = blocks_.find_stored_entry(
+      NatEndpoint(outside.get_address(), outside.get_port() - position, outside.get_protocol()));
+  if (entry->value.used_count == 1) {
+    blocks_.erase_entry(entry);
+    return;
+  }
+  auto used_bits = entry->value.used_bits;
+  used_bits[position / 64] &= ~(uint64_t{1} << (position % 64));
+  blocks_.update_entry(entry, {used_bits, entry->value.used_count - 1}, kNoDeadline);
+}
+
+}  // namespace zinnia

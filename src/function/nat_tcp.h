@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "function/packet_batch.h"
+
+namespace zinnia {
+
+// The TCP state machine of RFC 7857, section 2. It selects a session's timeout and never drops a
+// segment. Each `_sides` field has one bit per Side.
+struct NatTcpState {
+  enum class Phase : uint8_t { kOpening, kEstablished, kClosing };
+
+  // A half-closed connection is established.
+  Phase get_phase() const {
+    if (reset_sides != 0 || fin_sides == 3) {
+      return Phase::kClosing;
+    }
+    return acknowledging_sides == 3 ? Phase::kEstablished : Phase::kOpening;
+  }
+
+  bool operator==(const NatTcpState&) const = default;
+
+  // The sides whose sequence number is known.
+  uint8_t synchronized_sides : 2 = 0;
+  uint8_t acknowledging_sides : 2 = 0;
+  uint8_t fin_sides : 2 = 0;
+  uint8_t reset_sides : 2 = 0;
+};
+
+struct NatTcpConnection {
+  // A side's recorded sequence number lags by less than this, which makes writes rare.
+  static constexpr uint32_t kSequenceStep = 1 << 18;
+
+  // Applies `segment`, whose flags are valid. Returns false, and changes nothing, if it is too far
+  // from the recorded sequence number to belong to the connection.
+  bool track_segment(const PacketView& segment, Side side);
+
+  bool operator==(const NatTcpConnection&) const = default;
+
+  NatTcpState state;
+  // Indexed by Side.
+  std::array<uint32_t, 2> sequences{};
+};
+
+}  // namespace zinnia
