@@ -14,7 +14,7 @@ constexpr size_t kMaxOutputSize = 2 * NeighborCache::kMaxQueuedBytes;
 using Route = RoutingConfig::Route;
 
 bool is_link_local(const HostAddress& address) {
-  return address.is_ipv6 && address.value >> 118 == 0x3fa;
+  return address.is_ipv6 && (address.value >> 118) == 0x3fa;
 }
 
 const Route* find_longest_match(const std::vector<Route>& routes, const HostAddress& address) {

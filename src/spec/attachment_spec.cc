@@ -36,7 +36,7 @@ absl::StatusOr<Address> parse_vxlan_address(std::string_view path, const std::st
 absl::StatusOr<IpPrefix> parse_unicast_address(const std::string& text) {
   absl::StatusOr<IpPrefix> address = parse_ip_prefix(text);
   if (!address.ok() || text.find('/') != std::string::npos || address->first == 0 ||
-      (address->is_ipv6 ? address->first >> 120 == 0xff : address->first >> 28 >= 0xe)) {
+      (address->is_ipv6 ? (address->first >> 120) == 0xff : (address->first >> 28) >= 0xe)) {
     return absl::InvalidArgumentError(fmt::format("{:?} is not a unicast IP address", text));
   }
   return address;
@@ -73,7 +73,7 @@ absl::StatusOr<Route> parse_next_hop(const std::string& text, const std::vector<
   if (prefix->is_ipv6 != address->is_ipv6) {
     return absl::InvalidArgumentError(fmt::format("{:?} mixes IPv4 and IPv6", text));
   }
-  const bool is_link_local = address->is_ipv6 && address->first >> 118 == 0x3fa;
+  const bool is_link_local = address->is_ipv6 && (address->first >> 118) == 0x3fa;
   if (std::ranges::none_of(addresses, [&](const Route& own) {
         return own.prefix.is_ipv6 == address->is_ipv6 && own.address != address->first &&
                (is_link_local ||
