@@ -36,8 +36,9 @@ void print_flows(const proto::FlowList& list, Console& console) {
     const bool has_counters = flow.packets() != 0;
     rows.push_back({flow.vswitch(), flow.function(), flow.protocol(),
                     format_socket(flow.source(), flow.source_port()),
-                    format_socket(flow.destination(), flow.destination_port()), flow.state(),
-                    format_seconds(flow.expires_in_s()),
+                    format_socket(flow.destination(), flow.destination_port()) +
+                        (flow.backend().empty() ? "" : " to " + flow.backend()),
+                    flow.state(), format_seconds(flow.expires_in_s()),
                     has_counters ? std::to_string(flow.packets()) : "",
                     has_counters ? std::to_string(flow.bytes()) : ""});
   }

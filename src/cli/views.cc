@@ -38,6 +38,8 @@ void print_statistics(const proto::SliceStatistics& statistics, Console& console
   std::vector<Row> traffic{
       {"NAME", "SWITCH", "PACKETS-IN", "PACKETS-OUT", "BYTES-IN", "BYTES-OUT", "DROPS"}};
   std::vector<Row> functions{{"VSWITCH", "FUNCTION", "FLOWS", "COUNTERS"}};
+  std::vector<Row> backends{
+      {"VSWITCH", "SERVICE", "BACKEND", "HEALTH", "FLOWS", "PACKETS", "BYTES"}};
   for (const auto& endpoint : statistics.endpoints()) {
     const proto::EndpointStatistics& counters = endpoint.statistics();
     traffic.push_back({endpoint.name(), endpoint.switch_name(), to_string(counters.packets_in()),
@@ -46,10 +48,19 @@ void print_statistics(const proto::SliceStatistics& statistics, Console& console
     for (const proto::FunctionStatistics& function : counters.functions()) {
       functions.push_back({endpoint.name(), function.name(), to_string(function.flow_count()),
                            format_counters(function.counters())});
+      for (const proto::BackendStatistics& backend : function.backends()) {
+        backends.push_back({endpoint.name(), backend.service(), backend.address(),
+                            backend.health() + (backend.draining() ? ", draining" : ""),
+                            to_string(backend.flow_count()), to_string(backend.packets()),
+                            format_bytes(backend.bytes())});
+      }
     }
   }
   console.print_section("Traffic", traffic);
   console.print_section("Functions", functions);
+  if (backends.size() > 1) {
+    console.print_section("Backends", backends);
+  }
   const std::string drops = format_counters(statistics.drops());
   console.print_line("");
   console.print_line("Total drops: " + (drops.empty() ? "none" : drops));

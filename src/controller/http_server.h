@@ -21,7 +21,7 @@ class ContentReader;
 
 namespace zinnia {
 
-inline constexpr size_t kMaxRequestBodySize = 1024 * 1024;
+inline constexpr size_t kMaxRequestBodySize = size_t{4} << 20;
 
 // Each open connection occupies one thread; further connections wait for a free one.
 inline constexpr size_t kHttpThreadCount = 64;

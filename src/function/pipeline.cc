@@ -9,6 +9,7 @@
 
 #include "function/firewall.h"
 #include "function/function_chain.h"
+#include "function/load_balancer.h"
 #include "function/meter.h"
 #include "function/nat.h"
 #include "function/policer.h"
@@ -36,6 +37,7 @@ std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, State
     case proto::FunctionSpec::kRouter:
       return std::make_unique<Router>();
     case proto::FunctionSpec::kLoadBalancer:
+      return std::make_unique<LoadBalancer>(store, spec.id());
     case proto::FunctionSpec::KIND_NOT_SET:
       break;
   }

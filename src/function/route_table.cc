@@ -1,7 +1,7 @@
 #include "function/route_table.h"
 
+#include <array>
 #include <numeric>
-#include <span>
 
 namespace zinnia {
 namespace {
@@ -96,6 +96,33 @@ void RangeLookup<Address>::load_ranges(const proto::RouteTable::Ranges& ranges) 
     ++bucket_ranges_[get_bucket(get_start(index)) + 1];
   }
   std::partial_sum(bucket_ranges_.begin(), bucket_ranges_.end(), bucket_ranges_.begin());
+}
+
+template <typename Address>
+void RangeLookup<Address>::find_targets(std::span<const Address> addresses,
+                                        RouteTarget* targets) const {
+  // Each address lies in one of counts[index] ranges from firsts[index] on.
+  std::array<uint32_t, kMaxRouteLookupCount> firsts;
+  std::array<uint32_t, kMaxRouteLookupCount> counts;
+  uint32_t max_count = 0;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    const size_t bucket = get_bucket(addresses[index]);
+    firsts[index] = bucket_ranges_[bucket];
+    counts[index] = bucket_ranges_[bucket + 1] - firsts[index] + 1;
+    max_count = std::max(max_count, counts[index]);
+  }
+  // A binary search without branches. A finished search has a half of zero, and stays.
+  for (; max_count > 1; max_count -= max_count / 2) {
+    for (size_t index = 0; index < addresses.size(); ++index) {
+      const uint32_t half = counts[index] / 2;
+      firsts[index] +=
+          half * static_cast<uint32_t>(get_start(firsts[index] + half) <= addresses[index]);
+      counts[index] -= half;
+    }
+  }
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    targets[index] = targets_[firsts[index]];
+  }
 }
 
 template class RangeLookup<uint32_t>;

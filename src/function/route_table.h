@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,8 @@ namespace zinnia {
 using RouteTarget = uint8_t;
 inline constexpr RouteTarget kLocalTarget = 0xfe;
 inline constexpr RouteTarget kUnreachableTarget = 0xff;
+
+inline constexpr size_t kMaxRouteLookupCount = 64;
 
 struct PrefixRoute {
   IpPrefix prefix;
@@ -39,15 +42,8 @@ class RangeLookup {
   // `ranges` belongs to a valid table.
   void load_ranges(const proto::RouteTable::Ranges& ranges);
 
-  RouteTarget find_target(Address address) const {
-    const size_t bucket = get_bucket(address);
-    size_t first = bucket_ranges_[bucket];
-    for (size_t count = bucket_ranges_[bucket + 1] - first + 1; count > 1; count -= count / 2) {
-      const size_t middle = first + count / 2;
-      first = get_start(middle) <= address ? middle : first;
-    }
-    return targets_[first];
-  }
+  // Looks up at most kMaxRouteLookupCount addresses together, so that their cache misses overlap.
+  void find_targets(std::span<const Address> addresses, RouteTarget* targets) const;
 
  private:
   Address get_start(size_t index) const {

@@ -66,19 +66,39 @@ void Router::configure(const proto::FunctionSpec& spec, const proto::VSwitchConf
   }
 }
 
-inline RouteTarget Router::find_target(const PacketView& view) const {
-  const uint8_t* destination = view.get_destination_address();
-  return view.get_address_size() == 4 ? ipv4_ranges_.find_target(load_be32(destination))
-                                      : ipv6_ranges_.find_target(load_be128(destination));
+void Router::process_batch(PacketBatch& batch) {
+  for (std::span<Packet> rest = batch.get_packets(); !rest.empty();) {
+    const std::span<Packet> packets = rest.first(std::min(rest.size(), kMaxRouteLookupCount));
+    rest = rest.subspan(packets.size());
+    route_packets(batch, packets);
+  }
 }
 
-void Router::process_batch(PacketBatch& batch) {
-  for (Packet& packet : batch.get_packets()) {
-    if (!is_routable(packet.view)) {
+void Router::route_packets(PacketBatch& batch, std::span<Packet> packets) {
+  std::array<uint32_t, kMaxRouteLookupCount> ipv4_addresses;
+  std::array<absl::uint128, kMaxRouteLookupCount> ipv6_addresses;
+  size_t ipv4_count = 0;
+  size_t ipv6_count = 0;
+  for (Packet& packet : packets) {
+    const PacketView& view = packet.view;
+    if (!is_routable(view)) {
       batch.drop_packet(packet, proto::DROP_REASON_NOT_ROUTABLE);
+    } else if (view.get_address_size() == 4) {
+      ipv4_addresses[ipv4_count++] = load_be32(view.get_destination_address());
+    } else {
+      ipv6_addresses[ipv6_count++] = load_be128(view.get_destination_address());
+    }
+  }
+  // The IPv6 targets follow the IPv4 ones.
+  std::array<RouteTarget, kMaxRouteLookupCount> targets;
+  std::array<const RouteTarget*, 2> next_targets = {targets.data(), targets.data() + ipv4_count};
+  ipv4_ranges_.find_targets({ipv4_addresses.data(), ipv4_count}, targets.data());
+  ipv6_ranges_.find_targets({ipv6_addresses.data(), ipv6_count}, targets.data() + ipv4_count);
+  for (Packet& packet : packets) {
+    if (packet.is_removed) {
       continue;
     }
-    const RouteTarget target = find_target(packet.view);
+    const RouteTarget target = *next_targets[packet.view.get_address_size() == 4 ? 0 : 1]++;
     if (target == kLocalTarget) {
       deliver_locally(batch, packet);
     } else if (target == kUnreachableTarget || ports_[target].vswitch_port == kNoPort) {

@@ -31,7 +31,7 @@ class Router final : public Function {
   // The source of ICMP errors for IPv4 and for IPv6. Empty if the router has no such address.
   using ErrorSources = std::array<ByteVector, 2>;
 
-  RouteTarget find_target(const PacketView& view) const;
+  void route_packets(PacketBatch& batch, std::span<Packet> packets);
   void forward_packet(PacketBatch& batch, Packet& packet, const Port& port);
   void deliver_locally(PacketBatch& batch, Packet& packet);
   void reject_packet(PacketBatch& batch, Packet& packet, proto::DropReason reason, IcmpError error,

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "function/load_balancer_settings.h"
 #include "function/nat_settings.h"
 #include "function/policer.h"
 #include "function/router_settings.h"
@@ -51,7 +52,12 @@ std::optional<FunctionError> validate_function(const proto::FunctionSpec& spec) 
       return validate_policer(spec.policer());
     case proto::FunctionSpec::kRouter:
       return validate_router(spec.router());
-    case proto::FunctionSpec::kLoadBalancer:
+    case proto::FunctionSpec::kLoadBalancer: {
+      std::vector<ServiceSettings> services;
+      const std::optional<FunctionError> error = parse_services(spec.load_balancer(), services);
+      return error ? error
+                   : validate_timeouts(spec.load_balancer().timeouts(), "load_balancer.timeouts");
+    }
     case proto::FunctionSpec::KIND_NOT_SET:
       break;
   }

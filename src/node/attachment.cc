@@ -55,6 +55,9 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
   if (link_ == nullptr || link_->get_end().link_id != update.port().link_id()) {
     const LinkEnd end{update.port().link_id(), update.port().peer_id(), 0, update.generation(),
                       update.epoch()};
+    if (link_ != nullptr) {
+      link_->get_sender().count_reset_drops();
+    }
     link_ = std::make_unique<LinkPort>(slice_, counters_, end, LinkCursors{}, Duration{});
     is_report_due_ = true;
   }

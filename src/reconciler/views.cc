@@ -87,6 +87,10 @@ Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord
     return {proto::HEALTH_DEGRADED,
             "it runs a newer configuration than the store holds; apply the slice again"};
   }
+  if (const uint64_t version = state.store.get_config(vswitch).version();
+      status.config_version() < version) {
+    return {proto::HEALTH_STARTING, fmt::format("waiting for configuration version {}", version)};
+  }
   return {proto::HEALTH_PROTECTED, ""};
 }
 

@@ -141,6 +141,11 @@ class SliceValidator {
       if (const auto error = validate_function(function)) {
         add_error(function_path + (error->path.empty() ? "" : ".") + error->path, error->message);
       }
+      for (int service = 0; service < function.load_balancer().services_size(); ++service) {
+        check_optional_name(
+            fmt::format("{}.load_balancer.services[{}].name", function_path, service),
+            function.load_balancer().services(service).name());
+      }
       if (function.has_router()) {
         check_router(function_path + ".router", vswitch, index);
       }

@@ -19,8 +19,9 @@ inline constexpr uint32_t kMaxBackups = 2;
 inline constexpr uint64_t kMaxSlicePacketsPerS = 100'000'000;
 inline constexpr uint64_t kMaxSliceBitsPerS = 1'000'000'000'000;
 inline constexpr uint64_t kMaxSliceFlows = 100'000'000;
-// Keeps a slice's stored record below etcd's request limit.
-inline constexpr size_t kMaxSliceBytes = 512 << 10;
+// Has room for 100,000 routes, and keeps a slice's stored record, which also holds them compiled,
+// below kMaxTransactionBytes.
+inline constexpr size_t kMaxSliceBytes = 2560 << 10;
 
 // Checks the name of a slice, vswitch, attachment, function, switch or site: 1 to kMaxNameLength
 // ASCII letters, digits, '-' and '_', starting with a letter or digit.

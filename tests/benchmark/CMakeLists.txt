@@ -7,6 +7,7 @@ foreach(name IN ITEMS function planner)
   target_compile_options(${name}_benchmark PRIVATE ${ZINNIA_WARNINGS})
   target_link_libraries(${name}_benchmark PRIVATE zinnia_${name} benchmark::benchmark_main)
 endforeach()
+target_sources(function_benchmark PRIVATE routing_benchmark.cc)
 
 add_executable(move_cost_benchmark move_cost_benchmark.cc ../reconciler/fake_cluster.cc
                ../reconciler/fake_switch.cc)

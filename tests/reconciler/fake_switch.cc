@@ -118,6 +118,7 @@ void FakeCluster::follow_placement(FakeSwitch& fake, const Placement& placement)
   status.set_vswitch_id(placement.vswitch_id());
   status.set_slice_id(placement.slice_id());
   status.set_placement_version(placement.version());
+  status.set_config_version(fake.configs[placement.vswitch_id()].version());
   for (const proto::Port& port : fake.configs[placement.vswitch_id()].ports()) {
     (*status.mutable_neighbor_epochs())[port.peer_id()] = fake.forwarding[port.peer_id()].epoch();
   }

@@ -53,6 +53,8 @@ tenants:
   }
 };
 
+TEST_F(ScenarioTest, RoutedSites) { expect_passing_run("routed-sites.yaml", 8); }
+
 TEST_F(ScenarioTest, HotFirewall) {
   const proto::Report report = expect_passing_run("hot-firewall.yaml", 6);
   EXPECT_GE(report.flows().probed(), 45'000);

@@ -1,0 +1,218 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "function/forwarding_fixture.h"
+#include "function/validation.h"
+#include "packet/ip_address.h"
+
+namespace zinnia {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr std::string_view kTwoBackends =
+    "backends {address: '10.0.0.1'} backends {address: '10.0.0.2'} ";
+
+std::string make_service(std::string_view settings, int port = 80) {
+  return fmt::format("services {{protocol: 'udp' address: '192.0.2.1' port: {} {}}} ", port,
+                     settings);
+}
+
+class LoadBalancerTest : public testing::Test {
+ protected:
+  void configure(const std::string& settings, const std::string& limits = "") {
+    ASSERT_TRUE(vswitch_
+                    .configure(fmt::format("limits {{{}}} functions {{id: 1 load_balancer {{{}}}}}",
+                                           limits, settings))
+                    .ok());
+    advance_clock(0s);
+  }
+
+  // Runs the timers, and answers the ICMP checks of `live_hosts_`.
+  void advance_clock(Duration duration) {
+    const Time end = vswitch_.clock + duration;
+    while (vswitch_.pipeline.get_next_timer(vswitch_.clock) <= end) {
+      vswitch_.clock = vswitch_.pipeline.get_next_timer(vswitch_.clock);
+      for (auto& [port, frame] : copy_outputs(vswitch_.pipeline.run_timers(vswitch_.clock))) {
+        if (live_hosts_.contains(frame[33])) {
+          std::swap_ranges(&frame[26], &frame[30], &frame[30]);
+          store<uint32_t>(&frame[34], 0);
+          store_be16(&frame[36], compute_reference_checksum(Bytes(frame).subspan(34)));
+          EXPECT_TRUE(process_frame(vswitch_, port, frame).empty());
+        }
+      }
+    }
+    vswitch_.clock = end;
+  }
+
+  static FrameSpec make_request(uint16_t port) {
+    return {.source = "198.51.100.1", .source_port = port};
+  }
+
+  // Returns the last byte of each flow's backend address, or 0 if the packet reached none.
+  std::vector<int> send_flows(uint16_t first_port, int count) {
+    std::vector<int> hosts;
+    for (int index = 0; index < count; ++index) {
+      const auto outputs =
+          process_frame(vswitch_, kOutside, build_frame(make_request(first_port + index)));
+      hosts.push_back(!outputs.empty() && outputs[0].first == kInside ? outputs[0].second[33] : 0);
+    }
+    return hosts;
+  }
+
+  std::set<int> find_used_hosts(uint16_t first_port) {
+    const std::vector<int> hosts = send_flows(first_port, 100);
+    return {hosts.begin(), hosts.end()};
+  }
+
+  proto::BackendStatistics get_backend(int host) const {
+    google::protobuf::RepeatedPtrField<proto::FunctionStatistics> statistics;
+    vswitch_.pipeline.read_statistics(statistics);
+    const auto& backends = statistics[0].backends();
+    const auto backend = std::ranges::find(backends, fmt::format("10.0.0.{}:80", host),
+                                           &proto::BackendStatistics::address);
+    return backend == backends.end() ? proto::BackendStatistics() : *backend;
+  }
+
+  TestVSwitch vswitch_;
+  std::set<int> live_hosts_ = {1, 2};
+};
+
+TEST_F(LoadBalancerTest, WeightsApplyBeforeAndAfterTheMaglevTableIsComplete) {
+  ASSERT_TRUE(
+      vswitch_
+          .configure(fmt::format(
+              "functions {{id: 1 load_balancer {{{}}}}}",
+              make_service(
+                  "backends {address: '10.0.0.1'} backends {address: '10.0.0.2' weight: 3}")))
+          .ok());
+  EXPECT_NEAR(std::ranges::count(send_flows(1, 20000), 2), 15000, 300);
+  advance_clock(0s);
+  EXPECT_NEAR(std::ranges::count(send_flows(30000, 20000), 2), 15000, 300);
+}
+
+TEST_F(LoadBalancerTest, RemovingABackendChangesTheChoiceForFewOtherNewFlows) {
+  std::string backends;
+  for (int host = 1; host < 20; ++host) {
+    backends += fmt::format("backends {{address: '10.0.0.{}'}} ", host);
+  }
+  configure(make_service("backends {address: '10.0.0.20'} " + backends));
+  const std::vector<int> before = send_flows(1, 10000);
+  advance_clock(200s);
+  ASSERT_TRUE(vswitch_.read_flows().empty());
+  configure(make_service(backends));
+  const std::vector<int> after = send_flows(1, 10000);
+  int changed_count = 0;
+  for (size_t index = 0; index < before.size(); ++index) {
+    changed_count += before[index] != 20 && before[index] != after[index] ? 1 : 0;
+  }
+  EXPECT_LT(changed_count, 200);
+}
+
+TEST_F(LoadBalancerTest, HealthFollowsRiseAndFall) {
+  configure(
+      make_service(fmt::format("{} health_check {{interval_s: 1 rise: 2 fall: 3}}", kTwoBackends)));
+  EXPECT_THAT(find_used_hosts(1000), ElementsAre(1, 2));
+  live_hosts_ = {2};
+  advance_clock(3500ms);
+  EXPECT_THAT(find_used_hosts(1000), ElementsAre(1, 2));
+  advance_clock(1s);
+  EXPECT_EQ(get_backend(1).health(), "unhealthy");
+  EXPECT_EQ(get_backend(1).flow_count(), 0);
+  EXPECT_THAT(find_used_hosts(1000), ElementsAre(2));
+  live_hosts_ = {1, 2};
+  advance_clock(1s);
+  EXPECT_THAT(find_used_hosts(2000), ElementsAre(2));
+  advance_clock(1s);
+  EXPECT_THAT(find_used_hosts(3000), ElementsAre(1, 2));
+  EXPECT_THAT(find_used_hosts(1000), ElementsAre(2));
+}
+
+TEST_F(LoadBalancerTest, WhenAllAreDownFlowsStayUnlessThePolicyRejects) {
+  const std::string settings = fmt::format("{} health_check {{}} ", kTwoBackends);
+  configure(make_service(settings));
+  const std::vector<int> pinned = send_flows(1000, 100);
+  live_hosts_ = {};
+  advance_clock(20s);
+  EXPECT_THAT(find_used_hosts(2000), ElementsAre(1, 2));
+  live_hosts_ = {1, 2};
+  advance_clock(20s);
+  EXPECT_EQ(get_backend(1).flow_count() + get_backend(2).flow_count(), 200);
+  EXPECT_EQ(send_flows(1000, 100), pinned);
+
+  live_hosts_ = {};
+  configure(make_service(settings + "when_all_down: ALL_DOWN_POLICY_REJECT"));
+  advance_clock(20s);
+  const auto outputs = process_frame(vswitch_, kOutside, build_frame(make_request(1000)));
+  ASSERT_EQ(outputs.size(), 1);
+  EXPECT_EQ(outputs[0].first, kOutside);
+  EXPECT_EQ(load_be16(&outputs[0].second[34]), 0x0303);
+  EXPECT_EQ(vswitch_.drops.get_count(proto::DROP_REASON_NO_BACKEND), 1);
+}
+
+TEST_F(LoadBalancerTest, FlowCountsFollowRefreshAndExpiry) {
+  configure(make_service("backends {address: '10.0.0.1'}"));
+  send_flows(1000, 100);
+  advance_clock(100s);
+  send_flows(1000, 30);
+  EXPECT_EQ(get_backend(1).flow_count(), 100);
+  advance_clock(40s);
+  EXPECT_EQ(get_backend(1).flow_count(), 30);
+  advance_clock(100s);
+  EXPECT_EQ(get_backend(1).flow_count(), 0);
+  EXPECT_EQ(get_backend(1).packets(), 130);
+  EXPECT_EQ(vswitch_.store.get_entry_count(), 1);
+}
+
+TEST_F(LoadBalancerTest, OneClientPortReachesOneBackendThroughTwoServices) {
+  const std::string backend = "backends {address: '10.0.0.1' port: 80}";
+  configure(make_service(backend) + make_service(backend, 81));
+  std::map<uint16_t, FrameSpec> requests;
+  for (const uint16_t port : {80, 81}) {
+    FrameSpec request = make_request(1000);
+    request.destination_port = port;
+    requests[load_be16(&process_frame(vswitch_, kOutside, build_frame(request)).at(0).second[34])] =
+        request;
+  }
+  ASSERT_EQ(requests.size(), 2);
+  for (const auto& [port, request] : requests) {
+    const FrameSpec reply{
+        .destination = request.source, .source_port = 80, .destination_port = port};
+    EXPECT_THAT(process_frame(vswitch_, kInside, build_frame(reply)),
+                ElementsAre(SentFrame(kOutside, build_frame(request.make_reply()))));
+  }
+}
+
+TEST_F(LoadBalancerTest, AFullTableKeepsItsFlowsAndOtherTrafficPasses) {
+  configure(make_service("backends {address: '10.0.0.1'}"), "flows: 2");
+  EXPECT_THAT(send_flows(1000, 3), ElementsAre(1, 1, 0));
+  EXPECT_THAT(send_flows(1000, 3), ElementsAre(1, 1, 0));
+  EXPECT_EQ(vswitch_.drops.get_count(proto::DROP_REASON_TABLE_FULL), 2);
+  EXPECT_EQ(vswitch_.send_packet(kInside, {.destination = "203.0.113.1"}), "forwarded");
+}
+
+TEST_F(LoadBalancerTest, ErrorsNameTheField) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"services {protocol: 'sctp'}", "services[0].protocol: protocol is \"sctp\""},
+      {make_service("", 0), "services[0].port: port is 0"},
+      {make_service("") + make_service(""), "services[1].address: two services"},
+      {make_service("backends {address: 'fd00::1'}"), "backends[0].address"},
+      {make_service("backends {address: '10.0.0.0/8'}"), "backends[0].address"},
+      {make_service(fmt::format("{0}{0}", kTwoBackends)),
+       "backends[2].address: backend 10.0.0.1:80"},
+      {make_service("health_check {interval_s: 0.001}"), "health_check.interval_s"},
+      {"timeouts {udp_s: -1}", "load_balancer.timeouts.udp_s"}};
+  for (const auto& [text, expected] : cases) {
+    const FunctionError error =
+        validate_function(parse_message<proto::FunctionSpec>("load_balancer {" + text + "}"))
+            .value_or(FunctionError{});
+    EXPECT_THAT(error.path + ": " + error.message, HasSubstr(expected));
+  }
+}
+
+}  // namespace
+}  // namespace zinnia
