@@ -32,10 +32,14 @@ void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip, Time 
   if (skip.floor <= stream_.get_received()) {
     return;
   }
+  // A new primary may have a live predecessor that an earlier, abandoned wait knew nothing of.
+  if (header.from_epoch > skip_epoch_) {
+    skip_epoch_ = header.from_epoch;
+    restart_skip_wait();
+  }
   // Unread packets may have closed a former sender's window, so its silence proves nothing.
   if (stream_.get_received() - get_cursor() > kRecordHeaderSize + kMaxPacketSize) {
-    first_skip_time_ = kNever;
-    skip_count_ = 0;
+    restart_skip_wait();
     return;
   }
   first_skip_time_ = std::min(first_skip_time_, now);
@@ -51,9 +55,13 @@ void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip, Time 
   }
 }
 
-void LinkReceiver::reset_skip_timer() {
+void LinkReceiver::restart_skip_wait() {
   first_skip_time_ = kNever;
   skip_count_ = 0;
+}
+
+void LinkReceiver::reset_skip_timer() {
+  restart_skip_wait();
   skip_limit_ = 0;
 }
 
@@ -64,8 +72,7 @@ bool LinkReceiver::peek_packets(size_t max_count, RecordBatch& batch) {
     }
     stream_.skip_gap(skip_limit_);
     queue_.trim(get_cursor());
-    first_skip_time_ = kNever;
-    skip_count_ = 0;
+    restart_skip_wait();
   }
   return true;
 }

@@ -37,6 +37,8 @@ class LinkReceiver {
   void hand_off(EndpointId vswitch_id);
 
  private:
+  void restart_skip_wait();
+  // Also withdraws a skip that has not been carried out.
   void reset_skip_timer();
 
   SliceContext& slice_;
@@ -48,6 +50,8 @@ class LinkReceiver {
   // The skip timer advances only on Skip messages, so a stall of this process cannot expire it.
   Time first_skip_time_ = kNever;
   uint32_t skip_count_ = 0;
+  // The highest epoch that has asked to skip a gap.
+  Epoch skip_epoch_ = 0;
   // Gaps below this offset are abandoned.
   uint64_t skip_limit_ = 0;
 };

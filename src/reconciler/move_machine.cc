@@ -107,7 +107,8 @@ std::optional<MemberFailure> find_member_failure(const VSwitchStep& vswitch) {
       cause = "restarted";
     } else if (state.is_lagging(placement, *member)) {
       cause = "fell behind the primary's log";
-    } else if (vswitch.step.has_elapsed(state.get_suspected_since(primary, *member),
+    } else if (vswitch.step.has_elapsed(std::max(state.get_suspected_since(primary, *member),
+                                                 vswitch.timers.phase_started_at),
                                         kMemberFailureTimeout)) {
       cause = "does not answer the primary";
     } else if (vswitch.step.has_elapsed(

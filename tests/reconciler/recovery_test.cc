@@ -260,6 +260,16 @@ TEST_F(RecoveryTest, SuspicionOfAPredecessorDoesNotExcludeARestartedSwitch) {
   EXPECT_EQ(read_placement().pending().members_size(), 3);
 }
 
+TEST_F(RecoveryTest, SuspicionOfAPredecessorDoesNotFailALearner) {
+  remove_spares();
+  lose_switch("s3");
+  run_for(3s);
+  start_switch("s3");
+  switches["s1"].suspects.insert("s3");
+  run_for(100ms);
+  EXPECT_EQ(read_placement().pending().members_size(), 3);
+}
+
 TEST_F(RecoveryTest, LateHelloOfACrashedProcessDoesNotDisplaceItsSuccessor) {
   proto::SwitchMessage late;
   *late.mutable_hello() = switches["s1"].hello;

@@ -13,7 +13,8 @@ struct Slice {
   size_t index = 0;
   // The specification that the operator applied last.
   proto::SliceSpec spec;
-  uint64_t apply_count = 0;
+  // Every specification that it has submitted, serialized, with defaults applied.
+  std::set<std::string> submitted_specs;
   // Of `lan` and `wan`.
   std::array<SimulatedSwitch*, 2> gateways{};
   // These are zero and empty until the store has the slice. The vswitches start at `lan`.

@@ -1,6 +1,7 @@
 #include "simulation/operator.h"
 
 #include "simulation/slice_specs.h"
+#include "spec/slice_defaults.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -47,7 +48,9 @@ void Operator::start_request(Client& client) {
     if (slice.id != 0) {
       draw_spec_change(environment_.random, slice.spec);
     }
-    ++slice.apply_count;
+    proto::SliceSpec completed = slice.spec;
+    apply_defaults(completed);
+    slice.submitted_specs.insert(completed.SerializeAsString());
     submit_request(ApplySliceRequest{slice.spec},
                    [this, &client, number](const ApiResponse&) { finish_request(client, number); });
     return;

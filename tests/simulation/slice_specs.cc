@@ -14,6 +14,21 @@ void add_function(proto::VSwitchSpec& vswitch, const std::string& text) {
 // Short enough for entries to expire during snapshots.
 double draw_short_timeout_s(Random& random) { return 0.001 + 0.2 * random.draw_fraction(); }
 
+// The functions next to `wan`. None of them drops a packet of the tenant's.
+void draw_edge_functions(Random& random, proto::VSwitchSpec& vswitch) {
+  constexpr std::array kFunctions = {
+      "policer { per_subscriber: true from_inside { packets_per_s: 1000000 } }",
+      R"(nat { pool: "203.0.113.0/30" timeouts { udp_s: 86400 } })",
+      R"(router { ports { name: "inside" addresses: "10.255.255.254/8" }
+                  ports { name: "outside" addresses: "192.0.2.254/24" }
+                  routes { prefixes: "203.0.113.0/24" port: "inside" } })"};
+  for (const char* function : kFunctions) {
+    if (random.draw_boolean(0.5)) {
+      add_function(vswitch, function);
+    }
+  }
+}
+
 }  // namespace
 
 proto::SliceSpec draw_slice_spec(Environment& environment, const Slice& slice) {
@@ -41,6 +56,7 @@ proto::SliceSpec draw_slice_spec(Environment& environment, const Slice& slice) {
     spec.mutable_links()->rbegin()->set_to(vswitch.name() + ".inside");
     spec.add_links()->set_from(vswitch.name() + ".outside");
   }
+  draw_edge_functions(random, *spec.mutable_vswitches()->rbegin());
   spec.mutable_links()->rbegin()->set_to("wan");
   return spec;
 }
@@ -48,12 +64,15 @@ proto::SliceSpec draw_slice_spec(Environment& environment, const Slice& slice) {
 void draw_spec_change(Random& random, proto::SliceSpec& spec) {
   proto::VSwitchSpec& vswitch =
       *spec.mutable_vswitches(static_cast<int>(random.draw_index(spec.vswitches_size())));
+  auto& functions = *vswitch.mutable_functions();
   if (random.draw_boolean(0.3)) {
-    vswitch.mutable_functions(1)->mutable_meter()->set_idle_timeout_s(draw_short_timeout_s(random));
-  } else if (vswitch.functions().rbegin()->name() == "optional") {
-    vswitch.mutable_functions()->RemoveLast();
+    functions[1].mutable_meter()->set_idle_timeout_s(draw_short_timeout_s(random));
+  } else if (functions[2].name() == "optional") {
+    functions.DeleteSubrange(2, 1);
   } else {
     add_function(vswitch, "name: 'optional' meter {}");
+    std::rotate(functions.pointer_begin() + 2, functions.pointer_end() - 1,
+                functions.pointer_end());
   }
 }
 

@@ -14,7 +14,10 @@ void MoveChecker::handle_transaction(const std::vector<RecordWrite>& writes) {
     } else if (before.has_vswitch()) {
       check_placement(before.vswitch().placement(), after.vswitch().placement());
     } else if (before.has_slice()) {
-      check_slice(before.slice(), after.slice());
+      check_slice(before.slice(), after.slice(),
+                  std::ranges::any_of(writes, [](const RecordWrite& write) {
+                    return write.after.has_move() || write.after.has_operation();
+                  }));
     }
   }
 }
@@ -70,10 +73,12 @@ void MoveChecker::check_placement(const Placement& before, const Placement& afte
   }
 }
 
-void MoveChecker::check_slice(const proto::SliceRecord& before, const proto::SliceRecord& after) {
+void MoveChecker::check_slice(const proto::SliceRecord& before, const proto::SliceRecord& after,
+                              bool is_part_of_move) {
   const Slice& slice = cluster_.get_slice(before.id());
   ++cluster_.environment.counters["configuration_changes"];
-  if (after.generation() != before.generation() + 1 || after.generation() > slice.apply_count ||
+  if (after.generation() != before.generation() + 1 || is_part_of_move ||
+      !slice.submitted_specs.contains(after.spec().SerializeAsString()) ||
       after.spec().SerializeAsString() == before.spec().SerializeAsString()) {
     cluster_.environment.report_violation("P5: the record of {} changed without a request",
                                           slice.spec.name());

@@ -18,7 +18,8 @@ class MoveChecker : public Observer {
 
   void check_move(const proto::MoveRecord& before, const proto::MoveRecord& after);
   void check_placement(const proto::Placement& before, const proto::Placement& after);
-  void check_slice(const proto::SliceRecord& before, const proto::SliceRecord& after);
+  void check_slice(const proto::SliceRecord& before, const proto::SliceRecord& after,
+                   bool is_part_of_move);
   void check_epoch(EndpointId id, Epoch epoch);
 
   Cluster& cluster_;
