@@ -60,8 +60,9 @@ bool are_ranges_valid(const proto::RouteTable::Ranges& ranges, size_t address_si
 }  // namespace
 
 proto::RouteTable compile_route_table(std::vector<PrefixRoute> routes) {
-  std::ranges::stable_sort(routes, {}, [](const PrefixRoute& route) {
-    return std::tuple(route.prefix.is_ipv6, route.prefix.first, ~route.prefix.last);
+  std::ranges::sort(routes, {}, [](const PrefixRoute& route) {
+    return std::tuple(route.prefix.is_ipv6, route.prefix.first, ~route.prefix.last,
+                      route.target == kLocalTarget);
   });
   const auto first_ipv6 =
       std::ranges::find_if(routes, [](const PrefixRoute& route) { return route.prefix.is_ipv6; });

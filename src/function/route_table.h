@@ -26,8 +26,8 @@ struct PrefixRoute {
   RouteTarget target;
 };
 
-// Resolves nested prefixes into disjoint address ranges. Of two equal prefixes, the later applies.
-// This sorts all routes, so the controller calls it and switches receive the result.
+// Resolves nested prefixes into disjoint address ranges. Of equal prefixes, one for kLocalTarget
+// applies. This sorts all routes, so the controller calls it and switches receive the result.
 proto::RouteTable compile_route_table(std::vector<PrefixRoute> routes);
 
 // True if `table` has the layout of a compile_route_table() result, with targets that are constants

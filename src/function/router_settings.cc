@@ -37,7 +37,6 @@ class RouteParser {
     for (int index = 0; index < spec.routes_size() && !error_; ++index) {
       parse_route(index);
     }
-    routes_.insert(routes_.end(), local_routes_.begin(), local_routes_.end());
   }
 
   const std::optional<FunctionError>& get_error() const { return error_; }
@@ -92,7 +91,7 @@ class RouteParser {
       } else if (!is_unicast_address(address->bytes)) {
         add_error(item_path, fmt::format("\"{}\" is not a unicast address", text));
       } else {
-        local_routes_.push_back({address->get_host_prefix(), kLocalTarget});
+        routes_.push_back({address->get_host_prefix(), kLocalTarget});
         // Several ports may share an address that has no subnet.
         const bool has_subnet = address->prefix.first != address->prefix.last;
         if (const auto message = has_subnet ? add_route(text, address->prefix, index) : "";
@@ -133,8 +132,6 @@ class RouteParser {
   std::optional<FunctionError> error_;
   std::vector<std::string> port_names_;
   std::vector<PrefixRoute> routes_;
-  // These come last, so that they take precedence over a host route to the same address.
-  std::vector<PrefixRoute> local_routes_;
   absl::flat_hash_map<std::tuple<bool, absl::uint128, absl::uint128>, RouteTarget> targets_;
 };
 

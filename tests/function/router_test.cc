@@ -28,8 +28,9 @@ void check_random_tables() {
       }
       const auto length = static_cast<int>(random() % (kBitCount + 1));
       const Address mask = length == kBitCount ? 0 : ~Address{0} >> length;
+      // A valid router has one target per prefix.
       routes.push_back({{kBitCount == 128, address & ~mask, address | mask},
-                        static_cast<RouteTarget>(random() % 5)});
+                        static_cast<RouteTarget>((address | mask) % 3 + length % 3)});
     }
     const proto::RouteTable table = compile_route_table(routes);
     ASSERT_TRUE(is_route_table_valid(table, 5));

@@ -131,7 +131,8 @@ def test_some_packets_get_no_error(tenant):
     with tenant.expect_drops("not_routable", 4), tenant.expect_drops("no_route"):
         tenant.site1.send_packets(
             error, ARP(hwsrc="02:00:00:00:00:01", psrc="10.1.0.1", pdst="10.1.0.2"),
-            make_ip("10.1.0.1", "224.0.0.5") / DATAGRAM, make_ip("127.0.0.1", "10.2.0.1") / DATAGRAM,
+            make_ip("10.1.0.1", "224.0.0.5") / DATAGRAM,
+            make_ip("127.0.0.1", "10.2.0.1") / DATAGRAM,
             IPv6(src="fe80::1", dst="fd00:2::1") / DATAGRAM)
     tenant.site2.send_packets(make_packet(4, 2, 1))
     tenant.site1.expect_packets(make_packet(4, 2, 1, hop_limit=63))
@@ -159,7 +160,8 @@ def test_100000_routes_survive_a_move_and_a_failover(create_slice):
     prefixes = [f"{20 + (index >> 15)}.{index >> 7 & 255}.{(index & 127) * 2}.0/24"
                 for index in range(100_000)]
     spec["vswitches"][0]["functions"][0]["router"]["routes"] = [
-        {"prefixes": prefixes[0::2], "port": "site2"}, {"prefixes": prefixes[1::2], "port": "site3"}]
+        {"prefixes": prefixes[0::2], "port": "site2"},
+        {"prefixes": prefixes[1::2], "port": "site3"}]
     tenant = create_slice(**spec)
     for relocate_vswitch in (tenant.move_vswitch, tenant.kill_primary):
         relocate_vswitch()
