@@ -1,7 +1,7 @@
 version: 1
 description: >
-  Eight tenants keep the packet thread of one switch about 90% busy. A rebalance relieves it, and
-  continuous rebalancing then finds nothing more to do. Sized for 32 cores.
+  Eight tenants, with six firewalls each, load one switch to 90% of its CPU or more. A rebalance
+  relieves it, and continuous rebalancing then takes over. The rate that this needs depends on the CPU.
 topology:
   sites:
     - name: core
@@ -18,10 +18,15 @@ tenants:
         - name: edge
           initial_switch: s1
           functions:
-            - firewall:
+            - firewall: &firewall
                 rules: [{action: allow, from: inside}]
                 timeouts: {udp_s: 3600, udp_stream_s: 3600, icmp_s: 3600}
-    traffic: {packets_per_s: 400000, persistent_flows: 800000, zipf_exponent: 1}
+            - {name: stage2, firewall: *firewall}
+            - {name: stage3, firewall: *firewall}
+            - {name: stage4, firewall: *firewall}
+            - {name: stage5, firewall: *firewall}
+            - {name: stage6, firewall: *firewall}
+    traffic: {packets_per_s: 680000, persistent_flows: 800000, zipf_exponent: 1}
 warmup_s: 8
 duration_s: 20
 events:

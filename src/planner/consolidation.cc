@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/sort_by_key.h"
 #include "planner/site_packer.h"
 
 namespace zinnia::planner {
@@ -104,7 +105,7 @@ class Consolidation {
       const size_t position = ++counts_by_machine[fleet_.switches[host].machine];
       ranks[host] = is_required_[host] ? 0 : std::max(position, machine_limit);
     }
-    std::ranges::stable_sort(hosts, {}, [&](Index host) { return ranks[host]; });
+    sort_by_key(hosts, [&](Index host) { return ranks[host]; });
     hosts.resize(count);
     return hosts;
   }
@@ -122,7 +123,7 @@ class Consolidation {
         largest_limit[resource] = std::max(largest_limit[resource], limits_[host][resource]);
       }
     }
-    std::ranges::stable_sort(hosts, {}, [&](Index host) {
+    sort_by_key(hosts, [&](Index host) {
       return std::tuple(!is_required_[host], compute_utilization(total, limits_[host]),
                         !is_occupied_[host],
                         -compute_utilization(assignment_.get_usage(host), largest_limit));

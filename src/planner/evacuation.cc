@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/sort_by_key.h"
 #include "planner/assignment.h"
 
 namespace zinnia::planner {
@@ -49,10 +50,10 @@ class Evacuation {
         affected.push_back(index);
       }
     }
-    std::ranges::stable_sort(affected, std::greater(), [&](Index index) {
+    sort_by_key(affected, [&](Index index) {
       const VSwitch& vswitch = fleet_.vswitches[index];
-      return compute_utilization(vswitch.primary_load,
-                                 fleet_.switches[vswitch.replicas.front()].capacity);
+      return -compute_utilization(vswitch.primary_load,
+                                  fleet_.switches[vswitch.replicas.front()].capacity);
     });
     return affected;
   }
@@ -62,7 +63,7 @@ class Evacuation {
     if (sites.empty()) {
       sites.resize(fleet_.site_rtts_ms.size());
       std::iota(sites.begin(), sites.end(), 0);
-      std::ranges::stable_sort(sites, {}, [&](Index site) {
+      sort_by_key(sites, [&](Index site) {
         return std::pair(site != origin, fleet_.site_rtts_ms[origin][site]);
       });
     }

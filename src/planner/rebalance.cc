@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/sort_by_key.h"
 #include "planner/assignment.h"
 
 namespace zinnia::planner {
@@ -42,8 +43,7 @@ class Rebalance {
         hotspots.push_back(host);
       }
     }
-    std::ranges::stable_sort(hotspots, std::greater(),
-                             [&](Index host) { return assignment_.get_utilization(host); });
+    sort_by_key(hotspots, [&](Index host) { return -assignment_.get_utilization(host); });
     for (const Index host : hotspots) {
       const Load usage = assignment_.get_usage(host);
       for (const Resource resource : kResources) {
@@ -79,7 +79,7 @@ class Rebalance {
         std::swap(exchanged[0], exchanged[backup_index]);
       }
     }
-    std::ranges::stable_sort(reliefs, {}, [&](const Relief& relief) {
+    sort_by_key(reliefs, [&](const Relief& relief) {
       return assignment_.get_utilization(relief.move.replicas[0]);
     });
     const Index target =

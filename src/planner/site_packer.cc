@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/sort_by_key.h"
+
 namespace zinnia::planner {
 namespace {
 
@@ -18,9 +20,8 @@ constexpr double kDisplacementPenalty = 8;
 SitePacker::SitePacker(Assignment& assignment, const std::vector<Load>& limits,
                        std::vector<Replica> replicas, const Load& scale)
     : assignment_(assignment), limits_(limits), replicas_(std::move(replicas)), scale_(scale) {
-  std::ranges::stable_sort(replicas_, std::greater(), [&](const Replica& replica) {
-    return compute_utilization(replica.load, scale_);
-  });
+  sort_by_key(replicas_,
+              [&](const Replica& replica) { return -compute_utilization(replica.load, scale_); });
 }
 
 bool SitePacker::pack_replicas(std::span<const Index> hosts) {

@@ -14,7 +14,7 @@ struct Replica {
 
 // Vector bin packing with anti-affinity, starting from the present placement: worst-fit decreasing
 // for the displaced replicas, then a local search that removes overload by moves and exchanges.
-// journal/consolidation-packing.md compares the alternatives.
+// See journal/consolidation-packing.md.
 class SitePacker {
  public:
   // `limits` is indexed by switch. `scale` makes the resources comparable.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/sort_by_key.h"
 #include "reconciler/fleet_policy.h"
 
 namespace zinnia::reconciler {
@@ -35,8 +36,8 @@ std::vector<std::pair<double, const std::string*>> list_sites_by_distance(
   for (const auto& [site, names] : state.store.get_indexes().switches_by_site.get_entries()) {
     sites.emplace_back(state.load_history.get_site_rtt_ms(state.store, origin, site), &site);
   }
-  std::ranges::stable_sort(
-      sites, {}, [&](const auto& site) { return std::pair(site.first, *site.second < origin); });
+  sort_by_key(sites,
+              [&](const auto& site) { return std::pair(site.first, *site.second < origin); });
   return sites;
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/sort_by_key.h"
 #include "reconciler/blockers.h"
 #include "reconciler/dispatch.h"
 #include "reconciler/fleet_operations.h"
@@ -216,7 +217,7 @@ void run_executor(Step& step, ExecutorTimers& timers) {
     operations.push_back(step.store.find_operation(id));
   }
   // The field numbers of the request kinds are in order of priority: drain, rebalance, consolidate.
-  std::ranges::stable_sort(operations, {}, [](const proto::OperationRecord* operation) {
+  sort_by_key(operations, [](const proto::OperationRecord* operation) {
     return std::pair(operation->view().request().kind_case(), operation->created_at_s());
   });
   auto waiting_kind = proto::OperationRequest::kConfigure;

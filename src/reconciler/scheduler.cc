@@ -54,6 +54,8 @@ void Scheduler::handle_record_change(const RecordChange& change) {
   if (!indexes.running_planned_operation_ids.empty() &&
       (record.has_operation() || (record.has_move() && is_finished(record.move())))) {
     mark_dirty(kExecutorKey);
+    // Continuous rebalancing must notice even an operation that is shorter than its timer.
+    mark_dirty(kPeaksKey);
   }
   if (record.has_slice()) {
     for (const proto::SliceRecord::VSwitch& entry : record.slice().vswitches()) {

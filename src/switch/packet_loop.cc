@@ -8,6 +8,9 @@
 namespace zinnia {
 namespace {
 
+// The system calls of one batch take about this long. They fill the thread at a fraction of its
+// capacity and shrink as batches grow, so they are not load. See journal/cpu-load-measure.md.
+constexpr Duration kFixedBatchCost = 50us;
 constexpr Duration kTickInterval = 1s;
 constexpr size_t kMaxTasksPerBatch = 16;
 constexpr size_t kMaxAggregatesPerBatch = 32;
@@ -51,7 +54,7 @@ void PacketLoop::run() {
       return;
     }
     const Time batch_end = read_clock();
-    busy_time_ += batch_end - now_;
+    busy_time_ += std::max(batch_end - now_ - kFixedBatchCost, Duration::zero());
     wait_for_work(batch_end, deadline);
     // The clock is read before the tunnel socket, so the node has every datagram that arrived
     // before `now_` even if this thread is preempted in between.

@@ -148,9 +148,9 @@ void FakeCluster::run_tick() {
   }
   for (size_t index = 0; index < replicas.size(); ++index) {
     if (replicas[index].is_running) {
-      const auto start = std::chrono::steady_clock::now();
+      const auto start = read_thread_cpu_time();
       run_replica(index);
-      controller_time += std::chrono::steady_clock::now() - start;
+      controller_time += read_thread_cpu_time() - start;
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <ctime>
 #include <map>
 #include <memory>
 #include <random>
@@ -12,6 +13,12 @@
 #include "zinnia/store.pb.h"
 
 namespace zinnia::testing {
+
+inline Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 // Reacts to updates as a switch does, without any packets or log records.
 struct FakeSwitch {
@@ -103,7 +110,7 @@ class FakeCluster : public ::testing::Test {
   Duration tick = 1ms;
   // Runs a switch only when it has input. Changes to its fields then take up to a second.
   bool skips_idle_switches = false;
-  // Real time inside the reconcilers: for periodic load reports, and for everything else.
+  // CPU time inside the reconcilers: for periodic load reports, and for everything else.
   Duration load_report_time{};
   Duration controller_time{};
   FakeStore store;

@@ -203,9 +203,9 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
       endpoint.set_endpoint_id(id);
       endpoint.set_entry_count(fake.flow_count);
     }
-    const auto start = std::chrono::steady_clock::now();
+    const auto start = read_thread_cpu_time();
     replicas[index].core->handle_switch_message(connection, message, now);
-    (is_load_due ? load_report_time : controller_time) += std::chrono::steady_clock::now() - start;
+    (is_load_due ? load_report_time : controller_time) += read_thread_cpu_time() - start;
   }
 }
 
