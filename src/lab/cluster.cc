@@ -2,8 +2,12 @@
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
+#include <fmt/format.h>
+#include <semaphore.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 
@@ -26,20 +30,59 @@ void append_arguments(ProcessOptions& options, const std::vector<std::string>& a
   options.arguments.insert(options.arguments.end(), arguments.begin(), arguments.end());
 }
 
+void set_clock_offset(const NodeSpec& spec, ProcessOptions& options) {
+  options.environment = {"LD_PRELOAD=" ZINNIA_FAKETIME_LIBRARY,
+                         fmt::format("FAKETIME={:+.6f}", spec.clock_offset_s),
+                         // A controller shows only its wall clock to others, and libfaketime does
+                         // not translate the deadlines of its condition variables.
+                         absl::StrCat("FAKETIME_DONT_FAKE_MONOTONIC=",
+                                      spec.kind == NodeSpec::Kind::kController ? 1 : 0),
+                         "ASAN_OPTIONS=verify_asan_link_order=0"};
+}
+
+// libfaketime removes these only at a normal exit.
+void remove_faketime_objects(pid_t pid) {
+  shm_unlink(absl::StrCat("/faketime_shm_", pid).c_str());
+  sem_unlink(absl::StrCat("/faketime_sem_", pid).c_str());
+}
+
+absl::Status replace_directory(const std::filesystem::path& source,
+                               const std::filesystem::path& destination) {
+  std::error_code error;
+  std::filesystem::remove_all(destination, error);
+  if (!error) {
+    std::filesystem::copy(source, destination, std::filesystem::copy_options::recursive, error);
+  }
+  return absl::ErrnoToStatus(error.value(), "cannot copy " + source.string());
+}
+
 }  // namespace
+
+Cluster::Cluster(ClusterOptions options)
+    : options_(std::move(options)), network_(options_.network.seed) {
+  for (const NetworkRule& rule : options_.network.rules) {
+    network_.add_rule(rule);
+  }
+  if (!options_.network.channels.empty()) {
+    udp_proxy_.emplace(network_, options_.network.cpus);
+    tcp_proxy_.emplace(network_, options_.network.cpus,
+                       [this](uint32_t inode) { return find_socket_owner(inode); });
+  }
+}
 
 absl::StatusOr<std::unique_ptr<Cluster>> Cluster::start_cluster(std::vector<NodeSpec> nodes,
                                                                 ClusterOptions options) {
   raise_descriptor_limit();
-  if (!options.route_address) {
-    options.route_address = [](Service, const NodeSpec*, const NodeSpec&,
-                               const std::string& listen_address) { return listen_address; };
+  if (std::ranges::any_of(nodes, [](const NodeSpec& node) { return node.clock_offset_s != 0; }) &&
+      !std::filesystem::exists(ZINNIA_FAKETIME_LIBRARY)) {
+    return absl::NotFoundError("clock_offset_s needs the package libfaketime");
   }
-  std::unique_ptr<Cluster> cluster(new Cluster);
+  std::unique_ptr<Cluster> cluster(new Cluster(std::move(options)));
   cluster->specs_ = std::move(nodes);
   ZINNIA_ASSIGN_OR_RETURN(cluster->addresses_, AddressRange::reserve_range());
   ZINNIA_ASSIGN_OR_RETURN(cluster->runtime_directory_, TemporaryDirectory::create_directory());
-  cluster->configure_nodes(options);
+  cluster->configure_nodes();
+  ZINNIA_RETURN_IF_ERROR(cluster->route_status_);
   // Controllers come last in the list, and start first because their election takes longest.
   for (auto spec = cluster->specs_.rbegin(); spec != cluster->specs_.rend(); ++spec) {
     ZINNIA_RETURN_IF_ERROR(cluster->restart_node(spec->name));
@@ -59,23 +102,69 @@ Cluster::~Cluster() {
   }
 }
 
-void Cluster::configure_nodes(const ClusterOptions& options) {
+std::string Cluster::route_address(Service service, const NodeSpec* client, const NodeSpec& server,
+                                   std::string address) {
+  const proto::Channel channel = service == Service::kTunnel          ? proto::CHANNEL_TUNNEL
+                                 : service == Service::kSwitchControl ? proto::CHANNEL_CONTROL
+                                                                      : proto::CHANNEL_STORE;
+  if (options_.network.channels.contains(channel)) {
+    const Address target = parse_address(address).value();
+    const absl::StatusOr<Address> proxy =
+        service == Service::kTunnel
+            ? udp_proxy_.value().add_route(server.name, target)
+            : tcp_proxy_.value().add_route(
+                  {client == nullptr ? "" : client->name, server.name, channel}, target);
+    route_status_.Update(proxy.status());
+    address = format_address(proxy.value_or(target));
+  }
+  return options_.route_address ? options_.route_address(service, client, server, address)
+                                : address;
+}
+
+std::string Cluster::find_socket_owner(uint32_t inode) const {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, node] : nodes_) {
+    if (!node.data_directory.empty() && node.process != nullptr &&
+        holds_socket(node.process->get_pid(), inode)) {
+      return name;
+    }
+  }
+  return "";
+}
+
+bool Cluster::can_reach_quorum(const std::string& controller) {
+  int balance = 0;
+  for (const NodeSpec& spec : specs_) {
+    if (spec.kind == NodeSpec::Kind::kController) {
+      const bool is_reachable =
+          is_running(spec.name) &&
+          !network_.is_blocked({controller, spec.name, proto::CHANNEL_STORE}) &&
+          !network_.is_blocked({spec.name, controller, proto::CHANNEL_STORE});
+      balance += is_reachable ? 1 : -1;
+    }
+  }
+  return balance > 0 && is_running(controller);
+}
+
+void Cluster::configure_nodes() {
   std::vector<std::pair<const NodeSpec*, std::string>> control_addresses;
   std::vector<std::string> store_peers;
   for (const NodeSpec& spec : specs_) {
     Node& node = nodes_[spec.name];
     const bool is_controller = spec.kind == NodeSpec::Kind::kController;
-    node.options = {.arguments = {options.binary_directory /
+    node.options = {.arguments = {options_.binary_directory /
                                       (is_controller ? "zinnia-controller" : "zinnia-switch"),
                                   "--name", spec.name},
-                    .output_path = options.log_directory / (spec.name + ".log"),
+                    .output_path = options_.log_directory / (spec.name + ".log"),
                     .cpus = spec.cpus};
     append_arguments(node.options, spec.options);
+    if (spec.clock_offset_s != 0) {
+      set_clock_offset(spec, node.options);
+    }
     const std::string address = addresses_->allocate_address();
     if (!is_controller) {
-      append_arguments(node.options,
-                       {"--listen", address, "--advertise",
-                        options.route_address(Service::kTunnel, nullptr, spec, address)});
+      append_arguments(node.options, {"--listen", address, "--advertise",
+                                      route_address(Service::kTunnel, nullptr, spec, address)});
       continue;
     }
     node.api_endpoint = addresses_->allocate_address();
@@ -83,10 +172,10 @@ void Cluster::configure_nodes(const ClusterOptions& options) {
     control_addresses.emplace_back(&spec, addresses_->allocate_address());
     const std::string supervisor_address = addresses_->allocate_address();
     const std::string advertised_supervisor =
-        options.route_address(Service::kStoreSupervisor, nullptr, spec, supervisor_address);
-    store_peers.push_back(absl::StrCat(
-        spec.name, "=", options.route_address(Service::kStorePeer, nullptr, spec, address),
-        advertised_supervisor.substr(advertised_supervisor.rfind(':'))));
+        route_address(Service::kStoreSupervisor, nullptr, spec, supervisor_address);
+    store_peers.push_back(
+        absl::StrCat(spec.name, "=", route_address(Service::kStorePeer, nullptr, spec, address),
+                     advertised_supervisor.substr(advertised_supervisor.rfind(':'))));
     append_arguments(node.options,
                      {"--data-directory", node.data_directory, "--api-listen", node.api_endpoint,
                       "--switch-listen", control_addresses.back().second, "--store-client-listen",
@@ -102,8 +191,7 @@ void Cluster::configure_nodes(const ClusterOptions& options) {
     std::vector<std::string> controllers;
     controllers.reserve(control_addresses.size());
     for (const auto& [controller, address] : control_addresses) {
-      controllers.push_back(
-          options.route_address(Service::kSwitchControl, &spec, *controller, address));
+      controllers.push_back(route_address(Service::kSwitchControl, &spec, *controller, address));
     }
     append_arguments(process, {"--controllers", absl::StrJoin(controllers, ",")});
   }
@@ -153,6 +241,8 @@ void Cluster::resume_node(const std::string& name) {
 void Cluster::kill_node(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   if (Node& node = nodes_.at(name); node.process != nullptr) {
+    node.process->kill_group();
+    remove_faketime_objects(node.process->get_pid());
     node.process.reset();
     node.paused = false;
     if (!node.data_directory.empty()) {
@@ -175,6 +265,20 @@ absl::Status Cluster::restart_node(const std::string& name, bool empty_disk) {
   }
   ZINNIA_ASSIGN_OR_RETURN(node.process, Process::start_process(node.options));
   return absl::OkStatus();
+}
+
+absl::Status Cluster::save_disk(const std::string& name) {
+  const std::filesystem::path& directory = nodes_.at(name).data_directory;
+  pause_node(name);
+  absl::Status status = replace_directory(directory, directory.string() + ".old");
+  resume_node(name);
+  return status;
+}
+
+absl::Status Cluster::restore_disk(const std::string& name) {
+  const std::filesystem::path& directory = nodes_.at(name).data_directory;
+  kill_node(name);
+  return replace_directory(directory.string() + ".old", directory);
 }
 
 bool Cluster::is_running(const std::string& name) const {

@@ -7,12 +7,15 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/time.h"
 #include "lab/address_range.h"
+#include "lab/network_plan.h"
 #include "lab/process.h"
+#include "lab/proxy.h"
 #include "lab/temporary_directory.h"
 #include "lab/topology.h"
 
@@ -35,6 +38,8 @@ struct ClusterOptions {
   std::filesystem::path log_directory;
   // Empty connects the daemons directly.
   AddressRouter route_address;
+  // Its proxies stand between those of `route_address` and the servers.
+  NetworkPlan network;
 };
 
 // Controllers and switches as processes on loopback. Thread-safe. Destruction kills them all.
@@ -53,12 +58,21 @@ class Cluster {
   // A `listen` value for a stream attachment, the same each time for one `slice` and `attachment`.
   std::string get_attachment_socket(const std::string& slice, const std::string& attachment);
 
+  // Rules take effect at once, on the channels of ClusterOptions::network.
+  NetworkModel& get_network() { return network_; }
+  // Whether `controller` runs, and exchanges traffic with enough others to form a majority.
+  bool can_reach_quorum(const std::string& controller);
+
   // These take the name of a node. A controller's etcd member shares its fate.
   void pause_node(const std::string& name);
   void resume_node(const std::string& name);
   void kill_node(const std::string& name);
   // Kills the node if it runs, and starts it on the same addresses.
   absl::Status restart_node(const std::string& name, bool empty_disk = false);
+  // Copies a controller's data directory while pausing it.
+  absl::Status save_disk(const std::string& name);
+  // Kills a controller and replaces its data directory with the copy.
+  absl::Status restore_disk(const std::string& name);
   // False if the node is killed or paused.
   bool is_running(const std::string& name) const;
   // CPU time of the node's current process.
@@ -76,15 +90,25 @@ class Cluster {
     bool paused = false;
   };
 
-  Cluster() = default;
-  void configure_nodes(const ClusterOptions& options);
+  explicit Cluster(ClusterOptions options);
+  // Sets `route_status_` if a proxy cannot start.
+  std::string route_address(Service service, const NodeSpec* client, const NodeSpec& server,
+                            std::string address);
+  void configure_nodes();
+  std::string find_socket_owner(uint32_t inode) const;
 
+  const ClusterOptions options_;
+  NetworkModel network_;
   std::vector<NodeSpec> specs_;
   std::unique_ptr<AddressRange> addresses_;
   std::unique_ptr<TemporaryDirectory> runtime_directory_;
   mutable std::mutex mutex_;
   std::map<std::string, Node> nodes_;
   std::map<std::pair<std::string, std::string>, std::string> attachment_sockets_;
+  absl::Status route_status_;
+  // Last, because their threads use the members above.
+  std::optional<UdpProxy> udp_proxy_;
+  std::optional<TcpProxy> tcp_proxy_;
 };
 
 }  // namespace zinnia::lab

@@ -76,8 +76,33 @@ absl::Status EventRunner::run_repetitions(size_t event_index) {
     }
     ZINNIA_RETURN_IF_ERROR(lab_.sleep_for(
         from_seconds(is_first || follows_phase ? event.delay_s() : event.interval_s())));
-    ZINNIA_RETURN_IF_ERROR(run_action(action));
+    if (event.when_protected()) {
+      ZINNIA_RETURN_IF_ERROR(wait_until_protected(state));
+    }
+    action.event = event.cycle().empty() ? &event : &event.cycle(index % event.cycle_size());
+    if (!event.has_probability() ||
+        std::bernoulli_distribution(event.probability())(action.random)) {
+      ZINNIA_RETURN_IF_ERROR(run_action(action));
+    }
+    const std::scoped_lock lock(mutex_);
+    ++state.finished_count;
   }
+}
+
+absl::Status EventRunner::wait_until_protected(const EventState& state) {
+  ZINNIA_RETURN_IF_ERROR(lab_.wait_until([&] {
+    const std::scoped_lock lock(mutex_);
+    // A fault that the previous operation triggers may not have begun yet.
+    const bool has_pending_trigger = std::ranges::any_of(events_, [&](const EventState& other) {
+      return other.event.phase() != proto::Event::PHASE_UNSPECIFIED &&
+             other.event.after() == state.event.name() && other.running_thread_count > 0 &&
+             other.finished_count < state.operations.size();
+    });
+    return has_pending_trigger || active_fault_count_ > 0
+               ? absl::UnavailableError("a fault awaits its repair")
+               : absl::OkStatus();
+  }));
+  return lab_.wait_until_recovered();
 }
 
 // Returns null if the predecessor has finished with no operation number `index`.
@@ -110,7 +135,7 @@ EventRunner::EventState& EventRunner::find_event(const std::string& name) {
 }
 
 absl::Status EventRunner::run_action(Action& action) {
-  switch (action.state.event.action_case()) {
+  switch (action.event->action_case()) {
     case proto::Event::kMove:
       return run_move(action);
     case proto::Event::kOperation:

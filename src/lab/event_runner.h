@@ -30,8 +30,10 @@ struct OperationRecord {
 struct FaultRecord {
   // The injection, and the tenants that used a switch that it hit. It lists none if none did.
   traffic::Window injection;
-  // When the processes were resumed or restarted, or else the end of the injection.
+  // When the fault was repaired, or else the end of the injection.
   Time repair_time{};
+  // Those of the tenants that lost only backups or learners.
+  std::vector<uint32_t> backup_tenants;
 };
 
 struct EventResults {
@@ -62,6 +64,7 @@ class EventRunner {
     uint32_t started_count = 0;
     // A deque, because threads hold references to its elements.
     std::deque<Operation> operations;
+    uint32_t finished_count = 0;
   };
   // One repetition of an event.
   struct Action {
@@ -71,11 +74,14 @@ class EventRunner {
     const Operation* trigger = nullptr;
     // The operation that it started, if any.
     Operation* operation = nullptr;
+    // The event itself, or an item of its cycle.
+    const proto::Event* event = nullptr;
   };
 
   // event_runner.cc: triggers and slice events.
   absl::Status run_repetitions(size_t event_index);
   absl::StatusOr<const Operation*> wait_for_phase(const proto::Event& event, uint32_t index);
+  absl::Status wait_until_protected(const EventState& state);
   absl::Status wait_for_state(const std::function<bool()>& condition);
   EventState& find_event(const std::string& name);
   absl::Status run_action(Action& action);
@@ -99,9 +105,13 @@ class EventRunner {
   absl::Status cancel_move(const Action& action);
 
   // fault_events.cc
-  absl::StatusOr<std::vector<const NodeSpec*>> select_fault_targets(Action& action);
-  absl::StatusOr<std::vector<uint32_t>> find_affected_tenants(
-      const std::vector<const NodeSpec*>& nodes);
+  absl::StatusOr<std::vector<const NodeSpec*>> select_nodes(const proto::Target& target,
+                                                            size_t default_count, Action& action);
+  absl::Status find_affected_tenants(const std::vector<const NodeSpec*>& nodes,
+                                     FaultRecord& record);
+  absl::Status check_refusals(const std::string& vswitch_name);
+  absl::Status check_expectations(const proto::Event::Fault& fault, Time injection_time);
+  absl::Status repair_nodes(const proto::Event& event, const std::vector<const NodeSpec*>& nodes);
   absl::Status inject_fault(Action& action);
 
   Lab& lab_;
@@ -120,6 +130,7 @@ class EventRunner {
   std::map<std::string, proto::SliceSpec> specs_by_slice_;
   // By SLICE/VSWITCH, and by SLICE/ for any vswitch of the slice.
   std::map<std::string, proto::MoveView> latest_moves_;
+  uint32_t active_fault_count_ = 0;
   EventResults results_;
 };
 

@@ -33,31 +33,56 @@ absl::Status validate_vswitch_name(const Scenario& scenario, const std::string& 
   return make_field_error(path, absl::StrCat("no tenant matches '", text, "'"));
 }
 
-absl::Status validate_fault(const Scenario& scenario, const proto::Event::Fault& fault,
-                            const std::string& path) {
-  const proto::Target& target = fault.target();
-  ZINNIA_RETURN_IF_ERROR(validate_seconds(path + ".duration_s", fault.duration_s()));
+absl::Status validate_target(const Scenario& scenario, const proto::Target& target,
+                             const std::string& path) {
   if (std::ranges::none_of(scenario.nodes, [&](const NodeSpec& node) {
         return matches_pattern(target.name(), node.name) &&
                matches_pattern(target.site(), node.site);
       })) {
-    return make_field_error(path + ".target", "no process matches its name and site");
+    return make_field_error(path, "no process matches its name and site");
   }
   switch (target.role()) {
     case proto::Target::ROLE_UNSPECIFIED:
     case proto::Target::ROLE_CONTROLLER:
+    case proto::Target::ROLE_CONTROLLER_MAJORITY:
     case proto::Target::ROLE_STORE_LEADER:
       return absl::OkStatus();
     default:
-      return validate_vswitch_name(scenario, target.of(), path + ".target.of");
+      return validate_vswitch_name(scenario, target.of(), path + ".of");
   }
+}
+
+absl::Status validate_fault(const Scenario& scenario, const proto::Event& event,
+                            const std::string& event_path) {
+  const proto::Event::Fault& fault = *find_fault(event);
+  const std::string path =
+      event_path + "." + event.GetDescriptor()->FindFieldByNumber(event.action_case())->name();
+  ZINNIA_RETURN_IF_ERROR(validate_seconds(path + ".duration_s", fault.duration_s()));
+  ZINNIA_RETURN_IF_ERROR(validate_target(scenario, fault.target(), path + ".target"));
+  ZINNIA_RETURN_IF_ERROR(validate_target(scenario, fault.peers(), path + ".peers"));
+  ZINNIA_RETURN_IF_ERROR(validate_impairment(path + ".impairment", fault.impairment()));
+  if (fault.has_impairment() != event.has_impair()) {
+    return make_field_error(path, "impair requires an impairment, and other faults take none");
+  }
+  if (!event.has_impair() && !event.has_partition() &&
+      (fault.has_peers() || fault.direction() != 0 || !fault.channels().empty())) {
+    return make_field_error(path, "only partition and impair take peers, direction and channels");
+  }
+  if (fault.empty_disk() && fault.old_disk()) {
+    return make_field_error(path, "empty_disk and old_disk exclude each other");
+  }
+  return fault.expect_refusal_of().empty()
+             ? absl::OkStatus()
+             : validate_vswitch_name(scenario, fault.expect_refusal_of(),
+                                     path + ".expect_refusal_of");
 }
 
 absl::Status validate_move_reference(const EventsByName& earlier_events, const std::string& name,
                                      const std::string& path) {
   const auto event = earlier_events.find(name);
   return event != earlier_events.end() &&
-                 (event->second->has_move() || event->second->has_operation())
+                 (event->second->has_move() || event->second->has_operation() ||
+                  std::ranges::any_of(event->second->cycle(), &proto::Event::has_move))
              ? absl::OkStatus()
              : make_field_error(path, absl::StrCat("no earlier move is named '", name, "'"));
 }
@@ -67,6 +92,9 @@ absl::Status validate_trigger(const EventsByName& earlier_events, const proto::E
   ZINNIA_RETURN_IF_ERROR(validate_seconds(path + ".at_s", event.at_s()));
   ZINNIA_RETURN_IF_ERROR(validate_seconds(path + ".delay_s", event.delay_s()));
   ZINNIA_RETURN_IF_ERROR(validate_seconds(path + ".interval_s", event.interval_s()));
+  if (!(event.probability() >= 0 && event.probability() <= 1)) {
+    return make_field_error(path + ".probability", "expected 0 to 1");
+  }
   if (event.concurrency() > kMaxConcurrency) {
     return make_field_error(path + ".concurrency", absl::StrCat("the limit is ", kMaxConcurrency));
   }
@@ -102,16 +130,36 @@ absl::Status validate_action(const Scenario& scenario, const EventsByName& earli
     case proto::Event::kDelete:
       return validate_vswitch_name(scenario, event.delete_().slice(), path + ".delete.slice");
     case proto::Event::kKill:
-      return validate_fault(scenario, event.kill(), path + ".kill");
     case proto::Event::kPause:
-      return validate_fault(scenario, event.pause(), path + ".pause");
     case proto::Event::kRestart:
-      return validate_fault(scenario, event.restart(), path + ".restart");
+    case proto::Event::kCrash:
+    case proto::Event::kPartition:
+    case proto::Event::kImpair:
+      return validate_fault(scenario, event, path);
     case proto::Event::ACTION_NOT_SET:
       break;
   }
-  return make_field_error(path,
-                          "expected move, cancel, create, update, delete, kill, pause or restart");
+  return make_field_error(path, "expected an action, such as move, cancel or kill");
+}
+
+absl::Status validate_cycle(const Scenario& scenario, const proto::Event& event,
+                            const std::string& path) {
+  if (event.action_case() != proto::Event::ACTION_NOT_SET) {
+    return make_field_error(path + ".cycle", "an event has either an action or a cycle");
+  }
+  for (int index = 0; index < event.cycle_size(); ++index) {
+    const std::string item_path = absl::StrCat(path, ".cycle[", index, "]");
+    proto::Event item = event.cycle(index);
+    if (find_fault(item) == nullptr && !item.has_move()) {
+      return make_field_error(item_path, "expected a move or a fault");
+    }
+    ZINNIA_RETURN_IF_ERROR(validate_action(scenario, {}, item, item_path));
+    item.clear_action();
+    if (item.ByteSizeLong() > 0) {
+      return make_field_error(item_path, "an item of a cycle has an action and nothing else");
+    }
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -128,7 +176,9 @@ absl::Status validate_events(const Scenario& scenario) {
     const proto::Event& event = scenario.file.events(index);
     const std::string path = absl::StrCat("events[", index, "]");
     ZINNIA_RETURN_IF_ERROR(validate_trigger(earlier_events, event, path));
-    ZINNIA_RETURN_IF_ERROR(validate_action(scenario, earlier_events, event, path));
+    ZINNIA_RETURN_IF_ERROR(event.cycle().empty()
+                               ? validate_action(scenario, earlier_events, event, path)
+                               : validate_cycle(scenario, event, path));
     if (!event.controller().empty() &&
         std::ranges::none_of(scenario.nodes, [&](const NodeSpec& node) {
           return node.kind == NodeSpec::Kind::kController && node.name == event.controller();

@@ -38,6 +38,7 @@ absl::StatusOr<std::unique_ptr<Lab>> Lab::start_lab(Scenario scenario, ClusterOp
   std::signal(SIGPIPE, SIG_IGN);
   std::unique_ptr<Lab> lab(new Lab(std::move(scenario)));
   const std::vector<NodeSpec>& nodes = lab->scenario_.nodes;
+  options.network = lab->scenario_.network;
   ZINNIA_ASSIGN_OR_RETURN(lab->cluster_, Cluster::start_cluster(nodes, std::move(options)));
   lab->process_monitor_ = std::jthread([lab = lab.get()](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
@@ -60,10 +61,26 @@ absl::StatusOr<std::unique_ptr<Lab>> Lab::start_lab(Scenario scenario, ClusterOp
   return lab;
 }
 
+ApiClient& Lab::get_api(const std::string& controller) {
+  if (!controller.empty()) {
+    return *clients_.at(controller);
+  }
+  std::vector<ApiClient*> usable_clients;
+  for (const auto& [name, client] : clients_) {
+    if (!name.empty() && cluster_->can_reach_quorum(name)) {
+      usable_clients.push_back(client.get());
+    }
+  }
+  return usable_clients.empty() || usable_clients.size() + 1 == clients_.size()
+             ? *clients_.at("")
+             : *usable_clients.front();
+}
+
 absl::Status Lab::check_controller(const std::string& name) {
   ZINNIA_ASSIGN_OR_RETURN(const proto::ClusterStatus status, get_api(name).get_status());
-  const size_t switch_count =
-      scenario_.nodes.size() - std::ranges::count_if(scenario_.nodes, is_controller);
+  const size_t switch_count = std::ranges::count_if(scenario_.nodes, [this](const NodeSpec& node) {
+    return !is_controller(node) && cluster_->is_running(node.name);
+  });
   if (!status.quorum()) {
     return absl::UnavailableError(absl::StrCat("controller ", name, " has no quorum"));
   }
@@ -116,6 +133,23 @@ absl::Status Lab::wait_until_protected(const std::string& slice) {
     ZINNIA_ASSIGN_OR_RETURN(const proto::SliceView view, get_api().get_slice(slice));
     return view.health() == proto::HEALTH_PROTECTED ? absl::OkStatus()
                                                     : absl::UnavailableError(describe_health(view));
+  });
+}
+
+absl::Status Lab::wait_until_recovered() {
+  return wait_until([&]() -> absl::Status {
+    for (const NodeSpec& node : scenario_.nodes) {
+      if (is_controller(node) && cluster_->can_reach_quorum(node.name)) {
+        ZINNIA_RETURN_IF_ERROR(check_controller(node.name));
+      }
+    }
+    ZINNIA_ASSIGN_OR_RETURN(const proto::SliceList list, get_api().list_slices());
+    for (const proto::SliceView& slice : list.slices()) {
+      if (slice.health() != proto::HEALTH_PROTECTED) {
+        return absl::UnavailableError(describe_health(slice));
+      }
+    }
+    return absl::OkStatus();
   });
 }
 

@@ -23,8 +23,9 @@ class Lab {
 
   const Scenario& get_scenario() const { return scenario_; }
   Cluster& get_cluster() { return *cluster_; }
-  // A client of `controller` alone, or of all controllers if that is empty.
-  ApiClient& get_api(const std::string& controller = "") { return *clients_.at(controller); }
+  // A client of `controller` alone. If that is empty, a client of all controllers, or of one with a
+  // quorum while a fault affects others.
+  ApiClient& get_api(const std::string& controller = "");
 
   // Returns `slice` with a socket for each attachment that has none.
   proto::SliceSpec assign_sockets(proto::SliceSpec slice);
@@ -34,6 +35,10 @@ class Lab {
   // Applies the slices of all tenants that are not deferred, and waits until they are protected.
   absl::Status create_slices();
   absl::Status wait_until_protected(const std::string& slice);
+
+  // Waits until every running controller has a quorum and sees every running switch, and every
+  // slice is protected.
+  absl::Status wait_until_recovered();
 
   // The first failure: a daemon that ended by itself, an interrupt, or the status of set_failure().
   absl::Status get_failure() const;

@@ -85,7 +85,7 @@ absl::StatusOr<proto::OperationRequest> EventRunner::make_move_request(Action& a
     request.set_idempotency_key(fmt::format("lab-{:016x}", action.random()));
     return request;
   }
-  const proto::Event::Move& move = action.state.event.move();
+  const proto::Event::Move& move = action.event->move();
   VSwitchName name = parse_vswitch_name(move.of());
   ZINNIA_ASSIGN_OR_RETURN(auto vswitches, select_vswitches(name, action.random));
   proto::OperationRequest request;
@@ -132,7 +132,7 @@ absl::Status EventRunner::run_move(Action& action) {
     ++results_.refused_count;
     return absl::OkStatus();
   }
-  for (uint32_t count = 0; count < event.move().resend_count(); ++count) {
+  for (uint32_t count = 0; count < action.event->move().resend_count(); ++count) {
     if (const auto repeated = api.start_operation(request);
         repeated.ok() && repeated->id() != view->id()) {
       const std::scoped_lock lock(mutex_);

@@ -209,6 +209,41 @@ std::vector<int> get_allowed_cpus() {
   return cpus;
 }
 
+void set_thread_cpus(const std::vector<int>& cpus) {
+  if (!cpus.empty()) {
+    const cpu_set_t set = make_cpu_set(cpus);
+    sched_setaffinity(0, sizeof(set), &set);
+  }
+}
+
+bool holds_socket(pid_t pid, uint32_t inode) {
+  // The process may end at any moment, so errors only end a listing.
+  const auto list_directory = [pid](const char* name) {
+    std::vector<std::filesystem::path> paths;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(absl::StrCat("/proc/", pid, name), error);
+         entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+      paths.push_back(entry->path());
+    }
+    return paths;
+  };
+  const std::string expected_target = absl::StrCat("socket:[", inode, "]");
+  for (const std::filesystem::path& descriptor : list_directory("/fd")) {
+    if (std::error_code error; read_symlink(descriptor, error) == expected_target) {
+      return true;
+    }
+  }
+  for (const std::filesystem::path& thread : list_directory("/task")) {
+    std::istringstream children(read_file_or_empty(thread / "children"));
+    for (pid_t child = 0; children >> child;) {
+      if (holds_socket(child, inode)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 std::string read_file_or_empty(const std::filesystem::path& path) {
   std::ostringstream contents;
   contents << std::ifstream(path).rdbuf();

@@ -67,6 +67,12 @@ double read_cpu_seconds(pid_t pid);
 // The CPUs on which the calling thread may run.
 std::vector<int> get_allowed_cpus();
 
+// Restricts the calling thread to `cpus`, unless that is empty.
+void set_thread_cpus(const std::vector<int>& cpus);
+
+// Whether process `pid` or one of its descendants holds the socket with this inode.
+bool holds_socket(pid_t pid, uint32_t inode);
+
 // Returns the contents of the file at `path`, or an empty string if it cannot be read.
 std::string read_file_or_empty(const std::filesystem::path& path);
 

@@ -27,6 +27,7 @@ class Runner {
 
   absl::StatusOr<Observations> run_phases() {
     const proto::Scenario& file = lab_.get_scenario().file;
+    ZINNIA_RETURN_IF_ERROR(save_disks());
     ZINNIA_RETURN_IF_ERROR(lab_.create_slices());
     ZINNIA_RETURN_IF_ERROR(observe_slices());
     ZINNIA_ASSIGN_OR_RETURN(observations_.switches,
@@ -59,6 +60,19 @@ class Runner {
 
  private:
   enum class Phase { kIdle, kOpening, kTraffic, kProbing };
+
+  absl::Status save_disks() {
+    const bool needs_old_disks =
+        std::ranges::any_of(list_actions(lab_.get_scenario().file), [](const proto::Event* event) {
+          return find_fault(*event) != nullptr && find_fault(*event)->old_disk();
+        });
+    for (const NodeSpec& node : lab_.get_cluster().get_nodes()) {
+      if (needs_old_disks && node.kind == NodeSpec::Kind::kController) {
+        ZINNIA_RETURN_IF_ERROR(lab_.get_cluster().save_disk(node.name));
+      }
+    }
+    return absl::OkStatus();
+  }
 
   absl::Status observe_slices() {
     ZINNIA_ASSIGN_OR_RETURN(observations_.slices,

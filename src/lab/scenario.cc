@@ -158,6 +158,7 @@ absl::Status expand_scenario(Scenario& scenario) {
     return make_field_error("topology.traffic_cpus", std::string(cpus.status().message()));
   }
   scenario.traffic_cpus = *std::move(cpus);
+  ZINNIA_ASSIGN_OR_RETURN(scenario.network, plan_network(file, scenario.nodes));
 
   PatternResolver resolver(scenario.nodes);
   for (int index = 0; index < file.tenants_size(); ++index) {
@@ -209,6 +210,15 @@ VSwitchName parse_vswitch_name(const std::string& text) {
   return {parts.first, parts.second};
 }
 
+std::vector<const proto::Event*> list_actions(const proto::Scenario& file) {
+  std::vector<const proto::Event*> actions;
+  for (const proto::Event& event : file.events()) {
+    actions.push_back(&event);
+    actions.insert(actions.end(), event.cycle().pointer_begin(), event.cycle().pointer_end());
+  }
+  return actions;
+}
+
 const proto::Event::Fault* find_fault(const proto::Event& event) {
   switch (event.action_case()) {
     case proto::Event::kKill:
@@ -217,6 +227,12 @@ const proto::Event::Fault* find_fault(const proto::Event& event) {
       return &event.pause();
     case proto::Event::kRestart:
       return &event.restart();
+    case proto::Event::kCrash:
+      return &event.crash();
+    case proto::Event::kPartition:
+      return &event.partition();
+    case proto::Event::kImpair:
+      return &event.impair();
     default:
       return nullptr;
   }

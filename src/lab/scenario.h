@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "lab/network_plan.h"
 #include "lab/topology.h"
 #include "zinnia/scenario.pb.h"
 
@@ -19,6 +20,7 @@ struct Scenario {
   // One per slice, with `links` and `paths` filled in. Sockets depend on the cluster and are not.
   std::vector<proto::Tenant> tenants;
   std::vector<int> traffic_cpus;
+  NetworkPlan network;
   Duration timeout{};
 };
 
@@ -35,6 +37,9 @@ struct VSwitchName {
   std::string vswitch;
 };
 VSwitchName parse_vswitch_name(const std::string& text);
+
+// The events of `file`, each followed by those of its cycle.
+std::vector<const proto::Event*> list_actions(const proto::Scenario& file);
 
 // The fault that `event` injects, or null.
 const proto::Event::Fault* find_fault(const proto::Event& event);

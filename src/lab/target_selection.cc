@@ -73,7 +73,7 @@ absl::StatusOr<Names> find_names_by_role(Lab& lab, proto::Target::Role role,
       return find_store_leader(lab);
     default:
       for (const NodeSpec& node : nodes) {
-        if (role != proto::Target::ROLE_CONTROLLER || node.kind == NodeSpec::Kind::kController) {
+        if (role == proto::Target::ROLE_UNSPECIFIED || node.kind == NodeSpec::Kind::kController) {
           names.insert(node.name);
         }
       }
@@ -122,11 +122,16 @@ std::vector<const NodeSpec*> expand_scope(const Cluster& cluster,
   return members;
 }
 
+bool is_on_packet_path(const proto::SliceView& slice, const std::string& switch_name) {
+  return std::ranges::count(slice.vswitches(), switch_name, &proto::VSwitchView::primary) > 0 ||
+         std::ranges::count(slice.attachments(), switch_name, &proto::AttachmentView::gateway) > 0;
+}
+
 bool uses_switch(const proto::SliceView& slice, const std::string& switch_name) {
   return std::ranges::any_of(
              slice.vswitches(),
              [&](const auto& vswitch) { return holds_replica(vswitch, switch_name); }) ||
-         std::ranges::count(slice.attachments(), switch_name, &proto::AttachmentView::gateway) > 0;
+         is_on_packet_path(slice, switch_name);
 }
 
 }  // namespace zinnia::lab

@@ -19,6 +19,7 @@ namespace {
 
 // Each switch takes a port below the ephemeral range, and later so does its proxy.
 constexpr size_t kMaxSwitchCount = 10'000;
+constexpr int kMaxClockOffsetS = 100'000'000;
 constexpr uint32_t kDefaultControllerCount = 3;
 constexpr uint32_t kMaxControllerCount = 7;
 
@@ -41,6 +42,9 @@ class TopologyExpander {
       return make_field_error("topology", "the topology has no switch");
     }
     ZINNIA_RETURN_IF_ERROR(add_controllers(topology_.controllers()));
+    for (NodeSpec& node : nodes_) {
+      node.clock_offset_s = clock_offsets_by_machine_[node.machine];
+    }
     return std::move(nodes_);
   }
 
@@ -78,6 +82,11 @@ class TopologyExpander {
     for (uint32_t copy = 0; copy < std::max(machines.count(), 1U); ++copy) {
       ZINNIA_ASSIGN_OR_RETURN(machine_, make_name(machines.name(), numbered, path));
       sites_by_machine_[machine_] = site_;
+      clock_offsets_by_machine_[machine_] = machines.clock_offset_s() * (copy + 1);
+      if (!(std::abs(clock_offsets_by_machine_[machine_]) <= kMaxClockOffsetS)) {
+        return make_field_error(path + ".clock_offset_s",
+                                absl::StrCat("the limit is ", kMaxClockOffsetS, " seconds"));
+      }
       for (int index = 0; index < machines.switches_size(); ++index) {
         ZINNIA_RETURN_IF_ERROR(add_switches(machines.switches(index), numbered,
                                             absl::StrCat(path, ".switches[", index, "]")));
@@ -162,6 +171,7 @@ class TopologyExpander {
   absl::flat_hash_map<std::string, int> last_numbers_;
   absl::flat_hash_map<std::string, size_t> next_cpu_indexes_;
   absl::flat_hash_map<std::string, std::string> sites_by_machine_;
+  absl::flat_hash_map<std::string, double> clock_offsets_by_machine_;
 };
 
 }  // namespace

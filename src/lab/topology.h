@@ -21,6 +21,7 @@ struct NodeSpec {
   std::vector<int> cpus;
   // Command-line options that the topology determines.
   std::vector<std::string> options;
+  double clock_offset_s = 0;
 };
 
 // Expands counts into the switches and then the controllers. Error messages start with the path of

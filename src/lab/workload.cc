@@ -141,6 +141,14 @@ traffic::Progress Workload::get_progress() const {
   return total;
 }
 
+Time Workload::get_delivered_send_time() const {
+  Time time = kNever;
+  for (const auto& group : get_groups()) {
+    time = std::min(time, group->engine->get_delivered_send_time());
+  }
+  return time;
+}
+
 Duration Workload::take_max_delay() {
   Duration max_delay{};
   for (const auto& group : get_groups()) {

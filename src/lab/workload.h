@@ -59,6 +59,8 @@ class Workload {
   // Sums over all tenants, removed ones included.
   traffic::Progress get_progress() const;
   Duration take_max_delay();
+  // Every stream has delivered a packet that was scheduled at this time or later.
+  Time get_delivered_send_time() const;
 
  private:
   // An engine warms up and drains as a whole, so a tenant that comes or goes has its own.

@@ -332,6 +332,14 @@ Duration Engine::take_max_delay() {
   return delay;
 }
 
+Time Engine::get_delivered_send_time() {
+  Time time = kNever;
+  state_->visit_peers(std::nullopt, [&](Peer& peer, Time /*now*/) {
+    time = std::min(time, peer.get_delivered_send_time());
+  });
+  return time;
+}
+
 proto::TrafficResults Engine::collect_results() {
   proto::TrafficResults results;
   results.set_version(kResultsVersion);

@@ -99,6 +99,8 @@ class Engine {
   Progress get_progress();
   // The largest one-way delay since the previous call.
   Duration take_max_delay();
+  // Every stream has delivered a packet that was scheduled at this time or later.
+  Time get_delivered_send_time();
   // Copies the records on the engine's threads, which delays any running traffic.
   proto::TrafficResults collect_results();
 

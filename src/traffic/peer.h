@@ -70,6 +70,7 @@ class Peer {
 
   virtual void add_progress(Progress& progress) const;
   Duration take_max_delay();
+  Time get_delivered_send_time() const { return tracker_.get_newest_send_time(); }
   // `unsent_count` frames remain in the connection's queue.
   void write_records(uint64_t unsent_count, proto::TrafficResults& results);
   std::optional<FlowTotals> get_flow_totals(const Tuple& tuple);

@@ -60,6 +60,7 @@ class SequenceTracker {
     return Arrival::kNewest;
   }
 
+  Time get_newest_send_time() const { return newest_send_time_; }
   void write_record(proto::ReceiverRecord& record) const;
 
  private:

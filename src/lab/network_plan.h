@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "lab/network_model.h"
+#include "lab/topology.h"
+
+namespace zinnia::lab {
+
+// The network emulation that a scenario needs from its start.
+struct NetworkPlan {
+  // Only these pass through proxies.
+  std::set<proto::Channel> channels;
+  // One for each pair of sites that has a link.
+  std::vector<NetworkRule> rules;
+  std::vector<int> cpus;
+  uint64_t seed = 0;
+};
+
+// Error messages start with the path of the field at fault.
+absl::StatusOr<NetworkPlan> plan_network(const proto::Scenario& file,
+                                         const std::vector<NodeSpec>& nodes);
+absl::Status validate_impairment(const std::string& path, const proto::Impairment& impairment);
+
+// The channels that a `partition` or `impair` event affects.
+std::set<proto::Channel> get_channels(const proto::Event::Fault& fault);
+
+}  // namespace zinnia::lab

@@ -1,0 +1,199 @@
+#include <netinet/udp.h>
+
+#include <boost/asio/ip/udp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <deque>
+#include <shared_mutex>
+
+#include "base/bytes.h"
+#include "lab/process.h"
+#include "lab/proxy.h"
+#include "lab/wait.h"
+
+namespace zinnia::lab {
+namespace {
+
+namespace asio = boost::asio;
+using Udp = asio::ip::udp;
+
+constexpr size_t kDefaultThreadCount = 2;
+constexpr size_t kMaxAggregateSize = 65536;
+constexpr int kReceiveBufferSize = 16 << 20;
+// Consecutive datagrams whose arrival times are this close share one send, at the last time.
+constexpr Duration kCoalescingInterval = 50us;
+// Aggregates read from one socket before the thread serves its other sockets and timers.
+constexpr int kMaxReceiveCount = 16;
+
+}  // namespace
+
+struct UdpProxy::State {
+  // The thread is destroyed after the sockets that use it, but must be stopped before.
+  struct Worker {
+    asio::thread_pool thread{1};
+    ByteVector buffer = ByteVector(kMaxAggregateSize);
+  };
+
+  NetworkModel& model;
+  std::deque<Worker> workers;
+  std::vector<std::unique_ptr<Route>> routes;
+  std::shared_mutex mutex;
+  absl::flat_hash_map<Address, std::string> names_by_address;
+};
+
+// The proxy socket and the delay line of one destination.
+class UdpProxy::Route {
+ public:
+  Route(State& state, State::Worker& worker, const std::string& name, Address address)
+      : state_(state),
+        buffer_(worker.buffer),
+        path_{.destination = name, .channel = proto::CHANNEL_TUNNEL},
+        destination_(asio::ip::address_v4(address.get_ip()), address.get_port()),
+        socket_(worker.thread, {destination_.address(), 0}),
+        timer_(worker.thread) {
+    socket_.set_option(Udp::socket::receive_buffer_size(kReceiveBufferSize));
+    const int enabled = 1;
+    setsockopt(socket_.native_handle(), SOL_UDP, UDP_GRO, &enabled, sizeof(enabled));
+  }
+
+  uint16_t get_port() const { return socket_.local_endpoint().port(); }
+
+  void schedule_receive() {
+    asio::post(socket_.get_executor(), [this] { receive_aggregates(); });
+  }
+
+ private:
+  struct Aggregate {
+    ByteVector bytes;
+    size_t datagram_size;
+  };
+
+  void receive_aggregates() {
+    for (int count = 0; count < kMaxReceiveCount; ++count) {
+      if (!receive_aggregate()) {
+        socket_.async_wait(Udp::socket::wait_read, [this](auto) { receive_aggregates(); });
+        return;
+      }
+    }
+    schedule_receive();
+  }
+
+  bool receive_aggregate() {
+    sockaddr_in source{};
+    iovec data{buffer_.data(), buffer_.size()};
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int))> control{};
+    msghdr message{&source, sizeof(source), &data, 1, control.data(), control.size()};
+    const ssize_t size = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
+    if (size > 0 &&
+        set_source(Address::from_parts(ntohl(source.sin_addr.s_addr), ntohs(source.sin_port)))) {
+      forward_aggregate(Bytes(buffer_).first(size),
+                        message.msg_controllen > 0 ? load<int>(&control[CMSG_LEN(0)]) : size);
+    }
+    return size >= 0;
+  }
+
+  bool set_source(Address address) {
+    const std::shared_lock lock(state_.mutex);
+    const auto entry = state_.names_by_address.find(address);
+    path_.source = entry == state_.names_by_address.end() ? "" : entry->second;
+    return !path_.source.empty();
+  }
+
+  void forward_aggregate(Bytes bytes, size_t datagram_size) {
+    const Time now = read_clock();
+    state_.model.schedule_datagrams(path_, bytes.size(), datagram_size, now, arrivals_);
+    for (size_t first = 0, last = 0; first < arrivals_.size(); first = ++last) {
+      while (last + 1 < arrivals_.size() &&
+             arrivals_[last + 1].index == arrivals_[last].index + 1 &&
+             abs(arrivals_[last + 1].time - arrivals_[first].time) <= kCoalescingInterval) {
+        ++last;
+      }
+      const Bytes run =
+          bytes.first(std::min(bytes.size(), (arrivals_[last].index + 1) * datagram_size))
+              .subspan(arrivals_[first].index * datagram_size);
+      if (arrivals_[last].time <= now) {
+        send_aggregate(run, datagram_size);
+        continue;
+      }
+      const auto entry = delay_line_.emplace(arrivals_[last].time,
+                                             Aggregate{{run.begin(), run.end()}, datagram_size});
+      if (entry == delay_line_.begin()) {
+        set_timer();
+      }
+    }
+  }
+
+  void set_timer() {
+    timer_.expires_at(std::chrono::steady_clock::time_point(delay_line_.begin()->first));
+    timer_.async_wait([this](const boost::system::error_code& error) {
+      if (!error) {
+        send_due_aggregates();
+      }
+    });
+  }
+
+  void send_due_aggregates() {
+    while (!delay_line_.empty() && delay_line_.begin()->first <= read_clock()) {
+      const auto node = delay_line_.extract(delay_line_.begin());
+      send_aggregate(node.mapped().bytes, node.mapped().datagram_size);
+    }
+    if (!delay_line_.empty()) {
+      set_timer();
+    }
+  }
+
+  // A failure is a loss, as on any network.
+  void send_aggregate(Bytes bytes, size_t datagram_size) {
+    std::array<uint8_t, CMSG_SPACE(sizeof(uint16_t))> control{};
+    const cmsghdr header{CMSG_LEN(sizeof(uint16_t)), SOL_UDP, UDP_SEGMENT};
+    store(control.data(), header);
+    store(&control[CMSG_LEN(0)], static_cast<uint16_t>(datagram_size));
+    iovec data{const_cast<uint8_t*>(bytes.data()), bytes.size()};
+    const msghdr message{destination_.data(),
+                         static_cast<socklen_t>(destination_.size()),
+                         &data,
+                         1,
+                         &control,
+                         bytes.size() > datagram_size ? sizeof(control) : 0};
+    sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
+  }
+
+  State& state_;
+  ByteVector& buffer_;
+  NetworkPath path_;
+  Udp::endpoint destination_;
+  Udp::socket socket_;
+  asio::steady_timer timer_;
+  std::vector<NetworkModel::Arrival> arrivals_;
+  std::multimap<Time, Aggregate> delay_line_;
+};
+
+UdpProxy::UdpProxy(NetworkModel& model, const std::vector<int>& cpus) : state_(new State{model}) {
+  state_->workers.resize(cpus.empty() ? kDefaultThreadCount : cpus.size());
+  for (size_t index = 0; index < cpus.size(); ++index) {
+    asio::post(state_->workers[index].thread, [cpu = cpus[index]] { set_thread_cpus({cpu}); });
+  }
+}
+
+UdpProxy::~UdpProxy() {
+  for (State::Worker& worker : state_->workers) {
+    worker.thread.stop();
+    worker.thread.join();
+  }
+}
+
+absl::StatusOr<Address> UdpProxy::add_route(const std::string& name, Address address) {
+  const std::scoped_lock lock(state_->mutex);
+  State::Worker& worker = state_->workers[state_->routes.size() % state_->workers.size()];
+  try {
+    state_->routes.push_back(std::make_unique<Route>(*state_, worker, name, address));
+  } catch (const boost::system::system_error& error) {
+    return absl::ErrnoToStatus(error.code().value(), "cannot start the UDP proxy of " + name);
+  }
+  state_->names_by_address[address] = name;
+  state_->routes.back()->schedule_receive();
+  return Address::from_parts(address.get_ip(), state_->routes.back()->get_port());
+}
+
+}  // namespace zinnia::lab
