@@ -1,0 +1,153 @@
+"""TAP and VXLAN attachments against the kernel's own devices."""
+
+import filecmp
+import json
+import os
+import socket
+import struct
+import sys
+
+import namespace_lab as lab
+from namespace_test_base import CURL, FIREWALL, NAT, NamespaceTest, run_tests
+
+# Prints the checksum field and the payload size of each UDP datagram that the kernel accepts.
+UDP_RECEIVER = """
+import socket
+raw = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP)
+receiver = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+receiver.bind(("192.0.2.11", 9000))
+while True:
+    payload = receiver.recv(65535)
+    while (packet := raw.recv(65535))[22:24] != (9000).to_bytes(2, "big"):
+        pass
+    print(packet[26:28].hex(), len(payload), flush=True)
+"""
+# Arguments: the payload in hexadecimal, then SO_NO_CHECK and UDP_SEGMENT.
+UDP_SENDER = """
+import socket, sys
+sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+sender.bind(("10.0.0.2", 4000))
+sender.setsockopt(socket.SOL_SOCKET, 11, int(sys.argv[2]))
+sender.setsockopt(socket.SOL_UDP, 103, int(sys.argv[3]))
+sender.sendto(bytes.fromhex(sys.argv[1]), ("192.0.2.11", 9000))
+"""
+STATIC_NAT = {"nat": {**NAT["nat"], "static_mappings": [
+    {"protocol": "udp", "inside": "10.0.0.2:4000", "outside": "192.0.2.65:4001"}]}}
+PING = f"ping -n -c 1 -W {lab.TIMEOUT_S // 2}"
+
+
+def make_zero_sum_payload(source, source_port):
+    """Returns two bytes that give a datagram to 192.0.2.11:9000 a computed checksum of zero."""
+    words = struct.unpack("!4H", socket.inet_aton(source) + socket.inet_aton("192.0.2.11"))
+    return f"{0xffff - (sum(words) + 17 + 10 + source_port + 9000 + 10) % 0xffff:04x}"
+
+
+class AttachmentTest(NamespaceTest):
+    def check_transfers(self, client, url):
+        """The last segment has an odd size."""
+        original, copy = self.directory / "original", self.directory / "copy"
+        original.write_bytes(os.urandom(8_000_001))
+        for arguments in ([f"{url}/original", "--output", str(copy)],
+                          [f"{url}/copy", "--header", "Expect:", "--upload-file", str(original)]):
+            client.run_command(CURL, *arguments)
+            self.assertTrue(filecmp.cmp(original, copy, shallow=False))
+            copy.unlink()
+
+    def check_no_checksum_errors(self, host):
+        counters = json.loads(host.run_command("nstat --ignore --noupdate --zeros --json"))
+        for name in ("TcpInCsumErrors", "UdpInCsumErrors", "IpInHdrErrors"):
+            self.assertEqual(counters["kernel"][name], 0, name)
+
+    def check_udp_checksums(self, client, server):
+        self.start_process(server, f"{server.name}-udp", sys.executable, "-c", UDP_RECEIVER)
+        server.wait_for_listener(9000)
+        for arguments in (["abcd", "1", "0"],
+                          [make_zero_sum_payload("192.0.2.65", 4001), "0", "0"],
+                          [make_zero_sum_payload("10.0.0.2", 4000), "0", "0"],
+                          ["5a" * 4000, "0", "0"],
+                          ["5a" * 2500, "0", "1000"]):
+            client.run_command(sys.executable, "-c", UDP_SENDER, *arguments)
+        log_path = self.directory / f"{server.name}-udp.log"
+        lab.wait_until(lambda: log_path.read_text().count("\n") >= 7, "seven UDP datagrams")
+        checksums, sizes = zip(*map(str.split, log_path.read_text().splitlines()))
+        self.assertEqual(sizes, ("2", "2", "2", "4000", "1000", "1000", "500"))
+        self.assertEqual(checksums[:2], ("0000", "ffff"))
+        self.assertNotIn("0000", checksums[1:])
+
+    def test_checksums_with_offloads_on_and_off(self):
+        for kind in ("tap", "vxlan"):
+            for has_offloads in (True, False):
+                name = f"{kind}-{has_offloads}"
+                with self.subTest(name):
+                    client, server, spec = self.create_path(name, kind, [STATIC_NAT], has_offloads)
+                    self.check_transfers(client, "http://192.0.2.11")
+                    self.check_udp_checksums(client, server)
+                    spec["vswitches"][0]["functions"] = [FIREWALL]
+                    self.cluster.apply_slice(spec)
+                    client.run_command(f"ping -c 1 -w {lab.TIMEOUT_S // 2} -i 0.1 fd00:2::11")
+                    self.check_transfers(client, "http://[fd00:2::11]")
+                    self.check_no_checksum_errors(client)
+                    self.check_no_checksum_errors(server)
+
+    def test_oversized_vxlan_segments_respect_the_receivers_mss(self):
+        client, server, _ = self.create_path("small-mtu", "vxlan", [FIREWALL])
+        # The server's host forwards to a namespace behind a link with a small MTU.
+        remote = lab.Host("veth", self.host_cpus)
+        server.run_command("sysctl -w net.ipv4.ip_forward=1")
+        server.configure_network(f"""
+            link add narrow up mtu 900 type veth peer name eth0 mtu 900 netns {remote.name}
+            address add 203.0.113.1/24 dev narrow""")
+        remote.configure_network("""
+            link set eth0 up
+            address add 203.0.113.2/24 dev eth0
+            route add default via 203.0.113.1""")
+        spec = self.cluster.run_cli("get", "slice", "small-mtu")["spec"]
+        spec["attachments"][1]["next_hops"] = ["203.0.113.0/24 via 192.0.2.12"]
+        self.cluster.apply_slice(spec)
+        self.start_process(remote, "remote-iperf3", "iperf3 -s")
+        remote.wait_for_listener(5201)
+        client.run_command(f"ping -c 1 -w {lab.TIMEOUT_S // 2} -i 0.1 203.0.113.2")
+        client.run_command("iperf3 -c 203.0.113.2 -n 8M")
+        counters = json.loads(server.run_command("nstat --ignore --noupdate --zeros --json"))
+        self.assertEqual(counters["kernel"]["IpFragFails"], 0)
+
+    def test_the_first_packet_waits_for_neighbor_resolution(self):
+        for kind in ("tap", "vxlan"):
+            client, _, _ = self.create_path(f"first-{kind}", kind, [FIREWALL])
+            for address in ("192.0.2.12", "fd00:2::12", "10.0.0.1", "fd00:1::1"):
+                client.run_command(f"{PING} {address}")
+
+    def test_a_tap_device_survives_an_address_change_and_returns_after_deletion(self):
+        client, _, spec = self.create_path("change", "tap", [FIREWALL])
+        spec["attachments"][0]["addresses"].append("10.0.0.3/24")
+        self.cluster.apply_slice(spec)
+        client.run_command(f"ping -c 1 -w {lab.TIMEOUT_S // 2} -i 0.1 10.0.0.3")
+        client.run_command("ip link delete eth0")
+        device_name = spec["attachments"][0]["tap"]["name"]
+        lab.wait_until(lambda: device_name in dict(map(reversed, socket.if_nameindex())), "device")
+        self.cluster.run_cli("delete", "slice", "change")
+        lab.wait_until(lambda: device_name not in dict(map(reversed, socket.if_nameindex())),
+                       "removal of the device")
+
+    def test_a_second_slice_cannot_claim_a_port(self):
+        for kind, message in (("tap", "already uses TAP device"), ("vxlan", "already uses VNI")):
+            _, _, spec = self.create_path(f"owner-{kind}", kind, [FIREWALL])
+            with self.assertRaisesRegex(RuntimeError, f"owner-{kind}/lan {message}"):
+                self.cluster.apply_slice({**spec, "name": "second"})
+
+    def test_vxlan_input_needs_the_vni_and_the_remote_address(self):
+        first, _, _ = self.create_path("vni-first", "vxlan", [FIREWALL])
+        second, _, _ = self.create_path("vni-second", "vxlan", [FIREWALL])
+        first.configure_network(f"""
+            link delete eth0
+            link add eth0 up type vxlan id {second.index} remote 172.31.0.1 dstport 4789
+            address add 10.0.0.2/24 dev eth0""")
+        with self.assertRaisesRegex(RuntimeError, " 0 received"):
+            first.run_command("ping -c 1 -W 0.2 10.0.0.1")
+        lab.wait_until(lambda: "vxlan_unknown_vni" in json.dumps(
+            self.cluster.run_cli("describe", "switch", "gw1")), "vxlan_unknown_vni counter")
+        second.run_command(f"{PING} 10.0.0.1")
+
+
+if __name__ == "__main__":
+    run_tests()
