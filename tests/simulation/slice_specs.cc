@@ -18,6 +18,10 @@ double draw_short_timeout_s(Random& random) { return 0.001 + 0.2 * random.draw_f
 void draw_edge_functions(Random& random, proto::VSwitchSpec& vswitch) {
   constexpr std::array kFunctions = {
       "policer { per_subscriber: true from_inside { packets_per_s: 1000000 } }",
+      R"(load_balancer { backend_port: "outside" timeouts { udp_s: 86400 }
+                         services { name: "web" protocol: "udp" address: "192.0.2.1" port: 80
+                                    backends { address: "192.0.2.11" }
+                                    backends { address: "192.0.2.12" port: 8080 } } })",
       R"(nat { pool: "203.0.113.0/30" timeouts { udp_s: 86400 } })",
       R"(router { ports { name: "inside" addresses: "10.255.255.254/8" }
                   ports { name: "outside" addresses: "192.0.2.254/24" }

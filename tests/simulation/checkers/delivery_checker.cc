@@ -82,10 +82,18 @@ void DeliveryChecker::endanger_packets(const LinkSender& sender,
   std::array<uint8_t, kMinFrameSize> frame{};
   for (uint64_t offset = queue.get_begin(); offset < queue.get_end();
        offset += queue.read_record_size(offset)) {
-    queue.read(offset + kRecordHeaderSize, frame);
+    const bool is_long_enough = queue.read_record_size(offset) >= kRecordHeaderSize + frame.size();
+    if (is_long_enough) {
+      queue.read(offset + kRecordHeaderSize, frame);
+    }
     const PacketTag tag = read_tag(frame);
+    if (!is_long_enough || tag.side > 1 || tag.slice_index != slice_.index) {
+      cluster_.environment.report_violation("P4: a link of {} holds a damaged or foreign frame",
+                                            slice_.spec.name());
+      return;
+    }
     const size_t hop_count = vswitch_index ? count_hops(tag.side, *vswitch_index) : 0;
-    directions_.at(tag.side).endangered[tag.sequence].add_range({hop_count, hop_count});
+    directions_[tag.side].endangered[tag.sequence].add_range({hop_count, hop_count});
   }
 }
 
