@@ -36,8 +36,8 @@ These were not tuned, and no other layout was measured.
 
 ## Counting flows without a callback
 
-Tables delete expired entries without telling the function, and a scan per query is unbounded. So each
-backend has one counter per rounded deadline, in a table whose entries expire at that deadline. A
+Tables had no expiry handler yet, and a scan per query is unbounded. So each backend
+has one counter per rounded deadline, in a table whose entries expire at that deadline. A
 refresh moves the flow from one counter to another. The sum is replicated and exact, except that an
 expired flow counts for up to 1/32 of its timeout longer.
 
