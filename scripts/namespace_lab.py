@@ -21,7 +21,8 @@ Spec = dict[str, Any]
 def enter_sandbox() -> None:
     """Restarts the program as process 1 of new namespaces, unless that has happened."""
     if os.environ.get("ZINNIA_SANDBOX") != "1" or os.getpid() != 1:
-        user_options = [] if os.geteuid() == 0 else ["--map-root-user"]
+        # As root of a user namespace, tcpdump would fail to change its groups.
+        user_options = [] if os.geteuid() == 0 else ["--map-current-user", "--keep-caps"]
         os.environ.update(ZINNIA_SANDBOX="1", PATH=os.environ["PATH"] + ":/usr/sbin:/sbin")
         os.execvp("unshare", ["unshare", *user_options, "--net", "--pid", "--mount-proc",
                               "--kill-child", sys.executable, "-B", *sys.argv])
