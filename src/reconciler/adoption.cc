@@ -120,7 +120,7 @@ std::string describe_adoption(const ClusterState& state, const Placement& stored
   std::vector<std::string> names = list_unreachable_hosts(state);
   // The last known members are the likeliest to hold the state.
   const proto::ReplicaSet& set = find_newest_placement(state, stored).current();
-  std::ranges::stable_partition(names, [&](const std::string& name) {
+  std::ranges::partition(names, [&](const std::string& name) {
     return std::ranges::count(set.members(), name, &proto::Member::switch_name) != 0;
   });
   names.resize(std::min(names.size(), kMaxListedSwitches));

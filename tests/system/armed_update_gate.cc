@@ -31,6 +31,14 @@ ArmedUpdateGate::~ArmedUpdateGate() {
   thread_.join();
 }
 
+AddressRouter ArmedUpdateGate::route_updates_of(std::string switch_name) {
+  return [this, name = std::move(switch_name)](Service service, const NodeSpec* client,
+                                               const NodeSpec&, const std::string& address) {
+    return service == Service::kSwitchControl && client->name == name ? add_route(address)
+                                                                      : address;
+  };
+}
+
 std::string ArmedUpdateGate::add_route(const std::string& controller_address) {
   const Address address = parse_address(controller_address).value();
   const asio::ip::address_v4 ip(address.get_ip());

@@ -7,6 +7,8 @@
 #include <string>
 #include <utility>
 
+#include "lab/cluster.h"
+
 namespace zinnia::lab {
 
 // A TCP proxy between a switch and its controllers. On each connection it holds the first armed
@@ -16,8 +18,8 @@ class ArmedUpdateGate {
   ArmedUpdateGate() = default;
   ~ArmedUpdateGate();
 
-  // Returns the IP:PORT of a new listener that forwards to `controller_address`.
-  std::string add_route(const std::string& controller_address);
+  // Routes the control connections of `switch_name` through the gate.
+  AddressRouter route_updates_of(std::string switch_name);
 
   bool is_holding_update() const { return holding_; }
   void release_updates() { released_ = true; }
@@ -25,6 +27,8 @@ class ArmedUpdateGate {
  private:
   using Tcp = boost::asio::ip::tcp;
 
+  // Returns the IP:PORT of a new listener that forwards to `controller_address`.
+  std::string add_route(const std::string& controller_address);
   boost::asio::awaitable<void> accept_connections(Tcp::acceptor acceptor, Tcp::endpoint controller);
   boost::asio::awaitable<void> serve_connection(Tcp::socket switch_socket,
                                                 Tcp::endpoint controller);

@@ -12,11 +12,11 @@ namespace {
 
 constexpr const char* kScenarioTemplate = R"(
 topology:
-  failure_timeout_ms: 600000
+  $2
   sites:
     - name: core
       machines:
-        - {name: host, count: 5, switches: [{name: s}]}
+        - {name: host, count: 5, clock_offset_s: $4, switches: [{name: s}]}
         - {name: small-host, switches: [{name: small, capacity: {flows: 100}}]}
         - {name: edge, count: 2, switches: [{name: gw, gateway: true}]}
 tenants:
@@ -24,7 +24,7 @@ tenants:
       name: acme
       attachments: [{name: lan, gateway: gw1}, {name: wan, gateway: gw2}]
       vswitches: [$0]
-    traffic: {packets_per_s: 2000, persistent_flows: $1}
+    traffic: {packets_per_s: 2000, persistent_flows: $1, $3}
 )";
 const std::string kFirewallFunction = R"({firewall: {rules: [{action: allow, from: inside}],
           timeouts: {udp_s: 900, udp_stream_s: 900, icmp_s: 900}}})";
@@ -59,7 +59,9 @@ absl::Status ClusterTest::start_cluster(const std::string& vswitches,
                                         const AddressRouter& route_address) {
   ZINNIA_ASSIGN_OR_RETURN(
       Scenario scenario,
-      parse_scenario(absl::Substitute(kScenarioTemplate, vswitches, kFlowCount), "test"));
+      parse_scenario(absl::Substitute(kScenarioTemplate, vswitches, kFlowCount, topology_options,
+                                      traffic_options, clock_offset_s),
+                     "test"));
   ZINNIA_ASSIGN_OR_RETURN(lab, Lab::start_lab(std::move(scenario),
                                               {ZINNIA_BINARY_DIRECTORY, directory, route_address}));
   environment.push_back("ZINNIA_ENDPOINTS=" +

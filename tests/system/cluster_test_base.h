@@ -52,6 +52,12 @@ class ClusterTest : public ProgramTest {
   // Ends the traffic and expects no violation, with each of `meter_count` meters exact.
   void expect_clean_traffic(uint64_t meter_count);
 
+  // Parts of the scenario, in YAML, for start_cluster().
+  std::string topology_options = "failure_timeout_ms: 600000";
+  std::string traffic_options;
+  // Between the clocks of consecutive machines.
+  int clock_offset_s = 0;
+
   std::unique_ptr<Lab> lab;
   std::unique_ptr<Workload> workload;
 };

@@ -20,11 +20,7 @@ class HandoffTest : public ClusterTest {
 };
 
 TEST_F(HandoffTest, AnArmedMoveCompletesWithEveryControllerPaused) {
-  ASSERT_OK(start_cluster(kFirewallWithMeter, [&](Service service, const NodeSpec* client,
-                                                  const NodeSpec&, const std::string& address) {
-    const bool is_source = service == Service::kSwitchControl && client->name == "s1";
-    return is_source ? gate.add_route(address) : address;
-  }));
+  ASSERT_OK(start_cluster(kFirewallWithMeter, gate.route_updates_of("s1")));
   workload->start_traffic();
   const auto id = start_move("s4", 0);
   ASSERT_OK(id);
