@@ -52,3 +52,10 @@ an overload.
 
 A real primary forgot its lagging backups when it was sealed; the fake did not. The recovery that
 exists to remove them would have kept them, and repeated every second. The list now survives the seal.
+
+## An attempt to reproduce it
+
+The CI version of `hot-firewall` with 100,000 idle flows and the 30 ms timeout ran for 42 s on two cores
+beside 20 busy loops. The old build sealed 0, 2 and 1 times, and the new one 0, 0 and 1 times. Neither
+cascaded, so this shows nothing: a cascade needs a copy that takes seconds and saturates its switches.
+The full scenario has not been repeated under overload.
