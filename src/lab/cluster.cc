@@ -252,7 +252,8 @@ void Cluster::kill_node(const std::string& name) {
   }
 }
 
-absl::Status Cluster::restart_node(const std::string& name, bool empty_disk) {
+absl::Status Cluster::restart_node(const std::string& name, bool empty_disk,
+                                   const std::vector<std::string>& extra_arguments) {
   kill_node(name);
   const std::scoped_lock lock(mutex_);
   Node& node = nodes_.at(name);
@@ -263,7 +264,9 @@ absl::Status Cluster::restart_node(const std::string& name, bool empty_disk) {
   if (error) {
     return absl::ErrnoToStatus(error.value(), "cannot remove " + node.data_directory.string());
   }
-  ZINNIA_ASSIGN_OR_RETURN(node.process, Process::start_process(node.options));
+  ProcessOptions options = node.options;
+  options.arguments.insert(options.arguments.end(), extra_arguments.begin(), extra_arguments.end());
+  ZINNIA_ASSIGN_OR_RETURN(node.process, Process::start_process(options));
   return absl::OkStatus();
 }
 

@@ -67,8 +67,10 @@ class Cluster {
   void pause_node(const std::string& name);
   void resume_node(const std::string& name);
   void kill_node(const std::string& name);
-  // Kills the node if it runs, and starts it on the same addresses.
-  absl::Status restart_node(const std::string& name, bool empty_disk = false);
+  // Kills the node if it runs, and starts it on the same addresses. `extra_arguments` apply to
+  // this start only.
+  absl::Status restart_node(const std::string& name, bool empty_disk = false,
+                            const std::vector<std::string>& extra_arguments = {});
   // Copies a controller's data directory while pausing it.
   absl::Status save_disk(const std::string& name);
   // Kills a controller and replaces its data directory with the copy.
