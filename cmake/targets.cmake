@@ -58,3 +58,18 @@ function(zinnia_add_test name label)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                        DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${label} TIMEOUT 900)
 endfunction()
+
+# zinnia_add_pytests(NAME): one system test for each test_*.py, which can import
+# the harness in tests/packets. Debian's interpreter is the one that has the packaged modules.
+function(zinnia_add_pytests name)
+  file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
+  foreach(test_file IN LISTS test_files)
+    cmake_path(GET test_file STEM stem)
+    add_test(NAME ${name}.${stem}
+             COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
+                     --confcutdir ${PROJECT_SOURCE_DIR}/tests ${test_file})
+    set_tests_properties(
+      ${name}.${stem} PROPERTIES LABELS system TIMEOUT 900 ENVIRONMENT
+      "ZINNIA_BINARY_DIRECTORY=${PROJECT_BINARY_DIR}/bin;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/packets")
+  endforeach()
+endfunction()

@@ -76,5 +76,6 @@ void add_operation_commands(CommandTable& commands);
 void add_fleet_commands(CommandTable& commands);
 void add_flows_command(CommandTable& commands);
 void add_recovery_commands(CommandTable& commands);
+void add_schema_command(CommandTable& commands);
 
 }  // namespace zinnia::cli

@@ -86,6 +86,7 @@ absl::Status run_command(std::vector<std::string> arguments, const std::string& 
   add_fleet_commands(commands);
   add_flows_command(commands);
   add_recovery_commands(commands);
+  add_schema_command(commands);
 
   try {
     std::ranges::reverse(arguments);

@@ -1,2 +1,3 @@
 find_package(yaml-cpp REQUIRED)
-zinnia_add_library(config zinnia_base yaml-cpp)
+find_package(nlohmann_json REQUIRED)
+zinnia_add_library(config zinnia_base yaml-cpp nlohmann_json::nlohmann_json)

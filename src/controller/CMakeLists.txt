@@ -6,3 +6,20 @@ zinnia_add_library(controller zinnia_config zinnia_reconciler zinnia_store zinni
                    absl::cleanup absl::flat_hash_map absl::flat_hash_set OpenSSL::Crypto
                    PkgConfig::httplib)
 zinnia_add_program(zinnia-controller zinnia_controller CLI11::CLI11)
+
+# Compiles the dashboard's files into the program, as string literals.
+set(content_type.html text/html)
+set(content_type.css text/css)
+set(content_type.js text/javascript)
+file(GLOB assets CONFIGURE_DEPENDS ../dashboard/*.html ../dashboard/*.css ../dashboard/*.js)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${assets})
+foreach(asset IN LISTS assets)
+  file(READ ${asset} text)
+  cmake_path(GET asset EXTENSION extension)
+  cmake_path(GET asset FILENAME name)
+  string(REPLACE index.html "" name ${name})
+  string(APPEND entries
+         "{\"/${name}\", \"${content_type${extension}}; charset=utf-8\", R\"asset(${text})asset\"},\n")
+endforeach()
+file(CONFIGURE OUTPUT dashboard_assets.inc CONTENT "@entries@" @ONLY)
+target_include_directories(zinnia_controller PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

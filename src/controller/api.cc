@@ -10,7 +10,9 @@
 
 #include "config/json_message.h"
 #include "controller/backup_file.h"
+#include "controller/dashboard.h"
 #include "controller/loop_call.h"
+#include "controller/openapi.h"
 #include "controller/random_bytes.h"
 #include "controller/switch_queries.h"
 #include "store/backup.h"
@@ -74,53 +76,127 @@ absl::Status set_idempotency_key(const std::string& header, proto::OperationRequ
 
 }  // namespace
 
-template <typename GetView>
-HttpRoute Api::create_view_route(const std::string& path, GetView get_view) {
-  return {"GET", path, {"stale"}, [this, get_view](const HttpRequest& request) -> Reply {
-            if (absl::Status status = synchronize_cache(request); !status.ok()) {
-              return status;
-            }
-            return create_reply(run_on_loop(loop_, [&] {
-              return get_view(controller_.get_reconciler(), request.path_parameter);
-            }));
-          }};
+template <typename Result, typename GetView>
+HttpRoute Api::create_view_route(const std::string& path, const std::string& summary,
+                                 GetView get_view) {
+  const auto handler = [this, get_view](const HttpRequest& request) -> Reply {
+    if (absl::Status status = synchronize_cache(request); !status.ok()) {
+      return status;
+    }
+    return create_reply(run_on_loop(loop_, [&]() -> absl::StatusOr<Result> {
+      return get_view(controller_.get_reconciler(), request);
+    }));
+  };
+  return {"GET", path, {"stale"}, handler, {summary, nullptr, Result::descriptor()}};
+}
+
+template <typename Result>
+HttpRoute Api::create_history_route(const std::string& path, const std::string& summary,
+                                    Result (Reconciler::*list_history)(size_t) const) {
+  HttpRoute route = create_view_route<Result>(
+      path, summary, [=](auto& views, auto& request) -> absl::StatusOr<Result> {
+        const auto limit = parse_integer("limit", get_parameter(request, "limit"));
+        if (!limit.ok()) {
+          return limit.status();
+        }
+        return (views.*list_history)(*limit);
+      });
+  route.query_parameters.emplace_back("limit");
+  return route;
 }
 
 std::vector<HttpRoute> Api::create_routes() {
-  using Name = const std::string&;
-  const auto get_move = [](const Reconciler& reconciler, Name text) {
-    const absl::StatusOr<uint64_t> id = parse_integer("the move ID", text);
-    return id.ok() ? reconciler.get_move(*id) : id.status();
+  std::vector<HttpRoute> routes = {
+      {"GET",
+       "/v1/status",
+       {},
+       [this](const auto&) { return get_status(); },
+       {"Get the cluster's status", nullptr, proto::ClusterStatus::descriptor()}},
+      create_view_route<proto::SwitchList>(
+          "/v1/switches", "List the switches",
+          [](auto& views, auto&) { return views.list_switches(); }),
+      create_view_route<proto::SwitchView>(
+          "/v1/switches/*", "Get a switch",
+          [](auto& views, auto& request) { return views.get_switch(request.path_parameter); }),
+      {"POST",
+       "/v1/backup",
+       {},
+       [this](const auto&) { return write_backup(); },
+       {"Write a backup of the store", nullptr, proto::BackupReply::descriptor()}},
   };
+  std::ranges::move(create_slice_routes(), std::back_inserter(routes));
+  std::ranges::move(create_operation_routes(), std::back_inserter(routes));
+  routes.push_back(create_openapi_route(routes));
+  std::ranges::move(create_dashboard_routes(), std::back_inserter(routes));
+  return routes;
+}
+
+std::vector<HttpRoute> Api::create_slice_routes() {
   return {
-      {"GET", "/v1/status", {}, [this](const auto&) { return get_status(); }},
-      create_view_route("/v1/switches", [](auto& views, Name) { return views.list_switches(); }),
-      create_view_route("/v1/switches/*",
-                        [](auto& views, Name name) { return views.get_switch(name); }),
-      create_view_route("/v1/slices", [](auto& views, Name) { return views.list_slices(); }),
-      create_view_route("/v1/slices/*",
-                        [](auto& views, Name name) { return views.get_slice(name); }),
-      {"PUT", "/v1/slices/*", {}, [this](auto& request) { return apply_slice(request, false); }},
+      create_view_route<proto::SliceList>("/v1/slices", "List the slices",
+                                          [](auto& views, auto&) { return views.list_slices(); }),
+      create_view_route<proto::SliceView>(
+          "/v1/slices/*", "Get a slice",
+          [](auto& views, auto& request) { return views.get_slice(request.path_parameter); }),
+      {"PUT",
+       "/v1/slices/*",
+       {},
+       [this](auto& request) { return apply_slice(request, false); },
+       {"Create or update a slice", proto::SliceSpec::descriptor(),
+        proto::ApplyReply::descriptor()}},
       {"POST",
        "/v1/slices/*/check",
        {},
-       [this](auto& request) { return apply_slice(request, true); }},
-      {"DELETE", "/v1/slices/*", {}, std::bind_front(&Api::delete_slice, this)},
-      {"POST", "/v1/slices/*/recover", {}, std::bind_front(&Api::force_recovery, this)},
-      {"GET", "/v1/slices/*/statistics", {"stale"}, std::bind_front(&Api::get_statistics, this)},
+       [this](auto& request) { return apply_slice(request, true); },
+       {"Check a slice without applying it", proto::SliceSpec::descriptor(),
+        proto::ApplyReply::descriptor()}},
+      {"DELETE", "/v1/slices/*", {}, std::bind_front(&Api::delete_slice, this), {"Delete a slice"}},
+      {"POST",
+       "/v1/slices/*/recover",
+       {},
+       std::bind_front(&Api::force_recovery, this),
+       {"Recover vswitches without their missing replicas", proto::RecoverRequest::descriptor()}},
+      {"GET",
+       "/v1/slices/*/statistics",
+       {"stale"},
+       std::bind_front(&Api::get_statistics, this),
+       {"Read a slice's counters", nullptr, proto::SliceStatistics::descriptor()}},
       {"GET",
        "/v1/slices/*/flows",
        {"vswitch", "limit", "cursor", "stale"},
-       std::bind_front(&Api::get_flows, this)},
-      create_view_route("/v1/operations",
-                        [](auto& views, Name) { return views.list_operations(); }),
-      {"POST", "/v1/operations", {}, std::bind_front(&Api::start_operation, this)},
-      {"GET", "/v1/operations/*", {"wait_s", "stale"}, std::bind_front(&Api::get_operation, this)},
-      {"POST", "/v1/operations/*/cancel", {}, std::bind_front(&Api::cancel_operation, this)},
-      create_view_route("/v1/moves", [](auto& views, Name) { return views.list_moves(); }),
-      create_view_route("/v1/moves/*", get_move),
-      create_view_route("/v1/settings", [](auto& views, Name) { return views.get_settings(); }),
-      {"POST", "/v1/backup", {}, [this](const auto&) { return write_backup(); }},
+       std::bind_front(&Api::get_flows, this),
+       {"List a slice's flows", nullptr, proto::FlowList::descriptor()}},
+  };
+}
+
+std::vector<HttpRoute> Api::create_operation_routes() {
+  const auto get_move = [](const Reconciler& reconciler, const HttpRequest& request) {
+    const absl::StatusOr<uint64_t> id = parse_integer("the move ID", request.path_parameter);
+    return id.ok() ? reconciler.get_move(*id) : id.status();
+  };
+  const auto* operation = proto::OperationView::descriptor();
+  return {
+      create_history_route("/v1/operations", "List the operations", &Reconciler::list_operations),
+      {"POST",
+       "/v1/operations",
+       {},
+       std::bind_front(&Api::start_operation, this),
+       {"Start an operation", proto::OperationRequest::descriptor(), operation}},
+      {"GET",
+       "/v1/operations/*",
+       {"wait_s", "stale"},
+       std::bind_front(&Api::get_operation, this),
+       {"Get an operation, or wait for its end", nullptr, operation}},
+      {"POST",
+       "/v1/operations/*/cancel",
+       {},
+       std::bind_front(&Api::cancel_operation, this),
+       {"Cancel an operation", nullptr, operation}},
+      create_history_route("/v1/moves", "List the moves", &Reconciler::list_moves),
+      create_view_route<proto::MoveView>("/v1/moves/*", "Get a move", get_move),
+      create_view_route<proto::PlannerSettings>(
+          "/v1/settings", "Get the planner's settings",
+          [](auto& views, auto&) { return views.get_settings(); }),
   };
 }
 

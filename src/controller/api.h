@@ -31,8 +31,14 @@ class Api {
  private:
   using Reply = absl::StatusOr<HttpReply>;
 
-  template <typename GetView>
-  HttpRoute create_view_route(const std::string& path, GetView get_view);
+  template <typename Result, typename GetView>
+  HttpRoute create_view_route(const std::string& path, const std::string& summary,
+                              GetView get_view);
+  template <typename Result>
+  HttpRoute create_history_route(const std::string& path, const std::string& summary,
+                                 Result (Reconciler::*list_history)(size_t) const);
+  std::vector<HttpRoute> create_slice_routes();
+  std::vector<HttpRoute> create_operation_routes();
 
   Reply get_status();
   Reply get_statistics(const HttpRequest& request);

@@ -125,6 +125,9 @@ HttpServer::HttpServer(std::vector<HttpRoute> routes)
     : routes_(std::move(routes)), server_(std::make_unique<Server>()) {
   server_->new_task_queue = [] { return new httplib::ThreadPool(kHttpThreadCount); };
   server_->set_tcp_nodelay(true);
+  server_->set_default_headers(
+      {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
+       {"X-Content-Type-Options", "nosniff"}});
   server_->set_keep_alive_timeout(kKeepAliveTimeoutS);
   server_->set_keep_alive_max_count(kMaxRequestsPerConnection);
   server_->set_payload_max_length(kMaxRequestBodySize);
@@ -219,7 +222,7 @@ void HttpServer::dispatch_request(const httplib::Request& request, std::string b
     }
     response.status = reply->status;
     response.body = std::move(reply->body);
-    response.set_header("Content-Type", "application/json");
+    response.set_header("Content-Type", reply->content_type);
     return;
   }
   const std::string path = absl::CHexEscape(request.path);

@@ -13,6 +13,10 @@
 
 #include "transport/host_port.h"
 
+namespace google::protobuf {
+class Descriptor;
+}
+
 namespace httplib {
 struct Request;
 struct Response;
@@ -38,6 +42,14 @@ struct HttpRequest {
 struct HttpReply {
   int status = 200;
   std::string body;
+  std::string content_type = "application/json";
+};
+
+// What the OpenAPI description says of a route. A null message stands for no body, or an empty one.
+struct RouteSchema {
+  std::string summary;
+  const google::protobuf::Descriptor* request = nullptr;
+  const google::protobuf::Descriptor* reply = nullptr;
 };
 
 struct HttpRoute {
@@ -48,6 +60,7 @@ struct HttpRoute {
   std::vector<std::string> query_parameters;
   // Runs on a pool thread and may block. An error becomes an HTTP status and a proto::ApiError.
   std::function<absl::StatusOr<HttpReply>(const HttpRequest&)> handler;
+  RouteSchema schema;
 };
 
 // Routes HTTP requests to handlers, and turns every failure into a JSON error.

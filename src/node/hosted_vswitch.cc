@@ -218,6 +218,7 @@ proto::VSwitchStatus HostedVSwitch::build_status() const {
     status.set_replica_id(replica_->get_id());
     status.set_log_position(replica_->get_state().get_position());
     status.set_log_epoch_position(replica_->get_state().get_epoch_position());
+    status.set_handoff_pause_ns(replica_->get_handoff_pause().count());
     status.set_sealed_epoch(replica_->get_sealed_epoch());
     status.set_refused_epoch(replica_->get_refused_epoch());
     status.set_entries_copied(replica_->get_snapshots().get_copied_entry_count());

@@ -380,9 +380,15 @@ void commit_handoff(const VSwitchStep& vswitch) {
       return;
     }
   }
-  vswitch.install_replica_set(
-      pending, Placement::ORIGIN_HANDOFF,
-      vswitch.state.get_replica_status(placement, get_primary(pending)).log_epoch_position());
+  const proto::VSwitchStatus& target =
+      vswitch.state.get_replica_status(placement, get_primary(pending));
+  if (!target.committed()) {
+    return;
+  }
+  vswitch.install_replica_set(pending, Placement::ORIGIN_HANDOFF, target.log_epoch_position());
+  vswitch.step.edit_move(move->view().id())
+      .mutable_view()
+      ->set_pause_s(static_cast<double>(target.handoff_pause_ns()) / 1e9);
   finish_move(vswitch, *move, MoveView::STATE_COMMITTED, "");
 }
 

@@ -25,10 +25,12 @@ constexpr Duration kPauseThreshold = 200ms;
 // After a pause, the time for reading the reports and events that queued up, before any decision.
 constexpr Duration kResumeDelay = 100ms;
 
-// Returns the records of one kind, oldest first. IDs are ordered within one replica only.
+// Returns the newest `limit` records of one kind, or all if it is zero, oldest first.
+// IDs are ordered within one replica only.
 template <typename Record>
 std::vector<const Record*> list_by_creation(const StoreCache& store, std::string_view prefix,
-                                            const Record& (proto::StoreRecord::*get_body)() const) {
+                                            const Record& (proto::StoreRecord::*get_body)() const,
+                                            size_t limit) {
   std::vector<const Record*> records;
   for (const proto::StoreRecord* record : store.list_records(prefix)) {
     records.push_back(&(record->*get_body)());
@@ -36,6 +38,9 @@ std::vector<const Record*> list_by_creation(const StoreCache& store, std::string
   std::ranges::sort(records, {}, [](const Record* record) {
     return std::pair(record->created_at_s(), record->view().id());
   });
+  if (limit != 0 && limit < records.size()) {
+    records.erase(records.begin(), records.end() - static_cast<ptrdiff_t>(limit));
+  }
   return records;
 }
 
@@ -313,12 +318,15 @@ absl::StatusOr<proto::SliceView> Reconciler::get_slice(const std::string& name) 
   return view;
 }
 
-proto::OperationList Reconciler::list_operations() const {
+proto::OperationList Reconciler::list_operations(size_t limit) const {
   const ClusterState& state = components_->state;
   proto::OperationList list;
   for (const proto::OperationRecord* operation :
-       list_by_creation(state.store, kOperationPrefix, &proto::StoreRecord::operation)) {
-    *list.add_operations() = build_operation_view(state, *operation);
+       list_by_creation(state.store, kOperationPrefix, &proto::StoreRecord::operation, limit)) {
+    proto::OperationView& view = *list.add_operations() = build_operation_view(state, *operation);
+    if (limit != 0) {
+      view.clear_moves();
+    }
   }
   return list;
 }
@@ -339,11 +347,11 @@ proto::PlannerSettings Reconciler::get_settings() const {
   return reconciler::get_settings(components_->state.store);
 }
 
-proto::MoveList Reconciler::list_moves() const {
+proto::MoveList Reconciler::list_moves(size_t limit) const {
   const ClusterState& state = components_->state;
   proto::MoveList list;
   for (const proto::MoveRecord* move :
-       list_by_creation(state.store, kMovePrefix, &proto::StoreRecord::move)) {
+       list_by_creation(state.store, kMovePrefix, &proto::StoreRecord::move, limit)) {
     *list.add_moves() = build_move_view(state, *move);
   }
   return list;

@@ -51,11 +51,12 @@ class Reconciler {
   absl::StatusOr<proto::SwitchView> get_switch(const std::string& name) const;
   proto::SliceList list_slices() const;
   absl::StatusOr<proto::SliceView> get_slice(const std::string& name) const;
-  proto::OperationList list_operations() const;
+  // Oldest first. A `limit` selects the newest ones, and omits the moves of each operation.
+  proto::OperationList list_operations(size_t limit = 0) const;
   absl::StatusOr<proto::OperationView> get_operation(uint64_t id) const;
   bool is_operation_running(uint64_t id) const;
   proto::PlannerSettings get_settings() const;
-  proto::MoveList list_moves() const;
+  proto::MoveList list_moves(size_t limit = 0) const;
   absl::StatusOr<proto::MoveView> get_move(uint64_t id) const;
   // The slice's vswitches, then its attachments.
   absl::StatusOr<std::vector<EndpointLocation>> locate_endpoints(

@@ -94,6 +94,8 @@ void Replica::become_primary(Duration skip_wait, Time now) {
 
 // Appends the first record of the epoch in `state_`, whose primary this is.
 void Replica::start_epoch(Time now) {
+  handoff_time_ = kNever;
+  handoff_pause_ = {};
   gate_.reset();
   publish_location();
   const uint64_t begin = log_.get_end();
@@ -197,6 +199,9 @@ bool Replica::handle_log_ack(Bytes body, Time now) {
   const std::optional<Ack> ack = parse_ack(reader);
   if (ack.has_value() && shipper_ != nullptr) {
     shipper_->handle_ack(header, *ack, now);
+    if (handoff_time_ != kNever && has_committed()) {
+      handoff_pause_ = now - std::exchange(handoff_time_, kNever);
+    }
     if (primary_ != nullptr) {
       primary_->commit(shipper_->get_commit_position());
     } else if (!retired_.empty() && retired_.back()->get_epoch() == shipper_->get_epoch()) {
@@ -256,6 +261,8 @@ Time Replica::run_follower(Time now) {
       get_role() == proto::VSwitchStatus::ROLE_FOLLOWER) {
     become_primary(kHandoffSkipWaitTimeouts * context_.slice.local.failure_timeout, now);
     start_epoch(now);
+    const Address source{desired_.placement.current().members(0).address()};
+    handoff_time_ = now - context_.slice.estimate_rtt(source) / 2;
     apply_primary_instructions(now);
   } else {
     publish_location();

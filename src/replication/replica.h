@@ -60,6 +60,9 @@ class Replica {
   Epoch get_sealed_epoch() const { return sealed_epoch_; }
   Epoch get_refused_epoch() const { return refused_epoch_; }
   bool has_committed() const { return get_shipper() && shipper_->get_commit_position() != 0; }
+  // From the handoff that started this primary's epoch to its first commit. The record's time in
+  // flight is taken as half of the round trip to the source.
+  Duration get_handoff_pause() const { return handoff_pause_; }
 
  private:
   bool is_sealed() const { return sealed_epoch_ > state_.get_epoch(); }
@@ -85,6 +88,8 @@ class Replica {
   SnapshotExchange snapshots_;
   Epoch sealed_epoch_ = 0;
   Epoch refused_epoch_ = 0;
+  Time handoff_time_ = kNever;
+  Duration handoff_pause_{};
   std::vector<ReplicaId> lagging_ids_at_seal_;
 
   // At most one of these two exists. A learner has neither before its first log message.

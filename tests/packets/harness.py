@@ -190,11 +190,12 @@ class Cluster:
         for line in self.lab.stdout:
             if match := re.match(r" +API +([^,\s]+)", line):
                 self.endpoint = match[1]
+                self.url = f"http://{self.endpoint}"
                 return
         raise RuntimeError(f"zinnia-lab exited with code {self.lab.wait()}")
 
     def call_api(self, method, path, body=None):
-        request = urllib.request.Request(f"http://{self.endpoint}/v1/{path}", method=method,
+        request = urllib.request.Request(f"{self.url}/v1/{path}", method=method,
                                          data=body and json.dumps(body).encode(),
                                          headers={"Content-Type": "application/json"})
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -1,0 +1,37 @@
+// The fields of the API's replies that the dashboard reads. 64-bit integers arrive as strings.
+
+interface ClusterStatus {
+  controller: string; quorum: boolean; controllers: { reachable: boolean }[];
+  switch_count: number; connected_switch_count: number; slice_count: number;
+  vswitch_count: number; protected_vswitch_count: number; active_move_count: number;
+  problems: string[];
+}
+
+interface SwitchView {
+  name: string; site: string; machine: string;
+  gateway: boolean; connected: boolean; cordoned: boolean; standby: boolean;
+  capacity?: { flows: string; packets_per_s: string; memory_bytes: string };
+  flow_count: string; packets_per_s: number; cpu_utilization: number; memory_bytes: string;
+}
+
+interface VSwitchView {
+  name: string; primary: string; backups: string[]; health: string; detail: string;
+  flow_count: string; packets_per_s: number;
+}
+
+interface SliceView {
+  name: string; health: string; vswitches: VSwitchView[];
+  attachments: { name: string; gateway: string; ready: boolean }[];
+  spec?: { description: string; links: { from: string; to: string }[] };
+}
+
+interface MoveView {
+  id: string; slice: string; vswitch: string; source: string; target: string;
+  state: string; detail: string; entries_copied: string; entries_total: string;
+  started_at_s: number; finished_at_s: number; pause_s: number;
+}
+
+interface OperationView {
+  id: string; state: string; detail: string; blockers: string[];
+  request?: Record<string, unknown>;
+}
