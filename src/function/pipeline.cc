@@ -208,6 +208,7 @@ void Pipeline::read_statistics(
     proto::FunctionStatistics& entry = *statistics.Add();
     entry.set_name(stage.name);
     stage.function->read_statistics(entry);
+    entry.set_state_bytes(store_.get_memory_bytes(stage.id));
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "config/json_message.h"
 #include "lab/interactive.h"
+#include "lab/rate_search.h"
 #include "lab/report.h"
 #include "lab/runner.h"
 #include "lab/status_macros.h"
@@ -36,8 +37,12 @@ absl::StatusOr<bool> run_file(const std::filesystem::path& program,
     return absl::ErrnoToStatus(errno, "cannot write " + options.report_path);
   }
   ZINNIA_ASSIGN_OR_RETURN(const std::filesystem::path log_directory, create_log_directory());
-  const proto::Report report = run_scenario(scenario, {program.parent_path(), log_directory},
-                                            options.seed.value_or(scenario.file.seed()));
+  const auto run_once = [&](const Scenario& trial) {
+    return run_scenario(trial, {program.parent_path(), log_directory},
+                        options.seed.value_or(scenario.file.seed()));
+  };
+  const proto::Report report =
+      scenario.file.has_search() ? search_rate(scenario, run_once) : run_once(scenario);
   std::cout << "\n" << format_report(report);
   if (options.keep_logs || !(has_passed(report) || is_interrupted())) {
     std::cout << "Logs are kept in " << log_directory.string() << "\n";

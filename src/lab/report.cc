@@ -86,7 +86,8 @@ void add_tenant_losses(const Observations& observations, const TenantResult& ten
       fault_windows, [&](const Window& window) { return window.has_tenant(tenant.id); });
   const uint64_t denied = verdict.denied_sent - verdict.denied_delivered;
   uint64_t counted = 0;
-  for (const char* reason : {"policy", "no_state", "malformed", "bad_checksum", "invalid_tcp"}) {
+  for (const char* reason : {"policy", "no_state", "malformed", "bad_checksum", "invalid_tcp",
+                             "nat_no_mapping", "no_service", "no_route"}) {
     counted += get_drop_count(tenant, reason);
   }
   if (!has_fault && verdict.lost == 0 && verdict.state_lost == 0 && counted != denied) {
@@ -124,6 +125,7 @@ void add_traffic(const Observations& observations, proto::Report& report) {
   packets.set_corrupted(verdict.corrupted);
   packets.set_cross_tenant(verdict.cross_tenant);
   packets.set_denied_delivered(verdict.denied_delivered);
+  packets.set_icmp_errors(verdict.icmp_errors);
   proto::Report::Flows& flows = *report.mutable_flows();
   flows.set_probed(verdict.probed);
   flows.set_state_lost(verdict.state_lost);
@@ -241,14 +243,25 @@ void add_steady_state(const Observations& observations, proto::Report& report) {
   }
   double entry_count = 0;
   double state_bytes = 0;
+  double firewall_flow_count = 0;
+  double firewall_bytes = 0;
   for (const TenantResult& tenant : observations.workload.tenants) {
     for (const auto& endpoint : tenant.statistics.endpoints()) {
       entry_count += endpoint.statistics().entry_count();
       state_bytes += endpoint.statistics().state_bytes();
+      for (const proto::FunctionStatistics& function : endpoint.statistics().functions()) {
+        if (function.name() == "firewall") {
+          firewall_flow_count += function.flow_count();
+          firewall_bytes += function.state_bytes();
+        }
+      }
     }
   }
   if (entry_count > 0) {
     steady.set_bytes_per_entry(state_bytes / entry_count);
+  }
+  if (firewall_flow_count > 0) {
+    steady.set_bytes_per_firewall_entry(firewall_bytes / firewall_flow_count);
   }
 }
 

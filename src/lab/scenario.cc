@@ -11,6 +11,7 @@
 #include "lab/event_validation.h"
 #include "lab/field_error.h"
 #include "lab/process.h"
+#include "lab/rate_search.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
 #include "spec/slice_validation.h"
@@ -173,6 +174,7 @@ absl::Status expand_scenario(Scenario& scenario) {
                                               validate_slice_without_sockets(slice)));
     }
   }
+  ZINNIA_RETURN_IF_ERROR(validate_rate_search(scenario));
   return validate_events(scenario);
 }
 

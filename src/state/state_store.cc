@@ -196,6 +196,15 @@ size_t StateStore::get_memory_bytes() const {
   return bytes;
 }
 
+size_t StateStore::get_memory_bytes(uint64_t function_id) const {
+  size_t bytes = 0;
+  for (auto table = tables_.lower_bound({function_id, 0});
+       table != tables_.end() && table->first.function_id == function_id; ++table) {
+    bytes += table->second->get_storage().get_memory_bytes();
+  }
+  return bytes;
+}
+
 uint64_t StateStore::compute_digest() const {
   uint64_t digest = 0;
   const auto add_word = [&](uint64_t word) {

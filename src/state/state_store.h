@@ -77,6 +77,8 @@ class StateStore {
   size_t get_charged_bytes() const;
   // Includes dropped tables that run_maintenance() has not freed yet.
   size_t get_memory_bytes() const;
+  // The memory of one function's tables.
+  size_t get_memory_bytes(uint64_t function_id) const;
   // Equal for equal entries in equal slots. Scans everything, so it is for tests only.
   uint64_t compute_digest() const;
 

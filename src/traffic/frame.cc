@@ -248,6 +248,48 @@ bool verify_network_header(const Packet& packet, const uint8_t* header) {
   return load_be16(header + 2) == size && finish_checksum(sum_words(header, kIpv4Size)) == 0;
 }
 
+// `frame` has at least kMinFrameSize bytes.
+bool is_icmp_error(Bytes frame) {
+  const uint8_t* network = &frame[kEthernetSize];
+  if (load_be16(&frame[12]) == kEtherTypeIpv6) {
+    return network[6] == kIcmpv6 && network[kIpv6Size] >= 1 && network[kIpv6Size] <= 3;
+  }
+  return load_be16(&frame[12]) == kEtherTypeIpv4 && Protocol{network[9]} == Protocol::kIcmp &&
+         (network[kIpv4Size] == 3 || network[kIpv4Size] == 11);
+}
+
+[[gnu::noinline]] FrameStatus parse_icmp_error(Bytes frame, Packet& packet) {
+  const Packet error = {.tuple = {.is_ipv6 = load_be16(&frame[12]) == kEtherTypeIpv6},
+                        .frame_size = static_cast<uint32_t>(frame.size())};
+  const bool is_ipv6 = error.tuple.is_ipv6;
+  const size_t offset = get_transport_offset(error.tuple);
+  const Bytes message = frame.subspan(offset);
+  uint64_t sum = sum_words(message.data(), message.size() & ~size_t{1}) +
+                 (message.size() % 2 == 1 ? message.back() : 0);
+  if (is_ipv6) {
+    sum += sum_words(&frame[offset - 32], 32) + __builtin_bswap16(kIcmpv6) +
+           __builtin_bswap16(static_cast<uint16_t>(message.size()));
+  }
+  // The quoted packet gets the error's Ethernet header, and travelled in the other direction.
+  const Bytes quote = message.subspan(kUdpOrIcmpSize);
+  ByteVector quoted(frame.begin(), frame.begin() + kEthernetSize);
+  append_bytes(quoted, quote);
+  packet.is_reverse = !packet.is_reverse;
+  if (finish_checksum(sum) != 0 || !verify_network_header(error, &frame[kEthernetSize]) ||
+      quoted.size() < kMinFrameSize || !read_headers(quoted, packet)) {
+    return FrameStatus::kUnreadable;
+  }
+  packet.frame_size =
+      is_ipv6 ? offset + load_be16(&quote[4]) : kEthernetSize + load_be16(&quote[2]);
+  const size_t address_size = is_ipv6 ? 16 : 4;
+  const bool is_to_sender = std::memcmp(&frame[offset - address_size],
+                                        &quoted[offset - 2 * address_size], address_size) == 0;
+  return is_to_sender && quoted.size() >= get_pattern_offset(packet) &&
+                 read_tag(quoted.data(), packet) && verify_network_header(packet, quote.data())
+             ? FrameStatus::kIcmpError
+             : FrameStatus::kUnreadable;
+}
+
 }  // namespace
 
 uint32_t Packet::get_header_size() const {
@@ -303,7 +345,7 @@ void invalidate_ipv4_length(uint8_t* frame) {
   }
   const size_t pattern_offset = get_pattern_offset(packet);
   if (frame.size() < pattern_offset || !read_tag(frame.data(), packet)) {
-    return FrameStatus::kUnreadable;
+    return is_icmp_error(frame) ? parse_icmp_error(frame, packet) : FrameStatus::kUnreadable;
   }
   const auto& mac_addresses = kMacAddresses[packet.is_reverse ? 1 : 0];
   const bool is_intact =

@@ -94,6 +94,9 @@ enum class FrameStatus : uint8_t {
   // The tag is intact, but a header, a checksum or the payload is not.
   kDamaged,
   kUnreadable,
+  // An ICMP error with valid checksums, addressed to the sender of the packet that it quotes. The
+  // parsed packet is the quoted one.
+  kIcmpError,
 };
 
 // Fills `packet` unless the result is kUnreadable.

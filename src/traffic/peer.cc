@@ -211,6 +211,9 @@ void Peer::receive_packet(FrameStatus status, const Packet& packet, uint32_t flo
   const bool is_readable = status != FrameStatus::kUnreadable;
   if (is_readable && packet.tag.tenant != plan_.get_tenant()) {
     receiver_.set_cross_tenant(receiver_.cross_tenant() + 1);
+  } else if (status == FrameStatus::kIcmpError && packet.is_reverse == is_server_) {
+    // The quoted packet counts as lost, unless the slice had to deny it.
+    receiver_.set_icmp_errors(receiver_.icmp_errors() + 1);
   } else if (is_readable && packet.tag.kind == PacketKind::kDenied) {
     receiver_.set_denied_delivered(receiver_.denied_delivered() + 1);
   } else if (status != FrameStatus::kIntact || packet.is_reverse == is_server_ ||

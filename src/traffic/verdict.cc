@@ -57,6 +57,7 @@ void add_stream(const proto::SenderRecord& sender, const proto::ReceiverRecord& 
   verdict.corrupted += receiver.corrupted();
   verdict.cross_tenant += receiver.cross_tenant();
   verdict.denied_delivered += receiver.denied_delivered();
+  verdict.icmp_errors += receiver.icmp_errors();
   verdict.mapping_changed += receiver.mapping_changed();
   const uint64_t answered = std::min(sender.probes_sent(), receiver.probes_delivered());
   verdict.state_lost += sender.probes_sent() - answered;

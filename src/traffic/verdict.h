@@ -49,6 +49,7 @@ struct Verdict {
   uint64_t flow_bytes = 0;
   uint64_t denied_sent = 0;
   uint64_t denied_delivered = 0;
+  uint64_t icmp_errors = 0;
 
   // Short flows opened after the warm-up.
   uint64_t new_flows = 0;

@@ -1,2 +1,2 @@
-zinnia_add_test(traffic unit zinnia_traffic)
+zinnia_add_test(traffic unit zinnia_packet zinnia_traffic)
 add_subdirectory(benchmark)

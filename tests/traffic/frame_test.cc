@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "packet/reply.h"
 #include "traffic/random.h"
 #include "traffic/reference_firewall.h"
 
@@ -66,6 +67,23 @@ TEST(FrameTest, DetectsEveryBitFlipAndTruncation) {
         frame[index] ^= 1 << bit;
       }
     }
+  }
+}
+
+TEST(FrameTest, ReadsThePacketThatAnIcmpErrorQuotes) {
+  Random random(3);
+  for (int count = 0; count < 100; ++count) {
+    const Packet packet = make_packet(random, random.draw_below(1500));
+    ByteVector frame = make_frame(packet);
+    PacketView view;
+    ASSERT_EQ(view.parse_frame(frame), ParseResult::kOk);
+    ByteVector error = make_icmp_error(view, IcmpError::kHostUnreachable);
+    Packet parsed;
+    ASSERT_EQ(parse_frame(error, parsed), FrameStatus::kIcmpError);
+    EXPECT_EQ(parsed.tag.tenant, packet.tag.tenant);
+    EXPECT_EQ(parsed.is_reverse, packet.is_reverse);
+    error.back() ^= 1;
+    EXPECT_EQ(parse_frame(error, parsed), FrameStatus::kUnreadable);
   }
 }
 
