@@ -227,6 +227,16 @@ absl::StatusOr<proto::FlowList> ApiClient::list_flows(std::string_view slice,
                          encode_component(vswitch), limit, cursor)));
 }
 
+absl::StatusOr<proto::MappingLogPage> ApiClient::read_mapping_log(std::string_view slice,
+                                                                  std::string_view vswitch,
+                                                                  std::string_view function,
+                                                                  uint64_t first_sequence) {
+  return parse_reply<proto::MappingLogPage>(
+      send_request("GET", fmt::format("{}/mappings?vswitch={}&function={}&limit=1000&cursor={}",
+                                      get_slice_target(slice), encode_component(vswitch),
+                                      encode_component(function), first_sequence)));
+}
+
 absl::StatusOr<proto::OperationView> ApiClient::start_operation(proto::OperationRequest request) {
   if (request.idempotency_key().empty()) {
     request.set_idempotency_key(generate_idempotency_key());

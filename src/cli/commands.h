@@ -75,6 +75,7 @@ void add_get_commands(CommandTable& commands);
 void add_operation_commands(CommandTable& commands);
 void add_fleet_commands(CommandTable& commands);
 void add_flows_command(CommandTable& commands);
+void add_mappings_command(CommandTable& commands);
 void add_recovery_commands(CommandTable& commands);
 void add_schema_command(CommandTable& commands);
 

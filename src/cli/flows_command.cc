@@ -31,7 +31,7 @@ void print_flows(const proto::FlowList& list, Console& console) {
     return;
   }
   std::vector<Row> rows{{"VSWITCH", "FUNCTION", "PROTOCOL", "SOURCE", "DESTINATION", "STATE",
-                         "EXPIRES", "PACKETS", "BYTES"}};
+                         "EXPIRES", "PACKETS", "BYTES", "OUTSIDE"}};
   for (const proto::Flow& flow : list.flows()) {
     const bool has_counters = flow.packets() != 0;
     rows.push_back({flow.vswitch(), flow.function(), flow.protocol(),
@@ -40,7 +40,8 @@ void print_flows(const proto::FlowList& list, Console& console) {
                         (flow.backend().empty() ? "" : " to " + flow.backend()),
                     flow.state(), format_seconds(flow.expires_in_s()),
                     has_counters ? std::to_string(flow.packets()) : "",
-                    has_counters ? std::to_string(flow.bytes()) : ""});
+                    has_counters ? std::to_string(flow.bytes()) : "",
+                    format_socket(flow.outside_address(), flow.outside_port())});
   }
   console.print_table(rows);
   if (list.next_cursor() != 0) {

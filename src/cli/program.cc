@@ -85,6 +85,7 @@ absl::Status run_command(std::vector<std::string> arguments, const std::string& 
   add_operation_commands(commands);
   add_fleet_commands(commands);
   add_flows_command(commands);
+  add_mappings_command(commands);
   add_recovery_commands(commands);
   add_schema_command(commands);
 

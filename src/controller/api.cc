@@ -166,6 +166,11 @@ std::vector<HttpRoute> Api::create_slice_routes() {
        {"vswitch", "limit", "cursor", "stale"},
        std::bind_front(&Api::get_flows, this),
        {"List a slice's flows", nullptr, proto::FlowList::descriptor()}},
+      {"GET",
+       "/v1/slices/*/mappings",
+       {"vswitch", "function", "limit", "cursor", "stale"},
+       std::bind_front(&Api::get_mappings, this),
+       {"Read a NAT's mapping log", nullptr, proto::MappingLogPage::descriptor()}},
   };
 }
 
@@ -242,7 +247,7 @@ Api::Reply Api::get_statistics(const HttpRequest& request) {
   return create_reply(query_statistics(loop_, controller_, request.path_parameter));
 }
 
-Api::Reply Api::get_flows(const HttpRequest& request) {
+absl::StatusOr<FlowPageRequest> Api::prepare_page_request(const HttpRequest& request) {
   const auto cursor = parse_integer("cursor", get_parameter(request, "cursor"));
   const auto limit = parse_integer("limit", get_parameter(request, "limit"), kMaxFlowLimit);
   if (!cursor.ok() || !limit.ok()) {
@@ -251,12 +256,22 @@ Api::Reply Api::get_flows(const HttpRequest& request) {
   if (absl::Status status = synchronize_cache(request); !status.ok()) {
     return status;
   }
-  return create_reply(
-      query_flows(loop_, controller_,
-                  {.slice_name = request.path_parameter,
-                   .vswitch_name = get_parameter(request, "vswitch"),
-                   .cursor = *cursor,
-                   .limit = static_cast<uint32_t>(*limit == 0 ? kDefaultFlowLimit : *limit)}));
+  return FlowPageRequest{.slice_name = request.path_parameter,
+                         .vswitch_name = get_parameter(request, "vswitch"),
+                         .cursor = *cursor,
+                         .limit = static_cast<uint32_t>(*limit == 0 ? kDefaultFlowLimit : *limit)};
+}
+
+Api::Reply Api::get_flows(const HttpRequest& request) {
+  const absl::StatusOr<FlowPageRequest> page = prepare_page_request(request);
+  return page.ok() ? create_reply(query_flows(loop_, controller_, *page)) : page.status();
+}
+
+Api::Reply Api::get_mappings(const HttpRequest& request) {
+  const absl::StatusOr<FlowPageRequest> page = prepare_page_request(request);
+  return page.ok() ? create_reply(query_mapping_log(loop_, controller_, *page,
+                                                    get_parameter(request, "function")))
+                   : page.status();
 }
 
 Api::Reply Api::get_operation(const HttpRequest& request) {

@@ -7,6 +7,7 @@
 
 #include "controller/controller.h"
 #include "controller/http_server.h"
+#include "controller/switch_queries.h"
 
 namespace zinnia {
 
@@ -42,7 +43,10 @@ class Api {
 
   Reply get_status();
   Reply get_statistics(const HttpRequest& request);
+  // Parses the paging parameters and synchronizes the cache.
+  absl::StatusOr<FlowPageRequest> prepare_page_request(const HttpRequest& request);
   Reply get_flows(const HttpRequest& request);
+  Reply get_mappings(const HttpRequest& request);
   Reply get_operation(const HttpRequest& request);
   Reply apply_slice(const HttpRequest& request, bool is_dry_run);
   Reply delete_slice(const HttpRequest& request);

@@ -23,6 +23,7 @@ constexpr uint64_t kSwitchCursorMask = (uint64_t{1} << kSwitchCursorBits) - 1;
 constexpr uint32_t kMaxFlowsPerQuery = 1000;
 constexpr Duration kPageTimeout = 2s;
 constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kCommitPollInterval = 1ms;
 
 absl::StatusOr<Locations> locate_endpoints(EventLoop& loop, const Controller& controller,
                                            const std::string& slice_name) {
@@ -58,15 +59,14 @@ absl::StatusOr<std::pair<size_t, size_t>> select_vswitches(const Locations& loca
 
 // Asks the vswitch's present primary.
 QueryResult query_primary(EventLoop& loop, Controller& controller, const std::string& slice_name,
-                          const proto::Query& query) {
+                          EndpointId vswitch_id, const proto::Query& query) {
   const auto send_query = [&](const auto& callback) {
     const auto locations = controller.get_reconciler().locate_endpoints(slice_name);
     if (!locations.ok()) {
       callback(locations.status());
       return;
     }
-    const auto location =
-        std::ranges::find(*locations, query.flows().vswitch_id(), &EndpointLocation::endpoint_id);
+    const auto location = std::ranges::find(*locations, vswitch_id, &EndpointLocation::endpoint_id);
     if (location == locations->end()) {
       callback(absl::NotFoundError("the vswitch was deleted during the scan"));
     } else if (!location->connection) {
@@ -80,7 +80,68 @@ QueryResult query_primary(EventLoop& loop, Controller& controller, const std::st
   return start_on_loop<QueryResult>(loop, send_query).get();
 }
 
+// Reads one page, and returns it once the primary that it came from has committed it. The error is
+// UNAVAILABLE if another attempt may succeed.
+absl::StatusOr<proto::MappingLogPage> read_committed_page(EventLoop& loop, Controller& controller,
+                                                          const std::string& slice_name,
+                                                          proto::Query query, Time deadline) {
+  const EndpointId vswitch_id = query.mapping_log().vswitch_id();
+  QueryResult first = query_primary(loop, controller, slice_name, vswitch_id, query);
+  const double unix_time_s =
+      std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+  query.mutable_mapping_log()->set_limit(0);
+  QueryResult latest = first;
+  while (latest.ok() && latest->commit_position() < first->log_position() &&
+         latest->epoch() == first->epoch() && read_clock() < deadline) {
+    std::this_thread::sleep_for(kCommitPollInterval);
+    latest = query_primary(loop, controller, slice_name, vswitch_id, query);
+  }
+  if (!latest.ok()) {
+    return latest.status();
+  }
+  if (latest->epoch() != first->epoch() || latest->commit_position() < first->log_position()) {
+    return absl::UnavailableError("the primary has not committed its newest mappings");
+  }
+  if (!first->has_mapping_log()) {
+    const std::string& name = query.mapping_log().function();
+    return absl::NotFoundError(name.empty()
+                                   ? "the vswitch has no NAT, or several: name the function"
+                                   : fmt::format("the vswitch has no NAT named '{}'", name));
+  }
+  for (proto::MappingRecord& record : *first->mutable_mapping_log()->mutable_records()) {
+    record.set_time_s(unix_time_s - record.age_s());
+  }
+  return std::move(*first->mutable_mapping_log());
+}
+
 }  // namespace
+
+absl::StatusOr<proto::MappingLogPage> query_mapping_log(EventLoop& loop, Controller& controller,
+                                                        const FlowPageRequest& request,
+                                                        const std::string& function_name) {
+  const auto locations = locate_endpoints(loop, controller, request.slice_name);
+  const auto range = locations.ok() ? select_vswitches(*locations, request) : locations.status();
+  if (!range.ok()) {
+    return range.status();
+  }
+  if (range->second - range->first != 1) {
+    return absl::InvalidArgumentError(
+        fmt::format("slice '{}' has {} vswitches: name the one with the NAT", request.slice_name,
+                    range->second - range->first));
+  }
+  proto::Query query;
+  query.mutable_mapping_log()->set_vswitch_id((*locations)[range->first].endpoint_id);
+  query.mutable_mapping_log()->set_function(function_name);
+  query.mutable_mapping_log()->set_first_sequence(request.cursor);
+  query.mutable_mapping_log()->set_limit(request.limit);
+  for (const Time deadline = read_clock() + kPageTimeout;;
+       std::this_thread::sleep_for(kRetryInterval)) {
+    auto page = read_committed_page(loop, controller, request.slice_name, query, deadline);
+    if (!absl::IsUnavailable(page.status()) || read_clock() >= deadline) {
+      return page;
+    }
+  }
+}
 
 absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Controller& controller,
                                                         const std::string& slice_name) {
@@ -161,7 +222,8 @@ absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& control
     query.mutable_flows()->set_cursor(switch_cursor);
     query.mutable_flows()->set_limit(
         std::min(kMaxFlowsPerQuery, request.limit - page.flows_size()));
-    QueryResult reply = query_primary(loop, controller, request.slice_name, query);
+    QueryResult reply =
+        query_primary(loop, controller, request.slice_name, location.endpoint_id, query);
     const bool has_timed_out = read_clock() >= deadline;
     if (!reply.ok()) {
       if (has_timed_out || !absl::IsUnavailable(reply.status())) {

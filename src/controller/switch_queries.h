@@ -29,4 +29,10 @@ struct FlowPageRequest {
 absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& controller,
                                             const FlowPageRequest& request);
 
+// Returns at most 1,000 committed records of one vswitch's NAT, from sequence number
+// `request.cursor` on. An empty `function_name` selects the only NAT.
+absl::StatusOr<proto::MappingLogPage> query_mapping_log(EventLoop& loop, Controller& controller,
+                                                        const FlowPageRequest& request,
+                                                        const std::string& function_name);
+
 }  // namespace zinnia

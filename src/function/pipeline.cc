@@ -202,6 +202,16 @@ uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
   return 0;
 }
 
+const NatLog* Pipeline::find_mapping_log(const std::string& name) const {
+  const auto is_match = [&](const Stage& stage) {
+    return stage.kind == proto::FunctionSpec::kNat && (name.empty() || stage.name == name);
+  };
+  return std::ranges::count_if(stages_, is_match) == 1
+             ? &static_cast<const Nat&>(*std::ranges::find_if(stages_, is_match)->function)
+                    .get_log()
+             : nullptr;
+}
+
 void Pipeline::read_statistics(
     google::protobuf::RepeatedPtrField<proto::FunctionStatistics>& statistics) const {
   for (const Stage& stage : stages_) {

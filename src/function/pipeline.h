@@ -18,6 +18,7 @@ namespace zinnia {
 
 class Function;
 class FunctionChain;
+class NatLog;
 
 inline constexpr size_t kMaxBatchSize = 256;
 
@@ -61,6 +62,9 @@ class Pipeline {
   // next cursor, or 0 at the end.
   uint64_t read_flows(uint64_t cursor, size_t limit, Time clock,
                       google::protobuf::RepeatedPtrField<proto::Flow>& flows) const;
+  // Returns the mapping log of the NAT `name`, or of the only NAT if `name` is empty. Null if there
+  // is no such NAT.
+  const NatLog* find_mapping_log(const std::string& name) const;
   void read_statistics(
       google::protobuf::RepeatedPtrField<proto::FunctionStatistics>& statistics) const;
 

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "function/nat_log.h"
 #include "node/hosted_slice.h"
 
 namespace zinnia {
@@ -132,6 +133,10 @@ class Node::Implementation {
       *reply.mutable_statistics() = build_load_report(query.statistics().slice_id());
       return reply;
     }
+    if (query.has_mapping_log()) {
+      read_mapping_log(query.mapping_log(), now, reply);
+      return reply;
+    }
     const EndpointId id = query.flows().vswitch_id();
     const Replica* replica = find_replica(id);
     if (replica == nullptr || replica->get_role() == proto::VSwitchStatus::ROLE_LEARNER) {
@@ -143,6 +148,24 @@ class Node::Implementation {
         query.flows().cursor(), std::min(query.flows().limit(), kMaxFlowsPerQuery),
         state.get_clock(now), *reply.mutable_flows()));
     return reply;
+  }
+
+  void read_mapping_log(const proto::Query::MappingLog& query, Time now,
+                        proto::QueryReply& reply) const {
+    const Replica* replica = find_replica(query.vswitch_id());
+    if (replica == nullptr || replica->get_shipper() == nullptr) {
+      reply.set_error(
+          fmt::format("the switch is not the primary of vswitch {}", query.vswitch_id()));
+      return;
+    }
+    const ReplicaState& state = replica->get_state();
+    reply.set_epoch(replica->get_shipper()->get_epoch());
+    reply.set_log_position(state.get_position());
+    reply.set_commit_position(replica->get_shipper()->get_commit_position());
+    if (const NatLog* log = state.get_pipeline().find_mapping_log(query.function())) {
+      log->read_records(query.first_sequence(), std::min(query.limit(), kMaxFlowsPerQuery),
+                        state.get_clock(now), *reply.mutable_mapping_log());
+    }
   }
 
   proto::SwitchMessage build_full_report() const {

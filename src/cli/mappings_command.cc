@@ -1,0 +1,89 @@
+// `mappings`.
+#include <fmt/core.h>
+
+#include <optional>
+
+#include "cli/commands.h"
+#include "cli/format.h"
+#include "cli/polling.h"
+
+namespace zinnia::cli {
+namespace {
+
+struct MappingsOptions {
+  std::string slice;
+  std::string vswitch;
+  std::string function;
+  // Zero selects the oldest record.
+  uint64_t first_sequence = 0;
+  bool follow = false;
+};
+
+// Lines have no header and no alignment, so that the output of several runs can be concatenated.
+void print_records(const proto::MappingLogPage& page, Console& console) {
+  if (page.records().empty() || console.print_if_structured(page)) {
+    return;
+  }
+  for (const proto::MappingRecord& record : page.records()) {
+    console.print_line(fmt::format("{} {} {} {} {}:{} {}:{}", record.sequence(),
+                                   format_time(record.time_s()), record.event(), record.protocol(),
+                                   record.inside_address(), record.inside_port(),
+                                   record.outside_address(), record.outside_port()));
+  }
+}
+
+absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Console& console) {
+  uint64_t next_sequence = options.first_sequence;
+  uint64_t missed_count = 0;
+  // Prints up to the end that the log had at the first request, so that a busy NAT cannot prolong
+  // it.
+  const auto print_new_records = [&]() -> absl::Status {
+    for (std::optional<uint64_t> end_sequence; !end_sequence || next_sequence < *end_sequence;) {
+      const auto page =
+          client.read_mapping_log(options.slice, options.vswitch, options.function, next_sequence);
+      if (!page.ok()) {
+        return page.status();
+      }
+      if (next_sequence > page->end_sequence()) {
+        return absl::OutOfRangeError(fmt::format(
+            "the log's next record is {}, not {}; a NAT that is created again starts at 1",
+            page->end_sequence(), next_sequence));
+      }
+      if (next_sequence != 0 && next_sequence < page->oldest_sequence()) {
+        missed_count += page->oldest_sequence() - next_sequence;
+        console.print_note(fmt::format("Records {} to {} were overwritten before they were read.",
+                                       next_sequence, page->oldest_sequence() - 1));
+      }
+      print_records(*page, console);
+      next_sequence = std::max(next_sequence, page->oldest_sequence()) + page->records_size();
+      end_sequence = end_sequence.value_or(page->end_sequence());
+    }
+    return console.flush_output();
+  };
+  const auto check_done = [&]() -> absl::StatusOr<bool> {
+    const absl::Status status = print_new_records();
+    return status.ok() ? absl::StatusOr<bool>(false) : status;
+  };
+  const absl::Status status =
+      options.follow ? poll_until(check_done, {}, console) : print_new_records();
+  return status.ok() && missed_count > 0
+             ? absl::DataLossError(fmt::format(
+                   "{} records were missed; read more often, or raise log_records", missed_count))
+             : status;
+}
+
+}  // namespace
+
+void add_mappings_command(CommandTable& commands) {
+  const auto options = std::make_shared<MappingsOptions>();
+  CLI::App& mappings = commands.add_command("mappings", "Print the mapping log of a NAT",
+                                            {bind_options(run_mappings, options)});
+  add_vswitch_argument(mappings, options->slice, options->vswitch);
+  mappings.add_option("--function", options->function,
+                      "The NAT's name, if the vswitch has several");
+  add_integer_option(mappings, "--from", options->first_sequence, 1, UINT64_MAX,
+                     "The first sequence number to print");
+  mappings.add_flag("--follow", options->follow, "Keep printing new records");
+}
+
+}  // namespace zinnia::cli
