@@ -9,6 +9,7 @@
 #include "benchmark/benchmark_support.h"
 #include "function/pipeline.h"
 #include "packet/frame_builder.h"
+#include "packet/reply.h"
 #include "state/table.h"
 
 namespace zinnia {
@@ -237,6 +238,118 @@ void measure_expiry(benchmark::State& state) {
   state.counters["live_flows"] = static_cast<double>(live_count);
 }
 BENCHMARK(measure_expiry)->Iterations(1);
+
+// Sends minimal TCP segments of many flows through a NAT, with or without a firewall before it.
+class NatWorkload {
+ public:
+  NatWorkload(bool has_firewall, const std::string& pool)
+      : primary_(make_nat_config(has_firewall, pool)) {}
+
+  // `get_flow` selects each packet's flow. `port` is 0 for the inside.
+  template <typename FlowSource>
+  void send_batch(uint32_t port, uint8_t flags, FlowSource get_flow) {
+    std::array<uint32_t, kMaxBatchSize> flows;
+    for (size_t index = 0; index < kMaxBatchSize; ++index) {
+      const uint32_t flow = flows[index] = get_flow();
+      const uint32_t inside = __builtin_bswap32(0x0a000000 + flow % 65536);
+      const uint32_t server = __builtin_bswap32(0xc0000201);
+      const auto [outside, outside_port] = port == 0 ? OutsideEndpoint() : outside_endpoints_[flow];
+      const uint32_t sequence = (flags & kTcpSyn) != 0 ? 0 : 1;
+      frames_[index] = make_tcp_segment(
+          {view_object(port == 0 ? inside : server), view_object(port == 0 ? server : outside)},
+          {static_cast<uint16_t>(port == 0 ? 1024 + flow / 65536 : 80),
+           port == 0 ? uint16_t{80} : outside_port, sequence, 1, flags});
+      views_[index] = frames_[index];
+    }
+    changes_.clear();
+    timer.time_call([&] {
+      forwarded_count += primary_.pipeline.process(port, views_, 0s).size();
+      primary_.store.write_changes(changes_);
+    });
+    change_bytes += changes_.size();
+    for (size_t index = 0; flags == kTcpSyn && index < kMaxBatchSize; ++index) {
+      outside_endpoints_.resize(flows[index] + 1);
+      outside_endpoints_.back() = {load<uint32_t>(&frames_[index][26]),
+                                   load_be16(&frames_[index][34])};
+    }
+  }
+
+  void send_to_flows(uint32_t port, uint8_t flags, uint32_t first_flow, uint32_t end_flow) {
+    for (uint32_t flow = first_flow; flow < end_flow;) {
+      send_batch(port, flags, [&] { return flow++; });
+    }
+  }
+
+  void report_phase(benchmark::State& state, const std::string& name, size_t packet_count,
+                    size_t expected_count) {
+    std::exchange(timer, {}).report_calls(state, name, packet_count);
+    state.counters[name + "_log_bytes"] =
+        static_cast<double>(std::exchange(change_bytes, 0)) / static_cast<double>(packet_count);
+    if (std::exchange(forwarded_count, 0) != expected_count) {
+      state.SkipWithError("the number of forwarded packets is wrong");
+    }
+  }
+
+  size_t get_memory_bytes() const { return primary_.store.get_memory_bytes(); }
+
+  CallTimer timer;
+  size_t forwarded_count = 0;
+  size_t change_bytes = 0;
+
+ private:
+  using OutsideEndpoint = std::pair<uint32_t, uint16_t>;
+
+  static proto::VSwitchConfig make_nat_config(bool has_firewall, const std::string& pool) {
+    proto::VSwitchConfig config = make_config(1);
+    if (!has_firewall) {
+      config.clear_functions();
+    }
+    proto::FunctionSpec& function = *config.add_functions();
+    function.set_id(9);
+    function.mutable_nat()->add_pool(pool);
+    return config;
+  }
+
+  Replica primary_;
+  std::vector<OutsideEndpoint> outside_endpoints_;
+  std::array<ByteVector, kMaxBatchSize> frames_;
+  std::array<MutableBytes, kMaxBatchSize> views_;
+  ByteVector changes_;
+};
+
+// Argument: with a firewall. Opens 1M connections, and then sends uniformly in both directions.
+void measure_nat(benchmark::State& state) {
+  constexpr uint32_t kFlowCount = 1 << 20;
+  NatWorkload workload(state.range(0) != 0, "203.0.113.0/26");
+  workload.send_to_flows(0, kTcpSyn, 0, kFlowCount);
+  workload.report_phase(state, "new", kFlowCount, kFlowCount);
+  workload.send_to_flows(1, kTcpSyn | kTcpAck, 0, kFlowCount);
+  workload.send_to_flows(0, kTcpAck, 0, kFlowCount);
+  workload.report_phase(state, "handshake", size_t{2} * kFlowCount, size_t{2} * kFlowCount);
+  uint64_t counter = 0;
+  while (state.KeepRunningBatch(kMaxBatchSize)) {
+    workload.send_batch(counter / kMaxBatchSize % 2, kTcpAck,
+                        [&] { return pick_flow(counter, kFlowCount); });
+  }
+  workload.report_phase(state, "known", counter, counter);
+  state.counters["flow_bytes"] = static_cast<double>(workload.get_memory_bytes()) / kFlowCount;
+}
+BENCHMARK(measure_nat)->Arg(0)->Arg(1)->Iterations(10'000'000);
+
+// Allocates all 64,512 ports of one address, and then offers more flows.
+void measure_nat_exhaustion(benchmark::State& state) {
+  NatWorkload workload(false, "203.0.113.1");
+  while (state.KeepRunning()) {
+    workload.send_to_flows(0, kTcpSyn, 0, 64256);
+    workload.report_phase(state, "first", 64256, 64256);
+    workload.send_to_flows(0, kTcpSyn, 64256, 64512);
+    workload.report_phase(state, "last", 256, 256);
+    workload.send_to_flows(0, kTcpSyn, 64512, 64512 + 25600);
+    // The only outputs are the burst of ICMP errors.
+    workload.report_phase(state, "refused", 25600, 1000);
+  }
+}
+BENCHMARK(measure_nat_exhaustion)->Iterations(1);
 
 // Argument: rule count.
 void measure_configuration(benchmark::State& state) {

@@ -78,6 +78,15 @@ TEST_F(ScenarioTest, Operations) {
   EXPECT_EQ(expect_passing_run("operations.yaml", 8).moves().cancelled(), 1);
 }
 
+TEST_F(ScenarioTest, Isolation) {
+  const proto::Report report =
+      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/isolation.yaml", 0);
+  EXPECT_EQ(report.moves().committed(), 10);
+  EXPECT_EQ(report.packets().lost(), 0);
+  EXPECT_GT(report.packets().rate_limited(), 0);
+  EXPECT_GT(report.packets().icmp_errors(), 0);
+}
+
 TEST_F(ScenarioTest, Drain) {
   const proto::Report report = expect_passing_run("drain.yaml", 10);
   EXPECT_EQ(report.moves().cancelled(), 5);
