@@ -85,7 +85,7 @@ void PeerMonitor::handle_reply(Address address) {
   peer.task.set_deadline(peer.next_idle_probe);
 }
 
-void PeerMonitor::handle_pong(Address address, const Probe& probe, Time now) {
+void PeerMonitor::handle_pong(Address address, const PeerProbe& probe, Time now) {
   const auto entry = peers_.find(address);
   if (entry == peers_.end() || probe.sent_at_ns < 0 || Time(probe.sent_at_ns) > now) {
     return;
@@ -128,7 +128,7 @@ Time PeerMonitor::probe_peer(Peer& peer, Time now) {
   if (++peer.probe_count == kIntervalCount) {
     set_suspected(peer.address, true);
   }
-  const Probe probe{now.count()};
+  const PeerProbe probe{now.count()};
   std::vector<const SliceCipher*> used_ciphers;
   const size_t key_count = peer.probe_count == 1 ? 1 : kMaxKeysPerProbe;
   for (size_t index = 0; index < peer.ciphers.size() && used_ciphers.size() < key_count; ++index) {

@@ -31,7 +31,7 @@ class PeerMonitor {
   // Notes that a message which needs a reply was sent. Unwatched peers are ignored.
   void expect_reply(Address address, Time now);
   void handle_reply(Address address);
-  void handle_pong(Address address, const Probe& probe, Time now);
+  void handle_pong(Address address, const PeerProbe& probe, Time now);
 
   std::optional<Duration> get_rtt(Address address) const;
   // The peers that have answered a probe, in no particular order.

@@ -32,8 +32,8 @@ struct FrameHeader {
 };
 
 enum class MessageType : uint16_t {
-  kPing = 1,         // Probe
-  kPong,             // Probe
+  kPing = 1,         // PeerProbe
+  kPong,             // PeerProbe
   kLinkData,         // LinkHeader, SegmentHeader, bytes
   kLinkAck,          // LinkHeader, AckHeader, AckRange...
   kLinkSkip,         // LinkHeader, Skip
@@ -52,7 +52,7 @@ struct MessageHeader {
   uint16_t size;
 };
 
-struct Probe {
+struct PeerProbe {
   // The prober's clock, which the reply repeats.
   int64_t sent_at_ns;
 };

@@ -51,10 +51,10 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
   switch (type) {
     case MessageType::kPing:
       context_.get_writer(sender).send_message(MessageType::kPong,
-                                               view_object(reader.read_object<Probe>()));
+                                               view_object(reader.read_object<PeerProbe>()));
       return !reader.has_failed();
     case MessageType::kPong:
-      monitor.handle_pong(sender, reader.read_object<Probe>(), now);
+      monitor.handle_pong(sender, reader.read_object<PeerProbe>(), now);
       return !reader.has_failed();
     case MessageType::kRedirect: {
       const auto redirect = reader.read_object<Redirect>();
