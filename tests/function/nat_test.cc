@@ -369,7 +369,7 @@ TEST_F(NatTest, RandomTrafficAndChangesLeakNothingAndReplicate) {
   }
   EXPECT_EQ(follower.store.compute_digest(), vswitch.store.compute_digest());
   vswitch.advance_clock(60s);
-  EXPECT_EQ(vswitch.store.get_entry_count(), 0);
+  EXPECT_EQ(vswitch.store.get_flow_count(), 0);
   const proto::MappingLogPage log = read_log();
   EXPECT_GT(log.records_size(), 1000);
   EXPECT_EQ(std::ranges::count(log.records(), "created", &proto::MappingRecord::event) * 2,
