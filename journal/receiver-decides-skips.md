@@ -23,7 +23,9 @@ Three details are needed for safety:
   itself paused therefore cannot wake up and skip before it has read its socket.
 - A source that gets no acknowledgement sends every second probe through its successor. Without this, a
   cut between source and receiver at the moment of a planned move would lose packets although no
-  machine failed.
+  machine failed. The first version detoured only the data, and its test cut only one direction. A
+  system test that cut both lost 3,759 packets: no acknowledgement came back, so the source sent nothing
+  beyond its probes. Acknowledgements now return the way that the data came.
 
 ## Rejected: lossless failover
 

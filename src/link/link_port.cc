@@ -26,8 +26,7 @@ void forward_link_message(const MessageWriter& writer, const LinkHeader& header,
   if (const auto* segment = std::get_if<Segment>(&message.content)) {
     forward_segment({writer, message.type, view_object(header)}, *segment);
   } else {
-    writer.send_message(message.type, view_object(header),
-                        view_object(std::get<Skip>(message.content)));
+    writer.send_message(message.type, view_object(header), message.body.subspan(sizeof(header)));
   }
 }
 

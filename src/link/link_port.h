@@ -18,7 +18,7 @@ struct LinkMessage {
 
 std::optional<LinkMessage> parse_link_message(MessageType type, Bytes body);
 
-// Sends the kLinkData or kLinkSkip `message` on, with `header` in place of its own.
+// Sends `message` on, with `header` in place of its own.
 void forward_link_message(const MessageWriter& writer, const LinkHeader& header,
                           const LinkMessage& message);
 

@@ -18,6 +18,7 @@ LinkReceiver::LinkReceiver(SliceContext& slice, const LinkEnd& end, uint64_t cur
 
 void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segment, Time now) {
   StreamReceiver::Sender& sender = stream_.get_sender(header.from_epoch, header.origin);
+  sender.detour = header.detour;
   const uint64_t received = stream_.get_received();
   stream_.handle_segment(sender, segment, kAckDelay, now);
   if (sender.floor <= received && sender.end > received) {
@@ -27,6 +28,7 @@ void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segme
 
 void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip, Time now) {
   StreamReceiver::Sender& sender = stream_.get_sender(header.from_epoch, header.origin);
+  sender.detour = header.detour;
   sender.floor = skip.floor;
   sender.ack_deadline = now;
   if (skip.floor <= stream_.get_received()) {
@@ -85,9 +87,13 @@ void LinkReceiver::consume(const RecordBatch& batch) {
 Time LinkReceiver::send_acks(Time now) {
   return stream_.send_acks(
       consumed_.get_committed(), now, [&](const StreamReceiver::Sender& sender, Bytes ack) {
-        slice_.get_writer(sender.address)
-            .send_message(MessageType::kLinkAck,
-                          view_object(end_.build_header(sender.epoch, slice_.local.address)), ack);
+        LinkHeader header = end_.build_header(sender.epoch, slice_.local.address);
+        Address destination = sender.address;
+        if (sender.detour != Address{}) {
+          header.detour = std::exchange(destination, sender.detour);
+        }
+        slice_.get_writer(destination)
+            .send_message(MessageType::kLinkAck, view_object(header), ack);
       });
 }
 

@@ -92,7 +92,8 @@ Time LinkSender::transmit(Time now) {
   }
   const Address destination =
       is_detouring_ ? slice_.forwarding.get_location(successor_id_).address : peer_.address;
-  const LinkHeader header = end_.build_header(peer_.epoch, slice_.local.address);
+  LinkHeader header = end_.build_header(peer_.epoch, slice_.local.address);
+  header.detour = is_detouring_ ? destination : Address{};
   const Time skip_deadline = send_skip(header, destination, now);
   const uint64_t limit = released_.get_committed();
   if (stream_.transmit(

@@ -24,6 +24,8 @@ class StreamReceiver {
   struct Sender {
     Epoch epoch;
     Address address;
+    // LinkHeader::detour of its latest message.
+    Address detour;
     uint32_t serial = 0;
     // The highest offset that it has transmitted, and the lowest that it can supply.
     uint64_t end = 0;

@@ -98,6 +98,9 @@ struct LinkHeader {
   Address origin;
   uint32_t to_generation;
   uint32_t from_generation;
+  // Normally zero. In data: the switch through which the origin sent it, and through which
+  // acknowledgements must return. In such an acknowledgement: its final destination.
+  Address detour;
 };
 
 // The sender cannot supply the stream below `floor`, a committed record boundary.

@@ -93,7 +93,11 @@ bool HostedSlice::handle_link_message(MessageType type, Bytes body, Address send
   }
   const LinkHeader& header = message->header;
   const Location location = context_.forwarding.get_location(header.to_endpoint);
-  if (Attachment* attachment = find_attachment(header.to_endpoint)) {
+  if (type == MessageType::kLinkAck && header.detour != Address{}) {
+    LinkHeader final_header = header;
+    forward_link_message(context_.get_writer(std::exchange(final_header.detour, {})), final_header,
+                         *message);
+  } else if (Attachment* attachment = find_attachment(header.to_endpoint)) {
     attachment->handle_link_message(*message, now);
   } else if (type != MessageType::kLinkAck && header.origin == sender &&
              location.epoch == header.to_epoch && location.epoch != 0 &&

@@ -97,6 +97,20 @@ TEST(Node, SourceDeliversItsLastOutputsThroughTheTarget) {
   EXPECT_EQ(finish_traffic(fabric, {4, 2, 3}), 0);
 }
 
+// The backlog exceeds a window, so it drains only if acknowledgements also take the detour.
+TEST(Node, SourceThatIsCutOffBothWaysDeliversItsBacklogThroughTheTarget) {
+  TestFabric fabric;
+  fabric.packet_size = 1500;
+  ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
+  fabric.filter = [](size_t from, size_t to, Bytes) { return from != 1 || to != 0; };
+  fabric.run_for(110ms);
+  fabric.filter = [](size_t from, size_t to, Bytes) { return from + to != 1; };
+  fabric.arm_move();
+  ASSERT_TRUE(fabric.commit_move());
+  EXPECT_EQ(finish_traffic(fabric, {4, 2, 3}), 0);
+  EXPECT_FALSE(fabric.get_status(1).holds_outputs());
+}
+
 TEST(Node, SkipsTheOutputsOfASourceThatDiesAfterTheHandoff) {
   TestFabric fabric;
   ASSERT_TRUE(fabric.copy_state({4, 2, 3}));

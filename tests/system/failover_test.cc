@@ -75,9 +75,7 @@ TEST_F(FailoverTest, PausedBackupsRaiseAnAlarmAndAreReplacedWithoutLoss) {
   EXPECT_EQ(check_traffic(), 0);
 }
 
-// Known defect: the move succeeds, but the outputs that the source holds for gw2 are lost. It can
-// send them through the target, but acknowledgements have no such path back.
-TEST_F(FailoverTest, DISABLED_PrimaryThatCannotReachAGatewayMovesWithoutLoss) {
+TEST_F(FailoverTest, PrimaryThatCannotReachAGatewayMovesWithoutLoss) {
   ASSERT_OK(start_traffic());
   get_cluster().get_network().partition_nodes({"s1"}, {"gw2"});
   ASSERT_OK(wait_for_vswitch([](const auto& view) { return view.primary() != "s1"; }));
