@@ -2,8 +2,8 @@
 
 import { createSvgElement, formatEnum } from "./elements.js";
 
-const NODE = { width: 128, height: 42 };
-const COLUMN_WIDTH = 160;
+const NODE = { width: 116, height: 42 };
+const COLUMN_WIDTH = 138;
 const ROW_HEIGHT = 54;
 const BAND_HEADER_HEIGHT = 22;
 const MARGIN = 10;

@@ -57,7 +57,7 @@ def test_shows_placement_and_follows_a_move(browser, cluster, create_slice):
 
     tenant.move_vswitch()
     primary = tenant.get_vswitch()["primary"]
-    wait_for_text(browser, "moves", rf"{name}/edge.* {primary}\s+committed.* [\d.]+ ms")
+    wait_for_text(browser, "moves", rf"{name}/edge.* {primary}\s+committed.*\s[\d.]+ ms")
     wait_for_text(browser, "operations", r"move\s+succeeded")
     wait_for_text(browser, "slice", rf"protected\s+{primary}")
     resources = browser.execute_script(
