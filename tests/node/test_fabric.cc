@@ -26,11 +26,6 @@ Message parse_text(const std::string& text) {
   return message;
 }
 
-proto::SliceKeys create_keys() {
-  return parse_text<proto::SliceKeys>(
-      R"(version: 1 send_key_id: 1 keys { id: 1 secret: "0123456789abcdef0123456789abcdef" })");
-}
-
 proto::ForwardingEntry create_entry(EndpointId id, Epoch epoch, Address address) {
   proto::ForwardingEntry entry;
   entry.set_slice_id(kSliceId);
@@ -58,6 +53,11 @@ size_t get_node(const proto::Member& member) { return Address{member.address()}.
 
 }  // namespace
 
+proto::SliceKeys TestFabric::create_keys() {
+  return parse_text<proto::SliceKeys>(
+      R"(version: 1 send_key_id: 1 keys { id: 1 secret: "0123456789abcdef0123456789abcdef" })");
+}
+
 class TestFabric::Machine : public Host {
  public:
   Machine(TestFabric& fabric, size_t index)
@@ -70,7 +70,7 @@ class TestFabric::Machine : public Host {
     for (size_t offset = 0; offset < datagrams.size(); offset += datagram_size) {
       const Bytes datagram =
           datagrams.subspan(offset, std::min(datagram_size, datagrams.size() - offset));
-      if ((!fabric_.filter || fabric_.filter(index_, to, datagram)) &&
+      if (to < kNodeCount && (!fabric_.filter || fabric_.filter(index_, to, datagram)) &&
           !std::bernoulli_distribution(fabric_.loss_probability)(fabric_.random_)) {
         const Duration jitter(fabric_.random_() % (fabric_.jitter.count() + 1));
         fabric_.machines_[to]->inbox.emplace(fabric_.now_ + kLatency + jitter,
@@ -88,7 +88,9 @@ class TestFabric::Machine : public Host {
     }
     for (ByteReader reader(records); !reader.is_empty();) {
       const Bytes frame = reader.read_bytes(load_be32(reader.read_bytes(4).data()));
-      fabric_.delivered.push_back(load_be32(&frame[kSourceAddressOffset]) & 0xffffff);
+      fabric_.delivered.push_back(frame.size() < kSourceAddressOffset + 4
+                                      ? 0
+                                      : load_be32(&frame[kSourceAddressOffset]) & 0xffffff);
     }
     return EgressResult::kWritten;
   }
@@ -183,7 +185,11 @@ void TestFabric::send_packet() {
     sum += load_be16(frame + offset);
   }
   store_be16(frame + 24, 0xffff - sum % 0xffff);
-  machines_[0]->node.handle_ingress(kIngressId, record, now_);
+  inject_records(record);
+}
+
+void TestFabric::inject_records(Bytes records) {
+  machines_[0]->node.handle_ingress(kIngressId, records, now_);
   machines_[0]->deadline = now_;
 }
 

@@ -21,7 +21,10 @@ class TestFabric {
 
   // Offers one packet every `packet_interval` meanwhile.
   void run_for(Duration duration);
-  bool run_until(const std::function<bool()>& condition, Duration timeout = 5s);
+  bool run_until(const std::function<bool()>& condition, Duration timeout);
+  bool run_until(const std::function<bool()>& condition) {
+    return run_until(condition, step_timeout);
+  }
 
   // The steps of a move to `nodes`, the primary first. They return false on a timeout.
   bool copy_state(const std::vector<size_t>& nodes);
@@ -43,9 +46,12 @@ class TestFabric {
   // Stands in for a failover of the receiver: its next epoch starts on `node` at offset zero.
   void relocate_egress(size_t node, size_t informed_node);
   void inject_datagram(size_t node, ByteVector datagram);
+  void inject_records(Bytes records);
+  static proto::SliceKeys create_keys();
 
   proto::Placement placement;
   Duration packet_interval = 50us;
+  Duration step_timeout = 5s;
   size_t packet_size = 200;
   // The packets' numbers, and so their flows, repeat with this period.
   uint32_t flow_count = 1U << 24;

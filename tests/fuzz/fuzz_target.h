@@ -1,0 +1,53 @@
+#pragma once
+
+#include <google/protobuf/text_format.h>
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace zinnia::fuzz {
+
+// An entry point that accepts any input, and aborts if the product breaks an invariant.
+struct FuzzTarget {
+  std::string_view name;
+  void (*run_input)(Bytes input);
+  // Valid inputs from which mutation starts.
+  std::vector<ByteVector> (*make_seeds)();
+  // The number of inputs in the seeded test.
+  int quick_input_count;
+};
+
+extern const FuzzTarget kPacketsTarget;
+extern const FuzzTarget kStreamTarget;
+extern const FuzzTarget kDatagramsTarget;
+extern const FuzzTarget kMessagesTarget;
+extern const FuzzTarget kLogTarget;
+extern const FuzzTarget kSnapshotsTarget;
+
+std::span<const FuzzTarget* const> get_targets();
+
+// Prints `description` and aborts unless `condition` holds.
+void check_invariant(bool condition, std::string_view description);
+
+// Most inputs are a sequence of steps: a control byte, a 16-bit size and that many bytes.
+struct Step {
+  uint8_t control;
+  // A separate allocation, so that the address sanitizer sees accesses past its end.
+  ByteVector bytes;
+};
+
+// Accepts any input: the last step may be shorter than its size.
+std::vector<Step> parse_steps(Bytes input);
+void append_step(ByteVector& input, uint8_t control, Bytes bytes);
+
+template <typename Message>
+Message parse_text(const std::string& text) {
+  Message message;
+  check_invariant(google::protobuf::TextFormat::ParseFromString(text, &message), text);
+  return message;
+}
+
+}  // namespace zinnia::fuzz

@@ -1,0 +1,134 @@
+// Tunnel input of running nodes: datagrams from a sender without the slice's key, and messages from
+// one that has it.
+#include <algorithm>
+
+#include "fuzz/fuzz_target.h"
+#include "link/slice_cipher.h"
+#include "node/test_fabric.h"
+
+namespace zinnia::fuzz {
+namespace {
+
+constexpr size_t kHeadersSize = sizeof(DatagramHeader) + sizeof(FrameHeader);
+
+uint64_t count_drops(const TestFabric& fabric, size_t node) {
+  uint64_t total = 0;
+  for (const proto::LoadReport report = fabric.get_load_report(node);
+       const auto& [name, count] : report.drops()) {
+    total += count;
+  }
+  return total;
+}
+
+// The fabric is deterministic, so every instance first sends these datagrams to node 1.
+std::vector<ByteVector> record_datagrams(TestFabric& fabric) {
+  std::vector<ByteVector> datagrams;
+  fabric.filter = [&](size_t, size_t to, Bytes datagram) {
+    if (to == 1) {
+      datagrams.emplace_back(datagram.begin(), datagram.end());
+    }
+    return true;
+  };
+  fabric.run_for(1ms);
+  fabric.filter = nullptr;
+  fabric.packet_interval = kNever;
+  fabric.run_for(1ms);
+  return datagrams;
+}
+
+// Every input is malformed, forged or replayed, so one fabric serves them all.
+void run_datagram_input(Bytes input) {
+  static TestFabric fabric;
+  static const std::vector<ByteVector> recorded = record_datagrams(fabric);
+  const uint64_t drop_count = count_drops(fabric, 1);
+  const size_t delivered_count = fabric.delivered.size();
+  fabric.inject_datagram(1, {input.begin(), input.end()});
+  fabric.run_for(2us);
+  check_invariant(count_drops(fabric, 1) > drop_count, "a forged datagram is counted as a drop");
+  check_invariant(fabric.delivered.size() == delivered_count, "a forged datagram delivers nothing");
+}
+
+std::vector<ByteVector> make_datagram_seeds() {
+  TestFabric fabric;
+  return record_datagrams(fabric);
+}
+
+// Applies `edit` to the messages of the first frame of `datagram`, and authenticates the result.
+// Bytes 0 and 1 of `edit` are an offset, byte 2 is an operation, and the others are its operand.
+ByteVector edit_datagram(Bytes datagram, Bytes edit) {
+  const auto header = load<DatagramHeader>(datagram.data());
+  const auto frame = load<FrameHeader>(&datagram[sizeof(header)]);
+  SliceCipher cipher(frame.slice_id, header.incarnation);
+  cipher.update_keys(TestFabric::create_keys());
+  ByteVector messages;
+  append_bytes(messages, datagram.subspan(kHeadersSize, frame.size + kTagSize));
+  check_invariant(cipher.open_frame(header, frame, messages) == proto::DROP_REASON_UNSPECIFIED,
+                  "a node's frame is authentic");
+  messages.resize(frame.size);
+
+  ByteReader reader(edit);
+  const size_t offset = reader.read_object<uint16_t>() % (messages.size() + 1);
+  const int operation = reader.read_object<uint8_t>() % 4;
+  const Bytes operand =
+      reader.get_remaining().first(std::min<size_t>(reader.get_remaining().size(), 1000));
+  if (operation == 0) {
+    messages.resize(offset);
+    append_bytes(messages, operand);
+  }
+  for (size_t index = 0;
+       operation != 0 && index < std::min(operand.size(), messages.size() - offset); ++index) {
+    uint8_t& byte = messages[offset + index];
+    byte = operation == 1 ? operand[index] : byte + operand[index] * (operation == 2 ? 1 : -1);
+  }
+
+  ByteVector result;
+  append_bytes(result, datagram.first(kHeadersSize));
+  append_bytes(result, messages);
+  result.resize(result.size() + kTagSize);
+  cipher.seal_frame(header, frame.nonce, MutableBytes(result).subspan(sizeof(header)));
+  return result;
+}
+
+// Runs a move under traffic, so that attachments, a primary, backups, learners and a former primary
+// all receive messages. Each step edits the datagram after as many as its control byte says.
+void run_message_input(Bytes input) {
+  const std::vector<Step> steps = parse_steps(input);
+  auto step = steps.begin();
+  int skipped_count = 0;
+  TestFabric fabric;
+  fabric.packet_interval = 200us;
+  fabric.packet_size = 64;
+  fabric.step_timeout = 3ms;
+  fabric.filter = [&](size_t, size_t to, Bytes datagram) {
+    if (step == steps.end() || skipped_count++ < step->control) {
+      return true;
+    }
+    skipped_count = 0;
+    fabric.inject_datagram(to, edit_datagram(datagram, (step++)->bytes));
+    return false;
+  };
+  fabric.run_for(500us);
+  const bool is_moved = fabric.move_vswitch({4, 2, 5});
+  check_invariant(is_moved || !steps.empty(), "the move succeeds without edits");
+  fabric.run_for(500us);
+  fabric.packet_interval = kNever;
+  fabric.run_for(50ms);
+}
+
+std::vector<ByteVector> make_message_seeds() {
+  std::vector<ByteVector> seeds(1);
+  for (uint8_t index = 0; index < 200; ++index) {
+    const ByteVector edit = {
+        static_cast<uint8_t>(4 + index % 13 * 8), 0, index, 0xff, 0xff, 0xff, 0xff};
+    append_step(seeds.emplace_back(), index, edit);
+    append_step(seeds.back(), index % 7, edit);
+  }
+  return seeds;
+}
+
+}  // namespace
+
+const FuzzTarget kDatagramsTarget = {"datagrams", run_datagram_input, make_datagram_seeds, 20000};
+const FuzzTarget kMessagesTarget = {"messages", run_message_input, make_message_seeds, 500};
+
+}  // namespace zinnia::fuzz
