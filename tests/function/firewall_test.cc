@@ -1,3 +1,5 @@
+#include <set>
+
 #include "function/pipeline_fixture.h"
 
 namespace zinnia {
@@ -155,6 +157,46 @@ TEST_P(FirewallTest, FullTableRefusesNewFlowsAndEvictsNone) {
   EXPECT_EQ(send_packet(kOutside, tcp.make_reply(kTcpAck)), "forwarded");
   advance_clock(33s);
   EXPECT_EQ(send_packet(kInside, make_flow(kProtocolUdp, 2)), "forwarded");
+}
+
+TEST_P(FirewallTest, MemoryAndRateLimitsRefuseOnlyNewFlows) {
+  for (const auto& [limit, reason] : {std::pair("memory_bytes: 960", "memory_limit"),
+                                      std::pair("new_flows_per_s: 20", "new_flow_rate")}) {
+    configure_firewall("", std::string("limits {") + limit + "}");
+    uint16_t port = 0;
+    while (port < 100 && send_packet(kInside, make_flow(kProtocolUdp, port)) == "forwarded") {
+      ++port;
+    }
+    // An IPv4 entry is charged 48 bytes, and an IPv6 entry 72.
+    EXPECT_EQ(port, GetParam() && limit[0] == 'm' ? 14 : 20) << limit;
+    EXPECT_EQ(send_packet(kInside, udp), reason);
+    EXPECT_EQ(send_packet(kOutside, make_flow(kProtocolUdp, 0).make_reply()), "forwarded");
+    advance_clock(200s);
+    EXPECT_EQ(send_packet(kInside, udp), "forwarded");
+    advance_clock(200s);
+  }
+}
+
+TEST_P(FirewallTest, CountersFollowTheirRulesThroughChanges) {
+  const auto format_counters = [&] {
+    advance_clock(1ms);
+    google::protobuf::RepeatedPtrField<proto::FunctionStatistics> statistics;
+    pipeline.read_statistics(statistics);
+    std::set<std::string> texts;
+    for (const auto& [name, count] : statistics[0].counters()) {
+      texts.insert(name + "=" + std::to_string(count));
+    }
+    return texts;
+  };
+  configure_firewall("rules {name: 'web' action: ACTION_DROP protocol: 'tcp'}");
+  send_packet(kInside, tcp.set_flags(kTcpSyn));
+  send_packet(kInside, udp);
+  send_packet(kInside, udp);
+  EXPECT_EQ(format_counters(),
+            (std::set<std::string>{"flows_created=1", "rule:web=1", "rules[1]=1"}));
+  configure_firewall("");
+  EXPECT_EQ(format_counters(), (std::set<std::string>{"flows_created=1", "rules[0]=1"}));
+  EXPECT_EQ(store.get_entry_count(), 2) << "the flow and one counter";
 }
 
 TEST_P(FirewallTest, RuleChangeAffectsNewFlowsOnly) {

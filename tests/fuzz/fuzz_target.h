@@ -21,6 +21,7 @@ struct FuzzTarget {
 };
 
 extern const FuzzTarget kPacketsTarget;
+extern const FuzzTarget kAttachmentsTarget;
 extern const FuzzTarget kStreamTarget;
 extern const FuzzTarget kDatagramsTarget;
 extern const FuzzTarget kMessagesTarget;

@@ -112,20 +112,6 @@ std::vector<ByteVector> make_conversations() {
   return inputs;
 }
 
-// Lets a mutated frame pass the checksum tests.
-void repair_checksums(ByteVector& frame) {
-  const size_t offset = frame.size() > 13 && frame[12] == 0x81 ? 18 : 14;
-  if (frame.size() >= offset + kIpv4HeaderSize && frame[offset] >> 4 == 4) {
-    const size_t size = std::min(size_t{4} * (frame[offset] & 0x0f), frame.size() - offset);
-    store_be16(&frame[offset + 10], 0);
-    store_be16(&frame[offset + 10], compute_reference_checksum({&frame[offset], size}));
-  }
-  PacketView view;
-  if (view.parse_frame(frame) == ParseResult::kOk && (view.has_ports() || view.is_icmp())) {
-    recompute_transport_checksum(view);
-  }
-}
-
 void check_outputs(std::span<const Pipeline::Output> outputs) {
   for (const Pipeline::Output& output : outputs) {
     ByteVector frame(output.frame.begin(), output.frame.end());
@@ -153,6 +139,19 @@ const proto::VSwitchConfig& get_config(uint8_t selector) {
 const std::vector<ByteVector>& get_conversations() {
   static const std::vector<ByteVector> conversations = make_conversations();
   return conversations;
+}
+
+void repair_checksums(ByteVector& frame) {
+  const size_t offset = frame.size() > 13 && frame[12] == 0x81 ? 18 : 14;
+  if (frame.size() >= offset + kIpv4HeaderSize && frame[offset] >> 4 == 4) {
+    const size_t size = std::min(size_t{4} * (frame[offset] & 0x0f), frame.size() - offset);
+    store_be16(&frame[offset + 10], 0);
+    store_be16(&frame[offset + 10], compute_reference_checksum({&frame[offset], size}));
+  }
+  PacketView view;
+  if (view.parse_frame(frame) == ParseResult::kOk && (view.has_ports() || view.is_icmp())) {
+    recompute_transport_checksum(view);
+  }
 }
 
 void run_packets(Pipeline& pipeline, Bytes input, Time& clock) {

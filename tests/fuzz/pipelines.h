@@ -14,6 +14,9 @@ const proto::VSwitchConfig& get_config(uint8_t selector);
 // Packet sequences that reach the states of all functions, as steps for run_packets().
 const std::vector<ByteVector>& get_conversations();
 
+// Lets a mutated frame pass the checksum tests.
+void repair_checksums(ByteVector& frame);
+
 // Passes the steps of `input` through `pipeline` as frames, and checks what leaves it. In a control
 // byte, bit 0 is the port, bit 1 keeps the checksums as they are, bit 2 ends the batch, and the
 // bits from 4 on advance `clock`.

@@ -1,0 +1,1 @@
+zinnia_add_test(example_function unit zinnia_function)
