@@ -24,7 +24,7 @@ struct Gateway {
       append_bytes(ingress, records);
       fabric.inject_records(ByteVector(records.begin(), records.end()));
     };
-    port = create_attachment(spec, poller, buffer,
+    port = create_attachment(spec, context,
                              {.on_ingress = handle_ingress,
                               .on_drop = [this](proto::DropReason) { ++drop_count; },
                               .on_egress_resumed = [] {}})
@@ -48,7 +48,8 @@ struct Gateway {
   sockaddr_un address{.sun_family = AF_UNIX};
   TestFabric fabric;
   Poller poller;
-  ByteVector buffer = ByteVector(kAttachmentBufferSize);
+  TaskQueue tasks{poller};
+  AttachmentContext context{poller, tasks};
   std::unique_ptr<AttachmentPort> port;
   ByteVector ingress;
   int drop_count = 0;
