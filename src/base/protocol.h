@@ -17,6 +17,9 @@ inline constexpr size_t kRecordHeaderSize = 4;
 inline constexpr size_t kMinPacketSize = 14;
 inline constexpr size_t kMaxPacketSize = 9234;
 
+// The highest value of SliceLimits.fragment_bytes.
+inline constexpr uint64_t kMaxFragmentBytes = uint64_t{1} << 30;
+
 using SliceId = uint64_t;
 using LinkId = uint64_t;
 // A vswitch or an attachment.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/protocol.h"
 #include "packet/rewrite.h"
 
 namespace zinnia {
@@ -121,7 +122,7 @@ bool Reassembler::store_frame(Key key, PartialDatagram& datagram, Bytes frame, b
   // The second limit keeps both tables below the size at which an insertion fails.
   if (chunk_count * sizeof(TableEntry<Key, Chunk>) +
           datagram_count * sizeof(TableEntry<Key, PartialDatagram>) >
-      std::min(max_bytes_, uint64_t{1} << 30)) {
+      std::min(max_bytes_, kMaxFragmentBytes)) {
     return false;
   }
   while (!frame.empty()) {

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/suggestion.h"
+#include "base/protocol.h"
 #include "function/router_settings.h"
 #include "function/validation.h"
 #include "spec/attachment_spec.h"
@@ -78,6 +79,7 @@ class SliceValidator {
     check_maximum("limits.packets_per_s", slice_.limits().packets_per_s(), kMaxSlicePacketsPerS);
     check_maximum("limits.bits_per_s", slice_.limits().bits_per_s(), kMaxSliceBitsPerS);
     check_maximum("limits.flows", slice_.limits().flows(), kMaxSliceFlows);
+    check_maximum("limits.fragment_bytes", slice_.limits().fragment_bytes(), kMaxFragmentBytes);
     check_maximum("attachments", slice_.attachments_size(), kMaxAttachmentsPerSlice, " items");
     check_maximum("vswitches", slice_.vswitches_size(), kMaxVSwitchesPerSlice, " items");
     check_maximum("slice", slice_.ByteSizeLong(), kMaxSliceBytes, " encoded bytes");
