@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <bitset>
 #include <random>
 #include <set>
 
@@ -88,6 +89,46 @@ TEST(ClassifierTest, AgreesWithALinearScan) {
     ASSERT_TRUE(classifier.is_built());
   }
   EXPECT_GT(results.size(), 128) << "the packets must reach rules in several words";
+}
+
+// The generator above never separates the side from the protocol, rarely combines wildcards, and
+// stays near address zero. This test tries every combination of present and absent fields.
+TEST(ClassifierTest, EveryCombinationOfWildcardsAgreesWithALinearScan) {
+  const std::vector<std::string> addresses = {"255.255.255.255", "255.255.254.255",
+                                              "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff",
+                                              "ffff:fffe::"};
+  const auto make_prefixes = [] {
+    return decltype(Rule::sources){*parse_ip_prefix("255.255.255.0/24"),
+                                   *parse_ip_prefix("ffff:ffff::/32")};
+  };
+  for (int fields = 0; fields < 64; ++fields) {
+    const std::bitset<6> has_field(fields);
+    Rule rule;
+    rule.side = has_field[0] ? std::optional(Side::kOutside) : std::nullopt;
+    rule.protocols.resize(has_field[1] ? 1 : 0, kProtocolTcp);
+    rule.sources = has_field[2] ? make_prefixes() : rule.sources;
+    rule.destinations = has_field[3] ? make_prefixes() : rule.destinations;
+    rule.source_ports.resize(has_field[4] ? 1 : 0, {1, 1});
+    rule.destination_ports.resize(has_field[5] ? 1 : 0, {1, 1});
+    Classifier classifier({rule});
+    classifier.run_build_step();
+    ASSERT_TRUE(classifier.is_built());
+    for (int values = 0; values < 128; ++values) {
+      const std::bitset<7> bits(values);
+      const size_t family = bits[6] ? 2 : 0;
+      const FrameSpec spec{.protocol = bits[1] ? kProtocolTcp : kProtocolUdp,
+                           .source = addresses[family + (bits[2] ? 0 : 1)],
+                           .destination = addresses[family + (bits[3] ? 0 : 1)],
+                           .source_port = static_cast<uint16_t>(bits[4]),
+                           .destination_port = static_cast<uint16_t>(bits[5])};
+      ByteVector frame = build_frame(spec);
+      PacketView view;
+      ASSERT_EQ(view.parse_frame(frame), ParseResult::kOk);
+      ASSERT_EQ(classifier.find_rule(view, bits[0] ? Side::kOutside : Side::kInside).has_value(),
+                (values & fields) == fields)
+          << "fields " << has_field << ", values " << bits;
+    }
+  }
 }
 
 }  // namespace

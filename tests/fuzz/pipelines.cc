@@ -19,6 +19,18 @@ constexpr const char* kFirewall = R"(functions { id: 1 firewall {
     rules { action: ACTION_DROP source: ["10.9.0.0/16", "fd09::/16"] }
     rules { name: "rest" action: ACTION_ALLOW } } })";
 constexpr const char* kMeter = "functions { id: 2 meter {} }";
+constexpr const char* kPolicer = R"(functions { id: 3 policer {
+    per_subscriber: true from_inside { packets_per_s: 10 burst_packets: 30 } } })";
+constexpr const char* kNat = R"(functions { id: 4 nat {
+    pool: "198.51.100.1" ports: "2000-2003" filtering: FILTERING_ADDRESS_DEPENDENT
+    static_mappings { protocol: "tcp" inside: "10.0.0.2:80" outside: "198.51.100.1:80" } } })";
+constexpr const char* kLoadBalancer = R"(functions { id: 5 load_balancer {
+    services { name: "tcp4" protocol: "tcp" address: "192.0.2.1" port: 80
+               backends { address: "10.0.0.1" port: 1000 } health_check {} }
+    services { name: "udp4" protocol: "udp" address: "192.0.2.1" port: 80
+               backends { address: "10.0.0.1" port: 1000 } backends { address: "10.0.0.2" } }
+    services { name: "tcp6" protocol: "tcp" address: "2001:db8::1" port: 80
+               backends { address: "fd00::1" port: 1000 } } } })";
 constexpr const char* kRouter = R"(functions { id: 6 router {
     ports { name: "inside" addresses: ["10.0.0.254/24", "fd00::fe/64"] }
     ports { name: "outside" addresses: ["192.0.2.254/24", "2001:db8::fe/64"] mtu: 1280 }
@@ -119,8 +131,8 @@ void run_due_timers(Pipeline& pipeline, Time clock) {
 
 const proto::VSwitchConfig& get_config(uint8_t selector) {
   static const std::array<proto::VSwitchConfig, kConfigCount> configs = {
-      make_config({kFirewall, kMeter}), make_config({kFirewall}), make_config({kRouter}),
-      make_config({kFirewall, kMeter, kRouter})};
+      make_config({kFirewall, kMeter}), make_config({kNat}), make_config({kLoadBalancer, kRouter}),
+      make_config({kPolicer, kFirewall, kLoadBalancer, kNat, kMeter, kRouter})};
   return configs[selector % kConfigCount];
 }
 

@@ -45,7 +45,7 @@ proto::AttachmentUpdate create_attachment(EndpointId id, Epoch epoch,
   update.set_incarnation(gateway.incarnation());
   update.mutable_port()->set_link_id(id + 10);
   update.mutable_port()->set_peer_id(kVSwitchId);
-  *update.mutable_keys() = create_keys();
+  *update.mutable_keys() = TestFabric::create_keys();
   return update;
 }
 
