@@ -20,7 +20,9 @@ void NatLog::append_record(Event event, NatEndpoint inside, NatEndpoint outside,
   range.end_position += 1;
   // One page per record is enough to shrink the log after `capacity` was lowered.
   if ((range.first_page + 1) * kRecordsPerPage + capacity <= range.end_position) {
-    pages_.erase_entry(pages_.find_stored_entry(uint64_t{range.first_page}));
+    if (const auto oldest = pages_.find_stored_entry(uint64_t{range.first_page})) {
+      pages_.erase_entry(oldest);
+    }
     range.first_page += 1;
   }
   range_.write_entry(range_entry, 0, range, kNoDeadline);
@@ -35,8 +37,11 @@ void NatLog::read_records(uint64_t first_sequence, size_t limit, Time clock,
   const uint64_t begin = std::max(first_sequence, page.oldest_sequence()) - 1;
   for (uint64_t position = begin; position < range.end_position && position - begin < limit;
        ++position) {
-    const Record stored = pages_.find_stored_entry(position / kRecordsPerPage)
-                              ->value.records[position % kRecordsPerPage];
+    const auto entry = pages_.find_stored_entry(position / kRecordsPerPage);
+    if (!entry) {
+      break;
+    }
+    const Record stored = entry->value.records[position % kRecordsPerPage];
     const auto inside = std::bit_cast<NatEndpoint>(uint64_t{stored.inside_bits});
     const auto outside = std::bit_cast<NatEndpoint>(uint64_t{stored.outside_bits});
     proto::MappingRecord& record = *page.add_records();

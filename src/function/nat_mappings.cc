@@ -53,8 +53,7 @@ proto::DropReason NatMappings::acquire_mapping(NatEndpoint inside, Time clock,
   }
   if (const std::optional<NatMapping> existing = find_mapping(Side::kInside, inside)) {
     mapping = *existing;
-    if (!mapping.is_static) {
-      const auto port = ports_.find_stored_entry(mapping.outside);
+    if (const auto port = ports_.find_stored_entry(mapping.outside); port && !mapping.is_static) {
       ports_.update_entry(port, {port->value.inside_bits, port->value.session_count + 1},
                           kNoDeadline);
     }
@@ -97,9 +96,12 @@ proto::DropReason NatMappings::create_mapping(NatEndpoint inside, Subscriber& su
 
 void NatMappings::release_mapping(const NatMapping& mapping, Time clock) {
   const auto entry = subscribers_.find_stored_entry(mapping.inside.get_address());
+  // The tables agree unless a former primary was faulty, which must not crash this switch.
+  if (!entry) {
+    return;
+  }
   Subscriber subscriber = entry->value;
-  if (!mapping.is_static) {
-    const auto port = ports_.find_stored_entry(mapping.outside);
+  if (const auto port = ports_.find_stored_entry(mapping.outside); port && !mapping.is_static) {
     const uint32_t session_count = port->value.session_count - 1;
     // `clock` may be rounded down to a tick.
     ports_.update_entry(

@@ -108,6 +108,9 @@ void NatPortAllocator::free_port(NatEndpoint outside) {
   const uint32_t position = outside.get_port() % kPortsPerBlock;
   const auto entry = blocks_.find_stored_entry(
       NatEndpoint(outside.get_address(), outside.get_port() - position, outside.get_protocol()));
+  if (!entry) {
+    return;
+  }
   if (entry->value.used_count == 1) {
     blocks_.erase_entry(entry);
     return;

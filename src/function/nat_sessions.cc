@@ -33,7 +33,9 @@ NatTcpConnection NatSessions::read_connection(Side side, const Entry& entry) {
   NatTcpConnection connection{entry.value.tcp_state};
   const auto index = static_cast<size_t>(side);
   connection.sequences[index] = entry.value.tcp_sequence;
-  connection.sequences[1 - index] = find_opposite_entry(side, entry)->value.tcp_sequence;
+  if (const Reference opposite = find_opposite_entry(side, entry)) {
+    connection.sequences[1 - index] = opposite->value.tcp_sequence;
+  }
   return connection;
 }
 
@@ -43,13 +45,17 @@ void NatSessions::update_session(Side side, Reference session, const NatTcpConne
   const Reference opposite = find_opposite_entry(side, *session.entry);
   get_table(side).update_entry(session, apply_connection(session->value, connection, side),
                                deadline);
-  get_table(opposite_side)
-      .update_entry(opposite, apply_connection(opposite->value, connection, opposite_side),
-                    deadline);
+  if (opposite) {
+    get_table(opposite_side)
+        .update_entry(opposite, apply_connection(opposite->value, connection, opposite_side),
+                      deadline);
+  }
 }
 
 void NatSessions::release_session(Side side, const Entry& entry, Time clock) {
-  get_table(get_opposite_side(side)).erase_entry(find_opposite_entry(side, entry));
+  if (const Reference opposite = find_opposite_entry(side, entry)) {
+    get_table(get_opposite_side(side)).erase_entry(opposite);
+  }
   mappings_.release_mapping(get_mapping(side, entry), clock);
 }
 
