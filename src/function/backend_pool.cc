@@ -109,6 +109,12 @@ void BackendPool::update_records(Time clock) {
       value.drain_deadline = now + value.drain_timeout;
     }
   };
+  // Lookups rely on records that never expire. Only a faulty former primary leaves others.
+  for (const uint64_t id : find_records([](const auto&) { return true; })) {
+    if (const auto record = records_.find_stored_entry(id); record->deadline != kNoDeadline) {
+      records_.update_entry(record, record->value, kNoDeadline);
+    }
+  }
   std::vector<uint64_t> configured_ids;
   for (const Service& service : services_) {
     for (const BackendSettings& backend : service.settings.backends) {

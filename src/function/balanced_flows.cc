@@ -340,7 +340,8 @@ void BalancedFlows<kAddressSize>::erase_flow(Reference entry) {
   if (value.count_deadline != 0) {
     context_.pool.count_flows(value.backend_id, value.count_deadline, -1, context_.now);
   }
-  if (const Reference partner = find_flow(value.get_partner())) {
+  if (const Reference partner = find_flow(value.get_partner());
+      partner && partner.slot != entry.slot) {
     table_.erase_entry(partner);
   }
   table_.erase_entry(entry);

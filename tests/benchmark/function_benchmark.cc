@@ -354,10 +354,19 @@ BENCHMARK(measure_nat_exhaustion)->Iterations(1);
 // Argument: rule count.
 void measure_configuration(benchmark::State& state) {
   const proto::VSwitchConfig config = make_config(state.range(0));
-  get_allocator();
+  CallTimer configure_timer;
+  CallTimer step_timer;
   while (state.KeepRunning()) {
-    const Replica replica(config);
+    Replica replica({});
+    configure_timer.time_call([&] { replica.pipeline.configure(config).IgnoreError(); });
+    Time clock = 0s;
+    do {
+      step_timer.time_call([&] { replica.pipeline.prepare_functions(clock); });
+      clock = replica.pipeline.get_next_timer(clock);
+    } while (clock != kNever);
   }
+  configure_timer.report_calls(state, "configure", state.iterations());
+  step_timer.report_calls(state, "step", state.iterations());
 }
 BENCHMARK(measure_configuration)->Arg(1)->Arg(1000)->Iterations(100);
 

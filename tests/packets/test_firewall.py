@@ -130,8 +130,8 @@ def test_slices_with_the_same_tuple_share_nothing(create_slice):
 def test_only_an_rst_within_the_window_closes_a_connection(create_slice, version):
     tenant = create_slice(make_firewall(tcp_reset_s=1, tcp_closing_s=1))
     connections = [Connection(version, 1000 + index).open_connection(tenant) for index in range(3)]
-    for connection, relocate_vswitch in zip(connections, (tenant.wait_until_protected,
-                                                          tenant.move_vswitch, tenant.kill_primary)):
+    relocations = (tenant.wait_until_protected, tenant.move_vswitch, tenant.kill_primary)
+    for connection, relocate_vswitch in zip(connections, relocations):
         relocate_vswitch()
         with tenant.expect_drops("out_of_window", 3):
             tenant.wan.send_packets(connection.make_reply("R", 1_000_000),
@@ -207,7 +207,8 @@ def test_reject_answers_the_sender(create_slice, version):
     tenant = create_slice(make_firewall({"action": "ACTION_REJECT", "from": "outside"}))
     datagram = make_ip(version, True) / UDP(sport=7000, dport=1000) / b"data"
     with tenant.expect_drops("policy", 2):
-        tenant.wan.send_packets(make_ip(version, True) / TCP(sport=7000, dport=22, seq=41), datagram)
+        tenant.wan.send_packets(make_ip(version, True) / TCP(sport=7000, dport=22, seq=41),
+                                datagram)
     error = ICMP(type=3, code=13) if version == 4 else ICMPv6DestUnreach(code=1)
     for segment in (TCP(sport=22, dport=7000, flags="RA", seq=0, ack=42, window=0),
                     error / bytes(datagram)):
@@ -241,5 +242,6 @@ def test_extension_headers_do_not_hide_ports_or_destinations(create_slice):
         tenant.lan.send_packets(
             headers / TCP(dport=25),
             make_ip(6) / IPv6ExtHdrRouting(addresses=["2001:db8::2"]) / TCP(),
-            IP(src="10.0.0.1", dst="192.0.2.1", options=IPOption_LSRR(routers=["192.0.2.2"])) / TCP())
+            IP(src="10.0.0.1", dst="192.0.2.1", options=IPOption_LSRR(routers=["192.0.2.2"]))
+            / TCP())
     pass_outbound(tenant, headers / TCP(dport=80))
