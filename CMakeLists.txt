@@ -27,6 +27,7 @@ find_package(Threads REQUIRED)
 include(cmake/targets.cmake)
 add_subdirectory(proto)
 zinnia_add_subdirectories(src)
+add_subdirectory(packaging)
 
 if(ZINNIA_BUILD_TESTS)
   enable_testing()

@@ -48,6 +48,7 @@ class CommandTable {
     return *command;
   }
 
+  const CLI::App& get_root() const { return root_; }
   const Entry& get_entry(const CLI::App* command) const { return entries_.at(command); }
 
  private:
@@ -77,6 +78,7 @@ void add_fleet_commands(CommandTable& commands);
 void add_flows_command(CommandTable& commands);
 void add_mappings_command(CommandTable& commands);
 void add_recovery_commands(CommandTable& commands);
+void add_completion_command(CommandTable& commands);
 void add_schema_command(CommandTable& commands);
 
 }  // namespace zinnia::cli

@@ -88,6 +88,7 @@ absl::Status run_command(std::vector<std::string> arguments, const std::string& 
   add_mappings_command(commands);
   add_recovery_commands(commands);
   add_schema_command(commands);
+  add_completion_command(commands);
 
   try {
     std::ranges::reverse(arguments);

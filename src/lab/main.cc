@@ -19,27 +19,35 @@ constexpr int kInterruptExitCode = 130;
 
 struct RunOptions {
   std::string report_path;
+  std::string html_path;
   std::optional<uint64_t> seed;
   bool keep_logs = false;
 };
+
+// An empty `path` writes nothing.
+absl::Status write_report(const std::string& path, const std::string& text) {
+  const bool is_written = path.empty() || (std::ofstream(path) << text << std::flush);
+  return is_written ? absl::OkStatus() : absl::ErrnoToStatus(errno, "cannot write " + path);
+}
 
 // Returns whether the run passed.
 absl::StatusOr<bool> run_file(const std::filesystem::path& program,
                               const std::string& scenario_path, const RunOptions& options) {
   ZINNIA_ASSIGN_OR_RETURN(const Scenario scenario, load_scenario(scenario_path));
-  // Opened first, so that a bad path shows at once and no earlier run's report can be mistaken.
+  // Written first, so that a bad path shows at once and no earlier run's report can be mistaken.
   std::error_code error;
-  if (std::filesystem::equivalent(scenario_path, options.report_path, error)) {
-    return absl::InvalidArgumentError("--report would overwrite the scenario file");
+  for (const std::string& path : {options.report_path, options.html_path}) {
+    if (std::filesystem::equivalent(scenario_path, path, error)) {
+      return absl::InvalidArgumentError("the report would overwrite the scenario file");
+    }
+    ZINNIA_RETURN_IF_ERROR(write_report(path, ""));
   }
-  std::ofstream report_file(options.report_path.empty() ? "/dev/null" : options.report_path);
-  if (!report_file) {
-    return absl::ErrnoToStatus(errno, "cannot write " + options.report_path);
-  }
+  std::string html_report;
   ZINNIA_ASSIGN_OR_RETURN(const std::filesystem::path log_directory, create_log_directory());
   const auto run_once = [&](const Scenario& trial) {
     return run_scenario(trial, {program.parent_path(), log_directory},
-                        options.seed.value_or(scenario.file.seed()));
+                        options.seed.value_or(scenario.file.seed()),
+                        options.html_path.empty() ? nullptr : &html_report);
   };
   const proto::Report report =
       scenario.file.has_search() ? search_rate(scenario, run_once) : run_once(scenario);
@@ -49,9 +57,9 @@ absl::StatusOr<bool> run_file(const std::filesystem::path& program,
   } else {
     std::filesystem::remove_all(log_directory, error);
   }
-  if (!(report_file << format_json_message(report, JsonLayout::kIndented) << std::flush)) {
-    return absl::ErrnoToStatus(errno, "cannot write " + options.report_path);
-  }
+  ZINNIA_RETURN_IF_ERROR(
+      write_report(options.report_path, format_json_message(report, JsonLayout::kIndented)));
+  ZINNIA_RETURN_IF_ERROR(write_report(options.html_path, html_report));
   return has_passed(report);
 }
 
@@ -68,6 +76,7 @@ int run_command(int argc, char** argv) {
   run->add_option("FILE", scenario_path, "Scenario file")->required();
   run->add_option("--seed", options.seed, "Seed of the traffic and of the choice of targets");
   run->add_option("--report", options.report_path, "Write the measurements to this JSON file");
+  run->add_option("--html", options.html_path, "Write a page with the verdict and a plot of delay");
   run->add_flag("--keep-logs", options.keep_logs, "Keep the daemons' logs after a run that passes");
   CLI::App* up =
       app.add_subcommand("up", "Start a scenario's cluster and slices for use with `zinnia`");

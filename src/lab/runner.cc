@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "lab/console.h"
+#include "lab/html_report.h"
 #include "lab/report.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
@@ -194,14 +195,19 @@ absl::StatusOr<Observations> observe_scenario(const Scenario& scenario,
 
 }  // namespace
 
-proto::Report run_scenario(const Scenario& scenario, const ClusterOptions& options, uint64_t seed) {
+proto::Report run_scenario(const Scenario& scenario, const ClusterOptions& options, uint64_t seed,
+                           std::string* html_report) {
   const absl::StatusOr<Observations> observations = observe_scenario(scenario, options, seed);
-  if (observations.ok()) {
-    return build_report(*observations);
-  }
   proto::Report report;
-  report.set_version(kReportVersion);
-  report.set_invalid_reason(std::string(observations.status().message()));
+  if (observations.ok()) {
+    report = build_report(*observations);
+  } else {
+    report.set_version(kReportVersion);
+    report.set_invalid_reason(std::string(observations.status().message()));
+  }
+  if (html_report != nullptr) {
+    *html_report = format_html_report(report, observations.ok() ? &*observations : nullptr);
+  }
   return report;
 }
 

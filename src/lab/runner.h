@@ -9,7 +9,8 @@
 namespace zinnia::lab {
 
 // Runs `scenario` on a new cluster and prints its progress. If the run cannot finish, the report is
-// not valid and says why.
-proto::Report run_scenario(const Scenario& scenario, const ClusterOptions& options, uint64_t seed);
+// not valid and says why. `html_report` receives the report as a page, unless it is null.
+proto::Report run_scenario(const Scenario& scenario, const ClusterOptions& options, uint64_t seed,
+                           std::string* html_report = nullptr);
 
 }  // namespace zinnia::lab

@@ -53,6 +53,14 @@ tenants:
   }
 };
 
+TEST_F(ScenarioTest, RollingRestartLosesNoPacket) {
+  const proto::Report report =
+      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/rolling-restart.yaml", 0);
+  EXPECT_EQ(report.faults().injected(), 7);
+  EXPECT_GT(report.packets().sent(), 0);
+  EXPECT_EQ(report.packets().delivered(), report.packets().sent());
+}
+
 TEST_F(ScenarioTest, RoutedSites) { expect_passing_run("routed-sites.yaml", 8); }
 
 TEST_F(ScenarioTest, HotFirewall) {

@@ -1,0 +1,65 @@
+"""The Debian package and `cmake --install` give programs that work outside the checkout."""
+
+import os
+import pathlib
+import re
+import subprocess
+
+import pytest
+
+BUILD_DIRECTORY = pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"]).parent
+
+
+def run_program(*arguments, **options):
+    result = subprocess.run(arguments, text=True, capture_output=True, check=False, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+@pytest.fixture(scope="module", name="package")
+def build_package(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("package")
+    run_program("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
+    return next(directory.glob("zinnia_*.deb"))
+
+
+@pytest.fixture(scope="module", name="prefix")
+def extract_package(package):
+    run_program("dpkg-deb", "--extract", package, package.parent / "root")
+    return package.parent / "root/usr"
+
+
+def list_files(directory):
+    return {path.relative_to(directory) for path in directory.rglob("*") if path.is_file()}
+
+
+def test_package_runs_the_demo_and_plots_it(prefix, tmp_path):
+    scenario = prefix / "share/zinnia/scenarios/demo.yaml"
+    output = run_program(prefix / "bin/zinnia-lab", "run", scenario, "--html", "report.html",
+                         cwd=tmp_path)
+    assert re.search(r"PASS: .* 3 committed moves", output)
+    page = (tmp_path / "report.html").read_text()
+    assert "PASS: " in page
+    curves = re.findall(r'points="(.*?)"', page)
+    assert len(curves) == 3 and all(len(points.split()) > 20 for points in curves)
+
+
+def test_package_declares_its_dependencies(package):
+    dependencies = run_program("dpkg-deb", "--field", package, "Depends")
+    assert all(name in dependencies for name in ("etcd-server", "libipsec-mb1", "libprotobuf"))
+
+
+def test_cmake_installs_the_same_files(prefix, tmp_path):
+    run_program("cmake", "--install", BUILD_DIRECTORY, "--prefix", tmp_path)
+    assert list_files(tmp_path) == list_files(prefix)
+    assert run_program(tmp_path / "bin/zinnia", "--version").startswith("zinnia ")
+
+
+@pytest.mark.parametrize(("line", "expected"), [("zinnia dr", "drain"),
+                                                ("zinnia -o json get sw", "switches"),
+                                                ("zinnia move acme --dry", "--dry-run")])
+def test_bash_completion(prefix, line, expected):
+    script = """source "$1"; read -ra COMP_WORDS <<<"$2"; COMP_CWORD=$((${#COMP_WORDS[@]} - 1))
+                _zinnia zinnia "${COMP_WORDS[-1]}" "${COMP_WORDS[-2]}"; echo "${COMPREPLY[@]}" """
+    path = prefix / "share/bash-completion/completions/zinnia"
+    assert run_program("bash", "-c", script, "bash", path, line).split() == [expected]
