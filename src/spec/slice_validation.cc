@@ -7,8 +7,8 @@
 #include <map>
 #include <set>
 
-#include "base/suggestion.h"
 #include "base/protocol.h"
+#include "base/suggestion.h"
 #include "function/router_settings.h"
 #include "function/validation.h"
 #include "spec/attachment_spec.h"
