@@ -48,3 +48,13 @@ The first version took 11 ms per move. Its profile was flat: the largest functio
 timeout. Traffic now slows down while no move or recovery advances and comes in bursts around handoffs
 and seals, which left 51 packets per move. In the profile after that, the simulator's own functions
 have 12%, the reconciler's 11% and the C library (mostly allocation and string comparison) 21%.
+
+## Long runs
+
+Each seed has `--moves 100`. A move counts if a client requested it and it started to copy.
+
+| Commit | Seeds | Moves | Committed | Faults | Recoveries | Violations or stalled links |
+|---|---|---|---|---|---|---|
+| 0454fff | 1,925 | 201,625 | 169,579 | 220,911 | 97,136 | 0 |
+
+That run was stopped when the link code changed.
