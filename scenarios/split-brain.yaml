@@ -21,10 +21,27 @@ tenants:
             - meter: {idle_timeout_s: 3600}
             - firewall:
                 rules: [{action: allow, from: inside}]
-                timeouts: {udp_s: 3600, udp_stream_s: 3600, icmp_s: 3600}
-    traffic: {packets_per_s: 20000, persistent_flows: 20000}
+                timeouts: {udp_s: 3600, udp_stream_s: 3600}
+            - nat: {pool: [203.0.113.0/28], timeouts: {udp_s: 3600}}
+            - load_balancer:
+                backend_port: outside
+                timeouts: {udp_s: 3600}
+                services:
+                  - &service
+                    protocol: tcp
+                    address: 198.18.0.1
+                    port: 443
+                    backends: [{address: 10.9.0.1}, {address: 10.9.0.2}, {address: 10.9.0.3}]
+                  - {<<: *service, protocol: udp}
+    traffic: &traffic
+      packets_per_s: 20000
+      persistent_flows: 20000
+      new_flows_per_s: 200
+      protocols: {tcp: 60, udp: 40}
+      server_count: 1
+      translated: true
   - slice: {name: bystander, attachments: *attachments, vswitches: [*edge]}
-    traffic: {packets_per_s: 2000, persistent_flows: 2000}
+    traffic: {<<: *traffic, packets_per_s: 2000, persistent_flows: 2000}
 events:
   # Stretches the armed phase to about 20 ms before the handoff and 20 ms after it.
   - {name: delay, impair: {channels: [control], impairment: {delay_ms: 20}}}
@@ -32,7 +49,7 @@ events:
     after: delay
     when_protected: true
     repeat: 20
-    move: &move {of: acme/edge, copy_bytes_per_s: 10000000}
+    move: &move {of: acme/edge, copy_bytes_per_s: 30000000}
   - after: copying
     phase: copying
     delay_s: 0.05

@@ -85,6 +85,7 @@ absl::Status EventRunner::run_repetitions(size_t event_index) {
       ZINNIA_RETURN_IF_ERROR(run_action(action));
     }
     const std::scoped_lock lock(mutex_);
+    claimed_vswitches_.erase(action.claim);
     ++state.finished_count;
   }
 }

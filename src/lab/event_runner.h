@@ -34,6 +34,7 @@ struct FaultRecord {
   Time repair_time{};
   // Those of the tenants that lost only backups or learners.
   std::vector<uint32_t> backup_tenants;
+  bool excuses_loss = true;
 };
 
 struct EventResults {
@@ -76,6 +77,8 @@ class EventRunner {
     Operation* operation = nullptr;
     // The event itself, or an item of its cycle.
     const proto::Event* event = nullptr;
+    // Its element of `claimed_vswitches_`, if any.
+    std::string claim;
   };
 
   // event_runner.cc: triggers and slice events.
@@ -98,6 +101,8 @@ class EventRunner {
   // move_events.cc
   absl::StatusOr<std::vector<proto::VSwitchView>> select_vswitches(VSwitchName& name,
                                                                    Random& random);
+  std::vector<VSwitchName> find_matches(const VSwitchName& pattern);
+  absl::StatusOr<VSwitchName> claim_vswitch(const VSwitchName& pattern, Action& action);
   absl::StatusOr<proto::OperationRequest> make_move_request(Action& action);
   absl::Status run_move(Action& action);
   absl::Status follow_operation(Operation& operation, const proto::OperationView& first_view);
@@ -130,6 +135,8 @@ class EventRunner {
   std::map<std::string, proto::SliceSpec> specs_by_slice_;
   // By SLICE/VSWITCH, and by SLICE/ for any vswitch of the slice.
   std::map<std::string, proto::MoveView> latest_moves_;
+  // The SLICE/VSWITCH or SLICE/ of each exclusive move that is running.
+  std::set<std::string> claimed_vswitches_;
   uint32_t active_fault_count_ = 0;
   EventResults results_;
 };

@@ -51,20 +51,42 @@ void print_move(const proto::MoveView& move) {
 
 }  // namespace
 
-// Replaces the patterns in `name` with one match, and returns the vswitches that it names.
-absl::StatusOr<std::vector<proto::VSwitchView>> EventRunner::select_vswitches(VSwitchName& name,
-                                                                              Random& random) {
+std::vector<VSwitchName> EventRunner::find_matches(const VSwitchName& pattern) {
   std::vector<VSwitchName> matches;
-  {
-    const std::scoped_lock lock(mutex_);
-    for (const std::string& slice : present_slices_) {
-      for (const proto::VSwitchSpec& vswitch : specs_by_slice_[slice].vswitches()) {
-        if (matches_pattern(name.slice, slice) && matches_pattern(name.vswitch, vswitch.name())) {
-          matches.push_back({slice, name.vswitch.empty() ? "" : vswitch.name()});
-        }
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& slice : present_slices_) {
+    for (const proto::VSwitchSpec& vswitch : specs_by_slice_[slice].vswitches()) {
+      if (matches_pattern(pattern.slice, slice) &&
+          matches_pattern(pattern.vswitch, vswitch.name())) {
+        matches.push_back({slice, pattern.vswitch.empty() ? "" : vswitch.name()});
       }
     }
   }
+  return matches;
+}
+
+absl::StatusOr<VSwitchName> EventRunner::claim_vswitch(const VSwitchName& pattern, Action& action) {
+  VSwitchName name;
+  ZINNIA_RETURN_IF_ERROR(lab_.wait_until([&] {
+    std::vector<VSwitchName> matches = find_matches(pattern);
+    std::ranges::shuffle(matches, action.random);
+    const std::scoped_lock lock(mutex_);
+    for (const VSwitchName& match : matches) {
+      action.claim = match.slice + "/" + match.vswitch;
+      if (claimed_vswitches_.insert(action.claim).second) {
+        name = match;
+        return absl::OkStatus();
+      }
+    }
+    return absl::UnavailableError("every matching vswitch is being moved");
+  }));
+  return name;
+}
+
+// Replaces the patterns in `name` with one match, and returns the vswitches that it names.
+absl::StatusOr<std::vector<proto::VSwitchView>> EventRunner::select_vswitches(VSwitchName& name,
+                                                                              Random& random) {
+  const std::vector<VSwitchName> matches = find_matches(name);
   if (matches.empty()) {
     return absl::NotFoundError(fmt::format("no existing slice matches '{}'", name.slice));
   }
@@ -87,6 +109,9 @@ absl::StatusOr<proto::OperationRequest> EventRunner::make_move_request(Action& a
   }
   const proto::Event::Move& move = action.event->move();
   VSwitchName name = parse_vswitch_name(move.of());
+  if (move.exclusive()) {
+    ZINNIA_ASSIGN_OR_RETURN(name, claim_vswitch(name, action));
+  }
   ZINNIA_ASSIGN_OR_RETURN(auto vswitches, select_vswitches(name, action.random));
   proto::OperationRequest request;
   request.set_copy_bytes_per_s(move.copy_bytes_per_s());

@@ -46,39 +46,51 @@ bool overlaps_window(const Window& window, Time begin, Duration length) {
   return begin < window.end && window.begin < begin + length;
 }
 
-// Calls visit(interval start, ticks, count) for every histogram entry.
+const Window kWholeRun{{}, kNever};
+
+// Calls visit(index, start) for each of the sorted `intervals` of `length` that overlaps `window`.
 template <typename Visit>
-void visit_bins(const proto::DelayRecord& record, Visit visit) {
-  for (int index = 0; index < record.histogram_bins_size(); ++index) {
-    visit(record.histogram_intervals(index) * kHistogramInterval,
-          get_bin_maximum(record.histogram_bins(index)), record.histogram_counts(index));
+void visit_intervals(const google::protobuf::RepeatedField<uint32_t>& intervals, Duration length,
+                     const Window& window, Visit visit) {
+  for (auto interval = std::lower_bound(intervals.begin(), intervals.end(), window.begin / length);
+       interval != intervals.end() && *interval * length < window.end; ++interval) {
+    visit(static_cast<int>(interval - intervals.begin()), *interval * length);
   }
 }
 
-// Calls visit(millisecond start, ticks) for every maximum.
+// Calls visit(interval start, ticks, count) for every histogram entry that overlaps `window`.
 template <typename Visit>
-void visit_maxima(const proto::DelayRecord& record, Visit visit) {
-  for (int index = 0; index < record.maximum_delays_size(); ++index) {
-    visit(Time(record.maximum_milliseconds(index) * 1ms), record.maximum_delays(index));
-  }
+void visit_bins(const proto::DelayRecord& record, const Window& window, Visit visit) {
+  visit_intervals(record.histogram_intervals(), kHistogramInterval, window, [&](int index, Time time) {
+    visit(time, get_bin_maximum(record.histogram_bins(index)), record.histogram_counts(index));
+  });
+}
+
+// Calls visit(millisecond start, ticks) for every maximum that overlaps `window`.
+template <typename Visit>
+void visit_maxima(const proto::DelayRecord& record, const Window& window, Visit visit) {
+  visit_intervals(record.maximum_milliseconds(), 1ms, window,
+                  [&](int index, Time time) { visit(time, record.maximum_delays(index)); });
+}
+
+// Of the intervals that start in [begin, end).
+Histogram sum_bins(const proto::DelayRecord& record, Time begin, Time end) {
+  Histogram histogram;
+  visit_bins(record, {begin, end}, [&](Time time, uint32_t ticks, uint64_t count) {
+    histogram.add_delay(ticks, time >= begin ? count : 0);
+  });
+  return histogram;
 }
 
 // The larger of the medians before and after `window`, from intervals that lie wholly outside it.
 // A stream too slow to have a packet in either uses the median of its whole run.
 uint32_t compute_baseline(const proto::DelayRecord& record, const Window& window, Duration length) {
-  Histogram before;
-  Histogram after;
-  Histogram all;
-  visit_bins(record, [&](Time time, uint32_t ticks, uint64_t count) {
-    all.add_delay(ticks, count);
-    if (time + kHistogramInterval <= window.begin && time >= window.begin - length) {
-      before.add_delay(ticks, count);
-    } else if (time >= window.end && time - window.end < length) {
-      after.add_delay(ticks, count);
-    }
-  });
+  const Histogram before =
+      sum_bins(record, window.begin - length, window.begin - kHistogramInterval + 1ns);
+  const Histogram after =
+      sum_bins(record, window.end, std::min(window.end, kNever - length) + length);
   return before.get_total() + after.get_total() == 0
-             ? all.get_percentile(0.5)
+             ? sum_bins(record, {}, kNever).get_percentile(0.5)
              : std::max(before.get_percentile(0.5), after.get_percentile(0.5));
 }
 
@@ -123,12 +135,12 @@ template <typename Select>
 void accumulate_delays(const proto::TrafficResults& results, Select select) {
   for (const proto::ReceiverRecord& receiver : results.receivers()) {
     const uint32_t tenant = receiver.stream().tenant();
-    visit_bins(receiver.delays(), [&](Time time, uint32_t ticks, uint64_t count) {
+    visit_bins(receiver.delays(), kWholeRun, [&](Time time, uint32_t ticks, uint64_t count) {
       if (DelayAccumulator* accumulator = select(tenant, time)) {
         accumulator->histogram.add_delay(ticks, count);
       }
     });
-    visit_maxima(receiver.delays(), [&](Time time, uint32_t ticks) {
+    visit_maxima(receiver.delays(), kWholeRun, [&](Time time, uint32_t ticks) {
       if (DelayAccumulator* accumulator = select(tenant, time - time % kHistogramInterval)) {
         accumulator->max_ticks = std::max(accumulator->max_ticks, ticks);
       }
@@ -140,10 +152,8 @@ Duration compute_stream_outage(const proto::SenderRecord& sender, const proto::D
                                const Window& window) {
   // Maps a millisecond of send time to the largest delay in it.
   std::map<Time, Duration> maxima;
-  visit_maxima(delays, [&](Time time, uint32_t ticks) {
-    if (time + 1ms > window.begin) {
-      maxima[time] = std::max(maxima[time], ticks * kTick);
-    }
+  visit_maxima(delays, {window.begin, kNever}, [&](Time time, uint32_t ticks) {
+    maxima[time] = std::max(maxima[time], ticks * kTick);
   });
   const Duration baseline = compute_baseline(delays, window, 500ms) * kTick;
   Duration outage{};
@@ -168,17 +178,13 @@ std::optional<ExcessDelay> compute_excess_delay(const proto::TrafficResults& res
   for (const proto::ReceiverRecord& receiver : results.receivers()) {
     const uint32_t median = compute_baseline(receiver.delays(), window, baseline);
     const bool is_concerned = window.has_tenant(receiver.stream().tenant());
-    visit_bins(receiver.delays(), [&](Time time, uint32_t ticks, uint64_t count) {
-      if (overlaps_window(window, time, kHistogramInterval)) {
-        (is_concerned ? concerned : bystanders)
-            .add_delay(time, subtract_saturating(ticks, median), count);
-      }
+    visit_bins(receiver.delays(), window, [&](Time time, uint32_t ticks, uint64_t count) {
+      (is_concerned ? concerned : bystanders)
+          .add_delay(time, subtract_saturating(ticks, median), count);
     });
     if (is_concerned) {
-      visit_maxima(receiver.delays(), [&](Time time, uint32_t ticks) {
-        if (overlaps_window(window, time, 1ms)) {
-          max_ticks = std::max(max_ticks.value_or(0), subtract_saturating(ticks, median));
-        }
+      visit_maxima(receiver.delays(), window, [&](Time /*time*/, uint32_t ticks) {
+        max_ticks = std::max(max_ticks.value_or(0), subtract_saturating(ticks, median));
       });
     }
   }

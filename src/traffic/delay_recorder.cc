@@ -23,6 +23,8 @@ void DelayRecorder::write_record(proto::DelayRecord& record) {
     close_maximum(open_maxima_[index]);
     close_histogram(open_histograms_[index]);
   }
+  std::ranges::sort(maxima_, {}, &Maximum::millisecond);
+  std::ranges::sort(bin_counts_, {}, &BinCount::interval);
   for (const Maximum& maximum : maxima_) {
     record.add_maximum_milliseconds(maximum.millisecond);
     record.add_maximum_delays(maximum.ticks);

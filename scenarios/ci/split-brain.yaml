@@ -1,0 +1,33 @@
+version: 1
+description: Partitions and restarts during moves. A minority must refuse moves, and traffic must flow.
+topology:
+  failure_timeout_ms: 2000
+  sites:
+    - name: core
+      machines:
+        - {name: host, count: 5, switches: [{name: s}]}
+        - {name: edge, count: 2, switches: [{name: gw, gateway: true}]}
+tenants:
+  - slice:
+      name: acme
+      attachments: [{name: lan, gateway: gw1}, {name: wan, gateway: gw2}]
+      vswitches:
+        - name: edge
+          functions:
+            - meter: {idle_timeout_s: 3600}
+            - firewall:
+                rules: [{action: allow, from: inside}]
+                timeouts: {udp_s: 3600, udp_stream_s: 3600, icmp_s: 3600}
+    traffic: {packets_per_s: 2000, persistent_flows: 2000}
+events:
+  - {name: delay, impair: {channels: [control], impairment: {delay_ms: 20}}}
+  - {name: moves, after: delay, when_protected: true, repeat: 6, move: {of: acme/edge}}
+  - after: moves
+    phase: armed
+    cycle:
+      - partition: &fault {target: {role: source, of: acme/edge}, duration_s: 0.5, expect_traffic: true}
+      - kill: {<<: *fault, target: {role: target, of: acme/edge}}
+      - partition: {<<: *fault, target: {role: store_leader}, expect_refusal_of: acme}
+      - pause: {<<: *fault, target: {role: controller_majority}, expect_refusal_of: acme}
+      - partition: {<<: *fault, direction: inbound}
+      - restart: {target: {role: controller}, old_disk: true}
