@@ -6,28 +6,28 @@ topology:
   sites:
     - name: core
       machines:
-        - {name: host, count: 8, switches: [{name: s}]}
-        - {name: edge, count: 2, switches: [{name: gw, gateway: true}]}
+        - {name: host, count: 8, switches: [{name: s, poll_us: 0}]}
+        - {name: edge, count: 2, switches: [{name: gw, gateway: true, poll_us: 0}]}
 tenants:
-  - count: 8
+  - count: 12
     slice:
       name: tenant
       attachments: [{name: lan, gateway: gw1}, {name: wan, gateway: gw2}]
       vswitches:
         - name: filter
           functions:
-            - meter: {idle_timeout_s: 3600}
+            - meter: {idle_timeout_s: 60}
             - firewall:
                 rules: [{action: allow, from: inside}]
-                timeouts: {udp_s: 3600, udp_stream_s: 3600}
+                timeouts: {udp_s: 60, udp_stream_s: 60}
         - name: nat
           functions:
-            - nat: {pool: [203.0.113.0/28], timeouts: {udp_s: 3600}}
+            - nat: {pool: [203.0.113.0/28], timeouts: {udp_s: 60}}
         - name: balancer
           functions:
             - load_balancer:
                 backend_port: outside
-                timeouts: {udp_s: 3600}
+                timeouts: {udp_s: 60}
                 services:
                   - &service
                     protocol: tcp
@@ -36,9 +36,10 @@ tenants:
                     backends: [{address: 10.9.0.1}, {address: 10.9.0.2}, {address: 10.9.0.3}]
                   - {<<: *service, protocol: udp}
     traffic:
-      packets_per_s: 2500
-      persistent_flows: 1000
-      new_flows_per_s: 20
+      packets_per_s: 1000
+      persistent_flows: 500
+      new_flows_per_s: 5
+      keepalive_s: 20
       protocols: {tcp: 60, udp: 40}
       server_count: 1
       translated: true
@@ -51,7 +52,7 @@ events:
   - name: moves
     after: late-switch
     repeat: 10000
-    concurrency: 16
+    concurrency: 24
     move: {of: "*/*", exclusive: true}
   - {after: moves, phase: copying, probability: 0.05, concurrency: 4, cancel: {}}
   - {after: moves, phase: armed, probability: 0.05, concurrency: 4, cancel: {}}

@@ -7,8 +7,8 @@ topology:
   sites:
     - name: core
       machines:
-        - {name: host, count: 6, clock_offset_s: 3600, switches: [{name: s}]}
-        - {name: edge, count: 2, switches: [{name: gw, gateway: true}]}
+        - {name: host, count: 6, clock_offset_s: 3600, switches: [{name: s, poll_us: 0}]}
+        - {name: edge, count: 2, switches: [{name: gw, gateway: true, poll_us: 0}]}
         - {name: control, count: 3, clock_offset_s: -100}
 tenants:
   - slice:
@@ -18,14 +18,14 @@ tenants:
         - &edge
           name: edge
           functions:
-            - meter: {idle_timeout_s: 3600}
+            - meter: {idle_timeout_s: 60}
             - firewall:
                 rules: [{action: allow, from: inside}]
-                timeouts: {udp_s: 3600, udp_stream_s: 3600}
-            - nat: {pool: [203.0.113.0/28], timeouts: {udp_s: 3600}}
+                timeouts: {udp_s: 60, udp_stream_s: 60}
+            - nat: {pool: [203.0.113.0/28], timeouts: {udp_s: 60}}
             - load_balancer:
                 backend_port: outside
-                timeouts: {udp_s: 3600}
+                timeouts: {udp_s: 60}
                 services:
                   - &service
                     protocol: tcp
@@ -36,7 +36,8 @@ tenants:
     traffic: &traffic
       packets_per_s: 20000
       persistent_flows: 20000
-      new_flows_per_s: 200
+      new_flows_per_s: 50
+      keepalive_s: 20
       protocols: {tcp: 60, udp: 40}
       server_count: 1
       translated: true

@@ -25,20 +25,20 @@ tenants:
         - name: filter
           site: near
           functions:
-            - meter: {idle_timeout_s: 3600}
+            - meter: {idle_timeout_s: 60}
             - firewall:
                 rules: [{action: allow, from: inside}]
-                timeouts: {udp_s: 3600, udp_stream_s: 3600}
+                timeouts: {udp_s: 60, udp_stream_s: 60}
         - name: nat
           site: near
           functions:
-            - nat: {pool: [203.0.113.0/28], timeouts: {udp_s: 3600}}
+            - nat: {pool: [203.0.113.0/28], timeouts: {udp_s: 60}}
         - name: balancer
           site: near
           functions:
             - load_balancer:
                 backend_port: outside
-                timeouts: {udp_s: 3600}
+                timeouts: {udp_s: 60}
                 services:
                   - &service
                     protocol: tcp
@@ -50,6 +50,7 @@ tenants:
       packets_per_s: 100000
       persistent_flows: 200000
       new_flows_per_s: 1000
+      keepalive_s: 20
       protocols: {tcp: 60, udp: 40}
       server_count: 1
       translated: true

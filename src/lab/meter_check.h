@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <algorithm>
 #include <cstdint>
 
 #include "lab/lab.h"
@@ -16,6 +17,11 @@ struct MeterCheck {
   uint64_t mismatched = 0;
   // The part of `mismatched` that lost packets cannot explain: counters above what was sent.
   uint64_t overcounted = 0;
+
+  // A packet that was lost before the meter is rightly missing from its counters.
+  uint64_t count_violations(uint64_t lost_count) const {
+    return std::max(overcounted, mismatched - std::min(mismatched, lost_count));
+  }
 };
 
 // Compares each meter of `slice`, flow by flow, with what `engine` sent for tenant `tenant_id`.

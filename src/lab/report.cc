@@ -8,6 +8,7 @@
 #include <set>
 
 #include "lab/console.h"
+#include "lab/fault_report.h"
 #include "lab/wait.h"
 #include "traffic/delay_analysis.h"
 
@@ -15,11 +16,6 @@ namespace zinnia::lab {
 namespace {
 
 using traffic::Window;
-
-double compute_median(std::vector<double> values) {
-  std::ranges::sort(values);
-  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
-}
 
 double get_length_s(const Window& window) { return to_seconds(window.end - window.begin); }
 
@@ -39,14 +35,19 @@ bool exceeds_contract(const Observations& observations, const TenantResult& tena
   for (const bool reverse : {false, true}) {
     proto::TrafficResults direction;
     direction.set_version(observations.workload.traffic.version());
+    std::map<int, uint64_t> bits_by_second;
     for (const proto::SenderRecord& sender : observations.workload.traffic.senders()) {
       if (sender.stream().tenant() == tenant.id && sender.stream().reverse() == reverse) {
         *direction.add_senders() = sender;
+        for (int second = 0; second < sender.bytes_by_second_size(); ++second) {
+          bits_by_second[second] += 8 * sender.bytes_by_second(second);
+        }
       }
     }
     for (Time begin{}; begin < observations.measurement.end; begin += 1s) {
       if (traffic::count_sent_packets(direction, {begin, begin + 1s}) >
-          tenant.limit_packets_per_s) {
+              tenant.limit_packets_per_s ||
+          bits_by_second[begin / 1s] > tenant.limit_bits_per_s) {
         return true;
       }
     }
@@ -54,23 +55,9 @@ bool exceeds_contract(const Observations& observations, const TenantResult& tena
   return false;
 }
 
-// Each covers the packets sent within one steady-state maximum delay of a fault.
-std::vector<Window> make_fault_windows(const Observations& observations) {
-  const Duration max_delay = from_seconds(
-      traffic::summarize_delay(observations.workload.traffic, observations.windows.steady).max_us /
-      1e6);
-  std::vector<Window> windows;
-  for (const FaultRecord& fault : observations.events.faults) {
-    if (!fault.injection.tenants.empty()) {
-      windows.push_back({fault.injection.begin - max_delay, fault.injection.end + max_delay,
-                         fault.injection.tenants});
-    }
-  }
-  return windows;
-}
-
 void add_tenant_losses(const Observations& observations, const TenantResult& tenant,
-                       const std::vector<Window>& fault_windows, proto::Report& report) {
+                       proto::Report& report) {
+  const std::vector<Window> fault_windows = make_fault_windows(observations, tenant.id);
   const traffic::Verdict verdict =
       traffic::compute_verdict(observations.workload.traffic, tenant.id);
   uint64_t lost = verdict.lost;
@@ -82,8 +69,7 @@ void add_tenant_losses(const Observations& observations, const TenantResult& ten
     lost = lost_outside = 0;
   }
   // A killed switch takes its drop counters with it.
-  const bool has_fault = std::ranges::any_of(
-      fault_windows, [&](const Window& window) { return window.has_tenant(tenant.id); });
+  const bool has_fault = !fault_windows.empty();
   const uint64_t denied = verdict.denied_sent - verdict.denied_delivered;
   uint64_t counted = 0;
   for (const char* reason : {"policy", "no_state", "malformed", "bad_checksum", "invalid_tcp",
@@ -103,12 +89,10 @@ void add_tenant_losses(const Observations& observations, const TenantResult& ten
   packets.set_lost(packets.lost() + lost);
   packets.set_lost_outside_fault_window(packets.lost_outside_fault_window() + lost_outside);
 
-  // A packet that was dropped before the meter is rightly missing from its counters.
   proto::Report::Flows& flows = *report.mutable_flows();
   flows.set_meter_checked(flows.meter_checked() + tenant.meters.checked);
-  flows.set_meter_mismatched(flows.meter_mismatched() + tenant.meters.overcounted +
-                             std::max<double>(0, static_cast<double>(tenant.meters.mismatched) -
-                                                     tenant.meters.overcounted - verdict.lost));
+  flows.set_meter_mismatched(flows.meter_mismatched() +
+                             tenant.meters.count_violations(verdict.lost));
 }
 
 void add_traffic(const Observations& observations, proto::Report& report) {
@@ -133,9 +117,8 @@ void add_traffic(const Observations& observations, proto::Report& report) {
 
   proto::Report::Load& load = *report.mutable_load();
   load.set_live_flows(verdict.probed - verdict.state_lost);
-  const std::vector<Window> fault_windows = make_fault_windows(observations);
   for (const TenantResult& tenant : observations.workload.tenants) {
-    add_tenant_losses(observations, tenant, fault_windows, report);
+    add_tenant_losses(observations, tenant, report);
     if (tenant.deleted) {
       const traffic::Verdict deleted = traffic::compute_verdict(results, tenant.id);
       load.set_live_flows(load.live_flows() - (deleted.probed - deleted.state_lost));
@@ -265,23 +248,6 @@ void add_steady_state(const Observations& observations, proto::Report& report) {
   }
 }
 
-void add_faults(const Observations& observations, proto::Report& report) {
-  std::vector<double> outages_ms;
-  for (const FaultRecord& fault : observations.events.faults) {
-    report.mutable_faults()->set_injected(report.faults().injected() + 1);
-    if (!fault.injection.tenants.empty()) {
-      const Window window{fault.injection.begin, fault.repair_time + kSettlingTime,
-                          fault.injection.tenants};
-      outages_ms.push_back(
-          1e3 * to_seconds(traffic::compute_outage(observations.workload.traffic, window)));
-    }
-  }
-  if (!outages_ms.empty()) {
-    report.mutable_faults()->set_outage_median_ms(compute_median(outages_ms));
-    report.mutable_faults()->set_outage_max_ms(std::ranges::max(outages_ms));
-  }
-}
-
 void add_violations(const Observations& observations, proto::Report& report) {
   const std::initializer_list<std::pair<double, const char*>> counters = {
       {report.packets().duplicated(), "duplicated packets"},
@@ -291,6 +257,7 @@ void add_violations(const Observations& observations, proto::Report& report) {
       {report.packets().denied_delivered(), "packets delivered against the policy"},
       {report.flows().mapping_changed(), "changed address translations"},
       {report.flows().meter_mismatched(), "meter entries that differ from what was sent"},
+      {report.faults().concurrent_writers(), "signs of concurrent writers"},
       {report.moves().unfinished(), "unfinished moves"},
       {report.moves().neighbor_config_changes(), "configuration changes that nobody requested"}};
   for (const auto& [count, description] : counters) {
@@ -304,6 +271,11 @@ void add_violations(const Observations& observations, proto::Report& report) {
 }
 
 }  // namespace
+
+double compute_median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
 
 proto::Report build_report(const Observations& observations) {
   proto::Report report;

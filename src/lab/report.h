@@ -30,6 +30,7 @@ struct Observations {
   EventResults events;
   CpuUsage cpu;
   uint64_t config_change_count = 0;
+  uint64_t ownership_conflict_count = 0;
   // The switches before the first event; the slices and moves after the last.
   proto::SwitchList switches;
   proto::SliceList slices;
@@ -39,6 +40,9 @@ struct Observations {
 };
 
 proto::Report build_report(const Observations& observations);
+
+// `values` must not be empty.
+double compute_median(std::vector<double> values);
 
 // Whether the run was valid and broke no promise.
 bool has_passed(const proto::Report& report);

@@ -6,6 +6,7 @@
 
 #include "lab/console.h"
 #include "lab/html_report.h"
+#include "lab/ownership_monitor.h"
 #include "lab/report.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
@@ -43,6 +44,11 @@ class Runner {
     workload_.start_traffic();
     ZINNIA_RETURN_IF_ERROR(lab_.sleep_for(std::max(from_seconds(file.warmup_s()), kBaselineTime)));
 
+    if (std::ranges::any_of(list_actions(file), [](const proto::Event* event) {
+          return find_fault(*event) != nullptr;
+        })) {
+      ownership_monitor_.start_polling(lab_);
+    }
     observations_.measurement.begin = workload_.get_time();
     ZINNIA_ASSIGN_OR_RETURN(observations_.events,
                             EventRunner(lab_, workload_, config_monitor_, seed_).run_events());
@@ -55,6 +61,7 @@ class Runner {
     ZINNIA_RETURN_IF_ERROR(wait_for_moves());
     ZINNIA_RETURN_IF_ERROR(observe_slices());
     observations_.config_change_count = config_monitor_.get_change_count();
+    observations_.ownership_conflict_count = ownership_monitor_.get_conflict_count();
     ZINNIA_RETURN_IF_ERROR(lab_.get_cluster().check_processes());
     return std::move(observations_);
   }
@@ -178,6 +185,7 @@ class Runner {
   const uint64_t seed_;
   Workload workload_;
   ConfigMonitor config_monitor_;
+  OwnershipMonitor ownership_monitor_;
   Observations observations_;
   std::atomic<Phase> phase_ = Phase::kIdle;
   std::jthread progress_thread_;

@@ -211,8 +211,10 @@ absl::StatusOr<TenantResult> Workload::read_tenant_result(const Group& group, ui
   const proto::Tenant& tenant = *group.tenants_by_id.at(id);
   proto::SliceSpec slice = tenant.slice();
   apply_defaults(slice);
-  TenantResult result{
-      .id = id, .slice = slice.name(), .limit_packets_per_s = slice.limits().packets_per_s()};
+  TenantResult result{.id = id,
+                      .slice = slice.name(),
+                      .limit_packets_per_s = slice.limits().packets_per_s(),
+                      .limit_bits_per_s = slice.limits().bits_per_s()};
   ZINNIA_ASSIGN_OR_RETURN(result.statistics, lab_.fetch_value([&](ApiClient& api) {
     return api.get_slice_statistics(slice.name());
   }));

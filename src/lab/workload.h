@@ -23,6 +23,7 @@ struct TenantResult {
   std::string slice;
   // The contracted rate of each attachment.
   uint64_t limit_packets_per_s = 0;
+  uint64_t limit_bits_per_s = 0;
   // The slice was deleted before the end of the run.
   bool deleted = false;
   MeterCheck meters;

@@ -61,9 +61,10 @@ void visit_intervals(const google::protobuf::RepeatedField<uint32_t>& intervals,
 // Calls visit(interval start, ticks, count) for every histogram entry that overlaps `window`.
 template <typename Visit>
 void visit_bins(const proto::DelayRecord& record, const Window& window, Visit visit) {
-  visit_intervals(record.histogram_intervals(), kHistogramInterval, window, [&](int index, Time time) {
-    visit(time, get_bin_maximum(record.histogram_bins(index)), record.histogram_counts(index));
-  });
+  visit_intervals(
+      record.histogram_intervals(), kHistogramInterval, window, [&](int index, Time time) {
+        visit(time, get_bin_maximum(record.histogram_bins(index)), record.histogram_counts(index));
+      });
 }
 
 // Calls visit(millisecond start, ticks) for every maximum that overlaps `window`.

@@ -185,6 +185,12 @@ void Peer::send_packet(FlowState& state, PacketKind kind, uint8_t tcp_flags, Tim
   ++state.sent_packets;
   state.sent_bytes += packet.frame_size;
   sender_.set_flow_bytes(sender_.flow_bytes() + packet.frame_size);
+  auto& bytes_by_second = *sender_.mutable_bytes_by_second();
+  const auto second = static_cast<int>(time / 1s);
+  if (second >= bytes_by_second.size()) {
+    bytes_by_second.Resize(second + 1, 0);
+  }
+  bytes_by_second[second] += packet.frame_size;
   if (packet.tuple.protocol == Protocol::kTcp) {
     state.tcp_send_next += packet.get_tcp_length();
     state.has_sent_scaled_window = (tcp_flags & kTcpSyn) == 0;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "config/json_message.h"
+#include "lab/ownership_monitor.h"
 
 namespace zinnia::lab {
 namespace {
@@ -83,6 +84,48 @@ TEST_F(ReportTest, PolicingExcusesALossOnlyIfExactAndAboveTheContract) {
   EXPECT_TRUE(has_run_passed());
   set_delivered_count(899);
   EXPECT_FALSE(has_run_passed());
+}
+
+TEST_F(ReportTest, PolicingAboveTheContractedBitRateExcusesALoss) {
+  set_delivered_count(900);
+  (*get_tenant().statistics.mutable_drops())["rate_limit"] = 100;
+  sender.add_bytes_by_second(1'000'000);
+  get_tenant().limit_bits_per_s = 8'000'000;
+  EXPECT_FALSE(has_run_passed());
+  get_tenant().limit_bits_per_s = 7'000'000;
+  EXPECT_TRUE(has_run_passed());
+}
+
+TEST_F(ReportTest, AFaultExcusesNoLossLaterInItsOutageOrIfItExpectsNone) {
+  set_delivered_count(999);
+  observations.events.faults = {{.injection = {400ms, 410ms, {1}}, .repair_time = 900ms},
+                                {.injection = {490ms, 510ms, {1}}, .excuses_loss = false}};
+  EXPECT_EQ(build_report(observations).packets().lost_outside_fault_window(), 1);
+}
+
+TEST_F(ReportTest, TheLossOfABackupIsReportedSeparately) {
+  set_delivered_count(999);
+  observations.events.faults = {{.injection = {490ms, 510ms, {1}}, .backup_tenants = {1}}};
+  const proto::Report report = build_report(observations);
+  EXPECT_EQ(report.faults().backup_lost(), 1);
+  EXPECT_FALSE(report.faults().has_outage_median_ms());
+}
+
+TEST_F(ReportTest, TwoPrimariesOfOneEpochAndForkedStateCountAsConcurrentWriters) {
+  observations.events.faults.emplace_back();
+  OwnershipMonitor monitor;
+  proto::SliceList list;
+  proto::VSwitchView& vswitch = *list.add_slices()->add_vswitches();
+  for (const auto& [epoch, primary] : {std::pair{1, "s1"}, {2, "s2"}, {1, "s1"}, {2, "s3"}}) {
+    EXPECT_EQ(monitor.get_conflict_count(), 0);
+    vswitch.set_epoch(epoch);
+    vswitch.set_primary(primary);
+    monitor.observe_slices(list);
+  }
+  observations.ownership_conflict_count = monitor.get_conflict_count();
+  EXPECT_FALSE(has_run_passed());
+  get_tenant().meters = {.checked = 10, .mismatched = 1};
+  EXPECT_EQ(build_report(observations).faults().concurrent_writers(), 2);
 }
 
 TEST_F(ReportTest, DeniedPacketsMustBeCountedExactly) {

@@ -123,6 +123,35 @@ TEST_F(ScenarioTest, ProcessFaults) {
   EXPECT_TRUE(report.faults().has_outage_max_ms());
 }
 
+TEST_F(ScenarioTest, MovesAcrossAWideAreaNetwork) {
+  // The shortest path has an RTT of 12 ms.
+  EXPECT_GE(expect_passing_run("wan-move.yaml", 3).steady().one_way_p50_us(), 6000);
+}
+
+TEST_F(ScenarioTest, MoveStorm) {
+  const proto::Report report =
+      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/move-storm.yaml", 0);
+  EXPECT_EQ(report.packets().delivered(), report.packets().sent());
+  EXPECT_EQ(report.moves().committed() + report.moves().cancelled(), 100);
+}
+
+TEST_F(ScenarioTest, Failover) {
+  const proto::Report report =
+      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/failover.yaml", 0);
+  EXPECT_EQ(report.faults().injected(), 4);
+  EXPECT_TRUE(report.faults().has_outage_median_ms());
+  EXPECT_TRUE(report.faults().has_backup_lost());
+  EXPECT_EQ(report.flows().meter_checked(), 5000);
+}
+
+TEST_F(ScenarioTest, SplitBrain) {
+  const proto::Report report =
+      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/split-brain.yaml", 0);
+  EXPECT_EQ(report.faults().injected(), 7);
+  EXPECT_EQ(report.moves().refused(), 2);
+  EXPECT_EQ(report.flows().meter_checked(), 2000);
+}
+
 TEST_F(ScenarioTest, FlowsThatTheFirewallForgetsFailTheRun) {
   const proto::Report report = expect_failing_run(
       "[{firewall: {rules: [{action: allow, from: inside}], timeouts: {udp_s: 2, udp_stream_s: "
