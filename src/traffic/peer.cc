@@ -76,8 +76,9 @@ void Peer::set_rate_factor(Time now, double factor) {
 
 void Peer::stop_traffic(Time now) {
   traffic_start_.reset();
-  // Catches up after a stall just before the stop, as it would have at any other time. The bound
-  // keeps a generator that cannot hold its rate from passing as valid.
+  // Catches up after a stall just before the stop, as it would have at any other time. These
+  // packets keep their scheduled times, so the stall counts as delay. A backlog above the bound of
+  // 32,768 packets counts as unsent.
   constexpr int kMaxFinalBatchCount = 64;
   for (int count = 0; count < kMaxFinalBatchCount; ++count) {
     send_due_packets(now);
