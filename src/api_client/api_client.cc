@@ -259,6 +259,26 @@ absl::StatusOr<proto::OperationView> ApiClient::cancel_operation(uint64_t id) {
       send_request("POST", fmt::format("/v1/operations/{}/cancel", id), "{}"));
 }
 
+absl::StatusOr<proto::EventList> ApiClient::list_events(std::string_view cursor, uint64_t limit,
+                                                        bool should_wait) {
+  const Duration wait = should_wait ? std::min<Duration>(options_.request_timeout / 2, 60s) : 0s;
+  return parse_reply<proto::EventList>(
+      send_request("GET", fmt::format("/v1/events?cursor={}&limit={}&wait_s={:.3f}",
+                                      encode_component(cursor), limit, wait / 1.0s)));
+}
+
+absl::StatusOr<proto::Trace> ApiClient::trace_frame(std::string_view slice,
+                                                    const proto::TraceRequest& request) {
+  return parse_reply<proto::Trace>(
+      send_request("POST", get_slice_target(slice) + "/trace", format_json_message(request)));
+}
+
+absl::StatusOr<proto::CaptureReply> ApiClient::read_capture(std::string_view slice,
+                                                            const proto::CaptureRequest& request) {
+  return parse_reply<proto::CaptureReply>(
+      send_request("POST", get_slice_target(slice) + "/capture", format_json_message(request)));
+}
+
 absl::Status ApiClient::force_recovery(const proto::RecoverRequest& request) {
   return send_request("POST", get_slice_target(request.slice()) + "/recover",
                       format_json_message(request))

@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "zinnia/api.pb.h"
+#include "zinnia/monitoring.pb.h"
 
 namespace zinnia {
 
@@ -68,6 +69,15 @@ class ApiClient {
 
   absl::StatusOr<proto::MoveList> list_moves();
   absl::StatusOr<proto::MoveView> get_move(uint64_t id);
+
+  // Returns up to `limit` events after `cursor`, or the newest ones if that is empty. If there are
+  // none, it waits for one, for up to half of the request timeout if `should_wait`.
+  absl::StatusOr<proto::EventList> list_events(std::string_view cursor, uint64_t limit,
+                                               bool should_wait);
+  absl::StatusOr<proto::Trace> trace_frame(std::string_view slice,
+                                           const proto::TraceRequest& request);
+  absl::StatusOr<proto::CaptureReply> read_capture(std::string_view slice,
+                                                   const proto::CaptureRequest& request);
 
   // Returns once the request is stored. The slice's health shows the result.
   absl::Status force_recovery(const proto::RecoverRequest& request);

@@ -99,6 +99,17 @@ void Console::show_progress(std::string_view phase, std::string_view line) {
   }
 }
 
+void Console::print_record(const google::protobuf::Message& message, std::string_view line) {
+  clear_progress();
+  if (format_ == OutputFormat::kJson) {
+    output_ << format_json_message(message) << '\n';
+  } else if (format_ == OutputFormat::kYaml) {
+    output_ << "---\n" << format_yaml_message(message);
+  } else {
+    print_line(line);
+  }
+}
+
 absl::Status Console::flush_output() {
   clear_progress();
   // A reader that stops early, as in `zinnia flows acme | head`, is not an error.

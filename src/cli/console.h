@@ -50,7 +50,12 @@ class Console {
   // changes, and otherwise at most once a second.
   void show_progress(std::string_view phase, std::string_view line);
 
+  // Prints one record of a stream: a line of JSON, a YAML document, or else `line`.
+  void print_record(const google::protobuf::Message& message, std::string_view line);
+
   absl::Status flush_output();
+  // False once a write has failed, as when the reader has closed the pipe.
+  bool is_output_open() const { return output_.good(); }
 
  private:
   void clear_progress();

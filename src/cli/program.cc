@@ -86,6 +86,10 @@ absl::Status run_command(std::vector<std::string> arguments, const std::string& 
   add_fleet_commands(commands);
   add_flows_command(commands);
   add_mappings_command(commands);
+  add_events_command(commands);
+  add_top_command(commands);
+  add_trace_command(commands);
+  add_capture_command(commands);
   add_recovery_commands(commands);
   add_schema_command(commands);
   add_completion_command(commands);

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "config/json_message.h"
+#include "controller/api_support.h"
 #include "controller/backup_file.h"
 #include "controller/dashboard.h"
 #include "controller/loop_call.h"
@@ -25,39 +26,7 @@ constexpr uint64_t kMaxFlowLimit = 100'000;
 // Both outlast a leader election of the store.
 constexpr Duration kReadTimeout = 3s;
 constexpr Duration kStatusTimeout = 1500ms;
-constexpr double kMaxWaitS = 60;
 constexpr size_t kMaxIdempotencyKeyLength = 128;
-
-absl::StatusOr<HttpReply> create_reply(const google::protobuf::Message& message, int status = 200) {
-  return HttpReply{.status = status, .body = format_json_message(message)};
-}
-
-template <typename Message>
-absl::StatusOr<HttpReply> create_reply(const absl::StatusOr<Message>& message) {
-  return message.ok() ? create_reply(*message) : message.status();
-}
-
-std::string get_parameter(const HttpRequest& request, const std::string& name) {
-  const auto found = request.query_parameters.find(name);
-  return found == request.query_parameters.end() ? "" : found->second;
-}
-
-// An empty `text` is zero.
-absl::StatusOr<uint64_t> parse_integer(const std::string& name, const std::string& text,
-                                       uint64_t maximum = UINT64_MAX) {
-  uint64_t value = 0;
-  if (!text.empty() && (!absl::SimpleAtoi(text, &value) || value > maximum)) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} must be an integer from 0 to {}, not '{}'", name, maximum, text));
-  }
-  return value;
-}
-
-absl::Status parse_body(const HttpRequest& request, google::protobuf::Message& message) {
-  const absl::Status status = parse_json_message(request.body, message);
-  return status.ok() ? status
-                     : absl::InvalidArgumentError(absl::StrCat("request body: ", status.message()));
-}
 
 // Takes the key from the body or the header, or else generates one.
 absl::Status set_idempotency_key(const std::string& header, proto::OperationRequest& operation) {
@@ -110,7 +79,7 @@ std::vector<HttpRoute> Api::create_routes() {
       {"GET",
        "/v1/status",
        {},
-       [this](const auto&) { return get_status(); },
+       [this](const auto&) { return create_reply(build_status()); },
        {"Get the cluster's status", nullptr, proto::ClusterStatus::descriptor()}},
       create_view_route<proto::SwitchList>(
           "/v1/switches", "List the switches",
@@ -126,7 +95,9 @@ std::vector<HttpRoute> Api::create_routes() {
   };
   std::ranges::move(create_slice_routes(), std::back_inserter(routes));
   std::ranges::move(create_operation_routes(), std::back_inserter(routes));
+  std::ranges::move(create_monitoring_routes(), std::back_inserter(routes));
   routes.push_back(create_openapi_route(routes));
+  routes.push_back(create_metrics_route());
   std::ranges::move(create_dashboard_routes(), std::back_inserter(routes));
   return routes;
 }
@@ -205,7 +176,7 @@ std::vector<HttpRoute> Api::create_operation_routes() {
   };
 }
 
-Api::Reply Api::get_status() {
+proto::ClusterStatus Api::build_status() {
   kv::Store& store = controller_.get_store();
   auto member_future = start_on_loop<absl::StatusOr<kv::MemberStatus>>(
       loop_, [&](const auto& callback) { store.get_member_status(callback); });
@@ -237,7 +208,7 @@ Api::Reply Api::get_status() {
       status.add_problems(fmt::format("controller {} is unreachable", name));
     }
   }
-  return create_reply(status);
+  return status;
 }
 
 Api::Reply Api::get_statistics(const HttpRequest& request) {
@@ -279,18 +250,18 @@ Api::Reply Api::get_operation(const HttpRequest& request) {
   if (!id.ok()) {
     return id.status();
   }
-  double wait_s = 0;
-  if (const std::string text = get_parameter(request, "wait_s");
-      !text.empty() && !(absl::SimpleAtod(text, &wait_s) && wait_s >= 0 && wait_s <= kMaxWaitS)) {
-    return absl::InvalidArgumentError(
-        fmt::format("wait_s must be a number from 0 to {}, not '{}'", kMaxWaitS, text));
+  const absl::StatusOr<Duration> timeout = parse_wait_timeout(request);
+  if (!timeout.ok()) {
+    return timeout.status();
   }
   if (absl::Status status = synchronize_cache(request); !status.ok()) {
     return status;
   }
-  const auto timeout = std::chrono::duration_cast<Duration>(wait_s * 1.0s);
+  const auto has_ended = [this, id = *id] {
+    return !controller_.get_reconciler().is_operation_running(id);
+  };
   const auto wait_for_end = [&](const auto& callback) {
-    controller_.wait_for_operation(*id, timeout, [this, id = *id, callback] {
+    controller_.wait_until(has_ended, *timeout, [this, id = *id, callback] {
       callback(controller_.get_reconciler().get_operation(id));
     });
   };

@@ -40,8 +40,12 @@ class Api {
                                  Result (Reconciler::*list_history)(size_t) const);
   std::vector<HttpRoute> create_slice_routes();
   std::vector<HttpRoute> create_operation_routes();
+  // These two and get_events() are in monitoring_api.cc.
+  std::vector<HttpRoute> create_monitoring_routes();
+  HttpRoute create_metrics_route();
 
-  Reply get_status();
+  proto::ClusterStatus build_status();
+  Reply get_events(const HttpRequest& request);
   Reply get_statistics(const HttpRequest& request);
   // Parses the paging parameters and synchronizes the cache.
   absl::StatusOr<FlowPageRequest> prepare_page_request(const HttpRequest& request);

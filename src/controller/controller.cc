@@ -51,6 +51,7 @@ Controller::Controller(EventLoop& loop, kv::Store& store, const std::string& nam
       reconciler_(create_reconciler_options(name), read_clock()),
       switch_server_(loop, create_switch_handlers()),
       read_barrier_(loop, store),
+      event_log_([this](const proto::MoveView& move) { move_metrics_.record_move(move); }),
       poll_timer_(loop),
       cleanup_timer_(loop) {}
 
@@ -79,14 +80,14 @@ void Controller::submit_request(ApiRequest request, std::function<void(ApiRespon
   schedule_poll();
 }
 
-void Controller::wait_for_operation(uint64_t id, Duration timeout, std::function<void()> callback) {
-  if (are_waits_stopped_ || waits_.size() >= kMaxWaitCount ||
-      !reconciler_.is_operation_running(id)) {
+void Controller::wait_until(std::function<bool()> condition, Duration timeout,
+                            std::function<void()> callback) {
+  if (are_waits_stopped_ || waits_.size() >= kMaxWaitCount || condition()) {
     callback();
     return;
   }
-  const auto wait =
-      waits_.insert(waits_.end(), {id, std::move(callback), std::make_unique<Timer>(loop_)});
+  const auto wait = waits_.insert(
+      waits_.end(), {std::move(condition), std::move(callback), std::make_unique<Timer>(loop_)});
   wait->timer->start(timeout, [this, wait] {
     wait->callback();
     waits_.erase(wait);
@@ -120,6 +121,7 @@ void Controller::handle_store_reload(kv::Snapshot snapshot) {
   spdlog::info("loaded {} records of store generation {} at revision {}", snapshot.entries.size(),
                snapshot.generation, snapshot.revision);
   store_generation_ = snapshot.generation;
+  event_log_.handle_reload(snapshot);
   reconciler_.handle_store_snapshot(convert_to_events(std::move(snapshot.entries)),
                                     snapshot.revision, static_cast<uint32_t>(snapshot.generation),
                                     read_clock());
@@ -128,6 +130,7 @@ void Controller::handle_store_reload(kv::Snapshot snapshot) {
 }
 
 void Controller::handle_store_changes(std::vector<kv::Change> changes) {
+  event_log_.handle_changes(changes);
   reconciler_.handle_store_events(convert_to_events(std::move(changes)), read_clock());
   has_store_changed_ = true;
   schedule_poll();
@@ -199,8 +202,8 @@ void Controller::commit_transaction(StateTransaction transaction) {
 }
 
 void Controller::finish_waits() {
-  waits_.remove_if([this](const OperationWait& wait) {
-    if (!are_waits_stopped_ && reconciler_.is_operation_running(wait.operation_id)) {
+  waits_.remove_if([this](const Wait& wait) {
+    if (!are_waits_stopped_ && !wait.condition()) {
       return false;
     }
     wait.callback();
@@ -216,8 +219,9 @@ void Controller::remove_deleted_slice_counters() {
   for (const proto::SliceView& slice : slices.slices()) {
     slice_ids.insert(slice.id());
   }
-  switch_server_.get_drop_ledger().remove_slices_if(
-      [&](SliceId id) { return !slice_ids.contains(id); });
+  const auto is_deleted = [&](SliceId id) { return !slice_ids.contains(id); };
+  switch_server_.get_drop_ledger().remove_slices_if(is_deleted);
+  switch_server_.get_load_ledger().remove_slices_if(is_deleted);
   cleanup_timer_.start(kCleanupInterval, [this] { remove_deleted_slice_counters(); });
 }
 

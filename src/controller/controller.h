@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "controller/event_log.h"
+#include "controller/move_metrics.h"
 #include "controller/read_barrier.h"
 #include "controller/switch_server.h"
 #include "reconciler/reconciler.h"
@@ -28,22 +30,25 @@ class Controller {
   // Runs `callback` exactly once, within the reconciler's request timeout.
   void submit_request(ApiRequest request, std::function<void(ApiResponse)> callback);
 
-  // Runs `callback` once the operation is not running, or after `timeout`. Runs it at once if too
-  // many callers wait already, because each of them occupies an HTTP thread.
-  void wait_for_operation(uint64_t id, Duration timeout, std::function<void()> callback);
+  // Runs `callback` once `condition`, which depends on the store alone, holds, or after `timeout`.
+  // Runs it at once if too many callers wait already, because each of them occupies an HTTP thread.
+  void wait_until(std::function<bool()> condition, Duration timeout,
+                  std::function<void()> callback);
   // Ends current and future waits at once, for shutdown.
   void stop_waits();
 
   const Reconciler& get_reconciler() const { return reconciler_; }
   SwitchServer& get_switch_server() { return switch_server_; }
+  const EventLog& get_event_log() const { return event_log_; }
+  const MoveMetrics& get_move_metrics() const { return move_metrics_; }
   ReadBarrier& get_read_barrier() { return read_barrier_; }
   kv::Store& get_store() { return store_; }
   // Stale without a quorum.
   const std::vector<std::string>& get_live_replica_names() const { return live_replica_names_; }
 
  private:
-  struct OperationWait {
-    uint64_t operation_id;
+  struct Wait {
+    std::function<bool()> condition;
     std::function<void()> callback;
     std::unique_ptr<Timer> timer;
   };
@@ -64,6 +69,8 @@ class Controller {
   Reconciler reconciler_;
   SwitchServer switch_server_;
   ReadBarrier read_barrier_;
+  MoveMetrics move_metrics_;
+  EventLog event_log_;
   Timer poll_timer_;
   Timer cleanup_timer_;
   bool is_poll_scheduled_ = false;
@@ -73,7 +80,7 @@ class Controller {
   std::vector<std::string> live_replica_names_;
   RequestId last_request_id_ = 0;
   absl::flat_hash_map<RequestId, std::function<void(ApiResponse)>> request_callbacks_;
-  std::list<OperationWait> waits_;
+  std::list<Wait> waits_;
   std::unique_ptr<kv::Subscription> watch_;
   std::unique_ptr<kv::Subscription> announcement_;
 };

@@ -46,9 +46,13 @@ int main(int argc, char** argv) try {
   app.set_version_flag("--version", "zinnia-controller " ZINNIA_VERSION);
   zinnia::ControllerFlags flags;
   add_flags(app, flags);
+  std::string log_format = "text";
+  app.add_option("--log-format", log_format, "Format of the log on standard error")
+      ->check(CLI::IsMember({"text", "json"}))
+      ->capture_default_str();
   CLI11_PARSE(app, argc, argv);
 
-  zinnia::initialize_daemon(flags.name);
+  zinnia::initialize_daemon(flags.name, log_format);
   const absl::Status status = zinnia::run_controller(flags);
   if (!status.ok()) {
     spdlog::error("{}", std::string(status.message()));

@@ -25,12 +25,6 @@ constexpr Duration kPageTimeout = 2s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kCommitPollInterval = 1ms;
 
-absl::StatusOr<Locations> locate_endpoints(EventLoop& loop, const Controller& controller,
-                                           const std::string& slice_name) {
-  return run_on_loop(loop,
-                     [&] { return controller.get_reconciler().locate_endpoints(slice_name); });
-}
-
 // Copies the statistics of `location` from the report of its present switch.
 void fill_endpoint(const EndpointLocation& location, const proto::LoadReport& report,
                    proto::SliceStatistics::Endpoint& endpoint) {
@@ -57,36 +51,13 @@ absl::StatusOr<std::pair<size_t, size_t>> select_vswitches(const Locations& loca
       fmt::format("slice '{}' has no vswitch '{}'", request.slice_name, request.vswitch_name));
 }
 
-// Asks the vswitch's present primary.
-QueryResult query_primary(EventLoop& loop, Controller& controller, const std::string& slice_name,
-                          EndpointId vswitch_id, const proto::Query& query) {
-  const auto send_query = [&](const auto& callback) {
-    const auto locations = controller.get_reconciler().locate_endpoints(slice_name);
-    if (!locations.ok()) {
-      callback(locations.status());
-      return;
-    }
-    const auto location = std::ranges::find(*locations, vswitch_id, &EndpointLocation::endpoint_id);
-    if (location == locations->end()) {
-      callback(absl::NotFoundError("the vswitch was deleted during the scan"));
-    } else if (!location->connection) {
-      callback(absl::UnavailableError(
-          fmt::format("switch {}, the primary of {}/{}, is not connected to this controller",
-                      location->switch_name, slice_name, location->name)));
-    } else {
-      controller.get_switch_server().send_query(*location->connection, query, callback);
-    }
-  };
-  return start_on_loop<QueryResult>(loop, send_query).get();
-}
-
 // Reads one page, and returns it once the primary that it came from has committed it. The error is
 // UNAVAILABLE if another attempt may succeed.
 absl::StatusOr<proto::MappingLogPage> read_committed_page(EventLoop& loop, Controller& controller,
                                                           const std::string& slice_name,
                                                           proto::Query query, Time deadline) {
   const EndpointId vswitch_id = query.mapping_log().vswitch_id();
-  QueryResult first = query_primary(loop, controller, slice_name, vswitch_id, query);
+  QueryResult first = query_endpoint(loop, controller, slice_name, vswitch_id, query);
   const double unix_time_s =
       std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
   query.mutable_mapping_log()->set_limit(0);
@@ -94,7 +65,7 @@ absl::StatusOr<proto::MappingLogPage> read_committed_page(EventLoop& loop, Contr
   while (latest.ok() && latest->commit_position() < first->log_position() &&
          latest->epoch() == first->epoch() && read_clock() < deadline) {
     std::this_thread::sleep_for(kCommitPollInterval);
-    latest = query_primary(loop, controller, slice_name, vswitch_id, query);
+    latest = query_endpoint(loop, controller, slice_name, vswitch_id, query);
   }
   if (!latest.ok()) {
     return latest.status();
@@ -115,6 +86,35 @@ absl::StatusOr<proto::MappingLogPage> read_committed_page(EventLoop& loop, Contr
 }
 
 }  // namespace
+
+absl::StatusOr<Locations> locate_endpoints(EventLoop& loop, const Controller& controller,
+                                           const std::string& slice_name) {
+  return run_on_loop(loop,
+                     [&] { return controller.get_reconciler().locate_endpoints(slice_name); });
+}
+
+QueryResult query_endpoint(EventLoop& loop, Controller& controller, const std::string& slice_name,
+                           EndpointId endpoint_id, const proto::Query& query) {
+  const auto send_query = [&](const auto& callback) {
+    const auto locations = controller.get_reconciler().locate_endpoints(slice_name);
+    if (!locations.ok()) {
+      callback(locations.status());
+      return;
+    }
+    const auto location =
+        std::ranges::find(*locations, endpoint_id, &EndpointLocation::endpoint_id);
+    if (location == locations->end()) {
+      callback(absl::NotFoundError("the endpoint was deleted during the request"));
+    } else if (!location->connection) {
+      callback(absl::UnavailableError(fmt::format(
+          "switch {}, the {} of {}/{}, is not connected to this controller", location->switch_name,
+          location->is_vswitch ? "primary" : "gateway", slice_name, location->name)));
+    } else {
+      controller.get_switch_server().send_query(*location->connection, query, callback);
+    }
+  };
+  return start_on_loop<QueryResult>(loop, send_query).get();
+}
 
 absl::StatusOr<proto::MappingLogPage> query_mapping_log(EventLoop& loop, Controller& controller,
                                                         const FlowPageRequest& request,
@@ -223,7 +223,7 @@ absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& control
     query.mutable_flows()->set_limit(
         std::min(kMaxFlowsPerQuery, request.limit - page.flows_size()));
     QueryResult reply =
-        query_primary(loop, controller, request.slice_name, location.endpoint_id, query);
+        query_endpoint(loop, controller, request.slice_name, location.endpoint_id, query);
     const bool has_timed_out = read_clock() >= deadline;
     if (!reply.ok()) {
       if (has_timed_out || !absl::IsUnavailable(reply.status())) {

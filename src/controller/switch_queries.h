@@ -11,6 +11,15 @@
 
 namespace zinnia {
 
+absl::StatusOr<std::vector<EndpointLocation>> locate_endpoints(EventLoop& loop,
+                                                               const Controller& controller,
+                                                               const std::string& slice_name);
+
+// Asks a vswitch's present primary, or an attachment's gateway.
+absl::StatusOr<proto::QueryReply> query_endpoint(EventLoop& loop, Controller& controller,
+                                                 const std::string& slice_name,
+                                                 EndpointId endpoint_id, const proto::Query& query);
+
 // Queries every switch process that has reported the slice, former primaries included.
 absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Controller& controller,
                                                         const std::string& slice_name);

@@ -125,6 +125,9 @@ void SwitchServer::handle_report(ConnectionId id, Session& session,
                  session.connection->get_peer_name());
   }
   drop_ledger_.record_message(*session.process, report);
+  if (report.has_load()) {
+    load_ledger_.record_report(*session.process, report.load());
+  }
   handlers_.on_report(id, report);
 }
 

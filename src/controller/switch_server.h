@@ -9,6 +9,7 @@
 
 #include "base/address.h"
 #include "controller/drop_ledger.h"
+#include "controller/load_ledger.h"
 #include "reconciler/interface.h"
 #include "transport/connection.h"
 
@@ -50,6 +51,7 @@ class SwitchServer {
 
   std::optional<ConnectionId> find_connection(const SwitchProcess& process) const;
   DropLedger& get_drop_ledger() { return drop_ledger_; }
+  LoadLedger& get_load_ledger() { return load_ledger_; }
 
  private:
   struct PendingQuery {
@@ -89,6 +91,7 @@ class SwitchServer {
   absl::flat_hash_map<ConnectionId, Session> sessions_;
   std::map<SwitchProcess, ConnectionId> connections_by_process_;
   DropLedger drop_ledger_;
+  LoadLedger load_ledger_;
 };
 
 }  // namespace zinnia

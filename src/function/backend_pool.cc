@@ -85,6 +85,12 @@ void BackendPool::configure(std::vector<ServiceSettings> services, Side backend_
   needs_build_step_ = true;
 }
 
+void BackendPool::copy_maglev_tables(const BackendPool& original) {
+  for (size_t index = 0; index < services_.size(); ++index) {
+    services_[index].maglev = original.services_[index].maglev;
+  }
+}
+
 void BackendPool::write_record(Records::Reference record, const BackendRecord& value) {
   if (!std::ranges::equal(view_object(value), view_object(record->value))) {
     records_.update_entry(record, value, kNoDeadline);

@@ -54,6 +54,8 @@ class BackendPool {
   BackendPool(StateStore& store, uint64_t function_id);
 
   void configure(std::vector<ServiceSettings> services, Side backend_side);
+  // `original` has the same configuration.
+  void copy_maglev_tables(const BackendPool& original);
   // Creates and retires records after configure(). Call it before any other use of the records.
   void synchronize_records(Time clock) {
     if (needs_synchronization_) {

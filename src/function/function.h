@@ -20,6 +20,10 @@ class Function {
   virtual bool is_prepared() const { return true; }
   virtual void run_preparation_step() {}
 
+  // For a trace: takes from `original`, which has the same type and configuration, whatever affects
+  // packets but is neither in the tables nor ready after configure().
+  virtual void copy_derived_state(const Function& /*original*/) {}
+
   // Forwards every packet that it does not drop or consume.
   virtual void process_batch(PacketBatch& batch) = 0;
 

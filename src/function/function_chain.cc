@@ -93,8 +93,11 @@ void FunctionChain::append_fragments(const Packet& packet, uint32_t port) {
 
 void FunctionChain::run_steps(size_t first_step, int reversal_count) {
   for (size_t step = first_step; step < functions_.size() && !batch_.packets_.empty(); ++step) {
-    functions_[batch_.side_ == Side::kInside ? step : functions_.size() - 1 - step]->process_batch(
-        batch_);
+    const size_t index = batch_.side_ == Side::kInside ? step : functions_.size() - 1 - step;
+    functions_[index]->process_batch(batch_);
+    if (step_observer_) [[unlikely]] {
+      step_observer_(index, batch_.packets_, batch_.forward_packets_, batch_.reverse_packets_);
+    }
     finish_step(step, reversal_count);
   }
   const uint32_t default_port =

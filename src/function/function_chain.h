@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -18,6 +19,12 @@ class FunctionChain {
       : batch_(drops), reassembler_(store, drops) {}
 
   Reassembler& get_reassembler() { return reassembler_; }
+
+  // Called after each function with its index, the batch's packets, and the packets that it
+  // originated in and against the batch's direction.
+  using Packets = std::span<const Packet>;
+  using StepObserver = std::function<void(size_t, Packets, Packets, Packets)>;
+  void set_step_observer(StepObserver observer) { step_observer_ = std::move(observer); }
 
   // A side without a port has kNoPort.
   void configure(std::vector<Function*> functions, uint32_t inside_port, uint32_t outside_port);
@@ -52,6 +59,7 @@ class FunctionChain {
   Reassembler reassembler_;
   std::vector<ReversedBatch> reversed_batches_;
   std::vector<PipelineOutput> outputs_;
+  StepObserver step_observer_;
 };
 
 }  // namespace zinnia

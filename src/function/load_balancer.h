@@ -19,6 +19,9 @@ class LoadBalancer final : public Function {
         ipv6_flows_(context_, store, {id, 1}) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void copy_derived_state(const Function& original) override {
+    context_.pool.copy_maglev_tables(dynamic_cast<const LoadBalancer&>(original).context_.pool);
+  }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
   Time get_next_timer() const override;

@@ -12,6 +12,7 @@
 #include "base/drop_counters.h"
 #include "base/time.h"
 #include "state/state_store.h"
+#include "zinnia/inspection.pb.h"
 #include "zinnia/slice.pb.h"
 
 namespace zinnia {
@@ -67,6 +68,11 @@ class Pipeline {
   const NatLog* find_mapping_log(const std::string& name) const;
   void read_statistics(
       google::protobuf::RepeatedPtrField<proto::FunctionStatistics>& statistics) const;
+
+  // Runs a second instance of the functions on an overlay of the tables, so nothing changes.
+  // `config` is the current configuration. Fills in the stages, outputs and drops of `hop`.
+  absl::Status trace_frame(const proto::VSwitchConfig& config, const proto::TraceQuery& query,
+                           Time clock, proto::TraceHop& hop) const;
 
  private:
   struct Stage {

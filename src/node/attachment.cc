@@ -39,6 +39,7 @@ Attachment::Attachment(SliceContext& slice, EndpointId id, EndpointCounters& cou
       counters_(counters),
       host_(host),
       report_(report),
+      captures_(slice.local.scheduler),
       task_(slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); }) {}
 
 Attachment::~Attachment() { close_port(); }
@@ -96,6 +97,7 @@ void Attachment::handle_forwarding_change(EndpointId endpoint_id) {
 }
 
 void Attachment::handle_ingress(Bytes records, Time now) {
+  captures_.record_frames(records, false, now);
   for (std::optional<TokenBucket>* limit : {&packet_limit_, &byte_limit_}) {
     if (limit->has_value()) {
       (*limit)->refill(now);
@@ -169,7 +171,7 @@ Time Attachment::open_port(Time now) {
 }
 
 // Returns false if the host took nothing.
-bool Attachment::write_records(Bytes records) {
+bool Attachment::write_records(Bytes records, Time now) {
   if (records.empty()) {
     return true;
   }
@@ -185,6 +187,7 @@ bool Attachment::write_records(Bytes records) {
   if (result == EgressResult::kDown) {
     counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, count);
   } else {
+    captures_.record_frames(records, true, now);
     counters_.packets_out += count;
     counters_.bytes_out += records.size() - count * kRecordHeaderSize;
   }
@@ -199,7 +202,7 @@ bool Attachment::write_egress(Time now) {
   size_t frame_budget = spec_.has_tap() || spec_.has_vxlan() ? kKernelFramesPerTurn : SIZE_MAX;
   while (!is_egress_blocked_ && byte_count < kEgressBytesPerTurn && frame_budget > 0) {
     if (interface_.has_value()) {
-      if (!write_records(interface_->get_output())) {
+      if (!write_records(interface_->get_output(), now)) {
         break;
       }
       interface_->get_output() = {};
@@ -210,10 +213,10 @@ bool Attachment::write_egress(Time now) {
     if (interface_.has_value()) {
       // Routing has effects, so the batch is consumed even if the host blocks.
       const Bytes records = interface_->route_egress(batch.bytes, now);
-      if (!write_records(records)) {
+      if (!write_records(records, now)) {
         append_bytes(interface_->get_output(), records);
       }
-    } else if (!write_records(batch.bytes)) {
+    } else if (!write_records(batch.bytes, now)) {
       break;
     }
     byte_count += batch.bytes.size();

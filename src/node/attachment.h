@@ -4,6 +4,7 @@
 #include "base/token_bucket.h"
 #include "link/link_port.h"
 #include "node/host.h"
+#include "node/packet_captures.h"
 
 namespace zinnia {
 
@@ -27,6 +28,7 @@ class Attachment {
   void resume_egress();
   void reopen_port();
 
+  PacketCaptures& get_captures() { return captures_; }
   proto::AttachmentStatus build_status() const;
   const LinkPort& get_link() const { return *link_; }
 
@@ -34,7 +36,7 @@ class Attachment {
   void close_port();
   Time open_port(Time now);
   void update_routing();
-  bool write_records(Bytes records);
+  bool write_records(Bytes records, Time now);
   bool write_egress(Time now);
   Time run(Time now);
 
@@ -59,6 +61,7 @@ class Attachment {
   Time next_open_time_ = Time::min();
   uint64_t reported_keys_version_ = 0;
   bool is_report_due_ = false;
+  PacketCaptures captures_;
   Task task_;
 };
 

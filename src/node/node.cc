@@ -137,6 +137,13 @@ class Node::Implementation {
       read_mapping_log(query.mapping_log(), now, reply);
       return reply;
     }
+    if (query.has_trace() || query.has_capture()) {
+      const absl::Status status =
+          query.has_trace() ? trace_frame(query.trace(), now, *reply.mutable_trace())
+                            : read_capture(query.capture(), now, *reply.mutable_capture());
+      reply.set_error(std::string(status.message()));
+      return reply;
+    }
     const EndpointId id = query.flows().vswitch_id();
     const Replica* replica = find_replica(id);
     if (replica == nullptr || replica->get_role() == proto::VSwitchStatus::ROLE_LEARNER) {
@@ -166,6 +173,26 @@ class Node::Implementation {
       log->read_records(query.first_sequence(), std::min(query.limit(), kMaxFlowsPerQuery),
                         state.get_clock(now), *reply.mutable_mapping_log());
     }
+  }
+
+  absl::Status trace_frame(const proto::TraceQuery& query, Time now, proto::TraceHop& hop) const {
+    const Replica* replica = find_replica(query.vswitch_id());
+    if (replica == nullptr || replica->get_primary() == nullptr) {
+      return absl::UnavailableError(
+          fmt::format("the switch is not the primary of vswitch {}", query.vswitch_id()));
+    }
+    const ReplicaState& state = replica->get_state();
+    return state.get_pipeline().trace_frame(state.get_config(), query, state.get_clock(now), hop);
+  }
+
+  absl::Status read_capture(const proto::CaptureQuery& query, Time now,
+                            proto::CapturePage& page) const {
+    Attachment* attachment = find_attachment(query.attachment_id());
+    if (attachment == nullptr) {
+      return absl::UnavailableError(
+          fmt::format("the switch does not hold attachment {}", query.attachment_id()));
+    }
+    return attachment->get_captures().answer_query(query, now, page);
   }
 
   proto::SwitchMessage build_full_report() const {
@@ -200,7 +227,8 @@ class Node::Implementation {
       if (vswitch != nullptr) {
         vswitch->add_statistics(statistics);
       }
-      if (vswitch != nullptr || find_attachment(id) != nullptr || !statistics.drops().empty()) {
+      if (vswitch != nullptr || find_attachment(id) != nullptr || !statistics.drops().empty() ||
+          statistics.packets_in() != 0) {
         *report.add_endpoints() = std::move(statistics);
       }
     }

@@ -146,6 +146,17 @@ ByteVector make_tcp_segment(const PacketAddresses& addresses, const TcpFields& f
                           make_tcp_header(fields));
 }
 
+ByteVector make_udp_datagram(const PacketAddresses& addresses, uint16_t source_port,
+                             uint16_t destination_port) {
+  std::array<uint8_t, 8> header{};
+  store_be16(header.data(), source_port);
+  store_be16(&header[2], destination_port);
+  store_be16(&header[4], header.size());
+  // A checksum of zero would stay zero, which stands for none.
+  header[7] = 1;
+  return append_ip_packet(make_link_header(addresses), addresses, kProtocolUdp, header);
+}
+
 ByteVector make_echo_request(const PacketAddresses& addresses, uint16_t identifier,
                              uint16_t sequence) {
   std::array<uint8_t, 8> header = {static_cast<uint8_t>(addresses.source.size() == 4 ? 8 : 128)};

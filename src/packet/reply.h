@@ -58,6 +58,8 @@ struct TcpFields {
 
 // A segment without options and payload.
 ByteVector make_tcp_segment(const PacketAddresses& addresses, const TcpFields& fields);
+ByteVector make_udp_datagram(const PacketAddresses& addresses, uint16_t source_port,
+                             uint16_t destination_port);
 ByteVector make_echo_request(const PacketAddresses& addresses, uint16_t identifier,
                              uint16_t sequence);
 

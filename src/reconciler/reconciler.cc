@@ -308,6 +308,11 @@ proto::SliceList Reconciler::list_slices() const {
   return list;
 }
 
+proto::SliceLimits Reconciler::get_slice_limits(const std::string& name) const {
+  const proto::SliceRecord* slice = components_->state.store.find_slice(name);
+  return slice != nullptr ? slice->spec().limits() : proto::SliceLimits();
+}
+
 absl::StatusOr<proto::SliceView> Reconciler::get_slice(const std::string& name) const {
   const auto slice = get_slice_record(components_->state.store, name);
   if (!slice.ok()) {

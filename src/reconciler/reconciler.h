@@ -51,6 +51,8 @@ class Reconciler {
   absl::StatusOr<proto::SwitchView> get_switch(const std::string& name) const;
   proto::SliceList list_slices() const;
   absl::StatusOr<proto::SliceView> get_slice(const std::string& name) const;
+  // With defaults applied. Empty if the slice is absent.
+  proto::SliceLimits get_slice_limits(const std::string& name) const;
   // Oldest first. A `limit` selects the newest ones, and omits the moves of each operation.
   proto::OperationList list_operations(size_t limit = 0) const;
   absl::StatusOr<proto::OperationView> get_operation(uint64_t id) const;

@@ -294,6 +294,26 @@ Time RawTable::get_next_expiry() const {
                                   : std::max(next_sweep_, get_tick_time(earliest_deadline_));
 }
 
+void RawTable::set_base(const RawTable& base) {
+  base_ = &base;
+  uncopied_count_ = base.get_entry_count();
+}
+
+Slot RawTable::copy_base_entry(const uint8_t* key, uint32_t hash) {
+  const TableStorage& base = base_->get_storage();
+  const Slot base_slot = base.index.find_slot(hash, [&](Slot candidate) {
+    return have_equal_keys(base.slots.get_entry(candidate), key, key_size_);
+  });
+  if (base_slot == kNoSlot || std::ranges::count(copied_base_slots_, base_slot) > 0) {
+    return kNoSlot;
+  }
+  copied_base_slots_.push_back(base_slot);
+  --uncopied_count_;
+  const Slot slot = insert_slot(hash);
+  copy_entry(storage_->slots.get_entry(slot), base.slots.get_entry(base_slot), entry_size_);
+  return slot;
+}
+
 std::unique_ptr<TableStorage> RawTable::detach_storage() {
   dirty_slots_.clear();
   earliest_deadline_ = kNoDeadline;

@@ -44,7 +44,7 @@ class RawTable {
 
   TableId get_id() const { return id_; }
   size_t get_entry_size() const { return entry_size_; }
-  size_t get_entry_count() const { return storage_->slots.get_occupied_count(); }
+  size_t get_entry_count() const { return storage_->slots.get_occupied_count() + uncopied_count_; }
   const KeyHasher& get_hasher() const { return hasher_; }
   const TableStorage& get_storage() const { return *storage_; }
   Tick get_deadline(const uint8_t* entry) const {
@@ -110,6 +110,14 @@ class RawTable {
   void expire_entries(Time clock);
   Time get_next_expiry() const;
 
+  // Makes this empty table an overlay of `base`, which has the same layout and hasher and must not
+  // change while this table exists. A scan visits only the entries that a lookup has copied.
+  void set_base(const RawTable& base);
+  bool has_base() const { return base_ != nullptr; }
+  // Copies the base's entry for `key` and returns its slot here. Returns kNoSlot if there is none,
+  // or if it was copied before.
+  Slot copy_base_entry(const uint8_t* key, uint32_t hash);
+
   // Empties the table and returns the memory that it had.
   std::unique_ptr<TableStorage> detach_storage();
 
@@ -147,6 +155,9 @@ class RawTable {
   std::unique_ptr<TableStorage> storage_;
   std::vector<Slot> dirty_slots_;
   uint32_t erase_count_ = 0;
+  const RawTable* base_ = nullptr;
+  size_t uncopied_count_ = 0;
+  std::vector<Slot> copied_base_slots_;
   ExpiryHandler expiry_handler_;
 
   // A lower bound on all deadlines. During a sweep it covers only the part already swept.

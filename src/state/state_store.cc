@@ -18,12 +18,18 @@ constexpr Duration kExpiryStepInterval = 50us;
 StateStore::StateStore(PageAllocator& allocator, uint64_t hash_seed)
     : allocator_(allocator), hash_seed_(hash_seed) {}
 
+StateStore::StateStore(PageAllocator& allocator, const StateStore& base)
+    : allocator_(allocator), hash_seed_(base.hash_seed_), base_(&base) {}
+
 StateStore::~StateStore() = default;
 
 RawTable& StateStore::open_table(TableId id, size_t key_size, size_t entry_size) {
   std::unique_ptr<RawTable>& table = tables_[id];
   if (table == nullptr) {
     table = std::make_unique<RawTable>(allocator_, KeyHasher(hash_seed_), id, key_size, entry_size);
+    if (base_ != nullptr && base_->tables_.contains(id)) {
+      table->set_base(*base_->tables_.at(id));
+    }
   }
   return *table;
 }

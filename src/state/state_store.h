@@ -27,6 +27,9 @@ class StateStore {
  public:
   // `hash_seed` keys the hash indexes. Indexes are local, so replicas may use different seeds.
   explicit StateStore(PageAllocator& allocator, uint64_t hash_seed = 0);
+  // An overlay: lookups and counts include the entries of `base`, and writes stay here. `base` must
+  // not change while the overlay exists. An overlay is neither replicated nor swept.
+  StateStore(PageAllocator& allocator, const StateStore& base);
   StateStore(const StateStore&) = delete;
   StateStore& operator=(const StateStore&) = delete;
   // Frees all remaining pages at once. The packet thread drains a large store first, with
@@ -87,6 +90,7 @@ class StateStore {
 
   PageAllocator& allocator_;
   uint64_t hash_seed_;
+  const StateStore* base_ = nullptr;
   bool learning_ = false;
   Time next_expiry_step_ = Time::min();
   std::map<TableId, std::unique_ptr<RawTable>> tables_;

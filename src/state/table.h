@@ -135,7 +135,12 @@ class Table {
       entry = get_entry(candidate);
       return has_key(*entry, key);
     });
-    return slot == kNoSlot ? Reference() : Reference{entry, slot};
+    if (slot != kNoSlot) {
+      return {entry, slot};
+    }
+    const Slot copy =
+        table_.has_base() ? table_.copy_base_entry(view_object(key).data(), hash) : kNoSlot;
+    return copy == kNoSlot ? Reference() : Reference{get_entry(copy), copy};
   }
 
   Entry* get_entry(Slot slot) const {

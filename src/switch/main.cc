@@ -84,12 +84,16 @@ int run_program(int argument_count, char** arguments) {
   CLI::App app("Runs one switch of a Zinnia fabric.", "zinnia-switch");
   SwitchOptions options;
   define_options(app, options);
+  std::string log_format = "text";
+  app.add_option("--log-format", log_format, "Format of the log on standard error")
+      ->check(CLI::IsMember({"text", "json"}))
+      ->capture_default_str();
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitCode;
   }
-  initialize_daemon(options.name);
+  initialize_daemon(options.name, log_format);
   const absl::Status status = run_switch(options);
   if (!status.ok()) {
     spdlog::error("{}", std::string(status.message()));

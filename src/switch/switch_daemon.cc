@@ -14,6 +14,13 @@
 namespace zinnia {
 namespace {
 
+void convert_to_unix_time(proto::CapturePage& page) {
+  const Duration offset = std::chrono::system_clock::now().time_since_epoch() - read_clock();
+  for (proto::CapturedPacket& packet : *page.mutable_packets()) {
+    packet.set_time_ns(packet.time_ns() + offset.count());
+  }
+}
+
 constexpr size_t kIpAndUdpHeaderSize = 28;
 // With glibc's defaults the packet thread would unmap heap blocks of 128 KiB or more as it frees
 // them, and fault them in again at the next use.
@@ -117,6 +124,9 @@ class SwitchDaemon {
       reply = node.answer_query(query, packet_loop_->get_time());
       if (query.has_statistics()) {
         packet_loop_->complete_load_report(*reply.mutable_statistics());
+      }
+      if (reply.has_capture()) {
+        convert_to_unix_time(*reply.mutable_capture());
       }
       control_loop_.post_task([this, session_index, id, envelope = std::move(envelope)] {
         sessions_[session_index]->send_reply(id, envelope);

@@ -1,0 +1,59 @@
+#pragma once
+
+// Parsing of requests and construction of replies, shared by the API's handlers.
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <fmt/format.h>
+
+#include "base/time.h"
+#include "config/json_message.h"
+#include "controller/http_server.h"
+
+namespace zinnia {
+
+inline absl::StatusOr<HttpReply> create_reply(const google::protobuf::Message& message,
+                                              int status = 200) {
+  return HttpReply{.status = status, .body = format_json_message(message)};
+}
+
+template <typename Message>
+absl::StatusOr<HttpReply> create_reply(const absl::StatusOr<Message>& message) {
+  return message.ok() ? create_reply(*message) : message.status();
+}
+
+inline std::string get_parameter(const HttpRequest& request, const std::string& name) {
+  const auto found = request.query_parameters.find(name);
+  return found == request.query_parameters.end() ? "" : found->second;
+}
+
+// An empty `text` is zero.
+inline absl::StatusOr<uint64_t> parse_integer(const std::string& name, const std::string& text,
+                                              uint64_t maximum = UINT64_MAX) {
+  uint64_t value = 0;
+  if (!text.empty() && (!absl::SimpleAtoi(text, &value) || value > maximum)) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} must be an integer from 0 to {}, not '{}'", name, maximum, text));
+  }
+  return value;
+}
+
+inline absl::Status parse_body(const HttpRequest& request, google::protobuf::Message& message) {
+  const absl::Status status = parse_json_message(request.body, message);
+  return status.ok() ? status
+                     : absl::InvalidArgumentError(absl::StrCat("request body: ", status.message()));
+}
+
+// Parses the query parameter wait_s, which defaults to zero.
+inline absl::StatusOr<Duration> parse_wait_timeout(const HttpRequest& request) {
+  constexpr double kMaxWaitS = 60;
+  double wait_s = 0;
+  if (const std::string text = get_parameter(request, "wait_s");
+      !text.empty() && !(absl::SimpleAtod(text, &wait_s) && wait_s >= 0 && wait_s <= kMaxWaitS)) {
+    return absl::InvalidArgumentError(
+        fmt::format("wait_s must be a number from 0 to {}, not '{}'", kMaxWaitS, text));
+  }
+  return std::chrono::duration_cast<Duration>(wait_s * 1.0s);
+}
+
+}  // namespace zinnia

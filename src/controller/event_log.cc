@@ -1,0 +1,225 @@
+#include "controller/event_log.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "config/scalar_text.h"
+#include "reconciler/interface.h"
+#include "reconciler/records.h"
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kMaxEventCount = 20'000;
+
+// An event that a record implies. It is published when its identity is new for the record's key.
+struct ImpliedEvent {
+  std::string identity;
+  proto::ClusterEvent event;
+};
+
+std::string format_cursor(EventCursor cursor) {
+  return fmt::format("{}-{}", cursor.first, cursor.second);
+}
+
+std::string capitalize_word(std::string word) {
+  word[0] = absl::ascii_toupper(word[0]);
+  return word;
+}
+
+std::string append_detail(const std::string& message, const std::string& detail) {
+  return detail.empty() ? message : fmt::format("{}: {}", message, detail);
+}
+
+// `occurrence` distinguishes events of one type and record.
+template <typename Occurrence>
+proto::ClusterEvent& add_event(std::vector<ImpliedEvent>& events, const std::string& type,
+                               const Occurrence& occurrence, const std::string& message) {
+  ImpliedEvent& implied = events.emplace_back(ImpliedEvent{fmt::format("{} {}", type, occurrence)});
+  implied.event.set_type(type);
+  implied.event.set_message(message);
+  return implied.event;
+}
+
+void add_vswitch_events(const proto::VSwitchRecord& vswitch, const std::string& name,
+                        std::vector<ImpliedEvent>& events) {
+  const proto::Placement& placement = vswitch.placement();
+  if (placement.deleted() || placement.current().members().empty()) {
+    return;
+  }
+  const std::string path = fmt::format("{}/{}", vswitch.slice_name(), name);
+  const std::string& primary = placement.current().members(0).switch_name();
+  if (placement.phase() == proto::Placement::PHASE_SEALING) {
+    add_event(events, "RecoveryStarted", placement.seal_epoch(),
+              fmt::format("{} seals its replicas; its primary was {}", path, primary));
+  }
+  if (vswitch.state_lost_at_s() != 0) {
+    add_event(events, "StateLost", vswitch.state_lost_at_s(),
+              fmt::format("{} lost committed state and continues on {}", path, primary));
+  }
+  if (placement.origin() == proto::Placement::ORIGIN_RECOVERY) {
+    add_event(events, "Recovered", placement.current().epoch(),
+              fmt::format("{} has the primary {}", path, primary));
+  }
+  for (ImpliedEvent& implied : events) {
+    implied.event.set_slice(vswitch.slice_name());
+    implied.event.set_vswitch(name);
+    implied.event.set_switch_name(primary);
+  }
+}
+
+void add_move_event(const proto::MoveRecord& record, std::vector<ImpliedEvent>& events) {
+  const proto::MoveView& move = record.view();
+  std::string message = fmt::format("move {} of {}/{}", move.id(), move.slice(), move.vswitch());
+  if (!move.target().empty()) {
+    message += move.source() == move.target()
+                   ? fmt::format(" changes the backups of {}", move.source())
+                   : fmt::format(" from {} to {}", move.source(), move.target());
+  }
+  if (move.pause_s() != 0) {
+    message += fmt::format(", pause {:.3f} ms", move.pause_s() * 1000);
+  }
+  proto::ClusterEvent& event =
+      add_event(events, "Move" + capitalize_word(format_enum(move.state())), record.attempt_count(),
+                append_detail(message, move.detail()));
+  event.set_slice(move.slice());
+  event.set_vswitch(move.vswitch());
+  event.set_switch_name(move.target());
+  event.set_move_id(move.id());
+  event.set_operation_id(move.operation_id());
+}
+
+std::vector<ImpliedEvent> list_implied_events(const proto::StoreRecord& record,
+                                              const std::string& vswitch_name) {
+  std::vector<ImpliedEvent> events;
+  if (record.has_switch_record()) {
+    const proto::Hello& identity = record.switch_record().identity();
+    const bool is_new = record.switch_record().former_incarnations().empty();
+    add_event(events, is_new ? "SwitchRegistered" : "SwitchRestarted", identity.incarnation(),
+              fmt::format("switch {} on machine {} in site {}", identity.name(), identity.machine(),
+                          identity.site()))
+        .set_switch_name(identity.name());
+  } else if (record.has_slice()) {
+    const proto::SliceRecord& slice = record.slice();
+    const bool is_new = (slice.generation() & UINT32_MAX) == 1;
+    add_event(events, is_new ? "SliceCreated" : "SliceUpdated", slice.generation(),
+              fmt::format("slice {} has generation {}", slice.spec().name(), slice.generation()))
+        .set_slice(slice.spec().name());
+  } else if (record.has_vswitch()) {
+    add_vswitch_events(record.vswitch(), vswitch_name, events);
+  } else if (record.has_move()) {
+    add_move_event(record.move(), events);
+  } else if (record.has_operation()) {
+    const proto::OperationView& view = record.operation().view();
+    const auto* kind =
+        proto::OperationRequest::descriptor()->FindFieldByNumber(view.request().kind_case());
+    add_event(events, "Operation" + capitalize_word(format_enum(view.state())), view.id(),
+              append_detail(fmt::format("operation {} ({})", view.id(),
+                                        kind != nullptr ? kind->name() : "unknown"),
+                            view.detail()))
+        .set_operation_id(view.id());
+  }
+  return events;
+}
+
+}  // namespace
+
+absl::StatusOr<EventCursor> parse_event_cursor(const std::string& text) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('-', 1));
+  EventCursor cursor;
+  if (!absl::SimpleAtoi(parts.first, &cursor.first) ||
+      !absl::SimpleAtoi(parts.second, &cursor.second)) {
+    return absl::InvalidArgumentError(
+        fmt::format("cursor must come from an earlier reply, such as 1-42, not '{}'", text));
+  }
+  return cursor;
+}
+
+void EventLog::handle_reload(const kv::Snapshot& snapshot) {
+  identities_by_key_.clear();
+  vswitch_names_.clear();
+  // A slice's key sorts before those of its vswitches.
+  for (const kv::Entry& entry : snapshot.entries) {
+    update_record(entry.key, entry.value, true);
+  }
+  horizon_ = position_ = {snapshot.generation, snapshot.revision};
+}
+
+void EventLog::handle_changes(const std::vector<kv::Change>& changes) {
+  const double time_s = std::chrono::system_clock::now().time_since_epoch() / 1.0s;
+  for (const kv::Change& change : changes) {
+    position_.second = change.revision;
+    for (proto::ClusterEvent& event : update_record(change.key, change.value, false)) {
+      event.set_cursor(format_cursor(position_));
+      event.set_time_s(time_s);
+      events_.emplace_back(position_, std::move(event));
+    }
+  }
+  for (; events_.size() > kMaxEventCount; events_.pop_front()) {
+    horizon_ = std::max(horizon_, events_.front().first);
+  }
+}
+
+proto::EventList EventLog::read_events(std::optional<EventCursor> cursor, size_t limit) const {
+  auto entry = cursor ? std::ranges::upper_bound(events_, *cursor, {},
+                                                 [](const auto& pair) { return pair.first; })
+                      : events_.end() - static_cast<ptrdiff_t>(std::min(limit, events_.size()));
+  proto::EventList list;
+  list.set_incomplete(cursor && *cursor < horizon_);
+  EventCursor last;
+  for (;
+       entry != events_.end() && (std::cmp_less(list.events_size(), limit) || entry->first == last);
+       ++entry) {
+    *list.add_events() = entry->second;
+    last = entry->first;
+  }
+  list.set_next_cursor(
+      format_cursor(entry != events_.end() ? last : std::max(position_, cursor.value_or(last))));
+  return list;
+}
+
+std::vector<proto::ClusterEvent> EventLog::update_record(std::string_view key,
+                                                         const std::optional<std::string>& value,
+                                                         bool is_reload) {
+  const std::string name(key.substr(kStateKeyPrefix.size()));
+  std::vector<proto::ClusterEvent> events;
+  proto::StoreRecord record;
+  if (!value) {
+    identities_by_key_.erase(name);
+    vswitch_names_.erase(name);
+    if (name.starts_with(reconciler::kSlicePrefix)) {
+      proto::ClusterEvent& event = events.emplace_back();
+      event.set_type("SliceDeleted");
+      event.set_slice(name.substr(reconciler::kSlicePrefix.size()));
+      event.set_message(fmt::format("slice {} no longer exists", event.slice()));
+    }
+    return events;
+  }
+  // The large records of the planner have no slash in their keys, and imply no event.
+  if (name.find('/') == std::string::npos || !record.ParseFromString(*value)) {
+    return events;
+  }
+  for (const proto::SliceRecord::VSwitch& vswitch : record.slice().vswitches()) {
+    vswitch_names_[reconciler::make_key(reconciler::kVSwitchPrefix, vswitch.id())] =
+        vswitch.config().name();
+  }
+  std::vector<std::string>& identities = identities_by_key_[name];
+  const std::vector<std::string> former_identities = std::exchange(identities, {});
+  for (ImpliedEvent& implied :
+       list_implied_events(record, record.has_vswitch() ? vswitch_names_[name] : "")) {
+    if (!is_reload && std::ranges::count(former_identities, implied.identity) == 0) {
+      events.push_back(std::move(implied.event));
+    }
+    identities.push_back(std::move(implied.identity));
+  }
+  if (record.has_move() && !events.empty()) {
+    on_move_(record.move().view());
+  }
+  return events;
+}
+
+}  // namespace zinnia

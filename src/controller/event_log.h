@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/statusor.h>
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "store/store.h"
+#include "zinnia/monitoring.pb.h"
+#include "zinnia/store.pb.h"
+
+namespace zinnia {
+
+// A position in the history of the store, which is the same on every replica.
+using EventCursor = std::pair<kv::Generation, kv::Revision>;
+
+// Parses GENERATION-REVISION.
+absl::StatusOr<EventCursor> parse_event_cursor(const std::string& text);
+
+// Derives events from the store's changes, and keeps the newest ones in memory.
+class EventLog {
+ public:
+  // `on_move` runs once for each state that a move enters.
+  explicit EventLog(std::function<void(const proto::MoveView&)> on_move)
+      : on_move_(std::move(on_move)) {}
+
+  void handle_reload(const kv::Snapshot& snapshot);
+  void handle_changes(const std::vector<kv::Change>& changes);
+
+  bool has_events_after(EventCursor cursor) const {
+    return !events_.empty() && events_.back().first > cursor;
+  }
+  // Returns the first `limit` events after `cursor`, or without one the last `limit`. The result
+  // is longer if the limit falls inside a transaction that it has begun.
+  proto::EventList read_events(std::optional<EventCursor> cursor, size_t limit) const;
+
+ private:
+  // Returns the events that `value` implies and the key's previous value did not.
+  std::vector<proto::ClusterEvent> update_record(std::string_view key,
+                                                 const std::optional<std::string>& value,
+                                                 bool is_reload);
+
+  std::function<void(const proto::MoveView&)> on_move_;
+  absl::flat_hash_map<std::string, std::vector<std::string>> identities_by_key_;
+  // By the key of the vswitch's record, which does not hold the name.
+  absl::flat_hash_map<std::string, std::string> vswitch_names_;
+  std::deque<std::pair<EventCursor, proto::ClusterEvent>> events_;
+  // `events_` has every event after `horizon_`, up to `position_`.
+  EventCursor horizon_;
+  EventCursor position_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,220 @@
+#include "controller/inspection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "base/suggestion.h"
+#include "controller/loop_call.h"
+#include "controller/switch_queries.h"
+#include "function/protocol_names.h"
+#include "packet/ip_address.h"
+#include "packet/packet_view.h"
+#include "spec/link_end.h"
+
+namespace zinnia {
+namespace {
+
+using Locations = std::vector<EndpointLocation>;
+using TracedPackets = google::protobuf::RepeatedPtrField<proto::TracedPacket>;
+
+// Outlasts a routing loop of a packet with the usual TTL of 64.
+constexpr int kMaxHopCount = 80;
+
+std::string summarize_frame(const std::string& bytes) {
+  ByteVector frame(bytes.begin(), bytes.end());
+  PacketView view;
+  if (view.parse_frame(frame) != ParseResult::kOk) {
+    return fmt::format("malformed or unsupported frame, {} bytes", frame.size());
+  }
+  if (view.get_network_protocol() == NetworkProtocol::kOther) {
+    return fmt::format("EtherType {:#06x}, {} bytes", view.get_ether_type(), frame.size());
+  }
+  const bool is_ipv4 = view.get_network_protocol() == NetworkProtocol::kIpv4;
+  std::string source = format_ip_address({view.get_source_address(), view.get_address_size()});
+  std::string destination =
+      format_ip_address({view.get_destination_address(), view.get_address_size()});
+  std::string detail = view.is_fragment() ? " fragment" : "";
+  if (view.has_ports()) {
+    const auto append_port = [&](const std::string& address, uint16_t port) {
+      return is_ipv4 ? fmt::format("{}:{}", address, port) : fmt::format("[{}]:{}", address, port);
+    };
+    source = append_port(source, view.get_source_port());
+    destination = append_port(destination, view.get_destination_port());
+    if (view.get_protocol() == kProtocolTcp) {
+      detail = " flags ";
+      for (int bit = 0; bit < 8; ++bit) {
+        detail.append((view.get_tcp_flags() >> bit) & 1, "FSRPAUEC"[bit]);
+      }
+    }
+  } else if (view.is_icmp()) {
+    detail = fmt::format(" type {} code {}", view.get_transport_bytes()[0],
+                         view.get_transport_bytes()[1]);
+  }
+  return fmt::format("{} {} > {}{} ttl {}, {} bytes", get_protocol_name(view.get_protocol()),
+                     source, destination, detail, view.get_network_header()[is_ipv4 ? 8 : 7],
+                     frame.size());
+}
+
+void add_summaries(TracedPackets& packets) {
+  for (proto::TracedPacket& packet : packets) {
+    packet.set_summary(summarize_frame(packet.frame()));
+  }
+}
+
+// Returns the other end of the link at `end`, or nothing.
+std::string find_peer(const proto::SliceSpec& spec, const std::string& end) {
+  for (const proto::LinkSpec& link : spec.links()) {
+    if (link.from() == end || link.to() == end) {
+      return link.from() == end ? link.to() : link.from();
+    }
+  }
+  return "";
+}
+
+absl::Status check_attachment(const Locations& locations, const std::string& slice_name,
+                              const std::string& name) {
+  std::vector<std::string> names;
+  for (const EndpointLocation& location : locations) {
+    if (!location.is_vswitch) {
+      names.push_back(location.name);
+    }
+  }
+  return std::ranges::count(names, name) > 0
+             ? absl::OkStatus()
+             : absl::NotFoundError(fmt::format("slice '{}' has no attachment '{}'; {}", slice_name,
+                                               name, suggest_name(name, names)));
+}
+
+// Appends `input` to `query`, which holds the trace's earlier inputs to the vswitch.
+absl::StatusOr<proto::TraceHop> trace_hop(EventLoop& loop, Controller& controller,
+                                          const proto::SliceSpec& spec,
+                                          const EndpointLocation& location,
+                                          const proto::TracedPacket& input, proto::Query& query) {
+  query.mutable_trace()->set_vswitch_id(location.endpoint_id);
+  *query.mutable_trace()->add_inputs() = input;
+  auto reply = query_endpoint(loop, controller, spec.name(), location.endpoint_id, query);
+  if (!reply.ok()) {
+    return reply.status();
+  }
+  proto::TraceHop& hop = *reply->mutable_trace();
+  hop.set_vswitch(location.name);
+  hop.set_switch_name(location.switch_name);
+  *hop.mutable_input() = input;
+  for (proto::TraceStage& stage : *hop.mutable_stages()) {
+    add_summaries(*stage.mutable_forwarded());
+    add_summaries(*stage.mutable_returned());
+  }
+  add_summaries(*hop.mutable_outputs());
+  for (proto::TracedPacket& output : *hop.mutable_outputs()) {
+    output.set_peer(find_peer(spec, format_link_end({location.name, output.port()})));
+  }
+  return std::move(hop);
+}
+
+}  // namespace
+
+absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller,
+                                         const std::string& slice_name,
+                                         const proto::TraceRequest& request) {
+  if (request.frame().size() < kMinPacketSize || request.frame().size() > kMaxPacketSize) {
+    return absl::InvalidArgumentError(fmt::format("frame must have {} to {} bytes, not {}",
+                                                  kMinPacketSize, kMaxPacketSize,
+                                                  request.frame().size()));
+  }
+  const auto slice =
+      run_on_loop(loop, [&] { return controller.get_reconciler().get_slice(slice_name); });
+  const auto locations =
+      slice.ok() ? locate_endpoints(loop, controller, slice_name) : slice.status();
+  if (!locations.ok()) {
+    return locations.status();
+  }
+  if (absl::Status status = check_attachment(*locations, slice_name, request.attachment());
+      !status.ok()) {
+    return status;
+  }
+  // Each packet on a link, and the link end that sent it.
+  std::deque<std::pair<proto::TracedPacket, std::string>> queue(1);
+  queue[0].first.set_frame(request.frame());
+  queue[0].first.set_summary(summarize_frame(request.frame()));
+  queue[0].first.set_peer(find_peer(slice->spec(), request.attachment()));
+  queue[0].second = request.attachment();
+
+  proto::Trace trace;
+  std::map<EndpointId, proto::Query> queries;
+  for (; !queue.empty(); queue.pop_front()) {
+    auto& [packet, sender] = queue.front();
+    const LinkEnd end = parse_link_end(packet.peer()).value_or(LinkEnd{});
+    const auto location = std::ranges::find(*locations, end.endpoint, &EndpointLocation::name);
+    if (location == locations->end()) {
+      return absl::UnavailableError("the slice's links changed during the trace");
+    }
+    if (end.is_attachment()) {
+      *trace.add_deliveries() = packet;
+      continue;
+    }
+    if (trace.hops_size() == kMaxHopCount) {
+      trace.set_truncated(true);
+      continue;
+    }
+    packet.set_port(end.port);
+    packet.set_peer(sender);
+    auto hop = trace_hop(loop, controller, slice->spec(), *location, packet,
+                         queries[location->endpoint_id]);
+    if (!hop.ok()) {
+      return hop.status();
+    }
+    for (const proto::TracedPacket& output : hop->outputs()) {
+      queue.emplace_back(output, format_link_end({end.endpoint, output.port()}));
+    }
+    for (const auto& drop : hop->drops()) {
+      (*trace.mutable_drops())[drop.first] += drop.second;
+    }
+    *trace.add_hops() = *std::move(hop);
+  }
+  return trace;
+}
+
+absl::StatusOr<proto::CaptureReply> read_capture(EventLoop& loop, Controller& controller,
+                                                 const std::string& slice_name,
+                                                 const proto::CaptureRequest& request) {
+  if (request.id() == 0) {
+    return absl::InvalidArgumentError("id must be a random number other than 0");
+  }
+  const auto locations = locate_endpoints(loop, controller, slice_name);
+  if (!locations.ok()) {
+    return locations.status();
+  }
+  const std::string& selected = request.attachment();
+  if (absl::Status status = check_attachment(*locations, slice_name, selected);
+      !selected.empty() && !status.ok()) {
+    return status;
+  }
+  proto::Query query;
+  proto::CaptureQuery& capture = *query.mutable_capture();
+  capture.mutable_request()->set_id(request.id());
+  capture.mutable_request()->set_action(request.action());
+  capture.mutable_request()->set_snap_length(request.snap_length());
+  proto::CaptureReply result;
+  for (const EndpointLocation& location : *locations) {
+    const auto cursor = request.cursors().find(location.name);
+    // An attachment that was added after the start has no cursor.
+    const bool is_included = request.action() == proto::CaptureRequest::ACTION_START ||
+                             cursor != request.cursors().end();
+    if (location.is_vswitch || !is_included || !(selected.empty() || selected == location.name)) {
+      continue;
+    }
+    capture.set_attachment_id(location.endpoint_id);
+    capture.set_cursor(cursor != request.cursors().end() ? cursor->second : 0);
+    auto reply = query_endpoint(loop, controller, slice_name, location.endpoint_id, query);
+    if (!reply.ok()) {
+      return reply.status();
+    }
+    reply->mutable_capture()->set_attachment(location.name);
+    *result.add_pages() = std::move(*reply->mutable_capture());
+  }
+  return result;
+}
+
+}  // namespace zinnia

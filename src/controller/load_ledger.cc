@@ -1,0 +1,67 @@
+#include "controller/load_ledger.h"
+
+#include <algorithm>
+
+namespace zinnia {
+namespace {
+
+using Statistics = proto::EndpointStatistics;
+
+// A report lists its endpoints in the order of their IDs.
+const Statistics* find_endpoint(const proto::LoadReport& report, EndpointId id) {
+  const auto found = std::ranges::lower_bound(report.endpoints(), id, {}, &Statistics::endpoint_id);
+  return found != report.endpoints().end() && found->endpoint_id() == id ? &*found : nullptr;
+}
+
+uint64_t get_increase(uint64_t former, uint64_t current) {
+  return current - std::min(former, current);
+}
+
+void add_increases(const Statistics& former, const Statistics& current,
+                   LoadLedger::Totals& totals) {
+  totals.slice_id = current.slice_id();
+  totals.packets_in += get_increase(former.packets_in(), current.packets_in());
+  totals.bytes_in += get_increase(former.bytes_in(), current.bytes_in());
+  totals.packets_out += get_increase(former.packets_out(), current.packets_out());
+  totals.bytes_out += get_increase(former.bytes_out(), current.bytes_out());
+  totals.retransmitted_bytes +=
+      get_increase(former.retransmitted_bytes(), current.retransmitted_bytes());
+  for (const auto& drop : current.drops()) {
+    const auto found = former.drops().find(drop.first);
+    totals.drops[drop.first] +=
+        get_increase(found == former.drops().end() ? 0 : found->second, drop.second);
+  }
+}
+
+}  // namespace
+
+void LoadLedger::record_report(const SwitchProcess& sender, const proto::LoadReport& report) {
+  LastReport& last = reports_by_switch_[sender.name];
+  if (last.report != nullptr && last.incarnation == sender.incarnation) {
+    if (report.time_ns() < last.report->time_ns()) {
+      return;  // It was delayed on an earlier connection.
+    }
+    for (const Statistics& current : report.endpoints()) {
+      const Statistics* former = find_endpoint(*last.report, current.endpoint_id());
+      add_increases(former != nullptr ? *former : Statistics::default_instance(), current,
+                    totals_[current.endpoint_id()]);
+    }
+  }
+  last = {sender.incarnation, std::make_shared<proto::LoadReport>(report)};
+}
+
+void LoadLedger::remove_slices_if(const std::function<bool(SliceId)>& predicate) {
+  absl::erase_if(totals_, [&](const auto& entry) { return predicate(entry.second.slice_id); });
+}
+
+const Statistics* LoadLedger::find_statistics(const std::string& switch_name, EndpointId id) const {
+  const auto last = reports_by_switch_.find(switch_name);
+  return last == reports_by_switch_.end() ? nullptr : find_endpoint(*last->second.report, id);
+}
+
+const LoadLedger::Totals* LoadLedger::find_totals(EndpointId id) const {
+  const auto totals = totals_.find(id);
+  return totals == totals_.end() ? nullptr : &totals->second;
+}
+
+}  // namespace zinnia

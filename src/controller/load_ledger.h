@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "controller/drop_ledger.h"
+
+namespace zinnia {
+
+// Keeps each switch's last load report, and adds up the increase of every endpoint's counters over
+// all switches. The totals start at zero with this process, as Prometheus expects, and never fall
+// when a vswitch moves or a switch restarts.
+class LoadLedger {
+ public:
+  struct Totals {
+    SliceId slice_id = 0;
+    uint64_t packets_in = 0;
+    uint64_t bytes_in = 0;
+    uint64_t packets_out = 0;
+    uint64_t bytes_out = 0;
+    uint64_t retransmitted_bytes = 0;
+    std::map<std::string, uint64_t> drops;
+  };
+
+  // A process's first report only sets the base of later increases.
+  void record_report(const SwitchProcess& sender, const proto::LoadReport& report);
+  void remove_slices_if(const std::function<bool(SliceId)>& predicate);
+
+  // Both return null if there was no report. The first looks in the switch's last report.
+  const proto::EndpointStatistics* find_statistics(const std::string& switch_name,
+                                                   EndpointId id) const;
+  const Totals* find_totals(EndpointId id) const;
+
+ private:
+  struct LastReport {
+    std::string incarnation;
+    // Shared, so that a copy of the ledger is cheap.
+    std::shared_ptr<const proto::LoadReport> report;
+  };
+
+  absl::flat_hash_map<std::string, LastReport> reports_by_switch_;
+  absl::flat_hash_map<EndpointId, Totals> totals_;
+};
+
+}  // namespace zinnia

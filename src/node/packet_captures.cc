@@ -1,0 +1,88 @@
+#include "node/packet_captures.h"
+
+#include <fmt/core.h>
+
+#include "attachment/records.h"
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kMaxCaptureCount = 4;
+constexpr size_t kMaxBufferedBytes = size_t{4} << 20;
+// Bounds the work of one query on the packet thread.
+constexpr size_t kMaxPageBytes = size_t{256} << 10;
+constexpr Duration kIdleTimeout = 10s;
+
+// Includes an allowance for the message and its heap blocks.
+size_t get_charged_bytes(size_t frame_size) { return frame_size + 128; }
+
+}  // namespace
+
+PacketCaptures::PacketCaptures(Scheduler& scheduler)
+    : task_(scheduler, Priority::kForeground, [this](Time now) { return expire_captures(now); }) {}
+
+absl::Status PacketCaptures::answer_query(const proto::CaptureQuery& query, Time now,
+                                          proto::CapturePage& page) {
+  const proto::CaptureRequest& request = query.request();
+  if (!captures_.contains(request.id())) {
+    if (request.action() != proto::CaptureRequest::ACTION_START) {
+      return absl::NotFoundError("the capture has timed out, or the gateway has restarted");
+    }
+    if (captures_.size() >= kMaxCaptureCount) {
+      std::erase_if(captures_, [](const auto& entry) {
+        return entry.second.is_stopped && entry.second.packets.empty();
+      });
+    }
+    if (captures_.size() >= kMaxCaptureCount) {
+      return absl::ResourceExhaustedError(
+          fmt::format("the attachment has {} captures already", kMaxCaptureCount));
+    }
+    captures_[request.id()].snap_length =
+        request.snap_length() == 0 ? kMaxPacketSize : request.snap_length();
+    task_.wake();
+  }
+  Capture& capture = captures_.at(request.id());
+  capture.expiry = now + kIdleTimeout;
+  capture.is_stopped |= request.action() == proto::CaptureRequest::ACTION_STOP;
+  for (; capture.cursor < query.cursor() && !capture.packets.empty(); ++capture.cursor) {
+    capture.buffered_bytes -= get_charged_bytes(capture.packets.front().frame().size());
+    capture.packets.pop_front();
+  }
+  size_t page_bytes = 0;
+  for (size_t index = 0; index < capture.packets.size() && page_bytes < kMaxPageBytes; ++index) {
+    *page.add_packets() = capture.packets[index];
+    page_bytes += get_charged_bytes(capture.packets[index].frame().size());
+  }
+  page.set_missed_count(capture.missed_count);
+  return absl::OkStatus();
+}
+
+void PacketCaptures::copy_frames(Bytes records, bool is_egress, Time now) {
+  for (auto& [id, capture] : captures_) {
+    for (Bytes remaining = records; !capture.is_stopped && !remaining.empty();) {
+      const Bytes frame = take_record(remaining);
+      const size_t size = std::min(frame.size(), capture.snap_length);
+      if (capture.buffered_bytes + get_charged_bytes(size) > kMaxBufferedBytes) {
+        ++capture.missed_count;
+        continue;
+      }
+      capture.buffered_bytes += get_charged_bytes(size);
+      proto::CapturedPacket& packet = capture.packets.emplace_back();
+      packet.set_time_ns(now.count());
+      packet.set_frame(frame.data(), size);
+      packet.set_length(frame.size());
+      packet.set_egress(is_egress);
+    }
+  }
+}
+
+Time PacketCaptures::expire_captures(Time now) {
+  std::erase_if(captures_, [now](const auto& entry) { return entry.second.expiry <= now; });
+  Time deadline = kNever;
+  for (const auto& [id, capture] : captures_) {
+    deadline = std::min(deadline, capture.expiry);
+  }
+  return deadline;
+}
+
+}  // namespace zinnia
