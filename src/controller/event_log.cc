@@ -105,7 +105,7 @@ std::vector<ImpliedEvent> list_implied_events(const proto::StoreRecord& record,
         .set_switch_name(identity.name());
   } else if (record.has_slice()) {
     const proto::SliceRecord& slice = record.slice();
-    const bool is_new = (slice.generation() & UINT32_MAX) == 1;
+    const bool is_new = slice.generation() == 1;
     add_event(events, is_new ? "SliceCreated" : "SliceUpdated", slice.generation(),
               fmt::format("slice {} has generation {}", slice.spec().name(), slice.generation()))
         .set_slice(slice.spec().name());

@@ -153,14 +153,17 @@ void add_function(const Labels& labels, const proto::FunctionStatistics& functio
                      append_label(labels, "state", state), counters.at(name));
     }
   }
-  // Removed services have no name, so their backends may have equal labels.
+  // Unnamed TCP and UDP services on one address have equal labels, and share a series.
+  std::map<std::pair<std::string, std::string>, bool> is_unhealthy;
   for (const proto::BackendStatistics& backend : function.backends()) {
     if (!backend.service().empty()) {
-      set.add_sample("backend_healthy", "Whether the load balancer's backend is healthy.",
-                     append_label(append_label(labels, "service", backend.service()), "backend",
-                                  backend.address()),
-                     backend.health() == "healthy");
+      is_unhealthy[{backend.service(), backend.address()}] |= backend.health() != "healthy";
     }
+  }
+  for (const auto& [key, value] : is_unhealthy) {
+    set.add_sample("backend_healthy", "Whether the load balancer's backend is healthy.",
+                   append_label(append_label(labels, "service", key.first), "backend", key.second),
+                   !value);
   }
 }
 

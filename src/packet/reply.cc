@@ -152,8 +152,6 @@ ByteVector make_udp_datagram(const PacketAddresses& addresses, uint16_t source_p
   store_be16(header.data(), source_port);
   store_be16(&header[2], destination_port);
   store_be16(&header[4], header.size());
-  // A checksum of zero would stay zero, which stands for none.
-  header[7] = 1;
   return append_ip_packet(make_link_header(addresses), addresses, kProtocolUdp, header);
 }
 

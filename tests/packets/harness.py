@@ -222,8 +222,11 @@ class Cluster:
                     return arguments
         raise RuntimeError(f"the lab has no process named {name}")
 
-    def start_switch(self, name, arguments):
+    def launch_switch(self, name, arguments):
         self.restarted_switches[name] = start_child(arguments)
+
+    def start_switch(self, name, arguments):
+        self.launch_switch(name, arguments)
         wait_until(lambda: all(switch["connected"] for switch in self.get_switches()),
                    f"{name} connected")
 

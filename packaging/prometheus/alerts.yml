@@ -1,0 +1,93 @@
+# Every controller replica reports the whole fabric, so each rule aggregates the instance label away.
+groups:
+  - name: zinnia-control-plane
+    rules:
+      - alert: ZinniaControllerDown
+        expr: up{job="zinnia"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Controller {{ $labels.instance }} does not answer."
+      - alert: ZinniaNoStoreQuorum
+        expr: max(zinnia_store_quorum) == 0 or absent(zinnia_store_quorum)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No controller reaches a store quorum, so no vswitch can fail over.
+      - alert: ZinniaSwitchDown
+        expr: >-
+          max by (switch, site) (zinnia_switch_connected) == 0
+          and max by (switch, site) (zinnia_switch_schedulable) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Switch {{ $labels.switch }} is down, and is neither cordoned nor on standby."
+      - alert: ZinniaSwitchBusy
+        expr: max by (switch, site) (zinnia_switch_cpu_utilization_ratio) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The packet thread of {{ $labels.switch }} is over 90% busy."
+      - alert: ZinniaMovePauseLong
+        expr: >-
+          max(increase(zinnia_move_pause_seconds_count[15m])
+          - ignoring (le) increase(zinnia_move_pause_seconds_bucket{le="0.1"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A move paused its vswitch for over 100 ms.
+
+  - name: zinnia-slices
+    rules:
+      - alert: ZinniaVSwitchUnavailable
+        expr: min by (slice, vswitch) (zinnia_vswitch_health{health="unavailable"}) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.slice }}/{{ $labels.vswitch }} forwards no packets."
+      - alert: ZinniaVSwitchDegraded
+        expr: min by (slice, vswitch) (zinnia_vswitch_health{health="degraded"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.slice }}/{{ $labels.vswitch }} lacks a backup."
+      - alert: ZinniaStateLost
+        expr: time() - max by (slice, vswitch) (zinnia_vswitch_state_lost_timestamp_seconds > 0) < 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.slice }}/{{ $labels.vswitch }} lost its state within the last hour."
+      - alert: ZinniaAttachmentDown
+        expr: max by (slice, attachment) (zinnia_attachment_ready) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Attachment {{ $labels.attachment }} of {{ $labels.slice }} is not ready."
+      - alert: ZinniaReplicationLag
+        expr: max by (slice, vswitch) (zinnia_vswitch_replication_lag_bytes) > 32 * 1024 * 1024
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A backup of {{ $labels.slice }}/{{ $labels.vswitch }} is over 32 MiB behind."
+      - alert: ZinniaFlowTableNearlyFull
+        expr: >-
+          max by (slice, vswitch, function) (zinnia_function_flows)
+          / on (slice) group_left max by (slice) (zinnia_slice_flow_limit) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.function }} of {{ $labels.slice }} holds over 90% of its flow limit."
+      - alert: ZinniaNatPortsNearlyExhausted
+        expr: >-
+          max by (slice, vswitch, function)
+          (sum without (state) (zinnia_nat_ports) / zinnia_nat_pool_ports) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.function }} of {{ $labels.slice }} uses over 80% of its ports."
+      - alert: ZinniaDropsAtLimit
+        expr: >-
+          max by (slice, endpoint, reason) (rate(zinnia_drops_total{reason=~
+          "queue_full|rate_limit|table_full|memory_limit|new_flow_rate|nat_ports_exhausted"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.slice }}/{{ $labels.endpoint }} drops packets as {{ $labels.reason }}."

@@ -1,0 +1,64 @@
+# Input of `promtool test rules`.
+rule_files: [../../packaging/prometheus/alerts.yml]
+tests:
+  - name: a stopped switch alerts unless it is on standby or reaches another controller
+    interval: 1m
+    input_series:
+      - {series: 'zinnia_switch_connected{instance="c1",switch="down",site="a"}', values: 0x5}
+      - {series: 'zinnia_switch_schedulable{instance="c1",switch="down",site="a"}', values: 1x5}
+      - {series: 'zinnia_switch_connected{instance="c1",switch="standby",site="a"}', values: 0x5}
+      - {series: 'zinnia_switch_schedulable{instance="c1",switch="standby",site="a"}', values: 0x5}
+      - {series: 'zinnia_switch_connected{instance="c1",switch="cut",site="a"}', values: 0x5}
+      - {series: 'zinnia_switch_connected{instance="c2",switch="cut",site="a"}', values: 1x5}
+      - {series: 'zinnia_switch_schedulable{instance="c1",switch="cut",site="a"}', values: 1x5}
+    alert_rule_test:
+      - {alertname: ZinniaSwitchDown, eval_time: 30s, exp_alerts: []}
+      - alertname: ZinniaSwitchDown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, switch: down, site: a}
+            exp_annotations:
+              summary: Switch down is down, and is neither cordoned nor on standby.
+
+  - name: a loss of state alerts for one hour
+    interval: 1m
+    input_series:
+      - series: 'zinnia_vswitch_state_lost_timestamp_seconds{slice="acme",vswitch="edge"}'
+        values: 0 0 120x70
+    alert_rule_test:
+      - {alertname: ZinniaStateLost, eval_time: 1m, exp_alerts: []}
+      - alertname: ZinniaStateLost
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, slice: acme, vswitch: edge}
+            exp_annotations: {summary: acme/edge lost its state within the last hour.}
+      - {alertname: ZinniaStateLost, eval_time: 65m, exp_alerts: []}
+
+  - name: held ports count as used
+    interval: 1m
+    input_series:
+      - {series: 'zinnia_nat_pool_ports{slice="acme",vswitch="edge",function="nat"}', values: 100x20}
+      - series: 'zinnia_nat_ports{slice="acme",vswitch="edge",function="nat",state="mapped"}'
+        values: 70x20
+      - series: 'zinnia_nat_ports{slice="acme",vswitch="edge",function="nat",state="held"}'
+        values: 0x9 15x10
+    alert_rule_test:
+      - {alertname: ZinniaNatPortsNearlyExhausted, eval_time: 9m, exp_alerts: []}
+      - alertname: ZinniaNatPortsNearlyExhausted
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, slice: acme, vswitch: edge, function: nat}
+            exp_annotations: {summary: nat of acme uses over 80% of its ports.}
+
+  - name: only a pause above the 100 ms bucket alerts
+    interval: 1m
+    input_series:
+      - {series: zinnia_move_pause_seconds_count, values: 0 1 1 1 2 2}
+      - {series: 'zinnia_move_pause_seconds_bucket{le="0.1"}', values: 0 1 1 1 1 1}
+    alert_rule_test:
+      - {alertname: ZinniaMovePauseLong, eval_time: 3m, exp_alerts: []}
+      - alertname: ZinniaMovePauseLong
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: A move paused its vswitch for over 100 ms.}
