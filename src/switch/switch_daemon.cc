@@ -95,9 +95,17 @@ class SwitchDaemon {
  private:
   // These run on the packet thread.
 
+  proto::LoadReport build_load_report() {
+    proto::LoadReport report = packet_loop_->get_node().build_load_report(0);
+    packet_loop_->complete_load_report(report);
+    return report;
+  }
+
   void post_hello(size_t session_index, ConnectionId id) {
     proto::SwitchMessage report = packet_loop_->get_node().build_full_report();
     report.mutable_hello()->MergeFrom(hello_);
+    // The controller's metrics count from this report on.
+    *report.mutable_load() = build_load_report();
     control_loop_.post_task([this, session_index, id, hello = wrap_report(std::move(report))] {
       sessions_[session_index]->send_hello(id, hello);
     });
@@ -136,8 +144,7 @@ class SwitchDaemon {
 
   void handle_tick() {
     proto::SwitchMessage report;
-    *report.mutable_load() = packet_loop_->get_node().build_load_report(0);
-    packet_loop_->complete_load_report(*report.mutable_load());
+    *report.mutable_load() = build_load_report();
     post_report(std::move(report));
     const TunnelSocket& tunnel = packet_loop_->get_tunnel();
     control_loop_.post_task(

@@ -70,8 +70,8 @@ class Prometheus:
 def start_prometheus(cluster, tmp_path_factory):
     prometheus = Prometheus(cluster, tmp_path_factory.mktemp("prometheus"))
     prometheus.wait_for_value("zinnia_store_quorum", 1)
-    # Counters rise from a switch's first load report, which carries its memory.
-    prometheus.wait_for_value("count by (instance) (zinnia_switch_memory_bytes > 0)",
+    # A replica counts a switch's packets from the time at which the switch connects.
+    prometheus.wait_for_value("sum by (instance) (zinnia_switch_connected)",
                               len(cluster.get_switches()))
     yield prometheus
     prometheus.process.terminate()

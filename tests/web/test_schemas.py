@@ -62,7 +62,7 @@ vswitches:
 
 def test_replies_satisfy_the_openapi_description(cluster, create_slice):
     description = cluster.call_api("GET", "openapi.json")
-    tenant = create_slice({"firewall": {}}, {"meter": {}})
+    tenant = create_slice({"firewall": {}}, {"meter": {}}, {"nat": {"pool": ["203.0.113.1"]}})
     tenant.move_vswitch()
     names = {
         "slices": tenant.spec["name"],
