@@ -1,0 +1,53 @@
+"""Logs the faults that a machine really suffers, whatever injected them.
+
+The monitor runs beside the machine's programs, so it is killed, paused and cut off with them.
+"""
+import select
+import socket
+import struct
+import time
+from pathlib import Path
+
+from layout import Layout
+from records import JsonLog
+
+TICK_S = 0.005
+# The default failure timeout: a shorter stall causes no failover.
+MIN_PAUSE_S = 0.03
+HEARTBEAT_INTERVAL_S = 0.05
+MIN_SILENCE_S = 0.3
+
+
+def monitor_faults(layout: Layout, name: str, log_directory: Path, note: str) -> None:
+    """Never returns. `log_directory` must keep unsynchronized writes across a crash."""
+    log = JsonLog(log_directory / f"{name}.faults.jsonl")
+    tick_path = log_directory / f"{name}.tick"
+    if tick_path.exists():
+        log.append(kind="crash", machine=name, start=struct.unpack("d", tick_path.read_bytes())[0],
+                   end=time.time(), note=note)
+    tick_file = tick_path.open("wb", buffering=0)
+    addresses = {machine.name: (socket.gethostbyname(machine.address), machine.ports["monitor"])
+                 for machine in layout.machines.values()}
+    heartbeats = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    heartbeats.bind(addresses.pop(name))
+    heard_at: dict[str, float] = {}
+    previous_tick, next_heartbeat = time.time(), 0.0
+    while True:
+        now = time.time()
+        tick_file.seek(0)
+        tick_file.write(struct.pack("d", now))
+        if now - previous_tick > MIN_PAUSE_S:
+            log.append(kind="pause", machine=name, start=previous_tick, end=now)
+        previous_tick = now
+        if now >= next_heartbeat:
+            next_heartbeat = now + HEARTBEAT_INTERVAL_S
+            for address in addresses.values():
+                try:
+                    heartbeats.sendto(name.encode(), socket.MSG_DONTWAIT, address)
+                except OSError:
+                    pass  # The peer logs the silence.
+        if select.select([heartbeats], [], [], TICK_S)[0]:
+            peer = heartbeats.recv(64).decode()
+            if now - heard_at.get(peer, now) > MIN_SILENCE_S:
+                log.append(kind="silence", machine=name, peer=peer, start=heard_at[peer], end=now)
+            heard_at[peer] = now

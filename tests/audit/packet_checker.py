@@ -1,0 +1,153 @@
+"""Checks one tenant's frames and final flow tables. README.md defines the rules."""
+import bisect
+import math
+from collections import Counter
+from typing import Iterable
+
+from fault_history import TenantFaults
+from layout import BACKENDS, NAT_POOL, SERVICE, Tenant
+from records import (CONNECTED, INSIDE, RECEIVED, RECEIVED_CORRUPT, SENT, SENT_UNSOLICITED, Event,
+                     encode_endpoint)
+from verdict import Verdict
+
+MAX_UNDISTURBED_DELAY_S = 2.0
+BACKEND_ENDPOINTS = {encode_endpoint(*backend) for backend in BACKENDS}
+POOL_ADDRESSES = {encode_endpoint(address, 0) >> 16 for address in NAT_POOL}
+SERVICE_ENDPOINT = encode_endpoint(*SERVICE)
+
+
+class PacketChecker:
+    def __init__(self, tenant: Tenant, faults: TenantFaults):
+        self.verdict = Verdict()
+        self._tenant = tenant
+        self._faults = faults
+        self._sent: dict[int, Event] = {}
+        self._delivered: set[int] = set()
+        self._last_sequence: dict[tuple[int, int], int] = {}
+        # By flow: its inside endpoint, and the (outside endpoint, backend) first seen.
+        self._clients: dict[int, int] = {}
+        self._translations: dict[int, tuple[int, int]] = {}
+        self._outside_endpoints: set[int] = set()
+        # By sending side: (sequence, time) of each arrival that raised the highest sequence.
+        self._arrivals: tuple[list, list] = ([], [])
+        self._connection_times: list[float] = []
+
+    def _report(self, rule: str, description: str) -> None:
+        self.verdict.add_violation(rule, f"{self._tenant.name}: {description}")
+
+    def check_events(self, events: Iterable[Event]) -> None:
+        for event in events:
+            if event.kind in (SENT, SENT_UNSOLICITED):
+                self._sent[event.sequence] = event
+                if event.side == INSIDE:
+                    self._clients[event.flow] = event.source
+            elif event.kind == RECEIVED:
+                self._check_arrival(event)
+            elif event.kind == RECEIVED_CORRUPT:
+                self._report("corrupt", str(event))
+            elif event.kind == CONNECTED:
+                self._connection_times.append(event.time)
+        self._check_losses()
+        self.verdict.counts.update(
+            packets_delivered=len(self._delivered), flows=len(self._translations),
+            unsolicited_packets=sum(sent.kind != SENT for sent in self._sent.values()),
+            packets_sent=sum(sent.kind == SENT for sent in self._sent.values()))
+        if not self._delivered:
+            self._report("no_traffic", "no packet was delivered")
+
+    def _check_arrival(self, event: Event) -> None:
+        sent = self._sent.get(event.sequence)
+        if event.tenant != self._tenant.number:
+            return self._report("cross_tenant", str(event))
+        if not sent or (sent.flow, sent.length, 1 - sent.side) != (event.flow, event.length,
+                                                                   event.side):
+            return self._report("corrupt", f"{event} does not match {sent}")
+        if sent.kind == SENT_UNSOLICITED:
+            return self._report("firewall_bypassed", str(event))
+        if event.sequence in self._delivered:
+            return self._report("duplicate", str(event))
+        self._delivered.add(event.sequence)
+        previous = self._last_sequence.get((event.flow, event.side), 0)
+        if event.sequence < previous:
+            self._report("reordered", f"{event} follows sequence {previous}")
+        self._last_sequence[event.flow, event.side] = max(previous, event.sequence)
+        arrivals = self._arrivals[sent.side]
+        if not arrivals or event.sequence > arrivals[-1][0]:
+            arrivals.append((event.sequence, event.time))
+        if (event.time - sent.time > MAX_UNDISTURBED_DELAY_S
+                and not self._faults.is_disturbed(sent.time, event.time)):
+            self._report("delayed", f"{sent} took {event.time - sent.time:.3f} s")
+        self._check_translation(event)
+
+    def _check_translation(self, event: Event) -> None:
+        actual = (event.source, event.destination)
+        if event.side == INSIDE:
+            expected = (SERVICE_ENDPOINT, self._clients.get(event.flow))
+        elif event.flow in self._translations:
+            expected = self._translations[event.flow]
+        else:
+            expected = self._translations[event.flow] = actual
+            if event.source >> 16 not in POOL_ADDRESSES or actual[1] not in BACKEND_ENDPOINTS:
+                self._report("untranslated", str(event))
+            if event.source in self._outside_endpoints:
+                self._report("port_shared", str(event))
+            self._outside_endpoints.add(event.source)
+        if actual != expected:
+            self._report("translation_changed", f"{event}: expected {expected}")
+
+    def _check_losses(self) -> None:
+        # An attachment is down from its gateway's crash until the client has connected again.
+        outages = [(crash.start, max((time for time in self._connection_times
+                                      if crash.start < time < crash.end + 5), default=crash.end))
+                   for crash in self._faults.find_gateway_crashes()]
+        for sent in self._sent.values():
+            if sent.kind != SENT or sent.sequence in self._delivered:
+                continue
+            arrivals = self._arrivals[sent.side]
+            index = bisect.bisect_right(arrivals, (sent.sequence, math.inf))
+            overtaken_at = arrivals[index][1] if index < len(arrivals) else math.inf
+            if any(start <= overtaken_at and sent.time <= end for start, end in outages):
+                self.verdict.counts["packets_lost_in_gateway_crash"] += 1
+            elif cause := self._faults.find_loss_cause(sent.time, overtaken_at):
+                self.verdict.counts[f"packets_lost_in_{cause.kind}"] += 1
+            else:
+                self._report("lost", f"{sent}, overtaken at {overtaken_at:.3f}")
+
+    def check_flows(self, flows: list[dict]) -> None:
+        """Compares the final answer of `GET flows` with the frames. Call after check_events."""
+        tables: dict[str, dict[int, dict]] = {}
+        client_flows = {client: flow for flow, client in self._clients.items()}
+        outside_flows = {outside: flow for flow, (outside, _) in self._translations.items()}
+        for entry in flows:
+            endpoints = {encode_endpoint(entry[end], entry[f"{end}_port"])
+                         for end in ("source", "destination") if entry[end]}
+            known = outside_flows if entry["vswitch"] == "balancer" else client_flows
+            # The meter also counts the unsolicited packets, as flows of their own.
+            if entry["vswitch"] == "meter" and SERVICE_ENDPOINT not in endpoints:
+                continue
+            for endpoint in endpoints & known.keys():
+                table = tables.setdefault(entry["vswitch"], {})
+                if known[endpoint] in table:
+                    self._report("flow_listed_twice", str(entry))
+                table[known[endpoint]] = entry
+        totals: dict[str, Counter] = {name: Counter() for name in ("sent", "delivered")}
+        for sent in self._sent.values():
+            if sent.kind == SENT:
+                for name in totals if sent.sequence in self._delivered else ("sent",):
+                    totals[name][sent.flow, "packets"] += 1
+                    totals[name][sent.flow, "bytes"] += sent.length
+        for flow, translation in self._translations.items():
+            entries = {name: table[flow] for name, table in tables.items() if flow in table}
+            if len(entries) < 4:
+                self._report("entry_missing", f"flow {flow} is only in {sorted(entries)}")
+                continue
+            address, _, port = entries["balancer"]["backend"].partition(":")
+            nat = entries["nat"]
+            if translation != (encode_endpoint(nat["outside_address"], nat["outside_port"]),
+                               encode_endpoint(address, int(port))):
+                self._report("translation_changed", f"flow {flow} is listed as {entries}")
+            for unit in ("packets", "bytes"):
+                low, high = totals["delivered"][flow, unit], totals["sent"][flow, unit]
+                if not low <= int(entries["meter"][unit]) <= high:
+                    self._report("meter", f"flow {flow}: {entries['meter'][unit]} {unit} counted, "
+                                          f"{low} delivered, {high} sent")

@@ -1,0 +1,48 @@
+"""The files of an audit: JSON lines for API calls and faults, and binary packet events."""
+import json
+import socket
+import struct
+import threading
+from pathlib import Path
+from typing import Iterator, NamedTuple
+
+SENT, SENT_UNSOLICITED, RECEIVED, RECEIVED_CORRUPT, CONNECTED = range(5)
+INSIDE, OUTSIDE = range(2)
+EVENT_FORMAT = struct.Struct("<BBdHIIQQH")
+
+
+class Event(NamedTuple):
+    """`side` is the attachment. `tenant`, `flow` and `sequence` are those of the payload."""
+    kind: int
+    side: int
+    time: float
+    tenant: int = 0
+    flow: int = 0
+    sequence: int = 0
+    source: int = 0
+    destination: int = 0
+    length: int = 0
+
+
+def encode_endpoint(address: str, port: int) -> int:
+    return int.from_bytes(socket.inet_aton(address), "big") << 16 | port
+
+
+def read_events(path: Path) -> Iterator[Event]:
+    return map(Event._make, EVENT_FORMAT.iter_unpack(path.read_bytes()))
+
+
+def read_json_lines(path: Path) -> list[dict]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+class JsonLog:
+    """Appends one line per record, from any thread."""
+
+    def __init__(self, path: Path):
+        self._file = path.open("a", buffering=1)
+        self._lock = threading.Lock()
+
+    def append(self, **record) -> None:
+        with self._lock:
+            self._file.write(json.dumps(record, separators=(",", ":")) + "\n")

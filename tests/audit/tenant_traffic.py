@@ -1,0 +1,146 @@
+"""Drives both stream attachments of one tenant, and records every frame sent and received."""
+import random
+import select
+import socket
+import time
+from multiprocessing.synchronize import Event as Flag
+from pathlib import Path
+
+from datagrams import build_frame, parse_frame
+from layout import SERVICE, Layout, Tenant
+from records import (CONNECTED, EVENT_FORMAT, INSIDE, OUTSIDE, RECEIVED, SENT, SENT_UNSOLICITED,
+                     Event, encode_endpoint)
+
+TICK_S = 0.01
+FINAL_TIMEOUT_S = 90
+FRAME_LENGTHS = [64, 64, 64, 65, 96, 128, 128, 201, 577, 1514]
+HOT_FLOW_COUNT = 4
+FIRST_CLIENT = encode_endpoint("10.1.0.1", 2000)
+SERVICE_ENDPOINT = encode_endpoint(*SERVICE)
+UNSOLICITED_SOURCE = encode_endpoint("198.51.100.99", 999)
+
+
+class TenantTraffic:
+    def __init__(self, layout: Layout, tenant: Tenant, path: Path):
+        self._tenant = tenant
+        self._addresses = [(layout.machines[gateway].address, port)
+                           for gateway, port in zip(tenant.gateways, tenant.ports)]
+        self._packets_per_tick = round(layout.packets_per_s * TICK_S)
+        self._file = path.open("wb")
+        self._random = random.Random(tenant.number)
+        self._sockets: dict[int, socket.socket] = {}
+        self._input = [bytearray(), bytearray()]
+        self._output = [bytearray(), bytearray()]
+        self._sequence = 0
+        self._flow_count = 0
+        # The first frame of each flow that reached the outside, which replies are addressed by.
+        self._established: list[Event] = []
+        self._established_flows: set[int] = set()
+        # By the side that sent the frame.
+        self._last_sent = [0, 0]
+        self._last_received = [0, 0]
+
+    def run(self, stop: Flag) -> None:
+        """Sends until `stop` is set, then probes the state of every flow with a reply."""
+        while len(self._sockets) < 2:
+            self._exchange_frames(0.5)
+        while not stop.is_set():
+            if len(self._sockets) == 2:
+                for _ in range(self._packets_per_tick):
+                    self._send_random_frame()
+            self._exchange_frames(TICK_S)
+        self._send_request(0)
+        self._wait_for_last_frames()
+        for index, request in enumerate(self._established):
+            self._send_reply(request)
+            if index % 100 == 0:
+                self._exchange_frames(TICK_S)
+        self._wait_for_last_frames()
+        self._file.close()
+
+    def _wait_for_last_frames(self) -> None:
+        deadline = time.monotonic() + FINAL_TIMEOUT_S
+        while self._last_sent != self._last_received and time.monotonic() < deadline:
+            self._exchange_frames(TICK_S)
+
+    def _send_random_frame(self) -> None:
+        draw = self._random.random()
+        if draw < 0.04 or not self._established:
+            self._flow_count += 1
+            self._send_request(self._flow_count - 1)
+            return
+        # Hot flows expose reordering. The others expose the loss of an idle entry.
+        is_hot = self._random.random() < 0.6
+        request = self._random.choice(
+            self._established[:HOT_FLOW_COUNT] if is_hot else self._established)
+        if draw < 0.05:
+            self._send(SENT_UNSOLICITED, OUTSIDE, request.flow, UNSOLICITED_SOURCE, request.source)
+        elif draw < 0.5:
+            self._send_request(request.flow)
+        else:
+            self._send_reply(request)
+
+    def _send_request(self, flow: int) -> None:
+        self._send(SENT, INSIDE, flow, FIRST_CLIENT + (flow // 16 << 16) + flow % 16,
+                   SERVICE_ENDPOINT)
+
+    def _send_reply(self, request: Event) -> None:
+        self._send(SENT, OUTSIDE, request.flow, request.destination, request.source)
+
+    def _send(self, kind: int, side: int, flow: int, source: int, destination: int) -> None:
+        self._sequence += 1
+        event = Event(kind, side, time.time(), self._tenant.number, flow, self._sequence, source,
+                      destination, self._random.choice(FRAME_LENGTHS))
+        self._record(event)
+        self._output[side] += event.length.to_bytes(4, "big") + build_frame(event)
+        if kind == SENT:
+            self._last_sent[side] = self._sequence
+
+    def _record(self, event: Event) -> None:
+        self._file.write(EVENT_FORMAT.pack(*event))
+
+    def _exchange_frames(self, duration_s: float) -> None:
+        deadline = time.monotonic() + duration_s
+        for side in {INSIDE, OUTSIDE} - self._sockets.keys():
+            self._connect(side)
+        while (remaining_s := deadline - time.monotonic()) > 0:
+            writers = [stream for side, stream in self._sockets.items() if self._output[side]]
+            readable, writable, _ = select.select(self._sockets.values(), writers, [], remaining_s)
+            for side, stream in list(self._sockets.items()):
+                try:
+                    if stream in readable:
+                        self._receive(side)
+                    if stream in writable:
+                        del self._output[side][:stream.send(self._output[side])]
+                except OSError:
+                    self._sockets.pop(side).close()
+
+    def _connect(self, side: int) -> None:
+        try:
+            stream = socket.create_connection(self._addresses[side], timeout=0.5)
+        except OSError:
+            return
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        stream.setblocking(False)
+        self._sockets[side] = stream
+        self._input[side].clear()
+        self._output[side].clear()
+        self._record(Event(CONNECTED, side, time.time()))
+
+    def _receive(self, side: int) -> None:
+        data = self._sockets[side].recv(1 << 18)
+        if not data:
+            raise ConnectionResetError(f"the gateway closed the attachment on side {side}")
+        buffer = self._input[side]
+        buffer += data
+        now = time.time()
+        while len(buffer) >= (end := 4 + int.from_bytes(buffer[:4], "big")):
+            event = parse_frame(bytes(buffer[4:end]), side, now)
+            del buffer[:end]
+            self._record(event)
+            if event.kind != RECEIVED:
+                continue
+            self._last_received[1 - side] = event.sequence
+            if side == OUTSIDE and event.flow not in self._established_flows:
+                self._established_flows.add(event.flow)
+                self._established.append(event)

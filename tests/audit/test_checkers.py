@@ -1,0 +1,181 @@
+"""Each rule rejects a doctored record, and accepts the record from which it was made."""
+import pytest
+
+from api_checker import ApiChecker
+from datagrams import build_frame, parse_frame
+from fault_history import Fault, TenantFaults, count_faults, remove_implied_silences
+from layout import BACKENDS, NAT_POOL, SERVICE, VSWITCHES, Layout, Machine, Tenant
+from packet_checker import PacketChecker
+from records import (INSIDE, OUTSIDE, RECEIVED, RECEIVED_CORRUPT, SENT, SENT_UNSOLICITED, Event,
+                     encode_endpoint)
+
+ROLES = {"client": "client", "gw": "gateway", **dict.fromkeys(["c1", "c2", "c3"], "controller"),
+         **dict.fromkeys(["s1", "s2", "s3", "s4"], "host")}
+TENANT = Tenant("acme", 1, "client", ["gw", "gw"], [1, 2], [])
+LAYOUT = Layout({name: Machine(name, "", "", role, {}) for name, role in ROLES.items()}, [TENANT],
+                0, {}, [])
+CLIENT = encode_endpoint("10.1.0.1", 2000)
+MAPPING = encode_endpoint(NAT_POOL[0], 40000)
+BACKEND = encode_endpoint(*BACKENDS[0])
+
+
+def make_call(time, reply, status=200, body=None):
+    return {"controller": "c1", "path": "", "body": body, "start": time, "end": time + 0.1,
+            "status": status, "reply": reply}
+
+
+def make_read(time, generation="1", health="HEALTH_PROTECTED", **changes):
+    vswitch = {"name": "nat", "primary": "s1", "backups": ["s2", "s3"], "epoch": "2",
+               "config_version": "1", "state_lost_at_s": 0, **changes}
+    return make_call(time, {"slices": [
+        {"name": "acme", "generation": generation, "health": health, "vswitches": [vswitch]}]})
+
+
+def make_operation(time, state="SUCCEEDED", move_state="COMMITTED", to="s1", **changes):
+    move = {"slice": "acme", "vswitch": "nat", "source": "s4", "target": to, "backups": [],
+            "state": f"STATE_{move_state}"}
+    return make_call(time, {"id": "7", "request": {"move": {"to": to}}, "state": f"STATE_{state}",
+                            "moves": [move], **changes}, body={"idempotency_key": "key"})
+
+
+def make_events():
+    """Four requests at times 11 to 14, each followed by its arrival, then a reply."""
+    events = []
+    for sequence in range(1, 5):
+        sent = Event(SENT, INSIDE, 10 + sequence, 1, 0, sequence, CLIENT,
+                     encode_endpoint(*SERVICE), 100)
+        events += [sent, sent._replace(kind=RECEIVED, side=OUTSIDE, time=sent.time + 0.01,
+                                       source=MAPPING, destination=BACKEND)]
+    return [*events, Event(SENT, OUTSIDE, 15, 1, 0, 5, BACKEND, MAPPING, 100),
+            Event(RECEIVED, INSIDE, 15.01, 1, 0, 5, encode_endpoint(*SERVICE), CLIENT, 100)]
+
+
+def make_flows(**changes):
+    entry = {"source": "10.1.0.1", "source_port": 2000, "destination": SERVICE[0],
+             "destination_port": SERVICE[1], "packets": "5", "bytes": "500",
+             "outside_address": NAT_POOL[0], "outside_port": 40000,
+             "backend": "%s:%d" % BACKENDS[0], **changes}
+    return [{**entry, "vswitch": name} for name in VSWITCHES[:3]] + [
+        {**entry, "vswitch": "balancer", "source": NAT_POOL[0], "source_port": 40000}]
+
+
+def find_packet_violations(events, flows=None, faults=()):
+    checker = PacketChecker(TENANT, TenantFaults(LAYOUT, TENANT, list(faults), [make_read(10)]))
+    checker.check_events(events)
+    checker.check_flows(make_flows() if flows is None else flows)
+    return set(checker.verdict.violations)
+
+
+def find_api_violations(calls, faults=()):
+    checker = ApiChecker(LAYOUT, "client", [make_read(1), *calls], list(faults))
+    checker.check_calls()
+    return set(checker.verdict.violations)
+
+
+def test_correct_records_pass():
+    assert not find_packet_violations(make_events())
+    assert not find_api_violations([make_operation(2), make_operation(3), make_read(4)])
+
+
+def test_any_changed_byte_of_a_frame_is_detected():
+    event = make_events()[1]
+    frame = build_frame(event)
+    assert parse_frame(frame, event.side, event.time) == event
+    for index in range(len(frame)):
+        altered = frame[:index] + bytes([frame[index] ^ 1]) + frame[index + 1:]
+        assert parse_frame(altered, event.side, event.time).kind == RECEIVED_CORRUPT
+
+
+@pytest.mark.parametrize("rule, index, changes", [
+    ("cross_tenant", 3, {"tenant": 2}),
+    ("corrupt", 3, {"kind": RECEIVED_CORRUPT}),
+    ("corrupt", 3, {"length": 99}),
+    ("corrupt", 3, {"side": INSIDE}),
+    ("duplicate", 3, {"sequence": 1}),
+    ("delayed", 9, {"time": 18}),
+    ("firewall_bypassed", 8, {"kind": SENT_UNSOLICITED}),
+    ("untranslated", 1, {"source": CLIENT}),
+    ("translation_changed", 3, {"source": MAPPING + 1}),
+    ("translation_changed", 3, {"destination": encode_endpoint(*BACKENDS[1])}),
+    ("translation_changed", 9, {"destination": CLIENT + 1}),
+])
+def test_a_doctored_event_is_rejected(rule, index, changes):
+    events = make_events()
+    events[index] = events[index]._replace(**changes)
+    assert rule in find_packet_violations(events)
+
+
+def test_reordering_a_shared_port_and_an_empty_record_are_rejected():
+    events = make_events()
+    events.insert(5, events.pop(3))
+    assert find_packet_violations(events) == {"reordered"}
+    events = make_events()
+    events[2:4] = [event._replace(flow=1) for event in events[2:4]]
+    assert "port_shared" in find_packet_violations(events)
+    assert find_packet_violations([]) == {"no_traffic"}
+
+
+@pytest.mark.parametrize("fault, is_cause", [
+    (Fault("crash", "s1", 12.0, 13), True),
+    (Fault("pause", "s1", 12.0, 13), True),
+    (Fault("crash", "gw", 11.5, 12.5), True),
+    (Fault("silence", "gw", 11, 13, "s1"), True),
+    (Fault("crash", "s1", 11.5, 13), False),
+    (Fault("crash", "s1", 13.5, 14), False),
+    (Fault("crash", "s2", 12.0, 13), False),
+    (Fault("pause", "gw", 12.0, 13), False),
+    (Fault("crash", "c1", 12.0, 13), False),
+    (Fault("silence", "s4", 11, 13, "s1"), False),
+    (Fault("silence", "c1", 11, 13, "s1"), False),
+])
+def test_only_a_fault_that_can_hit_the_packet_excuses_its_loss(fault, is_cause):
+    events = make_events()
+    del events[3]
+    assert find_packet_violations(events, faults=[fault]) == (set() if is_cause else {"lost"})
+
+
+@pytest.mark.parametrize("rule, flows", [
+    ("meter", make_flows(packets="4")),
+    ("meter", make_flows(packets="6")),
+    ("meter", make_flows(bytes="499")),
+    ("translation_changed", make_flows(outside_port=1)),
+    ("entry_missing", make_flows()[1:]),
+    ("flow_listed_twice", make_flows() * 2),
+])
+def test_a_doctored_flow_table_is_rejected(rule, flows):
+    assert find_packet_violations(make_events(), flows) == {rule}
+
+
+@pytest.mark.parametrize("rule, calls", [
+    ("stale_read", [make_read(2, epoch="1")]),
+    ("replica_sets_differ", [make_read(2, primary="s4")]),
+    ("replicas_share_machine", [make_read(2, epoch="3", primary="s2")]),
+    ("state_lost", [make_read(2, state_lost_at_s=1.5)]),
+    ("configuration_changed", [make_read(2, generation="2")]),
+    ("configuration_changed", [make_read(2, config_version="2")]),
+    ("not_protected", [make_read(2, health="HEALTH_DEGRADED")]),
+    ("operation_forgotten", [make_call(2, {}, 404)]),
+    ("unexpected_status", [make_call(2, {}, 500)]),
+    ("key_started_two_operations", [make_operation(2), make_operation(3, id="8")]),
+    ("outcome_changed", [make_operation(2), make_operation(3, "FAILED")]),
+    ("operation_unfinished", [make_operation(2, "RUNNING")]),
+    ("move_outlives_operation", [make_operation(2, move_state="ARMED")]),
+    ("wrong_location", [make_operation(2, to="s2"), make_read(3)]),
+    ("wrong_location", [make_operation(2, "CANCELLED", "CANCELLED"), make_read(3)]),
+    ("drained_machine_in_use",
+     [make_operation(2, request={"drain": {"of": {"machine": "s3"}}}), make_read(3)]),
+])
+def test_a_doctored_answer_is_rejected(rule, calls):
+    assert find_api_violations(calls) == {rule}
+
+
+def test_only_a_controller_that_hears_a_majority_may_answer():
+    silences = [Fault("silence", "c1", 0, 5, peer) for peer in ("c2", "c3")]
+    assert not find_api_violations([], silences[:1])
+    assert find_api_violations([], silences) == {"minority_answered"}
+
+
+def test_the_silence_of_a_crashed_machine_is_no_partition():
+    faults = [Fault("crash", "s1", 1, 3), Fault("silence", "s2", 0.95, 3.05, "s1"),
+              Fault("silence", "s2", 5, 7, "s1"), Fault("silence", "s3", 5.02, 7, "s1")]
+    assert count_faults(remove_implied_silences(faults)) == {"crashes": 1, "partitions": 1}
