@@ -16,6 +16,25 @@ def list_vswitches(call: dict) -> dict[tuple[str, str], dict]:
             for view in call["reply"]["slices"] for vswitch in view["vswitches"]}
 
 
+def list_move_intervals(calls: list[dict]) -> dict[tuple[str, str], list[tuple]]:
+    """By vswitch: (start, end, ID) of each ended operation that had a move of it."""
+    intervals = defaultdict(list)
+    starts: dict[str, float] = {}
+    ended_ids = set()
+    for call in sorted(calls, key=lambda call: call["end"]):
+        view = call["reply"]
+        if "request" not in view or view["id"] in ended_ids:
+            continue
+        # A retried request may have started its operation before the call that returned it.
+        start = starts.setdefault(view["id"], min(
+            [call["start"], *(move["started_at_s"] or call["start"] for move in view["moves"])]))
+        if view["state"] != "STATE_RUNNING":
+            ended_ids.add(view["id"])
+            for move in view["moves"]:
+                intervals[move["slice"], move["vswitch"]].append((start, call["end"], view["id"]))
+    return intervals
+
+
 class ApiChecker:
     def __init__(self, layout: Layout, client: str, calls: list[dict], faults: list[Fault]):
         self.verdict = Verdict()
@@ -29,11 +48,12 @@ class ApiChecker:
         self._first_calls: dict[str, dict] = {}
         self._final_calls: dict[str, dict] = {}
 
-    def check_calls(self) -> None:
+    def check_calls(self, other_calls: list[dict]) -> None:
+        """`other_calls` are those of other clients, whose drains also move this one's vswitches."""
         self._check_locations()
         self._check_minorities()
         self._check_operations()
-        self._check_outcomes()
+        self._check_outcomes(list_move_intervals(self._calls + other_calls))
         final_views = self._reads[-1]["reply"]["slices"] if self._reads else []
         for name in self._slices - {view["name"] for view in final_views
                                     if view["health"] == "HEALTH_PROTECTED"}:
@@ -109,15 +129,9 @@ class ApiChecker:
         for operation_id in self._first_calls.keys() - self._final_calls.keys():
             report("operation_unfinished", str(self._first_calls[operation_id]["reply"]))
 
-    def _check_outcomes(self) -> None:
+    def _check_outcomes(self, intervals: dict) -> None:
         reads = sorted(self._reads, key=lambda call: call["start"])
         read_starts = [call["start"] for call in reads]
-        # By vswitch: (start, end, operation ID) of each operation that had a move of it.
-        intervals = defaultdict(list)
-        for operation_id, call in self._final_calls.items():
-            for move in call["reply"]["moves"]:
-                intervals[move["slice"], move["vswitch"]].append(
-                    (self._first_calls[operation_id]["start"], call["end"], operation_id))
         for call in self._final_calls.values():
             view = call["reply"]
             for move in view["moves"]:

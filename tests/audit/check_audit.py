@@ -23,14 +23,17 @@ def check_tenant(tenant: Tenant, faults: TenantFaults, directory: Path) -> Verdi
 
 def check_record(layout: Layout, client: str, directory: Path, log_directory: Path) -> Verdict:
     calls = read_json_lines(directory / "api.jsonl")
+    other_calls = [call for path in log_directory.rglob("*.calls.jsonl")
+                   for call in read_json_lines(path)]
     logged_faults = [Fault(**entry) for path in log_directory.rglob("*.faults.jsonl")
                      for entry in read_json_lines(path)]
     faults = remove_implied_silences(logged_faults)
     checker = ApiChecker(layout, client, calls, faults)
     with ProcessPoolExecutor() as pool:
-        tasks = [pool.submit(check_tenant, tenant, TenantFaults(layout, tenant, faults, calls),
-                             directory) for tenant in layout.tenants if tenant.client == client]
-        checker.check_calls()
+        tasks = [pool.submit(check_tenant, tenant,
+                             TenantFaults(layout, tenant, faults, calls + other_calls), directory)
+                 for tenant in layout.tenants if tenant.client == client]
+        checker.check_calls(other_calls)
     for task in tasks:
         checker.verdict.merge(task.result())
     checker.verdict.counts.update(count_faults(faults))

@@ -33,7 +33,7 @@ def make_read(time, generation="1", health="HEALTH_PROTECTED", **changes):
 
 def make_operation(time, state="SUCCEEDED", move_state="COMMITTED", to="s1", **changes):
     move = {"slice": "acme", "vswitch": "nat", "source": "s4", "target": to, "backups": [],
-            "state": f"STATE_{move_state}"}
+            "state": f"STATE_{move_state}", "started_at_s": 0}
     return make_call(time, {"id": "7", "request": {"move": {"to": to}}, "state": f"STATE_{state}",
                             "moves": [move], **changes}, body={"idempotency_key": "key"})
 
@@ -66,9 +66,9 @@ def find_packet_violations(events, flows=None, faults=()):
     return set(checker.verdict.violations)
 
 
-def find_api_violations(calls, faults=()):
+def find_api_violations(calls, faults=(), other_calls=()):
     checker = ApiChecker(LAYOUT, "client", [make_read(1), *calls], list(faults))
-    checker.check_calls()
+    checker.check_calls(list(other_calls))
     return set(checker.verdict.violations)
 
 
@@ -167,6 +167,12 @@ def test_a_doctored_flow_table_is_rejected(rule, flows):
 ])
 def test_a_doctored_answer_is_rejected(rule, calls):
     assert find_api_violations(calls) == {rule}
+
+
+def test_only_a_concurrent_operation_excuses_another_location():
+    calls = [make_operation(2, to="s2"), make_read(3)]
+    assert not find_api_violations(calls, other_calls=[make_operation(2.5, id="8")])
+    assert find_api_violations(calls, other_calls=[make_operation(4, id="8")]) == {"wrong_location"}
 
 
 def test_only_a_controller_that_hears_a_majority_may_answer():
