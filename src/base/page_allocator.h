@@ -21,6 +21,10 @@ class PageAllocator {
   // False while allocate_page() would soon touch new memory. Work that can wait, such as applying
   // a snapshot, polls this and waits.
   virtual bool has_reserve() { return true; }
+
+  // True while more memory is in use than the switch may fill. Long packet queues then stop
+  // growing.
+  virtual bool is_over_capacity() const { return false; }
 };
 
 // A free list over the C++ heap, for tests and the simulator.

@@ -33,7 +33,6 @@ class CongestionControl {
   void handle_transmission(uint64_t byte_count, Time now);
 
   uint64_t get_window() const { return window_; }
-  Duration get_smoothed_rtt() const { return smoothed_rtt_; }
   Duration get_probe_timeout() const;
 
   // How long after its transmission an overtaken segment counts as lost.

@@ -27,9 +27,11 @@ struct LinkEnd {
   }
 };
 
+inline constexpr uint64_t kMinRetention = uint64_t{4} << 20;
+
 // The bytes that one direction of a link may retain: half a second at the contracted rate.
 inline uint64_t get_retention_limit(const proto::SliceLimits& limits) {
-  return std::clamp<uint64_t>(limits.bits_per_s() / 8 / 2, uint64_t{4} << 20, uint64_t{1} << 30);
+  return std::clamp<uint64_t>(limits.bits_per_s() / 8 / 2, kMinRetention, uint64_t{1} << 30);
 }
 
 // A stream offset that takes effect only when the log record that carries it commits.

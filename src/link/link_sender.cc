@@ -19,9 +19,10 @@ LinkSender::LinkSender(SliceContext& slice, EndpointCounters& counters, const Li
       floor_(floor),
       skip_wait_(skip_wait) {}
 
-void LinkSender::queue_records(Bytes records) {
-  if (queue_.get_size() + records.size() <= retention_limit_) {
+void LinkSender::queue_records(Bytes records, size_t record_count) {
+  if (queue_.get_size() + records.size() <= allowed_size_) {
     queue_.append(records);
+    queued_count_ += record_count;
     return;
   }
   for (ByteReader reader(records); !reader.is_empty();) {
@@ -32,6 +33,11 @@ void LinkSender::queue_records(Bytes records) {
 void LinkSender::stage(uint64_t log_position) {
   floor_log_position_ = floor_log_position_.value_or(log_position);
   released_.stage(queue_.get_end(), log_position);
+  const uint64_t last_mark = count_marks_.empty() ? queue_.get_begin() : count_marks_.back().first;
+  if (queue_.get_end() - last_mark >= kPageSize) {
+    count_marks_.emplace_back(queue_.get_end(), queued_count_);
+  }
+  allowed_size_ = slice_.local.allocator.is_over_capacity() ? kMinRetention : retention_limit_;
 }
 
 void LinkSender::commit(uint64_t log_position) {
@@ -41,14 +47,27 @@ void LinkSender::commit(uint64_t log_position) {
 
 void LinkSender::discard_uncommitted() {
   queue_.truncate(released_.get_committed());
+  while (!count_marks_.empty() && count_marks_.back().first > queue_.get_end()) {
+    count_marks_.pop_back();
+  }
   released_ = CommitCursor(released_.get_committed());
 }
 
-void LinkSender::count_reset_drops() {
-  for (uint64_t offset = queue_.get_begin(); offset < queue_.get_end();
-       offset += queue_.read_record_size(offset)) {
-    counters_.drops.count_drop(proto::DROP_REASON_LINK_RESET);
+uint64_t LinkSender::count_records(uint64_t begin, uint64_t end) const {
+  uint64_t count = 0;
+  for (; begin < end; begin += queue_.read_record_size(begin)) {
+    ++count;
   }
+  return count;
+}
+
+void LinkSender::count_reset_drops() {
+  const uint64_t count = count_marks_.empty()
+                             ? count_records(queue_.get_begin(), queue_.get_end())
+                             : count_records(queue_.get_begin(), count_marks_.front().first) +
+                                   (count_marks_.back().second - count_marks_.front().second) +
+                                   count_records(count_marks_.back().first, queue_.get_end());
+  counters_.drops.count_drop(proto::DROP_REASON_LINK_RESET, count);
 }
 
 void LinkSender::retire(EndpointId successor_id) {
@@ -79,6 +98,9 @@ void LinkSender::handle_ack(const LinkHeader& header, const Ack& ack, Time now) 
     stream_.handle_consumed(ack.header.consumed);
   }
   queue_.trim(stream_.get_consumed());
+  while (!count_marks_.empty() && count_marks_.front().first < queue_.get_begin()) {
+    count_marks_.pop_front();
+  }
 }
 
 Time LinkSender::transmit(Time now) {

@@ -17,19 +17,20 @@ class LinkSender {
 
   const LinkEnd& get_end() const { return end_; }
   void set_end(const LinkEnd& end) { end_ = end; }
-  void set_retention_limit(uint64_t byte_count) { retention_limit_ = byte_count; }
+  void set_retention_limit(uint64_t byte_count) { retention_limit_ = allowed_size_ = byte_count; }
 
   // Drops and counts the packet if the retention limit is reached.
   void queue_packet(Bytes packet) {
-    if (queue_.get_size() + packet.size() > retention_limit_) {
+    if (queue_.get_size() + packet.size() > allowed_size_) {
       counters_.drops.count_drop(proto::DROP_REASON_QUEUE_FULL);
       return;
     }
     queue_.append_record(packet);
+    ++queued_count_;
   }
 
   // The same for whole records, with one copy unless they exceed the retention limit.
-  void queue_records(Bytes records);
+  void queue_records(Bytes records, size_t record_count);
 
   // The end of the queued packets.
   uint64_t get_cursor() const { return queue_.get_end(); }
@@ -59,6 +60,7 @@ class LinkSender {
   const ByteQueue& get_queue() const { return queue_; }
 
  private:
+  uint64_t count_records(uint64_t begin, uint64_t end) const;
   void follow_peer(const Location& peer);
   Time send_skip(const LinkHeader& header, Address destination, Time now);
 
@@ -69,6 +71,12 @@ class LinkSender {
   StreamSender stream_;
   CommitCursor released_;
   uint64_t retention_limit_ = 0;
+  // The retention limit, or kMinRetention while the switch is out of memory.
+  uint64_t allowed_size_ = 0;
+  // About one for each retained page: a record boundary and the number of packets queued below it.
+  // They let count_reset_drops() read little of a long queue.
+  std::deque<std::pair<uint64_t, uint64_t>> count_marks_;
+  uint64_t queued_count_ = 0;
   Location peer_;
   EndpointId successor_id_ = 0;
   bool is_detouring_ = false;

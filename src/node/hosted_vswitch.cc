@@ -68,10 +68,10 @@ void HostedVSwitch::update_replica(Time now) {
   const bool is_learner = std::ranges::any_of(placement.learners(), [&](const auto& learner) {
     return learner.member().replica_id() == member->replica_id();
   });
-  const bool is_founder =
+  const bool is_initial_member =
       placement.origin() == proto::Placement::ORIGIN_CREATION &&
       find_member(placement.current().members(), context_.slice.local.incarnation) != nullptr;
-  if (is_learner || is_founder) {
+  if (is_learner || is_initial_member) {
     replica_ = std::make_unique<Replica>(context_, desired_, retired_, member->replica_id(),
                                          is_learner, now);
     replica_->apply_desired_state(now);

@@ -5,7 +5,7 @@ namespace {
 
 // The target cannot supply the log from before it joined, so a backup that is still behind that
 // point at the handoff must be replaced. The gate waits this long to avoid it.
-constexpr Duration kStragglerTimeout = 200ms;
+constexpr Duration kSlowBackupTimeout = 200ms;
 
 }  // namespace
 
@@ -15,7 +15,7 @@ HandoffGate::HandoffGate(const VSwitchContext& context, ReplicaId source_id,
       source_id_(source_id),
       pending_(std::move(pending)),
       armed_position_(log_position),
-      straggler_deadline_(now + kStragglerTimeout) {}
+      slow_backup_deadline_(now + kSlowBackupTimeout) {}
 
 bool HandoffGate::has_applied(const LogShipper& shipper, const proto::Member& member,
                               uint64_t position) const {
@@ -27,7 +27,7 @@ HandoffGate::Action HandoffGate::get_action(const LogShipper& shipper, uint64_t 
                                             Time now) {
   const auto& members = pending_.members();
   if (barrier_time_ == kNever) {
-    if (now < straggler_deadline_ &&
+    if (now < slow_backup_deadline_ &&
         !std::ranges::all_of(
             members,
             [&](const auto& member) { return has_applied(shipper, member, armed_position_); })) {

@@ -18,7 +18,7 @@ class HandoffGate {
   Action get_action(const LogShipper& shipper, uint64_t log_position, Time now);
 
   // When get_action() must be called even without an acknowledgement.
-  Time get_deadline() const { return barrier_time_ == kNever ? straggler_deadline_ : kNever; }
+  Time get_deadline() const { return barrier_time_ == kNever ? slow_backup_deadline_ : kNever; }
 
   const proto::ReplicaSet& get_pending() const { return pending_; }
 
@@ -29,7 +29,7 @@ class HandoffGate {
   ReplicaId source_id_;
   proto::ReplicaSet pending_;
   uint64_t armed_position_;
-  Time straggler_deadline_;
+  Time slow_backup_deadline_;
   // The barrier is the record that starts here.
   uint64_t barrier_position_ = 0;
   Time barrier_time_ = kNever;

@@ -21,6 +21,12 @@ class LogFollower {
   // Applies every whole record and discards the rest, which the next epoch may replace.
   void seal(Time now);
 
+  // True if the primary of `epoch` or a later one has sent any of the log.
+  bool has_sender_since(Epoch epoch) const {
+    return std::ranges::any_of(stream_.get_senders(),
+                               [&](const auto& sender) { return sender.epoch >= epoch; });
+  }
+
   void send_acks(bool is_complete, Time now);
 
   // True after a malformed record. The replica then acknowledges nothing and counts for nothing.

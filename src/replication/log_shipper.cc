@@ -103,13 +103,16 @@ void LogShipper::trim_log() {
 }
 
 std::optional<Duration> LogShipper::get_commit_rtt() const {
-  std::optional<Duration> rtt;
+  // Ordered by silence first, so that a dead backup nearby does not set the pace of a distant one.
+  std::optional<std::pair<bool, Duration>> best;
   for (const auto& follower : followers_) {
     if (follower->is_backup) {
-      rtt = std::min(rtt.value_or(Duration::max()), context_.slice.estimate_rtt(follower->address));
+      const std::pair candidate(follower->stream.get_unanswered_probe_count() >= 2,
+                                context_.slice.estimate_rtt(follower->address));
+      best = std::min(best.value_or(candidate), candidate);
     }
   }
-  return rtt;
+  return best.has_value() ? std::optional(best->second) : std::nullopt;
 }
 
 LogShipper::Progress LogShipper::get_progress(ReplicaId replica_id) const {

@@ -36,7 +36,7 @@ class LogShipper {
   // Zero until the epoch's first record commits.
   uint64_t get_commit_position() const { return commit_position_; }
 
-  // The round-trip time of the nearest backup, or nullopt if no backup can commit.
+  // The round-trip time of the nearest backup that answers, or nullopt if no backup can commit.
   std::optional<Duration> get_commit_rtt() const;
 
   Progress get_progress(ReplicaId replica_id) const;

@@ -156,6 +156,7 @@ void Primary::queue_outputs(std::span<const Pipeline::Output> outputs, Bytes inp
     const auto& [first_frame, port] = outputs[index];
     const uintptr_t begin = reinterpret_cast<uintptr_t>(first_frame.data()) -
                             reinterpret_cast<uintptr_t>(input.data()) - kRecordHeaderSize;
+    const size_t first_index = index;
     uintptr_t end = begin;
     for (; index < outputs.size() && outputs[index].port == port &&
            is_record_at(input, end, outputs[index].frame);
@@ -164,7 +165,8 @@ void Primary::queue_outputs(std::span<const Pipeline::Output> outputs, Bytes inp
       byte_count += outputs[index].frame.size();
     }
     if (end != begin) {
-      ports_[port]->get_sender().queue_records(input.subspan(begin, end - begin));
+      ports_[port]->get_sender().queue_records(input.subspan(begin, end - begin),
+                                               index - first_index);
     } else {
       ports_[port]->get_sender().queue_packet(first_frame);
       byte_count += first_frame.size();

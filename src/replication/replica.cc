@@ -81,7 +81,9 @@ void Replica::seal(Epoch epoch, Time now) {
   lagging_ids_at_seal_ = get_lagging_ids();
   gate_.reset();
   shipper_.reset();
-  if (follower_ != nullptr) {
+  // A seal can arrive after its recovery has finished and kept this backup. The new primary would
+  // never repeat the bytes that this replica has acknowledged to it since.
+  if (follower_ != nullptr && !follower_->has_sender_since(epoch)) {
     follower_->seal(now);
   }
 }
@@ -161,6 +163,9 @@ void Replica::hand_off(Time now) {
 void Replica::retire() {
   gate_.reset();
   retired_.push_back(primary_->retire());
+  if (desired_.config.version() > state_.get_config().version()) {
+    retired_.back()->apply_config(desired_.config);
+  }
   primary_.reset();
   follower_ = std::make_unique<LogFollower>(context_, id_, log_, state_);
 }

@@ -26,6 +26,9 @@ class PagePool final : public PageAllocator {
   uint8_t* allocate_page() override;
   void free_page(uint8_t* page) override;
   bool has_reserve() override;
+  bool is_over_capacity() const override { return used_count_ * kPageSize > capacity_bytes_; }
+
+  void set_capacity(uint64_t byte_count) { capacity_bytes_ = byte_count; }
 
   void add_pages(std::span<uint8_t* const> pages);
 
@@ -47,6 +50,7 @@ class PagePool final : public PageAllocator {
   std::function<void(size_t)> request_pages_;
   // The most recently freed page is at the back.
   std::deque<uint8_t*> free_pages_;
+  uint64_t capacity_bytes_ = UINT64_MAX;
   size_t used_count_ = 0;
   size_t requested_count_ = 0;
   uint64_t reserve_miss_count_ = 0;

@@ -58,6 +58,7 @@ class SwitchDaemon {
           control_loop_.post_task([this, page_count] { supply_pages(page_count); });
         }) {
     control_loop_.handle_stop_signals([this] { control_loop_.stop(); });
+    pool_.set_capacity(options.capacity_memory_bytes);
     packet_loop_.emplace(
         options, node_options, std::move(tunnel), pool_,
         PacketLoop::Handlers{

@@ -81,7 +81,7 @@ TEST(ScenarioTest, ErrorsNameTheLineAndTheCause) {
       {"{move: {of: tenant1/third}}", "no tenant matches 'tenant1/third'"},
       {"{after: later, move: {of: tenant1}}", "no earlier event is named 'later'"},
       {"{cancel: {}}", "no earlier move"},
-      {"{at_s: 1}", "expected move, cancel"},
+      {"{at_s: 1}", "expected an action, such as move"},
       {"{at_s: -1, move: {of: tenant1}}", "expected 0 to 86400 seconds"},
       {"{controller: c9, move: {of: tenant1}}", "no controller is named c9"},
       {"{kill: {target: {role: primary}}}", "a slice name is required"},

@@ -175,6 +175,34 @@ TEST(Node, SealingALivePrimaryLosesNothing) {
   EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
 }
 
+TEST(Node, LateSealKeepsWhatABackupAcknowledgedToTheNewEpoch) {
+  TestFabric fabric;
+  fabric.run_for(10ms);
+  fabric.filter = [](size_t, size_t to, Bytes) { return to != 3; };
+  fabric.run_for(10ms);
+  fabric.is_paused[3] = true;
+  fabric.placement.set_phase(proto::Placement::PHASE_SEALING);
+  fabric.placement.set_seal_epoch(100);
+  const proto::Placement sealing = fabric.placement;
+  fabric.publish_placement();
+  fabric.placement.set_phase(proto::Placement::PHASE_STABLE);
+  fabric.placement.set_origin(proto::Placement::ORIGIN_RECOVERY);
+  fabric.placement.mutable_current()->set_epoch(100);
+  fabric.publish_placement();
+  // New records arrive in small datagrams, and the repair of the gap in full ones.
+  fabric.is_paused[3] = false;
+  fabric.filter = [](size_t, size_t to, Bytes datagram) {
+    return to != 3 || datagram.size() < 1000;
+  };
+  fabric.run_for(5ms);
+  const proto::Placement recovered = std::exchange(fabric.placement, sealing);
+  fabric.publish_placement();
+  fabric.placement = recovered;
+  fabric.publish_placement();
+  fabric.filter = nullptr;
+  EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
+}
+
 TEST(Node, SoleSurvivorReleasesNothingUntilItHasABackup) {
   TestFabric fabric;
   fabric.run_for(10ms);

@@ -1,0 +1,63 @@
+#include "link/link_sender.h"
+
+#include <gtest/gtest.h>
+
+namespace zinnia {
+namespace {
+
+class LimitedAllocator final : public PageAllocator {
+ public:
+  uint8_t* allocate_page() override { return heap_.allocate_page(); }
+  void free_page(uint8_t* page) override { heap_.free_page(page); }
+  bool is_over_capacity() const override {
+    return heap_.get_used_page_count() * kPageSize > 2 * kMinRetention;
+  }
+
+ private:
+  HeapPageAllocator heap_;
+};
+
+class LinkSenderTest : public testing::Test {
+ protected:
+  LinkSenderTest() { sender.set_retention_limit(uint64_t{1} << 30); }
+
+  // Stages batch N, of 10 packets that take 1,000 bytes each, under log position N.
+  void queue_batches(uint64_t batch_count) {
+    const ByteVector packet(1000 - kRecordHeaderSize);
+    for (uint64_t position = 1; position <= batch_count; ++position) {
+      for (int index = 0; index < 10; ++index) {
+        sender.queue_packet(packet);
+      }
+      sender.stage(position);
+    }
+  }
+
+  LimitedAllocator allocator;
+  Scheduler scheduler;
+  Outbox outbox{{}, {}, 1372, allocator, [](Address, Bytes) {}};
+  PeerMonitor monitor{scheduler, outbox, 30ms};
+  SwitchContext local{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
+  SliceContext slice{local, 1};
+  EndpointCounters counters;
+  LinkSender sender{slice, counters, {}, 0, {}};
+};
+
+TEST_F(LinkSenderTest, CountsEveryRetainedPacketAtAReset) {
+  queue_batches(100);
+  sender.count_reset_drops();
+  EXPECT_EQ(counters.drops.get_count(proto::DROP_REASON_LINK_RESET), 1000);
+  sender.commit(45);
+  sender.discard_uncommitted();
+  sender.count_reset_drops();
+  EXPECT_EQ(counters.drops.get_count(proto::DROP_REASON_LINK_RESET), 1000 + 450);
+}
+
+TEST_F(LinkSenderTest, StopsGrowingWhenTheSwitchIsOverItsCapacity) {
+  queue_batches(2000);
+  EXPECT_LT(sender.get_cursor(), 2 * kMinRetention + 2 * kPageSize);
+  EXPECT_EQ(counters.drops.get_count(proto::DROP_REASON_QUEUE_FULL),
+            20000 - sender.get_cursor() / 1000);
+}
+
+}  // namespace
+}  // namespace zinnia
