@@ -18,7 +18,7 @@ void DaemonTest::SetUp() {
   loop_thread_ = std::thread([this] { loop_.run(); });
   // Raises the limit on open files.
   static std::once_flag initialized;
-  std::call_once(initialized, initialize_daemon, "test");
+  std::call_once(initialized, initialize_daemon, "test", "text");
   addresses_ = get_value(lab::AddressRange::reserve_range());
   directory_ = get_value(lab::TemporaryDirectory::create_directory());
 }
