@@ -54,3 +54,9 @@ No sequence was found that duplicates, reorders or leaks a packet, or that loses
   (`straggler`, `founder`, `victim`, `endanger`).
 - Three statements in the manual were false and were corrected: that no promise depends on a timeout,
   that placement knows no latencies, and that an incomplete handoff is always sealed after 1 s.
+
+## What was done
+
+Defects 1, 3, 4, 6 and 7 were fixed as proposed. Defect 1 was reproduced first:
+`Node.LateSealKeepsWhatABackupAcknowledgedToTheNewEpoch` fails without the fix. `LinkSenderTest` covers 6
+and 7; 3 and 4 have no test of their own. Defects 2, 5 and 8 and the differences from the design remain.
