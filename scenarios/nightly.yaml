@@ -3,23 +3,26 @@ description: >
   Consolidates 2,000 switch processes in 64 sites. 400 slices of 1 to 20 firewalls, 2,060 in all,
   hold 40 million flows, each of which crosses 1.5 firewalls on average. Needs 32 cores and about
   32 GiB of memory.
+# The switches' wake-ups fill every core. Their nice values keep CPU time for the controllers and the
+# generator, which would have machines of their own in production.
 topology:
+  failure_timeout_ms: 2000
   sites:
     - name: core
       count: 4
       machines:
-        - {name: core-host, count: 13, switches: [{name: cs, count: 8, capacity: {flows: 3000000}}]}
-        - {name: core-gateway, count: 6, switches: [{name: cg, gateway: true}]}
+        - {name: core-host, count: 13, switches: [{name: cs, count: 8, nice: 15, capacity: {flows: 3000000}}]}
+        - {name: core-gateway, count: 6, switches: [{name: cg, gateway: true, nice: 10}]}
     - name: edge
       count: 60
       machines:
-        - {name: edge-host, count: 5, switches: [{name: es, count: 5, capacity: {flows: 600000}}]}
-        - {name: edge-gateway, switches: [{name: eg, gateway: true}]}
+        - {name: edge-host, count: 5, switches: [{name: es, count: 5, nice: 19, capacity: {flows: 600000}}]}
+        - {name: edge-gateway, switches: [{name: eg, gateway: true, nice: 10}]}
 # Each slice starts in the site of its first gateway.
 tenants:
   - count: 120
     zipf_exponent: 0.6
-    traffic: {packets_per_s: 70000, persistent_flows: 30000000, zipf_exponent: 1}
+    traffic: {packets_per_s: 80000, persistent_flows: 30001000, zipf_exponent: 1}
     slice:
       name: large
       limits: {flows: 4000000}
@@ -32,7 +35,7 @@ tenants:
                 timeouts: {udp_s: 7200, udp_stream_s: 7200, icmp_s: 7200}
   - count: 120
     zipf_exponent: 0.4
-    traffic: {packets_per_s: 24000, persistent_flows: 8400000, zipf_exponent: 1}
+    traffic: {packets_per_s: 16000, persistent_flows: 8400000, zipf_exponent: 1}
     slice:
       name: pair
       attachments: [{name: lan, gateway: eg*}, {name: wan, gateway: cg*}]
@@ -41,7 +44,7 @@ tenants:
         - {name: v2, functions: *firewall}
   - count: 60
     zipf_exponent: 0.4
-    traffic: {packets_per_s: 4000, persistent_flows: 1000000, zipf_exponent: 1}
+    traffic: {packets_per_s: 3000, persistent_flows: 1000000, zipf_exponent: 1}
     slice:
       name: short
       attachments: [{name: lan, gateway: eg*}, {name: wan, gateway: cg*}]
@@ -53,7 +56,7 @@ tenants:
         - {name: v5, functions: *firewall}
   - count: 60
     zipf_exponent: 0.4
-    traffic: {packets_per_s: 2000, persistent_flows: 400000, zipf_exponent: 1}
+    traffic: {packets_per_s: 1300, persistent_flows: 400000, zipf_exponent: 1}
     slice:
       name: medium
       attachments: [{name: lan, gateway: eg*}, {name: wan, gateway: cg*}]
@@ -70,7 +73,7 @@ tenants:
         - {name: v10, functions: *firewall}
   - count: 40
     zipf_exponent: 0.4
-    traffic: {packets_per_s: 1000, persistent_flows: 200000, zipf_exponent: 1}
+    traffic: {packets_per_s: 700, persistent_flows: 200000, zipf_exponent: 1}
     slice:
       name: long
       attachments: [{name: lan, gateway: eg*}, {name: wan, gateway: cg*}]
@@ -98,5 +101,11 @@ tenants:
 warmup_s: 10
 timeout_s: 900
 events:
-  - {name: consolidation, operation: {consolidate: {}}}
+  - impair:
+      target: {name: cs1}
+      direction: inbound
+      channels: [control]
+      impairment: {delay_ms: 10000}
+      duration_s: 60
+  - {name: consolidation, at_s: 1, operation: {consolidate: {}}}
   - {after: consolidation, phase: halfway, kill: {target: {role: store_leader}}}

@@ -107,7 +107,9 @@ std::string Cluster::route_address(Service service, const NodeSpec* client, cons
   const proto::Channel channel = service == Service::kTunnel          ? proto::CHANNEL_TUNNEL
                                  : service == Service::kSwitchControl ? proto::CHANNEL_CONTROL
                                                                       : proto::CHANNEL_STORE;
-  if (options_.network.channels.contains(channel)) {
+  const bool is_direct =
+      client != nullptr && options_.network.directly_controlled_switches.contains(client->name);
+  if (options_.network.channels.contains(channel) && !is_direct) {
     const Address target = parse_address(address).value();
     const absl::StatusOr<Address> proxy =
         service == Service::kTunnel
@@ -156,7 +158,8 @@ void Cluster::configure_nodes() {
                                       (is_controller ? "zinnia-controller" : "zinnia-switch"),
                                   "--name", spec.name},
                     .output_path = options_.log_directory / (spec.name + ".log"),
-                    .cpus = spec.cpus};
+                    .cpus = spec.cpus,
+                    .nice_increment = spec.nice_increment};
     append_arguments(node.options, spec.options);
     if (spec.clock_offset_s != 0) {
       set_clock_offset(spec, node.options);

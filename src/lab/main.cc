@@ -8,6 +8,7 @@
 #include "lab/rate_search.h"
 #include "lab/report.h"
 #include "lab/runner.h"
+#include "lab/split_traffic.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
 
@@ -28,6 +29,54 @@ struct RunOptions {
 absl::Status write_report(const std::string& path, const std::string& text) {
   const bool is_written = path.empty() || (std::ofstream(path) << text << std::flush);
   return is_written ? absl::OkStatus() : absl::ErrnoToStatus(errno, "cannot write " + path);
+}
+
+absl::Status reject_overwrite(const std::string& output_path,
+                              const std::vector<std::string>& input_paths) {
+  for (const std::string& path : input_paths) {
+    if (std::error_code error; std::filesystem::equivalent(path, output_path, error)) {
+      return absl::InvalidArgumentError("the output would overwrite the input file " + path);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> check_files(const std::vector<std::string>& paths,
+                                 const std::string& report_path) {
+  ZINNIA_RETURN_IF_ERROR(reject_overwrite(report_path, paths));
+  ZINNIA_ASSIGN_OR_RETURN(const proto::Report report, check_result_files(paths));
+  std::cout << format_report(report);
+  ZINNIA_RETURN_IF_ERROR(
+      write_report(report_path, format_json_message(report, JsonLayout::kIndented)));
+  return has_passed(report);
+}
+
+absl::Status generate_traffic(const GeneratorOptions& options) {
+  ZINNIA_RETURN_IF_ERROR(reject_overwrite(options.output_path, options.traffic_paths));
+  return run_generator(options);
+}
+
+CLI::App* add_generate_command(CLI::App& app, GeneratorOptions& options) {
+  CLI::App* command =
+      app.add_subcommand("generate", "Send and receive one side's traffic through attachments");
+  command->add_option("FILE", options.traffic_paths, "Traffic files")->required();
+  command
+      ->add_option_function<std::string>(
+          "--side", [&options](const std::string& side) { options.is_server = side == "servers"; },
+          "The end of each path that this process runs")
+      ->check(CLI::IsMember({"clients", "servers"}))
+      ->required();
+  command->add_option("--start-time", options.start_time_s, "Unix time, the same on both sides")
+      ->required();
+  command->add_option("--setup-s", options.setup_s, "Time for connecting and opening the flows")
+      ->check(CLI::Range(3, 3600))
+      ->capture_default_str();
+  command->add_option("--duration-s", options.duration_s, "Duration of the traffic")
+      ->check(CLI::Range(1, 86'400))
+      ->capture_default_str();
+  command->add_option("--seed", options.seed, "Seed of the traffic")->capture_default_str();
+  command->add_option("--output", options.output_path, "File for `check`")->required();
+  return command;
 }
 
 // Returns whether the run passed.
@@ -83,6 +132,12 @@ int run_command(int argc, char** argv) {
   up->add_option("FILE", scenario_path, "Scenario file")->required();
   up->add_flag("--foreground", foreground, "Keep running until interrupted");
   app.add_subcommand("down", "Stop the cluster that `up` started");
+  GeneratorOptions generator_options;
+  const CLI::App* generate = add_generate_command(app, generator_options);
+  std::vector<std::string> result_paths;
+  CLI::App* check = app.add_subcommand("check", "Join the outputs of `generate` into a verdict");
+  check->add_option("FILE", result_paths, "Outputs of both sides")->required();
+  check->add_option("--report", options.report_path, "Write the measurements to this JSON file");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
@@ -94,7 +149,10 @@ int run_command(int argc, char** argv) {
   absl::StatusOr<bool> passed = true;
   if (run->parsed()) {
     passed = run_file(program, scenario_path, options);
-  } else if (const absl::Status status = !up->parsed() ? stop_background_lab()
+  } else if (check->parsed()) {
+    passed = check_files(result_paths, options.report_path);
+  } else if (const absl::Status status = generate->parsed() ? generate_traffic(generator_options)
+                                         : !up->parsed()    ? stop_background_lab()
                                          : foreground
                                              ? serve_lab(program, scenario_path)
                                              : start_background_lab(program, scenario_path);

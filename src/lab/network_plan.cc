@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include <algorithm>
 #include <map>
 
 #include "lab/field_error.h"
@@ -49,6 +50,23 @@ absl::Status add_link(const proto::Topology::Link& link, const std::string& path
   }
   return has_matched ? absl::OkStatus()
                      : make_field_error(path + ".sites", "no two different sites match");
+}
+
+bool can_affect_control(const proto::Event& event, const NodeSpec& node,
+                        const std::vector<NodeSpec>& nodes) {
+  if (!event.has_partition() && !event.has_impair()) {
+    return false;
+  }
+  const proto::Event::Fault& fault = *find_fault(event);
+  const auto can_be_target = [&](const NodeSpec& candidate) {
+    return matches_pattern(fault.target().name(), candidate.name);
+  };
+  // The controllers come last in `nodes`.
+  const auto controllers = std::ranges::subrange(
+      std::ranges::find(nodes, NodeSpec::Kind::kController, &NodeSpec::kind), nodes.end());
+  return get_channels(fault).contains(proto::CHANNEL_CONTROL) &&
+         (fault.scope() > proto::Event::Fault::SCOPE_PROCESS || can_be_target(node) ||
+          std::ranges::any_of(controllers, can_be_target));
 }
 
 }  // namespace
@@ -103,7 +121,15 @@ absl::StatusOr<NetworkPlan> plan_network(const proto::Scenario& file,
   if (topology.emulate_network() || !plan.rules.empty()) {
     plan.channels = get_channels({});
   }
-  for (const proto::Event* event : list_actions(file)) {
+  const auto actions = list_actions(file);
+  for (const NodeSpec& node : nodes) {
+    if (plan.channels.empty() && std::ranges::none_of(actions, [&](const proto::Event* event) {
+          return can_affect_control(*event, node, nodes);
+        })) {
+      plan.directly_controlled_switches.insert(node.name);
+    }
+  }
+  for (const proto::Event* event : actions) {
     if (event->has_partition() || event->has_impair()) {
       plan.channels.merge(get_channels(*find_fault(*event)));
     }

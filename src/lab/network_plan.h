@@ -15,6 +15,9 @@ namespace zinnia::lab {
 struct NetworkPlan {
   // Only these pass through proxies.
   std::set<proto::Channel> channels;
+  // No event can affect the controller connections of these, so they bypass the proxy. Its one
+  // thread and nine descriptors per switch would otherwise limit the size of the cluster.
+  NodeNames directly_controlled_switches;
   // One for each pair of sites that has a link.
   std::vector<NetworkRule> rules;
   std::vector<int> cpus;

@@ -16,6 +16,7 @@
 #include <mutex>
 #include <sstream>
 #include <thread>
+#include <tuple>
 
 namespace zinnia::lab {
 namespace {
@@ -98,6 +99,8 @@ int execute_child(void* argument) {
   if ((options.outlives_parent ? setsid() >= 0 : bound_to_parent) && redirect_streams(options) &&
       (options.cpus.empty() || sched_setaffinity(0, sizeof(cpus), &cpus) == 0)) {
     closefrom(STDERR_FILENO + 1);
+    // Only a negative increment can fail.
+    std::ignore = nice(options.nice_increment);
     execve(setup.arguments[0], setup.arguments.data(), setup.environment.data());
   }
   setup.error_number = errno;

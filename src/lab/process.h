@@ -22,6 +22,8 @@ struct ProcessOptions {
   std::filesystem::path error_path;
   // Empty inherits the caller's CPU set.
   std::vector<int> cpus;
+  // Added to the caller's nice value. Not negative.
+  int nice_increment = 0;
   // Becomes standard input. A negative value selects /dev/null.
   int input_descriptor = -1;
   // The child survives the exit of this process.

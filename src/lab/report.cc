@@ -76,7 +76,8 @@ void add_tenant_losses(const Observations& observations, const TenantResult& ten
                              "nat_no_mapping", "no_service", "no_route"}) {
     counted += get_drop_count(tenant, reason);
   }
-  if (!has_fault && verdict.lost == 0 && verdict.state_lost == 0 && counted != denied) {
+  if (tenant.has_statistics && !has_fault && verdict.lost == 0 && verdict.state_lost == 0 &&
+      counted != denied) {
     report.add_violations(
         fmt::format("slice {} had to deny {} packets, but counted {} such drops: {}", tenant.slice,
                     denied, counted, format_drops(tenant)));

@@ -22,6 +22,7 @@ constexpr size_t kMaxSwitchCount = 10'000;
 constexpr int kMaxClockOffsetS = 100'000'000;
 constexpr uint32_t kDefaultControllerCount = 3;
 constexpr uint32_t kMaxControllerCount = 7;
+constexpr uint32_t kMaxNiceIncrement = 19;
 
 void add_option(NodeSpec& node, const char* option, uint64_t value) {
   if (value != 0) {
@@ -99,11 +100,15 @@ class TopologyExpander {
                             const std::string& path) {
     ZINNIA_ASSIGN_OR_RETURN(const std::vector<int> cpus,
                             parse_cpus(switches.cpus(), path + ".cpus"));
+    if (switches.nice() > kMaxNiceIncrement) {
+      return make_field_error(path + ".nice", absl::StrCat("the limit is ", kMaxNiceIncrement));
+    }
     for (uint32_t copy = 0; copy < std::max(switches.count(), 1U); ++copy) {
       NodeSpec node{.kind = switches.gateway() ? NodeSpec::Kind::kGateway : NodeSpec::Kind::kSwitch,
                     .site = site_,
                     .machine = machine_,
-                    .cpus = cpus};
+                    .cpus = cpus,
+                    .nice_increment = static_cast<int>(switches.nice())};
       ZINNIA_ASSIGN_OR_RETURN(node.name,
                               make_name(switches.name(), numbered || switches.count() > 0, path));
       if (switches.cpus_per_switch() > 0 && switches.cpus_per_switch() < cpus.size()) {

@@ -22,6 +22,7 @@ struct NodeSpec {
   // Command-line options that the topology determines.
   std::vector<std::string> options;
   double clock_offset_s = 0;
+  int nice_increment = 0;
 };
 
 // Expands counts into the switches and then the controllers. Error messages start with the path of

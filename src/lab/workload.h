@@ -28,6 +28,8 @@ struct TenantResult {
   bool deleted = false;
   MeterCheck meters;
   proto::SliceStatistics statistics;
+  // False if the checker had no access to the API.
+  bool has_statistics = true;
 };
 
 struct WorkloadResults {

@@ -177,12 +177,12 @@ class Slice:
 class Cluster:
     """Three controllers, the switches s1 to s6 and the gateways gw1 and gw2."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, scenario=SCENARIO):
         self.directory = directory
         self.slice_numbers = itertools.count(1)
         self.restarted_switches = {}
         scenario_path = directory / "scenario.yaml"
-        scenario_path.write_text(SCENARIO)
+        scenario_path.write_text(scenario)
         program = pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"]) / "zinnia-lab"
         self.lab = start_child([program, "up", "--foreground", scenario_path], text=True,
                                stdout=subprocess.PIPE,

@@ -1,0 +1,158 @@
+#include "lab/split_traffic.h"
+
+#include <deque>
+#include <fstream>
+#include <set>
+#include <thread>
+#include <tuple>
+
+#include "config/yaml_message.h"
+#include "lab/console.h"
+#include "lab/report.h"
+#include "lab/status_macros.h"
+#include "lab/wait.h"
+#include "traffic/engine.h"
+#include "traffic/sequence.h"
+
+namespace zinnia::lab {
+namespace {
+
+// The servers must be connected before the first flow opens.
+constexpr Duration kConnectTime = 2s;
+// The silence after which a side expects no further packet.
+constexpr Duration kIdleTimeout = 3s;
+constexpr Duration kMaxStartDelay = 1h;
+
+absl::StatusOr<std::vector<proto::TenantTraffic>> load_tenants(
+    const std::vector<std::string>& paths) {
+  std::deque<proto::TenantTraffic> tenants;
+  for (const std::string& path : paths) {
+    ZINNIA_ASSIGN_OR_RETURN(const std::string text, read_yaml_file(path));
+    ZINNIA_RETURN_IF_ERROR(
+        parse_yaml_documents(text, path, [&] { return &tenants.emplace_back(); }).status());
+  }
+  return std::vector(tenants.begin(), tenants.end());
+}
+
+absl::Status run_phases(traffic::Engine& engine, const GeneratorOptions& options) {
+  const auto sleep_until = [&](Time time) { return sleep_for(time - engine.get_time()); };
+  const Time traffic_start = from_seconds(options.setup_s);
+  ZINNIA_RETURN_IF_ERROR(engine.wait_until_connected(kConnectTime));
+  if (!options.is_server) {
+    ZINNIA_RETURN_IF_ERROR(sleep_until(kConnectTime));
+    ZINNIA_RETURN_IF_ERROR(engine.warm_up(kIdleTimeout));
+  }
+  if (engine.get_time() > traffic_start) {
+    return absl::DeadlineExceededError(
+        fmt::format("the setup took {:.1f} s, which exceeds --setup-s {}",
+                    to_seconds(engine.get_time()), options.setup_s));
+  }
+  ZINNIA_RETURN_IF_ERROR(sleep_until(traffic_start));
+  print_progress("sending for {} s", options.duration_s);
+  engine.start_traffic();
+  ZINNIA_RETURN_IF_ERROR(sleep_until(traffic_start + from_seconds(options.duration_s)));
+  engine.stop_traffic();
+  print_progress("probing every live flow from the server side");
+  engine.wait_until_drained(kIdleTimeout);
+  engine.probe_flows(kIdleTimeout);
+  return is_interrupted() ? absl::CancelledError("interrupted") : absl::OkStatus();
+}
+
+// Each stream needs exactly one sender record and one receiver record.
+absl::Status validate_streams(const proto::TrafficResults& results) {
+  using Stream = std::tuple<uint32_t, uint32_t, bool>;
+  const auto list_streams = [](const auto& records) {
+    std::multiset<Stream> streams;
+    for (const auto& record : records) {
+      streams.emplace(record.stream().tenant(), record.stream().path(), record.stream().reverse());
+    }
+    return streams;
+  };
+  const std::multiset<Stream> senders = list_streams(results.senders());
+  const std::multiset<Stream> receivers = list_streams(results.receivers());
+  for (const Stream& stream : senders) {
+    if (senders.count(stream) != 1 || receivers.count(stream) != 1) {
+      return absl::InvalidArgumentError(
+          fmt::format("tenant {} needs one file from --side clients and one from --side servers",
+                      std::get<0>(stream)));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status run_generator(const GeneratorOptions& options) {
+  ZINNIA_ASSIGN_OR_RETURN(auto tenants, load_tenants(options.traffic_paths));
+  const double start_delay_s =
+      options.start_time_s - to_seconds(std::chrono::system_clock::now().time_since_epoch());
+  if (!(start_delay_s >= 0 && start_delay_s <= to_seconds(kMaxStartDelay))) {
+    return absl::InvalidArgumentError(fmt::format(
+        "--start-time must be within the next hour, but is {:.0f} s from now", start_delay_s));
+  }
+  const Time origin = read_clock() + from_seconds(start_delay_s);
+  std::ofstream output(options.output_path, std::ios::binary);
+  if (!output) {
+    return absl::ErrnoToStatus(errno, "cannot write " + options.output_path);
+  }
+  print_progress("starting in {:.0f} s", start_delay_s);
+  ZINNIA_RETURN_IF_ERROR(sleep_for(origin - read_clock()));
+  ZINNIA_ASSIGN_OR_RETURN(
+      const auto engine,
+      traffic::Engine::create(std::move(tenants), {.seed = options.seed,
+                                                   .run_clients = !options.is_server,
+                                                   .run_servers = options.is_server,
+                                                   .origin = origin}));
+  const std::jthread interrupt_monitor([&engine](const std::stop_token& stop) {
+    while (!stop.stop_requested() && sleep_for(50ms).ok()) {
+    }
+    engine->cancel_waits();
+  });
+  ZINNIA_RETURN_IF_ERROR(run_phases(*engine, options));
+  if (!engine->collect_results().SerializeToOstream(&output) || !output.flush()) {
+    return absl::ErrnoToStatus(errno, "cannot write " + options.output_path);
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<proto::Report> check_result_files(const std::vector<std::string>& paths) {
+  Observations observations;
+  proto::TrafficResults& results = observations.workload.traffic;
+  for (const std::string& path : paths) {
+    std::ifstream input(path, std::ios::binary);
+    proto::TrafficResults part;
+    if (!input) {
+      return absl::ErrnoToStatus(errno, "cannot read " + path);
+    }
+    if (!part.ParseFromIstream(&input) || part.version() != traffic::kResultsVersion ||
+        part.senders().empty()) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} is not an output of `zinnia-lab generate` in format version {}", path,
+                      traffic::kResultsVersion));
+    }
+    results.MergeFrom(part);
+  }
+  ZINNIA_RETURN_IF_ERROR(validate_streams(results));
+
+  Time end{};
+  for (const proto::SenderRecord& sender : results.senders()) {
+    const proto::StreamId& stream = sender.stream();
+    if (stream.path() == 0 && !stream.reverse()) {
+      observations.workload.tenants.push_back(
+          {.id = stream.tenant(),
+           .slice = fmt::format("of tenant {}", stream.tenant()),
+           .has_statistics = false});
+    }
+    for (const uint32_t interval : sender.run_intervals()) {
+      end = std::max<Time>(end, (interval + int64_t{1}) * traffic::kRunInterval);
+    }
+  }
+  observations.traffic_window = observations.measurement = {.end = end};
+  observations.windows.steady = {observations.measurement};
+  proto::Report report = build_report(observations);
+  // The files say nothing about the cluster, or about the time at which the setup ended.
+  report.clear_load();
+  return report;
+}
+
+}  // namespace zinnia::lab

@@ -1,0 +1,35 @@
+#pragma once
+
+// The generator and the checker as separate commands, for a cluster that the lab did not start.
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "zinnia/report.pb.h"
+
+namespace zinnia::lab {
+
+// Both sides of a run need the same values, except for `is_server` and `output_path`.
+struct GeneratorOptions {
+  // YAML files with one TenantTraffic per document.
+  std::vector<std::string> traffic_paths;
+  bool is_server = false;
+  // Unix time of the run's origin. The sides exchange no control messages and follow this clock.
+  double start_time_s = 0;
+  // From the origin until the traffic starts. The clients open their flows meanwhile.
+  double setup_s = 10;
+  double duration_s = 10;
+  uint64_t seed = 1;
+  std::string output_path;
+};
+
+// Runs one side and writes its TrafficResults to `options.output_path`.
+absl::Status run_generator(const GeneratorOptions& options);
+
+// Joins the files that run_generator() wrote.
+absl::StatusOr<proto::Report> check_result_files(const std::vector<std::string>& paths);
+
+}  // namespace zinnia::lab
