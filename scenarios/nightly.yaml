@@ -11,12 +11,12 @@ topology:
     - name: core
       count: 4
       machines:
-        - {name: core-host, count: 13, switches: [{name: cs, count: 8, nice: 15, capacity: {flows: 3000000}}]}
+        - {name: core-host, count: 13, switches: [{name: cs, count: 8, nice: 14, capacity: {flows: 3000000}}]}
         - {name: core-gateway, count: 6, switches: [{name: cg, gateway: true, nice: 10}]}
     - name: edge
       count: 60
       machines:
-        - {name: edge-host, count: 5, switches: [{name: es, count: 5, nice: 19, capacity: {flows: 600000}}]}
+        - {name: edge-host, count: 5, switches: [{name: es, count: 5, nice: 15, capacity: {flows: 600000}}]}
         - {name: edge-gateway, switches: [{name: eg, gateway: true, nice: 10}]}
 # Each slice starts in the site of its first gateway.
 tenants:

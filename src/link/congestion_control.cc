@@ -22,6 +22,10 @@ constexpr uint64_t kMinBackgroundBurst = 4 * kKibibyte;
 constexpr uint64_t kMaxBackgroundBurst = 56 * kKibibyte;
 constexpr Duration kPacingInterval = 250us;
 constexpr Duration kMaxQueueingDelay = 750us;
+// A shorter scheduling delay also occurs on a busy thread that has a core of its own.
+constexpr Duration kMinSchedulingDelay = 1ms;
+constexpr uint64_t kWindowPerMillisecondOfDelay = 64 * kKibibyte;
+constexpr uint64_t kMaxSchedulingWindow = 1024 * kKibibyte;
 
 // Covers a delayed acknowledgement and ordinary scheduling jitter.
 constexpr Duration kMinProbeMargin = 2ms;
@@ -82,12 +86,20 @@ void CongestionControl::reduce_window() {
   window_ = std::max(window_ * 3 / 4, get_limits(traffic_class_).minimum);
 }
 
+void CongestionControl::set_scheduling_delay(Duration delay) {
+  // A loss shows that the network is the limit after all.
+  const bool has_loss = last_reduction_ != Time::min();
+  scheduling_delay_ = has_loss || delay < kMinSchedulingDelay ? Duration{} : delay;
+  scheduling_window_ = std::min<uint64_t>(kWindowPerMillisecondOfDelay * (scheduling_delay_ / 1ms),
+                                          kMaxSchedulingWindow);
+}
+
 void CongestionControl::handle_transmission(uint64_t byte_count, Time now) {
   if (traffic_class_ == TrafficClass::kBackground) {
     // Slightly faster than one window per round trip, so that the window stays the limit.
-    next_send_time_ = std::max(next_send_time_, now - kPacingInterval) +
+    next_send_time_ = std::max(next_send_time_, now - kPacingInterval - 4 * scheduling_delay_) +
                       smoothed_rtt_ * static_cast<int64_t>(byte_count) /
-                          static_cast<int64_t>(window_ + window_ / 8);
+                          static_cast<int64_t>(get_window() + get_window() / 8);
   }
 }
 
@@ -103,6 +115,9 @@ Duration CongestionControl::get_loss_delay() const {
 uint64_t CongestionControl::get_burst_size() const {
   if (traffic_class_ == TrafficClass::kInteractive) {
     return kMaxInteractiveBurst;
+  }
+  if (scheduling_delay_ > Duration{}) {
+    return kMaxBackgroundBurst;
   }
   return std::clamp<uint64_t>(
       window_ * kPacingInterval.count() / std::max(smoothed_rtt_, kPacingInterval).count(),

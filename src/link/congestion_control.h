@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -32,7 +33,11 @@ class CongestionControl {
 
   void handle_transmission(uint64_t byte_count, Time now);
 
-  uint64_t get_window() const { return window_; }
+  // A background sender that waits `delay` for a CPU at each wake-up must send more per wake-up,
+  // and its RTT says nothing about the network. See journal/copying-on-a-saturated-host.md.
+  void set_scheduling_delay(Duration delay);
+
+  uint64_t get_window() const { return std::max(window_, scheduling_window_); }
   Duration get_probe_timeout() const;
 
   // How long after its transmission an overtaken segment counts as lost.
@@ -47,6 +52,8 @@ class CongestionControl {
 
   TrafficClass traffic_class_;
   uint64_t window_;
+  Duration scheduling_delay_{};
+  uint64_t scheduling_window_ = 0;
   bool is_slow_start_ = true;
   bool has_queueing_delay_ = false;
   Time last_reduction_ = Time::min();

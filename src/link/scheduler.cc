@@ -36,6 +36,12 @@ void Task::set_deadline(Time deadline) {
 }
 
 void Scheduler::run_tasks(Priority priority, Time now) {
+  if (!timers_.empty() && timers_.begin()->first.first <= now) {
+    // The limit keeps one stall, or one deadline that was set in the past, from counting as load.
+    const Time earliest = now - 4 * scheduling_delay_ - 1ms;
+    const Duration lateness = now - std::max(timers_.begin()->first.first, earliest);
+    scheduling_delay_ += (lateness - scheduling_delay_) / 8;
+  }
   while (!timers_.empty() && timers_.begin()->first.first <= now) {
     Task* task = timers_.begin()->second;
     task->set_deadline(kNever);

@@ -51,6 +51,9 @@ class Scheduler {
   // Returns `now` if a task is ready, or else the earliest deadline.
   Time get_next_deadline(Time now) const;
 
+  // The moving mean of how late timers run, which shows how long this thread waits for a CPU.
+  Duration get_scheduling_delay() const { return scheduling_delay_; }
+
  private:
   friend class Task;
 
@@ -62,6 +65,7 @@ class Scheduler {
   std::array<std::vector<Task*>, kPriorities.size()> ready_tasks_;
   absl::btree_map<std::pair<Time, uint64_t>, Task*> timers_;
   uint64_t next_task_id_ = 0;
+  Duration scheduling_delay_{};
 };
 
 }  // namespace zinnia

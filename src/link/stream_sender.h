@@ -41,6 +41,7 @@ class StreamSender {
   // The number of probes sent since the last acknowledgement.
   uint32_t get_unanswered_probe_count() const { return unanswered_probe_count_; }
   uint64_t take_retransmitted_bytes() { return std::exchange(retransmitted_bytes_, 0); }
+  void set_scheduling_delay(Duration delay) { congestion_control_.set_scheduling_delay(delay); }
   const CongestionControl& get_congestion_control() const { return congestion_control_; }
 
  private:

@@ -32,6 +32,7 @@ void SnapshotServer::handle_ack(const Ack& ack, Time now) {
 }
 
 Time SnapshotServer::run(Time now) {
+  stream_.set_scheduling_delay(context_.slice.local.scheduler.get_scheduling_delay());
   const Time scan_deadline = scan_tables(now);
   stream_.transmit(
       {context_.slice.get_writer(learner_), MessageType::kSnapshotData, view_object(header_)},

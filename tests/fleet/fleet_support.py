@@ -70,7 +70,8 @@ class Fleet(Cluster):
                 status = self.call_api("GET", "status")
             except (OSError, RuntimeError):
                 return False
-            return (status["quorum"] and status["protected_vswitch_count"] == status["vswitch_count"]
+            return (status["quorum"]
+                    and status["protected_vswitch_count"] == status["vswitch_count"]
                     and status["connected_switch_count"] == self.site_count * SWITCHES_PER_SITE)
 
         wait_until(is_ready, "every switch connected and every vswitch protected")
