@@ -21,8 +21,10 @@ ROUND_COUNT = 2
 
 
 def read_store_writes(fleet: support.Fleet) -> float:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{fleet.get_option('c1', '--store-client-listen')}/metrics") as reply:
+    context = fleet.create_ssl_context(pathlib.Path(fleet.get_option("c1", "--tls-directory")))
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                         urllib.request.HTTPSHandler(context=context))
+    with opener.open(f"https://{fleet.get_option('c1', '--store-client-listen')}/metrics") as reply:
         return sum(map(float, re.findall(r"^etcd_mvcc_(?:put|delete)_total (\S+)",
                                          reply.read().decode(), re.MULTILINE)))
 
