@@ -2,9 +2,9 @@ version: 1
 description: >
   Consolidates 2,000 switch processes in 64 sites. 400 slices of 1 to 20 firewalls, 2,060 in all,
   hold 40 million flows, each of which crosses 1.5 firewalls on average. Needs 32 cores and about
-  32 GiB of memory.
-# The switches' wake-ups fill every core. Their nice values keep CPU time for the controllers and the
-# generator, which would have machines of their own in production.
+  40 GiB of memory.
+# The switches' wake-ups fill every core, so a live switch can be silent for far more than 30 ms. Their
+# nice values keep CPU time for the controllers and the generator.
 topology:
   failure_timeout_ms: 2000
   sites:
