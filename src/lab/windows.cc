@@ -7,6 +7,9 @@ namespace {
 
 using traffic::Window;
 
+// Of a longer series of overlapping moves, only those that end within this time get a control.
+constexpr Duration kMaxControlSpan = 90s;
+
 // Returns the union of `windows` as sorted, disjoint windows without tenants.
 std::vector<Window> merge_windows(std::vector<Window> windows) {
   std::ranges::sort(windows, {}, &Window::begin);
@@ -23,7 +26,12 @@ std::vector<Window> merge_windows(std::vector<Window> windows) {
 // Moves that overlap keep their relative times, so the controls take no longer than the moves did.
 std::vector<Window> plan_controls(const std::vector<Window>& moves, std::vector<Window> gaps) {
   std::vector<Window> controls;
-  for (const Window& span : merge_windows(moves)) {
+  for (Window span : merge_windows(moves)) {
+    if (std::ranges::any_of(moves, [&](const Window& move) {
+          return move.begin >= span.begin && move.end <= span.begin + kMaxControlSpan;
+        })) {
+      span.end = std::min(span.end, span.begin + kMaxControlSpan);
+    }
     // The first gap after the moves, so that both see the same background noise.
     Window& gap = *std::ranges::find_if(gaps, [&](const Window& candidate) {
       return candidate.begin >= span.end &&

@@ -22,6 +22,13 @@ TEST(WindowsTest, ControlsUseTheFirstLaterGapThatIsLongEnough) {
                           FieldsAre(24s, 26s, ElementsAre(2))));
 }
 
+TEST(WindowsTest, ALongSeriesOfOverlappingMovesHasControlsForItsBeginning) {
+  EventResults events;
+  events.operations = {{.window = {0s, 80s, {1}}}, {.window = {80s, 200s, {2}}}};
+  EXPECT_THAT(plan_windows(events, 0s).controls,
+              ElementsAre(FieldsAre(201s, 282s, ElementsAre(1))));
+}
+
 TEST(WindowsTest, ControlsOfOverlappingMovesOverlapAlikeAndAvoidFaults) {
   EventResults events;
   events.operations = {{.window = {1s, 2s, {1}}}, {.window = {2s, 3s, {2}}}};
