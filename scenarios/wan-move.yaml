@@ -3,13 +3,15 @@ description: >
   A firewall, a NAT and a load balancer in series, over RTTs of 2 to 30 ms. 10 moves between two
   sites that are 20 ms apart lengthen and shorten the path.
 topology:
-  controllers: {machines: [near-host1, near-host2, far-host1]}
+  controllers: {machines: [near-host1, near-host2, far-host1], cpus: 28-31}
+  traffic_cpus: 16-21
+  network_cpus: 22-27
   sites:
-    - {name: branch, machines: [{name: branch-edge, switches: [{name: gw1, gateway: true}]}]}
-    - {name: cloud, machines: [{name: cloud-edge, switches: [{name: gw2, gateway: true}]}]}
-    - {name: near, machines: [{name: near-host, count: 3, switches: [{name: near-s}]}]}
+    - {name: branch, machines: [{name: branch-edge, switches: [{name: gw1, gateway: true, cpus: '14'}]}]}
+    - {name: cloud, machines: [{name: cloud-edge, switches: [{name: gw2, gateway: true, cpus: '15'}]}]}
+    - {name: near, machines: [{name: near-host, count: 3, switches: [{name: near-s, cpus: 2-7, cpus_per_switch: 2}]}]}
     - name: far
-      machines: [{name: far-host, count: 3, clock_offset_s: 1000, switches: [{name: far-s}]}]
+      machines: [{name: far-host, count: 3, clock_offset_s: 1000, switches: [{name: far-s, cpus: 8-13, cpus_per_switch: 2}]}]
   links:
     - {sites: [branch, cloud], rtt_ms: 12}
     - {sites: [branch, near], rtt_ms: 2, bits_per_s: 10000000000}

@@ -1,0 +1,135 @@
+#!/usr/bin/env python3
+"""Runs the speed scenarios several times and prints each figure's median and range.
+
+Needs 32 idle cores. A run that is invalid or breaks a promise is named and left out of the medians.
+"""
+
+import argparse
+import collections
+import json
+import pathlib
+import statistics
+import subprocess
+import sys
+import tempfile
+from typing import Any
+
+import yaml
+
+ROOT = pathlib.Path(__file__).resolve().parents[1]
+MOVE_FIGURES = [
+    "excess_us.move_max_median", "excess_us.move_max", "excess_us.control_max_median",
+    "excess_us.control_max", "moves.median_duration_s"]
+DELAY_FIGURES = ["steady.one_way_p50_us", "steady.one_way_p99_us"]
+RATE_FIGURES = [
+    "search.highest_lossless_rate", "load.packets_per_s", "steady.packets_per_primary_core_s",
+    "steady.packets_per_total_core_s", "steady.bytes_per_firewall_entry"]
+# The report fields of each scenario, besides DELAY_FIGURES.
+FIGURES = {
+    "hot-firewall": MOVE_FIGURES + ["excess_us.bystander_worst_second_p99",
+                                    "excess_us.control_bystander_worst_second_p99"],
+    "move-10k": MOVE_FIGURES,
+    "move-10m": MOVE_FIGURES,
+    "wan-move": MOVE_FIGURES,
+    "failover": ["faults.outage_median_ms", "faults.outage_max_ms", "faults.backup_outage_max_ms",
+                 "faults.backup_lost"],
+    "throughput": RATE_FIGURES,
+    "flow-setup": RATE_FIGURES,
+}
+
+
+def load_scenario(name: str, options: argparse.Namespace) -> dict[str, Any]:
+    """Returns scenarios/NAME.yaml with the overrides in `options` applied."""
+    scenario: dict[str, Any] = yaml.safe_load((ROOT / "scenarios" / f"{name}.yaml").read_text())
+    if options.repeat is not None:
+        for event in scenario.get("events", []):
+            event["repeat"] = options.repeat
+    if options.warmup_s is not None:
+        scenario["warmup_s"] = options.warmup_s
+    if options.hold_s is not None and "search" in scenario:
+        scenario["duration_s"] = options.hold_s
+    if options.rate is not None and "search" in scenario:
+        scenario["tenants"][0]["traffic"][scenario.pop("search")["rate"]] = options.rate
+    if options.backups is not None:
+        for tenant in scenario["tenants"]:
+            tenant["slice"]["backups"] = options.backups
+            for vswitch in tenant["slice"]["vswitches"]:
+                del vswitch.get("initial_backups", [])[options.backups:]
+    if options.poll_us is not None:
+        for site in scenario["topology"]["sites"]:
+            for machine in site["machines"]:
+                for switch in machine["switches"]:
+                    switch["poll_us"] = options.poll_us
+    return scenario
+
+
+def run_scenario(scenario: dict[str, Any], seed: int,
+                 options: argparse.Namespace) -> dict[str, Any]:
+    """Returns the lab's report, or a report that is invalid if the lab wrote none."""
+    with tempfile.TemporaryDirectory() as directory:
+        scenario_path = pathlib.Path(directory, "scenario.yaml")
+        report_path = pathlib.Path(directory, "report.json")
+        scenario_path.write_text(yaml.safe_dump(scenario))
+        report_path.touch()
+        exit_code = subprocess.call(
+            [options.binary_directory / "zinnia-lab", "run", scenario_path, "--seed", str(seed),
+             "--report", report_path], stdout=sys.stderr)
+        report: dict[str, Any] = json.loads(report_path.read_text() or "{}")
+    return report or {"valid": False, "violations": [],
+                      "invalid_reason": f"zinnia-lab exited with {exit_code} and wrote no report"}
+
+
+def measure_scenario(name: str, options: argparse.Namespace) -> bool:
+    """Prints the figures of one scenario. Returns True if every run passed."""
+    values = collections.defaultdict(list)
+    failures = []
+    for seed in range(options.runs):
+        report = run_scenario(load_scenario(name, options), seed, options)
+        if not report["valid"] or report["violations"]:
+            failures.append(f"seed {seed}: {report['invalid_reason'] or report['violations'][0]}")
+            continue
+        for figure in FIGURES[name] + DELAY_FIGURES:
+            group, field = figure.split(".")
+            if field in report.get(group, {}):
+                values[figure].append(report[group][field])
+    print(f"{name}: {options.runs - len(failures)} of {options.runs} runs passed")
+    for failure in failures:
+        print(f"  {failure}")
+    for figure, samples in values.items():
+        print(f"  {figure:46} {statistics.median(samples):14,.2f}   "
+              f"({min(samples):,.2f} to {max(samples):,.2f})")
+    sys.stdout.flush()
+    return not failures
+
+
+def parse_options(arguments: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO",
+                        help=f"default: {' '.join(FIGURES)}")
+    parser.add_argument("--binary-directory", type=pathlib.Path, default=ROOT / "build/bin")
+    parser.add_argument("--runs", type=int, default=3, help="runs per scenario (default: 3)")
+    parser.add_argument("--repeat", type=int, help="moves or faults per run")
+    parser.add_argument("--warmup-s", type=float, help="traffic before the measurement")
+    parser.add_argument("--hold-s", type=float, help="duration of each trial of a rate search")
+    parser.add_argument("--rate", type=int, help="offer this rate instead of searching")
+    parser.add_argument("--backups", type=int, choices=[1, 2], help="backups per vswitch")
+    parser.add_argument("--poll-us", type=int, help="as in zinnia-switch; 0 always sleeps")
+    options = parser.parse_args(arguments)
+    for name in options.scenarios:
+        if name not in FIGURES:
+            parser.error(f"unknown scenario {name!r}: expected one of {', '.join(FIGURES)}")
+    if options.runs < 1:
+        parser.error(f"--runs is {options.runs}: expected at least 1")
+    if not (options.binary_directory / "zinnia-lab").exists():
+        parser.error(f"{options.binary_directory} has no zinnia-lab: run scripts/build")
+    return options
+
+
+def main() -> int:
+    options = parse_options(sys.argv[1:])
+    results = [measure_scenario(name, options) for name in options.scenarios or FIGURES]
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
