@@ -65,6 +65,7 @@ class Cluster:
         os.environ.update(XDG_CONFIG_HOME=str(directory), TMPDIR=str(directory))
         os.environ.pop("ZINNIA_ENDPOINTS", None)
         os.environ.pop("ZINNIA_CONFIG", None)
+        os.environ.pop("ZINNIA_TLS_DIRECTORY", None)
         run_command([str(binary_directory / "zinnia-lab"), "up", str(scenario_path)])
 
     def run_cli(self, *arguments: str, input_text: str = "") -> Any:

@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 #include <httplib.h>
 
+#include <csignal>
 #include <random>
 #include <thread>
 
@@ -60,7 +61,6 @@ absl::StatusCode get_status_code(int http_status) {
     case 422:
       return absl::StatusCode::kFailedPrecondition;
     case 429:
-      return absl::StatusCode::kResourceExhausted;
     case 502:
     case 503:
     case 504:
@@ -70,15 +70,38 @@ absl::StatusCode get_status_code(int http_status) {
   }
 }
 
+// OpenSSL writes without MSG_NOSIGNAL. The process may rely on SIGPIPE for its standard output.
+httplib::Result send_without_sigpipe(httplib::Client& client, const httplib::Request& request) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  sigset_t previous_mask;
+  pthread_sigmask(SIG_BLOCK, &signals, &previous_mask);
+  httplib::Result result = client.send(request);
+  const timespec no_wait{};
+  sigtimedwait(&signals, nullptr, &no_wait);
+  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+  return result;
+}
+
 Attempt send_to_endpoint(const ApiClientOptions& options, const std::string& endpoint,
                          const httplib::Request& request) {
-  httplib::Client client("http://" + endpoint);
+  httplib::Client client((options.tls ? "https://" : "http://") + endpoint);
+  if (options.tls) {
+    // The context's verification then applies, in place of httplib's comparison of host names.
+    client.enable_server_certificate_verification(false);
+    options.tls->configure_context(client.ssl_context(), TlsPurpose::kClient);
+    ERR_clear_error();
+  }
   client.set_url_encode(false);
   client.set_tcp_nodelay(true);
   client.set_connection_timeout(options.connect_timeout);
   client.set_read_timeout(options.request_timeout);
   client.set_write_timeout(options.request_timeout);
-  httplib::Result result = client.send(request);
+  httplib::Result result = send_without_sigpipe(client, request);
+  if (result.error() == httplib::Error::SSLConnection) {
+    return {absl::UnavailableError("TLS handshake failed: " + take_openssl_error()), false};
+  }
   if (!result) {
     const bool was_sent = result.error() != httplib::Error::Connection &&
                           result.error() != httplib::Error::ConnectionTimeout;
@@ -287,6 +310,15 @@ absl::Status ApiClient::force_recovery(const proto::RecoverRequest& request) {
 
 absl::StatusOr<proto::BackupReply> ApiClient::write_backup() {
   return parse_reply<proto::BackupReply>(send_request("POST", "/v1/backup", "{}"));
+}
+
+absl::StatusOr<proto::KeyStatus> ApiClient::rotate_key(std::string_view slice) {
+  return parse_reply<proto::KeyStatus>(
+      send_request("POST", get_slice_target(slice) + "/keys/rotate", "{}"));
+}
+
+absl::StatusOr<proto::KeyStatus> ApiClient::get_key_status(std::string_view slice) {
+  return parse_reply<proto::KeyStatus>(send_request("GET", get_slice_target(slice) + "/keys"));
 }
 
 absl::StatusOr<proto::PlannerSettings> ApiClient::get_settings() {

@@ -9,7 +9,9 @@
 #include <vector>
 
 #include "base/time.h"
+#include "tls/identity.h"
 #include "zinnia/api.pb.h"
+#include "zinnia/keys.pb.h"
 #include "zinnia/monitoring.pb.h"
 
 namespace zinnia {
@@ -22,6 +24,7 @@ struct ApiClientOptions {
   Duration request_timeout = 10s;
   // How long to repeat the round of endpoints while all are unavailable. Zero tries each once.
   Duration retry_timeout = 5s;
+  TlsIdentityPointer tls;
 };
 
 // Checks that `endpoint` is HOST:PORT.
@@ -30,7 +33,7 @@ absl::Status validate_endpoint(std::string_view endpoint);
 // A blocking, thread-safe client of the HTTP API in api.proto.
 //
 // A request goes to the endpoint that answered last, and to the next one after a connection
-// failure, a timeout or HTTP status 502 to 504. Every request is safe to repeat.
+// failure, a timeout or HTTP status 429 or 502 to 504. Every request is safe to repeat.
 //
 // An error carries the controller's text. Its code is INVALID_ARGUMENT for HTTP status 400,
 // NOT_FOUND for 404, FAILED_PRECONDITION for 409 and UNAVAILABLE if no endpoint served the request.
@@ -64,6 +67,10 @@ class ApiClient {
   absl::StatusOr<proto::OperationList> list_operations();
   absl::StatusOr<proto::OperationView> get_operation(uint64_t id);
   absl::StatusOr<proto::OperationView> cancel_operation(uint64_t id);
+
+  // Starts a rotation unless one is running, and does not wait for it.
+  absl::StatusOr<proto::KeyStatus> rotate_key(std::string_view slice);
+  absl::StatusOr<proto::KeyStatus> get_key_status(std::string_view slice);
 
   absl::StatusOr<proto::PlannerSettings> get_settings();
 

@@ -53,6 +53,24 @@ absl::StatusOr<Endpoints> load_endpoints(const std::string& path) {
   return endpoints;
 }
 
+std::filesystem::path get_config_directory() {
+  const std::string directory = get_variable("XDG_CONFIG_HOME");
+  return (directory.empty() ? get_variable("HOME") + "/.config" : directory) + "/zinnia";
+}
+
+// Empty if there is none.
+std::filesystem::path find_config_file() {
+  if (const std::string path = get_variable("ZINNIA_CONFIG"); !path.empty()) {
+    return path;
+  }
+  for (const char* name : {"lab.yaml", "config.yaml"}) {
+    if (auto path = get_config_directory() / name; std::filesystem::exists(path)) {
+      return path;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 absl::StatusOr<Endpoints> resolve_endpoints(const std::optional<std::string>& option) {
@@ -62,19 +80,34 @@ absl::StatusOr<Endpoints> resolve_endpoints(const std::optional<std::string>& op
   if (const std::string text = get_variable("ZINNIA_ENDPOINTS"); !text.empty()) {
     return split_endpoints(text, "ZINNIA_ENDPOINTS");
   }
-  if (const std::string path = get_variable("ZINNIA_CONFIG"); !path.empty()) {
-    return load_endpoints(path);
+  const std::filesystem::path path = find_config_file();
+  return path.empty() ? Endpoints{kDefaultEndpoint} : load_endpoints(path);
+}
+
+absl::StatusOr<TlsIdentityPointer> resolve_tls_identity(const TlsFlags& flags) {
+  if (flags.is_insecure) {
+    return TlsIdentityPointer();
   }
-  std::filesystem::path directory = get_variable("XDG_CONFIG_HOME");
-  if (directory.empty()) {
-    directory = get_variable("HOME") + "/.config";
-  }
-  for (const char* name : {"lab.yaml", "config.yaml"}) {
-    if (const auto path = directory / "zinnia" / name; std::filesystem::exists(path)) {
-      return load_endpoints(path);
+  std::filesystem::path directory =
+      flags.directory.empty() ? get_variable("ZINNIA_TLS_DIRECTORY") : flags.directory;
+  if (const std::filesystem::path path = find_config_file(); directory.empty() && !path.empty()) {
+    proto::CliConfig config;
+    if (const auto source = load_yaml_message(path, config); !source.ok()) {
+      return source.status();
+    }
+    if (!config.tls_directory().empty()) {
+      directory = path.parent_path() / config.tls_directory();
     }
   }
-  return Endpoints{kDefaultEndpoint};
+  auto identity =
+      TlsIdentity::load_directory(directory.empty() ? get_config_directory() / "tls" : directory);
+  if (!identity.ok()) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "no usable client certificate: ", identity.status().message(),
+        ". Pass --tls-directory with a directory from `zinnia pki issue`, or start a local fabric "
+        "with `zinnia-lab up`"));
+  }
+  return identity;
 }
 
 }  // namespace zinnia::cli

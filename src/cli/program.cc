@@ -69,6 +69,8 @@ absl::Status run_command(std::vector<std::string> arguments, const std::string& 
          "--endpoints", [&endpoints](const std::string& value) { endpoints = value; },
          "Controller API addresses (default: $ZINNIA_ENDPOINTS, then the configuration file)")
       ->type_name("HOST:PORT,...");
+  TlsFlags tls_flags;
+  add_tls_flags(app, tls_flags);
   std::string format = "table";
   app.add_option("-o,--output", format, "Output format")
       ->check(CLI::IsMember({"table", "json", "yaml"}));
@@ -91,6 +93,7 @@ absl::Status run_command(std::vector<std::string> arguments, const std::string& 
   add_trace_command(commands);
   add_capture_command(commands);
   add_recovery_commands(commands);
+  add_security_commands(commands);
   add_schema_command(commands);
   add_completion_command(commands);
 
@@ -121,6 +124,11 @@ absl::Status run_command(std::vector<std::string> arguments, const std::string& 
       return resolved_endpoints.status();
     }
     options.endpoints = *std::move(resolved_endpoints);
+    auto tls = resolve_tls_identity(tls_flags);
+    if (!tls.ok()) {
+      return tls.status();
+    }
+    options.tls = *std::move(tls);
   }
   ApiClient client(options);
   return entry.handler(client, console);

@@ -43,6 +43,19 @@ absl::Status set_idempotency_key(const std::string& header, proto::OperationRequ
   return absl::OkStatus();
 }
 
+proto::SliceList list_visible_slices(const Reconciler& reconciler, const HttpRequest& request) {
+  if (request.principal.role != Role::kTenant) {
+    return reconciler.list_slices();
+  }
+  proto::SliceList list;
+  if (absl::StatusOr<proto::SliceView> slice = reconciler.get_slice(request.principal.name);
+      slice.ok()) {
+    slice->clear_spec();
+    *list.add_slices() = *std::move(slice);
+  }
+  return list;
+}
+
 }  // namespace
 
 template <typename Result, typename GetView>
@@ -94,6 +107,7 @@ std::vector<HttpRoute> Api::create_routes() {
        {"Write a backup of the store", nullptr, proto::BackupReply::descriptor()}},
   };
   std::ranges::move(create_slice_routes(), std::back_inserter(routes));
+  std::ranges::move(create_key_routes(), std::back_inserter(routes));
   std::ranges::move(create_operation_routes(), std::back_inserter(routes));
   std::ranges::move(create_monitoring_routes(), std::back_inserter(routes));
   routes.push_back(create_openapi_route(routes));
@@ -104,8 +118,7 @@ std::vector<HttpRoute> Api::create_routes() {
 
 std::vector<HttpRoute> Api::create_slice_routes() {
   return {
-      create_view_route<proto::SliceList>("/v1/slices", "List the slices",
-                                          [](auto& views, auto&) { return views.list_slices(); }),
+      create_view_route<proto::SliceList>("/v1/slices", "List the slices", list_visible_slices),
       create_view_route<proto::SliceView>(
           "/v1/slices/*", "Get a slice",
           [](auto& views, auto& request) { return views.get_slice(request.path_parameter); }),
@@ -143,6 +156,22 @@ std::vector<HttpRoute> Api::create_slice_routes() {
        std::bind_front(&Api::get_mappings, this),
        {"Read a NAT's mapping log", nullptr, proto::MappingLogPage::descriptor()}},
   };
+}
+
+std::vector<HttpRoute> Api::create_key_routes() {
+  const HttpRoute status_route = create_view_route<proto::KeyStatus>(
+      "/v1/slices/*/keys", "Get the state of a slice's key rotation",
+      [](auto& views, auto& request) { return views.get_key_status(request.path_parameter); });
+  const auto rotate_key = [this, get_status = status_route.handler](const HttpRequest& request) {
+    const absl::Status status = submit_request(RotateKeyRequest{request.path_parameter}).status;
+    return status.ok() ? get_status(request) : status;
+  };
+  return {status_route,
+          {"POST",
+           "/v1/slices/*/keys/rotate",
+           {},
+           rotate_key,
+           {"Start to replace a slice's tunnel key", nullptr, proto::KeyStatus::descriptor()}}};
 }
 
 std::vector<HttpRoute> Api::create_operation_routes() {
@@ -270,7 +299,8 @@ Api::Reply Api::get_operation(const HttpRequest& request) {
 }
 
 Api::Reply Api::apply_slice(const HttpRequest& request, bool is_dry_run) {
-  ApplySliceRequest apply{.dry_run = is_dry_run};
+  ApplySliceRequest apply{.dry_run = is_dry_run,
+                          .is_by_tenant = request.principal.role == Role::kTenant};
   if (absl::Status status = parse_body(request, apply.spec); !status.ok()) {
     return status;
   }

@@ -55,8 +55,8 @@ Controller::Controller(EventLoop& loop, kv::Store& store, const std::string& nam
       poll_timer_(loop),
       cleanup_timer_(loop) {}
 
-absl::Status Controller::start(const HostPort& switch_listen) {
-  if (absl::Status status = switch_server_.start(switch_listen); !status.ok()) {
+absl::Status Controller::start(const HostPort& switch_listen, TlsIdentityPointer tls) {
+  if (absl::Status status = switch_server_.start(switch_listen, std::move(tls)); !status.ok()) {
     return status;
   }
   watch_ = store_.watch_prefix(

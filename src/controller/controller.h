@@ -25,7 +25,7 @@ class Controller {
   Controller(EventLoop& loop, kv::Store& store, const std::string& name);
 
   // Listens for switches and starts to follow the store.
-  absl::Status start(const HostPort& switch_listen);
+  absl::Status start(const HostPort& switch_listen, TlsIdentityPointer tls);
 
   // Runs `callback` exactly once, within the reconciler's request timeout.
   void submit_request(ApiRequest request, std::function<void(ApiResponse)> callback);

@@ -1,6 +1,7 @@
 #include "controller/daemon.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
@@ -68,12 +69,43 @@ absl::StatusOr<Settings> parse_flags(const ControllerFlags& flags) {
   return status.ok() ? absl::StatusOr<Settings>(settings) : status;
 }
 
+// Unlike Zinnia's own programs, etcd compares a peer's certificate with the address that it dialed.
+absl::Status check_peer_host(const kv::SupervisorOptions& options) {
+  for (const kv::ClusterMember& member : options.cluster) {
+    const std::string& host = member.peer_address.host;
+    if (options.tls && member.name == options.name && !options.tls->has_host(host)) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          "--tls-directory: the certificate lacks this replica's host in --cluster; issue one with "
+          "`zinnia pki issue controller ",
+          options.name, " DIRECTORY --ca CA_DIRECTORY --host ", host, "`"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// A partition looks like lost members, so API clients never get the log's --store-force-rebuild
+// token: using it during a partition would create a second store.
+std::string describe_store(const kv::SupervisorStatus& status) {
+  return status.unreachable_names.empty()
+             ? status.description
+             : absl::StrCat("waiting for ", absl::StrJoin(status.unreachable_names, ", "),
+                            "; check that they are running and reachable");
+}
+
 }  // namespace
 
 absl::Status run_controller(const ControllerFlags& flags) {
-  const absl::StatusOr<Settings> settings = parse_flags(flags);
+  absl::StatusOr<Settings> settings = parse_flags(flags);
   if (!settings.ok()) {
     return settings.status();
+  }
+  const auto tls = load_daemon_identity(flags.tls, {Role::kController, flags.name});
+  if (!tls.ok()) {
+    return tls.status();
+  }
+  settings->store.tls = settings->supervisor.tls = *tls;
+  if (absl::Status status = check_peer_host(settings->supervisor); !status.ok()) {
+    return status;
   }
   std::error_code error;
   std::filesystem::create_directories(flags.data_directory, error);
@@ -92,19 +124,19 @@ absl::Status run_controller(const ControllerFlags& flags) {
     controller.stop_waits();
     stop_requested.set_value();
   });
-  if (absl::Status status = controller.start(settings->switch_listen); !status.ok()) {
+  if (absl::Status status = controller.start(settings->switch_listen, *tls); !status.ok()) {
     return add_flag_name("--switch-listen", status);
   }
 
   ApiOptions api_options{
       .replica_name = flags.name,
       .backup_path = std::filesystem::absolute(flags.data_directory) / "store.backup",
-      .describe_store = [&] { return supervisor ? supervisor->get_status().description : ""; }};
+      .describe_store = [&] { return supervisor ? describe_store(supervisor->get_status()) : ""; }};
   for (const kv::ClusterMember& member : settings->supervisor.cluster) {
     api_options.cluster_names.push_back(member.name);
   }
   Api api(loop, controller, std::move(api_options));
-  auto server = std::make_unique<HttpServer>(api.create_routes());
+  auto server = std::make_unique<HttpServer>(api.create_routes(), *tls);
   if (absl::Status status = server->bind(settings->api_listen); !status.ok()) {
     return add_flag_name("--api-listen", status);
   }

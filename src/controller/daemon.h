@@ -4,6 +4,8 @@
 
 #include <string>
 
+#include "tls/identity.h"
+
 namespace zinnia {
 
 // The command line's values; `zinnia-controller --help` describes them.
@@ -19,6 +21,7 @@ struct ControllerFlags {
   std::string store_force_rebuild;
   std::string store_restore;
   std::string store_endpoints;
+  TlsFlags tls;
 };
 
 // Runs one controller replica until SIGTERM or SIGINT.

@@ -21,6 +21,7 @@ std::vector<HttpRoute> create_dashboard_routes() {
     routes.push_back({"GET", asset.path, {}, [&asset](const HttpRequest&) {
                         return HttpReply{.body = asset.text, .content_type = asset.content_type};
                       }});
+    routes.back().is_static_asset = true;
   }
   return routes;
 }

@@ -13,14 +13,18 @@
 #include <system_error>
 
 #include "config/json_message.h"
+#include "controller/access_policy.h"
+#include "transport/event_loop.h"
 #include "zinnia/api.pb.h"
 
 namespace zinnia {
 namespace {
 
-// An idle connection occupies a pool thread, and delays shutdown, for this long.
+// A connection without a request occupies a pool thread, and delays shutdown, for this long.
 constexpr time_t kKeepAliveTimeoutS = 1;
-constexpr size_t kMaxRequestsPerConnection = 1000;
+// httplib would parse the unread body of a refused request as further requests, which another site
+// could use to send requests without an Origin header through an operator's browser.
+constexpr size_t kMaxRequestsPerConnection = 1;
 constexpr char kAnyPath[] = R"([\s\S]*)";
 
 int get_http_status(absl::StatusCode code) {
@@ -28,6 +32,8 @@ int get_http_status(absl::StatusCode code) {
     case absl::StatusCode::kInvalidArgument:
     case absl::StatusCode::kOutOfRange:
       return 400;
+    case absl::StatusCode::kPermissionDenied:
+      return 403;
     case absl::StatusCode::kNotFound:
       return 404;
     case absl::StatusCode::kAborted:
@@ -112,17 +118,32 @@ bool read_body(const httplib::Request& request, const httplib::ContentReader& re
   return is_complete;
 }
 
+// A browser presents its certificate also for requests that another site causes. A link from there
+// may open the dashboard, and nothing else.
+bool is_cross_site_request(const httplib::Request& request, const std::string& scheme) {
+  const std::string site = request.get_header_value("Sec-Fetch-Site");
+  return (request.has_header("Origin") &&
+          request.get_header_value("Origin") != scheme + request.get_header_value("Host")) ||
+         (!site.empty() && site != "same-origin" && site != "none" && request.path != "/");
+}
+
+std::unique_ptr<httplib::Server> create_server(const TlsIdentityPointer& tls) {
+  if (!tls) {
+    return std::make_unique<httplib::Server>();
+  }
+  return std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
+    tls->configure_context(&context, TlsPurpose::kServer);
+    return true;
+  });
+}
+
 }  // namespace
 
-class HttpServer::Server : public httplib::Server {
- public:
-  // The packaged library listens with a backlog of 5, so a burst of clients would wait for SYN
-  // retransmissions.
-  void raise_backlog() { ::listen(svr_sock_, SOMAXCONN); }
-};
-
-HttpServer::HttpServer(std::vector<HttpRoute> routes)
-    : routes_(std::move(routes)), server_(std::make_unique<Server>()) {
+HttpServer::HttpServer(std::vector<HttpRoute> routes, TlsIdentityPointer tls)
+    : routes_(std::move(routes)),
+      tls_(std::move(tls)),
+      limiter_(std::make_unique<RequestLimiter>()),
+      server_(create_server(tls_)) {
   server_->new_task_queue = [] { return new httplib::ThreadPool(kHttpThreadCount); };
   server_->set_tcp_nodelay(true);
   server_->set_default_headers(
@@ -132,7 +153,8 @@ HttpServer::HttpServer(std::vector<HttpRoute> routes)
   server_->set_keep_alive_max_count(kMaxRequestsPerConnection);
   server_->set_payload_max_length(kMaxRequestBodySize);
   // The default, SO_REUSEPORT, would let two controllers share one port without an error.
-  server_->set_socket_options([](socket_t socket) {
+  server_->set_socket_options([this](socket_t socket) {
+    listen_socket_ = socket;
     const int enabled = 1;
     setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
     fcntl(socket, F_SETFD, FD_CLOEXEC);
@@ -175,7 +197,9 @@ absl::Status HttpServer::bind(const HostPort& address) {
                                               std::generic_category().message(errno)));
   }
   port_ = static_cast<uint16_t>(bound_port);
-  server_->raise_backlog();
+  // The packaged library listens with a backlog of 5, so a burst of clients would wait for SYN
+  // retransmissions.
+  ::listen(listen_socket_, SOMAXCONN);
   return absl::OkStatus();
 }
 
@@ -189,21 +213,38 @@ void HttpServer::start() {
 
 void HttpServer::handle_request(const httplib::Request& request, httplib::Response& response,
                                 const httplib::ContentReader* reader) const {
-  std::string body;
-  if (reader == nullptr || read_body(request, *reader, body, response)) {
-    dispatch_request(request, std::move(body), response);
-  } else {
-    response.set_header("Connection", "close");
+  HttpRequest parsed{.idempotency_key = request.get_header_value("Idempotency-Key")};
+  if (tls_) {
+    // A switch's role grants nothing in the API.
+    parsed.principal = get_peer_principal(request.ssl).value_or(Principal{Role::kSwitch, ""});
   }
-  spdlog::log(reader == nullptr ? spdlog::level::debug : spdlog::level::info,
-              "api: {} {} from {}: {}", request.method, absl::CHexEscape(request.path),
-              request.remote_addr, response.status);
+  if ((reader == nullptr || read_body(request, *reader, parsed.body, response)) &&
+      admit_request(request, parsed.principal, response)) {
+    dispatch_request(request, parsed, response);
+  }
+  spdlog::log(
+      reader == nullptr && response.status != 403 ? spdlog::level::debug : spdlog::level::info,
+      "api: {} {} by {} {} from {}: {}", request.method, absl::CHexEscape(request.path),
+      get_role_name(parsed.principal.role), absl::CHexEscape(parsed.principal.name),
+      request.remote_addr, response.status);
 }
 
-void HttpServer::dispatch_request(const httplib::Request& request, std::string body,
+bool HttpServer::admit_request(const httplib::Request& request, const Principal& principal,
+                               httplib::Response& response) const {
+  if (is_cross_site_request(request, tls_ ? "https://" : "http://")) {
+    write_error(response, 403, "the request was caused by another site");
+    return false;
+  }
+  const absl::Status status = limiter_->admit_request(principal, read_clock());
+  if (!status.ok()) {
+    response.set_header("Retry-After", "1");
+    write_error(response, 429, status.message());
+  }
+  return status.ok();
+}
+
+void HttpServer::dispatch_request(const httplib::Request& request, HttpRequest& parsed,
                                   httplib::Response& response) const {
-  HttpRequest parsed{.idempotency_key = request.get_header_value("Idempotency-Key"),
-                     .body = std::move(body)};
   const std::string method = request.method == "HEAD" ? "GET" : request.method;
   std::vector<std::string> allowed_methods;
   for (const HttpRoute& route : routes_) {
@@ -214,7 +255,8 @@ void HttpServer::dispatch_request(const httplib::Request& request, std::string b
       allowed_methods.push_back(route.method);
       continue;
     }
-    const absl::Status status = read_query_parameters(route, request.params, parsed);
+    absl::Status status = check_access(route, parsed);
+    status.Update(read_query_parameters(route, request.params, parsed));
     absl::StatusOr<HttpReply> reply = status.ok() ? route.handler(parsed) : status;
     if (!reply.ok()) {
       write_error(response, get_http_status(reply.status().code()), reply.status().message());

@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "tls/identity.h"
 #include "transport/host_port.h"
 
 namespace google::protobuf {
@@ -21,6 +22,7 @@ namespace httplib {
 struct Request;
 struct Response;
 class ContentReader;
+class Server;
 }  // namespace httplib
 
 namespace zinnia {
@@ -30,6 +32,8 @@ inline constexpr size_t kMaxRequestBodySize = size_t{4} << 20;
 // Each open connection occupies one thread; further connections wait for a free one.
 inline constexpr size_t kHttpThreadCount = 64;
 
+class RequestLimiter;
+
 struct HttpRequest {
   // The path segment that matched the route's `*`.
   std::string path_parameter;
@@ -37,6 +41,8 @@ struct HttpRequest {
   // The Idempotency-Key header.
   std::string idempotency_key;
   std::string body;
+  // Without TLS, every client is an operator.
+  Principal principal{Role::kOperator, "anonymous"};
 };
 
 struct HttpReply {
@@ -61,12 +67,14 @@ struct HttpRoute {
   // Runs on a pool thread and may block. An error becomes an HTTP status and a proto::ApiError.
   std::function<absl::StatusOr<HttpReply>(const HttpRequest&)> handler;
   RouteSchema schema;
+  // A file of the dashboard. access_policy.cc lists who may call the other routes.
+  bool is_static_asset = false;
 };
 
 // Routes HTTP requests to handlers, and turns every failure into a JSON error.
 class HttpServer {
  public:
-  explicit HttpServer(std::vector<HttpRoute> routes);
+  explicit HttpServer(std::vector<HttpRoute> routes, TlsIdentityPointer tls = nullptr);
   HttpServer(const HttpServer&) = delete;
   HttpServer& operator=(const HttpServer&) = delete;
   // Waits for running handlers.
@@ -79,15 +87,19 @@ class HttpServer {
   uint16_t get_port() const { return port_; }
 
  private:
-  class Server;
-
   void handle_request(const httplib::Request& request, httplib::Response& response,
                       const httplib::ContentReader* reader) const;
-  void dispatch_request(const httplib::Request& request, std::string body,
+  // Returns false after writing an error.
+  bool admit_request(const httplib::Request& request, const Principal& principal,
+                     httplib::Response& response) const;
+  void dispatch_request(const httplib::Request& request, HttpRequest& parsed,
                         httplib::Response& response) const;
 
   std::vector<HttpRoute> routes_;
-  std::unique_ptr<Server> server_;
+  TlsIdentityPointer tls_;
+  std::unique_ptr<RequestLimiter> limiter_;
+  std::unique_ptr<httplib::Server> server_;
+  int listen_socket_ = -1;
   std::thread thread_;
   uint16_t port_ = 0;
 };

@@ -18,6 +18,7 @@ void add_flags(CLI::App& app, zinnia::ControllerFlags& flags) {
       ->required();
   add_flag("--api-listen", "HOST:PORT", flags.api_listen, "Address of the HTTP API");
   add_flag("--switch-listen", "HOST:PORT", flags.switch_listen, "Address that switches connect to");
+  zinnia::add_tls_flags(app, flags.tls);
   const std::vector<CLI::Option*> member_flags = {
       add_flag("--cluster", "NAME=HOST:PORT[:PORT],...", flags.cluster,
                "Every replica's etcd peer address and supervisor port (default: peer port + 1)"),

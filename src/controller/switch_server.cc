@@ -25,16 +25,31 @@ absl::Status create_query_error(const std::optional<SwitchProcess>& process,
       fmt::format("query to switch {} failed: {}", format_name(process), cause));
 }
 
+// Keys are sent, and reports are attributed, by name and by incarnation.
+absl::Status check_identity(const Connection& connection, const proto::Hello& hello) {
+  if (connection.get_peer_principal() != Principal{Role::kSwitch, hello.name()}) {
+    return absl::PermissionDeniedError("the certificate is not that of the switch in the Hello");
+  }
+  // The reconciler refuses another version with a more useful message.
+  if (hello.protocol_version() == kControlProtocolVersion &&
+      bind_incarnation(hello.incarnation(), hello.name()) != hello.incarnation()) {
+    return absl::PermissionDeniedError("the incarnation is not one of the switch in the Hello");
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 SwitchServer::SwitchServer(EventLoop& loop, SwitchServerHandlers handlers,
                            SwitchServerOptions options)
     : loop_(loop), handlers_(std::move(handlers)), options_(options), tick_timer_(loop) {}
 
-absl::Status SwitchServer::start(const HostPort& address) {
-  auto listener = create_listener(loop_, address, [this](std::unique_ptr<Connection> connection) {
-    accept_connection(std::move(connection));
-  });
+absl::Status SwitchServer::start(const HostPort& address, TlsIdentityPointer tls) {
+  has_tls_ = tls != nullptr;
+  auto listener = create_listener(
+      loop_, address,
+      [this](std::unique_ptr<Connection> connection) { accept_connection(std::move(connection)); },
+      {}, std::move(tls));
   if (!listener.ok()) {
     return listener.status();
   }
@@ -111,6 +126,12 @@ void SwitchServer::handle_report(ConnectionId id, Session& session,
                                  const proto::SwitchMessage& report) {
   if (report.has_hello()) {
     const proto::Hello& hello = report.hello();
+    if (const absl::Status status =
+            has_tls_ ? check_identity(*session.connection, hello) : absl::OkStatus();
+        !status.ok()) {
+      refuse_connection(id, std::string(status.message()));
+      return;
+    }
     // Registering the newcomer would declare every replica of the running process lost.
     if (const std::optional<Address> address = find_name_conflict(hello)) {
       refuse_connection(

@@ -39,7 +39,7 @@ class SwitchServer {
 
   SwitchServer(EventLoop& loop, SwitchServerHandlers handlers, SwitchServerOptions options = {});
 
-  absl::Status start(const HostPort& address);
+  absl::Status start(const HostPort& address, TlsIdentityPointer tls = nullptr);
   uint16_t get_port() const { return listener_->get_port(); }
 
   // Ignores a closed connection. A message with a `refusal` closes the connection.
@@ -84,6 +84,7 @@ class SwitchServer {
   const SwitchServerHandlers handlers_;
   const SwitchServerOptions options_;
   std::unique_ptr<Listener> listener_;
+  bool has_tls_ = false;
   Timer tick_timer_;
   uint64_t tick_ = 0;
   ConnectionId last_connection_id_ = 0;

@@ -12,6 +12,7 @@
 #include <fstream>
 
 #include "lab/status_macros.h"
+#include "tls/authority.h"
 
 namespace zinnia::lab {
 namespace {
@@ -83,6 +84,7 @@ absl::StatusOr<std::unique_ptr<Cluster>> Cluster::start_cluster(std::vector<Node
   ZINNIA_ASSIGN_OR_RETURN(cluster->runtime_directory_, TemporaryDirectory::create_directory());
   cluster->configure_nodes();
   ZINNIA_RETURN_IF_ERROR(cluster->route_status_);
+  ZINNIA_RETURN_IF_ERROR(cluster->configure_tls());
   // Controllers come last in the list, and start first because their election takes longest.
   for (auto spec = cluster->specs_.rbegin(); spec != cluster->specs_.rend(); ++spec) {
     ZINNIA_RETURN_IF_ERROR(cluster->restart_node(spec->name));
@@ -198,6 +200,35 @@ void Cluster::configure_nodes() {
     }
     append_arguments(process, {"--controllers", absl::StrJoin(controllers, ",")});
   }
+}
+
+absl::Status Cluster::configure_tls() {
+  if (options_.is_insecure) {
+    for (auto& [name, node] : nodes_) {
+      append_arguments(node.options, {"--insecure"});
+    }
+    return absl::OkStatus();
+  }
+  // Covers the machines' clock offsets.
+  constexpr ValidityPeriod kPeriod{.days = 3650, .backdated_days = 3650};
+  ZINNIA_ASSIGN_OR_RETURN(const CertificateAuthority authority,
+                          CertificateAuthority::create_authority(get_ca_directory(), kPeriod));
+  for (auto& [name, node] : nodes_) {
+    const std::filesystem::path directory = get_ca_directory() / "nodes" / name;
+    const std::string& endpoint = node.api_endpoint;
+    ZINNIA_RETURN_IF_ERROR(
+        endpoint.empty()
+            ? authority.issue_certificate({Role::kSwitch, name}, {}, directory, kPeriod)
+            : authority.issue_certificate({Role::kController, name},
+                                          {endpoint.substr(0, endpoint.rfind(':'))}, directory,
+                                          kPeriod));
+    append_arguments(node.options, {"--tls-directory", directory});
+  }
+  const std::filesystem::path directory = get_ca_directory() / "operator";
+  ZINNIA_RETURN_IF_ERROR(
+      authority.issue_certificate({Role::kOperator, "lab"}, {}, directory, kPeriod));
+  ZINNIA_ASSIGN_OR_RETURN(operator_identity_, TlsIdentity::load_directory(directory));
+  return absl::OkStatus();
 }
 
 std::vector<std::string> Cluster::get_api_endpoints(const std::string& controller) const {

@@ -18,6 +18,7 @@
 #include "lab/proxy.h"
 #include "lab/temporary_directory.h"
 #include "lab/topology.h"
+#include "tls/identity.h"
 
 namespace zinnia::lab {
 
@@ -40,6 +41,8 @@ struct ClusterOptions {
   AddressRouter route_address;
   // Its proxies stand between those of `route_address` and the servers.
   NetworkPlan network;
+  // Runs without TLS, for a `route_address` that reads the control messages.
+  bool is_insecure = false;
 };
 
 // Controllers and switches as processes on loopback. Thread-safe. Destruction kills them all.
@@ -53,6 +56,12 @@ class Cluster {
   const std::vector<NodeSpec>& get_nodes() const { return specs_; }
   // HOST:PORT of the API of `controller`, or of each controller if that is empty.
   std::vector<std::string> get_api_endpoints(const std::string& controller = "") const;
+  // An operator's certificate. Null in an insecure cluster.
+  const TlsIdentityPointer& get_tls_identity() const { return operator_identity_; }
+  // For `zinnia pki --ca`. Its subdirectory nodes/NAME is the TLS directory of each daemon.
+  std::filesystem::path get_ca_directory() const {
+    return runtime_directory_->get_path() / "pki.d";
+  }
   // Returns an unused IP:PORT of this cluster's loopback address.
   std::string allocate_address();
   // A `listen` value for a stream attachment, the same each time for one `slice` and `attachment`.
@@ -97,6 +106,7 @@ class Cluster {
   std::string route_address(Service service, const NodeSpec* client, const NodeSpec& server,
                             std::string address);
   void configure_nodes();
+  absl::Status configure_tls();
   std::string find_socket_owner(uint32_t inode) const;
 
   const ClusterOptions options_;
@@ -104,6 +114,7 @@ class Cluster {
   std::vector<NodeSpec> specs_;
   std::unique_ptr<AddressRange> addresses_;
   std::unique_ptr<TemporaryDirectory> runtime_directory_;
+  TlsIdentityPointer operator_identity_;
   mutable std::mutex mutex_;
   std::map<std::string, Node> nodes_;
   std::map<std::pair<std::string, std::string>, std::string> attachment_sockets_;

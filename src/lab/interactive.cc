@@ -73,6 +73,8 @@ void print_summary(Lab& lab, const fs::path& log_directory) {
   std::string text =
       fmt::format("The lab is up, and `zinnia status` now reaches it.\n  API   {}\n  logs  {}\n",
                   fmt::join(lab.get_cluster().get_api_endpoints(), ","), log_directory.string());
+  text += fmt::format("  CA    {}\n  TLS   {}\n", lab.get_cluster().get_ca_directory().string(),
+                      lab.get_cluster().get_tls_identity()->get_directory().string());
   for (const proto::Tenant& tenant : lab.get_scenario().tenants) {
     const proto::SliceSpec slice = lab.assign_sockets(tenant.slice());
     for (const proto::AttachmentSpec& attachment : slice.attachments()) {
@@ -134,6 +136,7 @@ absl::Status serve_lab(const fs::path& program, const std::string& scenario_path
   for (const std::string& endpoint : lab->get_cluster().get_api_endpoints()) {
     config.add_endpoints(endpoint);
   }
+  config.set_tls_directory(lab->get_cluster().get_tls_identity()->get_directory());
   if (!(std::ofstream(config_path) << format_yaml_message(config) << std::flush)) {
     return absl::ErrnoToStatus(errno, "cannot write " + config_path.string());
   }

@@ -48,7 +48,9 @@ absl::StatusOr<std::unique_ptr<Lab>> Lab::start_lab(Scenario scenario, ClusterOp
   });
   const auto add_client = [&](const std::string& name) {
     lab->clients_[name] = std::make_unique<ApiClient>(
-        ApiClientOptions{.endpoints = lab->cluster_->get_api_endpoints(name), .retry_timeout = 0s});
+        ApiClientOptions{.endpoints = lab->cluster_->get_api_endpoints(name),
+                         .retry_timeout = 0s,
+                         .tls = lab->cluster_->get_tls_identity()});
   };
   add_client("");
   for (const NodeSpec& node : nodes) {

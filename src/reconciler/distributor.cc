@@ -124,6 +124,27 @@ void Distributor::handle_attachment_change(const RecordChange& change) {
   }
 }
 
+// New keys travel in the updates of the slice's endpoints.
+void Distributor::handle_slice_change(const RecordChange& change) {
+  const proto::SliceRecord& slice = get_or_empty(change.after).slice();
+  if (!change.before || change.before->slice().keys().version() == slice.keys().version()) {
+    return;
+  }
+  const auto resend_record = [&](const std::string& key) {
+    if (const RecordPointer record = state_.store.find_record(key)) {
+      const RecordChange unchanged{key, record, record};
+      record->has_vswitch() ? handle_vswitch_change(unchanged)
+                            : handle_attachment_change(unchanged);
+    }
+  };
+  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
+    resend_record(make_key(kVSwitchPrefix, entry.id()));
+  }
+  for (const EndpointId id : slice.attachment_ids()) {
+    resend_record(make_key(kAttachmentPrefix, id));
+  }
+}
+
 void Distributor::handle_switch_change(const RecordChange& change) {
   const proto::Hello& registered = get_or_empty(change.after).switch_record().identity();
   for (const IncarnationId& incarnation : state_.observations.get_incarnations(registered.name())) {
@@ -141,6 +162,8 @@ void Distributor::handle_record_change(const RecordChange& change) {
     handle_attachment_change(change);
   } else if (change.key.starts_with(kSwitchPrefix)) {
     handle_switch_change(change);
+  } else if (change.key.starts_with(kSlicePrefix)) {
+    handle_slice_change(change);
   }
 }
 

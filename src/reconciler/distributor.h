@@ -48,6 +48,7 @@ class Distributor {
   // Marks the outbox as pending. Null if the process is not connected.
   Outbox* open_outbox(const IncarnationId& incarnation);
   Outbox& open_outbox(ConnectionId connection);
+  void handle_slice_change(const RecordChange& change);
   void handle_switch_change(const RecordChange& change);
   void handle_vswitch_change(const RecordChange& change);
   void handle_attachment_change(const RecordChange& change);

@@ -56,6 +56,11 @@ struct ApplySliceRequest {
   proto::SliceSpec spec;
   // Validates and plans, and changes nothing.
   bool dry_run = false;
+  // Allows only the changes in tenant_policy.h.
+  bool is_by_tenant = false;
+};
+struct RotateKeyRequest {
+  std::string slice_name;
 };
 struct DeleteSliceRequest {
   std::string name;
@@ -66,7 +71,7 @@ struct CancelRequest {
 };
 
 using ApiRequest = std::variant<ApplySliceRequest, DeleteSliceRequest, proto::OperationRequest,
-                                CancelRequest, proto::RecoverRequest>;
+                                CancelRequest, proto::RecoverRequest, RotateKeyRequest>;
 
 struct ApiResponse {
   RequestId request_id = 0;

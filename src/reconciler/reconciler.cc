@@ -6,6 +6,7 @@
 
 #include "reconciler/distributor.h"
 #include "reconciler/fleet_policy.h"
+#include "reconciler/key_rotation.h"
 #include "reconciler/registration.h"
 #include "reconciler/request_queue.h"
 #include "reconciler/scheduler.h"
@@ -321,6 +322,14 @@ absl::StatusOr<proto::SliceView> Reconciler::get_slice(const std::string& name) 
   proto::SliceView view = build_slice_view(components_->state, **slice);
   *view.mutable_spec() = (*slice)->spec();
   return view;
+}
+
+absl::StatusOr<proto::KeyStatus> Reconciler::get_key_status(const std::string& slice_name) const {
+  const auto slice = get_slice_record(components_->state.store, slice_name);
+  if (!slice.ok()) {
+    return slice.status();
+  }
+  return build_key_status(components_->state, **slice);
 }
 
 proto::OperationList Reconciler::list_operations(size_t limit) const {

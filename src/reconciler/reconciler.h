@@ -6,6 +6,7 @@
 #include <span>
 
 #include "reconciler/interface.h"
+#include "zinnia/keys.pb.h"
 
 namespace zinnia {
 
@@ -53,6 +54,7 @@ class Reconciler {
   absl::StatusOr<proto::SliceView> get_slice(const std::string& name) const;
   // With defaults applied. Empty if the slice is absent.
   proto::SliceLimits get_slice_limits(const std::string& name) const;
+  absl::StatusOr<proto::KeyStatus> get_key_status(const std::string& slice_name) const;
   // Oldest first. A `limit` selects the newest ones, and omits the moves of each operation.
   proto::OperationList list_operations(size_t limit = 0) const;
   absl::StatusOr<proto::OperationView> get_operation(uint64_t id) const;

@@ -5,9 +5,11 @@
 
 #include "reconciler/adoption.h"
 #include "reconciler/fleet_operations.h"
+#include "reconciler/key_rotation.h"
 #include "reconciler/operations.h"
 #include "reconciler/recovery.h"
 #include "reconciler/slices.h"
+#include "reconciler/tenant_policy.h"
 #include "reconciler/views.h"
 #include "spec/slice_defaults.h"
 #include "spec/slice_validation.h"
@@ -102,6 +104,11 @@ void RequestQueue::add_request(RequestId id, ApiRequest request, Time now) {
 // After an uncertain transaction, finding the work already done counts as having done it.
 absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const {
   if (const auto* apply = std::get_if<ApplySliceRequest>(&request.body)) {
+    if (absl::Status status =
+            apply->is_by_tenant ? check_tenant_change(step.store, apply->spec) : absl::OkStatus();
+        !status.ok()) {
+      return status;
+    }
     const auto outcome = apply_slice(step, apply->spec, options_);
     if (outcome.ok() && (step.has_writes() || request.uncertain_count == 0)) {
       request.outcome = *outcome;
@@ -116,6 +123,9 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
     const absl::Status status = force_recovery(step, *recovery);
     return absl::IsFailedPrecondition(status) && request.uncertain_count != 0 ? absl::OkStatus()
                                                                               : status;
+  }
+  if (const auto* rotation = std::get_if<RotateKeyRequest>(&request.body)) {
+    return start_key_rotation(step, rotation->slice_name, options_);
   }
   absl::StatusOr<uint64_t> operation_id = 0;
   if (const auto* operation = std::get_if<proto::OperationRequest>(&request.body)) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "reconciler/key_rotation.h"
 #include "reconciler/operations.h"
 #include "reconciler/registration.h"
 #include "reconciler/slices.h"
@@ -92,6 +93,9 @@ void Scheduler::handle_report(const proto::SwitchMessage& message) {
   for (const proto::VSwitchStatus& status : message.vswitches()) {
     if (const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(status.vswitch_id())) {
       mark_dirty(make_key(kVSwitchPrefix, status.vswitch_id()));
+      if (status.keys_version() > state_.store.get_slice_of(*vswitch).keys().version()) {
+        mark_dirty(make_key(kSlicePrefix, vswitch->slice_name()));
+      }
       for (const proto::Port& port : state_.store.get_config(*vswitch).ports()) {
         mark_if_retiring(port.peer_id());
       }
@@ -138,6 +142,8 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     reconcile_vswitch(VSwitchStep(step, record->vswitch(), task.vswitch_timers));
   } else if (record && record->has_attachment()) {
     reconcile_attachment(step, record->attachment());
+  } else if (record && record->has_slice()) {
+    reconcile_keys(step, record->slice());
   } else if (record && record->has_operation()) {
     reconcile_operation(step, record->operation());
   }

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "reconciler/candidates.h"
+#include "reconciler/key_rotation.h"
 #include "reconciler/move_machine.h"
 #include "reconciler/slice_compiler.h"
 #include "spec/attachment_spec.h"
@@ -14,8 +15,6 @@ namespace zinnia::reconciler {
 namespace {
 
 using google::protobuf::util::MessageDifferencer;
-
-constexpr size_t kSliceKeySize = 32;
 
 absl::Status add_field_path(const absl::Status& status, const std::string& path) {
   // An unknown name in a specification is a bad request, not a missing resource.
@@ -207,12 +206,7 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   }
   erase_endpoints(step, previous, slice);
   if (existing == nullptr) {
-    proto::SliceKeys& keys = *slice.mutable_keys();
-    keys.set_version(step.store.get_successor(0));
-    keys.set_send_key_id(1);
-    proto::SliceKeys::Key& key = *keys.add_keys();
-    key.set_id(keys.send_key_id());
-    key.set_secret(options.generate_random_bytes(kSliceKeySize));
+    add_slice_key(step.store, options, *slice.mutable_keys());
   }
   step.events.push_back(
       fmt::format("slice {} is at generation {}", spec.name(), slice.generation()));

@@ -11,9 +11,9 @@ namespace {
 using boost::asio::ip::tcp;
 using boost::system::error_code;
 
-error_code disable_nagle(Stream& stream) {
+error_code disable_nagle(tcp::socket& socket) {
   error_code error;
-  return stream.set_option(tcp::no_delay(true), error);
+  return socket.set_option(tcp::no_delay(true), error);
 }
 
 }  // namespace
@@ -21,13 +21,18 @@ error_code disable_nagle(Stream& stream) {
 void connect_stream(const std::shared_ptr<Stream>& stream, const HostPort& address,
                     std::function<void(error_code)> callback) {
   auto finish = [stream, callback = std::move(callback)](error_code error, auto&&...) {
-    callback(error ? error : disable_nagle(*stream));
+    error = error ? error : disable_nagle(stream->get_socket());
+    if (error) {
+      callback(error);
+    } else {
+      stream->start_handshake(TlsPurpose::kStoreClient, callback);
+    }
   };
   // A numeric address bypasses the resolver's thread, which one slow name lookup would block.
   error_code parse_error;
   const auto ip = boost::asio::ip::make_address(address.host, parse_error);
   if (!parse_error) {
-    stream->async_connect({ip, address.port}, std::move(finish));
+    stream->get_socket().async_connect({ip, address.port}, std::move(finish));
     return;
   }
   auto resolver = std::make_shared<tcp::resolver>(stream->get_executor());
@@ -37,7 +42,7 @@ void connect_stream(const std::shared_ptr<Stream>& stream, const HostPort& addre
         if (error) {
           finish(error);
         } else {
-          boost::asio::async_connect(*stream, results, finish);
+          boost::asio::async_connect(stream->get_socket(), results, finish);
         }
       });
 }
@@ -54,25 +59,27 @@ absl::StatusOr<Acceptor> open_acceptor(boost::asio::io_context& io_context,
   }
 }
 
-void accept_stream(Acceptor& acceptor, std::function<void(error_code, Stream)> callback) {
-  acceptor.async_accept([callback = std::move(callback)](error_code error, Stream stream) {
+void accept_stream(Acceptor& acceptor, std::function<void(error_code, tcp::socket)> callback) {
+  acceptor.async_accept([callback = std::move(callback)](error_code error, tcp::socket socket) {
     if (!error) {
-      error = disable_nagle(stream);
+      error = disable_nagle(socket);
     }
-    callback(error, std::move(stream));
+    callback(error, std::move(socket));
   });
 }
 
 bool is_stream_reusable(Stream& stream) {
-  pollfd descriptor{.fd = stream.native_handle(), .events = POLLIN};
+  pollfd descriptor{.fd = stream.get_socket().native_handle(), .events = POLLIN};
   return poll(&descriptor, 1, 0) == 0;
 }
 
 void close_stream(Stream& stream) {
   error_code error;
-  std::ignore = stream.close(error);
+  std::ignore = stream.get_socket().close(error);
 }
 
-std::string format_url(const HostPort& address) { return "http://" + format_host_port(address); }
+std::string format_url(const HostPort& address, const TlsIdentityPointer& tls) {
+  return (tls ? "https://" : "http://") + format_host_port(address);
+}
 
 }  // namespace zinnia::kv

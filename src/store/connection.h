@@ -8,27 +8,28 @@
 #include <memory>
 
 #include "transport/host_port.h"
+#include "transport/stream.h"
 
 // All connections of the store client and the supervisors are set up here.
 namespace zinnia::kv {
 
-using Stream = boost::asio::ip::tcp::socket;
 using Acceptor = boost::asio::ip::tcp::acceptor;
 
-// Connects `stream`. Closing the stream cancels the attempt, except during name resolution.
+// Connects `stream` and runs its handshake. Closing the stream cancels the attempt, except during
+// name resolution.
 void connect_stream(const std::shared_ptr<Stream>& stream, const HostPort& address,
                     std::function<void(boost::system::error_code)> callback);
 
 absl::StatusOr<Acceptor> open_acceptor(boost::asio::io_context& io_context,
                                        const HostPort& address);
 void accept_stream(Acceptor& acceptor,
-                   std::function<void(boost::system::error_code, Stream)> callback);
+                   std::function<void(boost::system::error_code, Stream::Socket)> callback);
 
 // False if the peer has closed an idle connection.
 bool is_stream_reusable(Stream& stream);
 void close_stream(Stream& stream);
 
 // The URL under which etcd listens on or advertises `address`.
-std::string format_url(const HostPort& address);
+std::string format_url(const HostPort& address, const TlsIdentityPointer& tls = nullptr);
 
 }  // namespace zinnia::kv

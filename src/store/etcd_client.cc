@@ -46,7 +46,7 @@ struct EtcdClient::PagedRead {
 EtcdClient::EtcdClient(boost::asio::io_context& io_context, const EtcdStoreOptions& options)
     : io_context_(io_context), is_external_(options.is_external) {
   for (const HostPort& address : options.endpoints) {
-    endpoints_.emplace_back(io_context, address);
+    endpoints_.emplace_back(io_context, address, options.tls);
   }
 }
 

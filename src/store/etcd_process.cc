@@ -20,11 +20,12 @@ std::vector<std::string> build_arguments(const EtcdConfig& config) {
       "etcd",
       "--name=" + config.name,
       "--data-dir=" + config.data_directory.string(),
-      "--listen-client-urls=" + format_url(config.client_listen),
-      "--advertise-client-urls=" + format_url(config.client_listen),
-      "--listen-peer-urls=" + format_url(config.peer_listen),
-      "--initial-advertise-peer-urls=" + format_url(config.peer_address),
-      fmt::format("--initial-cluster={}={}", config.name, format_url(config.peer_address)),
+      "--listen-client-urls=" + format_url(config.client_listen, config.tls),
+      "--advertise-client-urls=" + format_url(config.client_listen, config.tls),
+      "--listen-peer-urls=" + format_url(config.peer_listen, config.tls),
+      "--initial-advertise-peer-urls=" + format_url(config.peer_address, config.tls),
+      fmt::format("--initial-cluster={}={}", config.name,
+                  format_url(config.peer_address, config.tls)),
       "--pre-vote",
       "--heartbeat-interval=50",
       "--election-timeout=500",
@@ -41,6 +42,18 @@ std::vector<std::string> build_arguments(const EtcdConfig& config) {
       "--logger=zap",
       "--log-level=warn",
   };
+  if (config.tls) {
+    const std::filesystem::path& directory = config.tls->get_directory();
+    for (const std::string prefix : {"--", "--peer-"}) {
+      arguments.insert(arguments.end(),
+                       {prefix + "cert-file=" + (directory / kCertificateFile).string(),
+                        prefix + "key-file=" + (directory / kPrivateKeyFile).string(),
+                        prefix + "trusted-ca-file=" + (directory / kControllerCaFile).string(),
+                        prefix + "client-cert-auth"});
+    }
+    // A peer's source address may be that of a proxy or of another interface.
+    arguments.emplace_back("--experimental-peer-skip-client-san-verification");
+  }
   arguments.insert(arguments.end(), config.extra_arguments.begin(), config.extra_arguments.end());
   return arguments;
 }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "tls/identity.h"
 #include "transport/host_port.h"
 
 namespace zinnia::kv {
@@ -20,6 +21,7 @@ struct EtcdConfig {
   HostPort peer_listen;
   HostPort peer_address;
   std::vector<std::string> extra_arguments;  // override the standard ones
+  TlsIdentityPointer tls;
 };
 
 absl::StatusOr<std::filesystem::path> find_etcd_program();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "store/store.h"
+#include "tls/identity.h"
 #include "transport/host_port.h"
 
 namespace zinnia::kv {
@@ -15,6 +16,7 @@ struct EtcdStoreOptions {
   // True for a cluster without supervisors: the client then creates the generation key. A
   // supervised cluster is unavailable until a supervisor has written that key.
   bool is_external = false;
+  TlsIdentityPointer tls;
 };
 
 // Returns a store that uses etcd's v3 JSON gateway and runs on `io_context`. Connects on demand.

@@ -50,6 +50,7 @@ absl::StatusOr<Json> parse_response(bool is_success, std::string_view text) {
 struct HttpClient::Pool {
   boost::asio::io_context& io_context;
   HostPort address;
+  TlsIdentityPointer tls;
   std::vector<std::shared_ptr<Stream>> idle_streams;
 };
 
@@ -86,7 +87,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
         return;
       }
     }
-    stream_ = std::make_shared<Stream>(pool.io_context);
+    stream_ = std::make_shared<Stream>(Stream::Socket(pool.io_context), pool.tls);
     connect_stream(stream_, address_, bind_step(&Exchange::write_request));
   }
 
@@ -196,8 +197,9 @@ bool is_connect_error(const absl::Status& status) {
   return status.GetPayload(kConnectErrorPayload).has_value();
 }
 
-HttpClient::HttpClient(boost::asio::io_context& io_context, HostPort address)
-    : pool_(std::make_shared<Pool>(Pool{io_context, std::move(address), {}})) {}
+HttpClient::HttpClient(boost::asio::io_context& io_context, HostPort address,
+                       TlsIdentityPointer tls)
+    : pool_(std::make_shared<Pool>(Pool{io_context, std::move(address), std::move(tls), {}})) {}
 
 void HttpClient::post_request(std::string_view path, const Json& body, Duration timeout,
                               JsonCallback callback) {

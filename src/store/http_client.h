@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "store/store.h"
+#include "tls/identity.h"
 #include "transport/host_port.h"
 
 namespace zinnia::kv {
@@ -24,7 +25,8 @@ bool is_connect_error(const absl::Status& status);
 // response has the form {"code": GRPC_CODE, "message": TEXT}. No callback runs after destruction.
 class HttpClient {
  public:
-  HttpClient(boost::asio::io_context& io_context, HostPort address);
+  HttpClient(boost::asio::io_context& io_context, HostPort address,
+             TlsIdentityPointer tls = nullptr);
 
   void post_request(std::string_view path, const Json& body, Duration timeout,
                     JsonCallback callback);

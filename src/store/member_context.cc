@@ -19,13 +19,13 @@ constexpr Duration kMembershipTimeout = 2s;
 MemberContext::MemberContext(SupervisorOptions options, std::unique_ptr<MemberStorage> storage)
     : options_(std::move(options)),
       storage_(std::move(storage)),
-      etcd_client_(io_context_, options_.client_listen),
+      etcd_client_(io_context_, options_.client_listen, options_.tls),
       status_{.description = "starting"} {
   report_.name = options_.name;
   for (const ClusterMember& member : options_.cluster) {
     report_.member_names.push_back(member.name);
     if (member.name != options_.name) {
-      peer_clients_.try_emplace(member.name, io_context_, member.supervisor_address);
+      peer_clients_.try_emplace(member.name, io_context_, member.supervisor_address, options_.tls);
     }
   }
   std::ranges::sort(report_.member_names);
@@ -36,7 +36,8 @@ absl::Status MemberContext::start_server() {
   if (!acceptor.ok()) {
     return acceptor.status();
   }
-  server_.emplace(*std::move(acceptor), std::bind_front(&MemberContext::handle_request, this));
+  server_.emplace(*std::move(acceptor), std::bind_front(&MemberContext::handle_request, this),
+                  options_.tls);
   return absl::OkStatus();
 }
 
@@ -114,7 +115,8 @@ EtcdConfig MemberContext::create_etcd_config() {
           .log_file = storage_->get_log_file(),
           .client_listen = options_.client_listen,
           .peer_listen = *options_.peer_listen,
-          .peer_address = get_member(options_.name).peer_address};
+          .peer_address = get_member(options_.name).peer_address,
+          .tls = options_.tls};
 }
 
 absl::Status MemberContext::get_exit_error() const {

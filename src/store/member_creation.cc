@@ -14,7 +14,7 @@ constexpr Duration kLoadTimeout = 60s;
 // Returns the response to a first linearizable read.
 absl::StatusOr<Json> wait_until_serving(MemberContext& context, const EtcdConfig& config,
                                         EtcdProcess& process) {
-  HttpClient client(context.get_io_context(), config.client_listen);
+  HttpClient client(context.get_io_context(), config.client_listen, config.tls);
   while (!context.is_stopped() && process.is_running()) {
     auto response = await_response(context.get_io_context(), client, kRangePath,
                                    {{"key", encode_bytes(kGenerationKey)}}, kRequestTimeout);
@@ -82,7 +82,8 @@ absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context,
   if (!response.ok()) {
     return response.status();
   }
-  EtcdClient client(context.get_io_context(), {.endpoints = {config.client_listen}});
+  EtcdClient client(context.get_io_context(),
+                    {.endpoints = {config.client_listen}, .tls = config.tls});
   auto snapshot = await_result<Snapshot>(context.get_io_context(), [&](auto callback) {
     client.read_pages("", {cluster_id, 0, get_header_revision(*response)}, callback);
   });

@@ -24,7 +24,8 @@ absl::Status remove_stopped_members(MemberContext& context, const ClusterView& v
     }
     for (const MemberReport& peer : view.peers) {
       if ((peer.phase == MemberPhase::kJoining || peer.phase == MemberPhase::kVoting) &&
-          format_url(context.get_member(peer.name).peer_address) == member.peer_url) {
+          format_url(context.get_member(peer.name).peer_address, context.get_options().tls) ==
+              member.peer_url) {
         return absl::UnavailableError(fmt::format("waiting for {} to finish joining", peer.name));
       }
     }
@@ -89,7 +90,7 @@ absl::Status wait_until_promoted(MemberContext& context, const RunningMember& me
 absl::StatusOr<RunningMember> join_cluster(MemberContext& context, const ClusterView& view,
                                            const std::string& sponsor_name) {
   EtcdConfig config = context.create_etcd_config();
-  const std::string peer_url = format_url(config.peer_address);
+  const std::string peer_url = format_url(config.peer_address, context.get_options().tls);
   if (absl::Status status = remove_stopped_members(context, view, sponsor_name, peer_url);
       !status.ok()) {
     return status;

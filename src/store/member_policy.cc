@@ -16,8 +16,9 @@ Decision decide_to_wait(std::string description) { return {Action::kWait, std::m
 
 std::string describe_force(const std::vector<std::string>& names, uint64_t cluster_id) {
   return fmt::format(
-      "waiting for {}; if they are lost for good, restart one replica with "
-      "--store-force-rebuild {}, which discards the writes that only they hold",
+      "waiting for {}; if they are running, repair the network. Only if they are stopped and their "
+      "disks are lost, --store-force-rebuild {} discards the writes that only they hold; while "
+      "they run, it would create a second store",
       fmt::join(names, ", "), cluster_id);
 }
 

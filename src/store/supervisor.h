@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tls/identity.h"
 #include "transport/host_port.h"
 
 namespace zinnia::kv {
@@ -36,6 +37,7 @@ struct SupervisorOptions {
   std::string force_rebuild_token;
   // --store-restore: a file from encode_backup(). Used only if all members' disks are empty.
   std::filesystem::path restore_file;
+  TlsIdentityPointer tls;
 };
 
 struct SupervisorStatus {

@@ -18,16 +18,34 @@ constexpr Duration kAcceptRetryInterval = 100ms;
 
 class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
  public:
-  ServerConnection(Stream stream, const SupervisorServer::Handler& handler)
-      : stream_(std::move(stream)), idle_timer_(stream_.get_executor()), handler_(handler) {}
+  ServerConnection(Stream::Socket socket, TlsIdentityPointer tls,
+                   const SupervisorServer::Handler& handler)
+      : stream_(std::move(socket), std::move(tls)),
+        idle_timer_(stream_.get_executor()),
+        handler_(handler) {}
 
-  void read_request() {
+  void start_handshake() {
+    restart_idle_timer();
+    stream_.start_handshake(TlsPurpose::kStoreServer,
+                            [self = shared_from_this()](error_code error) {
+                              if (!error) {
+                                self->read_request();
+                              }
+                            });
+  }
+
+ private:
+  void restart_idle_timer() {
     idle_timer_.expires_after(kIdleTimeout);
     idle_timer_.async_wait([weak_self = weak_from_this()](error_code error) {
       if (const auto self = weak_self.lock(); self && !error) {
         close_stream(self->stream_);
       }
     });
+  }
+
+  void read_request() {
+    restart_idle_timer();
     parser_.emplace().body_limit(kMaxRequestSize);
     http::async_read(stream_, buffer_, *parser_,
                      [self = shared_from_this()](error_code error, size_t) {
@@ -37,7 +55,6 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
                      });
   }
 
- private:
   void handle_request() {
     handler_(std::string(parser_->get().target()),
              Json::parse(parser_->get().body(), nullptr, /*allow_exceptions=*/false),
@@ -70,21 +87,22 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
 }  // namespace
 
-SupervisorServer::SupervisorServer(Acceptor acceptor, Handler handler)
+SupervisorServer::SupervisorServer(Acceptor acceptor, Handler handler, TlsIdentityPointer tls)
     : acceptor_(std::move(acceptor)),
       retry_timer_(acceptor_.get_executor()),
-      handler_(std::move(handler)) {
+      handler_(std::move(handler)),
+      tls_(std::move(tls)) {
   accept_connection();
 }
 
 void SupervisorServer::accept_connection() {
-  accept_stream(acceptor_, [this](error_code error, Stream stream) {
+  accept_stream(acceptor_, [this](error_code error, Stream::Socket socket) {
     if (error) {
       retry_timer_.expires_after(kAcceptRetryInterval);
       retry_timer_.async_wait([this](error_code) { accept_connection(); });
       return;
     }
-    std::make_shared<ServerConnection>(std::move(stream), handler_)->read_request();
+    std::make_shared<ServerConnection>(std::move(socket), tls_, handler_)->start_handshake();
     accept_connection();
   });
 }

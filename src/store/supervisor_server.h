@@ -14,7 +14,7 @@ class SupervisorServer {
  public:
   using Handler = std::function<void(const std::string& path, const Json& body, JsonCallback)>;
 
-  SupervisorServer(Acceptor acceptor, Handler handler);
+  SupervisorServer(Acceptor acceptor, Handler handler, TlsIdentityPointer tls);
 
  private:
   void accept_connection();
@@ -22,6 +22,7 @@ class SupervisorServer {
   Acceptor acceptor_;
   boost::asio::steady_timer retry_timer_;
   Handler handler_;
+  TlsIdentityPointer tls_;
 };
 
 }  // namespace zinnia::kv

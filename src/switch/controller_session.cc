@@ -8,7 +8,8 @@ namespace {
 
 constexpr Duration kMinBackoff = 20ms;
 constexpr Duration kMaxBackoff = 1s;
-constexpr Duration kConnectTimeout = 3s;
+// Includes the TLS handshake, which may queue behind those of every other switch.
+constexpr Duration kConnectTimeout = 6s;
 // A connection that lasts this long resets the backoff.
 constexpr Duration kStableConnectionAge = 2s;
 // The full report of a new connection replaces whatever an overflow discards.
@@ -16,10 +17,12 @@ constexpr ConnectionLimits kLimits{.max_queued_bytes = size_t{8} << 20};
 
 }  // namespace
 
-ControllerSession::ControllerSession(EventLoop& loop, HostPort address, Handlers handlers)
+ControllerSession::ControllerSession(EventLoop& loop, HostPort address, Handlers handlers,
+                                     TlsIdentityPointer tls)
     : loop_(loop),
       address_(std::move(address)),
       handlers_(std::move(handlers)),
+      tls_(std::move(tls)),
       timer_(loop),
       backoff_(kMinBackoff) {
   start_connection();
@@ -27,7 +30,7 @@ ControllerSession::ControllerSession(EventLoop& loop, HostPort address, Handlers
 
 void ControllerSession::start_connection() {
   timer_.start(kConnectTimeout, [this] { schedule_reconnect("the connection attempt timed out"); });
-  connection_ = create_connection(loop_, address_, kLimits);
+  connection_ = create_connection(loop_, address_, kLimits, tls_);
   connection_->start({
       .on_connected =
           [this] {

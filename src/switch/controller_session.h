@@ -21,7 +21,8 @@ class ControllerSession {
     std::function<void(ConnectionId, proto::ControllerMessage)> on_message;
   };
 
-  ControllerSession(EventLoop& loop, HostPort address, Handlers handlers);
+  ControllerSession(EventLoop& loop, HostPort address, Handlers handlers,
+                    TlsIdentityPointer tls = nullptr);
 
   // `hello` must cover every report that was passed to send_report() before this call.
   void send_hello(ConnectionId id, const proto::SwitchEnvelope& hello);
@@ -40,6 +41,7 @@ class ControllerSession {
   EventLoop& loop_;
   HostPort address_;
   Handlers handlers_;
+  TlsIdentityPointer tls_;
   // The connect timeout or the reconnect delay.
   Timer timer_;
   std::unique_ptr<Connection> connection_;

@@ -53,6 +53,7 @@ void define_options(CLI::App& app, SwitchOptions& options) {
                     "The --switch-listen address of every controller")
       ->type_name("HOST:PORT,...")
       ->required();
+  add_tls_flags(app, options.tls);
   app.add_flag("--gateway", options.is_gateway,
                "Terminate attachments instead of hosting vswitches");
   add_integer_option(app, "--mtu", options.mtu, 576, 65000,

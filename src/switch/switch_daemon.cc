@@ -53,7 +53,8 @@ proto::SwitchEnvelope wrap_report(proto::SwitchMessage report) {
 // controller receives reports, its hello among them, in the order in which the node produced them.
 class SwitchDaemon {
  public:
-  SwitchDaemon(const SwitchOptions& options, const NodeOptions& node_options, TunnelSocket tunnel)
+  SwitchDaemon(const SwitchOptions& options, const NodeOptions& node_options, TunnelSocket tunnel,
+               const TlsIdentityPointer& tls)
       : hello_(build_hello(options, node_options)), pool_([this](size_t page_count) {
           control_loop_.post_task([this, page_count] { supply_pages(page_count); });
         }) {
@@ -80,7 +81,8 @@ class SwitchDaemon {
                       handle_message(index, id, message);
                     });
                   },
-          }));
+          },
+          tls));
     }
   }
 
@@ -201,6 +203,10 @@ class SwitchDaemon {
 absl::Status run_switch(const SwitchOptions& options) {
   mallopt(M_MMAP_THRESHOLD, kHeapRetentionBytes);
   mallopt(M_TRIM_THRESHOLD, kHeapRetentionBytes);
+  const auto tls = load_daemon_identity(options.tls, {Role::kSwitch, options.name});
+  if (!tls.ok()) {
+    return tls.status();
+  }
   absl::StatusOr<TunnelSocket> tunnel = TunnelSocket::open_socket(options.listen_address);
   if (!tunnel.ok()) {
     return tunnel.status();
@@ -214,8 +220,11 @@ absl::Status run_switch(const SwitchOptions& options) {
   if (getentropy(node_options.incarnation.data(), node_options.incarnation.size()) != 0) {
     return make_errno_status("getentropy");
   }
+  Incarnation& incarnation = node_options.incarnation;
+  std::ranges::copy(bind_incarnation({incarnation.begin(), incarnation.end()}, options.name),
+                    incarnation.begin());
   const std::string listen_address = format_address(tunnel->get_address());
-  SwitchDaemon daemon(options, node_options, *std::move(tunnel));
+  SwitchDaemon daemon(options, node_options, *std::move(tunnel), *tls);
   spdlog::info("listening on UDP {}, advertised as {}", listen_address,
                format_address(node_options.address));
   daemon.run();

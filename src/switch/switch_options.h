@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "tls/identity.h"
 #include "transport/host_port.h"
 
 namespace zinnia {
@@ -18,6 +19,7 @@ struct SwitchOptions {
   // Zero means the address to which the tunnel socket is bound.
   Address advertised_address;
   std::vector<HostPort> controllers;
+  TlsFlags tls;
   bool is_gateway = false;
   size_t mtu = 1400;
   uint32_t failure_timeout_ms = 30;

@@ -35,12 +35,13 @@ void configure_socket(int descriptor) {
 
 }  // namespace
 
-Connection::Channel::Channel(Stream stream, const HostPort& peer, ConnectionLimits limits)
+Connection::Channel::Channel(std::unique_ptr<Stream> stream, const HostPort& peer,
+                             ConnectionLimits limits)
     : stream_(std::move(stream)), peer_name_(format_host_port(peer)), limits_(limits) {}
 
 Connection::Channel::Channel(asio::io_context& context, const HostPort& peer,
-                             ConnectionLimits limits)
-    : Channel(Stream(context), peer, limits) {
+                             ConnectionLimits limits, TlsIdentityPointer tls)
+    : Channel(std::make_unique<Stream>(tcp::socket(context), std::move(tls)), peer, limits) {
   connect_address_ = peer;
 }
 
@@ -58,18 +59,18 @@ void Connection::Channel::connect_to_peer() {
   error_code parse_error;
   const asio::ip::address ip = asio::ip::make_address(connect_address_->host, parse_error);
   if (!parse_error) {
-    stream_.async_connect({ip, connect_address_->port},
-                          [self](error_code error) { self->handle_connected(error); });
+    stream_->get_socket().async_connect(
+        {ip, connect_address_->port}, [self](error_code error) { self->handle_connected(error); });
     return;
   }
-  const auto resolver = std::make_shared<tcp::resolver>(stream_.get_executor());
+  const auto resolver = std::make_shared<tcp::resolver>(stream_->get_executor());
   resolver->async_resolve(
       connect_address_->host, std::to_string(connect_address_->port),
       [self, resolver](error_code error, const tcp::resolver::results_type& endpoints) {
         if (self->check_result(error)) {
-          asio::async_connect(self->stream_, endpoints, [self](error_code result, const auto&) {
-            self->handle_connected(result);
-          });
+          asio::async_connect(
+              self->stream_->get_socket(), endpoints,
+              [self](error_code result, const auto&) { self->handle_connected(result); });
         }
       });
 }
@@ -80,20 +81,25 @@ void Connection::Channel::handle_connected(error_code error) {
   }
   // A connection to an unused local port in the ephemeral range can meet itself (simultaneous
   // open), and would then occupy the port that the server needs.
-  if (stream_.local_endpoint(error) == stream_.remote_endpoint(error)) {
-    stream_.set_option(asio::socket_base::linger(true, 0), error);  // NOLINT(bugprone-unused-*)
+  tcp::socket& socket = stream_->get_socket();
+  if (socket.local_endpoint(error) == socket.remote_endpoint(error)) {
+    socket.set_option(asio::socket_base::linger(true, 0), error);  // NOLINT(bugprone-unused-*)
     check_result(asio::error::connection_refused);
     return;
   }
-  start_transfers();
-  if (handlers_.on_connected) {
-    handlers_.on_connected();
-  }
+  stream_->start_handshake(TlsPurpose::kClient, [self = shared_from_this()](error_code result) {
+    if (self->check_result(result)) {
+      self->start_transfers();
+      if (self->handlers_.on_connected) {
+        self->handlers_.on_connected();
+      }
+    }
+  });
 }
 
 void Connection::Channel::start_transfers() {
   is_established_ = true;
-  configure_socket(stream_.native_handle());
+  configure_socket(stream_->get_socket().native_handle());
   input_.resize(kIdleBufferSize);
   read_input();
   if (!queued_.empty() || is_flushing_) {
@@ -102,13 +108,13 @@ void Connection::Channel::start_transfers() {
 }
 
 void Connection::Channel::read_input() {
-  stream_.async_read_some(asio::buffer(input_) + input_size_,
-                          [self = shared_from_this()](error_code error, size_t size) {
-                            if (self->check_result(error)) {
-                              self->input_size_ += size;
-                              self->deliver_messages();
-                            }
-                          });
+  stream_->async_read_some(asio::buffer(input_) + input_size_,
+                           [self = shared_from_this()](error_code error, size_t size) {
+                             if (self->check_result(error)) {
+                               self->input_size_ += size;
+                               self->deliver_messages();
+                             }
+                           });
 }
 
 void Connection::Channel::deliver_messages() {
@@ -166,7 +172,7 @@ void Connection::Channel::close_after_flush() {
 void Connection::Channel::schedule_write() {
   if (is_established_ && !is_write_pending_) {
     is_write_pending_ = true;
-    asio::post(stream_.get_executor(), [self = shared_from_this()] { self->write_output(); });
+    asio::post(stream_->get_executor(), [self = shared_from_this()] { self->write_output(); });
   }
 }
 
@@ -184,7 +190,7 @@ void Connection::Channel::write_output() {
     return;
   }
   writing_ = std::exchange(queued_, {});
-  asio::async_write(stream_, asio::buffer(writing_),
+  asio::async_write(*stream_, asio::buffer(writing_),
                     [self = shared_from_this()](error_code error, size_t /*size*/) {
                       self->writing_ = ByteVector();
                       if (self->check_result(error)) {
@@ -195,8 +201,8 @@ void Connection::Channel::write_output() {
 
 bool Connection::Channel::check_result(error_code error) {
   if (error) {
-    close_with(
-        absl::UnavailableError(error == asio::error::eof ? "closed by the peer" : error.message()));
+    const bool is_end = error == asio::error::eof || error == asio::ssl::error::stream_truncated;
+    close_with(absl::UnavailableError(is_end ? "closed by the peer" : error.message()));
   }
   return !is_closed_;
 }
@@ -206,8 +212,8 @@ void Connection::Channel::close_with(const absl::Status& cause) {
     return;
   }
   error_code ignored;
-  stream_.close(ignored);  // NOLINT(bugprone-unused-return-value)
-  asio::post(stream_.get_executor(), [self = shared_from_this(), cause] {
+  stream_->get_socket().close(ignored);  // NOLINT(bugprone-unused-return-value)
+  asio::post(stream_->get_executor(), [self = shared_from_this(), cause] {
     if (!self->is_detached_) {
       self->handlers_.on_closed(cause);
     }

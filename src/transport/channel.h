@@ -2,22 +2,21 @@
 
 // Private to src/transport.
 
-#include <boost/asio/ip/tcp.hpp>
 #include <optional>
 
 #include "transport/connection.h"
+#include "transport/stream.h"
 
 namespace zinnia {
 
 // The state of a Connection. Pending Asio operations share it, so it may outlive the Connection.
 class Connection::Channel : public std::enable_shared_from_this<Channel> {
  public:
-  using Stream = boost::asio::ip::tcp::socket;
-
   // Wraps an accepted socket.
-  Channel(Stream stream, const HostPort& peer, ConnectionLimits limits);
+  Channel(std::unique_ptr<Stream> stream, const HostPort& peer, ConnectionLimits limits);
   // Connects to `peer` in start().
-  Channel(boost::asio::io_context& context, const HostPort& peer, ConnectionLimits limits);
+  Channel(boost::asio::io_context& context, const HostPort& peer, ConnectionLimits limits,
+          TlsIdentityPointer tls);
 
   void start(ConnectionHandlers handlers);
   void send_message(const google::protobuf::MessageLite& message);
@@ -27,6 +26,7 @@ class Connection::Channel : public std::enable_shared_from_this<Channel> {
 
   size_t get_queued_bytes() const { return queued_.size() + writing_.size(); }
   const std::string& get_peer_name() const { return peer_name_; }
+  std::optional<Principal> get_peer_principal() const { return stream_->get_peer_principal(); }
 
  private:
   void connect_to_peer();
@@ -40,7 +40,7 @@ class Connection::Channel : public std::enable_shared_from_this<Channel> {
   // Closes the connection on `error`. Returns whether it is still open.
   bool check_result(boost::system::error_code error);
 
-  Stream stream_;
+  std::unique_ptr<Stream> stream_;
   std::optional<HostPort> connect_address_;
   std::string peer_name_;
   ConnectionLimits limits_;

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "tls/identity.h"
 #include "transport/event_loop.h"
 #include "transport/host_port.h"
 
@@ -62,6 +63,8 @@ class Connection {
 
   // HOST:PORT of the peer, for logs.
   const std::string& get_peer_name() const;
+  // The subject of the peer's certificate. Absent on a plain connection.
+  std::optional<Principal> get_peer_principal() const;
 
  private:
   std::shared_ptr<Channel> channel_;
@@ -70,7 +73,8 @@ class Connection {
 // Returns an outgoing connection, which connects when it is started. Resolving a host name, unlike
 // an IP address, starts Asio's resolver thread.
 std::unique_ptr<Connection> create_connection(EventLoop& loop, const HostPort& address,
-                                              ConnectionLimits limits = {});
+                                              ConnectionLimits limits = {},
+                                              TlsIdentityPointer tls = nullptr);
 
 // Accepts connections until it is destroyed.
 class Listener {
@@ -81,9 +85,11 @@ class Listener {
   virtual uint16_t get_port() const = 0;
 };
 
+// With `tls`, handshakes run on another thread, and `on_accepted` gets only verified peers.
 absl::StatusOr<std::unique_ptr<Listener>> create_listener(EventLoop& loop, const HostPort& address,
                                                           Listener::AcceptHandler on_accepted,
-                                                          ConnectionLimits limits = {});
+                                                          ConnectionLimits limits = {},
+                                                          TlsIdentityPointer tls = nullptr);
 
 [[nodiscard]] inline bool parse_message(Bytes bytes, google::protobuf::MessageLite& message) {
   return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));

@@ -30,6 +30,11 @@ def find_unused_address() -> str:
                 return address
 
 
+def run_pki(*arguments: str | Path) -> None:
+    subprocess.run([Path(os.environ["ZINNIA_BINARY_DIRECTORY"]) / "zinnia", "pki", *arguments],
+                   check=True)
+
+
 class LocalAudit:
     def __init__(self, directory: Path):
         self.directory = directory
@@ -51,7 +56,12 @@ class LocalAudit:
             # The scheduler can stall one process and not its monitor, which would hide the fault.
             "switch_arguments": ["--failure-timeout-ms", "20000", "--poll-us", "0"]}))
         self.layout = load_layout(directory / "layout.json")
-        self.api = ApiClient(self.layout, None, None)
+        run_pki("init", directory / "ca")
+        for name, role in roles.items():
+            arguments = {"client": ["operator"], "controller": ["controller", "--host", address]}
+            run_pki("issue", *arguments.get(role, ["switch"]), name, directory / "tls" / name,
+                    "--ca", directory / "ca")
+        self.api = ApiClient(self.layout, None, directory / "tls" / "client")
 
     def start_script(self, key: str, script: str, *arguments: str | Path) -> subprocess.Popen:
         search_path = os.environ["ZINNIA_BINARY_DIRECTORY"] + os.pathsep + os.environ["PATH"]
@@ -62,7 +72,8 @@ class LocalAudit:
         return self._processes[key]
 
     def start_machine(self, name: str) -> None:
-        self.start_script(name, "run_machine.py", name, self.directory / name, self.directory)
+        self.start_script(name, "run_machine.py", name, self.directory / name, self.directory,
+                          "--tls-directory", self.directory / "tls" / name)
 
     def kill_process_group(self, key: str) -> None:
         process = self._processes.pop(key)
@@ -97,7 +108,8 @@ def audit(tmp_path):
 def test_moves_and_crashes_keep_every_promise(audit):
     for name in audit.layout.machines:
         audit.start_machine(name)
-    client = audit.start_script("run_client", "run_client.py", "client", audit.directory / "record")
+    client = audit.start_script("run_client", "run_client.py", "client", audit.directory / "record",
+                                "--tls-directory", audit.directory / "tls" / "client")
     audit.wait_for_operations(100)
     for name in [HOSTS[0], CONTROLLERS[0], HOSTS[1], "gateway1", HOSTS[2]]:
         audit.kill_process_group(name)

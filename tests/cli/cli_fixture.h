@@ -36,8 +36,8 @@ class CliTest : public testing::Test {
     std::ostringstream error_output;
     Console console(output, error_output, is_terminal);
     const ExitCode code =
-        run_program(absl::StrSplit("--retry-timeout 0 --endpoints " + server_.get_endpoint() + " " +
-                                       command_line,
+        run_program(absl::StrSplit("--insecure --retry-timeout 0 --endpoints " +
+                                       server_.get_endpoint() + " " + command_line,
                                    ' ', absl::SkipEmpty()),
                     "1.2.3", console);
     output_ = output.str();

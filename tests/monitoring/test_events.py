@@ -98,7 +98,8 @@ def test_json_log_keeps_text_on_one_line(program, tmp_path):
                          "--controllers", f"127.0.0.1:{listener.getsockname()[1]}",
                          "--listen", f"127.0.0.1:{occupant.getsockname()[1]}"]
         result = subprocess.run(
-            [BINARY_DIRECTORY / program, *arguments, "--name", name, "--log-format", "json"],
+            [BINARY_DIRECTORY / program, *arguments, "--name", name, "--log-format", "json",
+             "--insecure"],
             capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
     record = [json.loads(line) for line in result.stderr.splitlines()][-1]
     assert list(record) == ["time", "level", "name", "message"]

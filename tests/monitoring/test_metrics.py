@@ -35,12 +35,9 @@ class Prometheus:
         config["rule_files"] = [str(EXAMPLE_DIRECTORY / name) for name in config["rule_files"]]
         (job,) = config["scrape_configs"]
         job["static_configs"] = [{"targets": get_endpoints(cluster)}]
-        if cluster.url.startswith("https"):
-            tls_directory = cluster.issue_certificate("read-only", "prometheus")
-            job["tls_config"] = {key: str(tls_directory / pathlib.Path(path).name)
-                                 for key, path in job["tls_config"].items()}
-        else:
-            del job["scheme"], job["tls_config"]
+        tls_directory = cluster.issue_certificate("read-only", "prometheus")
+        job["tls_config"] = {key: str(tls_directory / pathlib.Path(path).name)
+                             for key, path in job["tls_config"].items()}
         (directory / "prometheus.yml").write_text(yaml.safe_dump(config))
         log_path = directory / "prometheus.log"
         with log_path.open("w") as log:
@@ -133,7 +130,7 @@ def test_promtool_accepts_the_metrics_and_the_rules_use_them(cluster, prometheus
     tenant.wan.send_packets(IP(src="192.0.2.1", dst="203.0.113.1") / UDP(sport=1, dport=1))
     for name in ("zinnia_drops_total", "zinnia_backend_healthy"):
         prometheus.wait_for_value(f'{name}{{slice="{tenant.spec["name"]}"}}', 1)
-    text = read_url(f"{cluster.url}/metrics", getattr(cluster, "ssl_context", None))
+    text = read_url(f"{cluster.url}/metrics", cluster.ssl_context)
 
     def check_metrics(metrics):
         return subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True,

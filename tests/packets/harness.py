@@ -8,8 +8,10 @@ import pathlib
 import re
 import signal
 import socket
+import ssl
 import struct
 import subprocess
+import tempfile
 import time
 import urllib.error
 import urllib.request
@@ -187,18 +189,45 @@ class Cluster:
         self.lab = start_child([program, "up", "--foreground", scenario_path], text=True,
                                stdout=subprocess.PIPE,
                                env={**os.environ, "XDG_CONFIG_HOME": str(directory)})
+        summary = {}
         for line in self.lab.stdout:
-            if match := re.match(r" +API +([^,\s]+)", line):
-                self.endpoint = match[1]
-                self.url = f"http://{self.endpoint}"
-                return
-        raise RuntimeError(f"zinnia-lab exited with code {self.lab.wait()}")
+            if match := re.match(r" +(API|logs|CA|TLS) +(.+)", line):
+                summary[match[1]] = match[2]
+            if "TLS" in summary:
+                break
+        else:
+            raise RuntimeError(f"zinnia-lab exited with code {self.lab.wait()}")
+        self.endpoint = summary["API"].split(",")[0]
+        self.url = f"https://{self.endpoint}"
+        self.log_directory, self.ca_directory, self.tls_directory = (
+            pathlib.Path(summary[name]) for name in ("logs", "CA", "TLS"))
+        self.ssl_context = self.create_ssl_context(self.tls_directory)
+        os.environ["ZINNIA_TLS_DIRECTORY"] = str(self.tls_directory)
+        self.environment = {**os.environ, "XDG_CONFIG_HOME": str(directory)}
 
-    def call_api(self, method, path, body=None):
+    def create_ssl_context(self, tls_directory):
+        """Trusts this cluster's controllers and presents the certificate in `tls_directory`."""
+        context = ssl.create_default_context(cafile=self.tls_directory / "ca.crt")
+        if tls_directory:
+            context.load_cert_chain(tls_directory / "tls.crt", tls_directory / "tls.key")
+        return context
+
+    def issue_certificate(self, role, name, *options, ca_directory=None, environment=None):
+        """Returns a new TLS directory."""
+        directory = pathlib.Path(tempfile.mkdtemp(dir=self.directory))
+        subprocess.run([pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"]) / "zinnia", "pki",
+                        "issue", role, name, directory, "--ca", ca_directory or self.ca_directory,
+                        *options], env=environment, check=True)
+        return directory
+
+    def call_api(self, method, path, body=None, ssl_context=None, headers=()):
         request = urllib.request.Request(f"{self.url}/v1/{path}", method=method,
                                          data=body and json.dumps(body).encode(),
-                                         headers={"Content-Type": "application/json"})
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+                                         headers={"Content-Type": "application/json",
+                                                  **dict(headers)})
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}),
+            urllib.request.HTTPSHandler(context=ssl_context or self.ssl_context))
         try:
             with opener.open(request, timeout=TIMEOUT_S) as response:
                 return json.loads(response.read() or "{}")
@@ -214,12 +243,17 @@ class Cluster:
             process.kill()
             process.wait()
             return process.args[process.args.index("--") + 1:]
+        process_id, arguments = self.find_process(name)
+        os.kill(process_id, signal.SIGKILL)
+        return arguments
+
+    def find_process(self, name):
+        """Returns the process ID and the command line of the lab's daemon `name`."""
         for path in pathlib.Path(f"/proc/{self.lab.pid}/task").glob("*/children"):
             for process_id in path.read_text().split():
                 arguments = pathlib.Path(f"/proc/{process_id}/cmdline").read_text().split("\0")[:-1]
                 if arguments[1:3] == ["--name", name]:
-                    os.kill(int(process_id), signal.SIGKILL)
-                    return arguments
+                    return int(process_id), arguments
         raise RuntimeError(f"the lab has no process named {name}")
 
     def launch_switch(self, name, arguments):

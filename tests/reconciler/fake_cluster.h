@@ -39,6 +39,8 @@ struct FakeSwitch {
   std::map<uint64_t, proto::VSwitchStatus> statuses;
   std::map<uint64_t, proto::AttachmentUpdate> attachments;
   std::map<uint64_t, proto::ForwardingEntry> forwarding;
+  // By slice ID.
+  std::map<uint64_t, proto::SliceKeys> keys;
   std::vector<proto::ControllerMessage> inbox;
   size_t message_count = 0;
   // Entries in ControllerMessage.forwarding.

@@ -60,6 +60,11 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
       known = entry.epoch() > known.epoch() ? entry : known;
     }
   };
+  const auto apply_keys = [&](uint64_t slice_id, const proto::SliceKeys& keys) {
+    if (keys.version() > fake.keys[slice_id].version()) {
+      fake.keys[slice_id] = keys;
+    }
+  };
   apply_forwarding(message.forwarding());
   if (!message.predecessor().empty()) {
     fake.predecessor = message.predecessor();
@@ -74,6 +79,7 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
     if (update.config().version() > fake.configs[id].version()) {
       fake.configs[id] = update.config();
     }
+    apply_keys(update.placement().slice_id(), update.keys());
     apply_forwarding(update.neighbors());
   }
   for (const proto::AttachmentUpdate& update : message.attachments()) {
@@ -82,6 +88,7 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
     } else {
       fake.attachments[update.attachment_id()] = update;
     }
+    apply_keys(update.slice_id(), update.keys());
     apply_forwarding(update.neighbors());
   }
 }
@@ -118,6 +125,7 @@ void FakeCluster::follow_placement(FakeSwitch& fake, const Placement& placement)
   status.set_vswitch_id(placement.vswitch_id());
   status.set_slice_id(placement.slice_id());
   status.set_placement_version(placement.version());
+  status.set_keys_version(fake.keys[placement.slice_id()].version());
   status.set_config_version(fake.configs[placement.vswitch_id()].version());
   for (const proto::Port& port : fake.configs[placement.vswitch_id()].ports()) {
     (*status.mutable_neighbor_epochs())[port.peer_id()] = fake.forwarding[port.peer_id()].epoch();
@@ -159,6 +167,7 @@ proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
     status.set_attachment_id(id);
     status.set_slice_id(update.slice_id());
     status.set_version(update.version());
+    status.set_keys_version(fake.keys.at(update.slice_id()).version());
     status.set_neighbor_epoch(
         fake.applies_forwarding ? fake.forwarding.at(update.port().peer_id()).epoch() : 0);
   }

@@ -53,6 +53,19 @@ TEST_F(RestoreTest, AdoptsAReplicaSetOnSwitchesThatJoinedAfterTheBackup) {
   EXPECT_EQ(read_placement().generation(), 1U);
 }
 
+TEST_F(RestoreTest, OldAndNewReplicasShareAKeyAfterRestoringABackupFromBeforeARotation) {
+  ASSERT_EQ(send_request(RotateKeyRequest{"acme"}).status, absl::OkStatus());
+  run_for(10s);
+  const uint64_t slice_id = read_slice().id();
+  ASSERT_EQ(switches["gw1"].keys[slice_id].send_key_id(), 2U);
+  EXPECT_FALSE(switches["s5"].keys.contains(slice_id));
+  restore_store();
+  move_to_new_switches();
+  EXPECT_EQ(switches["w1"].keys[slice_id].keys_size(), 1);
+  EXPECT_EQ(switches["w1"].keys[slice_id].DebugString(),
+            switches["gw1"].keys[slice_id].DebugString());
+}
+
 TEST_F(RestoreTest, DeposedPrimaryAloneConfirmsNothing) {
   lose_switch("s1");
   run_for(1s);

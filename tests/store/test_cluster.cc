@@ -53,9 +53,9 @@ ClusterTest::~ClusterTest() {
 HostPort ClusterTest::reserve_address() {
   // A bound socket that does not listen keeps the kernel from assigning its port, while a server
   // with SO_REUSEADDR can still bind it.
-  Stream& socket = reservations_.emplace_back(io_context, boost::asio::ip::tcp::v4());
+  Stream::Socket& socket = reservations_.emplace_back(io_context, boost::asio::ip::tcp::v4());
   socket.bind({boost::asio::ip::address_v4::loopback(), 0});
-  socket.set_option(Stream::reuse_address(true));
+  socket.set_option(Stream::Socket::reuse_address(true));
   return {"127.0.0.1", socket.local_endpoint().port()};
 }
 

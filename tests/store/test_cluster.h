@@ -73,7 +73,7 @@ class ClusterTest : public testing::Test {
  private:
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard_ =
       boost::asio::make_work_guard(io_context);
-  std::vector<Stream> reservations_;
+  std::vector<Stream::Socket> reservations_;
 };
 
 Contents get_contents(const Snapshot& snapshot);

@@ -40,8 +40,8 @@ class SwitchDaemonTest : public SocketDirectoryTest {
   }
 
   std::unique_ptr<lab::Process> start_process(const std::string& options) {
-    std::vector<std::string> arguments =
-        absl::StrSplit("--name s1 --site east --machine m1 " + options, ' ', absl::SkipEmpty());
+    std::vector<std::string> arguments = absl::StrSplit(
+        "--insecure --name s1 --site east --machine m1 " + options, ' ', absl::SkipEmpty());
     arguments.insert(arguments.begin(), ZINNIA_BINARY_DIRECTORY "/zinnia-switch");
     return lab::Process::start_process({.arguments = arguments, .output_path = log_path}).value();
   }

@@ -62,8 +62,11 @@ absl::Status ClusterTest::start_cluster(const std::string& vswitches,
       parse_scenario(absl::Substitute(kScenarioTemplate, vswitches, kFlowCount, topology_options,
                                       traffic_options, clock_offset_s),
                      "test"));
-  ZINNIA_ASSIGN_OR_RETURN(lab, Lab::start_lab(std::move(scenario),
-                                              {ZINNIA_BINARY_DIRECTORY, directory, route_address}));
+  ZINNIA_ASSIGN_OR_RETURN(
+      lab, Lab::start_lab(std::move(scenario), {.binary_directory = ZINNIA_BINARY_DIRECTORY,
+                                                .log_directory = directory,
+                                                .route_address = route_address,
+                                                .is_insecure = route_address != nullptr}));
   environment.push_back("ZINNIA_ENDPOINTS=" +
                         absl::StrJoin(lab->get_cluster().get_api_endpoints(), ","));
   ZINNIA_RETURN_IF_ERROR(lab->create_slices());
@@ -72,7 +75,10 @@ absl::Status ClusterTest::start_cluster(const std::string& vswitches,
 }
 
 ProgramResult ClusterTest::run_cli(std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), "zinnia");
+  const TlsIdentityPointer& tls = lab->get_cluster().get_tls_identity();
+  arguments.insert(
+      arguments.begin(),
+      {"zinnia", tls ? "--tls-directory=" + tls->get_directory().string() : "--insecure"});
   return run_program(std::move(arguments));
 }
 

@@ -26,6 +26,7 @@ class ClusterTest : public ProgramTest {
  protected:
   void TearDown() override;
 
+  // A cluster with `route_address` runs without TLS, so that the route can read control messages.
   absl::Status start_cluster(const std::string& vswitches, const AddressRouter& route_address = {});
   ProgramResult run_cli(std::vector<std::string> arguments);
 

@@ -87,6 +87,7 @@ TEST_F(ControllerFaultTest, MinorityRefusesMovesWhileNewFlowsWork) {
                "move", "acme", "--to", "s4"});
   EXPECT_EQ(result.exit_code, 5);
   EXPECT_THAT(result.error, HasSubstr("no quorum"));
+  EXPECT_THAT(result.error, testing::Not(HasSubstr("force-rebuild")));
   ASSERT_OK(wait_for_traffic());
   get_cluster().resume_node("c2");
   get_cluster().resume_node("c3");

@@ -14,6 +14,7 @@ void ProgramTest::SetUp() {
   // A developer's own settings must not direct a test at another cluster.
   unsetenv("ZINNIA_ENDPOINTS");
   unsetenv("ZINNIA_CONFIG");
+  unsetenv("ZINNIA_TLS_DIRECTORY");
   environment = {"XDG_CONFIG_HOME=" + directory.string(), "TMPDIR=" + directory.string()};
 }
 

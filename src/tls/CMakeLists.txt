@@ -1,0 +1,1 @@
+zinnia_add_library(tls zinnia_base OpenSSL::SSL)
