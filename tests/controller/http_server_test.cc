@@ -53,14 +53,14 @@ TEST_F(HttpServerTest, EscapesBytesOfThePath) {
 TEST_F(HttpServerTest, AcceptsTheLargestBodyWithAnyContentType) {
   expect_reply(client_->Put("/items/a", std::string(kMaxRequestBodySize, ' '),
                             "application/x-www-form-urlencoded"),
-               200, "a:1048576");
+               200, "a:4194304");
 }
 
 TEST_F(HttpServerTest, RefusesALargerBodyAlsoWhenCompressed) {
   const std::string body(kMaxRequestBodySize + 1, ' ');
-  expect_reply(client_->Put("/items/a", body, "application/json"), 413, "limit of 1048576 bytes");
+  expect_reply(client_->Put("/items/a", body, "application/json"), 413, "limit of 4194304 bytes");
   client_->set_compress(true);
-  expect_reply(client_->Put("/items/a", body, "application/json"), 413, "limit of 1048576 bytes");
+  expect_reply(client_->Put("/items/a", body, "application/json"), 413, "limit of 4194304 bytes");
 }
 
 TEST_F(HttpServerTest, RefusesAPortInUse) {

@@ -98,8 +98,9 @@ class CleanupTest : public ProgramTest {
                     if (process->poll_exit_code().has_value()) {
                       return absl::AbortedError(output);
                     }
-                    return absl::StrContains(output, "paused c3") ? absl::OkStatus()
-                                                                  : absl::UnavailableError(output);
+                    return absl::StrContains(output, "pause of c3")
+                               ? absl::OkStatus()
+                               : absl::UnavailableError(output);
                   },
                   kTimeout),
               absl::OkStatus());
