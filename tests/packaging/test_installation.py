@@ -55,6 +55,17 @@ def test_cmake_installs_the_same_files(prefix, tmp_path):
     assert run_program(tmp_path / "bin/zinnia", "--version").startswith("zinnia ")
 
 
+@pytest.mark.parametrize(("unit", "config"), [("zinnia-controller.service", "controller.env"),
+                                              ("zinnia-switch@.service", "switch.env")])
+def test_units_and_example_configuration_use_known_options(prefix, unit, config):
+    command = re.search("ExecStart=(.*)", (prefix / "lib/systemd/system" / unit).read_text())[1]
+    options = re.search("OPTIONS=(.*)", (prefix / "share/zinnia/config" / config).read_text())[1]
+    usage = run_program(prefix / "bin" / command.split()[0], "--help")
+    used = set(re.findall(r"--[a-z-]+", f"{command} {options}"))
+    assert used <= set(re.findall(r"--[a-z-]+", usage))
+    assert set(re.findall(r"(--[a-z-]+) \S+ REQUIRED", usage)) <= used
+
+
 @pytest.mark.parametrize(("line", "expected"), [("zinnia dr", "drain"),
                                                 ("zinnia -o json get sw", "switches"),
                                                 ("zinnia move acme --dry", "--dry-run")])
