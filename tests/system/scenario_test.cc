@@ -74,12 +74,13 @@ TEST_F(ScenarioTest, HotFirewall) {
   EXPECT_GT(report.steady().bytes_per_entry(), 0);
 }
 
+// Each move copies one entry per flow, and one that holds the counters of the firewall's rule.
 TEST_F(ScenarioTest, MoveOfASmallTable) {
-  EXPECT_EQ(expect_passing_run("move-10k.yaml", 6).moves().entries_copied(), 6 * 1000);
+  EXPECT_EQ(expect_passing_run("move-10k.yaml", 6).moves().entries_copied(), 6 * (1000 + 1));
 }
 
 TEST_F(ScenarioTest, MoveOfALargeTable) {
-  EXPECT_EQ(expect_passing_run("move-10m.yaml", 2).moves().entries_copied(), 2 * 200'000);
+  EXPECT_EQ(expect_passing_run("move-10m.yaml", 2).moves().entries_copied(), 2 * (200'000 + 1));
 }
 
 TEST_F(ScenarioTest, Operations) {
