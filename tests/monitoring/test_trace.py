@@ -37,8 +37,9 @@ def test_trace_reads_the_live_state_and_changes_none(create_slice):
     reply = IP(src="192.0.2.1", dst="203.0.113.1") / UDP(sport=7000, dport=translated.sport)
     state = read_state(tenant)
 
-    assert get_deliveries(trace_packet(tenant, "lan", make_request(1000))) == [
-        ("wan", bytes(translated))]
+    trace = trace_packet(tenant, "lan", make_request(1000))
+    assert get_deliveries(trace) == [("wan", bytes(translated))]
+    assert {stage["flow_count_change"] for stage in trace["hops"][0]["stages"]} == {"0"}
     (hop,) = trace_packet(tenant, "lan", make_request(1001))["hops"]
     assert [(stage["function"], stage["flow_count_change"]) for stage in hop["stages"]] == [
         ("meter", "1"), ("firewall", "1"), ("nat", "1")]
