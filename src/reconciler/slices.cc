@@ -52,8 +52,17 @@ absl::Status check_attachment(const StoreCache& store, const proto::SliceSpec& s
 }
 
 // Starts a new epoch and generation on the registered process of the gateway.
-void bind_attachment(const ClusterState& state, proto::AttachmentRecord& attachment) {
+void bind_attachment(Step& step, proto::AttachmentRecord& attachment) {
+  const ClusterState& state = step.state;
   proto::AttachmentUpdate& update = *attachment.mutable_update();
+  // The gateway opens the link in the peer's cached generation. If that were stale, the link would
+  // be reset later and drop the packets admitted until then.
+  for (const std::string_view prefix : {kVSwitchPrefix, kAttachmentPrefix}) {
+    if (const std::string key = make_key(prefix, update.port().peer_id());
+        state.store.find_record(key) != nullptr) {
+      step.require_unchanged(key);
+    }
+  }
   const proto::Hello& gateway = state.get_identity(update.spec().gateway());
   update.set_incarnation(gateway.incarnation());
   update.set_epoch(state.store.get_successor(update.epoch()));
@@ -85,7 +94,7 @@ void write_attachment(Step& step, const CompiledSlice& slice, int index) {
   *update.mutable_limits() = spec.limits();
   *update.mutable_port() = slice.attachment_ports[index];
   if (update.incarnation() != step.state.get_identity(update.spec().gateway()).incarnation()) {
-    bind_attachment(step.state, attachment);
+    bind_attachment(step, attachment);
   }
 }
 
@@ -230,7 +239,7 @@ void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment)
   const proto::Hello& gateway = step.state.get_identity(update.spec().gateway());
   if (gateway.gateway() && gateway.incarnation() != update.incarnation()) {
     step.require_unchanged(make_key(kSwitchPrefix, gateway.name()));
-    bind_attachment(step.state, step.edit_attachment(update.attachment_id()));
+    bind_attachment(step, step.edit_attachment(update.attachment_id()));
     step.events.push_back(fmt::format("attachment {}/{} restarts with gateway {}",
                                       attachment.slice_name(), update.spec().name(),
                                       gateway.name()));

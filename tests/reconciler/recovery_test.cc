@@ -212,6 +212,31 @@ TEST_F(RecoveryTest, StateIsDeclaredLostOnlyWhenEveryMissingReplicaHasRestarted)
   EXPECT_THAT(get_core().get_cluster_status().DebugString(), HasSubstr("lost state"));
 }
 
+TEST_F(RecoveryTest, RestartedGatewayNeverReceivesAStaleGenerationOfItsPeer) {
+  for (size_t stale_index = 0; stale_index < replicas.size(); ++stale_index) {
+    SCOPED_TRACE(stale_index);
+    replicas[stale_index].receives_watch = false;
+    const uint32_t generation = read_placement().generation() + 1;
+    for (const std::string& name : read_members()) {
+      start_switch(name);
+    }
+    ASSERT_TRUE(run_until([&] { return read_placement().generation() == generation; }));
+    run_for(2s);
+    // Only the replica with the stale cache can register the gateway and bind its attachment.
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      replicas[index].is_running = index == stale_index;
+    }
+    FakeSwitch& gateway = start_switch("gw1");
+    const auto is_bound = [&] { return !gateway.attachments.empty(); };
+    EXPECT_FALSE(run_until(is_bound, 5s));
+    replicas[stale_index].receives_watch = true;
+    ASSERT_TRUE(run_until(is_bound));
+    EXPECT_EQ(gateway.forwarding[read_placement().vswitch_id()].generation(), generation);
+    set_replicas_running(true);
+    run_for(2s);
+  }
+}
+
 TEST_F(RecoveryTest, OperatorForcesARestartFromTheRemainingReplica) {
   proto::RecoverRequest request;
   request.set_slice("acme");
