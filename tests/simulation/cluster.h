@@ -8,13 +8,19 @@
 
 namespace zinnia::simulation {
 
+struct SubmittedSpec {
+  // With defaults applied.
+  std::string serialized_spec;
+  bool is_answered = false;
+};
+
 // A chain from attachment `lan`, through vswitches in series, to attachment `wan`.
 struct Slice {
   size_t index = 0;
   // The specification that the operator applied last.
   proto::SliceSpec spec;
-  // Every specification that it has submitted, serialized, with defaults applied.
-  std::set<std::string> submitted_specs;
+  // The apply requests that may still write the slice, by request number.
+  std::map<uint64_t, SubmittedSpec> submitted_specs;
   // Of `lan` and `wan`.
   std::array<SimulatedSwitch*, 2> gateways{};
   // These are zero and empty until the store has the slice. The vswitches start at `lan`.

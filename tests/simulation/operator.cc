@@ -50,9 +50,11 @@ void Operator::start_request(Client& client) {
     }
     proto::SliceSpec completed = slice.spec;
     apply_defaults(completed);
-    slice.submitted_specs.insert(completed.SerializeAsString());
-    submit_request(ApplySliceRequest{slice.spec},
-                   [this, &client, number](const ApiResponse&) { finish_request(client, number); });
+    slice.submitted_specs[number] = {completed.SerializeAsString()};
+    submit_request(ApplySliceRequest{slice.spec}, [this, &client, number](const ApiResponse&) {
+      client.slice.submitted_specs.at(number).is_answered = true;
+      finish_request(client, number);
+    });
     return;
   }
   submit_request(draw_move(client), [this, &client, number](const ApiResponse& response) {

@@ -8,8 +8,8 @@ namespace {
 
 // A former primary that is paused or cut off for less than this loses nothing.
 constexpr Duration kHarmlessImpairment = 30ms;
-// Applies to runs without faults of the data plane, and with one fault of the controllers at a
-// time.
+// Applies to runs without faults of the data plane, unless a placement of the slice was sealed
+// while the packet was in flight: only a further store transaction ends a seal.
 constexpr Duration kMaxUndisturbedDelay = 2s;
 // At least the number of vswitches of any slice.
 constexpr size_t kAllHops = 1000;
@@ -66,7 +66,7 @@ void DeliveryChecker::check_packet(const PacketTag& tag, Bytes frame) {
   }
   const Duration delay = environment.get_time() - packet.sent_at;
   if (delay > kMaxUndisturbedDelay && !environment.profile.has_data_plane_faults() &&
-      environment.profile.max_concurrent_faults == 1) {
+      last_sealed_time_ < packet.sent_at) {
     environment.report_violation("P3: faults of the controllers delayed a packet of {} by {} ms",
                                  slice_.spec.name(), delay / 1ms);
   }
@@ -170,8 +170,21 @@ bool DeliveryChecker::is_impaired(const SimulatedSwitch& host) const {
   });
 }
 
+bool DeliveryChecker::has_sealed_placement() const {
+  return std::ranges::any_of(slice_.vswitch_ids, [&](EndpointId id) {
+    return std::ranges::any_of(cluster_.switches, [&](const auto& host) {
+      const HostedVSwitch* vswitch = host->find_vswitch(id);
+      return vswitch != nullptr &&
+             vswitch->get_placement().phase() == proto::Placement::PHASE_SEALING;
+    });
+  });
+}
+
 void DeliveryChecker::handle_tick() {
   const Time now = cluster_.environment.get_time();
+  if (!cluster_.environment.profile.has_data_plane_faults() && has_sealed_placement()) {
+    last_sealed_time_ = now;
+  }
   for (const auto& host : cluster_.switches) {
     if (!is_impaired(*host)) {
       impaired_since_.erase(host->index);

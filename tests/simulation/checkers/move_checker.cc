@@ -75,11 +75,17 @@ void MoveChecker::check_placement(const Placement& before, const Placement& afte
 
 void MoveChecker::check_slice(const proto::SliceRecord& before, const proto::SliceRecord& after,
                               bool is_part_of_move) {
-  const Slice& slice = cluster_.get_slice(before.id());
+  Slice& slice = cluster_.slices[cluster_.get_slice(before.id()).index];
+  const std::string serialized_spec = after.spec().SerializeAsString();
+  const bool is_requested = std::ranges::any_of(slice.submitted_specs, [&](const auto& entry) {
+    return entry.second.serialized_spec == serialized_spec;
+  });
+  // An answered request is not evaluated again, and this write invalidates the revision that any
+  // transaction of it compares.
+  std::erase_if(slice.submitted_specs, [](const auto& entry) { return entry.second.is_answered; });
   ++cluster_.environment.counters["configuration_changes"];
-  if (after.generation() != before.generation() + 1 || is_part_of_move ||
-      !slice.submitted_specs.contains(after.spec().SerializeAsString()) ||
-      after.spec().SerializeAsString() == before.spec().SerializeAsString()) {
+  if (after.generation() != before.generation() + 1 || is_part_of_move || !is_requested ||
+      serialized_spec == before.spec().SerializeAsString()) {
     cluster_.environment.report_violation("P5: the record of {} changed without a request",
                                           slice.spec.name());
   }
