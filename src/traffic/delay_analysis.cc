@@ -153,7 +153,11 @@ Duration compute_stream_outage(const proto::SenderRecord& sender, const proto::D
                                const Window& window) {
   // Maps a millisecond of send time to the largest delay in it.
   std::map<Time, Duration> maxima;
-  visit_maxima(delays, {window.begin, kNever}, [&](Time time, uint32_t ticks) {
+  // The first delivery after the window ends an outage whose packets were all lost.
+  const auto& milliseconds = delays.maximum_milliseconds();
+  const auto last = std::upper_bound(milliseconds.begin(), milliseconds.end(), window.end / 1ms);
+  const Time end = last == milliseconds.end() ? kNever : Time(*last * 1ms + 1ms);
+  visit_maxima(delays, {window.begin, end}, [&](Time time, uint32_t ticks) {
     maxima[time] = std::max(maxima[time], ticks * kTick);
   });
   const Duration baseline = compute_baseline(delays, window, 500ms) * kTick;
