@@ -142,7 +142,20 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     callback_(parse_response(parser_.get().result() == http::status::ok, parser_.get().body()));
   }
 
+  // Each asynchronous read yields one chunk per turn of the event loop, which lets a watch fall
+  // seconds behind on a busy controller. Errors recur in the next asynchronous read.
+  void parse_available_input() {
+    for (size_t byte_count = 1; byte_count > 0 && buffer_.size() < kReadBufferSize;) {
+      byte_count = stream_->read_available(buffer_.prepare(kReadBufferSize - buffer_.size()));
+      buffer_.commit(byte_count);
+    }
+    for (error_code error; !error && buffer_.size() > 0 && !parser_.is_done();) {
+      buffer_.consume(parser_.put(buffer_.data(), error));
+    }
+  }
+
   void deliver_lines() {
+    parse_available_input();
     std::string& body = parser_.get().body();
     size_t line_start = 0;
     for (size_t line_end = body.find('\n', scanned_size_); line_end != std::string::npos;

@@ -30,6 +30,16 @@ class Stream {
   Socket& get_socket() { return socket_; }
   executor_type get_executor() { return socket_.get_executor(); }
 
+  // Reads without waiting. Returns zero if nothing has arrived, and leaves errors to the next
+  // async_read_some().
+  size_t read_available(boost::asio::mutable_buffer buffer) {
+    boost::system::error_code error;
+    if (socket_.non_blocking(true, error)) {
+      return 0;
+    }
+    return tls_ ? tls_->read_some(buffer, error) : socket_.read_some(buffer, error);
+  }
+
   // NOLINTBEGIN(misc-no-recursion): Asio's composed operations call these from their handlers.
   template <typename Buffers, typename Handler>
   void async_read_some(const Buffers& buffers, Handler&& handler) {
