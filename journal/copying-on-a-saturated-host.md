@@ -43,8 +43,19 @@ The edge switches' nice value also went from 19 to 15 between these runs, so the
 One late switch used to send all 6,000 controller connections through the proxy's one thread, with
 18,000 descriptors. Only the switches that a fault's target can match use it now.
 
+## The watch fell 10 s behind
+
+After the store's leader was killed, etcd had a new one in 0.7 s, but only two moves committed in the next 7 s.
+With a twentieth of the traffic, the lab saw the halfway point 11 s late. A replica applies its own transactions from their
+results, so moves continued while its watch lagged. The HTTP client parsed one chunk header or body per turn of an
+event loop that also serves 2,000 sockets. It now reads and parses up to 64 KiB per turn.
+
+| | Before | After, with mutual TLS |
+|---|---|---|
+| Pause of the moves after the kill | 7 s | 1 s |
+| Until the survivors saw the dead replica's lease end | 10 s | 4 s |
+
 ## Open
 
-- After the store's leader was killed, etcd had a new one in 0.7 s, but only two moves committed in the next 7 s. The cause was not found.
 - In simulation the CPU time per move grows from 1.2 to 3.5 ms between 200 and 20,000 switches. A profile at 2,000,
   which included the simulated switches, showed `malloc` (over 20%) and string comparisons in ordered maps, and no scan of the fleet.
