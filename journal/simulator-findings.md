@@ -6,8 +6,8 @@ next 250 gave 8 failures. Seed numbers refer to the commit of the time and do no
 
 ## Defects in the product
 
-No seed has shown a duplicate, a reordering, a lost commit or two writers. Three defects lost packets
-that a live switch still held, three left the cluster stuck, and one stopped traffic needlessly.
+No seed has shown a duplicate, a reordering, a lost commit or two writers. Four defects lost packets
+that a live switch still held, four left the cluster stuck, and one stopped traffic needlessly.
 
 | Seeds | Symptom | Cause | Fix | Regression test |
 |---|---|---|---|---|
@@ -18,9 +18,15 @@ that a live switch still held, three left the cluster stuck, and one stopped tra
 | 190, 768, 769 | A vswitch that had lost all replicas was never recreated. | Neighbors probe the old primary's address. The restarted switch has no key for the slice and cannot answer, so it stayed suspected and could not be chosen. It was the only candidate. | Selection ignores suspicions of an address that a placement still names under an earlier incarnation. | `RecoveryTest.SuspicionOfAPredecessorDoesNotExcludeARestartedSwitch` |
 | 459 | With three switches, a restarted backup was never replaced. | The same old suspicion was over a second old, so the learner was failed before it received its key, every 5 s. | A member's timeout starts no earlier than the phase. | `RecoveryTest.SuspicionOfAPredecessorDoesNotFailALearner` |
 | 248 | Traffic stopped for 2.8 s with faults of the controllers only. | The target's reports were late, so after 1 s a controller sealed a working replica set and dropped the silent member. | The timeout is 1 s if a member sees a fault, and 10 s otherwise. | `RecoveryTest.LateReportsOfAHandoffCauseNoSeal` |
+| 1848, 2545 | A restarted gateway dropped the packets that it had admitted in its first 102 ms and 9 ms. | A controller's cache runs ahead of its watch by its own writes. One with a late watch bound the attachment, and sent the vswitch's generation from before a state loss. The gateway reset the link when it learned the current one. | The binding transaction also compares the revision of the peer's record. | `RecoveryTest.RestartedGatewayNeverReceivesAStaleGenerationOfItsPeer` |
+| 5888 | A backup stopped following the log while it counted as healthy. A copy from it stalled, and a move of the whole slice waited behind that. | A seal reached the backup after its recovery had finished. It discarded bytes that it had already acknowledged to the new epoch. | A late seal keeps those bytes. A code review had found this shortly before the seed failed. | `Node.LateSealKeepsWhatABackupAcknowledgedToTheNewEpoch` |
 
-The causes of 116, 28, 115, 459 and 248 were read from traces. Those of the first row and of 190 were
-inferred from the enabled faults and the code.
+The causes of 116, 28, 115, 459, 248, 1848, 2545 and 5888 were read from traces. Those of the first row
+and of 190 were inferred from the enabled faults and the code. The last three seeds pass on a71e0ab,
+where they failed, with only their own fix applied.
+
+For 1848, sending the dropped packets again in the new generation was rejected without trial: a primary
+of the old generation may have released them, and they would be duplicated.
 
 For the late Hello, ordering processes by a start time was rejected without trial: nothing else depends
 on the switches' clocks.
@@ -32,7 +38,17 @@ on the switches' clocks.
   an unknown result is evaluated again, so requests A and B that overlap can write A, B, A. P5 now requires
   that each written specification was submitted and that no move is part of the transaction.
 - The 2 s bound on packet delay first applied to any number of overlapping controller faults. Timeouts
-  may seal a replica set whose members no controller hears, so it now applies to one fault at a time.
+  may seal a replica set whose members no controller hears, so it was limited to one fault at a time.
+
+A review found the last two corrections too broad, and both were narrowed:
+
+- P5 accepted any specification ever submitted. It now forgets a request at the first write of the
+  slice after its answer. A request that is never answered stays. A temporary change that wrote the
+  slice's first specification in place of a later one failed 3 of 3 seeds.
+- The limit to one fault at a time exempted 297 of the 396 seeds with controller faults only (among
+  seeds 1 to 3,000), including every loss of a majority. The bound now applies to all, except to packets
+  in flight while a switch holds a sealed placement of their slice. All 396 pass. A temporary change
+  that stopped input during a copy failed 11 of the first 40 formerly exempt seeds.
 
 ## Left as it is
 
@@ -56,5 +72,6 @@ Each seed has `--moves 100`. A move counts if a client requested it and it start
 | Commit | Seeds | Moves | Committed | Faults | Recoveries | Violations or stalled links |
 |---|---|---|---|---|---|---|
 | 0454fff | 1,925 | 201,625 | 169,579 | 220,911 | 97,136 | 0 |
+| a71e0ab | 6,750 | 706,448 | 593,145 | 749,333 | 437,665 | 3: seeds 1848, 2545 and 5888 |
 
-That run was stopped when the link code changed.
+Both runs were stopped when the code changed.
