@@ -3,19 +3,19 @@ description: >
   Moves a firewall with 10 million flows 10 times under 300,000 packets/s. Compare with move-10k.yaml:
   the delay that a move adds must not depend on the size of the table.
 topology:
-  controllers: {cpus: 28-31}
-  traffic_cpus: 16-27
+  controllers: {cpus: 24-31}
+  traffic_cpus: 12-23
   sites:
     - name: core
       machines:
         - name: host
           count: 4
           switches:
-            - {name: s, cpus: 2-11, cpus_per_switch: 2, capacity: {flows: 20000000}}
+            - {name: s, cpus: 0-7, cpus_per_switch: 2, capacity: {flows: 20000000}}
         - name: edge
           count: 2
           switches:
-            - {name: gw, gateway: true, cpus: 12-15, cpus_per_switch: 1}
+            - {name: gw, gateway: true, cpus: 8-11, cpus_per_switch: 2}
 tenants:
   - slice:
       name: acme

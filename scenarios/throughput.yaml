@@ -3,19 +3,19 @@ description: >
   The highest lossless rate of 64-byte packets through one primary with a firewall and a NAT, spread
   uniformly over 1 million flows. Six trials take about 5 minutes. Sized for 32 cores.
 topology:
-  controllers: {cpus: 28-31}
-  traffic_cpus: 16-27
+  controllers: {cpus: 24-31}
+  traffic_cpus: 12-23
   sites:
     - name: core
       machines:
         - name: host
           count: 3
           switches:
-            - {name: s, cpus: 2-11, cpus_per_switch: 2, capacity: {flows: 40000000, packets_per_s: 40000000}}
+            - {name: s, cpus: 0-7, cpus_per_switch: 2, capacity: {flows: 40000000, packets_per_s: 40000000}}
         - name: edge
           count: 2
           switches:
-            - {name: gw, gateway: true, cpus: 12-15, cpus_per_switch: 1}
+            - {name: gw, gateway: true, cpus: 8-11, cpus_per_switch: 2}
 tenants:
   - slice:
       name: acme
