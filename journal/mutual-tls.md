@@ -38,3 +38,9 @@ forbidden changes would have let every future field through.
 slice's placements unchanged, or a replica added concurrently could lack the new key. A backup that
 predates a rotation would leave running switches and new replicas with no key in common, so the restored
 keys get a higher version when a switch reports a newer one.
+
+**Measured once, on a machine with a load average above 100.** 2,000 clients connected to one controller
+at once, while another client read the settings, which passes through the event loop. Its requests took
+25 ms at the median and 68 ms at worst before the burst, and 21 and 81 ms during it. The burst lasted 17 s,
+the Python clients' own work included. The controller's peak memory rose by 112 MiB, 57 KiB per
+connection. We did not measure handshakes on the event loop for comparison.
