@@ -94,7 +94,7 @@ absl::Status run_rotation(const RotationOptions& options, ApiClient& client, Con
   if (!keys.ok()) {
     return keys.status();
   }
-  const absl::Status status = poll_until(
+  absl::Status status = poll_until(
       [&]() -> absl::StatusOr<bool> {
         keys = client.get_key_status(options.slice);
         if (!keys.ok()) {

@@ -133,7 +133,7 @@ absl::StatusOr<CertificateAuthority> CertificateAuthority::create_authority(
                                       {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                        {NID_key_usage, "critical,keyCertSign"}},
                                       nullptr, period);
-    const absl::Status status =
+    absl::Status status =
         pair.ok() ? write_key_pair(*pair, directory / certificate_file, directory / key_file)
                   : pair.status();
     if (!status.ok()) {
