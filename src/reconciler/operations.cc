@@ -84,6 +84,17 @@ absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operati
   return absl::OkStatus();
 }
 
+// Scans every move in the store, so it is for rare cases only.
+bool has_later_requested_commit(const StoreCache& store, const proto::MoveRecord& move) {
+  return std::ranges::any_of(
+      store.list_records(kMovePrefix), [&](const proto::StoreRecord* record) {
+        const MoveView& view = record->move().view();
+        return record->move().vswitch_id() == move.vswitch_id() && view.operation_id() != 0 &&
+               view.state() == MoveView::STATE_COMMITTED &&
+               view.finished_at_s() > move.view().finished_at_s();
+      });
+}
+
 // A vswitch that a later request has moved, or is about to move, stays where that request puts it.
 void enqueue_rollback(Step& step, const proto::OperationRecord& operation,
                       const proto::MoveRecord& move) {
@@ -92,8 +103,12 @@ void enqueue_rollback(Step& step, const proto::OperationRecord& operation,
     return step.store.find_move(move_id)->view().operation_id() != 0;
   };
   if (vswitch == nullptr || move.attempt_count() == 0 ||
-      std::ranges::any_of(vswitch->move_ids(), is_requested) ||
-      get_primary(vswitch->placement().current()).switch_name() != move.view().target()) {
+      std::ranges::any_of(vswitch->move_ids(), is_requested)) {
+    return;
+  }
+  // A failover also takes a vswitch off its target, and is no request.
+  if (get_primary(vswitch->placement().current()).switch_name() != move.view().target() &&
+      has_later_requested_commit(step.store, move)) {
     return;
   }
   proto::MoveRecord& rollback =

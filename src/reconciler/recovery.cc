@@ -149,6 +149,12 @@ proto::ReplicaSet choose_replica_set(const VSwitchStep& vswitch, SealedReplicas 
 Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& member,
                             const proto::ReplicaSet& set) {
   const ClusterState& state = vswitch.state;
+  // A late quorum means that a partition has just healed, and its switches reconnect in any order.
+  // The primary may be healthy, with the outputs of the whole partition in its links.
+  if (member.replica_id() == get_primary(state.get_serving_set(vswitch.placement)).replica_id() &&
+      vswitch.timers.quorum_seen_at - vswitch.timers.phase_started_at > kSilenceTimeout) {
+    return kReconnectTimeout;
+  }
   if (!state.is_reachable(member)) {
     return kSuspectAnswerTimeout;
   }

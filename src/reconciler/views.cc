@@ -83,6 +83,12 @@ Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord
   if (healthy_count < expected_count) {
     return {proto::HEALTH_DEGRADED, backup_detail};
   }
+  // The view still lists the former set. Without a new primary, that set may be the one in repair.
+  if (&set != &placement.current() &&
+      (primary.replica_id() == get_primary(placement.current()).replica_id() ||
+       set.members_size() > placement.current().members_size())) {
+    return {proto::HEALTH_DEGRADED, fmt::format("waiting for the record of epoch {}", set.epoch())};
+  }
   if (status.config_version() > state.store.get_config(vswitch).version()) {
     return {proto::HEALTH_DEGRADED,
             "it runs a newer configuration than the store holds; apply the slice again"};
@@ -148,17 +154,19 @@ void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) 
 proto::VSwitchView build_vswitch_view(const ClusterState& state,
                                       const proto::VSwitchRecord& vswitch) {
   const Placement& placement = vswitch.placement();
-  const proto::ReplicaSet& set = state.get_serving_set(placement);
-  const proto::Member& primary = get_primary(set);
+  // Replicas observe a handoff at different times, so only the recorded set is the same on all.
+  const proto::ReplicaSet& set = placement.current();
   proto::VSwitchView view;
   view.set_name(state.store.get_config(vswitch).name());
   view.set_id(placement.vswitch_id());
-  view.set_primary(primary.switch_name());
+  view.set_primary(get_primary(set).switch_name());
   for (const proto::Member* backup : list_backups(set)) {
     view.add_backups(backup->switch_name());
   }
   view.set_epoch(set.epoch());
-  view.set_config_version(state.get_replica_status(placement, primary).config_version());
+  view.set_config_version(
+      state.get_replica_status(placement, get_primary(state.get_serving_set(placement)))
+          .config_version());
   Diagnosis diagnosis = diagnose_vswitch(state, vswitch);
   view.set_health(diagnosis.health);
   view.set_detail(std::move(diagnosis.detail));

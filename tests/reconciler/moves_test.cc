@@ -238,6 +238,20 @@ TEST_F(MoveTest, WholeSliceMovesBackAfterACancellation) {
   EXPECT_THAT(read_members(1), ElementsAre("s1", "s2", "s3"));
 }
 
+TEST_F(MoveTest, WholeSliceMovesBackAfterAFailoverFromItsTarget) {
+  create_slice(make_spec(2));
+  const uint64_t id = start_operation(make_move("s4"));
+  ASSERT_TRUE(run_until([&] { return read_members(0)[0] == "s4"; }));
+  switches["s1"].appends_handoff = false;
+  get_status("s2").set_log_position(1'000'000);
+  lose_switch("s4");
+  ASSERT_TRUE(run_until([&] { return read_members(0)[0] == "s2"; }));
+  ASSERT_TRUE(wait_for_phase(Placement::PHASE_STABLE, 1));
+  switches["s1"].appends_handoff = true;
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_FAILED);
+  EXPECT_EQ(read_members(0)[0], "s1");
+}
+
 TEST_F(MoveTest, DeleteAbortsItsMoves) {
   create_slice();
   const uint64_t id = start_held_move(Placement::PHASE_COPYING);

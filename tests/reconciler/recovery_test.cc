@@ -76,6 +76,31 @@ TEST_F(RecoveryTest, OneBackupOfTwoIsNoQuorum) {
   EXPECT_TRUE(wait_for_recovery());
 }
 
+TEST_F(RecoveryTest, PrimaryThatReturnsJustAfterItsBackupsStaysThePrimary) {
+  for (const char* name : {"s1", "s2", "s3"}) {
+    lose_switch(name);
+  }
+  resume_switch("s2");
+  expect_sealed_for_long();
+  resume_switch("s3");
+  run_for(1500ms);
+  resume_switch("s1");
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
+}
+
+TEST_F(RecoveryTest, ViewShowsOnlyTheRecordedReplicaSet) {
+  arm_remote_move();
+  switches["w3"].receives_handoff = false;
+  switches["s1"].appends_handoff = true;
+  run_for(100ms);
+  ASSERT_EQ(read_placement().phase(), Placement::PHASE_ARMED);
+  ASSERT_EQ(get_status("w1").log_epoch(), read_placement().pending().epoch());
+  const proto::VSwitchView view = get_core().get_slice("acme")->vswitches(0);
+  EXPECT_EQ(view.primary(), "s1");
+  EXPECT_EQ(view.epoch(), read_placement().current().epoch());
+}
+
 TEST_F(RecoveryTest, LogsBelowTheBasePositionAreNoBase) {
   wait_for_operation(start_operation(make_move("s4")));
   get_status("s2").set_log_position(read_placement().base_position() - 1);
