@@ -44,6 +44,7 @@ class ApiChecker:
         self._faults = faults
         self._reads = [call for call in self._calls if "slices" in call["reply"]]
         self._read_ends = [call["end"] for call in self._reads]
+        self._epoch_first_seen: dict[tuple, float] = {}
         # By operation ID: the first call that returned it, and the first that showed its end.
         self._first_calls: dict[str, dict] = {}
         self._final_calls: dict[str, dict] = {}
@@ -75,6 +76,7 @@ class ApiChecker:
             highest = dict(highest_epochs[-1])
             for key, view in vswitches.items():
                 highest[key] = max(highest.get(key, 0), int(view["epoch"]))
+                self._epoch_first_seen.setdefault((key, view["epoch"]), call["end"])
                 members = (view["primary"], *sorted(view["backups"]))
                 if replica_sets.setdefault((key, view["epoch"]), members) != members:
                     report("replica_sets_differ", f"{key} {origin}: {view}")
@@ -162,7 +164,7 @@ class ApiChecker:
                 self.verdict.counts["move_outcomes_confirmed"] += 1
             elif (any(other_id != view["id"] and other_start <= read["end"] and start <= other_end
                       for other_start, other_end, other_id in intervals[key])
-                  or any(fault.machine == expected
+                  or any(expected in (fault.machine, fault.peer)
                          and fault.overlaps(start - FAULT_EFFECT_S, read["end"])
                          for fault in self._faults)):
                 self.verdict.counts["move_outcomes_superseded"] += 1
@@ -179,6 +181,13 @@ class ApiChecker:
                             and start < call["start"] < read["end"] for call in self._calls)
         if view["state"] == "STATE_SUCCEEDED" and not is_uncordoned:
             for key, vswitch in list_vswitches(read).items():
-                if machine in (vswitch["primary"], *vswitch["backups"]):
+                if (machine in (vswitch["primary"], *vswitch["backups"])
+                        and not self._has_crashed_since(machine, key, vswitch["epoch"], read)):
                     self.verdict.add_violation(
                         "drained_machine_in_use", f"{key} on {machine} at {read['end']:.3f}")
+
+    def _has_crashed_since(self, machine: str, key: tuple, epoch: str, read: dict) -> bool:
+        """Whether the epoch's replica on `machine` is gone, although the API still names it."""
+        return any(fault.kind == "crash" and fault.machine == machine
+                   and self._epoch_first_seen[key, epoch] < fault.end < read["end"]
+                   for fault in self._faults)

@@ -175,6 +175,18 @@ def test_only_a_concurrent_operation_excuses_another_location():
     assert find_api_violations(calls, other_calls=[make_operation(4, id="8")]) == {"wrong_location"}
 
 
+def test_a_drained_machine_may_be_named_only_for_a_replica_that_crashed():
+    calls = [make_operation(2, request={"drain": {"of": {"machine": "s3"}}}), make_read(3)]
+    assert not find_api_violations(calls, [Fault("crash", "s3", 1.5, 1.8)])
+    assert find_api_violations(calls, [Fault("crash", "s3", 0, 0.5)]) == {"drained_machine_in_use"}
+
+
+def test_a_one_way_partition_excuses_a_failover_from_its_sender_only():
+    calls = [make_operation(2, to="s2"), make_read(3)]
+    assert not find_api_violations(calls, [Fault("silence", "s3", 2, 3, "s2")])
+    assert find_api_violations(calls, [Fault("silence", "s3", 2, 3, "s4")]) == {"wrong_location"}
+
+
 def test_only_a_controller_that_hears_a_majority_may_answer():
     silences = [Fault("silence", "c1", 0, 5, peer) for peer in ("c2", "c3")]
     assert not find_api_violations([], silences[:1])
