@@ -1,0 +1,67 @@
+# The independent audit
+
+The lab's checker and the simulator were written beside the implementation, and may share its
+assumptions. `tests/audit` was written from the design, the manual and the API's message definitions.
+The source was read only after its first findings.
+
+## Design
+
+A checker that excuses any loss near any fault excuses everything at one fault per three seconds. This
+one excuses a packet only if a fault hit a primary or gateway of its own tenant while it was in flight.
+A monitor on each machine logs the faults, so their times are measured. In run 1 it found exactly the
+13 crashes, 7 pauses and 23 partitions that were injected.
+
+## Setup
+
+22 virtual machines with 2 to 8 cores, in three sites with round trips of 10, 20 and 30 ms and a
+1,500-byte MTU: 5 controllers, 12 hosts, 3 gateways and 2 clients. 13 tenants of four vswitches each
+offered 1,000 packets/s each. The failure timeout was the default 30 ms, and TLS was not yet built.
+After each power loss, the next fault waited for protection or for the restarted controller.
+
+| Run | Commit | Faults | Committed moves | Packets | Findings |
+|---|---|---|---|---|---|
+| 1 | e19a93c | 43 | 4,275 | 2,856,186 | 1, in the checker |
+| 2 | f5b35c2 | 212 | 8,881 | 8,170,135 | 12 from three defects, 3 in the checker |
+
+Run 2 had the edge site cut off for 265 s, and six power losses of four controllers at once. No run had
+a duplicate, a reordering, a cross-tenant packet or lost state.
+
+## Defects
+
+| Finding | Cause | Fix and test |
+|---|---|---|
+| 5 reads returned a lower epoch than an earlier read, all with the WAN cut. | A view showed the pending set as soon as the answering replica had seen the handoff. Replicas that could not hear the switches showed the record. | Views show the record. `ViewShowsOnlyTheRecordedReplicaSet` |
+| A whole-slice move failed, and left 2 vswitches on neither source nor target. | The target crashed after their commits. The rollback took their failover for a later request. | The rollback looks for such a request. `WholeSliceMovesBackAfterAFailoverFromItsTarget` |
+| 90,942 packets of one tenant vanished when the edge site returned, under no drop counter. | A seal from the start of the cut got its quorum from the backups, before the healthy primary had reconnected to that controller. The deposed primary delivered about 35,000 packets of its backlog in 0.7 s, and no more. | After a late quorum, the primary has 3 s to reconnect. `PrimaryThatReturnsJustAfterItsBackupsStaysThePrimary` |
+
+The checker flagged only 5 of the 90,942: those sent after the heal. It excuses the others, because
+their primary was cut off from its neighbor. The size of the excused count revealed the defect, so read
+the `packets_lost_in_*` counts as well as the verdict. The fix avoids that failover. Why a deposed but
+reachable primary stopped before the end of its backlog is not established, and such a loss is
+still not counted.
+
+## Errors of the checker
+
+Each was corrected with a test that the rule still fails without the cause, and the same record was
+checked again.
+
+| Finding | Cause | Correction |
+|---|---|---|
+| Run 1: a vswitch was not on its move's target. | The other client's drain had moved it on. | The checker reads the other clients' drains. |
+| Run 2: the same, twice. | The target could receive but not send, and failed over. Only the receiving side of a partition was matched. | Both sides are matched. |
+| Run 2: a drained machine was still named as a backup. | It had restarted, so the replica was gone; the record was replaced 0.4 s later. | A replica that crashed after its epoch was seen does not count. |
+
+## Broken builds
+
+One run of the single-machine audit for each one-line fault:
+
+| Fault | Result |
+|---|---|
+| A snapshot omits slot 200. | Caught: 134 `translation_changed`, 117 `lost`, 44 `meter`, 27 `entry_missing`, 4 `port_shared` |
+| A snapshot chunk overwrites a newer log record. | Caught: 2 `meter` |
+| Packets are released before their commit. | Missed |
+| An armed move aborts without the source's answer. | Missed |
+| A recovery ignores the pending set. | Missed |
+
+The last three need a crash or a cancellation within a window of well under a millisecond on loopback.
+The simulator covers them. They were not tried on separate machines.
