@@ -164,7 +164,10 @@ void add_moves(const Observations& observations, proto::Report& report) {
       moves.set_unfinished(moves.unfinished() + (is_finished(move) ? 0 : 1));
       moves.set_entries_copied(moves.entries_copied() + move.entries_copied());
       if (move.state() == proto::MoveView::STATE_COMMITTED) {
-        durations.push_back(move.finished_at_s() - move.started_at_s());
+        // The two times may come from controllers whose clocks differ.
+        const double duration_s = move.finished_at_s() - move.started_at_s();
+        const double limit_s = get_length_s(operation.window);
+        durations.push_back(duration_s < 0 ? limit_s : std::min(duration_s, limit_s));
       }
     }
   }
