@@ -16,7 +16,7 @@ tenants:
       vswitches:
         - name: filter
           functions:
-            - meter: {idle_timeout_s: 60}
+            - meter: {idle_timeout_s: 3600}
             - firewall:
                 rules: [{action: allow, from: inside}]
                 timeouts: {udp_s: 60, udp_stream_s: 60}

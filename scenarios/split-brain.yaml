@@ -18,7 +18,7 @@ tenants:
         - &edge
           name: edge
           functions:
-            - meter: {idle_timeout_s: 60}
+            - meter: {idle_timeout_s: 3600}
             - firewall:
                 rules: [{action: allow, from: inside}]
                 timeouts: {udp_s: 60, udp_stream_s: 60}

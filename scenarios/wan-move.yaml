@@ -27,7 +27,7 @@ tenants:
         - name: filter
           site: near
           functions:
-            - meter: {idle_timeout_s: 60}
+            - meter: {idle_timeout_s: 3600}
             - firewall:
                 rules: [{action: allow, from: inside}]
                 timeouts: {udp_s: 60, udp_stream_s: 60}

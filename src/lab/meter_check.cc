@@ -54,6 +54,10 @@ absl::StatusOr<MeterCheck> check_meters(Lab& lab, const proto::SliceSpec& slice,
       check.mismatched += min_flow_count - std::min(min_flow_count, flow_count);
     }
   }
+  if (check.mismatched > 0) {
+    print_progress("meters of {}: {} entries found, {} wrong or missing, {} too high", slice.name(),
+                   check.checked, check.mismatched, check.overcounted);
+  }
   return check;
 }
 
