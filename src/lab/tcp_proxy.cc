@@ -26,6 +26,7 @@ namespace {
 namespace asio = boost::asio;
 using asio::use_awaitable;
 using Tcp = asio::ip::tcp;
+// NOLINTNEXTLINE(misc-unused-using-decls): the check misses uses inside co_await.
 using asio::experimental::awaitable_operators::operator&&;
 
 constexpr Duration kPollInterval = 2ms;
