@@ -57,5 +57,6 @@ event loop that also serves 2,000 sockets. It now reads and parses up to 64 KiB 
 
 ## Open
 
+- With mutual TLS, 2,000 switches needed 37 s to reconnect to three restarted controllers. It was not profiled.
 - In simulation the CPU time per move grows from 1.2 to 3.5 ms between 200 and 20,000 switches. A profile at 2,000,
   which included the simulated switches, showed `malloc` (over 20%) and string comparisons in ordered maps, and no scan of the fleet.
