@@ -22,6 +22,7 @@ After each power loss, the next fault waited for protection or for the restarted
 |---|---|---|---|---|---|
 | 1 | e19a93c | 43 | 4,275 | 2,856,186 | 1, in the checker |
 | 2 | f5b35c2 | 212 | 8,881 | 8,170,135 | 12 from three defects, 3 in the checker |
+| 3 | 5563391 with 61a9b71 | the same 212 | 7,092 | 7,397,005 | 324 `delayed` |
 
 Run 2 had the edge site cut off for 265 s, and six power losses of four controllers at once. No run had
 a duplicate, a reordering, a cross-tenant packet or lost state.
@@ -39,6 +40,18 @@ their primary was cut off from its neighbor. The size of the excused count revea
 the `packets_lost_in_*` counts as well as the verdict. The fix avoids that failover. Why a deposed but
 reachable primary stopped before the end of its backlog is not established, and such a loss is
 still not counted.
+
+Run 3 had none of these findings, and its edge client lost 22 packets to partitions in place of 86,399.
+That tenant had no seal pending 2 s into the cut, so only the unit test shows the third fix.
+
+**Open.** In run 3, 324 packets of the tenant that crossed the edge cut exceeded the checker's limit of
+2 s. The five examined were sent 0.2 s after the heal and took 2.6 s. They probably waited behind the
+backlog of about 120,000 packets, which drained at 53,000 packets/s in run 2. The limit was left as it
+is, so a repetition is likely to report them again.
+
+**Open.** While the fixes were tested on a machine with a load average of about 450,
+`SplitBrainTest.PrimaryAndOneControllerAreCutOffWhileGatewaysReachThem/5` failed once, with one flow's
+meter count different from what was sent. The cause is unknown.
 
 ## Errors of the checker
 
