@@ -15,7 +15,7 @@ A monitor on each machine logs the faults, so their times are measured. In run 1
 
 22 virtual machines with 2 to 8 cores, in three sites with round trips of 10, 20 and 30 ms and a
 1,500-byte MTU: 5 controllers, 12 hosts, 3 gateways and 2 clients. 13 tenants of four vswitches each
-offered 1,000 packets/s each. The failure timeout was the default 30 ms, and TLS was not yet built.
+offered 1,000 packets/s each. The failure timeout was the default 30 ms, and runs 1 to 3 preceded TLS.
 After each power loss, the next fault waited for protection or for the restarted controller.
 
 | Run | Commit | Faults | Committed moves | Packets | Findings |
@@ -23,6 +23,7 @@ After each power loss, the next fault waited for protection or for the restarted
 | 1 | e19a93c | 43 | 4,275 | 2,856,186 | 1, in the checker |
 | 2 | f5b35c2 | 212 | 8,881 | 8,170,135 | 12 from three defects, 3 in the checker |
 | 3 | 5563391 with 61a9b71 | the same 212 | 7,092 | 7,397,005 | 324 `delayed` |
+| 4 | ba8f50c with 61a9b71, TLS on | none | 380 | 193,034 | none, and no loss |
 
 Run 2 had the edge site cut off for 265 s, and six power losses of four controllers at once. No run had
 a duplicate, a reordering, a cross-tenant packet or lost state.
