@@ -10,6 +10,7 @@ namespace zinnia::lab {
 namespace {
 
 constexpr uint64_t kPageFlowCount = 10'000;
+constexpr uint64_t kMaxPrintedMismatchCount = 3;
 
 }  // namespace
 
@@ -46,7 +47,11 @@ absl::StatusOr<MeterCheck> check_meters(Lab& lab, const proto::SliceSpec& slice,
         const traffic::FlowTotals& expected = *totals[index];
         ++meter->second;
         ++check.checked;
-        check.mismatched += traffic::FlowTotals{flow.packets(), flow.bytes()} != expected;
+        if (traffic::FlowTotals{flow.packets(), flow.bytes()} != expected &&
+            ++check.mismatched <= kMaxPrintedMismatchCount) {
+          print_progress("{} packets and {} bytes were sent, but the meter has {}",
+                         expected.packets, expected.bytes, flow.ShortDebugString());
+        }
         check.overcounted += flow.packets() > expected.packets || flow.bytes() > expected.bytes;
       }
     } while (page.next_cursor() != 0);

@@ -73,7 +73,8 @@ uint64_t FaultTest::check_traffic() {
   EXPECT_EQ(verdict.state_lost, 0);
   EXPECT_EQ(verdict.count_violations_except_loss(), 0);
   EXPECT_GE(results->tenants.at(0).meters.checked, kFlowCount);
-  EXPECT_EQ(results->tenants.at(0).meters.mismatched, 0);
+  EXPECT_EQ(results->tenants.at(0).meters.mismatched, 0)
+      << verdict.lost << " lost; " << results->tenants.at(0).statistics.ShortDebugString();
   EXPECT_EQ(read_vswitch().state_lost_at_s(), 0);
   return verdict.lost;
 }
