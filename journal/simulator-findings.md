@@ -31,6 +31,16 @@ of the old generation may have released them, and they would be duplicated.
 For the late Hello, ordering processes by a start time was rejected without trial: nothing else depends
 on the switches' clocks.
 
+## A paused target uses up the skip wait
+
+In seed 3413 of 7010a4f, a planned move lost one packet although its source was healthy. The source had
+no acknowledgement of its last record from its own backup, which was the target, and so had to ask the
+target for the commit position. The target sent one `Skip` and was then paused for 152 ms. That time
+counted towards the receiver's wait of 90 ms. The receiver skipped the packet 9 ms after the target
+resumed, just as the source learned that it could release it.
+
+This defect is open.
+
 ## Mistakes in the checkers
 
 - A gateway that crashed before its slice existed made the meter's upper bound too low (seed 161).
@@ -73,5 +83,8 @@ Each seed has `--moves 100`. A move counts if a client requested it and it start
 |---|---|---|---|---|---|---|
 | 0454fff | 1,925 | 201,625 | 169,579 | 220,911 | 97,136 | 0 |
 | a71e0ab | 6,750 | 706,448 | 593,145 | 749,333 | 437,665 | 3: seeds 1848, 2545 and 5888 |
+| ba8f50c | 2,380 | 249,285 | 210,059 | 272,690 | 88,814 | 0 |
+| 7010a4f | 10,000 | 1,045,204 | 878,354 | 1,122,723 | 662,762 | 1: seed 3413 |
 
-Both runs were stopped when the code changed.
+The first three runs were stopped when the code changed. The first 2,960 seeds of 7010a4f's simulator
+had also passed in a run that was stopped. The full run took about 140 s on 200 cores.
