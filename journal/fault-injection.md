@@ -47,6 +47,19 @@ primary reached both backups. Sealed replicas cannot resume by themselves, becau
 already have recorded another primary. Letting replicas refuse a seal while the primary commits would
 narrow the window; it changes the recovery protocol and was not tried.
 
+**`move-storm` loses packets. Not fixed, cause not established.** Both complete runs had overloaded cores,
+with delays of up to 3.7 and 1.5 s. Every uncancelled move committed and no state was lost, but 771 packets of
+four tenants and 130 packets of one were missing, with no drop counted. In the first run, false
+suspicions replaced primaries, which may explain its losses. In the second, the affected tenant was sealed
+twice and kept its primary both times. The likeliest cause there is a `Skip` over the last outputs of a live
+source that was silent for three failure timeouts after its handoff. The report does not list the send times of lost
+packets, which would tell a handoff from a seal.
+
+**A `split-brain` run reported 1,726 wrong meter entries.** The final comparison took 88 s on an
+overloaded machine, no keepalive runs during it, and the meters' timeout was 60 s. Entries were missing from the
+listing, as expiry would cause, but the report did not name the slice. The scenarios' meters now keep entries for
+an hour, and the next two runs matched exactly.
+
 **In the lab itself:**
 
 - The delay line compared `insert(...)` with `begin()` in one expression. `begin()` was evaluated first,
@@ -55,6 +68,8 @@ narrow the window; it changes the recovery protocol and was not tried.
   entries, and moves slowed down with them.
 - The report scanned the whole run for every window. Records are now sorted and searched.
 - Control windows as long as a whole storm doubled its 930 s. They now cover its first 90 s.
+- A move's start and end may come from different controllers, so clock offsets gave a duration of -79 s.
+  The report now bounds it by what the lab observed; the API's times still differ.
 - One median over the losses of primaries and of backups would mix 50 ms with 2 ms. They are now separate.
 
 ## The generator's last packets
