@@ -6,6 +6,8 @@ namespace {
 // A commit normally follows within this time, and one acknowledgement then reports both.
 constexpr Duration kAckDelay = 500us;
 constexpr uint32_t kMinSkipCount = 3;
+// A shorter interval between two Skip messages always counts in full.
+constexpr Duration kMinSkipPause = 2ms;
 // The senders retransmit whatever a handoff does not relay.
 constexpr uint64_t kMaxRelayBytes = 1 << 20;
 
@@ -44,8 +46,16 @@ void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip, Time 
     restart_skip_wait();
     return;
   }
-  first_skip_time_ = std::min(first_skip_time_, now);
-  if (++skip_count_ < kMinSkipCount || now - first_skip_time_ < Duration(skip.wait_ns)) {
+  // A former sender may need the new one to confirm its commit, so a pause of the new sender must
+  // not use up the wait.
+  const Duration wait(skip.wait_ns);
+  first_skip_time_ =
+      skip_count_ == 0
+          ? now
+          : first_skip_time_ +
+                std::max(now - last_skip_time_ - std::max(wait / 4, kMinSkipPause), Duration{});
+  last_skip_time_ = now;
+  if (++skip_count_ < kMinSkipCount || now - first_skip_time_ < wait) {
     return;
   }
   // A former sender above the gap may still hold its own range.

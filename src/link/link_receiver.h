@@ -49,6 +49,7 @@ class LinkReceiver {
 
   // The skip timer advances only on Skip messages, so a stall of this process cannot expire it.
   Time first_skip_time_ = kNever;
+  Time last_skip_time_ = kNever;
   uint32_t skip_count_ = 0;
   // The highest epoch that has asked to skip a gap.
   Epoch skip_epoch_ = 0;

@@ -36,5 +36,14 @@ TEST_F(LinkReceiverTest, SkipOfALaterEpochWaitsItsOwnTime) {
   EXPECT_EQ(receiver.get_cursor(), 100);
 }
 
+TEST_F(LinkReceiverTest, PauseOfTheNewSenderDoesNotUseUpTheSkipWait) {
+  receive_skips(2, 10ms);
+  now += 1s;
+  receive_skips(2, kSkipWait / 2);
+  EXPECT_EQ(receiver.get_cursor(), 0);
+  receive_skips(2, kSkipWait / 2);
+  EXPECT_EQ(receiver.get_cursor(), 100);
+}
+
 }  // namespace
 }  // namespace zinnia
