@@ -5,10 +5,22 @@ namespace {
 
 using proto::Placement;
 
-// How long receivers wait for a silent former primary before they skip its outputs. After a
-// failover it has already been silent for the failure timeout. After a handoff it is presumed live.
+// How long receivers wait for a silent former primary before they skip its outputs. A failed one
+// has already been silent for the failure timeout. One that is presumed live gets most of a link's
+// retention, because a stall of it must cost time and not packets.
 constexpr Duration kFailoverSkipWait = 1500us;
-constexpr int kHandoffSkipWaitTimeouts = 3;
+
+Duration get_live_skip_wait(const VSwitchContext& context) {
+  return std::max<Duration>(3 * context.slice.local.failure_timeout, 400ms);
+}
+
+// True if a former primary answered the seal that produced `placement`.
+bool has_live_former_primary(const Placement& placement) {
+  return std::ranges::any_of(placement.retiring(), [&](const proto::Member& former) {
+    return std::ranges::count(placement.current().members(), former.incarnation(),
+                              &proto::Member::incarnation) > 0;
+  });
+}
 
 // A learner takes shorter turns, because each changed entry may need a new page.
 constexpr uint64_t kApplyBytesPerTurn = 64 * 1024;
@@ -64,7 +76,9 @@ void Replica::apply_desired_state(Time now) {
                current.epoch() >= sealed_epoch_ &&
                get_role() != proto::VSwitchStatus::ROLE_LEARNER) {
       if (primary_ == nullptr) {
-        become_primary(kFailoverSkipWait, now);
+        // A recovery that interrupts a handoff may have lost no machine.
+        const bool is_live = !retired_.empty() || has_live_former_primary(placement);
+        become_primary(is_live ? get_live_skip_wait(context_) : kFailoverSkipWait, now);
       }
       state_.set_replica_set(current, placement.generation());
       start_epoch(now);
@@ -264,7 +278,7 @@ Time Replica::run_follower(Time now) {
   }
   if (is_primary_of(state_.get_replica_set()) && !is_sealed() &&
       get_role() == proto::VSwitchStatus::ROLE_FOLLOWER) {
-    become_primary(kHandoffSkipWaitTimeouts * context_.slice.local.failure_timeout, now);
+    become_primary(get_live_skip_wait(context_), now);
     start_epoch(now);
     const Address source{desired_.placement.current().members(0).address()};
     handoff_time_ = now - context_.slice.estimate_rtt(source) / 2;

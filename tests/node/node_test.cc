@@ -111,6 +111,39 @@ TEST(Node, SourceThatIsCutOffBothWaysDeliversItsBacklogThroughTheTarget) {
   EXPECT_FALSE(fabric.get_status(1).holds_outputs());
 }
 
+// Returns once the source has appended the handoff and still holds outputs.
+void run_until_handoff(TestFabric& fabric) {
+  ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
+  fabric.packet_interval = 10us;
+  fabric.arm_move();
+  ASSERT_TRUE(fabric.run_until(
+      [&] { return fabric.get_status(1).role() == VSwitchStatus::ROLE_FOLLOWER; }));
+  fabric.packet_interval = 100us;
+}
+
+TEST(Node, WaitsForASourceThatStallsAfterTheHandoff) {
+  TestFabric fabric;
+  run_until_handoff(fabric);
+  fabric.is_paused[1] = true;
+  fabric.run_for(300ms);
+  fabric.is_paused[1] = false;
+  EXPECT_EQ(finish_traffic(fabric, {4, 2, 3}), 0);
+}
+
+TEST(Node, RecoveryDuringAHandoffWaitsForALiveSource) {
+  TestFabric fabric;
+  run_until_handoff(fabric);
+  fabric.is_paused[4] = true;
+  fabric.filter = [](size_t from, size_t, Bytes) { return from != 1; };
+  fabric.run_for(1ms);
+  *fabric.placement.add_retiring() = fabric.placement.current().members(0);
+  ASSERT_TRUE(fabric.recover({2, 3, 1}));
+  fabric.run_for(20ms);
+  ASSERT_EQ(fabric.get_status(2).role(), VSwitchStatus::ROLE_PRIMARY);
+  fabric.filter = nullptr;
+  EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
+}
+
 TEST(Node, SkipsTheOutputsOfASourceThatDiesAfterTheHandoff) {
   TestFabric fabric;
   ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
