@@ -24,6 +24,7 @@ After each power loss, the next fault waited for protection or for the restarted
 | 2 | f5b35c2 | 212 | 8,881 | 8,170,135 | 12 from three defects, 3 in the checker |
 | 3 | 5563391 with 61a9b71 | the same 212 | 7,092 | 7,397,005 | 324 `delayed` |
 | 4 | ba8f50c with 61a9b71, TLS on | none | 380 | 193,034 | none, and no loss |
+| 5 | 5216e21, TLS on | the same 212 | 7,111 | 8,180,522 | 882 `delayed`; 1 incomplete rollback that the checker exempted |
 
 Run 2 had the edge site cut off for 265 s, and six power losses of four controllers at once. No run had
 a duplicate, a reordering, a cross-tenant packet or lost state.
@@ -48,11 +49,36 @@ That tenant had no seal pending 2 s into the cut, so only the unit test shows th
 **Open.** In run 3, 324 packets of the tenant that crossed the edge cut exceeded the checker's limit of
 2 s. The five examined were sent 0.2 s after the heal and took 2.6 s. They probably waited behind the
 backlog of about 120,000 packets, which drained at 53,000 packets/s in run 2. The limit was left as it
-is, so a repetition is likely to report them again.
+is. Run 5 reported them again, and its record confirms the backlog.
 
 **Open.** While the fixes were tested on a machine with a load average of about 450,
 `SplitBrainTest.PrimaryAndOneControllerAreCutOffWhileGatewaysReachThem/5` failed once, with one flow's
 meter count different from what was sent. The cause is unknown.
+
+## Run 5
+
+The plans, seeds, limits and checker were those of run 3, and it ran once. It lost 10,615 packets in
+gateway restarts, 664 in crashes, 553 in pauses and 2,098 in partitions. Commits 531ef23 and c468afa came
+later and have not been audited.
+
+**Backlog explains all 882 `delayed` findings.** Times are from the end of the 247 s edge partition.
+
+| | From the inside | From the outside |
+|---|---|---|
+| Packets sent before the end and delivered after it | 116,421 | 118,344 |
+| Their steady delivery, at about 39,000 packets/s, with no gap over 0.1 s | 0.63 to 3.67 s | 0.62 to 3.72 s |
+| `delayed` findings | 428 | 454 |
+| Their arrival | 3.67 s | 3.72 to 3.73 s |
+
+All 882 belong to the tenant that crossed the partition. They were sent from 0.23 to 1.73 s, took 2.0 to
+3.5 s, and arrived in order within 11 ms of the backlog's last packet. Why steady delivery took 0.6 s to
+start was not examined. The run still fails the rule: queues that hold four minutes of traffic do not
+drain in 2 s at this rate.
+
+**A rollback does not return to a cordoned source.** A whole-slice move was cancelled after its firewall
+had committed, while a drain had cordoned the source. The operation ended as cancelled, with "firewall
+could not move back", and the firewall stayed on the target. The manual did not state this exception, and
+now does. The checker exempted it; the review below found it.
 
 ## Errors of the checker
 
@@ -64,6 +90,31 @@ checked again.
 | Run 1: a vswitch was not on its move's target. | The other client's drain had moved it on. | The checker reads the other clients' drains. |
 | Run 2: the same, twice. | The target could receive but not send, and failed over. Only the receiving side of a partition was matched. | Both sides are matched. |
 | Run 2: a drained machine was still named as a backup. | It had restarted, so the replica was gone; the record was replaced 0.4 s later. | A replica that crashed after its epoch was seen does not count. |
+
+### Review of the corrections
+
+Each has a valid cause, and none changes the rules for duplicates, reordering, isolation or state. Each
+exempts more than its cause requires, as a doctored record showed. The checker has not been tightened.
+
+| Correction | Doctored record that passes | Sufficient condition |
+|---|---|---|
+| Other clients' drains | A wrong location, with a concurrent move that aborted or had another target. The client's own operations were already treated so. | The other move committed, to the observed switch. |
+| Both sides of a partition | A wrong location, 10 s after only the client stopped hearing the expected switch. Before the correction, any silence that the switch itself logged was already enough. | The expected switch is cut off from a replica during the operation. |
+| Crashed replica | A drain succeeds with a live replica left, and the machine crashes before the next read. | The crash precedes the drain's success. |
+
+The first correction also adds the drains' sources and targets to the switches whose faults exempt a loss.
+
+The second matters most: in run 5, a fault would have exempted 5,558 of 7,637 outcomes. Only 69 differed
+from the expected location, and a separate script checked those against narrower conditions:
+
+| Outcomes | Cause |
+|---|---|
+| 24 | A concurrent move committed to the observed switch. |
+| 25 | The expected switch crashed or paused, between 0.5 s before the operation and the read. |
+| 19 | It was cut off from the observed switch in that interval. |
+| 1 | None of these: the rollback to a cordoned source. |
+
+The third exemption was used once, for a crash that preceded the drain's success.
 
 ## Broken builds
 
