@@ -6,8 +6,9 @@ next 250 gave 8 failures. Seed numbers refer to the commit of the time and do no
 
 ## Defects in the product
 
-No seed has shown a duplicate, a reordering, a lost commit or two writers. Four defects lost packets
+No seed has shown a duplicate, a reordering, a lost commit or two writers. Five defects lost packets
 that a live switch still held, four left the cluster stuck, and one stopped traffic needlessly.
+The last one found has its own section below.
 
 | Seeds | Symptom | Cause | Fix | Regression test |
 |---|---|---|---|---|
@@ -39,7 +40,9 @@ target for the commit position. The target sent one `Skip` and was then paused f
 counted towards the receiver's wait of 90 ms. The receiver skipped the packet 9 ms after the target
 resumed, just as the source learned that it could release it.
 
-This defect is open.
+One interval between two `Skip` messages now counts for at most a quarter of the wait, or 2 ms if that is
+longer (`LinkReceiverTest.PauseOfTheNewSenderDoesNotUseUpTheSkipWait`). That changes the seed's run before
+the loss, so the fix was confirmed by enabling it only 0.2 s before the loss. The packet then arrived.
 
 ## Mistakes in the checkers
 
@@ -85,6 +88,10 @@ Each seed has `--moves 100`. A move counts if a client requested it and it start
 | a71e0ab | 6,750 | 706,448 | 593,145 | 749,333 | 437,665 | 3: seeds 1848, 2545 and 5888 |
 | ba8f50c | 2,380 | 249,285 | 210,059 | 272,690 | 88,814 | 0 |
 | 7010a4f | 10,000 | 1,045,204 | 878,354 | 1,122,723 | 662,762 | 1: seed 3413 |
+| 531ef23 | 2,160 | 226,301 | 190,647 | 245,739 | 81,785 | 0 |
+| c468afa | 10,000 | 1,045,513 | 878,586 | 1,125,831 | 476,994 | 0 |
 
-The first three runs were stopped when the code changed. The first 2,960 seeds of 7010a4f's simulator
-had also passed in a run that was stopped. The full run took about 140 s on 200 cores.
+The runs with fewer than 10,000 seeds were stopped when the code changed. A stopped run of 7010a4f's
+simulator had passed 2,960 seeds. Its full run took about 140 s on 200 cores, and that of c468afa took
+11 minutes with 14 processes. Each of the last three defects appeared in one or two of several thousand
+seeds, so a run without a violation does not exclude rarer ones.
