@@ -16,6 +16,7 @@ tenants:
       vswitches:
         - name: filter
           functions:
+            - policer: {from_inside: {packets_per_s: 1000000}, per_subscriber: true}
             - meter: {idle_timeout_s: 3600}
             - firewall:
                 rules: [{action: allow, from: inside}]
@@ -35,6 +36,11 @@ tenants:
                     port: 443
                     backends: [{address: 10.9.0.1}, {address: 10.9.0.2}, {address: 10.9.0.3}]
                   - {<<: *service, protocol: udp}
+            - router:
+                ports:
+                  - {name: inside, addresses: 192.0.2.1/30}
+                  - {name: outside, addresses: 10.9.0.254/24}
+                routes: [{prefixes: 203.0.113.0/28, port: inside}]
     traffic:
       packets_per_s: 1000
       persistent_flows: 500

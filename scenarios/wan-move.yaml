@@ -1,7 +1,7 @@
 version: 1
 description: >
-  A firewall, a NAT and a load balancer in series, over RTTs of 2 to 30 ms. 10 moves between two
-  sites that are 20 ms apart lengthen and shorten the path.
+  A firewall, a NAT and a load balancer in series, with the other functions beside them, over RTTs
+  of 2 to 30 ms. 10 moves between two sites that are 20 ms apart lengthen and shorten the path.
 topology:
   controllers: {machines: [near-host1, near-host2, far-host1], cpus: 28-31}
   traffic_cpus: 16-21
@@ -27,6 +27,7 @@ tenants:
         - name: filter
           site: near
           functions:
+            - policer: {from_inside: {packets_per_s: 1000000}, per_subscriber: true}
             - meter: {idle_timeout_s: 3600}
             - firewall:
                 rules: [{action: allow, from: inside}]
@@ -48,6 +49,11 @@ tenants:
                     port: 443
                     backends: [{address: 10.9.0.1}, {address: 10.9.0.2}, {address: 10.9.0.3}]
                   - {<<: *service, protocol: udp}
+            - router:
+                ports:
+                  - {name: inside, addresses: 192.0.2.1/30}
+                  - {name: outside, addresses: 10.9.0.254/24}
+                routes: [{prefixes: 203.0.113.0/28, port: inside}]
     traffic:
       packets_per_s: 100000
       persistent_flows: 200000

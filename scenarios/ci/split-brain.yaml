@@ -14,11 +14,33 @@ tenants:
       vswitches:
         - name: edge
           functions:
+            - policer: {from_inside: {packets_per_s: 1000000}, per_subscriber: true}
             - meter: {idle_timeout_s: 3600}
             - firewall:
                 rules: [{action: allow, from: inside}]
-                timeouts: {udp_s: 3600, udp_stream_s: 3600, icmp_s: 3600}
-    traffic: {packets_per_s: 2000, persistent_flows: 2000}
+                timeouts: {udp_s: 3600, udp_stream_s: 3600}
+            - nat: {pool: [203.0.113.0/28], timeouts: {udp_s: 3600}}
+            - load_balancer:
+                backend_port: outside
+                timeouts: {udp_s: 3600}
+                services:
+                  - &service
+                    protocol: tcp
+                    address: 198.18.0.1
+                    port: 443
+                    backends: [{address: 10.9.0.1}, {address: 10.9.0.2}, {address: 10.9.0.3}]
+                  - {<<: *service, protocol: udp}
+            - router:
+                ports:
+                  - {name: inside, addresses: 192.0.2.1/30}
+                  - {name: outside, addresses: 10.9.0.254/24}
+                routes: [{prefixes: 203.0.113.0/28, port: inside}]
+    traffic:
+      packets_per_s: 2000
+      persistent_flows: 2000
+      protocols: {tcp: 60, udp: 40}
+      server_count: 1
+      translated: true
 events:
   - {name: delay, impair: {channels: [control], impairment: {delay_ms: 20}}}
   - {name: moves, after: delay, when_protected: true, repeat: 6, move: {of: acme/edge}}
