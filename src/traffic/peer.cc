@@ -20,17 +20,18 @@ Time restore_send_time(uint32_t tag_time, Time now) {
 }
 
 // Asks for huge pages before the memory is touched, because random flows also miss the TLB.
-std::vector<FlowState> allocate_flows(size_t count) {
+template <typename Element>
+std::vector<Element> allocate_slots(size_t count) {
   constexpr size_t kHugePageSize = 2 << 20;
-  std::vector<FlowState> flows;
-  flows.reserve(count);
-  void* begin = flows.data();
-  size_t size = count * sizeof(FlowState);
+  std::vector<Element> slots;
+  slots.reserve(count);
+  void* begin = slots.data();
+  size_t size = count * sizeof(Element);
   if (std::align(kHugePageSize, kHugePageSize, begin, size) != nullptr) {
     madvise(begin, size - size % kHugePageSize, MADV_HUGEPAGE);
   }
-  flows.resize(count);
-  return flows;
+  slots.resize(count);
+  return slots;
 }
 
 }  // namespace
@@ -43,7 +44,9 @@ Peer::Peer(PathPlan plan, bool is_server, uint64_t seed, Connection& connection)
               (uint64_t{plan_.get_tenant()} << 32 | plan_.get_path() << 1 | (is_server ? 1 : 0))),
       flow_sampler_(plan_.get_profile()),
       size_sampler_(plan_.get_profile()),
-      flows_(allocate_flows(plan_.get_slot_count())) {
+      flows_(allocate_slots<FlowState>(plan_.get_slot_count())),
+      observed_tuples_(allocate_slots<Tuple>(
+          is_server && plan_.get_profile().translated() ? plan_.get_slot_count() : 0)) {
   for (size_t count = 0; count < kPrefetchDistance && plan_.get_persistent_count() > 0; ++count) {
     draw_persistent_flow();
   }
@@ -270,7 +273,10 @@ void Peer::receive_sequenced(const Packet& packet, uint32_t flow, Time now) {
     if (packet.tag.kind == PacketKind::kOpen) {
       state = state == nullptr ? &reset_flow(flow) : state;
       state->is_accepted = true;
-      accept_flow(flow, packet.tuple);
+      if (!observed_tuples_.empty()) {
+        observed_tuples_[plan_.get_slot(flow)] = packet.tuple;
+      }
+      accept_flow(flow);
     }
   }
   if (state == nullptr) {

@@ -63,7 +63,11 @@ class Peer {
 
   // GCC deletes a call to a function that only prefetches, unless it is inlined first.
   [[gnu::always_inline]] void prefetch_flow(uint32_t flow) const {
-    __builtin_prefetch(&flows_[plan_.get_slot(flow)], 1);
+    const uint32_t slot = plan_.get_slot(flow);
+    __builtin_prefetch(&flows_[slot], 1);
+    if (!observed_tuples_.empty()) {
+      __builtin_prefetch(&observed_tuples_[slot]);
+    }
   }
   // Checks a frame that arrived on this peer's attachment. `flow` is the path's own flow ID.
   void receive_packet(FrameStatus status, const Packet& packet, uint32_t flow, Time now);
@@ -81,10 +85,8 @@ class Peer {
   virtual double get_rate(Schedule schedule) const = 0;
   // Returns false if no flow could carry the packet.
   virtual bool send_scheduled(Schedule schedule, Time time) = 0;
-  // The tuple that this side sends and expects.
-  virtual Tuple get_tuple(uint32_t flow) const { return plan_.make_tuple(flow); }
-  // Called for a flow's opening packet before get_tuple().
-  virtual void accept_flow(uint32_t /*flow*/, const Tuple& /*observed*/) {}
+  // Called on the server for a flow's opening packet.
+  virtual void accept_flow(uint32_t /*flow*/) {}
   virtual void handle_packet(const Packet& packet, FlowState& state, Time now) = 0;
 
   Pacer& get_pacer(Schedule schedule) { return pacers_[schedule]; }
@@ -92,6 +94,11 @@ class Peer {
   Random& get_random() { return random_; }
   void count_new_flow() { ++new_flow_count_; }
 
+  // The tuple that this side sends and expects.
+  Tuple get_tuple(uint32_t flow) const {
+    return observed_tuples_.empty() ? plan_.make_tuple(flow)
+                                    : observed_tuples_[plan_.get_slot(flow)];
+  }
   FlowState& reset_flow(uint32_t flow);
   // Null unless `flow` owns its slot.
   FlowState* find_flow(uint32_t flow);
@@ -132,6 +139,8 @@ class Peer {
   FlowSampler flow_sampler_;
   SizeSampler size_sampler_;
   std::vector<FlowState> flows_;
+  // By slot. Empty unless this is the server of a translated profile.
+  std::vector<Tuple> observed_tuples_;
   // Flows that are drawn and prefetched but not used yet.
   std::array<uint32_t, kPrefetchDistance> drawn_flows_{};
   size_t drawn_index_ = 0;

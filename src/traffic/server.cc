@@ -6,7 +6,6 @@ namespace zinnia::traffic {
 
 Server::Server(PathPlan plan, uint64_t seed, Connection& connection)
     : Peer(std::move(plan), true, seed, connection),
-      observed_tuples_(get_plan().get_profile().translated() ? get_plan().get_slot_count() : 0),
       opened_count_(get_plan().get_initial_count()) {}
 
 void Server::start_sweep(Time now) { get_pacer(kSweep).start_schedule(now, get_rate(kSweep), 0); }
@@ -59,16 +58,8 @@ void Server::send_probe(Time time) {
   send_if_established(flow, PacketKind::kProbe, 0, time);
 }
 
-Tuple Server::get_tuple(uint32_t flow) const {
-  return observed_tuples_.empty() ? get_plan().make_tuple(flow)
-                                  : observed_tuples_[get_plan().get_slot(flow)];
-}
-
-void Server::accept_flow(uint32_t flow, const Tuple& observed) {
+void Server::accept_flow(uint32_t flow) {
   const PathPlan& plan = get_plan();
-  if (!observed_tuples_.empty()) {
-    observed_tuples_[plan.get_slot(flow)] = observed;
-  }
   if (flow >= plan.get_permanent_count()) {
     const uint32_t id_count = plan.get_short_id_count();
     const uint32_t distance = (flow + id_count - plan.get_flow(opened_count_)) % id_count;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <vector>
-
 #include "traffic/peer.h"
 
 namespace zinnia::traffic {
@@ -18,14 +16,11 @@ class Server final : public Peer {
  private:
   double get_rate(Schedule schedule) const override;
   bool send_scheduled(Schedule schedule, Time time) override;
-  Tuple get_tuple(uint32_t flow) const override;
-  void accept_flow(uint32_t flow, const Tuple& observed) override;
+  void accept_flow(uint32_t flow) override;
   void handle_packet(const Packet& packet, FlowState& state, Time now) override;
 
   void send_probe(Time time);
 
-  // By slot. Empty unless the profile is translated.
-  std::vector<Tuple> observed_tuples_;
   // The client's count of opened flows, as of the newest short flow seen.
   uint64_t opened_count_;
   uint32_t probe_index_ = 0;
