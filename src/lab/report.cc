@@ -224,7 +224,7 @@ void add_steady_state(const Observations& observations, proto::Report& report) {
   steady.set_one_way_p99_us(delay.p99_us);
   const CpuUsage& cpu = observations.cpu;
   if (cpu.primary_seconds > 0) {
-    const double packet_count = traffic::count_sent_packets(results, cpu.window);
+    const auto packet_count = static_cast<double>(cpu.delivered_count);
     steady.set_packets_per_primary_core_s(std::round(packet_count / cpu.primary_seconds));
     steady.set_packets_per_total_core_s(std::round(packet_count / cpu.total_seconds));
   }

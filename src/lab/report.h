@@ -14,7 +14,8 @@ inline constexpr uint32_t kReportVersion = 1;
 
 // CPU time during a window without moves and faults.
 struct CpuUsage {
-  traffic::Window window;
+  // The packets that arrived in the window. Under overload, more were sent.
+  uint64_t delivered_count = 0;
   // Of the switches that hosted a primary, and of all switches and gateways.
   double primary_seconds = 0;
   double total_seconds = 0;

@@ -108,7 +108,7 @@ class Runner {
     const CpuUsage before = read_cpu_usage();
     ZINNIA_RETURN_IF_ERROR(lab_.sleep_for(end - workload_.get_time()));
     const CpuUsage after = read_cpu_usage();
-    observations_.cpu = {{before.window.begin, after.window.begin},
+    observations_.cpu = {after.delivered_count - before.delivered_count,
                          after.primary_seconds - before.primary_seconds,
                          after.total_seconds - before.total_seconds};
     if (observations_.events.placement_before) {
@@ -127,7 +127,7 @@ class Runner {
         primaries.insert(vswitch.primary());
       }
     }
-    CpuUsage usage{.window = {.begin = workload_.get_time()}};
+    CpuUsage usage{.delivered_count = workload_.get_progress().delivered};
     for (const NodeSpec& node : lab_.get_cluster().get_nodes()) {
       if (node.kind != NodeSpec::Kind::kController) {
         const double seconds = lab_.get_cluster().read_cpu_seconds(node.name);

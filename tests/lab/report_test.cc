@@ -135,6 +135,17 @@ TEST_F(ReportTest, DeniedPacketsMustBeCountedExactly) {
   EXPECT_TRUE(has_run_passed());
 }
 
+TEST_F(ReportTest, PerCoreRatesExcludeTheBacklogOfAnOverload) {
+  observations.windows.steady = {observations.measurement};
+  receiver.mutable_delays()->add_histogram_intervals(5);
+  receiver.mutable_delays()->add_histogram_bins(1);
+  receiver.mutable_delays()->add_histogram_counts(1000);
+  observations.cpu = {.delivered_count = 600, .primary_seconds = 2, .total_seconds = 6};
+  const proto::Report::Steady steady = build_report(observations).steady();
+  EXPECT_EQ(steady.packets_per_primary_core_s(), 300);
+  EXPECT_EQ(steady.packets_per_total_core_s(), 100);
+}
+
 TEST_F(ReportTest, AnUnansweredProbeFails) {
   sender.set_probes_sent(1);
   EXPECT_FALSE(has_run_passed());
