@@ -239,31 +239,24 @@ void measure_expiry(benchmark::State& state) {
 }
 BENCHMARK(measure_expiry)->Iterations(1);
 
-// Sends minimal TCP segments of many flows through a NAT, with or without a firewall before it.
+// Sends minimal packets of many flows through a NAT, with or without a firewall before it.
 class NatWorkload {
  public:
-  NatWorkload(bool has_firewall, const std::string& pool)
-      : primary_(make_nat_config(has_firewall, pool)) {}
+  NatWorkload(bool has_firewall, const std::string& pool, uint32_t udp_percent = 0)
+      : primary_(make_nat_config(has_firewall, pool)), udp_percent_(udp_percent) {}
 
-  // `get_flow` selects each packet's flow. `port` is 0 for the inside.
+  // `get_flow` selects each packet's flow. `port` is 0 for the inside. UDP ignores `flags`.
   template <typename FlowSource>
   void send_batch(uint32_t port, uint8_t flags, FlowSource get_flow) {
     std::array<uint32_t, kMaxBatchSize> flows;
     for (size_t index = 0; index < kMaxBatchSize; ++index) {
-      const uint32_t flow = flows[index] = get_flow();
-      const uint32_t inside = __builtin_bswap32(0x0a000000 + flow % 65536);
-      const uint32_t server = __builtin_bswap32(0xc0000201);
-      const auto [outside, outside_port] = port == 0 ? OutsideEndpoint() : outside_endpoints_[flow];
-      const uint32_t sequence = (flags & kTcpSyn) != 0 ? 0 : 1;
-      frames_[index] = make_tcp_segment(
-          {view_object(port == 0 ? inside : server), view_object(port == 0 ? server : outside)},
-          {static_cast<uint16_t>(port == 0 ? 1024 + flow / 65536 : 80),
-           port == 0 ? uint16_t{80} : outside_port, sequence, 1, flags});
+      flows[index] = get_flow();
+      frames_[index] = make_frame(flows[index], port, flags);
       views_[index] = frames_[index];
     }
     changes_.clear();
     timer.time_call([&] {
-      forwarded_count += primary_.pipeline.process(port, views_, 0s).size();
+      forwarded_count += primary_.pipeline.process(port, views_, clock).size();
       primary_.store.write_changes(changes_);
     });
     change_bytes += changes_.size();
@@ -292,6 +285,7 @@ class NatWorkload {
 
   size_t get_memory_bytes() const { return primary_.store.get_memory_bytes(); }
 
+  Time clock{};
   CallTimer timer;
   size_t forwarded_count = 0;
   size_t change_bytes = 0;
@@ -310,17 +304,37 @@ class NatWorkload {
     return config;
   }
 
+  ByteVector make_frame(uint32_t flow, uint32_t port, uint8_t flags) const {
+    const uint32_t inside = __builtin_bswap32(0x0a000000 + flow % 65536);
+    const uint32_t server = __builtin_bswap32(0xc0000201);
+    const auto [outside, outside_port] = port == 0 ? OutsideEndpoint() : outside_endpoints_[flow];
+    ByteVector frame = make_tcp_segment(
+        {view_object(port == 0 ? inside : server), view_object(port == 0 ? server : outside)},
+        {static_cast<uint16_t>(port == 0 ? 1024 + flow / 65536 : 80),
+         port == 0 ? uint16_t{80} : outside_port, (flags & kTcpSyn) != 0 ? 0U : 1U, 1, flags});
+    if (uint64_t counter = flow; pick_flow(counter, 100) < udp_percent_) {
+      frame[23] = kProtocolUdp;
+      store_be16(&frame[24], 0);
+      store_be16(&frame[24], compute_reference_checksum(Bytes(frame).subspan(14, 20)));
+      // The UDP length, and no checksum.
+      store_be32(&frame[38], (frame.size() - 34) << 16);
+    }
+    return frame;
+  }
+
   Replica primary_;
+  uint32_t udp_percent_;
   std::vector<OutsideEndpoint> outside_endpoints_;
   std::array<ByteVector, kMaxBatchSize> frames_;
   std::array<MutableBytes, kMaxBatchSize> views_;
   ByteVector changes_;
 };
 
-// Argument: with a firewall. Opens 1M connections, and then sends uniformly in both directions.
+// Arguments: with a firewall, percentage of UDP flows. Opens 1M flows, sends uniformly in both
+// directions, and sends once more on each flow when the deadlines of UDP need to be extended.
 void measure_nat(benchmark::State& state) {
   constexpr uint32_t kFlowCount = 1 << 20;
-  NatWorkload workload(state.range(0) != 0, "203.0.113.0/26");
+  NatWorkload workload(state.range(0) != 0, "203.0.113.0/26", state.range(1));
   workload.send_to_flows(0, kTcpSyn, 0, kFlowCount);
   workload.report_phase(state, "new", kFlowCount, kFlowCount);
   workload.send_to_flows(1, kTcpSyn | kTcpAck, 0, kFlowCount);
@@ -332,9 +346,15 @@ void measure_nat(benchmark::State& state) {
                         [&] { return pick_flow(counter, kFlowCount); });
   }
   workload.report_phase(state, "known", counter, counter);
+  workload.clock = 20s;
+  for (uint32_t index = 0; index < kFlowCount;) {
+    // An odd multiplier permutes the flows.
+    workload.send_batch(0, kTcpAck, [&] { return index++ * 2654435761U % kFlowCount; });
+  }
+  workload.report_phase(state, "refresh", kFlowCount, kFlowCount);
   state.counters["flow_bytes"] = static_cast<double>(workload.get_memory_bytes()) / kFlowCount;
 }
-BENCHMARK(measure_nat)->Arg(0)->Arg(1)->Iterations(10'000'000);
+BENCHMARK(measure_nat)->Args({0, 0})->Args({1, 0})->Args({1, 40})->Iterations(10'000'000);
 
 // Allocates all 64,512 ports of one address, and then offers more flows.
 void measure_nat_exhaustion(benchmark::State& state) {
