@@ -30,6 +30,7 @@ needs no state.
 **One request per API connection.** httplib 0.11 ignores a handler's `Connection: close` and parses an
 unread body as the next request. A form on another site could have hidden a request without an `Origin`
 header in a multipart body. Our client already used one connection per request.
+[The server has since been replaced](api-server.md).
 
 **A tenant's changes are an allowlist**, compared with the stored slice inside the transaction. A list of
 forbidden changes would have let every future field through.

@@ -53,11 +53,16 @@ int get_grants(const HttpRoute& route) {
   return rule == std::end(kRules) ? 0 : rule->grants;
 }
 
-double get_requests_per_s(Role role) {
+struct ClientLimits {
+  double requests_per_s;
+  size_t connection_count;
+};
+
+ClientLimits get_client_limits(Role role) {
   if (role == Role::kOperator) {
-    return 5000;
+    return {5000, 4096};
   }
-  return role == Role::kReadOnly ? 200 : 20;
+  return role == Role::kReadOnly ? ClientLimits{200, 128} : ClientLimits{20, 16};
 }
 
 }  // namespace
@@ -78,8 +83,24 @@ absl::Status check_access(const HttpRoute& route, const HttpRequest& request) {
   return absl::OkStatus();
 }
 
-absl::Status RequestLimiter::admit_request(const Principal& principal, Time now) {
-  const double rate = get_requests_per_s(principal.role);
+absl::StatusOr<std::shared_ptr<void>> ClientLimiter::admit_connection(const Principal& principal) {
+  const size_t limit = get_client_limits(principal.role).connection_count;
+  const std::scoped_lock lock(mutex_);
+  size_t& count = connection_counts_[principal];
+  if (count == limit) {
+    return absl::ResourceExhaustedError(fmt::format("{} {} exceeds the limit of {} connections",
+                                                    get_role_name(principal.role), principal.name,
+                                                    limit));
+  }
+  ++count;
+  return std::shared_ptr<void>(&count, [this](size_t* shared_count) {
+    const std::scoped_lock release_lock(mutex_);
+    --*shared_count;
+  });
+}
+
+absl::Status ClientLimiter::admit_request(const Principal& principal, Time now) {
+  const double rate = get_client_limits(principal.role).requests_per_s;
   const std::scoped_lock lock(mutex_);
   TokenBucket& bucket = buckets_.try_emplace(principal, rate, 2 * rate).first->second;
   bucket.refill(now);

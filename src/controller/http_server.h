@@ -8,9 +8,9 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <thread>
 #include <vector>
 
+#include "controller/http_connection.h"
 #include "tls/identity.h"
 #include "transport/host_port.h"
 
@@ -18,21 +18,10 @@ namespace google::protobuf {
 class Descriptor;
 }
 
-namespace httplib {
-struct Request;
-struct Response;
-class ContentReader;
-class Server;
-}  // namespace httplib
-
 namespace zinnia {
 
-inline constexpr size_t kMaxRequestBodySize = size_t{4} << 20;
-
-// Each open connection occupies one thread; further connections wait for a free one.
+// Each running handler occupies one thread; further requests wait for a free one.
 inline constexpr size_t kHttpThreadCount = 64;
-
-class RequestLimiter;
 
 struct HttpRequest {
   // The path segment that matched the route's `*`.
@@ -43,12 +32,6 @@ struct HttpRequest {
   std::string body;
   // Without TLS, every client is an operator.
   Principal principal{Role::kOperator, "anonymous"};
-};
-
-struct HttpReply {
-  int status = 200;
-  std::string body;
-  std::string content_type = "application/json";
 };
 
 // What the OpenAPI description says of a route. A null message stands for no body, or an empty one.
@@ -84,24 +67,11 @@ class HttpServer {
   absl::Status bind(const HostPort& address);
   // Serves the bound socket on background threads.
   void start();
-  uint16_t get_port() const { return port_; }
+  uint16_t get_port() const;
 
  private:
-  void handle_request(const httplib::Request& request, httplib::Response& response,
-                      const httplib::ContentReader* reader) const;
-  // Returns false after writing an error.
-  bool admit_request(const httplib::Request& request, const Principal& principal,
-                     httplib::Response& response) const;
-  void dispatch_request(const httplib::Request& request, HttpRequest& parsed,
-                        httplib::Response& response) const;
-
-  std::vector<HttpRoute> routes_;
-  TlsIdentityPointer tls_;
-  std::unique_ptr<RequestLimiter> limiter_;
-  std::unique_ptr<httplib::Server> server_;
-  int listen_socket_ = -1;
-  std::thread thread_;
-  uint16_t port_ = 0;
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace zinnia

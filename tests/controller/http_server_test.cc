@@ -42,25 +42,44 @@ TEST_F(HttpServerTest, ReportsEveryFailureAsJson) {
   expect_reply(client_->Put("/items/a/b"), 404, "unknown path");
   expect_reply(client_->Put("/items/a?limt=1"), 400, "unknown query parameter 'limt'");
   expect_reply(client_->Put("/items/a?limit=1&limit=2"), 400, "'limit' is repeated");
-  expect_reply(client_->Get("/" + std::string(9000, 'a')), 414, R"({"error":)");
+  expect_reply(client_->Get("/" + std::string(17000, 'a')), 431, "limit of 16384 bytes");
+  client_->set_url_encode(false);
+  expect_reply(client_->Get("/%zz"), 400, "not a percent-encoded path");
 }
 
 TEST_F(HttpServerTest, EscapesBytesOfThePath) {
   expect_reply(client_->Put("/items/a%FF%1B"), 200, R"(a\xff\x1b:0)");
 }
 
-// `curl -d` sends this content type, for which httplib has a limit of 8 KiB.
+// `curl -d` sends this content type.
 TEST_F(HttpServerTest, AcceptsTheLargestBodyWithAnyContentType) {
   expect_reply(client_->Put("/items/a", std::string(kMaxRequestBodySize, ' '),
                             "application/x-www-form-urlencoded"),
                200, "a:4194304");
 }
 
-TEST_F(HttpServerTest, RefusesALargerBodyAlsoWhenCompressed) {
+TEST_F(HttpServerTest, RefusesALargerOrCompressedBody) {
   const std::string body(kMaxRequestBodySize + 1, ' ');
   expect_reply(client_->Put("/items/a", body, "application/json"), 413, "limit of 4194304 bytes");
+  const auto send_chunked = [&](size_t /*offset*/, httplib::DataSink& sink) {
+    sink.write(body.data(), body.size());
+    sink.done();
+    return true;
+  };
+  expect_reply(client_->Put("/items/a", send_chunked, "application/json"), 413, "limit of 4194304");
   client_->set_compress(true);
-  expect_reply(client_->Put("/items/a", body, "application/json"), 413, "limit of 4194304 bytes");
+  expect_reply(client_->Put("/items/a", body, "application/json"), 415, "Content-Encoding");
+}
+
+TEST_F(HttpServerTest, ServesSeveralRequestsOnOneConnection) {
+  int connection_count = 0;
+  client_->set_socket_options([&](socket_t /*socket*/) { ++connection_count; });
+  client_->set_keep_alive(true);
+  expect_reply(client_->Put("/items/a", "12", "application/json"), 200, "a:2");
+  expect_reply(client_->Put("/absent", "GET /unavailable HTTP/1.1\r\n\r\n", "text/plain"), 404, "");
+  expect_reply(client_->Head("/unavailable"), 503, "");
+  expect_reply(client_->Put("/items/b", "123", "application/json"), 200, "b:3");
+  EXPECT_EQ(connection_count, 1);
 }
 
 TEST_F(HttpServerTest, RefusesAPortInUse) {

@@ -1,13 +1,14 @@
 """What each role may do through the API."""
 
 import concurrent.futures
+import contextlib
 import copy
 import re
 import socket
 
 import pytest
 
-from harness import TIMEOUT_S
+from harness import TIMEOUT_S, wait_until
 
 
 def create_caller(cluster, role, name):
@@ -103,6 +104,29 @@ def test_body_of_a_refused_request_is_not_a_request(cluster):
             assert connection.recv(4096) == b""
         except OSError as error:
             assert not isinstance(error, TimeoutError)
+
+
+def test_stalled_clients_do_not_block_others(cluster):
+    host, port = cluster.endpoint.split(":")
+    context = cluster.create_ssl_context(cluster.issue_certificate("tenant", "stalled"))
+    with contextlib.ExitStack() as stack:
+        def open_connection():
+            return stack.enter_context(socket.create_connection((host, int(port)), TIMEOUT_S))
+
+        def open_tenant_connection():
+            return stack.enter_context(context.wrap_socket(open_connection(), server_hostname=host))
+
+        for _ in range(200):
+            open_connection()
+        for _ in range(16):
+            connection = open_tenant_connection()
+            connection.sendall(b"PUT /v1/slices/stalled HTTP/1.1\r\nContent-Length: 9\r\n"
+                               b"Expect: 100-continue\r\n\r\n")
+            assert connection.recv(4096).startswith(b"HTTP/1.1 100")
+        assert open_tenant_connection().recv(4096).startswith(b"HTTP/1.1 429")
+        assert create_caller(cluster, "tenant", "other")("GET", "slices") == 200
+    call = create_caller(cluster, "tenant", "stalled")
+    wait_until(lambda: call("GET", "slices") == 200, "closed connections to be released")
 
 
 def test_rate_limit_applies_to_one_identity(cluster):

@@ -10,14 +10,14 @@ namespace zinnia {
 
 // Runs the server side of TLS handshakes, so that a burst of connections does not occupy the event
 // loop. Destruction closes the connections whose handshakes are unfinished.
-class HandshakeThread {
+class HandshakePool {
  public:
   using Callback = std::function<void(std::unique_ptr<Stream>)>;
 
-  explicit HandshakeThread(TlsIdentityPointer identity) : identity_(std::move(identity)) {}
-  HandshakeThread(const HandshakeThread&) = delete;
-  HandshakeThread& operator=(const HandshakeThread&) = delete;
-  ~HandshakeThread();
+  explicit HandshakePool(TlsIdentityPointer identity) : identity_(std::move(identity)) {}
+  HandshakePool(const HandshakePool&) = delete;
+  HandshakePool& operator=(const HandshakePool&) = delete;
+  ~HandshakePool();
 
   // Runs `callback` on the executor of `socket` if the handshake succeeds, possibly after this
   // object's destruction. Logs a failure.
@@ -27,7 +27,7 @@ class HandshakeThread {
   struct Handshake;
 
   TlsIdentityPointer identity_;
-  boost::asio::thread_pool thread_{1};
+  boost::asio::thread_pool threads_{4};
 };
 
 }  // namespace zinnia

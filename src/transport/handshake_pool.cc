@@ -1,10 +1,11 @@
-#include "transport/handshake_thread.h"
+#include "transport/handshake_pool.h"
 
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/strand.hpp>
 
 #include "base/time.h"
 
@@ -21,12 +22,12 @@ constexpr Duration kHandshakeTimeout = 10s;
 
 // An ssl::stream cannot change its executor. OpenSSL therefore works on the descriptor itself,
 // where it reads no byte past the handshake, and the Stream is built afterwards.
-struct HandshakeThread::Handshake : std::enable_shared_from_this<Handshake> {
-  Handshake(asio::thread_pool& thread, Stream::Socket socket, TlsIdentityPointer tls)
+struct HandshakePool::Handshake : std::enable_shared_from_this<Handshake> {
+  Handshake(asio::thread_pool& threads, Stream::Socket socket, TlsIdentityPointer tls)
       : loop_executor(socket.get_executor()),
         identity(std::move(tls)),
-        descriptor(thread, socket.release()),
-        timer(thread) {}
+        descriptor(asio::make_strand(threads), socket.release()),
+        timer(descriptor.get_executor()) {}
 
   void start() {
     session = identity->create_session(TlsPurpose::kServer);
@@ -79,17 +80,17 @@ struct HandshakeThread::Handshake : std::enable_shared_from_this<Handshake> {
   Callback callback;
 };
 
-HandshakeThread::~HandshakeThread() {
-  thread_.stop();
-  thread_.join();
+HandshakePool::~HandshakePool() {
+  threads_.stop();
+  threads_.join();
 }
 
-void HandshakeThread::start_handshake(Stream::Socket socket, std::string peer_name,
-                                      Callback callback) {
-  const auto handshake = std::make_shared<Handshake>(thread_, std::move(socket), identity_);
+void HandshakePool::start_handshake(Stream::Socket socket, std::string peer_name,
+                                    Callback callback) {
+  const auto handshake = std::make_shared<Handshake>(threads_, std::move(socket), identity_);
   handshake->peer_name = std::move(peer_name);
   handshake->callback = std::move(callback);
-  asio::post(thread_, [handshake] { handshake->start(); });
+  asio::post(handshake->descriptor.get_executor(), [handshake] { handshake->start(); });
 }
 
 }  // namespace zinnia

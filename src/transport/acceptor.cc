@@ -1,0 +1,83 @@
+#include "transport/acceptor.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "transport/handshake_pool.h"
+
+namespace zinnia {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+// Accepting fails repeatedly while the process has no free file descriptor.
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+// A child process must keep neither the port nor a connection.
+void set_close_on_exec(int descriptor) { fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Acceptor>> Acceptor::create(EventLoop& loop, const HostPort& address,
+                                                           TlsIdentityPointer tls,
+                                                           StreamHandler on_accepted) {
+  try {
+    const auto endpoints =
+        tcp::resolver(loop.get_context())
+            .resolve(address.host, std::to_string(address.port), tcp::resolver::passive);
+    return std::make_unique<Acceptor>(loop, *endpoints.begin(), std::move(tls),
+                                      std::move(on_accepted));
+  } catch (const boost::system::system_error& error) {
+    return absl::UnavailableError(
+        fmt::format("cannot listen on {}: {}", format_host_port(address), error.code().message()));
+  }
+}
+
+Acceptor::Acceptor(EventLoop& loop, const tcp::endpoint& endpoint, TlsIdentityPointer tls,
+                   StreamHandler on_accepted)
+    : socket_(std::make_shared<tcp::acceptor>(loop.get_context(), endpoint)),
+      retry_timer_(loop),
+      on_accepted_(std::move(on_accepted)),
+      handshakes_(tls ? std::make_unique<HandshakePool>(std::move(tls)) : nullptr) {
+  set_close_on_exec(socket_->native_handle());
+  accept_connection();
+}
+
+Acceptor::~Acceptor() = default;
+
+void Acceptor::accept_connection() {
+  socket_->async_accept(
+      [this, acceptor = std::weak_ptr(socket_)](error_code error, tcp::socket socket) {
+        if (acceptor.expired()) {
+          return;
+        }
+        if (error) {
+          spdlog::warn("cannot accept a connection: {}", error.message());
+          retry_timer_.start(kAcceptRetryDelay, [this] { accept_connection(); });
+          return;
+        }
+        set_close_on_exec(socket.native_handle());
+        socket.set_option(tcp::no_delay(true), error);  // NOLINT(bugprone-unused-return-value)
+        const tcp::endpoint endpoint = socket.remote_endpoint(error);
+        const HostPort peer{endpoint.address().to_string(), endpoint.port()};
+        accept_connection();
+        start_stream(std::move(socket), peer);
+      });
+}
+
+void Acceptor::start_stream(tcp::socket socket, const HostPort& peer) {
+  const auto deliver_stream = [this, peer,
+                               acceptor = std::weak_ptr(socket_)](std::unique_ptr<Stream> stream) {
+    if (!acceptor.expired()) {
+      on_accepted_(std::move(stream), peer);
+    }
+  };
+  if (handshakes_) {
+    handshakes_->start_handshake(std::move(socket), format_host_port(peer), deliver_stream);
+  } else {
+    deliver_stream(std::make_unique<Stream>(std::move(socket)));
+  }
+}
+
+}  // namespace zinnia
