@@ -26,6 +26,8 @@ void add_increases(const Statistics& former, const Statistics& current,
   totals.bytes_out += get_increase(former.bytes_out(), current.bytes_out());
   totals.retransmitted_bytes +=
       get_increase(former.retransmitted_bytes(), current.retransmitted_bytes());
+  totals.skipped_gaps += get_increase(former.skipped_gaps(), current.skipped_gaps());
+  totals.skipped_bytes += get_increase(former.skipped_bytes(), current.skipped_bytes());
   for (const auto& drop : current.drops()) {
     const auto found = former.drops().find(drop.first);
     totals.drops[drop.first] +=

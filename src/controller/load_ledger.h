@@ -20,6 +20,8 @@ class LoadLedger {
     uint64_t packets_out = 0;
     uint64_t bytes_out = 0;
     uint64_t retransmitted_bytes = 0;
+    uint64_t skipped_gaps = 0;
+    uint64_t skipped_bytes = 0;
     std::map<std::string, uint64_t> drops;
   };
 

@@ -133,6 +133,10 @@ void add_traffic(const Labels& labels, const LoadLedger::Totals* recorded, Famil
   }
   set.add_sample("retransmitted_bytes_total", "Bytes that an endpoint sent again.", labels,
                  totals.retransmitted_bytes);
+  set.add_sample("skipped_gaps_total", "Gaps in an endpoint's input that a lost primary left.",
+                 labels, totals.skipped_gaps);
+  set.add_sample("skipped_bytes_total", "Bytes of the packets in those gaps.", labels,
+                 totals.skipped_bytes);
   for (const auto& [reason, count] : totals.drops) {
     set.add_sample("drops_total", "Packets that an endpoint dropped.",
                    append_label(labels, "reason", reason), count);

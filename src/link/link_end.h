@@ -40,7 +40,7 @@ class CommitCursor {
   explicit CommitCursor(uint64_t committed) : committed_(committed) {}
 
   // Notes that the record which ends at `log_position` advances the cursor to `offset`.
-  void stage(uint64_t offset, uint64_t log_position) {
+  void stage_offset(uint64_t offset, uint64_t log_position) {
     if (offset > (staged_.empty() ? committed_ : staged_.back().offset)) {
       staged_.push_back({offset, log_position});
     }

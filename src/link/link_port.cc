@@ -35,7 +35,7 @@ LinkPort::LinkPort(SliceContext& slice, EndpointCounters& counters, const LinkEn
     : slice_(slice),
       counters_(counters),
       sender_(std::make_unique<LinkSender>(slice, counters, end, cursors.output, skip_wait)),
-      receiver_(std::make_unique<LinkReceiver>(slice, end, cursors.input)) {}
+      receiver_(std::make_unique<LinkReceiver>(slice, counters, end, cursors.input)) {}
 
 void LinkPort::set_limits(const proto::SliceLimits& limits) {
   retention_limit_ = get_retention_limit(limits);
@@ -64,7 +64,7 @@ void LinkPort::set_end(const LinkEnd& end, bool is_reset) {
   if (is_reset) {
     sender_->count_reset_drops();
     sender_ = std::make_unique<LinkSender>(slice_, counters_, end, 0, Duration{});
-    receiver_ = std::make_unique<LinkReceiver>(slice_, end, 0);
+    receiver_ = std::make_unique<LinkReceiver>(slice_, counters_, end, 0);
   }
   sender_->set_end(end);
   sender_->set_retention_limit(retention_limit_);
@@ -88,9 +88,9 @@ void LinkPort::handle_message(const LinkMessage& message, Time now) {
   }
 }
 
-void LinkPort::stage(uint64_t log_position) {
-  sender_->stage(log_position);
-  receiver_->stage(log_position);
+void LinkPort::stage_cursors(uint64_t log_position) {
+  sender_->stage_cursor(log_position);
+  receiver_->stage_cursor(log_position);
 }
 
 void LinkPort::commit(uint64_t log_position) {

@@ -55,7 +55,7 @@ class LinkPort {
   void handle_message(const LinkMessage& message, Time now);
 
   // Apply to both directions.
-  void stage(uint64_t log_position);
+  void stage_cursors(uint64_t log_position);
   void commit(uint64_t log_position);
 
   // Sends released packets and acknowledgements. Returns the next deadline.

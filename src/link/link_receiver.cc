@@ -13,8 +13,13 @@ constexpr uint64_t kMaxRelayBytes = 1 << 20;
 
 }  // namespace
 
-LinkReceiver::LinkReceiver(SliceContext& slice, const LinkEnd& end, uint64_t cursor)
-    : slice_(slice), end_(end), queue_(slice.local.allocator, cursor), stream_(queue_, 0) {
+LinkReceiver::LinkReceiver(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
+                           uint64_t cursor)
+    : slice_(slice),
+      counters_(counters),
+      end_(end),
+      queue_(slice.local.allocator, cursor),
+      stream_(queue_, 0) {
   stream_.enable_flow_control();
 }
 
@@ -82,15 +87,18 @@ bool LinkReceiver::peek_packets(size_t max_count, RecordBatch& batch) {
     if (stream_.get_received() >= skip_limit_) {
       return false;
     }
+    const uint64_t gap_begin = get_cursor();
     stream_.skip_gap(skip_limit_);
+    ++counters_.skipped_gaps;
+    counters_.skipped_bytes += get_cursor() - gap_begin;
     queue_.trim(get_cursor());
     restart_skip_wait();
   }
   return true;
 }
 
-void LinkReceiver::consume(const RecordBatch& batch) {
-  stream_.consume(batch);
+void LinkReceiver::consume_batch(const RecordBatch& batch) {
+  stream_.consume_batch(batch);
   queue_.trim(get_cursor());
 }
 

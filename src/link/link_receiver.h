@@ -8,8 +8,10 @@ namespace zinnia {
 // only when the log position that they were staged under commits.
 class LinkReceiver {
  public:
-  // The stream continues at `cursor`, which counts as committed only after stage() and commit().
-  LinkReceiver(SliceContext& slice, const LinkEnd& end, uint64_t cursor);
+  // The stream continues at `cursor`, which counts as committed only after stage_cursor() and
+  // commit().
+  LinkReceiver(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
+               uint64_t cursor);
 
   void set_end(const LinkEnd& end) { end_ = end; }
 
@@ -22,12 +24,12 @@ class LinkReceiver {
   // Fills `batch` with up to `max_count` packets; false if there is none. Passes over a gap that no
   // sender can fill, which advances the cursor even when it returns false.
   bool peek_packets(size_t max_count, RecordBatch& batch);
-  void consume(const RecordBatch& batch);
+  void consume_batch(const RecordBatch& batch);
 
   // The end of the consumed packets.
   uint64_t get_cursor() const { return stream_.get_position(); }
 
-  void stage(uint64_t log_position) { consumed_.stage(get_cursor(), log_position); }
+  void stage_cursor(uint64_t log_position) { consumed_.stage_offset(get_cursor(), log_position); }
   void commit(uint64_t log_position) { consumed_.commit(log_position); }
 
   // Returns the next deadline.
@@ -42,6 +44,7 @@ class LinkReceiver {
   void reset_skip_timer();
 
   SliceContext& slice_;
+  EndpointCounters& counters_;
   LinkEnd end_;
   ByteQueue queue_;
   StreamReceiver stream_;

@@ -30,9 +30,9 @@ void LinkSender::queue_records(Bytes records, size_t record_count) {
   }
 }
 
-void LinkSender::stage(uint64_t log_position) {
+void LinkSender::stage_cursor(uint64_t log_position) {
   floor_log_position_ = floor_log_position_.value_or(log_position);
-  released_.stage(queue_.get_end(), log_position);
+  released_.stage_offset(queue_.get_end(), log_position);
   const uint64_t last_mark = count_marks_.empty() ? queue_.get_begin() : count_marks_.back().first;
   if (queue_.get_end() - last_mark >= kPageSize) {
     count_marks_.emplace_back(queue_.get_end(), queued_count_);
@@ -70,7 +70,7 @@ void LinkSender::count_reset_drops() {
   counters_.drops.count_drop(proto::DROP_REASON_LINK_RESET, count);
 }
 
-void LinkSender::retire(EndpointId successor_id) {
+void LinkSender::set_successor(EndpointId successor_id) {
   successor_id_ = successor_id;
   stream_.set_max_probe_interval(slice_.local.failure_timeout / 4);
 }

@@ -37,7 +37,7 @@ class LinkSender {
 
   // Holds the packets queued so far until `log_position` commits. An attachment has no log and
   // passes zero to both methods.
-  void stage(uint64_t log_position);
+  void stage_cursor(uint64_t log_position);
   void commit(uint64_t log_position);
 
   // Discards the packets that are not committed, because they never will be.
@@ -48,7 +48,7 @@ class LinkSender {
 
   // Marks this as the sender of a former primary. It probes often enough that the receiver does not
   // skip its packets, and also through the vswitch `successor_id` in case the direct path is cut.
-  void retire(EndpointId successor_id);
+  void set_successor(EndpointId successor_id);
 
   void handle_ack(const LinkHeader& header, const Ack& ack, Time now);
 

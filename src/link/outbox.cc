@@ -82,7 +82,7 @@ void Outbox::start_datagram(Batch& batch) {
 void Outbox::close_frame(Batch& batch) {
   if (batch.cipher != nullptr) {
     batch.size += kTagSize;
-    batch.cipher->seal_frame(header_, next_nonce_++,
+    batch.cipher->seal_frame(batch.destination, header_, next_nonce_++,
                              {batch.page + batch.frame_begin, batch.size - batch.frame_begin});
     batch.cipher = nullptr;
   }

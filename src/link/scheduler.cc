@@ -1,13 +1,23 @@
 #include "link/scheduler.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace zinnia {
 
-Task::Task(Scheduler& scheduler, Priority priority, std::function<Time(Time)> callback)
+bool TaskGroup::request_turn(uint64_t round) {
+  if (std::exchange(round_, round) != round) {
+    deficit_ = std::min(deficit_ + kQuantum, kQuantum);
+  }
+  return deficit_ > 0;
+}
+
+Task::Task(Scheduler& scheduler, Priority priority, std::function<Time(Time)> callback,
+           TaskGroup* group)
     : scheduler_(scheduler),
       priority_(priority),
       callback_(std::move(callback)),
+      group_(group),
       id_(scheduler.next_task_id_++) {}
 
 Task::~Task() {
@@ -49,9 +59,15 @@ void Scheduler::run_tasks(Priority priority, Time now) {
   }
   std::vector<Task*>& ready = get_ready_tasks(priority);
   const size_t task_count = ready.size();
+  size_t deferred_count = 0;
+  ++round_;
   for (size_t index = 0; index < task_count; ++index) {
     Task* task = ready[index];
     if (task == nullptr) {
+      continue;
+    }
+    if (task->group_ != nullptr && !task->group_->request_turn(round_)) {
+      ready[deferred_count++] = task;
       continue;
     }
     task->is_ready_ = false;
@@ -62,7 +78,8 @@ void Scheduler::run_tasks(Priority priority, Time now) {
       task->set_deadline(deadline);
     }
   }
-  ready.erase(ready.begin(), ready.begin() + static_cast<ptrdiff_t>(task_count));
+  ready.erase(ready.begin() + static_cast<ptrdiff_t>(deferred_count),
+              ready.begin() + static_cast<ptrdiff_t>(task_count));
 }
 
 Time Scheduler::get_next_deadline(Time now) const {

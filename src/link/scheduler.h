@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <array>
 #include <functional>
 #include <vector>
@@ -17,12 +18,40 @@ enum class Priority { kRelease, kForeground, kBackground };
 inline constexpr std::array kPriorities{Priority::kRelease, Priority::kForeground,
                                         Priority::kBackground};
 
+// Tasks that take one share of the thread together, by deficit round robin. They are deferred while
+// their cost exceeds what the rounds so far have granted.
+class TaskGroup {
+ public:
+  // The cost that each round grants.
+  static constexpr int64_t kQuantum = int64_t{256} * 1024;
+
+  // A unit of cost is about the time to process one byte of a packet.
+  void add_cost(uint64_t packet_count, uint64_t byte_count) {
+    deficit_ -=
+        static_cast<int64_t>(std::min(packet_count * kCostPerPacket + byte_count, kMaxTurnCost));
+  }
+
+ private:
+  friend class Scheduler;
+
+  static constexpr uint64_t kCostPerPacket = 128;
+  static constexpr uint64_t kMaxTurnCost = 8 * kQuantum;
+
+  // Grants the quantum of `round` once. Returns true if a task of the group may run.
+  bool request_turn(uint64_t round);
+
+  int64_t deficit_ = 0;
+  uint64_t round_ = 0;
+};
+
 // Work that runs when it is woken or its deadline passes. The callback does a bounded amount of
 // work and returns its next deadline; returning `now` queues it behind every other ready task. It
 // must not destroy its own task.
 class Task {
  public:
-  Task(Scheduler& scheduler, Priority priority, std::function<Time(Time now)> callback);
+  // A task without a `group` is never deferred.
+  Task(Scheduler& scheduler, Priority priority, std::function<Time(Time now)> callback,
+       TaskGroup* group = nullptr);
   Task(const Task&) = delete;
   Task& operator=(const Task&) = delete;
   ~Task();
@@ -36,6 +65,7 @@ class Task {
   Scheduler& scheduler_;
   Priority priority_;
   std::function<Time(Time)> callback_;
+  TaskGroup* group_;
   // Orders tasks that have the same deadline, so that a simulation is repeatable.
   uint64_t id_;
   Time deadline_ = kNever;
@@ -45,7 +75,8 @@ class Task {
 // Round-robin scheduling of one thread's tasks.
 class Scheduler {
  public:
-  // Runs once each task of `priority` that is ready or due.
+  // Runs once each task of `priority` that is ready or due. Deferred tasks are first in the next
+  // call.
   void run_tasks(Priority priority, Time now);
 
   // Returns `now` if a task is ready, or else the earliest deadline.
@@ -65,6 +96,7 @@ class Scheduler {
   std::array<std::vector<Task*>, kPriorities.size()> ready_tasks_;
   absl::btree_map<std::pair<Time, uint64_t>, Task*> timers_;
   uint64_t next_task_id_ = 0;
+  uint64_t round_ = 0;
   Duration scheduling_delay_{};
 };
 

@@ -33,12 +33,13 @@ std::array<uint8_t, 32> compute_hmac(const std::string& secret, Bytes message) {
 }
 
 // Transforms `text` in place with `function`, the library's encryption or decryption.
-Tag run_gcm(aes_gcm_enc_dec_t function, const gcm_key_data& key, const DatagramHeader& datagram,
-            const FrameHeader& frame, MutableBytes text) {
+Tag run_gcm(aes_gcm_enc_dec_t function, const gcm_key_data& key, Address destination,
+            const DatagramHeader& datagram, const FrameHeader& frame, MutableBytes text) {
   const struct {
+    Address destination;
     DatagramHeader datagram;
     FrameHeader frame;
-  } associated_data{datagram, frame};
+  } associated_data{destination, datagram, frame};
   // The 12-byte IV, padded because the library may load 16 bytes.
   std::array<uint8_t, 16> iv{};
   store(iv.data(), frame.nonce);
@@ -91,7 +92,7 @@ std::unique_ptr<SliceCipher::SenderKey> SliceCipher::derive_key(
   return nullptr;
 }
 
-void SliceCipher::seal_frame(const DatagramHeader& datagram, uint64_t nonce,
+void SliceCipher::seal_frame(Address destination, const DatagramHeader& datagram, uint64_t nonce,
                              MutableBytes frame) const {
   const MutableBytes text =
       frame.subspan(sizeof(FrameHeader), frame.size() - sizeof(FrameHeader) - kTagSize);
@@ -99,11 +100,11 @@ void SliceCipher::seal_frame(const DatagramHeader& datagram, uint64_t nonce,
                            static_cast<uint32_t>(text.size())};
   store(frame.data(), header);
   store(frame.last(kTagSize).data(),
-        run_gcm(get_manager()->gcm256_enc, send_key_->gcm, datagram, header, text));
+        run_gcm(get_manager()->gcm256_enc, send_key_->gcm, destination, datagram, header, text));
 }
 
-proto::DropReason SliceCipher::open_frame(const DatagramHeader& datagram, const FrameHeader& frame,
-                                          MutableBytes body) {
+proto::DropReason SliceCipher::open_frame(Address destination, const DatagramHeader& datagram,
+                                          const FrameHeader& frame, MutableBytes body) {
   const std::pair sender(frame.key_id, datagram.incarnation);
   const auto known = receive_keys_.find(sender);
   std::unique_ptr<SenderKey> derived =
@@ -112,7 +113,7 @@ proto::DropReason SliceCipher::open_frame(const DatagramHeader& datagram, const 
   if (key == nullptr) {
     return proto::DROP_REASON_TUNNEL_UNKNOWN_KEY;
   }
-  const Tag tag = run_gcm(get_manager()->gcm256_dec, key->gcm, datagram, frame,
+  const Tag tag = run_gcm(get_manager()->gcm256_dec, key->gcm, destination, datagram, frame,
                           body.first(body.size() - kTagSize));
   if (CRYPTO_memcmp(tag.data(), body.last(kTagSize).data(), kTagSize) != 0) {
     return proto::DROP_REASON_TUNNEL_UNAUTHENTICATED;

@@ -29,11 +29,13 @@ class SliceCipher {
 
   // `frame` has room for a FrameHeader, then the messages, then room for the tag. Requires
   // has_keys(). The caller never repeats `nonce`.
-  void seal_frame(const DatagramHeader& datagram, uint64_t nonce, MutableBytes frame) const;
+  void seal_frame(Address destination, const DatagramHeader& datagram, uint64_t nonce,
+                  MutableBytes frame) const;
 
-  // Decrypts the messages and tag in `body` in place. Returns DROP_REASON_UNSPECIFIED on success.
-  proto::DropReason open_frame(const DatagramHeader& datagram, const FrameHeader& frame,
-                               MutableBytes body);
+  // Decrypts the messages and tag in `body` in place. `destination` is this switch's advertised
+  // address. Returns DROP_REASON_UNSPECIFIED on success.
+  proto::DropReason open_frame(Address destination, const DatagramHeader& datagram,
+                               const FrameHeader& frame, MutableBytes body);
 
  private:
   struct SenderKey;

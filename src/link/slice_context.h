@@ -51,6 +51,7 @@ struct SliceContext {
   SwitchContext& local;
   SliceCipher cipher;
   ForwardingTable forwarding;
+  TaskGroup tasks;
 };
 
 // The traffic counters of one endpoint on one switch.
@@ -60,6 +61,8 @@ struct EndpointCounters {
   uint64_t packets_out = 0;
   uint64_t bytes_out = 0;
   uint64_t retransmitted_bytes = 0;
+  uint64_t skipped_gaps = 0;
+  uint64_t skipped_bytes = 0;
   DropCounters drops;
 };
 

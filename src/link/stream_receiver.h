@@ -53,7 +53,7 @@ class StreamReceiver {
 
   // Fills `batch` with up to `max_count` records from the read position; false if there is none.
   bool peek_records(size_t max_count, RecordBatch& batch) const;
-  void consume(const RecordBatch& batch) { position_ += batch.bytes.size(); }
+  void consume_batch(const RecordBatch& batch) { position_ += batch.bytes.size(); }
 
   // Abandons the partial record before the first gap, and resumes at the next record held above it
   // or at `limit`, whichever is lower. Every whole record must have been consumed.

@@ -2,8 +2,9 @@
 
 // The tunnel format. A datagram is a DatagramHeader and frames, then optional zero padding. A frame
 // is a FrameHeader, messages encrypted under one slice's key, and a tag that also authenticates
-// both headers. A message is a MessageHeader and the structures listed beside its type. Integers
-// are little-endian and no structure has implicit padding.
+// both headers and the destination's advertised address. A message is a MessageHeader and the
+// structures listed beside its type. Integers are little-endian and no structure has implicit
+// padding.
 
 #include <cstdint>
 

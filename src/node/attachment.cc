@@ -40,7 +40,9 @@ Attachment::Attachment(SliceContext& slice, EndpointId id, EndpointCounters& cou
       host_(host),
       report_(report),
       captures_(slice.local.scheduler),
-      task_(slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); }) {}
+      task_(
+          slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); },
+          &slice.tasks) {}
 
 Attachment::~Attachment() { close_port(); }
 
@@ -221,7 +223,8 @@ bool Attachment::write_egress(Time now) {
     }
     byte_count += batch.bytes.size();
     frame_budget -= batch.bodies.size();
-    receiver.consume(batch);
+    slice_.tasks.add_cost(batch.bodies.size(), batch.bytes.size());
+    receiver.consume_batch(batch);
   }
   return byte_count >= kEgressBytesPerTurn || frame_budget == 0;
 }
@@ -234,7 +237,7 @@ Time Attachment::run(Time now) {
   }
   const bool has_more_egress = write_egress(now);
   const Time neighbor_deadline = interface_.has_value() ? interface_->get_deadline() : kNever;
-  link_->stage(0);
+  link_->stage_cursors(0);
   link_->commit(0);
   const Time link_deadline = link_->transmit(now);
   const uint64_t keys_version = slice_.cipher.get_keys_version();

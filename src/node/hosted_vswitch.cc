@@ -23,7 +23,9 @@ const proto::Member* find_replica(const proto::Placement& placement,
 
 HostedVSwitch::HostedVSwitch(SliceContext& slice, EndpointId id, EndpointCounters& counters,
                              StateReclaimer& reclaimer, proto::SwitchMessage& report)
-    : task_(slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); }),
+    : task_(
+          slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); },
+          &slice.tasks),
       context_{slice, id, counters, reclaimer, task_},
       report_(report) {}
 
@@ -161,8 +163,21 @@ bool HostedVSwitch::handle_commit_message(MessageType type, Bytes body, Address 
   return true;
 }
 
+// Charges the slice for the packets that the replica processes and the log that it writes or
+// applies.
+Time HostedVSwitch::run_replica(Time now) {
+  const EndpointCounters& counters = context_.counters;
+  const uint64_t packet_count = counters.packets_in;
+  const uint64_t byte_count = counters.bytes_in + replica_->get_state().get_position();
+  const Time deadline = replica_->run(now);
+  context_.slice.tasks.add_cost(
+      counters.packets_in - packet_count,
+      counters.bytes_in + replica_->get_state().get_position() - byte_count);
+  return deadline;
+}
+
 Time HostedVSwitch::run(Time now) {
-  Time deadline = replica_ != nullptr ? replica_->run(now) : kNever;
+  Time deadline = replica_ != nullptr ? run_replica(now) : kNever;
   for (const auto& retired : retired_) {
     deadline = std::min(deadline, retired->transmit(now));
   }

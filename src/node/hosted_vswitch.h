@@ -46,6 +46,7 @@ class HostedVSwitch {
   void update_replica(Time now);
   void relay_link_message(const LinkMessage& message, const Location& location, Time now);
   bool handle_commit_message(MessageType type, Bytes body, Address sender);
+  Time run_replica(Time now);
   Time run(Time now);
   StatusSummary summarize_status() const;
   void update_watches();

@@ -22,7 +22,7 @@ bool LogFollower::apply_records(uint64_t max_bytes, Time now) {
   const uint64_t budget_end = stream_.get_position() + max_bytes;
   RecordBatch& batch = context_.slice.local.batch;
   while (!has_failed_ && stream_.get_position() < budget_end && stream_.peek_records(1, batch)) {
-    stream_.consume(batch);
+    stream_.consume_batch(batch);
     has_failed_ = !state_.apply_record(batch.bodies.front(), stream_.get_position(), now);
   }
   log_.trim(std::min(tail_, stream_.get_position()));

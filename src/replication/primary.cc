@@ -87,7 +87,7 @@ void Primary::append_batch(Time now) {
 void Primary::stage_record(Time now) {
   uncommitted_.push_back({log_.get_end(), now});
   for (const auto& port : ports_) {
-    port->stage(log_.get_end());
+    port->stage_cursors(log_.get_end());
   }
 }
 
@@ -142,7 +142,7 @@ bool Primary::process_port(uint32_t port_index, Time clock) {
     queue_outputs(state_.get_pipeline().process(port_index, batch.bodies, clock), batch.bytes);
     packet_count += batch.bodies.size();
     byte_count += batch.bytes.size();
-    receiver.consume(batch);
+    receiver.consume_batch(batch);
   }
   context_.counters.packets_in += packet_count;
   context_.counters.bytes_in += byte_count - packet_count * kRecordHeaderSize;

@@ -6,7 +6,7 @@ RetiredPrimary::RetiredPrimary(const VSwitchContext& context, Epoch epoch, uint3
                                std::vector<std::unique_ptr<LinkSender>> senders)
     : context_(context), epoch_(epoch), generation_(generation), senders_(std::move(senders)) {
   for (const auto& sender : senders_) {
-    sender->retire(context.id);
+    sender->set_successor(context.id);
   }
 }
 

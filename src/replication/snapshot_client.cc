@@ -59,7 +59,7 @@ Time SnapshotClient::apply_chunks(Time now) {
       return now + kReservePollInterval;
     }
     has_failed_ = !apply_chunk(batch.bodies.front());
-    stream_.consume(batch);
+    stream_.consume_batch(batch);
     queue_.trim(stream_.get_position());
   }
   return now;

@@ -55,15 +55,16 @@ std::vector<ByteVector> make_datagram_seeds() {
 
 // Applies `edit` to the messages of the first frame of `datagram`, and authenticates the result.
 // Bytes 0 and 1 of `edit` are an offset, byte 2 is an operation, and the others are its operand.
-ByteVector edit_datagram(Bytes datagram, Bytes edit) {
+ByteVector edit_datagram(Address destination, Bytes datagram, Bytes edit) {
   const auto header = load<DatagramHeader>(datagram.data());
   const auto frame = load<FrameHeader>(&datagram[sizeof(header)]);
   SliceCipher cipher(frame.slice_id, header.incarnation);
   cipher.update_keys(TestFabric::create_keys());
   ByteVector messages;
   append_bytes(messages, datagram.subspan(kHeadersSize, frame.size + kTagSize));
-  check_invariant(cipher.open_frame(header, frame, messages) == proto::DROP_REASON_UNSPECIFIED,
-                  "a node's frame is authentic");
+  check_invariant(
+      cipher.open_frame(destination, header, frame, messages) == proto::DROP_REASON_UNSPECIFIED,
+      "a node's frame is authentic");
   messages.resize(frame.size);
 
   ByteReader reader(edit);
@@ -85,7 +86,7 @@ ByteVector edit_datagram(Bytes datagram, Bytes edit) {
   append_bytes(result, datagram.first(kHeadersSize));
   append_bytes(result, messages);
   result.resize(result.size() + kTagSize);
-  cipher.seal_frame(header, frame.nonce, MutableBytes(result).subspan(sizeof(header)));
+  cipher.seal_frame(destination, header, frame.nonce, MutableBytes(result).subspan(sizeof(header)));
   return result;
 }
 
@@ -104,7 +105,8 @@ void run_message_input(Bytes input) {
       return true;
     }
     skipped_count = 0;
-    fabric.inject_datagram(to, edit_datagram(datagram, (step++)->bytes));
+    fabric.inject_datagram(to,
+                           edit_datagram(TestFabric::get_address(to), datagram, (step++)->bytes));
     return false;
   };
   fabric.run_for(500us);

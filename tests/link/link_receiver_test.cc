@@ -24,7 +24,8 @@ class LinkReceiverTest : public testing::Test {
   PeerMonitor monitor{scheduler, outbox, 30ms};
   SwitchContext context{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
   SliceContext slice{context, 1};
-  LinkReceiver receiver{slice, {}, 0};
+  EndpointCounters counters;
+  LinkReceiver receiver{slice, counters, {}, 0};
 };
 
 TEST_F(LinkReceiverTest, SkipOfALaterEpochWaitsItsOwnTime) {

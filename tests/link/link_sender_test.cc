@@ -28,7 +28,7 @@ class LinkSenderTest : public testing::Test {
       for (int index = 0; index < 10; ++index) {
         sender.queue_packet(packet);
       }
-      sender.stage(position);
+      sender.stage_cursor(position);
     }
   }
 

@@ -26,7 +26,7 @@ class StreamReceiverTest : public testing::Test {
 
   std::vector<int> read_records() {
     std::vector<int> numbers;
-    for (RecordBatch batch; receiver.peek_records(2, batch); receiver.consume(batch)) {
+    for (RecordBatch batch; receiver.peek_records(2, batch); receiver.consume_batch(batch)) {
       for (const Bytes body : batch.bodies) {
         numbers.push_back(body.back());
       }

@@ -13,7 +13,8 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 // Stops the traffic and returns the number of packets that never arrived. The others must have
-// arrived once and in order, and each node in `replicas` must have metered every packet.
+// arrived once and in order, each node in `replicas` must have metered every packet, and the
+// gateway must have counted the missing bytes.
 size_t finish_traffic(TestFabric& fabric, const std::vector<size_t>& replicas) {
   fabric.run_for(10ms);
   fabric.packet_interval = kNever;
@@ -23,7 +24,17 @@ size_t finish_traffic(TestFabric& fabric, const std::vector<size_t>& replicas) {
   for (const size_t node : replicas) {
     EXPECT_EQ(fabric.get_statistics(node).entry_count(), fabric.sent_count) << "node " << node;
   }
-  return fabric.sent_count - fabric.delivered.size();
+  const size_t lost_count = fabric.sent_count - fabric.delivered.size();
+  uint64_t skipped_gaps = 0;
+  uint64_t skipped_bytes = 0;
+  const proto::LoadReport gateway_report = fabric.get_load_report(0);
+  for (const proto::EndpointStatistics& attachment : gateway_report.endpoints()) {
+    skipped_gaps += attachment.skipped_gaps();
+    skipped_bytes += attachment.skipped_bytes();
+  }
+  EXPECT_EQ(skipped_gaps > 0, lost_count > 0);
+  EXPECT_EQ(skipped_bytes, lost_count * (kRecordHeaderSize + fabric.packet_size));
+  return lost_count;
 }
 
 TEST(Node, ForwardsAndReplicatesWithoutRetransmission) {
@@ -262,6 +273,7 @@ TEST(Node, CountsReplayedAndAlteredDatagrams) {
   const ByteVector original = captured;
   fabric.run_for(1ms);
   fabric.inject_datagram(1, original);
+  fabric.inject_datagram(2, original);
   fabric.inject_datagram(1, ByteVector(original.begin(), original.end() - 1));
   // The version, the sender's address, the slice ID and the ciphertext.
   for (const size_t index : {0, 2, 24, 50}) {
@@ -276,6 +288,7 @@ TEST(Node, CountsReplayedAndAlteredDatagrams) {
       testing::UnorderedElementsAre(Pair("tunnel_replayed", 1), Pair("tunnel_malformed", 1),
                                     Pair("tunnel_version", 1), Pair("tunnel_unknown_key", 1),
                                     Pair("tunnel_unauthenticated", 2)));
+  EXPECT_THAT(fabric.get_load_report(2).drops(), ElementsAre(Pair("tunnel_unauthenticated", 1)));
 }
 
 }  // namespace

@@ -1,0 +1,131 @@
+#include "node/endpoint_queries.h"
+
+#include <fmt/core.h>
+
+#include "function/nat_log.h"
+
+namespace zinnia {
+namespace {
+
+constexpr uint32_t kMaxFlowsPerQuery = 256;
+
+void copy_counters(const EndpointCounters& counters, proto::EndpointStatistics& statistics) {
+  statistics.set_packets_in(counters.packets_in);
+  statistics.set_bytes_in(counters.bytes_in);
+  statistics.set_packets_out(counters.packets_out);
+  statistics.set_bytes_out(counters.bytes_out);
+  statistics.set_retransmitted_bytes(counters.retransmitted_bytes);
+  statistics.set_skipped_gaps(counters.skipped_gaps);
+  statistics.set_skipped_bytes(counters.skipped_bytes);
+  counters.drops.add_to(*statistics.mutable_drops());
+}
+
+const Replica* find_replica(const EndpointRegistry& endpoints, EndpointId id) {
+  const HostedVSwitch* vswitch = endpoints.find_vswitch(id);
+  return vswitch == nullptr ? nullptr : vswitch->get_replica();
+}
+
+void read_flows(const EndpointRegistry& endpoints, const proto::Query::Flows& query, Time now,
+                proto::QueryReply& reply) {
+  const Replica* replica = find_replica(endpoints, query.vswitch_id());
+  if (replica == nullptr || replica->get_role() == proto::VSwitchStatus::ROLE_LEARNER) {
+    reply.set_error(
+        fmt::format("the switch holds no complete replica of vswitch {}", query.vswitch_id()));
+    return;
+  }
+  const ReplicaState& state = replica->get_state();
+  reply.set_next_cursor(
+      state.get_pipeline().read_flows(query.cursor(), std::min(query.limit(), kMaxFlowsPerQuery),
+                                      state.get_clock(now), *reply.mutable_flows()));
+}
+
+void read_mapping_log(const EndpointRegistry& endpoints, const proto::Query::MappingLog& query,
+                      Time now, proto::QueryReply& reply) {
+  const Replica* replica = find_replica(endpoints, query.vswitch_id());
+  if (replica == nullptr || replica->get_shipper() == nullptr) {
+    reply.set_error(fmt::format("the switch is not the primary of vswitch {}", query.vswitch_id()));
+    return;
+  }
+  const ReplicaState& state = replica->get_state();
+  reply.set_epoch(replica->get_shipper()->get_epoch());
+  reply.set_log_position(state.get_position());
+  reply.set_commit_position(replica->get_shipper()->get_commit_position());
+  if (const NatLog* log = state.get_pipeline().find_mapping_log(query.function())) {
+    log->read_records(query.first_sequence(), std::min(query.limit(), kMaxFlowsPerQuery),
+                      state.get_clock(now), *reply.mutable_mapping_log());
+  }
+}
+
+absl::Status trace_frame(const EndpointRegistry& endpoints, const proto::TraceQuery& query,
+                         Time now, proto::TraceHop& hop) {
+  const Replica* replica = find_replica(endpoints, query.vswitch_id());
+  if (replica == nullptr || replica->get_primary() == nullptr) {
+    return absl::UnavailableError(
+        fmt::format("the switch is not the primary of vswitch {}", query.vswitch_id()));
+  }
+  const ReplicaState& state = replica->get_state();
+  return state.get_pipeline().trace_frame(state.get_config(), query, state.get_clock(now), hop);
+}
+
+absl::Status read_capture(const EndpointRegistry& endpoints, const proto::CaptureQuery& query,
+                          Time now, proto::CapturePage& page) {
+  Attachment* attachment = endpoints.find_attachment(query.attachment_id());
+  if (attachment == nullptr) {
+    return absl::UnavailableError(
+        fmt::format("the switch does not hold attachment {}", query.attachment_id()));
+  }
+  return attachment->get_captures().answer_query(query, now, page);
+}
+
+}  // namespace
+
+proto::QueryReply answer_endpoint_query(const EndpointRegistry& endpoints,
+                                        const proto::Query& query, Time now) {
+  proto::QueryReply reply;
+  if (query.has_mapping_log()) {
+    read_mapping_log(endpoints, query.mapping_log(), now, reply);
+  } else if (query.has_trace() || query.has_capture()) {
+    const absl::Status status =
+        query.has_trace() ? trace_frame(endpoints, query.trace(), now, *reply.mutable_trace())
+                          : read_capture(endpoints, query.capture(), now, *reply.mutable_capture());
+    reply.set_error(std::string(status.message()));
+  } else {
+    read_flows(endpoints, query.flows(), now, reply);
+  }
+  return reply;
+}
+
+void add_endpoint_statuses(const EndpointRegistry& endpoints, proto::SwitchMessage& report) {
+  for (const auto& [id, record] : endpoints.get_counter_records()) {
+    if (const HostedVSwitch* vswitch = endpoints.find_vswitch(id)) {
+      *report.add_vswitches() = vswitch->build_status();
+      *report.mutable_hello()->add_placements() = vswitch->get_placement();
+    } else if (const Attachment* attachment = endpoints.find_attachment(id)) {
+      *report.add_attachments() = attachment->build_status();
+    }
+  }
+}
+
+void add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId slice_id,
+                             proto::LoadReport& report) {
+  for (const auto& [id, record] : endpoints.get_counter_records()) {
+    if (slice_id != 0 && record.slice_id != slice_id) {
+      continue;
+    }
+    proto::EndpointStatistics statistics;
+    statistics.set_endpoint_id(id);
+    statistics.set_slice_id(record.slice_id);
+    copy_counters(record.counters, statistics);
+    const HostedVSwitch* vswitch = endpoints.find_vswitch(id);
+    if (vswitch != nullptr) {
+      vswitch->add_statistics(statistics);
+    }
+    if (vswitch != nullptr || endpoints.find_attachment(id) != nullptr ||
+        !statistics.drops().empty() || statistics.packets_in() != 0 ||
+        statistics.skipped_gaps() != 0) {
+      *report.add_endpoints() = std::move(statistics);
+    }
+  }
+}
+
+}  // namespace zinnia

@@ -1,0 +1,20 @@
+#pragma once
+
+// Reads the endpoints of a switch for the controller's queries and reports.
+
+#include "node/endpoint_registry.h"
+
+namespace zinnia {
+
+// Takes any query except one for statistics. The caller sets the reply's ID.
+proto::QueryReply answer_endpoint_query(const EndpointRegistry& endpoints,
+                                        const proto::Query& query, Time now);
+
+// Adds every current status, and the placements of the hello.
+void add_endpoint_statuses(const EndpointRegistry& endpoints, proto::SwitchMessage& report);
+
+// Adds the endpoints of `slice_id`, or of all slices if it is zero, in the order of their IDs.
+void add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId slice_id,
+                             proto::LoadReport& report);
+
+}  // namespace zinnia

@@ -1,0 +1,136 @@
+#include "node/endpoint_registry.h"
+
+namespace zinnia {
+
+EndpointRegistry::EndpointRegistry(SwitchContext& context, Host& host, proto::SwitchMessage& report)
+    : context_(context), host_(host), report_(report), reclaimer_(context.scheduler) {}
+
+HostedSlice* EndpointRegistry::find_slice(SliceId id) const {
+  const auto entry = slices_.find(id);
+  return entry == slices_.end() ? nullptr : entry->second.get();
+}
+
+HostedSlice* EndpointRegistry::find_slice_of(EndpointId id) const {
+  const auto record = records_.find(id);
+  return record == records_.end() ? nullptr : find_slice(record->second.slice_id);
+}
+
+const HostedVSwitch* EndpointRegistry::find_vswitch(EndpointId id) const {
+  const HostedSlice* slice = find_slice_of(id);
+  return slice == nullptr ? nullptr : slice->find_vswitch(id);
+}
+
+Attachment* EndpointRegistry::find_attachment(EndpointId id) const {
+  const HostedSlice* slice = find_slice_of(id);
+  return slice == nullptr ? nullptr : slice->find_attachment(id);
+}
+
+void EndpointRegistry::count_drop(EndpointId id, proto::DropReason reason) {
+  if (const auto record = records_.find(id); record != records_.end()) {
+    record->second.counters.drops.count_drop(reason);
+  }
+}
+
+// Returns false if the update is older than one already applied, or names another slice than the
+// endpoint's. A deletion is final.
+bool EndpointRegistry::accept_version(EndpointId id, SliceId slice_id, uint64_t version,
+                                      bool is_deleted) {
+  uint64_t& highest_version = versions_[id];
+  const auto record = records_.find(id);
+  if (!is_deleted && (version < highest_version ||
+                      (record != records_.end() && record->second.slice_id != slice_id))) {
+    return false;
+  }
+  highest_version = is_deleted ? UINT64_MAX : version;
+  return true;
+}
+
+// Returns null if the switch has no key for the slice and `update` brings none.
+template <typename Update>
+HostedSlice* EndpointRegistry::open_slice(SliceId id, const Update& update) {
+  std::unique_ptr<HostedSlice>& slice = slices_[id];
+  if (slice == nullptr) {
+    slice = std::make_unique<HostedSlice>(context_, id);
+  }
+  slice->update_keys(update.keys());
+  if (!slice->get_context().cipher.has_keys()) {
+    slices_.erase(id);
+    return nullptr;
+  }
+  for (const proto::ForwardingEntry& entry : update.neighbors()) {
+    slice->update_forwarding(entry);
+  }
+  return slice.get();
+}
+
+EndpointCounters& EndpointRegistry::open_counters(EndpointId id, SliceId slice_id) {
+  std::erase(former_ids_, id);
+  return records_.try_emplace(id, CounterRecord{slice_id}).first->second.counters;
+}
+
+void EndpointRegistry::remove_endpoint(EndpointId id, bool is_deleted) {
+  if (HostedSlice* slice = find_slice_of(id)) {
+    if (slice->get_vswitches().erase(id) + slice->get_attachments().erase(id) > 0) {
+      former_ids_.push_back(id);
+    }
+    if (slice->is_empty()) {
+      context_.outbox.flush();
+      slices_.erase(records_.at(id).slice_id);
+    }
+  }
+  if (is_deleted) {
+    std::erase(former_ids_, id);
+    records_.erase(id);
+  } else if (former_ids_.size() > kMaxFormerEndpoints) {
+    records_.erase(former_ids_.front());
+    former_ids_.pop_front();
+  }
+}
+
+void EndpointRegistry::apply_update(const proto::VSwitchUpdate& update, Time now) {
+  const proto::Placement& placement = update.placement();
+  const EndpointId id = placement.vswitch_id();
+  const SliceId slice_id = placement.slice_id();
+  if (!accept_version(id, slice_id, placement.version(), placement.deleted())) {
+    return;
+  }
+  if (!HostedVSwitch::is_named(placement, context_.incarnation)) {
+    remove_endpoint(id, placement.deleted());
+    proto::VSwitchStatus& status = *report_.add_vswitches();
+    status.set_vswitch_id(id);
+    status.set_slice_id(slice_id);
+    status.set_placement_version(placement.version());
+    status.set_removed(true);
+  } else if (HostedSlice* slice = open_slice(slice_id, update)) {
+    if (slice->find_vswitch(id) == nullptr) {
+      slice->get_vswitches()[id] = std::make_unique<HostedVSwitch>(
+          slice->get_context(), id, open_counters(id, slice_id), reclaimer_, report_);
+    }
+    slice->find_vswitch(id)->apply_update(update, now);
+  }
+}
+
+void EndpointRegistry::apply_update(const proto::AttachmentUpdate& update) {
+  const EndpointId id = update.attachment_id();
+  const SliceId slice_id = update.slice_id();
+  if (!accept_version(id, slice_id, update.version(), update.deleted())) {
+    return;
+  }
+  if (update.deleted() ||
+      !std::ranges::equal(view_string(update.incarnation()), context_.incarnation)) {
+    remove_endpoint(id, update.deleted());
+    proto::AttachmentStatus& status = *report_.add_attachments();
+    status.set_attachment_id(id);
+    status.set_slice_id(slice_id);
+    status.set_version(update.version());
+    status.set_removed(true);
+  } else if (HostedSlice* slice = open_slice(slice_id, update)) {
+    if (slice->find_attachment(id) == nullptr) {
+      slice->get_attachments()[id] = std::make_unique<Attachment>(
+          slice->get_context(), id, open_counters(id, slice_id), host_, report_);
+    }
+    slice->find_attachment(id)->apply_update(update);
+  }
+}
+
+}  // namespace zinnia

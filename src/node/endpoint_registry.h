@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "node/hosted_slice.h"
+
+namespace zinnia {
+
+// The slices and endpoints of one switch. The controller's updates create and remove them.
+class EndpointRegistry {
+ public:
+  // Counters outlive an endpoint on this switch, so that totals stay exact across moves.
+  struct CounterRecord {
+    SliceId slice_id = 0;
+    EndpointCounters counters;
+  };
+
+  // A switch is not told when a former endpoint is deleted, so it keeps the counters of at most
+  // this many.
+  static constexpr size_t kMaxFormerEndpoints = 1024;
+
+  // Changes of status are appended to `report`.
+  EndpointRegistry(SwitchContext& context, Host& host, proto::SwitchMessage& report);
+
+  void apply_update(const proto::VSwitchUpdate& update, Time now);
+  void apply_update(const proto::AttachmentUpdate& update);
+
+  void count_drop(EndpointId id, proto::DropReason reason);
+
+  // These return null if the switch does not hold the object.
+  HostedSlice* find_slice(SliceId id) const;
+  const HostedVSwitch* find_vswitch(EndpointId id) const;
+  Attachment* find_attachment(EndpointId id) const;
+
+  // Has an entry for every hosted endpoint.
+  const std::map<EndpointId, CounterRecord>& get_counter_records() const { return records_; }
+
+ private:
+  bool accept_version(EndpointId id, SliceId slice_id, uint64_t version, bool is_deleted);
+  HostedSlice* find_slice_of(EndpointId id) const;
+  template <typename Update>
+  HostedSlice* open_slice(SliceId id, const Update& update);
+  EndpointCounters& open_counters(EndpointId id, SliceId slice_id);
+  void remove_endpoint(EndpointId id, bool is_deleted);
+
+  SwitchContext& context_;
+  Host& host_;
+  proto::SwitchMessage& report_;
+  StateReclaimer reclaimer_;
+  // Never forgotten, so that a late update cannot recreate an endpoint. Never iterated.
+  absl::flat_hash_map<EndpointId, uint64_t> versions_;
+  std::map<EndpointId, CounterRecord> records_;
+  // The keys of `records_` that are not hosted, oldest first.
+  std::deque<EndpointId> former_ids_;
+  absl::flat_hash_map<SliceId, std::unique_ptr<HostedSlice>> slices_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,67 @@
+#include "node/endpoint_registry.h"
+
+#include <gtest/gtest.h>
+
+#include "node/test_fabric.h"
+
+namespace zinnia {
+namespace {
+
+class SilentHost : public Host {
+ public:
+  void send_datagrams(Address, Bytes, size_t) override {}
+  absl::Status open_attachment(EndpointId, const proto::AttachmentSpec&) override { return {}; }
+  void close_attachment(EndpointId) override {}
+  EgressResult write_egress(EndpointId, Bytes) override { return EgressResult::kDown; }
+  void send_report(proto::SwitchMessage) override {}
+};
+
+class EndpointRegistryTest : public testing::Test {
+ protected:
+  // Version 1 puts the attachment on this switch, and any other version on another.
+  static proto::AttachmentUpdate create_update(EndpointId id, uint64_t version) {
+    proto::AttachmentUpdate update;
+    update.set_slice_id(1);
+    update.set_attachment_id(id);
+    update.set_version(version);
+    update.set_incarnation(std::string(sizeof(Incarnation), version == 1 ? '\0' : 'x'));
+    *update.mutable_keys() = TestFabric::create_keys();
+    return update;
+  }
+
+  SilentHost host;
+  HeapPageAllocator allocator;
+  Scheduler scheduler;
+  Outbox outbox{{}, {}, 1372, allocator, [](Address, Bytes) {}};
+  PeerMonitor monitor{scheduler, outbox, 30ms};
+  SwitchContext context{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
+  proto::SwitchMessage report;
+  EndpointRegistry registry{context, host, report};
+};
+
+TEST_F(EndpointRegistryTest, KeepsTheCountersOfTheLatestFormerEndpointsOnly) {
+  constexpr EndpointId kLastId = 3 * EndpointRegistry::kMaxFormerEndpoints;
+  registry.apply_update(create_update(1, 1));
+  for (EndpointId id = 2; id <= kLastId; ++id) {
+    registry.apply_update(create_update(id, 1));
+    registry.apply_update(create_update(id, 2));
+  }
+  EXPECT_EQ(registry.get_counter_records().size(), EndpointRegistry::kMaxFormerEndpoints + 1);
+  EXPECT_TRUE(registry.get_counter_records().contains(kLastId));
+  EXPECT_NE(registry.find_attachment(1), nullptr);
+  registry.apply_update(create_update(2, 1));
+  EXPECT_EQ(registry.find_attachment(2), nullptr);
+}
+
+TEST_F(EndpointRegistryTest, DeletionFreesTheCountersAndIsFinal) {
+  proto::AttachmentUpdate deletion = create_update(1, 0);
+  deletion.set_deleted(true);
+  registry.apply_update(create_update(1, 1));
+  registry.apply_update(deletion);
+  registry.apply_update(create_update(1, 1));
+  EXPECT_TRUE(registry.get_counter_records().empty());
+  EXPECT_EQ(registry.find_slice(1), nullptr);
+}
+
+}  // namespace
+}  // namespace zinnia
