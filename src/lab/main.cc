@@ -79,6 +79,12 @@ CLI::App* add_generate_command(CLI::App& app, GeneratorOptions& options) {
   return command;
 }
 
+absl::StatusOr<bool> print_scenario(const std::string& path) {
+  ZINNIA_ASSIGN_OR_RETURN(const Scenario scenario, load_scenario(path));
+  std::cout << format_json_message(scenario.file, JsonLayout::kIndented);
+  return true;
+}
+
 // Returns whether the run passed.
 absl::StatusOr<bool> run_file(const std::filesystem::path& program,
                               const std::string& scenario_path, const RunOptions& options) {
@@ -127,6 +133,9 @@ int run_command(int argc, char** argv) {
   run->add_option("--report", options.report_path, "Write the measurements to this JSON file");
   run->add_option("--html", options.html_path, "Write a page with the verdict and a plot of delay");
   run->add_flag("--keep-logs", options.keep_logs, "Keep the daemons' logs after a run that passes");
+  CLI::App* validate = app.add_subcommand(
+      "validate", "Check a scenario file and print it as JSON, without running it");
+  validate->add_option("FILE", scenario_path, "Scenario file")->required();
   CLI::App* up =
       app.add_subcommand("up", "Start a scenario's cluster and slices for use with `zinnia`");
   up->add_option("FILE", scenario_path, "Scenario file")->required();
@@ -149,6 +158,8 @@ int run_command(int argc, char** argv) {
   absl::StatusOr<bool> passed = true;
   if (run->parsed()) {
     passed = run_file(program, scenario_path, options);
+  } else if (validate->parsed()) {
+    passed = print_scenario(scenario_path);
   } else if (check->parsed()) {
     passed = check_files(result_paths, options.report_path);
   } else if (const absl::Status status = generate->parsed() ? generate_traffic(generator_options)

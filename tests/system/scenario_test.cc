@@ -1,4 +1,5 @@
 // Runs scenarios/ci through zinnia-lab, and checks that the lab fails when a promise is broken.
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include "config/json_message.h"
@@ -165,6 +166,17 @@ TEST_F(ScenarioTest, CountersThatTheMeterForgetsFailTheRun) {
   const proto::Report report = expect_failing_run("[{meter: {idle_timeout_s: 2}}]");
   EXPECT_TRUE(report.valid()) << report.invalid_reason();
   EXPECT_EQ(report.flows().meter_mismatched(), 100);
+}
+
+TEST_F(ScenarioTest, ValidateReadsAWindowsFileLikeTheOriginal) {
+  const std::string path = ZINNIA_SOURCE_DIRECTORY "/scenarios/demo.yaml";
+  const std::string windows_text =
+      absl::StrReplaceAll("\xEF\xBB\xBF# A comment\n" + read_file_or_empty(path), {{"\n", "\r\n"}});
+  const ProgramResult result =
+      run_program({"zinnia-lab", "validate", write_file("windows.yaml", windows_text)});
+  EXPECT_EQ(result.exit_code, 0) << result.error;
+  EXPECT_THAT(result.output, HasSubstr(R"("name": "acme")"));
+  EXPECT_EQ(result.output, run_program({"zinnia-lab", "validate", path}).output);
 }
 
 TEST_F(ScenarioTest, ABadFileStartsNothing) {
