@@ -3,7 +3,7 @@
 # On the machine of gw1, after `zinnia apply --wait`:
 #   ip netns add client
 #   ip link set acme0 netns client
-#   ip -n client link set acme0 up mtu 1450
+#   ip -n client link set acme0 up
 #   ip -n client address add 10.0.0.2/24 dev acme0
 #   ip -n client route add default via 10.0.0.1
 #

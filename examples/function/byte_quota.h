@@ -6,11 +6,11 @@
 
 namespace zinnia {
 
-// An example function: each inside host may send `quota_bytes` in the hour after its first packet.
+// An example function: each inside host may send a number of bytes in the hour after its first
+// packet.
 class ByteQuota final : public Function {
  public:
-  ByteQuota(StateStore& store, uint64_t id, uint32_t quota_bytes)
-      : hosts_(store, {id, 0}), limiter_(store), quota_bytes_(quota_bytes) {}
+  ByteQuota(StateStore& store, uint64_t id) : hosts_(store, {id, 0}), limiter_(store) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void process_batch(PacketBatch& batch) override;
@@ -29,7 +29,7 @@ class ByteQuota final : public Function {
   // The bytes that each host has sent. This is all the state, so nothing else needs to move.
   Table<Host, uint32_t> hosts_;
   FlowLimiter limiter_;
-  uint32_t quota_bytes_;
+  uint32_t quota_bytes_ = 2500;
 };
 
 }  // namespace zinnia

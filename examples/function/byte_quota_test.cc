@@ -25,7 +25,7 @@ struct Replica {
   StateStore store{allocator};
   DropCounters drops;
   FunctionChain chain{store, drops};
-  ByteQuota quota{store, 1, 2500};
+  ByteQuota quota{store, 1};
 };
 
 TEST(ByteQuotaTest, TheQuotaContinuesAfterAFailoverAndAMove) {

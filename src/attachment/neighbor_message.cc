@@ -20,12 +20,6 @@ constexpr uint8_t kRouterFlag = 0x80;
 constexpr uint8_t kSolicitedFlag = 0x40;
 constexpr uint8_t kOverrideFlag = 0x20;
 
-void append_address(ByteVector& frame, const HostAddress& address) {
-  for (int shift = address.is_ipv6 ? 120 : 24; shift >= 0; shift -= 8) {
-    frame.push_back(static_cast<uint8_t>(address.value >> shift));
-  }
-}
-
 std::optional<NeighborMessage> parse_arp(Bytes frame) {
   if (frame.size() < kArpFrameSize ||
       !std::ranges::equal(frame.subspan(12, kArpPreamble.size()), kArpPreamble) ||

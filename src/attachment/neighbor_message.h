@@ -27,6 +27,13 @@ inline HostAddress load_host_address(const uint8_t* source, size_t size) {
   return size == 4 ? HostAddress{load_be32(source), false} : HostAddress{load_be128(source), true};
 }
 
+// Appends 4 or 16 bytes in network order.
+inline void append_address(ByteVector& bytes, const HostAddress& address) {
+  for (int shift = address.is_ipv6 ? 120 : 24; shift >= 0; shift -= 8) {
+    bytes.push_back(static_cast<uint8_t>(address.value >> shift));
+  }
+}
+
 inline constexpr MacAddress kBroadcastAddress = {0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
 
 // An ARP packet (RFC 826), or a neighbor solicitation or advertisement (RFC 4861).

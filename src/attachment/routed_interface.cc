@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "attachment/records.h"
+#include "packet/fragment.h"
 #include "packet/reply.h"
+#include "packet/rewrite.h"
 
 namespace zinnia {
 namespace {
@@ -90,7 +92,52 @@ bool RoutedInterface::filter_ingress(Bytes frame, Time now) {
   return true;
 }
 
+MutableBytes RoutedInterface::enforce_mtu(MutableBytes records, Time now) {
+  fragmented_records_.clear();
+  // The records before this pointer have been copied to fragmented_records_ or dropped.
+  const uint8_t* handled_end = records.data();
+  for (MutableBytes remaining = records; !remaining.empty();) {
+    const uint8_t* record = remaining.data();
+    const MutableBytes frame = take_record(remaining);
+    PacketView view;
+    if (frame.size() <= kEthernetHeaderLength + config_.mtu ||
+        get_destination_address(frame).empty() || view.parse_frame(frame) != ParseResult::kOk ||
+        get_ip_packet_size(view) <= config_.mtu) {
+      continue;
+    }
+    append_bytes(fragmented_records_, {handled_end, record});
+    handled_end = remaining.data();
+    if (!can_router_fragment(view)) {
+      reject_packet(view, now);
+      continue;
+    }
+    std::vector<ByteVector> fragments;
+    split_datagram(view, config_.mtu, 0, fragments);
+    for (const ByteVector& fragment : fragments) {
+      append_record(fragmented_records_, fragment);
+    }
+  }
+  if (handled_end == records.data()) {
+    return records;
+  }
+  append_bytes(fragmented_records_, records.subspan(handled_end - records.data()));
+  return fragmented_records_;
+}
+
+void RoutedInterface::reject_packet(const PacketView& view, Time now) {
+  drops_.count_drop(proto::DROP_REASON_TOO_BIG);
+  const Route* own = find_first_address(view.get_address_size() == 16);
+  if (own != nullptr && error_limiter_.admit_error(view, now)) {
+    ByteVector source;
+    append_address(source, {own->address, own->prefix.is_ipv6});
+    errors_.push_back(make_icmp_error(view, IcmpError::kTooBig, source, config_.mtu));
+  }
+}
+
 Bytes RoutedInterface::route_egress(MutableBytes records, Time now) {
+  if (config_.mtu != 0) {
+    records = enforce_mtu(records, now);
+  }
   size_t size = 0;
   for (MutableBytes remaining = records; !remaining.empty();) {
     const uint8_t* record = remaining.data();
@@ -143,11 +190,13 @@ bool RoutedInterface::is_proxied(const HostAddress& address) const {
 
 // Returns the address from which the interface talks to the neighbor `address`, if it is one.
 const Route* RoutedInterface::find_subnet(const HostAddress& address) const {
-  if (!is_link_local(address)) {
-    return find_longest_match(config_.addresses, address);
-  }
-  const auto own = std::ranges::find_if(config_.addresses,
-                                        [](const Route& route) { return route.prefix.is_ipv6; });
+  return is_link_local(address) ? find_first_address(true)
+                                : find_longest_match(config_.addresses, address);
+}
+
+const Route* RoutedInterface::find_first_address(bool is_ipv6) const {
+  const auto own = std::ranges::find_if(
+      config_.addresses, [&](const Route& route) { return route.prefix.is_ipv6 == is_ipv6; });
   return own == config_.addresses.end() ? nullptr : &*own;
 }
 

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <utility>
+#include <vector>
+
 #include "attachment/neighbor_cache.h"
 #include "base/drop_counters.h"
+#include "packet/icmp_rate_limiter.h"
 
 namespace zinnia {
 
@@ -22,8 +26,10 @@ class RoutedInterface {
   bool filter_ingress(Bytes frame, Time now);
 
   // Sets the MAC addresses in `records`. Frames that wait for a neighbor or are dropped are
-  // removed, and the others are returned.
+  // removed, those above the MTU are fragmented, and the result is valid until the next call.
   Bytes route_egress(MutableBytes records, Time now);
+  // The ICMP errors that route_egress() has originated, which the caller sends into the slice.
+  std::vector<ByteVector> take_errors() { return std::exchange(errors_, {}); }
 
   // Announces the interface's addresses, which replaces an outdated MAC address at its neighbors.
   void announce_addresses();
@@ -38,8 +44,12 @@ class RoutedInterface {
  private:
   bool is_own_address(const HostAddress& address) const;
   bool is_proxied(const HostAddress& address) const;
+  const RoutingConfig::Route* find_first_address(bool is_ipv6) const;
   const RoutingConfig::Route* find_subnet(const HostAddress& address) const;
   std::optional<HostAddress> find_next_hop(const HostAddress& destination) const;
+  // Returns `records` itself if every frame fits the MTU.
+  MutableBytes enforce_mtu(MutableBytes records, Time now);
+  void reject_packet(const PacketView& view, Time now);
   void handle_neighbor_message(const NeighborMessage& message, Time now);
   void send_request(const HostAddress& neighbor);
   void send_frame(Bytes frame);
@@ -48,6 +58,9 @@ class RoutedInterface {
   DropCounters& drops_;
   ByteVector output_;
   NeighborCache neighbors_;
+  ByteVector fragmented_records_;
+  std::vector<ByteVector> errors_;
+  IcmpRateLimiter error_limiter_;
 };
 
 }  // namespace zinnia

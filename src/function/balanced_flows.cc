@@ -184,7 +184,11 @@ void BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, 
   // The table's own hash differs between replicas.
   const uint32_t hash =
       KeyHasher(service.settings.id).compute_hash(view_object(key).data(), sizeof(key));
-  const BackendSettings* backend = context_.pool.select_backend(service, hash, context_.now);
+  const BackendSettings* backend =
+      context_.affinity.find_backend(service.settings, key.source, context_.pool, context_.now);
+  if (backend == nullptr) {
+    backend = context_.pool.select_backend(service, hash, context_.now);
+  }
   if (backend == nullptr) {
     context_.icmp_sender.refuse_port(batch, packet);
     batch.drop_packet(packet, proto::DROP_REASON_NO_BACKEND);
@@ -213,6 +217,7 @@ void BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, 
     return;
   }
   write_flow(entry, value);
+  context_.affinity.record_backend(service.settings, key.source, backend->id, batch.get_clock());
   ++context_.created_flow_count;
   context_.pool.count_packet(context_.pool.find_record(backend->id, context_.now),
                              packet.view.get_frame().size());
@@ -245,13 +250,16 @@ inline void BalancedFlows<kAddressSize>::translate_packet(PacketBatch& batch, Pa
                                                           const Value& value) {
   const PacketView& view = packet.view;
   const Key partner = value.get_partner();
-  if (load<IpAddress>(view.get_source_address()) != partner.destination ||
-      view.get_source_port() != partner.get_destination_port()) {
+  const bool has_new_source = load<IpAddress>(view.get_source_address()) != partner.destination;
+  if (has_new_source || view.get_source_port() != partner.get_destination_port()) {
     rewrite_endpoint(view, PacketEnd::kSource, partner.destination, partner.get_destination_port());
   }
   if (load<IpAddress>(view.get_destination_address()) != partner.source ||
       view.get_destination_port() != partner.get_source_port()) {
     rewrite_endpoint(view, PacketEnd::kDestination, partner.source, partner.get_source_port());
+  }
+  if (kAddressSize == 4 && has_new_source) {
+    context_.identifications.update_packet(packet, batch.get_clock());
   }
   if (partner.get_side() == batch.get_side()) {
     batch.reverse_packet(packet);

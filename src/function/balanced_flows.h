@@ -3,10 +3,12 @@
 #include <array>
 
 #include "function/backend_pool.h"
+#include "function/client_affinity.h"
 #include "function/connection.h"
 #include "function/flow_key.h"
 #include "function/flow_limiter.h"
 #include "function/icmp_sender.h"
+#include "function/identification_allocator.h"
 
 namespace zinnia {
 
@@ -15,7 +17,10 @@ struct BalancerContext {
   enum TimeoutKind : uint8_t { kTcpOpening, kTcpEstablished, kTcpClosing, kUdp, kTimeoutKindCount };
 
   BalancerContext(StateStore& store, uint64_t function_id)
-      : pool(store, function_id), limiter(store) {}
+      : pool(store, function_id),
+        affinity(store, {function_id, kFirstAuxiliaryTableIndex + 2}),
+        identifications(store, {function_id, kFirstAuxiliaryTableIndex + 3}),
+        limiter(store) {}
 
   void set_clock(Time clock) {
     now = get_tick(clock);
@@ -25,6 +30,8 @@ struct BalancerContext {
   }
 
   BackendPool pool;
+  ClientAffinity affinity;
+  IdentificationAllocator identifications;
   FlowLimiter limiter;
   IcmpSender icmp_sender;
   Side backend_side = Side::kInside;

@@ -26,6 +26,7 @@ void Firewall::configure(const proto::FunctionSpec& spec, const proto::VSwitchCo
   // One step completes a short list of rules.
   classifier_.run_build_step();
   midstream_pickup_ = spec.firewall().midstream_pickup();
+  has_liberal_window_ = spec.firewall().liberal_window();
 
   // The defaults are those of Linux connection tracking.
   const proto::FirewallTimeouts& timeouts = spec.firewall().timeouts();
@@ -120,7 +121,9 @@ proto::DropReason Firewall::update_flow(PacketBatch& batch, const Packet& packet
       reason = track_tcp_segment(next, view, batch.get_side());
     }
     if (reason != kForward) {
-      return reason;
+      const bool is_tolerated = has_liberal_window_ && reason == proto::DROP_REASON_OUT_OF_WINDOW &&
+                                (view.get_tcp_flags() & kTcpRst) == 0;
+      return is_tolerated ? kForward : reason;
     }
   } else if (batch.get_side() != current.originator) {
     next.state = ConnectionState::kReplied;

@@ -6,8 +6,8 @@
 #include "function/connection.h"
 #include "function/flow_table.h"
 #include "function/function.h"
-#include "function/icmp_sender.h"
 #include "function/rule_counters.h"
+#include "packet/icmp_rate_limiter.h"
 
 namespace zinnia {
 
@@ -59,8 +59,9 @@ class Firewall final : public Function {
   RuleCounters rule_counters_;
   Time next_counter_update_{};
   // Limits the answers of reject rules, RSTs included.
-  IcmpSender reply_limiter_;
+  IcmpRateLimiter reply_limiter_;
   bool midstream_pickup_ = false;
+  bool has_liberal_window_ = false;
   std::array<Duration, kTimeoutKindCount> timeouts_{};
   // The ranges for the current batch's clock.
   std::array<DeadlineRange, kTimeoutKindCount> deadlines_;

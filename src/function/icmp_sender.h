@@ -1,34 +1,15 @@
 #pragma once
 
-#include "base/token_bucket.h"
 #include "function/packet_batch.h"
-#include "packet/reply.h"
+#include "packet/icmp_rate_limiter.h"
 
 namespace zinnia {
 
-// Originates rate-limited ICMP errors (RFC 1812 4.3.2.8, RFC 4443 2.4). The bucket is not
-// replicated: a move or a failover refills it, which permits one extra burst.
-class IcmpSender {
+// Originates rate-limited ICMP errors. The limit is not replicated: a move or a failover refills
+// it, which permits one extra burst.
+class IcmpSender : public IcmpRateLimiter {
  public:
-  static constexpr double kDefaultErrorsPerS = 1000;
-
-  // The burst is the number of errors for one second.
-  explicit IcmpSender(double errors_per_s = kDefaultErrorsPerS)
-      : bucket_(errors_per_s, errors_per_s) {}
-
-  // Returns true if an error may answer `cause` now, and charges the limit for it.
-  bool admit_error(const PacketView& cause, Time clock) {
-    if (!can_answer_with_error(cause)) {
-      return false;
-    }
-    bucket_.refill(clock);
-    if (!bucket_.has_tokens()) {
-      ++suppressed_count_;
-      return false;
-    }
-    bucket_.consume(1);
-    return true;
-  }
+  using IcmpRateLimiter::IcmpRateLimiter;
 
   // Sends `error` back to the side from which `cause` came. See make_icmp_error().
   void send_error(PacketBatch& batch, const Packet& cause, IcmpError error, Bytes source = {},
@@ -52,12 +33,6 @@ class IcmpSender {
       batch.originate_packet(make_tcp_reset(view), get_opposite_side(batch.get_side()));
     }
   }
-
-  uint64_t get_suppressed_count() const { return suppressed_count_; }
-
- private:
-  TokenBucket bucket_;
-  uint64_t suppressed_count_ = 0;
 };
 
 }  // namespace zinnia

@@ -43,6 +43,7 @@ class ServiceParser {
     check_range("port", spec.port(), 1U, kMaxPort);
     check_range("vlan_id", spec.vlan_id(), 0U, kMaxVlanId);
     check_range("drain_timeout_s", spec.drain_timeout_s(), 0.0, kMaxTimeoutSeconds);
+    check_range("affinity_timeout_s", spec.affinity_timeout_s(), 0.0, kMaxTimeoutSeconds);
     service.address = parse_address(spec.address(), spec.port());
     if (error_) {
       return;
@@ -50,6 +51,7 @@ class ServiceParser {
     service.id = compute_id(service.protocol, service.address);
     service.vlan_id = spec.vlan_id();
     service.drain_timeout = get_timeout(spec.drain_timeout_s(), 300s);
+    service.affinity_timeout = get_timeout(spec.affinity_timeout_s(), 0s);
     service.rejects_when_all_down = spec.when_all_down() == proto::Service::ALL_DOWN_POLICY_REJECT;
     if (spec.has_health_check()) {
       parse_health_check(spec.health_check(), service);

@@ -63,6 +63,8 @@ struct ServiceSettings {
   std::optional<HealthCheckSettings> health_check;
   bool rejects_when_all_down = false;
   Duration drain_timeout{};
+  // Zero disables client affinity.
+  Duration affinity_timeout{};
 };
 
 // Fills `services`, or returns the first error with a path relative to the FunctionSpec.

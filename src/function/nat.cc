@@ -36,11 +36,13 @@ PacketEnd get_local_end(Side side) {
           {load_be32(addresses + 4 * remote_index), remote_port, view.get_protocol()}};
 }
 
-// Echo requests leave and echo replies return.
+// Echo requests leave and echo replies return. A source route would reveal inside addresses
+// (RFC 5508, section 7.3).
 bool can_have_session(const PacketView& view, Side side) {
-  return view.has_ports() ||
-         (view.is_icmp() &&
-          view.get_icmp_kind() == (side == Side::kInside ? IcmpKind::kQuery : IcmpKind::kReply));
+  return !view.is_source_routed() &&
+         (view.has_ports() ||
+          (view.is_icmp() &&
+           view.get_icmp_kind() == (side == Side::kInside ? IcmpKind::kQuery : IcmpKind::kReply)));
 }
 
 bool is_icmp_error(const PacketView& view) {
@@ -64,6 +66,7 @@ Nat::Nat(StateStore& store, uint64_t id)
     : mappings_(store, id, settings_),
       sessions_(store, id, mappings_),
       pending_errors_(store, {id, kNatPendingErrors}),
+      identifications_(store, {id, kNatIdentifications}),
       limiter_(store) {
   pending_errors_.set_expiry_handler([this](const auto& entry, Tick) {
     const auto& frame = entry.value.frame;
@@ -157,9 +160,11 @@ void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
     } else {
       process_packet(batch, packet);
     }
-    if (side == Side::kInside && !packet.is_removed &&
-        settings_.own_addresses.contains_address(load_be32(view.get_network_header() + 16))) {
-      hairpin_packet(batch, packet);
+    if (side == Side::kInside && !packet.is_removed) {
+      identifications_.update_packet(packet, clock_);
+      if (settings_.own_addresses.contains_address(load_be32(view.get_network_header() + 16))) {
+        hairpin_packet(batch, packet);
+      }
     }
   }
 }
@@ -177,6 +182,10 @@ bool Nat::is_exempt(const PacketView& view, Side side) const {
 }
 
 void Nat::process_packet(PacketBatch& batch, Packet& packet) {
+  if (batch.get_side() == Side::kOutside && is_own_echo_request(packet.view)) {
+    batch.answer_packet(packet, make_echo_reply(packet.view));
+    return;
+  }
   const proto::DropReason reason = translate_packet(packet.view, batch.get_side());
   if (reason == kForward) {
     return;
@@ -190,11 +199,25 @@ void Nat::process_packet(PacketBatch& batch, Packet& packet) {
 }
 
 void Nat::hairpin_packet(PacketBatch& batch, Packet& packet) {
-  if (const proto::DropReason reason = translate_packet(packet.view, Side::kOutside)) {
-    batch.drop_packet(packet, reason);
-    return;
+  PacketView inbound = packet.view;
+  ByteVector reply;
+  if (is_own_echo_request(packet.view)) {
+    reply = make_echo_reply(packet.view);
+    inbound.parse_frame(reply);
   }
-  batch.reverse_packet(packet);
+  if (const proto::DropReason reason = translate_packet(inbound, Side::kOutside)) {
+    batch.drop_packet(packet, reason);
+  } else if (reply.empty()) {
+    batch.reverse_packet(packet);
+  } else {
+    batch.answer_packet(packet, std::move(reply));
+  }
+}
+
+bool Nat::is_own_echo_request(const PacketView& view) const {
+  return view.is_icmp() && view.get_icmp_kind() == IcmpKind::kQuery &&
+         settings_.own_addresses.contains_address(load_be32(view.get_destination_address())) &&
+         can_answer_with_error(view) && view.has_valid_transport_checksum();
 }
 
 Nat::Reference Nat::find_session(Side side, const NatSessionKey& key) {
@@ -208,6 +231,9 @@ Nat::Reference Nat::find_session(Side side, const NatSessionKey& key) {
 }
 
 proto::DropReason Nat::translate_packet(const PacketView& view, Side side) {
+  if (view.is_source_routed()) {
+    return proto::DROP_REASON_UNSUPPORTED_HEADER;
+  }
   if (is_icmp_error(view)) {
     return translate_error(view, side);
   }
@@ -237,10 +263,12 @@ proto::DropReason Nat::track_packet(const PacketView& view, Side side, Reference
   if (view.get_protocol() == kProtocolTcp) {
     const NatTcpConnection previous = sessions_.read_connection(side, *session.entry);
     connection = previous;
-    // The receiver validates a segment that does not seem to belong to the connection.
+    // The receiver validates a segment that does not seem to belong to the connection. A repeated
+    // RST does not refresh the session (RFC 7857, section 7.1).
     if (!connection.track_segment(view, side) ||
         (connection == previous &&
-         get_deadlines(kProtocolTcp, previous.state).contains(session->deadline))) {
+         ((view.get_tcp_flags() & kTcpRst) != 0 ||
+          get_deadlines(kProtocolTcp, previous.state).contains(session->deadline)))) {
       return kForward;
     }
   }

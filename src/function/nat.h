@@ -8,6 +8,7 @@
 #include "function/flow_limiter.h"
 #include "function/function.h"
 #include "function/icmp_sender.h"
+#include "function/identification_allocator.h"
 #include "function/nat_sessions.h"
 
 namespace zinnia {
@@ -46,6 +47,8 @@ class Nat final : public Function {
   // The slow path, which handles every IPv4 packet.
   void process_packet(PacketBatch& batch, Packet& packet);
   void hairpin_packet(PacketBatch& batch, Packet& packet);
+  // True if `view` is a valid echo request to an outside address, which the NAT answers itself.
+  bool is_own_echo_request(const PacketView& view) const;
   bool is_exempt(const PacketView& view, Side side) const;
 
   // Each of these returns DROP_REASON_UNSPECIFIED to forward the packet.
@@ -69,6 +72,7 @@ class Nat final : public Function {
   Table<NatSessionKey, PendingError> pending_errors_;
   // Filled by the expiry sweep and emptied by run_timer(), which follows it immediately.
   std::vector<ByteVector> due_errors_;
+  IdentificationAllocator identifications_;
   FlowLimiter limiter_;
   IcmpSender icmp_sender_;
 

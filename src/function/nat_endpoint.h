@@ -47,6 +47,7 @@ enum NatTable : uint8_t {
   kNatLogRange = kFirstAuxiliaryTableIndex,
   kNatLogRecords,
   kNatPendingErrors,
+  kNatIdentifications,
 };
 
 }  // namespace zinnia

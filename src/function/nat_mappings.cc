@@ -113,6 +113,10 @@ void NatMappings::release_mapping(const NatMapping& mapping, Time clock) {
           outside->value.port == mapping.outside.get_port()) {
         outside_endpoints_.erase_entry(outside);
       }
+      if (get_held_port_count() > settings_.max_held_port_count) {
+        ports_.erase_entry(port);
+        allocator_.free_port(mapping.outside);
+      }
       --get_port_count(subscriber, mapping.inside.get_protocol());
       log_.append_record(NatLog::Event::kReleased, mapping.inside, mapping.outside, clock,
                          settings_.log_record_count);
@@ -127,7 +131,7 @@ void NatMappings::release_mapping(const NatMapping& mapping, Time clock) {
 
 void NatMappings::read_counters(google::protobuf::Map<std::string, uint64_t>& counters) const {
   counters["mappings"] = outside_endpoints_.get_entry_count();
-  counters["held_ports"] = ports_.get_entry_count() - outside_endpoints_.get_entry_count();
+  counters["held_ports"] = get_held_port_count();
   counters["subscribers"] = subscribers_.get_entry_count();
 }
 

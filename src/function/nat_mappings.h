@@ -63,6 +63,9 @@ class NatMappings {
   };
 
   static uint32_t& get_port_count(Subscriber& subscriber, uint8_t protocol);
+  size_t get_held_port_count() const {
+    return ports_.get_entry_count() - outside_endpoints_.get_entry_count();
+  }
   proto::DropReason create_mapping(NatEndpoint inside, Subscriber& subscriber, Time clock,
                                    NatMapping& mapping);
 

@@ -235,6 +235,7 @@ std::optional<FunctionError> parse_nat_settings(const proto::NatSpec& spec, NatS
   override_default(settings.filtering, spec.filtering());
   override_default(settings.ports_per_subscriber, spec.ports_per_subscriber());
   override_default(settings.sessions_per_subscriber, spec.sessions_per_subscriber());
+  override_default(settings.max_held_port_count, spec.max_held_ports());
   override_default(settings.log_record_count, spec.log_records());
 
   // The defaults are those of RFC 4787, 5382, 5508 and 6888.

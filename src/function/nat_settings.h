@@ -77,6 +77,7 @@ struct NatSettings {
   proto::NatSpec::Filtering filtering = proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT;
   uint32_t ports_per_subscriber = ~uint32_t{0};
   uint32_t sessions_per_subscriber = ~uint32_t{0};
+  uint32_t max_held_port_count = ~uint32_t{0};
   StaticMappings static_mappings;
   std::vector<Exemption> exemptions;
   uint32_t log_record_count = 262144;

@@ -1,6 +1,7 @@
 #include "function/reassembler.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/protocol.h"
@@ -13,6 +14,9 @@ constexpr size_t kMaxPayloadSize = 0xffff;
 constexpr Duration kScanInterval = 1s;
 constexpr Duration kScanStepInterval = 100us;
 constexpr size_t kMaxScanStepCount = 16;
+// Each eviction frees at least one chunk, and the largest frame takes fewer than this.
+constexpr size_t kMaxEvictionCount = 32;
+constexpr size_t kEvictionSampleSize = 16;
 
 // True if the first fragment, whose data ends `remaining_size` bytes before the end of `whole`,
 // holds all extension headers and the fixed transport header (RFC 1858, RFC 7112).
@@ -57,8 +61,9 @@ std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView&
     drops_.count_drop(proto::DROP_REASON_FRAGMENT_TIMEOUT, take_frames(key).size());
     entry = {};
   }
-  PartialDatagram datagram =
-      entry ? entry->value : PartialDatagram{.expiry = get_tick(clock + kTimeout) + 1};
+  PartialDatagram datagram = entry ? entry->value
+                                   : PartialDatagram{.expiry = get_tick(clock + kTimeout) + 1,
+                                                     .serial_number = ++datagram_count_};
   if (const Fit fit = add_extent(datagram, header, size); fit != Fit::kFits) {
     // A conflict discards the whole datagram (RFC 5722).
     drops_.count_drop(proto::DROP_REASON_FRAGMENT,
@@ -77,10 +82,13 @@ std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView&
     }
     return result;
   }
-  if (!store_frame(key, datagram, fragment.get_frame(), !entry)) {
+  if (!reserve_memory(key, fragment.get_frame().size(), !entry)) {
     // The datagram can no longer complete, so its memory is better spent on others.
     drops_.count_drop(proto::DROP_REASON_FRAGMENT_LIMIT, 1 + take_frames(key).size());
-  } else if (entry) {
+    return std::nullopt;
+  }
+  store_frame(key, datagram, fragment.get_frame());
+  if (entry) {
     datagrams_.update_entry(entry, datagram, kNoDeadline);
   } else {
     datagrams_.insert_entry(key, hash, datagram, kNoDeadline);
@@ -115,16 +123,46 @@ Reassembler::Fit Reassembler::add_extent(PartialDatagram& datagram, const Fragme
   return Fit::kFits;
 }
 
-bool Reassembler::store_frame(Key key, PartialDatagram& datagram, Bytes frame, bool is_new) {
-  constexpr size_t kChunkSize = sizeof(Chunk::bytes);
-  const size_t chunk_count = chunks_.get_entry_count() + (frame.size() - 1) / kChunkSize + 1;
-  const size_t datagram_count = datagrams_.get_entry_count() + (is_new ? 1 : 0);
-  // The second limit keeps both tables below the size at which an insertion fails.
-  if (chunk_count * sizeof(TableEntry<Key, Chunk>) +
-          datagram_count * sizeof(TableEntry<Key, PartialDatagram>) >
-      std::min(max_bytes_, kMaxFragmentBytes)) {
-    return false;
+// Refusing new fragments instead would let incomplete datagrams block complete ones until they
+// expire (RFC 4787 REQ-14a).
+bool Reassembler::reserve_memory(const Key& key, size_t frame_size, bool is_new) {
+  const auto is_within_limit = [&] {
+    const size_t chunk_count = chunks_.get_entry_count() + (frame_size - 1) / kChunkSize + 1;
+    const size_t datagram_count = datagrams_.get_entry_count() + (is_new ? 1 : 0);
+    // The second limit keeps both tables below the size at which an insertion fails.
+    return chunk_count * sizeof(TableEntry<Key, Chunk>) +
+               datagram_count * sizeof(TableEntry<Key, PartialDatagram>) <=
+           std::min(max_bytes_, kMaxFragmentBytes);
+  };
+  for (size_t step = 0; step < kMaxEvictionCount && !is_within_limit(); ++step) {
+    evict_datagram(key);
   }
+  return is_within_limit();
+}
+
+void Reassembler::evict_datagram(const Key& protected_key) {
+  const TableEntry<Key, PartialDatagram>* oldest = nullptr;
+  size_t remaining_count = kEvictionSampleSize;
+  // The second scan continues from the start of the table.
+  for (int scan = 0; scan < 2 && remaining_count > 0; ++scan) {
+    const Slot next =
+        datagrams_.scan_entries(eviction_cursor_, remaining_count, [&](const auto& entry) {
+          --remaining_count;
+          if (entry.key != protected_key &&
+              (oldest == nullptr ||
+               std::tie(entry.value.expiry, entry.value.serial_number) <
+                   std::tie(oldest->value.expiry, oldest->value.serial_number))) {
+            oldest = &entry;
+          }
+        });
+    eviction_cursor_ = next == kNoSlot ? 0 : next;
+  }
+  if (oldest != nullptr) {
+    drops_.count_drop(proto::DROP_REASON_FRAGMENT_LIMIT, take_frames(oldest->key).size());
+  }
+}
+
+void Reassembler::store_frame(Key key, PartialDatagram& datagram, Bytes frame) {
   while (!frame.empty()) {
     const size_t size = std::min(frame.size(), kChunkSize);
     Chunk chunk{static_cast<uint16_t>(size), static_cast<uint16_t>(size == frame.size()), {}};
@@ -133,7 +171,6 @@ bool Reassembler::store_frame(Key key, PartialDatagram& datagram, Bytes frame, b
     chunks_.insert_entry(key, chunks_.compute_hash(key), chunk, kNoDeadline);
     frame = frame.subspan(size);
   }
-  return true;
 }
 
 std::vector<ByteVector> Reassembler::take_frames(Key key) {

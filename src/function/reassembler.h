@@ -41,6 +41,8 @@ class Reassembler {
   Time get_next_expiry() const { return datagrams_.get_entry_count() == 0 ? kNever : next_scan_; }
 
  private:
+  static constexpr size_t kChunkSize = 520;
+
   struct Key {
     // The source, then the destination, then zeros for IPv4.
     std::array<uint8_t, 32> addresses;
@@ -52,6 +54,8 @@ class Reassembler {
     NetworkProtocol network_protocol;
     // Zero for IPv6, where only the first fragment's protocol counts.
     uint8_t protocol;
+
+    bool operator==(const Key&) const = default;
   };
 
   // The data of one fragment within its datagram.
@@ -63,6 +67,8 @@ class Reassembler {
   struct PartialDatagram {
     // The table's own expiry would not count the fragments that it deletes.
     Tick expiry;
+    // Orders the datagrams that one primary created with the same expiry.
+    uint32_t serial_number;
     uint32_t chunk_count;
     // The payload size, or zero until the last fragment arrives.
     uint16_t total_size;
@@ -76,14 +82,19 @@ class Reassembler {
   struct Chunk {
     uint16_t size;
     uint16_t is_frame_end;
-    std::array<uint8_t, 520> bytes;
+    std::array<uint8_t, kChunkSize> bytes;
   };
 
   enum class Fit : uint8_t { kFits, kDuplicate, kConflict };
 
   static Key make_key(const PacketView& fragment, const FragmentHeader& header, uint32_t port);
   static Fit add_extent(PartialDatagram& datagram, const FragmentHeader& header, size_t size);
-  bool store_frame(Key key, PartialDatagram& datagram, Bytes frame, bool is_new);
+  // Evicts other datagrams than that of `key` until a frame of
+  // `frame_size` bytes fits the limit. Returns false if a bounded number of evictions is too few.
+  bool reserve_memory(const Key& key, size_t frame_size, bool is_new);
+  // Evicts the oldest of a sample of datagrams.
+  void evict_datagram(const Key& protected_key);
+  void store_frame(Key key, PartialDatagram& datagram, Bytes frame);
   // Erases the datagram's entries and returns the frames that they held.
   std::vector<ByteVector> take_frames(Key key);
   static std::optional<Datagram> join_frames(std::vector<ByteVector> frames,
@@ -93,6 +104,8 @@ class Reassembler {
   Table<Key, PartialDatagram> datagrams_;
   Table<Key, Chunk> chunks_;
   uint64_t max_bytes_ = kDefaultMaxBytes;
+  uint32_t datagram_count_ = 0;
+  Slot eviction_cursor_ = 0;
   Slot scan_cursor_ = 0;
   Time next_scan_{};
 };

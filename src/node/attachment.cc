@@ -27,6 +27,7 @@ std::string serialize_port(proto::AttachmentSpec spec) {
   spec.clear_next_hops();
   spec.clear_proxy_prefixes();
   spec.clear_mac_address();
+  spec.clear_mtu();
   return spec.SerializeAsString();
 }
 
@@ -217,6 +218,9 @@ bool Attachment::write_egress(Time now) {
       const Bytes records = interface_->route_egress(batch.bytes, now);
       if (!write_records(records, now)) {
         append_bytes(interface_->get_output(), records);
+      }
+      for (const ByteVector& error : interface_->take_errors()) {
+        link_->get_sender().queue_packet(error);
       }
     } else if (!write_records(batch.bytes, now)) {
       break;

@@ -99,6 +99,8 @@ void split_datagram(const PacketView& view, size_t max_size, uint32_t identifica
   const Bytes payload(view.get_network_header() + repeated_size,
                       transport.data() + transport.size());
   const size_t capacity = std::max(max_size, header_size + 8) - header_size;
+  const FragmentHeader original =
+      view.is_fragment() ? read_fragment_header(view) : FragmentHeader();
 
   for (size_t offset = 0; offset < payload.size();) {
     const bool is_last = payload.size() - offset <= capacity;
@@ -114,7 +116,9 @@ void split_datagram(const PacketView& view, size_t max_size, uint32_t identifica
           std::ranges::fill(option, kNoOperationOption);
         }
       });
-      finish_ipv4_header(header, header_size + size, offset / 8 | (is_last ? 0 : kMoreFragments));
+      finish_ipv4_header(header, header_size + size,
+                         (original.offset + offset) / 8 |
+                             (is_last && !original.has_more_fragments ? 0 : kMoreFragments));
     } else {
       store_be16(header + 4, header_size + size - kIpv6HeaderSize);
       header[split.end] = std::exchange(header[split.next_header_field], kIpv6Fragment);

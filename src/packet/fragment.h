@@ -21,8 +21,9 @@ FragmentHeader read_fragment_header(const PacketView& view);
 // `payload`, or an empty frame if it would exceed the range of the IP length field.
 ByteVector make_whole_datagram(const PacketView& first, Bytes payload);
 
-// Appends to `frames` the fragments of the whole IP packet `view`, each of at most `max_size` IP
-// bytes if that leaves room for 8 bytes of data. `identification` applies to IPv6 only.
+// Appends to `frames` the fragments of `view`, a whole IP packet or an IPv4 fragment, each of at
+// most `max_size` IP bytes if that leaves room for 8 bytes of data. `identification` applies to
+// IPv6 only.
 void split_datagram(const PacketView& view, size_t max_size, uint32_t identification,
                     std::vector<ByteVector>& frames);
 

@@ -18,6 +18,7 @@ inline constexpr uint8_t kIpv6DestinationOptions = 60;
 
 inline constexpr size_t kIpv4HeaderSize = 20;
 inline constexpr size_t kIpv6HeaderSize = 40;
+inline constexpr uint32_t kMinIpv6Mtu = 1280;
 
 inline constexpr uint8_t kTcpFin = 0x01;
 inline constexpr uint8_t kTcpSyn = 0x02;

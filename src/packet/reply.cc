@@ -4,6 +4,7 @@
 #include <array>
 
 #include "packet/checksum.h"
+#include "packet/fragment.h"
 #include "packet/rewrite.h"
 
 namespace zinnia {
@@ -94,8 +95,8 @@ bool is_unicast_address(Bytes address) {
 
 bool can_answer_with_error(const PacketView& view) {
   const PacketAddresses addresses = get_reply_addresses(view);
-  if (view.is_fragment() || !is_unicast_address(addresses.source) ||
-      !is_unicast_address(addresses.destination)) {
+  if ((view.is_fragment() && read_fragment_header(view).offset != 0) ||
+      !is_unicast_address(addresses.source) || !is_unicast_address(addresses.destination)) {
     return false;
   }
   return !view.is_icmp() || view.get_icmp_kind() == IcmpKind::kQuery ||
@@ -116,7 +117,7 @@ ByteVector make_icmp_error(const PacketView& cause, IcmpError error, Bytes sourc
   if (!source.empty()) {
     addresses.source = source;
   }
-  const size_t max_quote_size = (is_ipv4 ? 576 - 20 : 1280 - 40) - header.size();
+  const size_t max_quote_size = (is_ipv4 ? 576 - 20 : kMinIpv6Mtu - 40) - header.size();
   return append_ip_packet(
       make_reply_link_header(cause), addresses, kProtocolIcmp, header,
       {cause.get_network_header(), std::min(get_ip_packet_size(cause), max_quote_size)});

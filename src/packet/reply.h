@@ -21,7 +21,7 @@ enum class IcmpError : uint8_t {
 };
 
 // False if no error may answer the IP packet `view` (RFC 1812 4.3.2.7, RFC 4443 2.4): an ICMP
-// error, a fragment, or a packet from or to an address that is not unicast.
+// error, a fragment other than the first, or a packet from or to an address that is not unicast.
 bool can_answer_with_error(const PacketView& view);
 
 // False for unspecified, loopback, multicast and limited broadcast addresses, of 4 or 16 bytes.

@@ -42,6 +42,9 @@ inline void rewrite_endpoint(const PacketView& view, PacketEnd end, Bytes addres
 // the packet that an ICMP error quotes.
 void recompute_transport_checksum(const PacketView& view);
 
+// `view` is an IPv4 packet.
+void set_identification(const PacketView& view, uint16_t identification);
+
 // The TTL or the hop limit of an IP packet.
 inline uint8_t get_hop_limit(const PacketView& view) {
   return view.get_network_header()[view.get_address_size() == 4 ? 8 : 7];

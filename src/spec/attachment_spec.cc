@@ -8,6 +8,8 @@
 
 #include <algorithm>
 
+#include "packet/packet_view.h"
+
 namespace zinnia {
 namespace {
 
@@ -20,6 +22,10 @@ using Route = RoutingConfig::Route;
 
 absl::Status make_error(std::string_view path, const std::string& cause) {
   return absl::InvalidArgumentError(fmt::format("{}: {}", path, cause));
+}
+
+uint32_t get_mtu(const proto::VxlanAttachment& spec) {
+  return spec.mtu() == 0 ? kDefaultVxlanMtu : spec.mtu();
 }
 
 // Parses A.B.C.D or A.B.C.D:PORT.
@@ -179,7 +185,7 @@ absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::VxlanAttachment& spe
   if (spec.vni() == 0 || spec.vni() > kMaxVni) {
     return make_error("vxlan.vni", fmt::format("expected 1 to {}, got {}", kMaxVni, spec.vni()));
   }
-  const uint32_t mtu = spec.mtu() == 0 ? kDefaultVxlanMtu : spec.mtu();
+  const uint32_t mtu = get_mtu(spec);
   if (mtu < kMinMtu || mtu > kMaxMtu) {
     return make_error("vxlan.mtu", fmt::format("expected {} to {}, got {}", kMinMtu, kMaxMtu, mtu));
   }
@@ -190,8 +196,9 @@ absl::StatusOr<RoutingConfig> parse_routing_config(const proto::AttachmentSpec& 
                                                    uint64_t attachment_id) {
   RoutingConfig config;
   if (spec.addresses().empty() && (!spec.next_hops().empty() || !spec.proxy_prefixes().empty() ||
-                                   !spec.mac_address().empty())) {
-    return make_error("addresses", "next_hops, proxy_prefixes and mac_address need an address");
+                                   !spec.mac_address().empty() || spec.mtu() != 0)) {
+    return make_error("addresses",
+                      "next_hops, proxy_prefixes, mac_address and mtu need an address");
   }
   absl::Status status =
       parse_list("addresses", spec.addresses(), parse_connected_route, config.addresses);
@@ -203,6 +210,14 @@ absl::StatusOr<RoutingConfig> parse_routing_config(const proto::AttachmentSpec& 
       parse_list("proxy_prefixes", spec.proxy_prefixes(), parse_ip_prefix, config.proxy_prefixes));
   if (!status.ok()) {
     return status;
+  }
+  config.mtu = spec.mtu() == 0 && spec.has_vxlan() ? get_mtu(spec.vxlan()) : spec.mtu();
+  const bool has_ipv6 =
+      std::ranges::any_of(config.addresses, [](const Route& own) { return own.prefix.is_ipv6; });
+  const uint32_t min_mtu = has_ipv6 ? kMinIpv6Mtu : kMinMtu;
+  if (config.mtu != 0 && (config.mtu < min_mtu || config.mtu > kMaxMtu)) {
+    return make_error(spec.mtu() == 0 ? "vxlan.mtu" : "mtu",
+                      fmt::format("expected {} to {}, got {}", min_mtu, kMaxMtu, config.mtu));
   }
   if (spec.mac_address().empty()) {
     // Locally administered. The multiplier is odd, so distinct IDs under 2^40 differ.

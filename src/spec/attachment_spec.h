@@ -38,6 +38,8 @@ struct RoutingConfig {
     absl::uint128 address = 0;
   };
   MacAddress mac_address{};
+  // Zero sets no limit.
+  uint32_t mtu = 0;
   // Empty for a bridged attachment.
   std::vector<Route> addresses;
   std::vector<Route> next_hops;

@@ -3,6 +3,8 @@
 import filecmp
 import json
 import os
+import pathlib
+import re
 import socket
 import struct
 import sys
@@ -147,6 +149,33 @@ class AttachmentTest(NamespaceTest):
         lab.wait_until(lambda: "vxlan_unknown_vni" in json.dumps(
             self.cluster.run_cli("describe", "switch", "gw1")), "vxlan_unknown_vni counter")
         second.run_command(f"{PING} 10.0.0.1")
+
+
+class ExampleTest(NamespaceTest):
+    """Has its own cluster, because the example listens on all addresses of its gateway."""
+
+    def test_the_commands_in_the_linux_hosts_example(self):
+        path = pathlib.Path(__file__).parents[2] / "examples/linux-hosts.yaml"
+        _, client_text, server_text, _ = path.read_text().split("\n#\n")
+        server = lab.Host("veth", self.host_cpus)
+        lab.run_command(["ip", "-batch", "-"], f"""
+            link add example up type veth peer name underlay netns {server.name}
+            address add 172.16.0.1/24 dev example""")
+        server.configure_network("""
+            link set underlay up
+            address add 172.16.0.2/24 dev underlay""")
+        self.cluster.run_cli("apply", "--wait", "-f", str(path))
+        for prefix, text in (([], client_text), (server.prefix, server_text)):
+            for command in re.findall(r"^#   (.+)$", text, re.MULTILINE):
+                lab.run_command([*prefix, *command.split()])
+        ping = f"ip netns exec client {PING}"
+        lab.run_command(f"{ping} 192.0.2.11".split())
+        self.cluster.run_cli("move", "linux-hosts", "--to", "s4")
+        # The client's MTU of 1,500 exceeds that of the VXLAN device.
+        with self.assertRaisesRegex(RuntimeError, r"Frag needed and DF set \(mtu = 1450\)"):
+            lab.run_command(f"{ping} -M do -s 1472 192.0.2.11".split())
+        for mode in ("want", "dont"):
+            lab.run_command(f"{ping} -M {mode} -s 1472 192.0.2.11".split())
 
 
 if __name__ == "__main__":

@@ -94,7 +94,8 @@ class Slice:
         """Applies `spec`, which the caller may have edited, and waits until it is in effect."""
         for index, attachment in enumerate(self.spec["attachments"]):
             attachment.setdefault("gateway", f"gw{index % 2 + 1}")
-            attachment["stream"] = {"listen": f"unix:{self.get_socket_path(attachment)}"}
+            if "vxlan" not in attachment:
+                attachment["stream"] = {"listen": f"unix:{self.get_socket_path(attachment)}"}
         previous = self.get_view() if self.attachments else None
         self.cluster.call_api("PUT", self.path, self.spec)
         if previous:
@@ -104,7 +105,7 @@ class Slice:
                 "a higher config_version")
         self.wait_until_protected()
         for attachment in self.spec["attachments"]:
-            if attachment["name"] not in self.attachments:
+            if "stream" in attachment and attachment["name"] not in self.attachments:
                 self.attachments[attachment["name"]] = Attachment(self.get_socket_path(attachment))
 
     def get_socket_path(self, attachment):

@@ -143,6 +143,42 @@ def test_only_an_rst_within_the_window_closes_a_connection(create_slice, version
         wait_until(lambda: get_state(tenant, connection.port) is None, "expiry after the RST")
 
 
+def test_a_liberal_window_refuses_only_rsts(create_slice):
+    tenant = create_slice({"firewall": {"rules": [OUTBOUND], "liberal_window": True}})
+    connection = Connection().open_connection(tenant)
+    with tenant.expect_drops("out_of_window"):
+        tenant.wan.send_packets(connection.make_reply("R", 1_000_000))
+    pass_inbound(tenant, connection.make_reply("A", 1_000_000),
+                 connection.make_reply("FA", 1_000_000))
+    assert get_state(tenant, connection.port) == "established"
+
+
+def test_invalid_packets_make_no_state(create_slice):
+    tenant = create_slice(make_firewall())
+    with (tenant.expect_drops("invalid_tcp", 4), tenant.expect_drops("bad_checksum", 3),
+          tenant.expect_drops("no_state"), tenant.expect_drops("malformed", 2)):
+        tenant.lan.send_packets(
+            *(make_ip(4) / TCP(flags=flags) for flags in ("", "SF", "SR", "F", "A")),
+            make_ip(4) / TCP(chksum=1), make_ip(6) / UDP(chksum=0),
+            IP(src="10.0.0.1", dst="192.0.2.1", chksum=1) / TCP(),
+            make_ip(4) / TCP(dataofs=15), make_ip(4) / UDP(len=100))
+    assert tenant.get_flows() == []
+
+
+@pytest.mark.parametrize("reason, limits", [("memory_limit", {"memory_bytes": 4800}),
+                                            ("new_flow_rate", {"new_flows_per_s": 1})])
+def test_a_limit_refuses_only_new_flows(create_slice, reason, limits):
+    tenant = create_slice(make_firewall(udp_s=600), limits=limits)
+    packets = [make_ip(4) / UDP(sport=1000 + index, dport=7000) for index in range(200)]
+    pass_outbound(tenant, packets[0])
+    tenant.lan.send_packets(*packets[1:], packets[0])
+    admitted_count = 0
+    while tenant.wan.receive_packet().sport != 1000:
+        admitted_count += 1
+    assert admitted_count < 100
+    assert tenant.get_drop_count(reason) == 199 - admitted_count
+
+
 def test_a_closed_tuple_is_reused_under_the_present_rules(create_slice):
     tenant = create_slice(make_firewall())
     for port in (1000, 1001):

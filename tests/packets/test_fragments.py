@@ -95,3 +95,28 @@ def test_incomplete_datagrams_expire_within_the_memory_limit(create_slice):
     fragments = make_fragments(4, segment, 0)
     tenant.lan.send_packets(*fragments)
     tenant.wan.expect_packets(*fragments)
+
+
+@BOTH_VERSIONS
+def test_incomplete_datagrams_do_not_block_complete_ones(create_slice, version):
+    tenant = create_slice(FIREWALL, limits={"fragment_bytes": 100_000})
+    incomplete = (make_fragments(version, make_udp(2000), index)[0] for index in range(1000, 2000))
+    tenant.lan.send_packets(*itertools.islice(incomplete, 100))
+    for index in range(30):
+        fragments = make_fragments(version, make_udp(4000), index)
+        for part in fragments:
+            tenant.lan.send_packets(part, next(incomplete))
+        tenant.wan.expect_packets(*fragments)
+    assert tenant.get_drop_count("fragment_limit") > 100
+
+
+def test_a_meter_and_a_policer_see_one_datagram(create_slice):
+    tenant = create_slice({"meter": {}}, {"policer": {
+        "from_inside": {"bits_per_s": 1, "burst_bytes": 6 * 4034}}})
+    for index, order in enumerate(itertools.permutations(range(3))):
+        fragments = make_fragments(4, make_udp(4000), index)
+        tenant.lan.send_packets(*(fragments[part] for part in order))
+        tenant.wan.expect_packets(*fragments)
+    assert [(flow["packets"], flow["bytes"]) for flow in tenant.get_flows()] == [("6", "24204")]
+    with tenant.expect_drops("policer"):
+        tenant.lan.send_packets(*fragments)

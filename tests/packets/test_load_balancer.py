@@ -5,7 +5,7 @@ import itertools
 import time
 
 import pytest
-from scapy.layers.inet import ICMP, TCP, UDP, fragment
+from scapy.layers.inet import ICMP, IP, TCP, UDP, fragment
 from scapy.layers.inet6 import (ICMPv6EchoReply, ICMPv6EchoRequest, ICMPv6PacketTooBig,
                                 IPv6ExtHdrFragment, fragment6)
 
@@ -170,6 +170,50 @@ def test_fragments_reach_one_backend(create_slice, version):
     for index, fragments in enumerate(datagrams):
         balancer.tenant.wan.send_packets(*fragments[1:])
         balancer.tenant.lan.expect_packets(*make_fragments(index, backend, 8080))
+
+
+def test_fragmented_replies_of_two_backends_get_distinct_identifications(create_slice):
+    balancer = Balancer(create_slice, 4, "udp", 2)
+    ports = {balancer.send_request(UDP(sport=port)): port for port in range(1000, 1040)}
+
+    def make_fragments(source, source_port, port, identification):
+        return fragment(IP(src=source, dst=balancer.client, id=identification)
+                        / UDP(sport=source_port, dport=port) / bytes(2000))
+
+    identifications = set()
+    for backend, port in ports.items():
+        balancer.tenant.lan.send_packets(*make_fragments(backend, 8080, port, 7))
+        actual = [balancer.tenant.wan.receive_packet()[IP] for _ in range(2)]
+        expected = make_fragments(balancer.address, 80, port, actual[0].id)
+        assert list(map(bytes, actual)) == list(map(bytes, expected))
+        identifications.add(actual[0].id)
+    assert len(identifications) == 2
+
+
+@BOTH_VERSIONS
+def test_client_affinity_lasts_until_a_drain_or_its_timeout(create_slice, version):
+    balancer = Balancer(create_slice, version, "udp", 2, affinity_timeout_s=3600)
+    tenant, ports = balancer.tenant, itertools.count(1000)
+
+    def open_flows():
+        return {balancer.send_request(UDP(sport=next(ports))) for _ in range(20)}
+
+    (first,) = open_flows()
+    balancer.service["backends"].append(
+        {"address": f"{BACKEND_PREFIX[version]}9", "port": 8080, "weight": 10})
+    for change in (tenant.apply_spec, tenant.move_vswitch, tenant.kill_primary):
+        change()
+        assert open_flows() == {first}
+    balancer.drain_backend(first)
+    (second,) = open_flows()
+    assert second != first
+    balancer.service.update(affinity_timeout_s=0.01, backends=[
+        {**backend, "weight": 1 if backend["address"] == second else 1000}
+        for backend in balancer.service["backends"]])
+    tenant.apply_spec()
+    assert balancer.send_request(UDP(sport=next(ports))) == second
+    time.sleep(0.3)
+    assert open_flows() != {second}
 
 
 @BOTH_VERSIONS

@@ -8,26 +8,11 @@ import time
 
 import pytest
 from scapy.layers.inet import ICMP, IP, TCP, UDP, fragment
-from scapy.layers.l2 import Ether
 
 from harness import ETHERNET, wait_until
-
-HOST = "10.0.0.1"
-POOL = "203.0.113.1"
-SERVER = "192.0.2.1"
-RETURNED = Ether(src=ETHERNET.dst, dst=ETHERNET.src)
-# With one port, the whole translation is known in advance.
-ONE_PORT = {"pool": [POOL], "ports": "5000"}
-
-
-def make_udp(source, source_port, destination=SERVER, destination_port=53, **ip_fields):
-    return (IP(src=source, dst=destination, **ip_fields)
-            / UDP(sport=source_port, dport=destination_port) / b"payload")
-
-
-def make_tcp(source, source_port, destination, destination_port, flags, seq=1, ack=0):
-    return (IP(src=source, dst=destination)
-            / TCP(sport=source_port, dport=destination_port, flags=flags, seq=seq, ack=ack))
+from nat_support import (HOST, ONE_PORT, POOL, SERVER, expect_error, make_tcp, make_udp,
+                         open_udp_flow)
+from routing_support import REPLY_ETHERNET
 
 
 def read_log(tenant):
@@ -43,21 +28,6 @@ def run_mappings_command(tenant, *arguments):
     return subprocess.run([program, "--endpoints", tenant.cluster.endpoint, "mappings",
                            tenant.spec["name"], *arguments],
                           capture_output=True, text=True, check=False)
-
-
-def open_udp_flow(tenant, source, source_port):
-    """Returns the outside port."""
-    tenant.lan.send_packets(make_udp(source, source_port))
-    translated = tenant.wan.receive_packet()
-    assert bytes(translated) == bytes(ETHERNET / make_udp(POOL, translated.sport))
-    return translated.sport
-
-
-def expect_error(attachment, source, code, cause):
-    error = attachment.receive_packet()
-    expected = (RETURNED / IP(src=source, dst=cause.src, id=error.id, flags=error[IP].flags,
-                              tos=error.tos) / ICMP(type=3, code=code) / bytes(cause))
-    assert bytes(error) == bytes(expected)
 
 
 def test_1000_tcp_flows_keep_their_mappings_through_a_move_and_failovers(create_slice):
@@ -160,7 +130,11 @@ def test_fragments_in_all_orders_with_a_move_between_them(create_slice):
             if identifier == 3:
                 tenant.move_vswitch()
             sender.send_packets(fragments[order[1]], fragments[order[2]])
-            receiver.expect_packets(*make_fragments(*expected, identifier))
+            first = receiver.receive_packet()
+            # Only outbound datagrams get a new identification.
+            translated = make_fragments(*expected, first.id if sender is tenant.lan else identifier)
+            assert bytes(first) == bytes(ETHERNET / translated[0])
+            receiver.expect_packets(*translated[1:])
 
 
 @pytest.mark.parametrize("quote_size", [28, 548])
@@ -218,8 +192,9 @@ def test_errors_from_the_inside_and_hairpinned_errors(create_slice):
     sent = make_udp(HOST, 1000, POOL, 5353)
     received = make_udp(POOL, 5000, "10.0.0.2", 53)
     tenant.lan.send_packets(sent, make_udp("10.0.0.2", 53, POOL, 5000), make_error(received))
-    tenant.lan.expect_packets(RETURNED / received, RETURNED / make_udp(POOL, 5353, HOST, 1000),
-                              RETURNED / make_error(sent))
+    tenant.lan.expect_packets(REPLY_ETHERNET / received,
+                              REPLY_ETHERNET / make_udp(POOL, 5353, HOST, 1000),
+                              REPLY_ETHERNET / make_error(sent))
 
 
 def test_udp_checksums_of_zero(create_slice):

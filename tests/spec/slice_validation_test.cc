@@ -58,7 +58,7 @@ TEST(SliceValidation, AttachmentErrorsNameFieldAndCause) {
       {tap, "vxlan: {vni: 1, remote: 192.0.2.1, mtu: 100}", "vxlan.mtu: expected 576 to 9216"},
       {"stream: {listen: '0.0.0.0:1'}", "stream: {listen: '10.0.0.1:1'}", "stream.listen: attach"},
       {tap, vxlan + ", addresses: 10.0.0.1", "addresses[0]: expected a unicast ADDRESS/LENGTH"},
-      {tap, vxlan + ", next_hops: 10.0.0.1", "addresses: next_hops, proxy_prefixes and"},
+      {tap, vxlan + ", next_hops: 10.0.0.1", "addresses: next_hops, proxy_prefixes, mac_address"},
       {tap, routed + "next_hops: [10.0.0.2, '::/0 via fe80::1']", ""},
       {tap, routed + "next_hops: 10.0.1.2", "next_hops[0]: 10.0.1.2 is not another host"},
       {tap, routed + "next_hops: '::/0 via 10.0.0.2'", "next_hops[0]: \"::/0 via 10.0.0.2\" mixes"},
