@@ -30,6 +30,24 @@ std::string format_drops(const TenantResult& tenant) {
   return drops.empty() ? "none" : absl::StrJoin(drops, " ", absl::PairFormatter("="));
 }
 
+// Lists the first losses, each with the following ones that are less than 0.1 s apart.
+std::string format_loss_times(const std::vector<traffic::LostRange>& ranges) {
+  constexpr size_t kMaxListedCount = 5;
+  std::vector<std::string> entries;
+  for (auto range = ranges.begin(); range != ranges.end() && entries.size() < kMaxListedCount;) {
+    const Time begin = range->begin;
+    Time end = begin;
+    uint64_t count = 0;
+    for (; range != ranges.end() && range->begin - end < 100ms; ++range) {
+      end = range->end;
+      count += range->count;
+    }
+    entries.push_back(
+        fmt::format("{} from {:.4f} to {:.4f} s", count, to_seconds(begin), to_seconds(end)));
+  }
+  return entries.empty() ? "none" : absl::StrJoin(entries, ", ");
+}
+
 // Whether the tenant's schedule in either direction was above its contracted rate in any second.
 bool exceeds_contract(const Observations& observations, const TenantResult& tenant) {
   for (const bool reverse : {false, true}) {
@@ -83,9 +101,10 @@ void add_tenant_losses(const Observations& observations, const TenantResult& ten
                     denied, counted, format_drops(tenant)));
   }
   if (lost_outside > 0 || verdict.state_lost > 0) {
-    report.add_violations(fmt::format("slice {} lost {} packets and {} flows; drop counters: {}",
-                                      tenant.slice, lost_outside, verdict.state_lost,
-                                      format_drops(tenant)));
+    report.add_violations(fmt::format(
+        "slice {} lost {} packets and {} flows; drop counters: {}; first losses by send time: {}",
+        tenant.slice, lost_outside, verdict.state_lost, format_drops(tenant),
+        format_loss_times(traffic::list_lost_outside(verdict, fault_windows))));
   }
   packets.set_lost(packets.lost() + lost);
   packets.set_lost_outside_fault_window(packets.lost_outside_fault_window() + lost_outside);

@@ -118,14 +118,26 @@ Verdict compute_verdict(const proto::TrafficResults& results, std::optional<uint
   return verdict;
 }
 
-uint64_t count_lost_outside(const Verdict& verdict, const std::vector<Window>& fault_windows) {
-  uint64_t count = 0;
+std::vector<LostRange> list_lost_outside(const Verdict& verdict,
+                                         const std::vector<Window>& fault_windows) {
+  std::vector<LostRange> ranges;
   for (const LostRange& range : verdict.lost_ranges) {
     const bool is_excused = std::ranges::any_of(fault_windows, [&](const Window& window) {
       return range.begin < window.end && window.begin < range.end &&
              window.has_tenant(range.stream.tenant());
     });
-    count += is_excused ? 0 : range.count;
+    if (!is_excused) {
+      ranges.push_back(range);
+    }
+  }
+  std::ranges::sort(ranges, {}, &LostRange::begin);
+  return ranges;
+}
+
+uint64_t count_lost_outside(const Verdict& verdict, const std::vector<Window>& fault_windows) {
+  uint64_t count = 0;
+  for (const LostRange& range : list_lost_outside(verdict, fault_windows)) {
+    count += range.count;
   }
   return count;
 }

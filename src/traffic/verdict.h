@@ -69,7 +69,9 @@ struct Verdict {
 Verdict compute_verdict(const proto::TrafficResults& results,
                         std::optional<uint32_t> tenant = std::nullopt);
 
-// The lost packets that overlap none of `fault_windows`.
+// The lost packets that overlap none of `fault_windows`, in the order of their send times.
+std::vector<LostRange> list_lost_outside(const Verdict& verdict,
+                                         const std::vector<Window>& fault_windows);
 uint64_t count_lost_outside(const Verdict& verdict, const std::vector<Window>& fault_windows);
 
 // The packets with a scheduled send time in `window`, replies included.

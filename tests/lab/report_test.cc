@@ -103,6 +103,17 @@ TEST_F(ReportTest, AFaultExcusesNoLossLaterInItsOutageOrIfItExpectsNone) {
   EXPECT_EQ(build_report(observations).packets().lost_outside_fault_window(), 1);
 }
 
+TEST_F(ReportTest, AViolationGivesTheSendTimesOfTheLostPackets) {
+  sender.set_sent(1005);
+  for (const auto& [length, interval] : {std::pair{3, 5100}, {2, 15000}}) {
+    sender.add_run_lengths(length);
+    sender.add_run_intervals(interval);
+  }
+  set_delivered_count(999);
+  EXPECT_THAT(build_report(observations).violations(),
+              testing::Contains(HasSubstr("4 from 0.5000 to 0.5101 s, 2 from 1.5000 to 1.5001 s")));
+}
+
 TEST_F(ReportTest, TheLossOfABackupIsReportedSeparately) {
   set_delivered_count(999);
   observations.events.faults = {{.injection = {490ms, 510ms, {1}}, .backup_tenants = {1}}};
