@@ -81,6 +81,13 @@ void CongestionControl::handle_loss(Time sent_at, Time now) {
   }
 }
 
+void CongestionControl::handle_outage_end(Time now) {
+  if (traffic_class_ == TrafficClass::kInteractive) {
+    last_reduction_ = now;
+    is_slow_start_ = true;
+  }
+}
+
 void CongestionControl::reduce_window() {
   is_slow_start_ = false;
   window_ = std::max(window_ * 3 / 4, get_limits(traffic_class_).minimum);

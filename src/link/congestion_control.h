@@ -10,8 +10,7 @@ namespace zinnia {
 
 enum class TrafficClass {
   // Packets and the log. Their rate is policed at ingress, so the window starts large and has a
-  // high
-  // minimum: it exists to drain a backlog without overflowing the path.
+  // high minimum: it exists to drain a backlog without overflowing the path.
   kInteractive,
   // Snapshots, which are paced and yield as soon as queueing delay rises.
   kBackground,
@@ -30,6 +29,10 @@ class CongestionControl {
 
   // Reduces the window, once for all losses among the segments sent before the last reduction.
   void handle_loss(Time sent_at, Time now);
+
+  // The receiver answers again after a long silence. What was lost meanwhile shows no congestion,
+  // and a backlog waits, so an interactive sender resumes slow start from its current window.
+  void handle_outage_end(Time now);
 
   void handle_transmission(uint64_t byte_count, Time now);
 

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace zinnia {
+namespace {
+
+// This many unanswered probes in a row show an outage of the path or of the receiver.
+constexpr uint32_t kOutageProbeCount = 8;
+
+}  // namespace
 
 StreamSender::StreamSender(const ByteQueue& queue, uint64_t begin, TrafficClass traffic_class,
                            Duration initial_rtt)
@@ -34,7 +40,9 @@ void StreamSender::handle_ack(const Ack& ack, Time now) {
   }
   congestion_control_.handle_delivery(delivered_bytes, is_window_limited_);
   receiver_backlog_ = uint64_t{ack.header.backlog_kib} * 1024;
-  unanswered_probe_count_ = 0;
+  if (std::exchange(unanswered_probe_count_, 0) >= kOutageProbeCount) {
+    congestion_control_.handle_outage_end(now);
+  }
   if (delivered_bytes > 0 || consumed_ > previous_consumed) {
     probe_count_ = 0;
     probe_timer_start_ = now;
