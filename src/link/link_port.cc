@@ -31,10 +31,10 @@ void forward_link_message(const MessageWriter& writer, const LinkHeader& header,
 }
 
 LinkPort::LinkPort(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
-                   LinkCursors cursors, Duration skip_wait)
+                   LinkCursors cursors)
     : slice_(slice),
       counters_(counters),
-      sender_(std::make_unique<LinkSender>(slice, counters, end, cursors.output, skip_wait)),
+      sender_(std::make_unique<LinkSender>(slice, counters, end, cursors.output)),
       receiver_(std::make_unique<LinkReceiver>(slice, counters, end, cursors.input)) {}
 
 void LinkPort::set_limits(const proto::SliceLimits& limits) {
@@ -63,7 +63,7 @@ bool LinkPort::follow_peer_generation() {
 void LinkPort::set_end(const LinkEnd& end, bool is_reset) {
   if (is_reset) {
     sender_->count_reset_drops();
-    sender_ = std::make_unique<LinkSender>(slice_, counters_, end, 0, Duration{});
+    sender_ = std::make_unique<LinkSender>(slice_, counters_, end, 0);
     receiver_ = std::make_unique<LinkReceiver>(slice_, counters_, end, 0);
   }
   sender_->set_end(end);

@@ -33,8 +33,8 @@ struct LinkCursors {
 // Both directions of a virtual link at one endpoint.
 class LinkPort {
  public:
-  LinkPort(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end, LinkCursors cursors,
-           Duration skip_wait);
+  LinkPort(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
+           LinkCursors cursors);
 
   const LinkEnd& get_end() const { return sender_->get_end(); }
   LinkSender& get_sender() { return *sender_; }

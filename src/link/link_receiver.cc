@@ -8,6 +8,11 @@ constexpr Duration kAckDelay = 500us;
 constexpr uint32_t kMinSkipCount = 3;
 // A shorter interval between two Skip messages always counts in full.
 constexpr Duration kMinSkipPause = 2ms;
+// A failover's own wait is shorter than a probe interval. These protect a deposed primary that is
+// reachable: the first until it is heard after a Skip, the second from then on. The first is less
+// than the default failure timeout, so it does not prolong the outage after a real loss.
+constexpr Duration kMinFormerSenderSilence = 25ms;
+constexpr Duration kLiveFormerSenderWait = 400ms;
 // The senders retransmit whatever a handoff does not relay.
 constexpr uint64_t kMaxRelayBytes = 1 << 20;
 
@@ -28,8 +33,14 @@ void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segme
   sender.detour = header.detour;
   const uint64_t received = stream_.get_received();
   stream_.handle_segment(sender, segment, kAckDelay, now);
-  if (sender.floor <= received && sender.end > received) {
+  // A sender that hears no acknowledgement repeats old bytes for ever, which must not stall the
+  // link.
+  if (sender.floor <= received && segment.get_end() > received) {
     reset_skip_timer();
+  }
+  if (stream_.get_received() > received) {
+    last_progress_time_ = now;
+    has_live_former_sender_ |= header.from_epoch < skip_epoch_;
   }
 }
 
@@ -44,6 +55,7 @@ void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip, Time 
   // A new primary may have a live predecessor that an earlier, abandoned wait knew nothing of.
   if (header.from_epoch > skip_epoch_) {
     skip_epoch_ = header.from_epoch;
+    has_live_former_sender_ = false;
     restart_skip_wait();
   }
   // Unread packets may have closed a former sender's window, so its silence proves nothing.
@@ -51,16 +63,7 @@ void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip, Time 
     restart_skip_wait();
     return;
   }
-  // A former sender may need the new one to confirm its commit, so a pause of the new sender must
-  // not use up the wait.
-  const Duration wait(skip.wait_ns);
-  first_skip_time_ =
-      skip_count_ == 0
-          ? now
-          : first_skip_time_ +
-                std::max(now - last_skip_time_ - std::max(wait / 4, kMinSkipPause), Duration{});
-  last_skip_time_ = now;
-  if (++skip_count_ < kMinSkipCount || now - first_skip_time_ < wait) {
+  if (!advance_skip_timer(Duration(skip.wait_ns), now)) {
     return;
   }
   // A former sender above the gap may still hold its own range.
@@ -72,8 +75,22 @@ void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip, Time 
   }
 }
 
+// Returns true if the former senders have been silent for long enough.
+bool LinkReceiver::advance_skip_timer(Duration wait, Time now) {
+  // A former sender may need the new one to confirm its commit, so a pause of the new sender must
+  // not use up the wait.
+  if (skip_count_++ > 0) {
+    skip_timer_ += std::min(now - last_skip_time_, std::max(wait / 4, kMinSkipPause));
+  }
+  last_skip_time_ = now;
+  const Duration min_silence = std::min(slice_.local.failure_timeout, kMinFormerSenderSilence);
+  return skip_count_ >= kMinSkipCount && skip_timer_ >= wait &&
+         (!has_live_former_sender_ || skip_timer_ >= kLiveFormerSenderWait) &&
+         last_progress_time_ <= now - min_silence - wait;
+}
+
 void LinkReceiver::restart_skip_wait() {
-  first_skip_time_ = kNever;
+  skip_timer_ = {};
   skip_count_ = 0;
 }
 

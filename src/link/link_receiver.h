@@ -39,6 +39,7 @@ class LinkReceiver {
   void hand_off(EndpointId vswitch_id);
 
  private:
+  bool advance_skip_timer(Duration wait, Time now);
   void restart_skip_wait();
   // Also withdraws a skip that has not been carried out.
   void reset_skip_timer();
@@ -51,11 +52,15 @@ class LinkReceiver {
   CommitCursor consumed_{0};
 
   // The skip timer advances only on Skip messages, so a stall of this process cannot expire it.
-  Time first_skip_time_ = kNever;
+  Duration skip_timer_{};
   Time last_skip_time_ = kNever;
   uint32_t skip_count_ = 0;
   // The highest epoch that has asked to skip a gap.
   Epoch skip_epoch_ = 0;
+  // When a segment last advanced the stream, and whether one of a lower epoch than `skip_epoch_`
+  // has done so since that epoch's first Skip.
+  Time last_progress_time_ = Time::min();
+  bool has_live_former_sender_ = false;
   // Gaps below this offset are abandoned.
   uint64_t skip_limit_ = 0;
 };

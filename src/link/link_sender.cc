@@ -5,19 +5,19 @@ namespace {
 
 constexpr Duration kMinSkipInterval = 500us;
 constexpr Duration kMaxSkipInterval = 100ms;
+constexpr Duration kFullQueueSkipWait = 10ms;
 
 }  // namespace
 
 LinkSender::LinkSender(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
-                       uint64_t floor, Duration skip_wait)
+                       uint64_t floor)
     : slice_(slice),
       counters_(counters),
       end_(end),
       queue_(slice.local.allocator, floor),
       stream_(queue_, floor, TrafficClass::kInteractive, {}),
       released_(floor),
-      floor_(floor),
-      skip_wait_(skip_wait) {}
+      floor_(floor) {}
 
 void LinkSender::queue_records(Bytes records, size_t record_count) {
   if (queue_.get_size() + records.size() <= allowed_size_) {
@@ -131,8 +131,11 @@ Time LinkSender::send_skip(const LinkHeader& header, Address destination, Time n
   if (!is_floor_committed_ || peer_received_ >= floor_) {
     return kNever;
   }
-  if (now >= next_skip_time_) {
-    const Duration wait = skip_wait_ + slice_.estimate_rtt(peer_.address);
+  const bool is_nearly_full = queue_.get_size() > allowed_size_ / 4 * 3;
+  const Duration skip_wait = is_nearly_full ? std::min(skip_wait_, kFullQueueSkipWait) : skip_wait_;
+  if (now >= next_skip_time_ || skip_wait < announced_skip_wait_) {
+    announced_skip_wait_ = skip_wait;
+    const Duration wait = skip_wait + slice_.estimate_rtt(peer_.address);
     slice_.get_writer(destination)
         .send_message(MessageType::kLinkSkip, view_object(header),
                       view_object(Skip{floor_, wait.count()}));

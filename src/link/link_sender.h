@@ -10,10 +10,13 @@ namespace zinnia {
 // moves.
 class LinkSender {
  public:
-  // The stream continues at `floor`. While the receiver lacks bytes below it, the sender tells it
-  // to skip them once former senders have been silent for `skip_wait` and a round trip.
-  LinkSender(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end, uint64_t floor,
-             Duration skip_wait);
+  // The stream continues at `floor`.
+  LinkSender(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end, uint64_t floor);
+
+  // While the receiver lacks bytes below the floor, the sender tells it to skip them once former
+  // senders have been silent for `wait` and a round trip. It stops waiting when its own queue is
+  // nearly full, because an overflow would lose more packets than the gap has.
+  void set_skip_wait(Duration wait) { skip_wait_ = wait; }
 
   const LinkEnd& get_end() const { return end_; }
   void set_end(const LinkEnd& end) { end_ = end; }
@@ -82,7 +85,9 @@ class LinkSender {
   bool is_detouring_ = false;
 
   uint64_t floor_;
-  Duration skip_wait_;
+  Duration skip_wait_{};
+  // The wait in the last Skip message, without the round trip.
+  Duration announced_skip_wait_{};
   // The first record that this sender staged. Until it commits, `floor_` could still be rolled
   // back.
   std::optional<uint64_t> floor_log_position_;

@@ -62,7 +62,7 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
     if (link_ != nullptr) {
       link_->get_sender().count_reset_drops();
     }
-    link_ = std::make_unique<LinkPort>(slice_, counters_, end, LinkCursors{}, Duration{});
+    link_ = std::make_unique<LinkPort>(slice_, counters_, end, LinkCursors{});
     is_report_due_ = true;
   }
   link_->set_limits(update.limits());

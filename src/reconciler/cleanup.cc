@@ -7,9 +7,12 @@
 namespace zinnia::reconciler {
 namespace {
 
-bool is_abandoned(const VSwitchStep& vswitch, const proto::Member& member) {
+// Only silence after `since` counts.
+bool is_abandoned(const VSwitchStep& vswitch, const proto::Member& member,
+                  Time since = Time::min()) {
   return vswitch.state.is_gone(member) ||
-         vswitch.step.has_elapsed(vswitch.state.get_unreachable_since(member), kCleanupTimeout);
+         vswitch.step.has_elapsed(std::max(vswitch.state.get_unreachable_since(member), since),
+                                  kCleanupTimeout);
 }
 
 bool is_neighbor_updated(const VSwitchStep& vswitch, EndpointId neighbor_id) {
@@ -37,7 +40,12 @@ bool is_neighbor_updated(const VSwitchStep& vswitch, EndpointId neighbor_id) {
 }
 
 bool is_retired(const VSwitchStep& vswitch, const proto::Member& member) {
-  if (is_abandoned(vswitch, member)) {
+  // Removal discards the member's outputs. One that was already unreachable when it lost its role
+  // may be about to reconnect, with the backlog of a whole partition.
+  const Time retiring_since =
+      vswitch.timers.retiring_since.try_emplace(member.replica_id(), vswitch.step.now)
+          .first->second;
+  if (is_abandoned(vswitch, member, retiring_since)) {
     return true;
   }
   const proto::VSwitchStatus& status = vswitch.state.get_switch_status(vswitch.placement, member);
@@ -58,6 +66,10 @@ bool is_retired(const VSwitchStep& vswitch, const proto::Member& member) {
 }  // namespace
 
 void remove_retired_members(const VSwitchStep& vswitch) {
+  std::erase_if(vswitch.timers.retiring_since, [&](const auto& entry) {
+    return std::ranges::count(vswitch.placement.retiring(), entry.first,
+                              &proto::Member::replica_id) == 0;
+  });
   google::protobuf::RepeatedPtrField<proto::Member> remaining;
   for (const proto::Member& member : vswitch.placement.retiring()) {
     if (!is_retired(vswitch, member)) {

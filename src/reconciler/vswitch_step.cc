@@ -12,6 +12,20 @@
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
+namespace {
+
+// A recovery that yields `set` judges the primary that it deposes, and former ones that are silent.
+// A source that has handed off is not judged by the suspicion that caused the recovery.
+bool is_judged_lost(const VSwitchStep& vswitch, const proto::Member& former,
+                    const proto::ReplicaSet& set, proto::Placement::Origin origin) {
+  const proto::Member& serving = get_primary(vswitch.state.get_serving_set(vswitch.placement));
+  return std::ranges::count(vswitch.placement.lost_replica_ids(), former.replica_id()) > 0 ||
+         (origin != proto::Placement::ORIGIN_HANDOFF &&
+          find_member(set, former.incarnation()) == nullptr &&
+          (former.replica_id() == serving.replica_id() || !vswitch.state.is_reachable(former)));
+}
+
+}  // namespace
 
 VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitchTimers& timers)
     : step(step), state(step.state), record(record), placement(record.placement()), timers(timers) {
@@ -83,10 +97,14 @@ void VSwitchStep::install_replica_set(const proto::ReplicaSet& set, proto::Place
     former_primaries.push_back(&member);
   }
   edited.clear_retiring();
+  edited.clear_lost_replica_ids();
   std::set<IncarnationId> seen{get_primary(set).incarnation()};
   for (const proto::Member* member : former_primaries) {
     if (!state.is_gone(*member) && seen.insert(member->incarnation()).second) {
       *edited.add_retiring() = *member;
+      if (is_judged_lost(*this, *member, set, origin)) {
+        edited.add_lost_replica_ids(member->replica_id());
+      }
     }
   }
 }

@@ -21,6 +21,8 @@ struct VSwitchTimers {
   Time recovered_at = Time::min();
   Time senders_probed_at = Time::min();
   Time adoption_started_at = kNever;
+  // When each retiring member was first seen as such, by replica ID.
+  std::map<uint64_t, Time> retiring_since;
   // When each switch last failed as a learner.
   std::map<std::string, Time> failed_learners;
 };

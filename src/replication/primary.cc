@@ -20,8 +20,7 @@ bool is_record_at(Bytes records, uintptr_t offset, Bytes frame) {
 
 }  // namespace
 
-Primary::Primary(const VSwitchContext& context, ReplicaState& state, ByteQueue& log,
-                 Duration skip_wait)
+Primary::Primary(const VSwitchContext& context, ReplicaState& state, ByteQueue& log)
     : context_(context),
       state_(state),
       log_(log),
@@ -32,16 +31,14 @@ Primary::Primary(const VSwitchContext& context, ReplicaState& state, ByteQueue& 
         return kNever;
       }) {
   for (const ReplicaState::Link& link : state.get_links()) {
-    ports_.push_back(
-        create_port(state.get_config().ports(static_cast<int>(ports_.size())), link, skip_wait));
+    ports_.push_back(create_port(state.get_config().ports(static_cast<int>(ports_.size())), link));
   }
 }
 
 std::unique_ptr<LinkPort> Primary::create_port(const proto::Port& port,
-                                               const ReplicaState::Link& link, Duration skip_wait) {
+                                               const ReplicaState::Link& link) {
   const LinkEnd end{port.link_id(), port.peer_id(), link.peer_generation, generation_, epoch_};
-  return std::make_unique<LinkPort>(context_.slice, context_.counters, end, link.cursors,
-                                    skip_wait);
+  return std::make_unique<LinkPort>(context_.slice, context_.counters, end, link.cursors);
 }
 
 void Primary::update_ports() {
@@ -53,8 +50,8 @@ void Primary::update_ports() {
     const auto former = std::ranges::find_if(former_ports, [&](const auto& candidate) {
       return candidate != nullptr && candidate->get_end().link_id == port.link_id();
     });
-    LinkPort& current = *ports_.emplace_back(
-        former == former_ports.end() ? create_port(port, {}, {}) : std::move(*former));
+    LinkPort& current = *ports_.emplace_back(former == former_ports.end() ? create_port(port, {})
+                                                                          : std::move(*former));
     current.set_limits(state_.get_config().limits());
     current.set_epoch(epoch_, generation_);
     current.follow_peer_generation();
@@ -63,6 +60,12 @@ void Primary::update_ports() {
     if (removed != nullptr) {
       removed->get_sender().count_reset_drops();
     }
+  }
+}
+
+void Primary::set_skip_wait(Duration wait) {
+  for (const auto& port : ports_) {
+    port->get_sender().set_skip_wait(wait);
   }
 }
 

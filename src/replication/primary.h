@@ -10,13 +10,15 @@ namespace zinnia {
 // it.
 class Primary {
  public:
-  // Continues from the cursors in `state`. LinkSender explains `skip_wait`. The caller then appends
-  // a checkpoint.
-  Primary(const VSwitchContext& context, ReplicaState& state, ByteQueue& log, Duration skip_wait);
+  // Continues from the cursors in `state`. The caller then appends a checkpoint.
+  Primary(const VSwitchContext& context, ReplicaState& state, ByteQueue& log);
 
   // Makes the ports match the configuration, epoch and generation in `state`. The caller then
   // appends a checkpoint.
   void update_ports();
+
+  // LinkSender explains `wait`.
+  void set_skip_wait(Duration wait);
 
   void append_checkpoint(Time now);
   void append_batch(Time now);
@@ -47,8 +49,7 @@ class Primary {
     Time appended_at;
   };
 
-  std::unique_ptr<LinkPort> create_port(const proto::Port& port, const ReplicaState::Link& link,
-                                        Duration skip_wait);
+  std::unique_ptr<LinkPort> create_port(const proto::Port& port, const ReplicaState::Link& link);
   bool process_port(uint32_t port_index, Time clock);
   void queue_outputs(std::span<const Pipeline::Output> outputs, Bytes input);
   const std::vector<ReplicaState::Link>& collect_links();

@@ -1,26 +1,11 @@
 #include "replication/replica.h"
 
+#include "replication/skip_wait.h"
+
 namespace zinnia {
 namespace {
 
 using proto::Placement;
-
-// How long receivers wait for a silent former primary before they skip its outputs. A failed one
-// has already been silent for the failure timeout. One that is presumed live gets most of a link's
-// retention, because a stall of it must cost time and not packets.
-constexpr Duration kFailoverSkipWait = 1500us;
-
-Duration get_live_skip_wait(const VSwitchContext& context) {
-  return std::max<Duration>(3 * context.slice.local.failure_timeout, 400ms);
-}
-
-// True if a former primary answered the seal that produced `placement`.
-bool has_live_former_primary(const Placement& placement) {
-  return std::ranges::any_of(placement.retiring(), [&](const proto::Member& former) {
-    return std::ranges::count(placement.current().members(), former.incarnation(),
-                              &proto::Member::incarnation) > 0;
-  });
-}
 
 // A learner takes shorter turns, because each changed entry may need a new page.
 constexpr uint64_t kApplyBytesPerTurn = 64 * 1024;
@@ -76,9 +61,7 @@ void Replica::apply_desired_state(Time now) {
                current.epoch() >= sealed_epoch_ &&
                get_role() != proto::VSwitchStatus::ROLE_LEARNER) {
       if (primary_ == nullptr) {
-        // A recovery that interrupts a handoff may have lost no machine.
-        const bool is_live = !retired_.empty() || has_live_former_primary(placement);
-        become_primary(is_live ? get_live_skip_wait(context_) : kFailoverSkipWait, now);
+        become_primary(now);
       }
       state_.set_replica_set(current, placement.generation());
       start_epoch(now);
@@ -102,10 +85,20 @@ void Replica::seal(Epoch epoch, Time now) {
   }
 }
 
-void Replica::become_primary(Duration skip_wait, Time now) {
+void Replica::become_primary(Time now) {
   follower_->seal(now);
   follower_.reset();
-  primary_ = std::make_unique<Primary>(context_, state_, log_, skip_wait);
+  // After a handoff, the log already names this replica.
+  const proto::ReplicaSet& logged = state_.get_replica_set();
+  deposed_id_ =
+      logged.members().empty() || is_primary_of(logged) ? 0 : logged.members(0).replica_id();
+  primary_ = std::make_unique<Primary>(context_, state_, log_);
+}
+
+void Replica::update_skip_wait() {
+  primary_->set_skip_wait(choose_skip_wait(desired_.placement, state_.get_replica_set(),
+                                           deposed_id_, !retired_.empty(),
+                                           context_.slice.local.failure_timeout));
 }
 
 // Appends the first record of the epoch in `state_`, whose primary this is.
@@ -116,6 +109,7 @@ void Replica::start_epoch(Time now) {
   publish_location();
   const uint64_t begin = log_.get_end();
   primary_->update_ports();
+  update_skip_wait();
   primary_->append_checkpoint(now);
   shipper_ =
       std::make_unique<LogShipper>(context_, log_, state_.get_replica_set(), begin, log_.get_end());
@@ -136,6 +130,7 @@ void Replica::apply_primary_instructions(Time now) {
   if (get_shipper() == nullptr) {
     return;
   }
+  update_skip_wait();
   if (desired_.config.version() > state_.get_config().version() &&
       state_.set_config(desired_.config).ok()) {
     primary_->update_ports();
@@ -278,7 +273,7 @@ Time Replica::run_follower(Time now) {
   }
   if (is_primary_of(state_.get_replica_set()) && !is_sealed() &&
       get_role() == proto::VSwitchStatus::ROLE_FOLLOWER) {
-    become_primary(get_live_skip_wait(context_), now);
+    become_primary(now);
     start_epoch(now);
     const Address source{desired_.placement.current().members(0).address()};
     handoff_time_ = now - context_.slice.estimate_rtt(source) / 2;

@@ -68,7 +68,8 @@ class Replica {
   bool is_sealed() const { return sealed_epoch_ > state_.get_epoch(); }
   bool is_primary_of(const proto::ReplicaSet& replica_set) const;
   void seal(Epoch epoch, Time now);
-  void become_primary(Duration skip_wait, Time now);
+  void become_primary(Time now);
+  void update_skip_wait();
   void start_epoch(Time now);
   void apply_primary_instructions(Time now);
   void hand_off(Time now);
@@ -88,6 +89,8 @@ class Replica {
   SnapshotExchange snapshots_;
   Epoch sealed_epoch_ = 0;
   Epoch refused_epoch_ = 0;
+  // The primary that this one replaced in a recovery, or zero.
+  ReplicaId deposed_id_ = 0;
   Time handoff_time_ = kNever;
   Duration handoff_pause_{};
   std::vector<ReplicaId> lagging_ids_at_seal_;

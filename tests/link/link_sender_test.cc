@@ -39,7 +39,7 @@ class LinkSenderTest : public testing::Test {
   SwitchContext local{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
   SliceContext slice{local, 1};
   EndpointCounters counters;
-  LinkSender sender{slice, counters, {}, 0, {}};
+  LinkSender sender{slice, counters, {}, 0};
 };
 
 TEST_F(LinkSenderTest, CountsEveryRetainedPacketAtAReset) {

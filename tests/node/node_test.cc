@@ -18,7 +18,7 @@ using testing::IsEmpty;
 size_t finish_traffic(TestFabric& fabric, const std::vector<size_t>& replicas) {
   fabric.run_for(10ms);
   fabric.packet_interval = kNever;
-  fabric.run_for(2s);
+  fabric.run_for(3s);
   EXPECT_EQ(std::ranges::adjacent_find(fabric.delivered, std::greater_equal{}),
             fabric.delivered.end());
   for (const size_t node : replicas) {
@@ -137,8 +137,69 @@ TEST(Node, WaitsForASourceThatStallsAfterTheHandoff) {
   run_until_handoff(fabric);
   fabric.is_paused[1] = true;
   fabric.run_for(300ms);
+  ASSERT_TRUE(fabric.commit_move());
+  fabric.run_for(1200ms);
   fabric.is_paused[1] = false;
   EXPECT_EQ(finish_traffic(fabric, {4, 2, 3}), 0);
+}
+
+TEST(Node, FailoverOfTheTargetWaitsForASourceThatStalls) {
+  TestFabric fabric;
+  run_until_handoff(fabric);
+  fabric.is_paused[1] = true;
+  ASSERT_TRUE(fabric.commit_move());
+  fabric.run_for(10ms);
+  fabric.packet_interval = kNever;
+  fabric.run_for(10ms);
+  fabric.is_paused[4] = true;
+  ASSERT_TRUE(fabric.recover({2, 3}));
+  fabric.run_for(1s);
+  fabric.is_paused[1] = false;
+  EXPECT_EQ(finish_traffic(fabric, {2, 3}), 0);
+}
+
+TEST(Node, StopsWaitingForASourceThatTheControllerHasRemoved) {
+  TestFabric fabric;
+  run_until_handoff(fabric);
+  fabric.is_paused[1] = true;
+  ASSERT_TRUE(fabric.commit_move());
+  fabric.run_for(50ms);
+  const size_t delivered_count = fabric.delivered.size();
+  fabric.run_for(50ms);
+  ASSERT_EQ(fabric.delivered.size(), delivered_count);
+  fabric.placement.clear_retiring();
+  fabric.publish_placement();
+  fabric.run_for(10ms);
+  EXPECT_GT(fabric.delivered.size(), fabric.sent_count - 20);
+}
+
+// The link retains 4 MiB, which this traffic fills in 0.3 s.
+TEST(Node, StopsWaitingForASourceBeforeTheLinkOverflows) {
+  TestFabric fabric;
+  fabric.packet_size = 1400;
+  run_until_handoff(fabric);
+  fabric.is_paused[1] = true;
+  fabric.run_for(500ms);
+  EXPECT_THAT(finish_traffic(fabric, {4, 2, 3}), testing::AllOf(testing::Gt(0), testing::Le(10)));
+}
+
+// The backlog takes many round trips, and every lost probe leaves the link silent for several.
+TEST(Node, DeposedPrimaryDeliversItsWholeBacklogOnALossyPath) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    SCOPED_TRACE(seed);
+    TestFabric fabric(seed);
+    fabric.latency = 5ms;
+    fabric.packet_size = 1400;
+    fabric.set_contracted_rate(1'000'000'000);
+    fabric.is_egress_blocked = true;
+    fabric.run_for(500ms);
+    fabric.packet_interval = kNever;
+    fabric.run_for(100ms);
+    fabric.loss_probability = 0.1;
+    fabric.resume_egress();
+    ASSERT_TRUE(fabric.recover({2, 3}));
+    EXPECT_EQ(finish_traffic(fabric, {2, 3}), 0);
+  }
 }
 
 TEST(Node, RecoveryDuringAHandoffWaitsForALiveSource) {
@@ -207,6 +268,29 @@ TEST(Node, FailoverDropsOnlyUnreleasedPackets) {
   // The deposed primary returns, unaware, and must not add anything.
   fabric.is_paused[1] = false;
   EXPECT_LE(finish_traffic(fabric, {2, 3}), 2);
+}
+
+// Time is virtual. Without slow start after the outage, the backlog takes 35 round trips.
+TEST(Node, DrainsTheBacklogOfALongPartitionInFewRoundTrips) {
+  TestFabric fabric;
+  fabric.latency = 15ms;
+  fabric.set_contracted_rate(4'000'000'000);
+  fabric.packet_size = 290;
+  fabric.packet_interval = 2ms;
+  // Short outages shrink the windows, and light traffic never grows them again.
+  for (int outage = 0; outage < 12; ++outage) {
+    fabric.run_for(1s);
+    fabric.loss_probability = 1;
+    fabric.run_for(100ms);
+    fabric.loss_probability = 0;
+  }
+  fabric.run_for(1s);
+  fabric.filter = [](size_t from, size_t to, Bytes) { return from != 0 && to != 0; };
+  fabric.run_for(240s);
+  fabric.filter = nullptr;
+  const size_t backlog_end = fabric.sent_count;
+  EXPECT_TRUE(fabric.run_until([&] { return fabric.delivered.size() >= backlog_end; }, 25 * 30ms));
+  EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
 }
 
 TEST(Node, SealingALivePrimaryLosesNothing) {

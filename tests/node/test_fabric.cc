@@ -14,7 +14,6 @@ constexpr SliceId kSliceId = 9;
 constexpr EndpointId kVSwitchId = 10;
 constexpr EndpointId kIngressId = 11;
 constexpr EndpointId kEgressId = 12;
-constexpr Duration kLatency = 30us;
 constexpr size_t kSourceAddressOffset = 26;
 
 template <typename Message>
@@ -73,7 +72,7 @@ class TestFabric::Machine : public Host {
       if (to < kNodeCount && (!fabric_.filter || fabric_.filter(index_, to, datagram)) &&
           !std::bernoulli_distribution(fabric_.loss_probability)(fabric_.random_)) {
         const Duration jitter(fabric_.random_() % (fabric_.jitter.count() + 1));
-        fabric_.machines_[to]->inbox.emplace(fabric_.now_ + kLatency + jitter,
+        fabric_.machines_[to]->inbox.emplace(fabric_.now_ + fabric_.latency + jitter,
                                              ByteVector(datagram.begin(), datagram.end()));
       }
     }
@@ -127,9 +126,16 @@ TestFabric::TestFabric(uint64_t seed, Duration clock_offset)
   for (const size_t node : {1, 2, 3}) {
     *placement.mutable_current()->add_members() = create_member(node);
   }
+  set_contracted_rate(0);
+}
+
+void TestFabric::set_contracted_rate(uint64_t bits_per_s) {
+  bits_per_s_ = bits_per_s;
   proto::ControllerMessage message;
   for (const EndpointId id : {kIngressId, kEgressId}) {
-    *message.add_attachments() = create_attachment(id, 1, create_member(0));
+    proto::AttachmentUpdate& update = *message.add_attachments();
+    update = create_attachment(id, 1, create_member(0));
+    update.mutable_limits()->set_bits_per_s(bits_per_s);
   }
   machines_[0]->node.handle_control(message, now_);
   publish_placement();
@@ -152,9 +158,11 @@ void TestFabric::publish_placement() {
   *update.mutable_placement() = placement;
   *update.mutable_keys() = create_keys();
   *update.mutable_config() = parse_text<proto::VSwitchConfig>(R"(
-      version: 1 limits { flows: 1000000 } functions { id: 1 name: "meter" meter {} }
+      limits { flows: 1000000 } functions { id: 1 name: "meter" meter {} }
       ports { name: "inside" link_id: 21 peer_id: 11 }
       ports { name: "outside" link_id: 22 peer_id: 12 })");
+  update.mutable_config()->set_version(1 + bits_per_s_);
+  update.mutable_config()->mutable_limits()->set_bits_per_s(bits_per_s_);
   *update.add_neighbors() = create_entry(kIngressId, 1, get_address(0));
   *update.add_neighbors() = create_entry(kEgressId, 1, get_address(0));
   *message.add_forwarding() = create_entry(kVSwitchId, placement.current().epoch(),
@@ -314,6 +322,11 @@ bool TestFabric::recover(std::vector<size_t> nodes) {
   std::ranges::sort(nodes, std::greater{}, [&](size_t node) {
     return std::pair(get_status(node).log_position(), get_status(node).role());
   });
+  const proto::Member primary = placement.current().members(0);
+  if (std::ranges::count(nodes, get_node(primary)) == 0) {
+    *placement.add_retiring() = primary;
+    placement.add_lost_replica_ids(primary.replica_id());
+  }
   proto::ReplicaSet candidates = placement.current();
   candidates.MergeFrom(placement.pending());
   placement.clear_current();

@@ -36,6 +36,8 @@ class TestFabric {
   // Seals `nodes` and makes the one with the longest log the primary.
   bool recover(std::vector<size_t> nodes);
 
+  // Raises the rate, and with it the retention of the links from 4 MiB.
+  void set_contracted_rate(uint64_t bits_per_s);
   void publish_placement();
   const proto::VSwitchStatus& get_status(size_t node) const;
   const proto::Suspicions& get_suspicions(size_t node) const;
@@ -56,6 +58,7 @@ class TestFabric {
   // The packets' numbers, and so their flows, repeat with this period.
   uint32_t flow_count = 1U << 24;
   double loss_probability = 0;
+  Duration latency = 30us;
   Duration jitter{};
   // Until resume_egress().
   bool is_egress_blocked = false;
@@ -82,6 +85,7 @@ class TestFabric {
   Time now_ = 1s;
   Time next_packet_time_ = now_;
   uint64_t next_id_ = 1;
+  uint64_t bits_per_s_ = 0;
 };
 
 }  // namespace zinnia

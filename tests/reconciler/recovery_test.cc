@@ -89,6 +89,32 @@ TEST_F(RecoveryTest, PrimaryThatReturnsJustAfterItsBackupsStaysThePrimary) {
   EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
 }
 
+TEST_F(RecoveryTest, PrimaryThatIsDeposedAfterALongPartitionHasTimeToDeliverItsOutputs) {
+  for (const char* name : {"s1", "s2", "s3"}) {
+    lose_switch(name);
+  }
+  resume_switch("s2");
+  run_for(70s);
+  resume_switch("s3");
+  ASSERT_TRUE(wait_for_recovery());
+  run_for(50s);
+  ASSERT_EQ(read_placement().retiring_size(), 1);
+  EXPECT_THAT(read_placement().lost_replica_ids(),
+              ElementsAre(read_placement().retiring(0).replica_id()));
+  run_for(15s);
+  EXPECT_EQ(read_placement().retiring_size(), 0);
+}
+
+TEST_F(RecoveryTest, FailoverOfATargetDoesNotJudgeItsSourceLost) {
+  get_status("s1").set_holds_outputs(true);
+  wait_for_operation(start_operation(make_move("s4")));
+  const uint64_t target_id = read_placement().current().members(0).replica_id();
+  lose_switch("s4");
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_EQ(read_placement().retiring_size(), 2);
+  EXPECT_THAT(read_placement().lost_replica_ids(), ElementsAre(target_id));
+}
+
 TEST_F(RecoveryTest, ViewShowsOnlyTheRecordedReplicaSet) {
   arm_remote_move();
   switches["w3"].receives_handoff = false;

@@ -7,7 +7,7 @@ namespace zinnia::simulation {
 namespace {
 
 // A former primary that is paused or cut off for less than this loses nothing.
-constexpr Duration kHarmlessImpairment = 30ms;
+constexpr Duration kHarmlessImpairment = 1s;
 // Applies to runs without faults of the data plane, unless a placement of the slice was sealed
 // while the packet was in flight: only a further store transaction ends a seal.
 constexpr Duration kMaxUndisturbedDelay = 2s;

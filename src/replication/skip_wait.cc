@@ -1,0 +1,29 @@
+#include "replication/skip_wait.h"
+
+namespace zinnia {
+namespace {
+
+// A lost primary has already been silent for the failure timeout.
+constexpr Duration kLostPrimaryWait = 1500us;
+// A stall of any other must cost time and not packets.
+constexpr Duration kLivePrimaryWait = 2s;
+
+}  // namespace
+
+Duration choose_skip_wait(const proto::Placement& placement, const proto::ReplicaSet& replica_set,
+                          ReplicaId deposed_id, bool has_local_outputs, Duration failure_timeout) {
+  const auto is_presumed_live = [&](const proto::Member& former) {
+    const ReplicaId id = former.replica_id();
+    if (std::ranges::count(replica_set.members(), id, &proto::Member::replica_id) > 0) {
+      return id != replica_set.members(0).replica_id();
+    }
+    return id != deposed_id && std::ranges::count(placement.lost_replica_ids(), id) == 0;
+  };
+  const proto::ReplicaSet& recorded = placement.current();
+  const bool has_live_primary =
+      has_local_outputs || std::ranges::any_of(placement.retiring(), is_presumed_live) ||
+      (recorded.epoch() < replica_set.epoch() && is_presumed_live(recorded.members(0)));
+  return has_live_primary ? std::max(kLivePrimaryWait, 3 * failure_timeout) : kLostPrimaryWait;
+}
+
+}  // namespace zinnia
