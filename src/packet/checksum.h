@@ -25,6 +25,15 @@ class Checksum {
     }
   }
 
+  // Like add_bytes(), without a loop. `kSize` is a multiple of 4.
+  template <size_t kSize>
+  void add_words(const uint8_t* bytes) {
+#pragma GCC unroll 8
+    for (size_t offset = 0; offset < kSize; offset += 4) {
+      sum_ += load<uint32_t>(bytes + offset);
+    }
+  }
+
   // Adds `value` as a big-endian word.
   void add_be16(uint16_t value) { sum_ += __builtin_bswap16(value); }
 
@@ -36,6 +45,9 @@ class Checksum {
     }
     return static_cast<uint16_t>(~sum);
   }
+
+  // Equals get_result() == 0. The one's complement sum is the remainder modulo 65,535.
+  bool is_valid() const { return sum_ % 0xffff == 0 && sum_ != 0; }
 
  private:
   using Vector = uint32_t __attribute__((vector_size(16)));

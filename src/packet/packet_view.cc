@@ -40,9 +40,15 @@ bool is_extension_header(uint8_t protocol) {
   return is_found;
 }
 
+[[gnu::noinline]] bool has_valid_checksum(Bytes bytes) {
+  Checksum checksum;
+  checksum.add_bytes(bytes);
+  return checksum.is_valid();
+}
+
 }  // namespace
 
-ParseResult PacketView::parse_frame(MutableBytes frame) {
+[[gnu::flatten]] ParseResult PacketView::parse_frame(MutableBytes frame) {
   *this = PacketView();
   data_ = frame.data();
   frame_size_ = frame.size();
@@ -51,7 +57,7 @@ ParseResult PacketView::parse_frame(MutableBytes frame) {
     return ParseResult::kMalformed;
   }
   uint16_t ether_type = load_be16(get_network_header() - 2);
-  if (is_vlan_type(ether_type)) {
+  if (ether_type != kEtherTypeIpv4 && is_vlan_type(ether_type)) {
     network_offset_ += kVlanTagSize;
     if (frame_size_ < network_offset_) {
       return ParseResult::kMalformed;
@@ -59,7 +65,7 @@ ParseResult PacketView::parse_frame(MutableBytes frame) {
     vlan_id_ = load_be16(data_ + kEthernetHeaderSize) & 0x0fff;
     ether_type = load_be16(get_network_header() - 2);
   }
-  if (ether_type == kEtherTypeIpv4) {
+  if (ether_type == kEtherTypeIpv4) [[likely]] {
     return parse_ipv4<false>();
   }
   if (ether_type == kEtherTypeIpv6) {
@@ -99,23 +105,24 @@ ParseResult PacketView::parse_ipv4() {
   if (header_size < kIpv4HeaderSize || total_size < header_size || total_size > available) {
     return ParseResult::kMalformed;
   }
-  // The fixed part is added separately so that the compiler unrolls it.
-  Checksum checksum;
-  checksum.add_bytes({header, kIpv4HeaderSize});
-  checksum.add_bytes({header + kIpv4HeaderSize, header_size - kIpv4HeaderSize});
-  if (checksum.get_result() != 0) {
-    return ParseResult::kBadHeaderChecksum;
-  }
-  if (header_size > kIpv4HeaderSize) [[unlikely]] {
+  if (header_size == kIpv4HeaderSize) [[likely]] {
+    Checksum checksum;
+    checksum.add_words<kIpv4HeaderSize>(header);
+    if (!checksum.is_valid()) {
+      return ParseResult::kBadHeaderChecksum;
+    }
+  } else if (has_valid_checksum({header, header_size})) {
     is_source_routed_ = has_source_route_option(
         {get_network_header() + kIpv4HeaderSize, header_size - kIpv4HeaderSize});
+  } else {
+    return ParseResult::kBadHeaderChecksum;
   }
   network_protocol_ = NetworkProtocol::kIpv4;
   protocol_ = header[9];
   is_fragment_ = (load_be16(header + 6) & (kIsQuoted ? 0x1fff : 0x3fff)) != 0;
   transport_offset_ = network_offset_ + header_size;
   transport_size_ = total_size - header_size;
-  return kIsQuoted ? ParseResult::kOk : check_transport_header();
+  return parse_transport<kIsQuoted>();
 }
 
 template <bool kIsQuoted>
@@ -150,24 +157,31 @@ ParseResult PacketView::parse_ipv6() {
     transport_offset_ += size;
     transport_size_ -= size;
   }
-  return kIsQuoted ? ParseResult::kOk : check_transport_header();
+  return parse_transport<kIsQuoted>();
 }
 
-ParseResult PacketView::check_transport_header() const {
-  const uint8_t* header = data_ + transport_offset_;
-  bool valid = true;
-  if (has_ports()) {
-    const bool is_tcp = protocol_ == kProtocolTcp;
-    const size_t min_size = is_tcp ? kTcpHeaderSize : kUdpHeaderSize;
-    if (transport_size_ < min_size) {
-      return ParseResult::kMalformed;
-    }
-    const size_t declared_size = is_tcp ? (header[12] >> 4) * 4 : load_be16(header + 4);
-    valid = declared_size >= min_size && declared_size <= transport_size_;
-  } else if (is_icmp()) {
-    valid = transport_size_ >= kIcmpHeaderSize;
+// TCP and UDP take the same branches, because a mix of both would be mispredicted.
+template <bool kIsQuoted>
+ParseResult PacketView::parse_transport() {
+  constexpr uint32_t kPortProtocols = 1U << kProtocolTcp | 1U << kProtocolUdp;
+  has_ports_ = !is_fragment_ && protocol_ < 32 && (kPortProtocols >> protocol_ & 1) != 0;
+  if (kIsQuoted) {
+    return ParseResult::kOk;
   }
-  return valid ? ParseResult::kOk : ParseResult::kMalformed;
+  if (!has_ports_) [[unlikely]] {
+    return is_icmp() && transport_size_ < kIcmpHeaderSize ? ParseResult::kMalformed
+                                                          : ParseResult::kOk;
+  }
+  const uint32_t tcp_mask = protocol_ == kProtocolTcp ? ~0U : 0;
+  const uint32_t min_size = kUdpHeaderSize + (tcp_mask & (kTcpHeaderSize - kUdpHeaderSize));
+  if (transport_size_ < min_size) {
+    return ParseResult::kMalformed;
+  }
+  // UDP's length at offset 4, or TCP's data offset in the top 4 bits at offset 12.
+  const uint32_t field = load_be16(data_ + transport_offset_ + 4 + (tcp_mask & 8));
+  const uint32_t declared_size = field >> (tcp_mask & 12) << (tcp_mask & 2);
+  return declared_size >= min_size && declared_size <= transport_size_ ? ParseResult::kOk
+                                                                       : ParseResult::kMalformed;
 }
 
 bool PacketView::has_valid_transport_checksum() const {

@@ -83,9 +83,8 @@ class PacketView {
   bool is_source_routed() const { return is_source_routed_; }
   // Excludes Ethernet padding.
   MutableBytes get_transport_bytes() const { return {data_ + transport_offset_, transport_size_}; }
-  bool has_ports() const {
-    return !is_fragment_ && (protocol_ == kProtocolTcp || protocol_ == kProtocolUdp);
-  }
+  // True for TCP and UDP.
+  bool has_ports() const { return has_ports_; }
   bool is_icmp() const {
     return !is_fragment_ && protocol_ == (is_ipv4() ? kProtocolIcmp : kProtocolIcmpv6);
   }
@@ -111,7 +110,8 @@ class PacketView {
   ParseResult parse_ipv4();
   template <bool kIsQuoted>
   ParseResult parse_ipv6();
-  ParseResult check_transport_header() const;
+  template <bool kIsQuoted>
+  ParseResult parse_transport();
 
   uint8_t* data_ = nullptr;
   uint32_t frame_size_ = 0;
@@ -121,8 +121,9 @@ class PacketView {
   uint8_t network_offset_ = 0;
   NetworkProtocol network_protocol_ = NetworkProtocol::kOther;
   uint8_t protocol_ = 0;
-  bool is_fragment_ : 1 = false;
-  bool is_source_routed_ : 1 = false;
+  bool has_ports_ = false;
+  bool is_fragment_ = false;
+  bool is_source_routed_ = false;
 };
 
 }  // namespace zinnia
