@@ -6,6 +6,7 @@
 #include "function/protocol_names.h"
 #include "packet/ip_address.h"
 #include "packet/rewrite.h"
+#include "state/batch_lookup.h"
 
 namespace zinnia {
 namespace {
@@ -52,25 +53,20 @@ size_t BalancedFlows<kAddressSize>::process_packets(PacketBatch& batch, std::spa
   constexpr auto kFamily = kAddressSize == 4 ? NetworkProtocol::kIpv4 : NetworkProtocol::kIpv6;
   other_flow_count_ = other_flow_count;
   std::array<Packet*, kMaxProbeCount> members;
-  std::array<Key, kMaxProbeCount> keys;
-  std::array<uint32_t, kMaxProbeCount> hashes;
+  BatchLookup lookups(table_);
   size_t count = 0;
   for (Packet& packet : packets) {
     if (packet.view.get_network_protocol() == kFamily) {
-      members[count] = &packet;
-      keys[count] = make_key(packet.view, batch.get_side());
-      hashes[count] = table_.compute_hash(keys[count]);
-      ++count;
+      members[count++] = &packet;
+      lookups.add_key(make_key(packet.view, batch.get_side()));
     }
   }
-  std::array<Probe, kMaxProbeCount> probes;
-  table_.probe_entries(std::span(hashes).first(count), false, probes.data());
+  lookups.probe_entries();
   for (size_t index = 0; index < count; ++index) {
-    if (const Reference entry =
-            table_.find_entry(keys[index], hashes[index], context_.now, probes[index])) {
+    if (const Reference entry = lookups.find_entry(index, context_.now)) {
       process_known_packet(batch, *members[index], entry);
     } else {
-      process_unknown_packet(batch, *members[index], keys[index]);
+      process_unknown_packet(batch, *members[index], lookups.get_key(index));
     }
   }
   return count;

@@ -45,7 +45,7 @@ void Firewall::process_batch(PacketBatch& batch) {
     deadlines_[kind] = DeadlineRange(batch.get_clock(), timeouts_[kind]);
   }
   size_t ip_packet_count = 0;
-  flows_.visit_flows(batch, false, [&](Packet& packet, auto& lookup) {
+  flows_.visit_flows(batch, [&](Packet& packet, auto& lookup) {
     ++ip_packet_count;
     if (const proto::DropReason reason = filter_packet(batch, packet, lookup); reason != kForward) {
       batch.drop_packet(packet, reason);

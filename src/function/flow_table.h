@@ -7,7 +7,7 @@
 #include "function/flow_limiter.h"
 #include "function/protocol_names.h"
 #include "packet/ip_address.h"
-#include "state/table.h"
+#include "state/batch_lookup.h"
 #include "zinnia/slice.pb.h"
 
 namespace zinnia {
@@ -21,12 +21,10 @@ class FlowTable {
   template <size_t kAddressSize>
   class Lookup {
    public:
-    Lookup(FlowTable& flows, const FlowKey<kAddressSize>& key, uint32_t hash, Tick now,
-           const Probe& probe)
-        : flows_(flows),
-          key_(key),
-          hash_(hash),
-          entry_(get_table().find_entry(key, hash, now, probe)) {}
+    [[gnu::always_inline]] Lookup(FlowTable& flows,
+                                  BatchLookup<FlowKey<kAddressSize>, Value>& batch, size_t index,
+                                  Tick now)
+        : flows_(flows), batch_(batch), index_(index), entry_(batch.find_entry(index, now)) {}
 
     bool has_entry() const { return static_cast<bool>(entry_); }
     const Value& get_value() const { return entry_->value; }
@@ -38,7 +36,8 @@ class FlowTable {
       if (has_entry()) {
         get_table().update_entry(entry_, value, deadline);
       } else if (flows_.admit_flow()) {
-        entry_ = get_table().insert_entry(key_, hash_, value, deadline);
+        entry_ = get_table().insert_entry(batch_.get_key(index_), batch_.get_hash(index_), value,
+                                          deadline);
       }
       return has_entry();
     }
@@ -47,8 +46,8 @@ class FlowTable {
     auto& get_table() { return flows_.template get_table<kAddressSize>(); }
 
     FlowTable& flows_;
-    const FlowKey<kAddressSize>& key_;
-    uint32_t hash_;
+    const BatchLookup<FlowKey<kAddressSize>, Value>& batch_;
+    size_t index_;
     typename Table<FlowKey<kAddressSize>, Value>::Reference entry_;
   };
 
@@ -65,16 +64,15 @@ class FlowTable {
     return ipv4_table_.get_entry_count() + ipv6_table_.get_entry_count();
   }
 
-  // Calls `visit(packet, lookup)` for each IP packet of `batch`, in order within each flow. Set
-  // `for_write` if most packets write their entry.
+  // Calls `visit(packet, lookup)` for each IP packet of `batch`, in order within each flow.
   template <typename Visitor>
-  void visit_flows(PacketBatch& batch, bool for_write, Visitor visit) {
+  void visit_flows(PacketBatch& batch, Visitor visit) {
     clock_ = batch.get_clock();
     for (std::span<Packet> rest = batch.get_packets(); !rest.empty();) {
       const std::span<Packet> packets = rest.first(std::min(rest.size(), kMaxProbeCount));
       rest = rest.subspan(packets.size());
-      if (visit_family<4>(batch, packets, for_write, visit) < packets.size()) {
-        visit_family<16>(batch, packets, for_write, visit);
+      if (visit_family<4>(batch, packets, visit) < packets.size()) {
+        visit_family<16>(batch, packets, visit);
       }
     }
   }
@@ -119,27 +117,22 @@ class FlowTable {
 
   // Returns the number of packets visited.
   template <size_t kAddressSize, typename Visitor>
-  size_t visit_family(PacketBatch& batch, std::span<Packet> packets, bool for_write,
-                      Visitor& visit) {
+  size_t visit_family(PacketBatch& batch, std::span<Packet> packets, Visitor& visit) {
     constexpr auto kFamily = kAddressSize == 4 ? NetworkProtocol::kIpv4 : NetworkProtocol::kIpv6;
-    auto& table = get_table<kAddressSize>();
+    const Side side = batch.get_side();
+    BatchLookup lookups(get_table<kAddressSize>());
     std::array<Packet*, kMaxProbeCount> members;
-    std::array<FlowKey<kAddressSize>, kMaxProbeCount> keys;
-    std::array<uint32_t, kMaxProbeCount> hashes;
     size_t count = 0;
     for (Packet& packet : packets) {
       if (packet.view.get_network_protocol() == kFamily) {
-        members[count] = &packet;
-        keys[count] = make_flow_key<kAddressSize>(packet.view, batch.get_side());
-        hashes[count] = table.compute_hash(keys[count]);
-        ++count;
+        members[count++] = &packet;
+        lookups.add_key(make_flow_key<kAddressSize>(packet.view, side));
       }
     }
-    std::array<Probe, kMaxProbeCount> probes;
-    table.probe_entries(std::span(hashes).first(count), for_write, probes.data());
+    lookups.probe_entries();
     const Tick now = get_tick(batch.get_clock());
     for (size_t index = 0; index < count; ++index) {
-      Lookup<kAddressSize> lookup(*this, keys[index], hashes[index], now, probes[index]);
+      Lookup<kAddressSize> lookup(*this, lookups, index, now);
       visit(*members[index], lookup);
     }
     return count;

@@ -11,7 +11,7 @@ void Meter::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfi
 
 void Meter::process_batch(PacketBatch& batch) {
   const Tick deadline = get_tick(batch.get_clock() + idle_timeout_) + 1;
-  flows_.visit_flows(batch, true, [&](Packet& packet, auto& lookup) {
+  flows_.visit_flows(batch, [&](Packet& packet, auto& lookup) {
     const bool is_new = !lookup.has_entry();
     Counters counters = is_new ? Counters{.originator = batch.get_side()} : lookup.get_value();
     counters.packet_count += 1;

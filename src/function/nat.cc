@@ -133,27 +133,22 @@ void Nat::process_batch(PacketBatch& batch) {
 
 void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
   const Side side = batch.get_side();
-  NatSessions::SessionTable& table = sessions_.get_table(side);
+  BatchLookup lookups(sessions_.get_table(side));
   std::array<Packet*, kMaxProbeCount> members;
-  std::array<NatSessionKey, kMaxProbeCount> keys;
-  std::array<uint32_t, kMaxProbeCount> hashes;
   size_t count = 0;
   for (Packet& packet : packets) {
     if (packet.view.get_network_protocol() == NetworkProtocol::kIpv4 &&
         (settings_.exemptions.empty() || !is_exempt(packet.view, side))) {
-      members[count] = &packet;
-      keys[count] = make_key(packet.view, side);
-      hashes[count] = table.compute_hash(keys[count]);
-      ++count;
+      members[count++] = &packet;
+      lookups.add_key(make_key(packet.view, side));
     }
   }
-  std::array<Probe, kMaxProbeCount> probes;
-  table.probe_entries(std::span(hashes).first(count), false, probes.data());
+  lookups.probe_entries();
   const Tick now = get_tick(clock_);
   for (size_t index = 0; index < count; ++index) {
     Packet& packet = *members[index];
     const PacketView& view = packet.view;
-    const Reference session = table.find_entry(keys[index], hashes[index], now, probes[index]);
+    const Reference session = lookups.find_entry(index, now);
     if (session && can_have_session(view, side) && is_steady(view, side, *session.entry) &&
         mappings_.is_current(NatSessions::get_mapping(side, *session.entry))) {
       rewrite_packet(view, side, NatSessions::get_translation(*session.entry));

@@ -4,6 +4,7 @@
 
 #include "function/nat_mappings.h"
 #include "function/nat_tcp.h"
+#include "state/batch_lookup.h"
 
 namespace zinnia {
 

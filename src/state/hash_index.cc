@@ -1,8 +1,8 @@
 #include "state/hash_index.h"
 
-#include <algorithm>
-
 namespace zinnia {
+
+constinit const HashIndex::Bucket HashIndex::kEmptyBucket;
 
 void HashIndex::insert_slot(uint32_t hash, Slot slot) {
   if (buckets_.get_length() == 0) {
@@ -22,7 +22,7 @@ void HashIndex::erase_slot(uint32_t hash, Slot slot) {
     last = &overflow_[last->next];
   }
   for (Bucket* bucket = &get_bucket(hash);; bucket = &overflow_[bucket->next]) {
-    for (uint32_t matches = match_hash(*bucket, hash); matches != 0; matches &= matches - 1) {
+    for (uint32_t matches = bucket->match_hash(hash); matches != 0; matches &= matches - 1) {
       const int position = std::countr_zero(matches);
       if (bucket->slots[position] != slot) {
         continue;
@@ -37,40 +37,6 @@ void HashIndex::erase_slot(uint32_t hash, Slot slot) {
       }
       return;
     }
-  }
-}
-
-// Each pass has a short dependency chain, so the processor overlaps many iterations of it.
-void HashIndex::find_first_slots(std::span<const uint32_t> hashes, Slot* slots) const {
-  if (size_ == 0) {
-    std::fill_n(slots, hashes.size(), kNoSlot);
-    return;
-  }
-  std::array<const Bucket*, kMaxProbeCount> buckets;
-  std::array<uint8_t, kMaxProbeCount> pending;
-  std::array<uint32_t, kMaxProbeCount> matches;
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    buckets[index] = &get_bucket(hashes[index]);
-    __builtin_prefetch(buckets[index]);
-  }
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    matches[index] = match_hash(*buckets[index], hashes[index]);
-  }
-  size_t pending_count = 0;
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    const Bucket& bucket = *buckets[index];
-    if (matches[index] != 0) {
-      slots[index] = bucket.slots[std::countr_zero(matches[index])];
-      continue;
-    }
-    slots[index] = kNoSlot;
-    if (bucket.next != kNoBucket) {
-      __builtin_prefetch(&overflow_[bucket.next]);
-      pending[pending_count++] = index;
-    }
-  }
-  for (const uint8_t index : std::span(pending).first(pending_count)) {
-    slots[index] = find_slot(hashes[index], [](Slot) { return true; });
   }
 }
 

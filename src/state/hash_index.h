@@ -1,21 +1,40 @@
 #pragma once
 
+#include <emmintrin.h>
+
 #include <array>
 #include <bit>
 #include <cstdint>
-#include <span>
 
 #include "state/paged_array.h"
 #include "state/slot.h"
 
 namespace zinnia {
 
-inline constexpr size_t kMaxProbeCount = 128;
-
 // A multimap from 32-bit hashes to slots, by linear hashing: it grows by splitting one cache-line
 // bucket at a time, and a split reads no table entry. See journal/state-tables.md.
 class HashIndex {
  public:
+  static constexpr uint32_t kBucketCapacity = 7;
+  static constexpr uint32_t kNoBucket = ~uint32_t{0};
+
+  // Every bucket of a chain but the last is full.
+  struct alignas(64) Bucket {
+    // Returns a bit for each pair that has this hash.
+    uint32_t match_hash(uint32_t hash) const {
+      const auto* lanes = reinterpret_cast<const __m128i*>(this);
+      const __m128i pattern = _mm_set1_epi32(static_cast<int>(hash));
+      const __m128i words =
+          _mm_packs_epi32(_mm_cmpeq_epi32(lanes[0], pattern), _mm_cmpeq_epi32(lanes[1], pattern));
+      return _mm_movemask_epi8(_mm_packs_epi16(words, words)) & ((1U << count) - 1);
+    }
+
+    std::array<uint32_t, kBucketCapacity> hashes{};
+    uint32_t count = 0;
+    std::array<Slot, kBucketCapacity> slots{};
+    uint32_t next = kNoBucket;
+  };
+
   explicit HashIndex(PageAllocator& allocator) : buckets_(allocator), overflow_(allocator) {}
 
   void insert_slot(uint32_t hash, Slot slot);
@@ -29,7 +48,7 @@ class HashIndex {
       return kNoSlot;
     }
     for (const Bucket* bucket = &get_bucket(hash);; bucket = &overflow_[bucket->next]) {
-      for (uint32_t matches = match_hash(*bucket, hash); matches != 0; matches &= matches - 1) {
+      for (uint32_t matches = bucket->match_hash(hash); matches != 0; matches &= matches - 1) {
         const Slot slot = bucket->slots[std::countr_zero(matches)];
         if (predicate(slot)) {
           return slot;
@@ -41,15 +60,19 @@ class HashIndex {
     }
   }
 
-  // Always inlined because GCC treats a function that only prefetches as having no effect.
-  [[gnu::always_inline]] void prefetch_bucket(uint32_t hash) const {
-    if (size_ != 0) {
-      __builtin_prefetch(&get_bucket(hash));
-    }
+  // Starts loading the first bucket of this hash, and returns it. It is valid until the index
+  // changes. Always inlined because GCC treats a function that only prefetches as having no effect.
+  [[gnu::always_inline]] const Bucket* prefetch_bucket(uint32_t hash) const {
+    const Bucket* bucket = size_ == 0 ? &kEmptyBucket : &get_bucket(hash);
+    __builtin_prefetch(bucket);
+    return bucket;
   }
-
-  // Stores in `slots` the first slot that has each hash, or kNoSlot. At most kMaxProbeCount hashes.
-  void find_first_slots(std::span<const uint32_t> hashes, Slot* slots) const;
+  // Like prefetch_bucket(), for the bucket that follows `bucket` in its chain.
+  [[gnu::always_inline]] const Bucket* prefetch_next_bucket(const Bucket& bucket) const {
+    const Bucket* next = &overflow_[bucket.next];
+    __builtin_prefetch(next);
+    return next;
+  }
 
   size_t get_memory_bytes() const {
     return buckets_.get_memory_bytes() + overflow_.get_memory_bytes();
@@ -60,28 +83,8 @@ class HashIndex {
   bool free_last_page() { return buckets_.free_last_page() || overflow_.free_last_page(); }
 
  private:
-  static constexpr uint32_t kBucketCapacity = 7;
   static constexpr uint32_t kMeanBucketLoad = 3;
-  static constexpr uint32_t kNoBucket = ~uint32_t{0};
-
-  // Every bucket of a chain but the last is full.
-  struct alignas(64) Bucket {
-    std::array<uint32_t, kBucketCapacity> hashes{};
-    uint32_t count = 0;
-    std::array<Slot, kBucketCapacity> slots{};
-    uint32_t next = kNoBucket;
-  };
-
-  // Returns a bit for each pair of `bucket` that has this hash.
-  static uint32_t match_hash(const Bucket& bucket, uint32_t hash) {
-    using Lanes = uint32_t __attribute__((vector_size(16)));
-    const auto* bytes = reinterpret_cast<const uint8_t*>(&bucket);
-    const Lanes bits = ((load<Lanes>(bytes) == hash) & Lanes{1, 2, 4, 8}) |
-                       ((load<Lanes>(bytes + sizeof(Lanes)) == hash) & Lanes{16, 32, 64, 0});
-    const auto halves = std::bit_cast<std::array<uint64_t, 2>>(bits);
-    const uint64_t merged = halves[0] | halves[1];
-    return static_cast<uint32_t>(merged | merged >> 32) & ((1U << bucket.count) - 1);
-  }
+  static const Bucket kEmptyBucket;
 
   Bucket& get_bucket(uint32_t hash) const {
     const uint32_t index = hash & mask_;

@@ -7,6 +7,8 @@
 namespace zinnia {
 namespace {
 
+constexpr size_t kCacheLineSize = 64;
+
 // Cache misses of this many changes overlap.
 constexpr size_t kApplyBatchSize = 128;
 
@@ -33,7 +35,10 @@ bool have_equal_keys(const uint8_t* left, const uint8_t* right, size_t key_size)
 
 [[gnu::always_inline]] inline void prefetch_entry(const uint8_t* entry, size_t size) {
   __builtin_prefetch(entry);
-  __builtin_prefetch(entry + size - 1);
+  // An entry of 16, 32 or 64 bytes is within one cache line.
+  if (size > kCacheLineSize || (size & (size - 1)) != 0) {
+    __builtin_prefetch(entry + size - 1);
+  }
 }
 
 }  // namespace
@@ -47,30 +52,43 @@ RawTable::RawTable(PageAllocator& allocator, KeyHasher hasher, TableId id, size_
       entry_size_(entry_size),
       storage_(std::make_unique<TableStorage>(allocator, entry_size)) {}
 
-void RawTable::probe_entries(std::span<const uint32_t> hashes, bool for_write,
-                             Probe* probes) const {
+// Each round reads one bucket of every chain that is not decided yet.
+void RawTable::probe_entries(std::span<Probe> probes) const {
   const SlotArray& slots = storage_->slots;
-  std::array<Slot, kMaxProbeCount> first_slots;
-  storage_->index.find_first_slots(hashes, first_slots.data());
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    const Slot slot = first_slots[index];
-    const uint8_t* entry = nullptr;
-    if (slot != kNoSlot) {
-      entry = slots.get_entry(slot);
-      prefetch_entry(entry, entry_size_);
-      if (for_write) {
-        __builtin_prefetch(&slots.get_group(slot));
-      }
+  const size_t entry_size = entry_size_;
+  std::array<Probe*, kMaxProbeCount> pending;
+  size_t pending_count = 0;
+  const auto read_bucket = [&](Probe& probe) __attribute__((always_inline)) {
+    const HashIndex::Bucket& bucket = *probe.bucket;
+    if (const uint32_t matches = bucket.match_hash(probe.hash); matches != 0) {
+      probe.slot = bucket.slots[std::countr_zero(matches)];
+      probe.entry = slots.get_entry(probe.slot);
+      prefetch_entry(probe.entry, entry_size);
+      return;
     }
-    probes[index] = {entry, slot, erase_count_};
+    probe.entry = nullptr;
+    if (bucket.next != HashIndex::kNoBucket) {
+      probe.bucket = storage_->index.prefetch_next_bucket(bucket);
+      pending[pending_count++] = &probe;
+    }
+  };
+  for (Probe& probe : probes) {
+    read_bucket(probe);
+  }
+  while (pending_count > 0) {
+    for (Probe* probe : std::span(pending).first(std::exchange(pending_count, 0))) {
+      read_bucket(*probe);
+    }
   }
 }
 
-Slot RawTable::insert_slot(uint32_t hash) {
+Slot RawTable::insert_slot(uint32_t hash, Tick deadline) {
   const Slot slot = storage_->slots.find_free_slot();
   if (slot != kNoSlot) {
     storage_->slots.occupy_slot(slot);
     storage_->index.insert_slot(hash, slot);
+    mark_dirty(slot);
+    record_deadline(slot, deadline);
   }
   return slot;
 }
@@ -101,9 +119,13 @@ void RawTable::write_header(size_t offset, size_t write_count, size_t deletion_c
 void RawTable::write_changes(ByteVector& output) {
   const SlotArray& slots = storage_->slots;
   size_t write_count = 0;
-  for (const Slot slot : dirty_slots_) {
-    write_count += slots.is_occupied(slot) ? 1 : 0;
-  }
+  std::erase_if(dirty_slots_, [&](Slot slot) {
+    SlotGroup& group = slots.get_group(slot);
+    const bool is_duplicate = (group.dirty & get_slot_bit(slot)) != 0;
+    group.dirty |= get_slot_bit(slot);
+    write_count += !is_duplicate && slots.is_occupied(slot) ? 1 : 0;
+    return is_duplicate;
+  });
   const size_t start = output.size();
   output.resize(start + sizeof(SectionHeader) + dirty_slots_.size() * sizeof(Slot) +
                 write_count * entry_size_);
@@ -309,8 +331,9 @@ Slot RawTable::copy_base_entry(const uint8_t* key, uint32_t hash) {
   }
   copied_base_slots_.push_back(base_slot);
   --uncopied_count_;
-  const Slot slot = insert_slot(hash);
-  copy_entry(storage_->slots.get_entry(slot), base.slots.get_entry(base_slot), entry_size_);
+  const uint8_t* entry = base.slots.get_entry(base_slot);
+  const Slot slot = insert_slot(hash, get_deadline(entry));
+  copy_entry(storage_->slots.get_entry(slot), entry, entry_size_);
   return slot;
 }
 

@@ -26,13 +26,16 @@ struct TableStorage {
   HashIndex index;
 };
 
-// The first entry that had a given hash at the start of a batch, which is nearly always the one
-// that a lookup needs.
+inline constexpr size_t kMaxProbeCount = 128;
+
+// One lookup of a batch. It yields the first entry that has the hash, which is nearly always the
+// one that the lookup needs.
 struct Probe {
-  const uint8_t* entry;
-  // kNoSlot if there was no entry.
+  uint32_t hash;
   Slot slot;
-  uint32_t erase_count;
+  const HashIndex::Bucket* bucket;
+  // Null, and `slot` is unspecified, if there is no entry.
+  const uint8_t* entry;
 };
 
 // A replicated table of untyped entries. An entry begins with its key, whose size is a multiple of
@@ -51,17 +54,21 @@ class RawTable {
     return load<Tick>(entry + entry_size_ - sizeof(Tick));
   }
 
-  // Fills `probes` for at most kMaxProbeCount `hashes`, and starts loading their entries.
-  void probe_entries(std::span<const uint32_t> hashes, bool for_write, Probe* probes) const;
-  // False if an entry was erased since `probe` was made.
-  bool is_probe_current(const Probe& probe) const { return probe.erase_count == erase_count_; }
+  // Completes at most kMaxProbeCount `probes` that have a hash and a bucket, and starts loading
+  // their entries. The results are valid while get_erase_count() is unchanged.
+  void probe_entries(std::span<Probe> probes) const;
+  uint64_t get_erase_count() const { return erase_count_; }
 
   // The primary's writes. Each adds its slot to the next change set.
-  // Returns a slot for the caller to fill and pass to mark_written(), or kNoSlot if none is left.
-  Slot insert_slot(uint32_t hash);
-  void mark_written(Slot slot, Tick deadline) {
+  // Returns a slot for the caller to fill with an entry that has `deadline`, or kNoSlot if none is
+  // left.
+  Slot insert_slot(uint32_t hash, Tick deadline);
+  void mark_updated(Slot slot, Tick old_deadline, Tick deadline) {
     mark_dirty(slot);
-    record_deadline(slot, deadline);
+    // The lower bounds remain true if a deadline rises.
+    if (deadline < old_deadline) {
+      record_deadline(slot, deadline);
+    }
   }
   void erase_slot(Slot slot, uint32_t hash);
   // Runs the expiry handler and erases the slot.
@@ -126,12 +133,10 @@ class RawTable {
 
   uint32_t hash_entry(const uint8_t* entry) const { return hasher_.compute_hash(entry, key_size_); }
 
+  // The group is usually not in the cache, so write_changes() removes the duplicates later.
   void mark_dirty(Slot slot) {
-    uint64_t& dirty = storage_->slots.get_group(slot).dirty;
-    if ((dirty & get_slot_bit(slot)) == 0) {
-      dirty |= get_slot_bit(slot);
-      dirty_slots_.push_back(slot);
-    }
+    __builtin_prefetch(&storage_->slots.get_group(slot));
+    dirty_slots_.push_back(slot);
   }
 
   void record_deadline(Slot slot, Tick deadline) {
@@ -154,7 +159,7 @@ class RawTable {
   uint32_t entry_size_;
   std::unique_ptr<TableStorage> storage_;
   std::vector<Slot> dirty_slots_;
-  uint32_t erase_count_ = 0;
+  uint64_t erase_count_ = 0;
   const RawTable* base_ = nullptr;
   size_t uncopied_count_ = 0;
   std::vector<Slot> copied_base_slots_;

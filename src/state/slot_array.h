@@ -19,7 +19,7 @@ inline constexpr uint32_t kMaxPageCount = 1 << 16;
 // Metadata of 64 consecutive slots, one bit per slot.
 struct SlotGroup {
   uint64_t occupied = 0;
-  // Changed on this primary since the last change set.
+  // Already in the change set that is being written, and zero at other times.
   uint64_t dirty = 0;
   // Changed by the log while this replica was a learner.
   uint64_t touched = 0;

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstring>
-#include <span>
 #include <type_traits>
+#include <utility>
 
 #include "state/raw_table.h"
 #include "state/state_store.h"
@@ -16,6 +16,9 @@ struct TableEntry {
   Value value;
   Tick deadline;
 };
+
+template <Plain Key, Plain Value>
+class BatchLookup;
 
 // A function's view of one replicated table. Every write reaches the backups and learners, and
 // entries are deleted after their deadline, with no code in the function.
@@ -45,23 +48,7 @@ class Table {
     return table_.get_hasher().compute_hash(view_object(key).data(), sizeof(Key));
   }
 
-  // Overlaps the cache misses of at most kMaxProbeCount lookups, and stores a probe for each that
-  // is valid until the batch ends. Set `for_write` if most entries will change.
-  void probe_entries(std::span<const uint32_t> hashes, bool for_write, Probe* probes) const {
-    table_.probe_entries(hashes, for_write, probes);
-  }
-
-  // Like the overload below, and skips the index if `probe` found the entry.
-  Reference find_entry(const Key& key, uint32_t hash, Tick now, const Probe& probe) {
-    const auto* entry = reinterpret_cast<const Entry*>(probe.entry);
-    if (entry != nullptr && table_.is_probe_current(probe) && has_key(*entry, key) &&
-        entry->deadline > now) {
-      return {entry, probe.slot};
-    }
-    return find_entry(key, hash, now);
-  }
-
-  // An expired entry is erased and reported as absent.
+  // An expired entry is erased and reported as absent. BatchLookup is faster for many keys.
   Reference find_entry(const Key& key, uint32_t hash, Tick now) {
     const Reference found = search_index(key, hash);
     if (found && found->deadline <= now) {
@@ -94,21 +81,19 @@ class Table {
 
   // find_entry() must have reported `key` as absent. Returns false if the table holds 4 GiB.
   Reference insert_entry(const Key& key, uint32_t hash, const Value& value, Tick deadline) {
-    const Slot slot = table_.insert_slot(hash);
+    const Slot slot = table_.insert_slot(hash, deadline);
     if (slot == kNoSlot) {
       return {};
     }
     Entry* entry = get_entry(slot);
     *entry = {key, value, deadline};
-    table_.mark_written(slot, deadline);
     return {entry, slot};
   }
 
   void update_entry(Reference reference, const Value& value, Tick deadline) {
     auto* entry = const_cast<Entry*>(reference.entry);
     entry->value = value;
-    entry->deadline = deadline;
-    table_.mark_written(reference.slot, deadline);
+    table_.mark_updated(reference.slot, std::exchange(entry->deadline, deadline), deadline);
   }
 
   void erase_entry(Reference reference) {
@@ -125,6 +110,8 @@ class Table {
   }
 
  private:
+  friend class BatchLookup<Key, Value>;
+
   static bool has_key(const Entry& entry, const Key& key) {
     return std::memcmp(&entry.key, &key, sizeof(Key)) == 0;
   }

@@ -10,7 +10,7 @@
 #include "function/pipeline.h"
 #include "packet/frame_builder.h"
 #include "packet/reply.h"
-#include "state/table.h"
+#include "state/batch_lookup.h"
 
 namespace zinnia {
 namespace {
@@ -118,7 +118,7 @@ void measure_cache_misses(benchmark::State& state) {
 }
 BENCHMARK(measure_cache_misses)->Iterations(20'000'000);
 
-// Arguments: entry count, prefetch.
+// Argument: entry count.
 void measure_lookups(benchmark::State& state) {
   using Key = std::array<uint64_t, 2>;
   StateStore store(get_allocator());
@@ -128,27 +128,20 @@ void measure_lookups(benchmark::State& state) {
     table.insert_entry({index, 0}, table.compute_hash({index, 0}), {}, kNoDeadline);
   }
   uint64_t counter = 0;
-  std::array<Key, 128> keys;
-  std::array<uint32_t, keys.size()> hashes;
-  std::array<Probe, keys.size()> probes{};
-  while (state.KeepRunningBatch(keys.size())) {
-    for (size_t index = 0; index < keys.size(); ++index) {
-      keys[index] = {pick_flow(counter, entry_count), 0};
-      hashes[index] = table.compute_hash(keys[index]);
+  while (state.KeepRunningBatch(kMaxProbeCount)) {
+    BatchLookup lookups(table);
+    for (size_t index = 0; index < kMaxProbeCount; ++index) {
+      lookups.add_key({pick_flow(counter, entry_count), 0});
     }
-    if (state.range(1) != 0) {
-      table.probe_entries(hashes, false, probes.data());
-    }
-    for (size_t index = 0; index < keys.size(); ++index) {
-      if (!table.find_entry(keys[index], hashes[index], 0, probes[index])) {
+    lookups.probe_entries();
+    for (size_t index = 0; index < kMaxProbeCount; ++index) {
+      if (!lookups.find_entry(index, 0)) {
         state.SkipWithError("an entry is missing");
       }
     }
   }
 }
-BENCHMARK(measure_lookups)
-    ->ArgsProduct({{10'000, 4'500'000, 10'000'000}, {0, 1}})
-    ->Iterations(5'000'000);
+BENCHMARK(measure_lookups)->Arg(10'000)->Arg(4'500'000)->Arg(10'000'000)->Iterations(5'000'000);
 
 // Arguments: flow count, rule count, IPv6.
 void measure_new_flows(benchmark::State& state) {

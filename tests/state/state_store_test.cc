@@ -7,7 +7,7 @@
 #include <random>
 #include <set>
 
-#include "state/table.h"
+#include "state/batch_lookup.h"
 
 namespace zinnia {
 namespace {
@@ -293,14 +293,15 @@ TEST(StateStoreTest, ProbeSeesInsertionsAndDeletionsOfItsBatch) {
   SmallReplica replica;
   replica.put_value(1, 5);
   replica.put_value(2, 6);
-  const std::array hashes = {replica.table.compute_hash(1), replica.table.compute_hash(3)};
-  std::array<Probe, 2> probes{};
-  replica.table.probe_entries(hashes, false, probes.data());
-  EXPECT_TRUE(replica.table.find_entry(1, hashes[0], 0, probes[0]));
+  BatchLookup lookups(replica.table);
+  lookups.add_key(1);
+  lookups.add_key(3);
+  lookups.probe_entries();
+  EXPECT_TRUE(lookups.find_entry(0, 0));
   replica.put_value(3, 7);
-  EXPECT_TRUE(replica.table.find_entry(3, hashes[1], 0, probes[1]));
+  EXPECT_TRUE(lookups.find_entry(1, 0));
   replica.erase_key(1);
-  EXPECT_FALSE(replica.table.find_entry(1, hashes[0], 0, probes[0]));
+  EXPECT_FALSE(lookups.find_entry(0, 0));
 }
 
 TEST(StateStoreTest, SweepsDeleteExactlyTheExpiredEntriesAcrossPromotions) {
