@@ -93,9 +93,8 @@ inline void BalancedFlows<kAddressSize>::process_known_packet(PacketBatch& batch
     handle_ended_flow(batch, packet, entry);
     return;
   }
-  const bool is_steady = is_tcp ? is_steady_segment(value.connection, view,
-                                                    value.is_from_client != 0 ? kClient : kBackend)
-                                : value.connection.state == ConnectionState::kReplied;
+  const bool is_steady =
+      is_steady_packet(value.connection, view, value.is_from_client != 0 ? kClient : kBackend);
   const DeadlineRange& deadlines =
       context_.deadlines[is_tcp ? BalancerContext::kTcpEstablished : BalancerContext::kUdp];
   if ((is_steady && deadlines.contains(entry->deadline)) || update_flow(batch, packet, entry)) {

@@ -71,16 +71,31 @@ inline bool are_tcp_flags_valid(uint8_t flags) {
 
 inline bool is_initial_syn(uint8_t flags) { return (flags & (kTcpSyn | kTcpAck)) == kTcpSyn; }
 
-// The fast path: true only if track_tcp_segment() would accept `view` and change nothing.
-inline bool is_steady_segment(const TrackedConnection& connection, const PacketView& view,
-                              Side side) {
+// Zero if a packet is a TCP segment with ACK and without SYN, FIN and RST, and unspecified for
+// other protocols. `view` has at least 8 transport bytes.
+inline uint32_t get_unusual_tcp_flags(const PacketView& view) {
+  const uint8_t flags = view.get_transport_bytes()[view.get_tcp_mask() & 13];
+  return (flags & (kTcpFin | kTcpSyn | kTcpRst | kTcpAck)) ^ kTcpAck;
+}
+
+// The fast path for a packet that has ports. True only for UDP that has been answered, and for a
+// segment that track_tcp_segment() would accept without a change.
+inline bool is_steady_packet(const TrackedConnection& connection, const PacketView& view,
+                             Side side) {
+  constexpr uint32_t kSteadyStates = 1U << static_cast<int>(ConnectionState::kEstablished) |
+                                     1U << static_cast<int>(ConnectionState::kReplied);
   const uint8_t* header = view.get_transport_bytes().data();
+  const uint32_t tcp_mask = view.get_tcp_mask();
   const ReceiveWindow& own = connection.get_window(side);
-  return connection.state == ConnectionState::kEstablished &&
-         (view.get_tcp_flags() & (kTcpFin | kTcpSyn | kTcpRst | kTcpAck)) == kTcpAck &&
-         connection.get_window(get_opposite_side(side)).contains(load_be32(header + 4)) &&
-         load_be32(header + 8) - own.base < own.get_size() &&
-         uint32_t{load_be16(header + 14)} << own.scale < own.get_size();
+  // The masked offsets stay within a UDP header.
+  const uint32_t acknowledged_size = load_be32(header + (tcp_mask & 8)) - own.base;
+  const uint32_t offered_size = uint32_t{load_be16(header + (tcp_mask & 14))} << own.scale;
+  const uint32_t tcp_changes =
+      get_unusual_tcp_flags(view) | ((acknowledged_size | offered_size) & -own.get_size()) |
+      static_cast<uint32_t>(
+          !connection.get_window(get_opposite_side(side)).contains(load_be32(header + 4)));
+  return (kSteadyStates >> static_cast<int>(connection.state) % 32 & 1) != 0 &&
+         (tcp_changes & tcp_mask) == 0;
 }
 
 // The state after the first segment, which is a SYN or, in the middle of a stream, an ACK.

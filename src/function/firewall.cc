@@ -71,9 +71,9 @@ void Firewall::run_timer(PacketBatch& batch) {
 
 inline const DeadlineRange& Firewall::get_deadlines(const PacketView& view,
                                                     ConnectionState state) const {
-  constexpr std::array kStateTimeouts = {kTcpOpening, kTcpOpening, kTcpEstablished,
-                                         kTcpClosing, kTcpClosing, kTcpReset,
-                                         kUdp,        kUdpStream};
+  static constexpr std::array kStateTimeouts = {kTcpOpening, kTcpOpening, kTcpEstablished,
+                                                kTcpClosing, kTcpClosing, kTcpReset,
+                                                kUdp,        kUdpStream};
   if (view.has_ports()) {
     return deadlines_[kStateTimeouts[static_cast<size_t>(state) % kStateTimeouts.size()]];
   }
@@ -87,17 +87,16 @@ inline proto::DropReason Firewall::filter_packet(PacketBatch& batch, const Packe
   if (view.is_source_routed()) {
     return proto::DROP_REASON_UNSUPPORTED_HEADER;
   }
-  const bool is_tcp = view.get_protocol() == kProtocolTcp;
   if (lookup.has_entry()) {
     const TrackedConnection& current = lookup.get_value();
-    const bool is_steady = is_tcp ? is_steady_segment(current, view, batch.get_side())
-                                  : current.state == ConnectionState::kReplied ||
-                                        current.originator == batch.get_side();
+    const bool is_steady =
+        (view.has_ports() && is_steady_packet(current, view, batch.get_side())) ||
+        (current.state == ConnectionState::kUnreplied && current.originator == batch.get_side());
     if (is_steady && get_deadlines(view, current.state).contains(lookup.get_deadline())) {
       return kForward;
     }
   }
-  if (is_tcp && !are_tcp_flags_valid(view.get_tcp_flags())) {
+  if (view.get_protocol() == kProtocolTcp && !are_tcp_flags_valid(view.get_tcp_flags())) {
     return proto::DROP_REASON_INVALID_TCP;
   }
   return lookup.has_entry() ? update_flow(batch, packet, lookup) : open_flow(batch, packet, lookup);

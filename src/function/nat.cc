@@ -38,7 +38,7 @@ PacketEnd get_local_end(Side side) {
 
 // Echo requests leave and echo replies return. A source route would reveal inside addresses
 // (RFC 5508, section 7.3).
-bool can_have_session(const PacketView& view, Side side) {
+[[gnu::always_inline]] inline bool can_have_session(const PacketView& view, Side side) {
   return !view.is_source_routed() &&
          (view.has_ports() ||
           (view.is_icmp() &&
@@ -49,7 +49,8 @@ bool is_icmp_error(const PacketView& view) {
   return view.is_icmp() && view.get_icmp_kind() == IcmpKind::kError;
 }
 
-void rewrite_packet(const PacketView& view, Side side, NatEndpoint translation) {
+[[gnu::always_inline]] inline void rewrite_packet(const PacketView& view, Side side,
+                                                  NatEndpoint translation) {
   rewrite_endpoint(view, get_local_end(side), translation.get_address_bytes(),
                    translation.get_port());
 }
@@ -84,16 +85,16 @@ void Nat::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig&
   serialized_spec_ = std::move(serialized_spec);
   settings_ = {};
   parse_nat_settings(spec.nat(), settings_);
-  remote_mask_ = NatEndpoint(
+  remote_masks_[0] = NatEndpoint(
       settings_.filtering == proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT ? 0 : ~uint32_t{0},
       settings_.filtering == proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT ? 0xffff : 0,
       0xff);
+  remote_masks_[1] = NatEndpoint(~uint32_t{0}, 0xffff, 0xff);
 }
 
-inline NatSessionKey Nat::make_key(const PacketView& view, Side side) const {
+[[gnu::always_inline]] inline NatSessionKey Nat::make_key(const PacketView& view, Side side) const {
   const NatSessionKey key = read_endpoints(view, side);
-  return {key.local,
-          view.get_protocol() == kProtocolTcp ? key.remote : key.remote.apply_mask(remote_mask_)};
+  return {key.local, key.remote.apply_mask(remote_masks_[view.get_tcp_mask() & 1])};
 }
 
 inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState state) const {
@@ -103,18 +104,20 @@ inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState sta
   return protocol == kProtocolUdp ? udp_deadlines_ : icmp_deadlines_;
 }
 
-inline bool Nat::is_steady(const PacketView& view, Side side,
-                           const NatSessions::Entry& entry) const {
-  if (view.get_protocol() != kProtocolTcp) {
-    // Only outbound packets refresh, so a remote host cannot keep a mapping alive.
-    return side == Side::kOutside ||
-           get_deadlines(view.get_protocol(), {}).contains(entry.deadline);
-  }
-  constexpr auto kEstablished = NatTcpState::Phase::kEstablished;
-  return (view.get_tcp_flags() & (kTcpFin | kTcpSyn | kTcpRst | kTcpAck)) == kTcpAck &&
-         entry.value.tcp_state.get_phase() == kEstablished &&
-         get_tcp_sequence(view) - entry.value.tcp_sequence < NatTcpConnection::kSequenceStep &&
-         tcp_deadlines_[static_cast<size_t>(kEstablished)].contains(entry.deadline);
+[[gnu::always_inline]] inline bool Nat::is_steady(const PacketView& view, Side side,
+                                                  const NatSessions::Entry& entry) const {
+  const uint32_t tcp_mask = view.get_tcp_mask();
+  const uint32_t tcp_changes =
+      get_unusual_tcp_flags(view) | entry.value.tcp_state.get_unestablished_bits() |
+      (get_tcp_sequence(view) - entry.value.tcp_sequence) / NatTcpConnection::kSequenceStep;
+  const std::array port_deadlines = {
+      &udp_deadlines_, &tcp_deadlines_[static_cast<size_t>(NatTcpState::Phase::kEstablished)]};
+  const DeadlineRange& deadlines =
+      view.has_ports() ? *port_deadlines[tcp_mask & 1] : icmp_deadlines_;
+  // Inbound UDP and ICMP do not refresh, so a remote host cannot keep a mapping alive.
+  const uint32_t refresh_mask = side == Side::kInside ? 1 : tcp_mask;
+  return ((tcp_changes & tcp_mask) |
+          (static_cast<uint32_t>(!deadlines.contains(entry.deadline)) & refresh_mask)) == 0;
 }
 
 void Nat::process_batch(PacketBatch& batch) {
@@ -145,6 +148,7 @@ void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
   }
   lookups.probe_entries();
   const Tick now = get_tick(clock_);
+  size_t slow_count = 0;
   for (size_t index = 0; index < count; ++index) {
     Packet& packet = *members[index];
     const PacketView& view = packet.view;
@@ -153,6 +157,10 @@ void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
         mappings_.is_current(NatSessions::get_mapping(side, *session.entry))) {
       rewrite_packet(view, side, NatSessions::get_translation(*session.entry));
     } else {
+      // A single slow packet has no other with which its cache misses could overlap.
+      if (++slow_count == 2) {
+        prefetch_slow_path(side, lookups, members.data(), index);
+      }
       process_packet(batch, packet);
     }
     if (side == Side::kInside && !packet.is_removed) {
@@ -161,6 +169,26 @@ void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
         hairpin_packet(batch, packet);
       }
     }
+  }
+}
+
+void Nat::prefetch_slow_path(Side side, const NatSessions::Lookups& lookups, Packet* const* packets,
+                             size_t first_index) {
+  BatchLookup opposite_lookups(sessions_.get_table(get_opposite_side(side)));
+  std::array<NatEndpoint, kMaxProbeCount> new_endpoints;
+  size_t new_count = 0;
+  for (size_t index = first_index; index < lookups.get_count(); ++index) {
+    const PacketView& view = packets[index]->view;
+    const NatSessions::Entry* entry = lookups.peek_entry(index);
+    if (entry == nullptr) {
+      new_endpoints[new_count++] = lookups.get_key(index).local;
+    } else if (can_have_session(view, side) && !is_steady(view, side, *entry)) {
+      opposite_lookups.add_key(NatSessions::make_opposite_key(*entry));
+    }
+  }
+  opposite_lookups.probe_entries();
+  if (side == Side::kInside) {
+    mappings_.prefetch_mappings(std::span(new_endpoints).first(new_count));
   }
 }
 

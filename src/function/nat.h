@@ -44,6 +44,9 @@ class Nat final : public Function {
   bool is_steady(const PacketView& view, Side side, const NatSessions::Entry& entry) const;
 
   void process_packets(PacketBatch& batch, std::span<Packet> packets);
+  // Starts loading the entries that the slow path will need for the packets from `first_index` on.
+  void prefetch_slow_path(Side side, const NatSessions::Lookups& lookups, Packet* const* packets,
+                          size_t first_index);
   // The slow path, which handles every IPv4 packet.
   void process_packet(PacketBatch& batch, Packet& packet);
   void hairpin_packet(PacketBatch& batch, Packet& packet);
@@ -65,8 +68,8 @@ class Nat final : public Function {
   // The serialized NatSpec, to skip parsing when it is unchanged.
   std::string serialized_spec_;
   NatSettings settings_;
-  // The parts of a UDP or ICMP remote endpoint that belong to the session's key.
-  NatEndpoint remote_mask_{};
+  // The parts of a remote endpoint that belong to the session's key: for UDP and ICMP, and for TCP.
+  std::array<NatEndpoint, 2> remote_masks_{};
   NatMappings mappings_;
   NatSessions sessions_;
   Table<NatSessionKey, PendingError> pending_errors_;

@@ -1,5 +1,7 @@
 #include "function/nat_mappings.h"
 
+#include "state/batch_lookup.h"
+
 namespace zinnia {
 
 NatMappings::NatMappings(StateStore& store, uint64_t function_id, const NatSettings& settings)
@@ -42,6 +44,17 @@ std::optional<NatMapping> NatMappings::find_mapping(Side side, NatEndpoint endpo
   // An inside endpoint that a static mapping displaced may still own its former port.
   const bool is_former_port = side == Side::kOutside && mapping.outside != endpoint;
   return !is_former_port && is_current(mapping) ? std::optional(mapping) : std::nullopt;
+}
+
+void NatMappings::prefetch_mappings(std::span<const NatEndpoint> endpoints) {
+  BatchLookup subscriber_lookups(subscribers_);
+  BatchLookup mapping_lookups(outside_endpoints_);
+  for (const NatEndpoint inside : endpoints) {
+    subscriber_lookups.add_key(inside.get_address());
+    mapping_lookups.add_key(inside);
+  }
+  subscriber_lookups.probe_entries();
+  mapping_lookups.probe_entries();
 }
 
 proto::DropReason NatMappings::acquire_mapping(NatEndpoint inside, Time clock,

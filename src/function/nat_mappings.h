@@ -25,6 +25,9 @@ class NatMappings {
   // False if the static mappings changed so that `mapping` must no longer be used.
   bool is_current(const NatMapping& mapping) const {
     const StaticMappings& statics = settings_.static_mappings;
+    if (statics.is_empty()) {
+      return !mapping.is_static;
+    }
     if (mapping.is_static) {
       return statics.find_translation(Side::kInside, mapping.inside) == mapping.outside;
     }
@@ -34,6 +37,8 @@ class NatMappings {
              statics.find_translation(Side::kOutside, mapping.outside));
   }
 
+  // Starts loading what acquire_mapping() reads first, for at most kMaxProbeCount inside endpoints.
+  void prefetch_mappings(std::span<const NatEndpoint> endpoints);
   // Counts a new session of `inside`, and stores its mapping, which it creates if necessary, in
   // `mapping`. Returns the reason for a refusal, which changes nothing.
   proto::DropReason acquire_mapping(NatEndpoint inside, Time clock, NatMapping& mapping);

@@ -25,8 +25,7 @@ NatSessions::NatSessions(StateStore& store, uint64_t function_id, NatMappings& m
 }
 
 NatSessions::Reference NatSessions::find_opposite_entry(Side side, const Entry& entry) {
-  return get_table(get_opposite_side(side))
-      .find_stored_entry({get_translation(entry), entry.key.remote});
+  return get_table(get_opposite_side(side)).find_stored_entry(make_opposite_key(entry));
 }
 
 NatTcpConnection NatSessions::read_connection(Side side, const Entry& entry) {

@@ -33,6 +33,7 @@ class NatSessions {
   using SessionTable = Table<NatSessionKey, NatSession>;
   using Entry = SessionTable::Entry;
   using Reference = SessionTable::Reference;
+  using Lookups = BatchLookup<NatSessionKey, NatSession>;
   static_assert(sizeof(Entry) == 32);
 
   NatSessions(StateStore& store, uint64_t function_id, NatMappings& mappings);
@@ -43,6 +44,9 @@ class NatSessions {
   // In these functions, `entry` and `session` are from the table of `side`.
   static NatEndpoint get_translation(const Entry& entry) {
     return {entry.value.address, entry.value.port, entry.key.local.get_protocol()};
+  }
+  static NatSessionKey make_opposite_key(const Entry& entry) {
+    return {get_translation(entry), entry.key.remote};
   }
   static NatMapping get_mapping(Side side, const Entry& entry) {
     const bool is_static = entry.value.is_static != 0;

@@ -51,6 +51,7 @@ class StaticMappings {
 
   // Returns the endpoint on the other side of `endpoint`, which is on `side`.
   std::optional<NatEndpoint> find_translation(Side side, NatEndpoint endpoint) const;
+  bool is_empty() const { return translations_[0].empty(); }
   // False if no mapping has `port` on either side.
   bool uses_port(uint16_t port) const { return ports_[port]; }
 

@@ -14,10 +14,14 @@ struct NatTcpState {
 
   // A half-closed connection is established.
   Phase get_phase() const {
-    if (reset_sides != 0 || fin_sides == 3) {
-      return Phase::kClosing;
+    if (get_unestablished_bits() == 0) {
+      return Phase::kEstablished;
     }
-    return acknowledging_sides == 3 ? Phase::kEstablished : Phase::kOpening;
+    return reset_sides != 0 || fin_sides == 3 ? Phase::kClosing : Phase::kOpening;
+  }
+  // Zero in Phase::kEstablished. It has no branch.
+  uint32_t get_unestablished_bits() const {
+    return (acknowledging_sides ^ 3U) | reset_sides | (fin_sides & fin_sides >> 1);
   }
 
   bool operator==(const NatTcpState&) const = default;

@@ -33,24 +33,13 @@ void PacketBatch::answer_packet(Packet& packet, ByteVector reply) {
   consume_packet(packet);
 }
 
-bool PacketBatch::append_frame(MutableBytes frame, uint16_t order, std::vector<Packet>& packets) {
-  Packet& packet = packets.emplace_back();
-  packet.order = order;
-  switch (packet.view.parse_frame(frame)) {
-    case ParseResult::kOk:
-      return true;
-    case ParseResult::kMalformed:
-      drops_.count_drop(proto::DROP_REASON_MALFORMED);
-      break;
-    case ParseResult::kBadHeaderChecksum:
-      drops_.count_drop(proto::DROP_REASON_BAD_CHECKSUM);
-      break;
-    case ParseResult::kUnsupported:
-      drops_.count_drop(proto::DROP_REASON_UNSUPPORTED_HEADER);
-      break;
+void PacketBatch::count_parse_failure(ParseResult result) {
+  if (result == ParseResult::kBadHeaderChecksum) {
+    drops_.count_drop(proto::DROP_REASON_BAD_CHECKSUM);
+  } else {
+    drops_.count_drop(result == ParseResult::kUnsupported ? proto::DROP_REASON_UNSUPPORTED_HEADER
+                                                          : proto::DROP_REASON_MALFORMED);
   }
-  packets.pop_back();
-  return false;
 }
 
 }  // namespace zinnia

@@ -74,7 +74,18 @@ class PacketBatch {
 
   // Appends a packet to `packets` if `frame` is well-formed. Otherwise counts a drop and returns
   // false.
-  bool append_frame(MutableBytes frame, uint16_t order, std::vector<Packet>& packets);
+  [[gnu::always_inline]] bool append_frame(MutableBytes frame, uint16_t order,
+                                           std::vector<Packet>& packets) {
+    Packet& packet = packets.emplace_back();
+    packet.order = order;
+    const ParseResult result = packet.view.parse_frame(frame);
+    if (result != ParseResult::kOk) [[unlikely]] {
+      packets.pop_back();
+      count_parse_failure(result);
+    }
+    return result == ParseResult::kOk;
+  }
+  void count_parse_failure(ParseResult result);
 
   DropCounters& drops_;
   Side side_ = Side::kInside;

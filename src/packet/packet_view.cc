@@ -160,7 +160,6 @@ ParseResult PacketView::parse_ipv6() {
   return parse_transport<kIsQuoted>();
 }
 
-// TCP and UDP take the same branches, because a mix of both would be mispredicted.
 template <bool kIsQuoted>
 ParseResult PacketView::parse_transport() {
   constexpr uint32_t kPortProtocols = 1U << kProtocolTcp | 1U << kProtocolUdp;
@@ -172,7 +171,7 @@ ParseResult PacketView::parse_transport() {
     return is_icmp() && transport_size_ < kIcmpHeaderSize ? ParseResult::kMalformed
                                                           : ParseResult::kOk;
   }
-  const uint32_t tcp_mask = protocol_ == kProtocolTcp ? ~0U : 0;
+  const uint32_t tcp_mask = get_tcp_mask();
   const uint32_t min_size = kUdpHeaderSize + (tcp_mask & (kTcpHeaderSize - kUdpHeaderSize));
   if (transport_size_ < min_size) {
     return ParseResult::kMalformed;

@@ -77,6 +77,9 @@ class PacketView {
   }
   // The protocol after any IPv6 extension headers.
   uint8_t get_protocol() const { return protocol_; }
+  // All ones for TCP, and otherwise zero. The packet path uses it instead of a branch, which a mix
+  // of TCP and UDP would mispredict.
+  uint32_t get_tcp_mask() const { return -static_cast<uint32_t>(protocol_ == kProtocolTcp); }
   // The transport header of a fragment, even the first, is not parsed.
   bool is_fragment() const { return is_fragment_; }
   // True if an IPv4 option or an IPv6 routing header names further destinations.

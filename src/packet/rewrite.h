@@ -12,31 +12,14 @@ namespace zinnia {
 
 enum class PacketEnd : uint8_t { kSource, kDestination };
 
-// The headers of an IP packet, or of the packet that an ICMP error quotes.
-struct HeaderPointers {
-  uint8_t* network_header;
-  // May be truncated after 8 bytes. Empty if the packet has no transport header.
-  MutableBytes transport;
-  uint8_t protocol;
-};
-
-inline HeaderPointers get_header_pointers(const PacketView& view) {
-  return {view.get_network_header(),
-          view.is_fragment() ? MutableBytes() : view.get_transport_bytes(), view.get_protocol()};
-}
-
 // Updates the checksum at `field` for the replacement of `before` by `after`. Both have the same
 // even size, and lie at an even offset of the checksummed data.
 void update_checksum(uint8_t* field, Bytes before, Bytes after);
 
 // Sets the address of `end`, and its port: the TCP or UDP port, or the identifier of an ICMP echo.
 // `port` is ignored for other packets. `address` has the size of the packet's addresses. An absent
-// UDP checksum stays absent, and a computed zero becomes 0xffff.
-void rewrite_endpoint(const HeaderPointers& headers, PacketEnd end, Bytes address, uint16_t port);
-
-inline void rewrite_endpoint(const PacketView& view, PacketEnd end, Bytes address, uint16_t port) {
-  rewrite_endpoint(get_header_pointers(view), end, address, port);
-}
+// UDP checksum stays absent, and a computed zero becomes 0xffff. `view` may be a quoted packet.
+void rewrite_endpoint(const PacketView& view, PacketEnd end, Bytes address, uint16_t port);
 
 // Recomputes the TCP, UDP or ICMP checksum of `view`, as is necessary after rewrite_endpoint() on
 // the packet that an ICMP error quotes.

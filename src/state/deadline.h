@@ -33,7 +33,7 @@ class DeadlineRange {
       : earliest_(get_tick(clock + timeout) + 1),
         latest_(get_tick(clock + timeout + timeout / 32) + 1) {}
 
-  bool contains(Tick deadline) const { return earliest_ <= deadline && deadline <= latest_; }
+  bool contains(Tick deadline) const { return deadline - earliest_ <= latest_ - earliest_; }
   Tick get_latest() const { return latest_; }
 
  private:

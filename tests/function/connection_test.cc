@@ -36,8 +36,7 @@ class ConnectionTest : public testing::Test {
     const bool is_admitted =
         track_tcp_segment(connection, view, side) == proto::DROP_REASON_UNSPECIFIED;
     EXPECT_TRUE(is_admitted || connection == previous);
-    EXPECT_TRUE(!is_steady_segment(previous, view, side) ||
-                (is_admitted && connection == previous));
+    EXPECT_TRUE(!is_steady_packet(previous, view, side) || (is_admitted && connection == previous));
     write_count += connection == previous ? 0 : 1;
     return is_admitted;
   }
