@@ -6,9 +6,9 @@
 #include <map>
 
 #include "lab/field_error.h"
-#include "lab/process.h"
 #include "lab/scenario.h"
 #include "lab/status_macros.h"
+#include "transport/cpu_affinity.h"
 
 namespace zinnia::lab {
 namespace {

@@ -18,6 +18,8 @@
 #include <thread>
 #include <tuple>
 
+#include "transport/cpu_affinity.h"
+
 namespace zinnia::lab {
 namespace {
 
@@ -67,15 +69,6 @@ struct ChildSetup {
   // Written by the child, which shares the parent's memory until execve().
   int error_number = 0;
 };
-
-cpu_set_t make_cpu_set(const std::vector<int>& cpus) {
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  for (const int cpu : cpus) {
-    CPU_SET(cpu, &set);
-  }
-  return set;
-}
 
 bool redirect_streams(const ProcessOptions& options) {
   constexpr int kFlags = O_WRONLY | O_CREAT | O_APPEND;
@@ -198,25 +191,6 @@ double read_cpu_seconds(pid_t pid) {
     return 0;
   }
   return (user_ticks + system_ticks) / static_cast<double>(sysconf(_SC_CLK_TCK));
-}
-
-std::vector<int> get_allowed_cpus() {
-  cpu_set_t set = make_cpu_set({});
-  sched_getaffinity(0, sizeof(set), &set);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &set)) {
-      cpus.push_back(cpu);
-    }
-  }
-  return cpus;
-}
-
-void set_thread_cpus(const std::vector<int>& cpus) {
-  if (!cpus.empty()) {
-    const cpu_set_t set = make_cpu_set(cpus);
-    sched_setaffinity(0, sizeof(set), &set);
-  }
 }
 
 bool holds_socket(pid_t pid, uint32_t inode) {

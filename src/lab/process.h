@@ -66,12 +66,6 @@ class Process {
 // CPU time of all threads of process `pid`, from /proc. Zero if there is no such process.
 double read_cpu_seconds(pid_t pid);
 
-// The CPUs on which the calling thread may run.
-std::vector<int> get_allowed_cpus();
-
-// Restricts the calling thread to `cpus`, unless that is empty.
-void set_thread_cpus(const std::vector<int>& cpus);
-
 // Whether process `pid` or one of its descendants holds the socket with this inode.
 bool holds_socket(pid_t pid, uint32_t inode);
 

@@ -10,6 +10,7 @@
 #include "lab/report.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
+#include "transport/cpu_affinity.h"
 
 namespace zinnia::lab {
 namespace {
@@ -205,7 +206,10 @@ absl::StatusOr<Observations> observe_scenario(const Scenario& scenario,
 
 proto::Report run_scenario(const Scenario& scenario, const ClusterOptions& options, uint64_t seed,
                            std::string* html_report) {
+  const std::vector<int> allowed_cpus = get_allowed_cpus();
+  set_thread_cpus(scenario.shared_cpus);
   const absl::StatusOr<Observations> observations = observe_scenario(scenario, options, seed);
+  set_thread_cpus(allowed_cpus);
   proto::Report report;
   if (observations.ok()) {
     report = build_report(*observations);

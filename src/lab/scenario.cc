@@ -8,14 +8,15 @@
 #include <set>
 
 #include "config/yaml_message.h"
+#include "lab/cpu_reservation.h"
 #include "lab/event_validation.h"
 #include "lab/field_error.h"
-#include "lab/process.h"
 #include "lab/rate_search.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
 #include "spec/slice_validation.h"
 #include "traffic/profile.h"
+#include "transport/cpu_affinity.h"
 
 namespace zinnia::lab {
 namespace {
@@ -160,6 +161,7 @@ absl::Status expand_scenario(Scenario& scenario) {
   }
   scenario.traffic_cpus = *std::move(cpus);
   ZINNIA_ASSIGN_OR_RETURN(scenario.network, plan_network(file, scenario.nodes));
+  reserve_packet_cpus(scenario, get_allowed_cpus());
 
   PatternResolver resolver(scenario.nodes);
   for (int index = 0; index < file.tenants_size(); ++index) {

@@ -20,6 +20,8 @@ struct Scenario {
   // One per slice, with `links` and `paths` filled in. Sockets depend on the cluster and are not.
   std::vector<proto::Tenant> tenants;
   std::vector<int> traffic_cpus;
+  // For the lab's other threads. Empty leaves them unrestricted.
+  std::vector<int> shared_cpus;
   NetworkPlan network;
   Duration timeout{};
 };

@@ -16,9 +16,9 @@
 #include <boost/asio/write.hpp>
 #include <deque>
 
-#include "lab/process.h"
 #include "lab/proxy.h"
 #include "lab/wait.h"
+#include "transport/cpu_affinity.h"
 
 namespace zinnia::lab {
 namespace {

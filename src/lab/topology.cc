@@ -11,8 +11,8 @@
 #include <algorithm>
 
 #include "lab/field_error.h"
-#include "lab/process.h"
 #include "lab/status_macros.h"
+#include "transport/cpu_affinity.h"
 
 namespace zinnia::lab {
 namespace {

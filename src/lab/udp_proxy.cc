@@ -8,9 +8,9 @@
 #include <shared_mutex>
 
 #include "base/bytes.h"
-#include "lab/process.h"
 #include "lab/proxy.h"
 #include "lab/wait.h"
+#include "transport/cpu_affinity.h"
 
 namespace zinnia::lab {
 namespace {

@@ -16,7 +16,10 @@ AttachmentContext::~AttachmentContext() {
 EventLoop& AttachmentContext::get_setup_thread() {
   if (!setup_loop_.has_value()) {
     setup_loop_.emplace();
-    setup_thread_ = std::thread([this] { setup_loop_->run(); });
+    setup_thread_ = std::thread([this] {
+      set_thread_cpus(setup_cpus_);
+      setup_loop_->run();
+    });
   }
   return *setup_loop_;
 }

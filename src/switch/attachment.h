@@ -11,6 +11,7 @@
 #include "node/host.h"
 #include "switch/poller.h"
 #include "switch/task_queue.h"
+#include "transport/cpu_affinity.h"
 #include "transport/event_loop.h"
 
 namespace zinnia {
@@ -65,6 +66,8 @@ class AttachmentContext {
   std::map<std::string_view, uint64_t> drop_counts;
 
  private:
+  // Those of the constructing thread. The setup thread would inherit the packet thread's.
+  std::vector<int> setup_cpus_ = get_allowed_cpus();
   std::optional<EventLoop> setup_loop_;
   std::thread setup_thread_;
 };

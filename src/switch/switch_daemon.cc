@@ -1,5 +1,6 @@
 #include "switch/switch_daemon.h"
 
+#include <fmt/format.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
@@ -10,6 +11,7 @@
 #include "switch/controller_session.h"
 #include "switch/packet_loop.h"
 #include "switch/page_arena.h"
+#include "transport/cpu_affinity.h"
 
 namespace zinnia {
 namespace {
@@ -41,6 +43,18 @@ proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_o
   hello.mutable_capacity()->set_packets_per_s(options.capacity_packets_per_s);
   hello.mutable_capacity()->set_memory_bytes(options.capacity_memory_bytes);
   return hello;
+}
+
+// Moves the calling thread off `packet_cpu`, unless the process has no other CPU.
+absl::Status reserve_packet_cpu(int packet_cpu) {
+  std::vector<int> cpus = get_allowed_cpus();
+  if (std::erase(cpus, packet_cpu) == 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("--packet-cpu is {}: expected one of this process's CPUs, {}", packet_cpu,
+                    fmt::join(cpus, ",")));
+  }
+  set_thread_cpus(cpus);
+  return absl::OkStatus();
 }
 
 proto::SwitchEnvelope wrap_report(proto::SwitchMessage report) {
@@ -86,8 +100,13 @@ class SwitchDaemon {
     }
   }
 
-  void run() {
-    std::thread packet_thread([this] { packet_loop_->run(); });
+  void run(std::optional<int> packet_cpu) {
+    std::thread packet_thread([this, packet_cpu] {
+      if (packet_cpu.has_value()) {
+        set_thread_cpus({*packet_cpu});
+      }
+      packet_loop_->run();
+    });
     control_loop_.run();
     packet_loop_->post_task([this] { packet_loop_->stop(); });
     packet_thread.join();
@@ -203,6 +222,11 @@ class SwitchDaemon {
 absl::Status run_switch(const SwitchOptions& options) {
   mallopt(M_MMAP_THRESHOLD, kHeapRetentionBytes);
   mallopt(M_TRIM_THRESHOLD, kHeapRetentionBytes);
+  if (options.packet_cpu.has_value()) {
+    if (absl::Status status = reserve_packet_cpu(*options.packet_cpu); !status.ok()) {
+      return status;
+    }
+  }
   const auto tls = load_daemon_identity(options.tls, {Role::kSwitch, options.name});
   if (!tls.ok()) {
     return tls.status();
@@ -227,7 +251,7 @@ absl::Status run_switch(const SwitchOptions& options) {
   SwitchDaemon daemon(options, node_options, *std::move(tunnel), *tls);
   spdlog::info("listening on UDP {}, advertised as {}", listen_address,
                format_address(node_options.address));
-  daemon.run();
+  daemon.run(options.packet_cpu);
   spdlog::info("stopped");
   return absl::OkStatus();
 }

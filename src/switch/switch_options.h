@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,10 @@ struct SwitchOptions {
   size_t mtu = 1400;
   uint32_t failure_timeout_ms = 30;
   uint32_t poll_us = 250;
+  // Keeps the switch's other threads from preempting the packet thread, which otherwise stalls for
+  // 1 to 4 ms at a time. Unset by default, because only the operator knows which CPU is free. Set
+  // it wherever a switch can have a core. See journal/packet-thread-stalls.md.
+  std::optional<int> packet_cpu;
   uint64_t capacity_flows = 20'000'000;
   uint64_t capacity_packets_per_s = 4'000'000;
   uint64_t capacity_memory_bytes = uint64_t{4} << 30;

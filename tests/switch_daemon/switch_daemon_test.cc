@@ -4,10 +4,12 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <filesystem>
 
 #include "lab/process.h"
 #include "switch/fake_controller.h"
 #include "switch/stream_client.h"
+#include "transport/cpu_affinity.h"
 #include "transport/loop_runner.h"
 
 namespace zinnia {
@@ -167,6 +169,35 @@ TEST_F(SwitchDaemonTest, ForwardsWithoutControllers) {
   sender.send_bytes(expected);
   ASSERT_TRUE(run_until(loop, [&] { return receiver.read_input().size() >= expected.size(); }));
   EXPECT_TRUE(receiver.read_input() == expected);
+}
+
+TEST_F(SwitchDaemonTest, OnlyThePacketThreadRunsOnThePacketCpu) {
+  const std::vector<int> cpus = get_allowed_cpus();
+  start_switch({&first}, " --packet-cpu " + std::to_string(cpus.back()));
+  int packet_thread_count = 0;
+  for (const auto& task : std::filesystem::directory_iterator(
+           "/proc/" + std::to_string(processes[0]->get_pid()) + "/task")) {
+    cpu_set_t set;
+    ASSERT_EQ(sched_getaffinity(std::stoi(task.path().filename()), sizeof(set), &set), 0);
+    const bool is_packet_thread =
+        lab::read_file_or_empty(task.path() / "comm") == "zinnia-packet\n";
+    packet_thread_count += is_packet_thread ? 1 : 0;
+    std::vector<int> expected_cpus{cpus.back()};
+    if (!is_packet_thread && cpus.size() > 1) {
+      expected_cpus.assign(cpus.begin(), cpus.end() - 1);
+    }
+    const cpu_set_t expected_set = make_cpu_set(expected_cpus);
+    EXPECT_TRUE(CPU_EQUAL(&set, &expected_set)) << task.path();
+  }
+  EXPECT_EQ(packet_thread_count, 1);
+}
+
+TEST_F(SwitchDaemonTest, RefusesAPacketCpuOutsideItsCpuSet) {
+  EXPECT_EQ(start_process("--listen 127.0.0.1:0 --packet-cpu 100000 --controllers " +
+                          format_host_port(first.get_address()))
+                ->wait_for_exit(),
+            1);
+  EXPECT_THAT(lab::read_file_or_empty(log_path), HasSubstr("--packet-cpu is 100000"));
 }
 
 TEST_F(SwitchDaemonTest, NamesTheInvalidOption) {
