@@ -99,8 +99,7 @@ void recompute_transport_checksum(const PacketView& view) {
 void set_identification(const PacketView& view, uint16_t identification) {
   uint8_t* header = view.get_network_header();
   const uint16_t field = __builtin_bswap16(identification);
-  apply_difference(header + kIpv4ChecksumOffset,
-                   replace_bytes<2>(header + 4, view_object(field).data()));
+  apply_difference(header + kIpv4ChecksumOffset, replace_word(header + 4, field));
 }
 
 void decrement_hop_limit(const PacketView& view) {
