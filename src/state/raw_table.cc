@@ -13,6 +13,9 @@ constexpr size_t kCacheLineSize = 64;
 constexpr size_t kApplyBatchSize = 128;
 
 constexpr Duration kSweepInterval = 1s;
+// A sweep is spread over this time, because a burst of steps overloads a busy primary.
+constexpr Duration kSweepDuration = kSweepInterval * 3 / 4;
+constexpr Duration kMaxStepInterval = 1ms;
 constexpr size_t kMaxDeletionsPerStep = 192;
 // Reading a group's entries costs about as much as skipping this many groups.
 constexpr int kGroupReadCost = 32;
@@ -265,7 +268,11 @@ void RawTable::expire_entries(Time clock) {
     sweep_cursor_ = 0;
     earliest_deadline_ = kNoDeadline;
     next_sweep_ = clock + kSweepInterval;
+    previous_step_count_ = std::exchange(step_count_, 0);
   }
+  ++step_count_;
+  next_step_ = clock + std::min(kSweepDuration / std::max(step_count_, previous_step_count_),
+                                kMaxStepInterval);
   SlotArray& slots = storage_->slots;
   const Tick now = get_tick(clock);
   std::array<Slot, kMaxDeletionsPerStep + kSlotsPerGroup> expired;
@@ -312,7 +319,7 @@ Time RawTable::get_next_expiry() const {
   if (get_entry_count() == 0) {
     return kNever;
   }
-  return sweep_cursor_ != kNoSlot ? Time::min()
+  return sweep_cursor_ != kNoSlot ? next_step_
                                   : std::max(next_sweep_, get_tick_time(earliest_deadline_));
 }
 

@@ -170,6 +170,10 @@ class RawTable {
   // The next group to sweep, or kNoSlot between sweeps.
   Slot sweep_cursor_ = kNoSlot;
   Time next_sweep_ = Time::min();
+  Time next_step_ = Time::min();
+  // Of the latest sweep and of the one before, which predicts its length.
+  int64_t step_count_ = 0;
+  int64_t previous_step_count_ = 0;
 };
 
 }  // namespace zinnia

@@ -10,7 +10,7 @@ namespace {
 constexpr int kMaxFreedPagesPerStep = 32;
 constexpr size_t kIndexBytesPerEntry = 16;
 
-// Spreads a sweep over time, so that it delays packets by one step at most.
+// However much is due, packets are served between two steps.
 constexpr Duration kExpiryStepInterval = 50us;
 
 }  // namespace

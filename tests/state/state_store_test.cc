@@ -333,6 +333,27 @@ TEST(StateStoreTest, SweepsDeleteExactlyTheExpiredEntriesAcrossPromotions) {
   EXPECT_EQ(replicas[0].store.get_entry_count() + replicas[1].store.get_entry_count(), 0);
 }
 
+TEST(StateStoreTest, LongSweepIsSpreadOverMostOfItsInterval) {
+  constexpr uint64_t kEntriesPerSweep = 400'000;
+  SmallReplica replica;
+  Time clock = 1s;
+  Duration duration{};
+  // The first sweep shows the second how many steps to expect.
+  for (int sweep = 0; sweep < 2; ++sweep) {
+    for (uint64_t key = 0; key < kEntriesPerSweep; ++key) {
+      replica.put_value(key, 0, get_tick(clock) + 1);
+    }
+    const Time begin = std::max(clock, replica.store.get_next_expiry());
+    while (replica.store.get_entry_count() > 0) {
+      clock = std::max(clock, replica.store.get_next_expiry());
+      replica.store.expire_entries(clock);
+    }
+    duration = clock - begin;
+  }
+  EXPECT_GT(duration, 500ms);
+  EXPECT_LT(duration, 1s);
+}
+
 TEST(StateStoreTest, PromotedFollowerExpiresEntriesThatItNeverWrote) {
   SmallReplica primary;
   SmallReplica follower;
