@@ -22,6 +22,8 @@ namespace {
 constexpr uint64_t kWakeKey = UINT64_MAX;
 // A worker with at least this many packets per second polls instead of sleeping.
 constexpr double kPollingRate = 400e3;
+// The same for a pinned worker. Waking an idle virtual CPU can take milliseconds.
+constexpr double kPinnedPollingRate = 10e3;
 // The least time between two rounds of scheduled packets. It bounds the system calls on both ends
 // of the socket, and adds half its length to the mean delay.
 constexpr Duration kPollingSendInterval = 20us;
@@ -66,19 +68,19 @@ absl::StatusOr<std::unique_ptr<Worker>> Worker::create(std::vector<PortPlan> pla
     return absl::ResourceExhaustedError("cannot create the generator's event descriptors: " +
                                         std::generic_category().message(errno));
   }
-  worker->thread_ = std::jthread(
-      [self = worker.get(), plans = std::move(plans), seed](const std::stop_token& stop_token) {
-        // Each thread allocates its own flow tables, in parallel with the others.
-        double rate = 0;
-        for (const PortPlan& plan : plans) {
-          self->ports_.push_back(
-              std::make_unique<Port>(plan, seed, self->epoll_descriptor_, self->ports_.size()));
-          rate += plan.get_packet_rate();
-        }
-        self->deadlines_.resize(plans.size());
-        self->is_polling_ = rate >= kPollingRate;
-        self->run_loop(stop_token);
-      });
+  worker->thread_ = std::jthread([self = worker.get(), plans = std::move(plans), seed,
+                                  cpu](const std::stop_token& stop_token) {
+    // Each thread allocates its own flow tables, in parallel with the others.
+    double rate = 0;
+    for (const PortPlan& plan : plans) {
+      self->ports_.push_back(
+          std::make_unique<Port>(plan, seed, self->epoll_descriptor_, self->ports_.size()));
+      rate += plan.get_packet_rate();
+    }
+    self->deadlines_.resize(plans.size());
+    self->is_polling_ = rate >= (cpu ? kPinnedPollingRate : kPollingRate);
+    self->run_loop(stop_token);
+  });
   pthread_setname_np(worker->thread_.native_handle(), "traffic");
   if (cpu) {
     cpu_set_t cpus{};
