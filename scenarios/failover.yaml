@@ -15,7 +15,7 @@ topology:
         - name: edge
           count: 2
           switches:
-            - {name: gw, gateway: true, cpus: 12-15, cpus_per_switch: 1}
+            - {name: gw, gateway: true, cpus: 12-15, cpus_per_switch: 2}
 tenants:
   - slice:
       name: hot

@@ -7,8 +7,8 @@ topology:
   traffic_cpus: 16-21
   network_cpus: 22-27
   sites:
-    - {name: branch, machines: [{name: branch-edge, switches: [{name: gw1, gateway: true, cpus: '14'}]}]}
-    - {name: cloud, machines: [{name: cloud-edge, switches: [{name: gw2, gateway: true, cpus: '15'}]}]}
+    - {name: branch, machines: [{name: branch-edge, switches: [{name: gw1, gateway: true, cpus: 0-1}]}]}
+    - {name: cloud, machines: [{name: cloud-edge, switches: [{name: gw2, gateway: true, cpus: 14-15}]}]}
     - {name: near, machines: [{name: near-host, count: 3, switches: [{name: near-s, cpus: 2-7, cpus_per_switch: 2}]}]}
     - name: far
       machines: [{name: far-host, count: 3, clock_offset_s: 1000, switches: [{name: far-s, cpus: 8-13, cpus_per_switch: 2}]}]
