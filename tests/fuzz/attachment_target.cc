@@ -6,9 +6,13 @@
 #include "attachment/tcp_coalescer.h"
 #include "attachment/vxlan.h"
 #include "fuzz/pipelines.h"
+#include "packet/rewrite.h"
 
 namespace zinnia::fuzz {
 namespace {
+
+// Far below the smallest valid setting, so that short inputs exceed it.
+constexpr uint32_t kMtu = 68;
 
 enum Parser : uint8_t { kTap, kVxlan, kRoutedIngress, kEgress };
 
@@ -18,6 +22,16 @@ void check_records(Bytes records) {
                         load_be32(records.data()) <= records.size() - kRecordHeaderSize,
                     "the output consists of whole records");
     take_record(records);
+  }
+}
+
+void check_mtu(Bytes records) {
+  while (!records.empty()) {
+    const Bytes record = take_record(records);
+    ByteVector frame(record.begin(), record.end());
+    PacketView view;
+    check_invariant(view.parse_frame(frame) != ParseResult::kOk || get_ip_packet_size(view) <= kMtu,
+                    "a routed packet fits the MTU");
   }
 }
 
@@ -36,7 +50,12 @@ void run_egress(ByteVector records, VxlanCodec& codec, RoutedInterface& interfac
   for (Bytes rest = records; !rest.empty();) {
     codec.take_datagrams(rest, datagrams);
   }
-  check_records(interface.route_egress(records, now));
+  const Bytes routed = interface.route_egress(records, now);
+  check_records(routed);
+  check_mtu(routed);
+  for (ByteVector& error : interface.take_errors()) {
+    check_invariant(PacketView().parse_frame(error) == ParseResult::kOk, "an error is well-formed");
+  }
 }
 
 void run_input(Bytes input) {
@@ -47,7 +66,9 @@ void run_input(Bytes input) {
                                                            1)
                                           .value();
   DropCounters drops;
-  RoutedInterface interface(config, drops);
+  RoutingConfig small_config = config;
+  small_config.mtu = kMtu;
+  RoutedInterface interface(small_config, drops);
   VxlanCodec codec(1, 1450);
   ByteVector ingress;
   ByteVector egress;
@@ -101,6 +122,9 @@ std::vector<ByteVector> make_seeds() {
       append_step(input, kRoutedIngress, frame);
       append_step(input, kEgress, frame);
     }
+    // An ICMP error and a fragment that exceed kMtu or come close to it.
+    append_step(input, kEgress, steps[5].bytes);
+    append_step(input, kEgress, steps[6].bytes);
     // The segments of a TAP packet are what the coalescer merges.
     ByteVector segments;
     ByteVector tap = parse_steps(input)[4].bytes;
@@ -109,15 +133,19 @@ std::vector<ByteVector> make_seeds() {
       append_step(input, kEgress, take_record(rest));
     }
   }
+  // These teach the interface its neighbors, without which it only queues packets.
+  ByteVector announcements;
   const absl::uint128 ipv6_network = absl::uint128(0xfd00) << 112;
   for (const HostAddress host :
        {HostAddress{0x0a000001, false}, HostAddress{ipv6_network + 1, true}}) {
     for (const bool is_request : {false, true}) {
       const NeighborMessage message{
           is_request, host, {2, 0, 0, 0, 0, 1}, {host.value + 253, host.is_ipv6}};
-      append_step(seeds.emplace_back(), kRoutedIngress,
-                  make_neighbor_frame(message, kBroadcastAddress));
+      append_step(announcements, kRoutedIngress, make_neighbor_frame(message, kBroadcastAddress));
     }
+  }
+  for (ByteVector& seed : seeds) {
+    append_bytes(seed, announcements);
   }
   return seeds;
 }

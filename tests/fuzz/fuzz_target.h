@@ -20,6 +20,7 @@ struct FuzzTarget {
   int quick_input_count;
 };
 
+extern const FuzzTarget kHeadersTarget;
 extern const FuzzTarget kPacketsTarget;
 extern const FuzzTarget kAttachmentsTarget;
 extern const FuzzTarget kStreamTarget;

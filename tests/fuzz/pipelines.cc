@@ -23,13 +23,14 @@ constexpr const char* kPolicer = R"(functions { id: 3 policer {
     per_subscriber: true from_inside { packets_per_s: 10 burst_packets: 30 } } })";
 constexpr const char* kNat = R"(functions { id: 4 nat {
     pool: "198.51.100.1" ports: "2000-2003" filtering: FILTERING_ADDRESS_DEPENDENT
+    max_held_ports: 1
     static_mappings { protocol: "tcp" inside: "10.0.0.2:80" outside: "198.51.100.1:80" } } })";
 constexpr const char* kLoadBalancer = R"(functions { id: 5 load_balancer {
     services { name: "tcp4" protocol: "tcp" address: "192.0.2.1" port: 80
                backends { address: "10.0.0.1" port: 1000 } health_check {} }
-    services { name: "udp4" protocol: "udp" address: "192.0.2.1" port: 80
+    services { name: "udp4" protocol: "udp" address: "192.0.2.1" port: 80 affinity_timeout_s: 5
                backends { address: "10.0.0.1" port: 1000 } backends { address: "10.0.0.2" } }
-    services { name: "tcp6" protocol: "tcp" address: "2001:db8::1" port: 80
+    services { name: "tcp6" protocol: "tcp" address: "2001:db8::1" port: 80 affinity_timeout_s: 5
                backends { address: "fd00::1" port: 1000 } } } })";
 constexpr const char* kRouter = R"(functions { id: 6 router {
     ports { name: "inside" addresses: ["10.0.0.254/24", "fd00::fe/64"] }
