@@ -131,6 +131,44 @@ class AttachmentTest(NamespaceTest):
         lab.wait_until(lambda: device_name not in dict(map(reversed, socket.if_nameindex())),
                        "removal of the device")
 
+    def test_bridged_hosts_resolve_each_other_and_vxlan_is_never_fragmented(self):
+        client, server = lab.Host("tap", self.host_cpus), lab.Host("vxlan", self.host_cpus)
+        spec = lab.create_path(self.cluster, "bridged", client, server, [FIREWALL])
+        for attachment in spec["attachments"]:
+            for key in ("addresses", "mac_address", "proxy_prefixes"):
+                attachment.pop(key, None)
+        self.cluster.apply_slice(spec)
+        server.configure_network("""
+            address add 10.0.0.3/24 dev eth0
+            address add fd00:1::3/64 dev eth0 nodad""")
+        self.cluster.run_cli("move", "bridged", "--to", "s4")
+        client.run_command(f"{PING} fd00:1::3")
+        client.run_command(f"{PING} -s 1422 10.0.0.3")
+        with self.assertRaisesRegex(RuntimeError, " 0 received"):
+            client.run_command("ping -c 1 -W 0.2 -s 1423 10.0.0.3")
+        lab.wait_until(lambda: "underlay_mtu" in json.dumps(
+            self.cluster.run_cli("describe", "slice", "bridged")), "underlay_mtu counter")
+
+    def test_health_checks_follow_linux_backends(self):
+        load_balancer = {"load_balancer": {"backend_port": "outside", "services": [{
+            "protocol": "tcp", "address": "198.51.100.80", "port": 80,
+            "health_check": {"interval_s": 0.2},
+            "backends": [{"address": "192.0.2.11"}, {"address": "192.0.2.12", "port": 81}]}]}}
+        client, server, _ = self.create_path("health", "tap", [load_balancer])
+
+        def wait_for_health(expected):
+            lab.wait_until(lambda: dict(re.findall(
+                r'"address": "([^"]+)", "health": "(\w+)"',
+                json.dumps(self.cluster.run_cli("describe", "slice", "health")))) == expected,
+                f"health {expected}")
+
+        wait_for_health({"192.0.2.11:80": "healthy", "192.0.2.12:81": "unhealthy"})
+        for _ in range(8):
+            self.assertEqual(client.run_command(f"{CURL} http://198.51.100.80/addresses"),
+                             "10.0.0.2 192.0.2.11")
+        server.configure_network("address delete 192.0.2.11/24 dev eth0")
+        wait_for_health({"192.0.2.11:80": "unhealthy", "192.0.2.12:81": "unhealthy"})
+
     def test_a_second_slice_cannot_claim_a_port(self):
         for kind, message in (("tap", "already uses TAP device"), ("vxlan", "already uses VNI")):
             _, _, spec = self.create_path(f"owner-{kind}", kind, [FIREWALL])

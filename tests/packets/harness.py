@@ -151,13 +151,14 @@ class Slice:
         wait_until(lambda: self.get_drop_count(reason) >= expected, f"{expected} {reason} drops")
         assert self.get_drop_count(reason) == expected
 
-    def move_vswitch(self, name=None):
+    def move_vswitch(self, name=None, **options):
         """Moves a vswitch to a switch without a replica, so that its state is copied."""
         view = self.get_vswitch(name)
         target = next(switch["name"] for switch in self.cluster.get_switches()
                       if not switch["gateway"] and switch["connected"]
                       and switch["name"] not in [view["primary"], *view["backups"]])
-        request = {"move": {"slice": self.spec["name"], "vswitch": view["name"], "to": target}}
+        request = {"move": {"slice": self.spec["name"], "vswitch": view["name"], "to": target},
+                   **options}
         operation = self.cluster.call_api("POST", "operations", request)
         operation = self.cluster.call_api("GET", f"operations/{operation['id']}?wait_s=50")
         assert operation["state"] == "STATE_SUCCEEDED", operation
