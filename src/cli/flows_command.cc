@@ -33,14 +33,13 @@ void print_flows(const proto::FlowList& list, Console& console) {
   std::vector<Row> rows{{"VSWITCH", "FUNCTION", "PROTOCOL", "SOURCE", "DESTINATION", "STATE",
                          "EXPIRES", "PACKETS", "BYTES", "OUTSIDE"}};
   for (const proto::Flow& flow : list.flows()) {
-    const bool has_counters = flow.packets() != 0;
     rows.push_back({flow.vswitch(), flow.function(), flow.protocol(),
                     format_socket(flow.source(), flow.source_port()),
                     format_socket(flow.destination(), flow.destination_port()) +
                         (flow.backend().empty() ? "" : " to " + flow.backend()),
                     flow.state(), format_seconds(flow.expires_in_s()),
-                    has_counters ? std::to_string(flow.packets()) : "",
-                    has_counters ? std::to_string(flow.bytes()) : "",
+                    flow.packets() != 0 ? std::to_string(flow.packets()) : "",
+                    flow.bytes() != 0 ? std::to_string(flow.bytes()) : "",
                     format_socket(flow.outside_address(), flow.outside_port())});
   }
   console.print_table(rows);

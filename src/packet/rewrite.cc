@@ -1,6 +1,8 @@
 #include "packet/rewrite.h"
 
+#include <algorithm>
 #include <bit>
+#include <functional>
 
 namespace zinnia {
 namespace {
@@ -87,6 +89,12 @@ void update_checksum(uint8_t* field, Bytes before, Bytes after) {
   }
   apply_difference(&transport[offset], difference);
   encode_zero_udp_checksum(protocol, &transport[offset]);
+  // Only ICMP has no pseudo-header, so only its data can be all zeros. An incremental update then
+  // yields the checksum 0, which is invalid for that data alone.
+  if (protocol == kProtocolIcmp && std::ranges::all_of(transport, std::logical_not()))
+      [[unlikely]] {
+    store<uint16_t>(&transport[offset], 0xffff);
+  }
 }
 
 void recompute_transport_checksum(const PacketView& view) {

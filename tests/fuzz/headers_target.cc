@@ -1,5 +1,6 @@
 // One tenant frame through src/packet. Without tables it runs far more inputs than `packets`.
 #include <algorithm>
+#include <functional>
 
 #include "base/protocol.h"
 #include "fuzz/pipelines.h"
@@ -68,7 +69,10 @@ void check_fragments(const PacketView& view, size_t max_size) {
 void check_rewrites(ByteVector frame, const Options& options) {
   const PacketView view = parse_output(frame);
   const Bytes address = Bytes(options.address).first(view.get_address_size());
-  const bool was_valid = view.has_valid_transport_checksum();
+  // An ICMP message of zeros is invalid only because of the sign of its checksum.
+  const bool was_valid = view.has_valid_transport_checksum() ||
+                         (view.is_icmp() && view.get_address_size() == 4 &&
+                          std::ranges::all_of(view.get_transport_bytes(), std::logical_not()));
   for (const PacketEnd end : {PacketEnd::kSource, PacketEnd::kDestination}) {
     rewrite_endpoint(view, end, address, options.port);
   }

@@ -69,7 +69,8 @@ class TestFabric::Machine : public Host {
     for (size_t offset = 0; offset < datagrams.size(); offset += datagram_size) {
       const Bytes datagram =
           datagrams.subspan(offset, std::min(datagram_size, datagrams.size() - offset));
-      if (to < kNodeCount && (!fabric_.filter || fabric_.filter(index_, to, datagram)) &&
+      if (to < kNodeCount && destination == get_address(to) &&
+          (!fabric_.filter || fabric_.filter(index_, to, datagram)) &&
           !std::bernoulli_distribution(fabric_.loss_probability)(fabric_.random_)) {
         const Duration jitter(fabric_.random_() % (fabric_.jitter.count() + 1));
         fabric_.machines_[to]->inbox.emplace(fabric_.now_ + fabric_.latency + jitter,

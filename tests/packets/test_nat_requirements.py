@@ -182,6 +182,15 @@ def test_outside_addresses_answer_echo_requests_from_both_sides(create_slice):
                                 IP(src=SERVER, dst=POOL) / ICMP(chksum=1))
 
 
+def test_an_echo_reply_of_zeros_has_a_valid_checksum(create_slice):
+    tenant = create_slice({"nat": ONE_PORT})
+    open_session(tenant, ICMP, port=0)
+    expected = make_reply(ICMP, HOST, 0)
+    assert bytes(expected)[20:] == bytes.fromhex("0000ffff00000000")
+    tenant.wan.send_packets(make_reply(ICMP, POOL, 5000))
+    tenant.lan.expect_packets(expected)
+
+
 @ALL_PROTOCOLS
 def test_errors_with_quoted_options_checksums_and_extensions(create_slice, layer):
     tenant = create_slice({"nat": ONE_PORT})
