@@ -35,6 +35,9 @@ class LinkSender {
   // The same for whole records, with one copy unless they exceed the retention limit.
   void queue_records(Bytes records, size_t record_count);
 
+  // Queues a former sender's records, which start at the floor, whatever the retention limit.
+  void restore_records(Bytes records) { queue_.append(records); }
+
   // The end of the queued packets.
   uint64_t get_cursor() const { return queue_.get_end(); }
 

@@ -16,6 +16,8 @@ struct SwitchContext {
   Scheduler& scheduler;
   Outbox& outbox;
   PeerMonitor& monitor;
+  // See NodeOptions.
+  uint64_t max_copied_bytes_per_s = 0;
   // Scratch space for the running task.
   RecordBatch batch;
   ByteVector record;

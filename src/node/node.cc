@@ -14,9 +14,14 @@ class Node::Implementation {
                   send_datagrams(destination, datagrams);
                 }),
         monitor_(scheduler_, outbox_, options.failure_timeout),
-        context_{options.address, options.incarnation, options.failure_timeout,
-                 allocator,       scheduler_,          outbox_,
-                 monitor_},
+        context_{options.address,
+                 options.incarnation,
+                 options.failure_timeout,
+                 allocator,
+                 scheduler_,
+                 outbox_,
+                 monitor_,
+                 options.max_copied_bytes_per_s},
         endpoints_(context_, host, report_) {
     SliceCipher::initialize_libraries();
   }

@@ -38,7 +38,13 @@ Primary::Primary(const VSwitchContext& context, ReplicaState& state, ByteQueue& 
 std::unique_ptr<LinkPort> Primary::create_port(const proto::Port& port,
                                                const ReplicaState::Link& link) {
   const LinkEnd end{port.link_id(), port.peer_id(), link.peer_generation, generation_, epoch_};
-  return std::make_unique<LinkPort>(context_.slice, context_.counters, end, link.cursors);
+  // The predecessor may not have delivered these.
+  const ByteVector copies = state_.get_output_copies().take_records(port.link_id());
+  auto created = std::make_unique<LinkPort>(
+      context_.slice, context_.counters, end,
+      LinkCursors{link.cursors.input, link.cursors.output - copies.size()});
+  created->get_sender().restore_records(copies);
+  return created;
 }
 
 void Primary::update_ports() {
@@ -83,7 +89,11 @@ void Primary::append_checkpoint(Time now) {
 }
 
 void Primary::append_batch(Time now) {
-  state_.append_batch(log_, collect_links(), now);
+  outputs_.clear();
+  for (const auto& port : ports_) {
+    outputs_.push_back(&port->get_sender().get_queue());
+  }
+  state_.append_batch(log_, collect_links(), outputs_, now);
   stage_record(now);
 }
 

@@ -63,6 +63,7 @@ class Primary {
   uint32_t generation_;
   std::vector<std::unique_ptr<LinkPort>> ports_;
   std::vector<ReplicaState::Link> links_;
+  std::vector<const ByteQueue*> outputs_;
   std::deque<UncommittedRecord> uncommitted_;
   // Sends what a commit has released before the switch processes more input.
   Task release_task_;

@@ -4,7 +4,8 @@ namespace zinnia {
 namespace {
 
 enum class RecordType : uint32_t {
-  // RecordHeader, `link_count` times LinkUpdate, then the changed table entries.
+  // RecordHeader, `link_count` times LinkUpdate and what OutputCopies encodes, then the changed
+  // table entries.
   kBatch = 1,
   // RecordHeader, then a proto::Checkpoint.
   kCheckpoint = 2,
@@ -32,6 +33,7 @@ ReplicaState::ReplicaState(const VSwitchContext& context, Time now)
       store_(std::make_shared<StateStore>(context.slice.local.allocator,
                                           load<uint64_t>(context.slice.local.incarnation.data()))),
       pipeline_(*store_, context.counters.drops),
+      output_copies_(context.slice.local.max_copied_bytes_per_s),
       clock_offset_(-now) {}
 
 ReplicaState::~ReplicaState() {
@@ -74,6 +76,7 @@ void ReplicaState::append_checkpoint(ByteQueue& log, const std::vector<Link>& li
     *checkpoint.mutable_config() = config_;
   }
   links_ = links;
+  prune_output_copies();
   for (const Link& link : links) {
     proto::Checkpoint::Link& entry = *checkpoint.add_links();
     entry.set_peer_generation(link.peer_generation);
@@ -93,14 +96,17 @@ void ReplicaState::append_checkpoint(ByteQueue& log, const std::vector<Link>& li
   position_ = log.get_end();
 }
 
-void ReplicaState::append_batch(ByteQueue& log, const std::vector<Link>& links, Time now) {
+void ReplicaState::append_batch(ByteQueue& log, const std::vector<Link>& links,
+                                std::span<const ByteQueue* const> outputs, Time now) {
   RecordHeader header{RecordType::kBatch, 0, get_clock(now).count()};
   ByteVector& record = context_.slice.local.record;
   record.resize(sizeof(header));
   for (size_t port = 0; port < links.size(); ++port) {
     if (links[port].cursors != links_[port].cursors) {
-      links_[port].cursors = links[port].cursors;
       append_object(record, LinkUpdate{port, links[port].cursors});
+      output_copies_.write_outputs(get_link_id(port), *outputs[port], links_[port].cursors.output,
+                                   now, record);
+      links_[port].cursors = links[port].cursors;
       ++header.link_count;
     }
   }
@@ -134,13 +140,14 @@ bool ReplicaState::apply_checkpoint(Bytes body, uint64_t end) {
   proto::Checkpoint checkpoint;
   if (!checkpoint.ParseFromArray(body.data(), static_cast<int>(body.size())) ||
       checkpoint.replica_set().members().empty() || checkpoint.history().empty() ||
-      checkpoint.history().size() > kHistorySize ||
-      checkpoint.links().size() !=
-          (checkpoint.has_config() ? checkpoint.config() : config_).ports().size()) {
+      checkpoint.history().size() > kHistorySize) {
     return false;
   }
-  if (checkpoint.has_config() && checkpoint.config().version() != config_.version() &&
-      !set_config(checkpoint.config()).ok()) {
+  const bool has_new_config =
+      checkpoint.has_config() && checkpoint.config().version() != config_.version();
+  if (checkpoint.links().size() !=
+          (has_new_config ? checkpoint.config() : config_).ports().size() ||
+      (has_new_config && !set_config(checkpoint.config()).ok())) {
     return false;
   }
   is_config_logged_ = true;
@@ -154,13 +161,24 @@ bool ReplicaState::apply_checkpoint(Bytes body, uint64_t end) {
   for (const proto::Checkpoint::Link& link : checkpoint.links()) {
     links_.push_back({link.peer_generation(), {link.input_cursor(), link.output_cursor()}});
   }
-  return links_.size() == static_cast<size_t>(config_.ports().size());
+  prune_output_copies();
+  return true;
+}
+
+void ReplicaState::prune_output_copies() {
+  std::map<LinkId, uint64_t> output_cursors;
+  for (size_t port = 0; port < links_.size(); ++port) {
+    output_cursors[get_link_id(port)] = links_[port].cursors.output;
+  }
+  output_copies_.retain_links(output_cursors);
 }
 
 bool ReplicaState::apply_batch(ByteReader reader, uint32_t link_count) {
   for (uint32_t index = 0; index < link_count; ++index) {
     const auto update = reader.read_object<LinkUpdate>();
-    if (reader.has_failed() || update.port >= links_.size()) {
+    if (reader.has_failed() || update.port >= links_.size() ||
+        !output_copies_.apply_outputs(get_link_id(update.port), links_[update.port].cursors.output,
+                                      update.cursors.output, reader)) {
       return false;
     }
     links_[update.port].cursors = update.cursors;

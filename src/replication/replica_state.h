@@ -2,6 +2,7 @@
 
 #include "function/pipeline.h"
 #include "link/link_port.h"
+#include "replication/output_copies.h"
 #include "replication/state_reclaimer.h"
 #include "zinnia/log.pb.h"
 
@@ -42,6 +43,8 @@ class ReplicaState {
   // One for each port of the configuration.
   const std::vector<Link>& get_links() const { return links_; }
 
+  OutputCopies& get_output_copies() { return output_copies_; }
+
   // The end of the last record, and of the record that started the epoch.
   uint64_t get_position() const { return position_; }
   uint64_t get_epoch_position() const { return epoch_position_; }
@@ -58,14 +61,18 @@ class ReplicaState {
   void set_replica_set(const proto::ReplicaSet& replica_set, uint32_t generation);
   void request_config_record() { is_config_logged_ = false; }
 
-  // Both take one entry of `links` for each port. A batch holds the changed cursors and entries.
+  // Both take one entry of `links`, and of the senders' queues `outputs`, for each port. A batch
+  // holds the changed cursors and entries, and the packets that OutputCopies selects.
   void append_checkpoint(ByteQueue& log, const std::vector<Link>& links, Time now);
-  void append_batch(ByteQueue& log, const std::vector<Link>& links, Time now);
+  void append_batch(ByteQueue& log, const std::vector<Link>& links,
+                    std::span<const ByteQueue* const> outputs, Time now);
 
   // Follower side. `end` is the record's end position. Returns false if it is malformed.
   bool apply_record(Bytes record, uint64_t end, Time now);
 
  private:
+  LinkId get_link_id(size_t port) const { return config_.ports(static_cast<int>(port)).link_id(); }
+  void prune_output_copies();
   bool apply_checkpoint(Bytes body, uint64_t end);
   bool apply_batch(ByteReader reader, uint32_t link_count);
 
@@ -77,6 +84,7 @@ class ReplicaState {
   proto::ReplicaSet replica_set_;
   uint32_t generation_ = 0;
   std::vector<Link> links_;
+  OutputCopies output_copies_;
   google::protobuf::RepeatedPtrField<proto::Checkpoint::EpochStart> history_;
   uint64_t position_ = 0;
   uint64_t epoch_position_ = 0;

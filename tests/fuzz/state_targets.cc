@@ -11,7 +11,7 @@ struct LogReplica {
   Scheduler scheduler;
   Outbox outbox{{}, {}, 1372, allocator, [](Address, Bytes) {}};
   PeerMonitor monitor{scheduler, outbox, 1s};
-  SwitchContext switch_context{{}, {}, 1s, allocator, scheduler, outbox, monitor};
+  SwitchContext switch_context{{}, {}, 1s, allocator, scheduler, outbox, monitor, 1000};
   SliceContext slice{switch_context, 1};
   EndpointCounters counters;
   StateReclaimer reclaimer{scheduler};
@@ -63,13 +63,17 @@ ByteVector make_log_seed(uint8_t selector, uint8_t conversation_index) {
   ByteVector input;
   primary.state.set_config(get_config(selector)).IgnoreError();
   primary.state.set_replica_set(parse_text<proto::ReplicaSet>("epoch: 1 members {}"), 1);
-  std::vector<ReplicaState::Link> links(2);
+  std::vector<ReplicaState::Link> links(primary.state.get_config().ports().size());
   primary.state.append_checkpoint(log, links, 0s);
   append_step(input, conversation_index, primary.switch_context.record);
   Time clock{};
   run_packets(primary.state.get_pipeline(), get_conversations()[conversation_index], clock);
   links[0].cursors.input = 100;
-  primary.state.append_batch(log, links, clock);
+  ByteQueue output(primary.allocator, 0);
+  output.append_record(ByteVector(kMinPacketSize));
+  links[0].cursors.output = output.get_end();
+  primary.state.append_batch(log, links, std::vector<const ByteQueue*>(links.size(), &output),
+                             clock);
   append_step(input, conversation_index, primary.switch_context.record);
   return input;
 }

@@ -96,7 +96,7 @@ void run_message_input(Bytes input) {
   const std::vector<Step> steps = parse_steps(input);
   auto step = steps.begin();
   int skipped_count = 0;
-  TestFabric fabric;
+  TestFabric fabric(1, {}, NodeOptions{}.max_copied_bytes_per_s);
   fabric.packet_interval = 200us;
   fabric.packet_size = 64;
   fabric.step_timeout = 3ms;

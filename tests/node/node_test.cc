@@ -293,6 +293,43 @@ TEST(Node, DrainsTheBacklogOfALongPartitionInFewRoundTrips) {
   EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
 }
 
+// Moves the vswitch and fails its primary at once, five times, under 5% loss and 1 MB/s of traffic.
+size_t count_losses_in_failovers(uint64_t seed, uint64_t max_copied_bytes_per_s) {
+  TestFabric fabric(seed, {}, max_copied_bytes_per_s);
+  fabric.packet_interval = 100us;
+  fabric.packet_size = 96;
+  fabric.loss_probability = 0.05;
+  for (int round = 0; round < 5; ++round) {
+    EXPECT_TRUE(fabric.move_vswitch({4, 2, 3}));
+    fabric.run_for(static_cast<int64_t>(seed) * 130us);
+    fabric.is_paused[4] = true;
+    fabric.run_for(35ms);
+    EXPECT_TRUE(fabric.recover({2, 3}));
+    fabric.run_for(20ms);
+    fabric.is_paused[4] = false;
+    fabric.publish_placement();
+  }
+  return finish_traffic(fabric, {2, 3});
+}
+
+TEST(Node, FailoverLosesNothingOnlyOnALinkWhoseOutputsAreCopied) {
+  size_t lost_without_copies = 0;
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    EXPECT_EQ(count_losses_in_failovers(seed, NodeOptions{}.max_copied_bytes_per_s), 0) << seed;
+    lost_without_copies += count_losses_in_failovers(seed, 10'000);
+  }
+  EXPECT_GT(lost_without_copies, 0);
+}
+
+TEST(Node, TargetSuppliesTheCopiedOutputsOfASourceThatDiesAfterTheHandoff) {
+  TestFabric fabric(1, {}, NodeOptions{}.max_copied_bytes_per_s);
+  run_until_handoff(fabric);
+  fabric.is_paused[1] = true;
+  fabric.run_for(10ms);
+  EXPECT_GT(fabric.delivered.size(), fabric.sent_count - 5);
+  EXPECT_EQ(finish_traffic(fabric, {4, 2, 3}), 0);
+}
+
 TEST(Node, SealingALivePrimaryLosesNothing) {
   TestFabric fabric;
   fabric.loss_probability = 0.02;

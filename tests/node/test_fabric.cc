@@ -59,8 +59,11 @@ proto::SliceKeys TestFabric::create_keys() {
 
 class TestFabric::Machine : public Host {
  public:
-  Machine(TestFabric& fabric, size_t index)
-      : node({get_address(index), {static_cast<uint8_t>(index + 1)}}, *this, fabric.allocator_),
+  Machine(TestFabric& fabric, size_t index, uint64_t max_copied_bytes_per_s)
+      : node({.address = get_address(index),
+              .incarnation = {static_cast<uint8_t>(index + 1)},
+              .max_copied_bytes_per_s = max_copied_bytes_per_s},
+             *this, fabric.allocator_),
         fabric_(fabric),
         index_(index) {}
 
@@ -115,10 +118,10 @@ class TestFabric::Machine : public Host {
   size_t index_;
 };
 
-TestFabric::TestFabric(uint64_t seed, Duration clock_offset)
+TestFabric::TestFabric(uint64_t seed, Duration clock_offset, uint64_t max_copied_bytes_per_s)
     : random_(seed), clock_offset_(clock_offset) {
   for (size_t index = 0; index < kNodeCount; ++index) {
-    machines_.push_back(std::make_unique<Machine>(*this, index));
+    machines_.push_back(std::make_unique<Machine>(*this, index, max_copied_bytes_per_s));
   }
   placement.set_slice_id(kSliceId);
   placement.set_vswitch_id(kVSwitchId);

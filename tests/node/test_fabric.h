@@ -15,8 +15,10 @@ class TestFabric {
  public:
   static constexpr size_t kNodeCount = 7;
 
-  // The vswitch starts on nodes 1, 2 and 3. The clock of node N is N * `clock_offset` ahead.
-  explicit TestFabric(uint64_t seed = 1, Duration clock_offset = {});
+  // The vswitch starts on nodes 1, 2 and 3. The clock of node N is N * `clock_offset` ahead. By
+  // default no outputs are copied, as on a busy link.
+  explicit TestFabric(uint64_t seed = 1, Duration clock_offset = {},
+                      uint64_t max_copied_bytes_per_s = 0);
   ~TestFabric();
 
   // Offers one packet every `packet_interval` meanwhile.

@@ -28,6 +28,7 @@ Profile draw_profile(Random& random) {
   profile.site_count = random.draw_option<size_t>({1, 1, 2, 3});
   profile.slice_count = random.draw_integer(2, 3);
   profile.datagram_size = random.draw_option<size_t>({1252, 1372, 8972});
+  profile.max_copied_bytes_per_s = random.draw_option<uint64_t>({0, 0, 20'000, 1 << 20});
   profile.max_flow_count = random.draw_option<size_t>({10, 100, 100, 1000});
   profile.wan_delay = random.draw_scaled_duration(500us, 30ms);
   profile.jitter = random.draw_option<Duration>({0us, 20us, 200us, 2ms});

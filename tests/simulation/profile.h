@@ -40,6 +40,7 @@ struct Profile {
   size_t site_count = 0;
   size_t slice_count = 0;
   size_t datagram_size = 0;
+  uint64_t max_copied_bytes_per_s = 0;
   size_t max_flow_count = 0;
   // One-way delay between sites.
   Duration wan_delay{};

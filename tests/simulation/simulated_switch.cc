@@ -32,7 +32,8 @@ const Replica* SimulatedSwitch::find_replica(EndpointId id) const {
 
 void SimulatedSwitch::handle_start() {
   NodeOptions options{.address = get_address(),
-                      .datagram_size = environment_.profile.datagram_size};
+                      .datagram_size = environment_.profile.datagram_size,
+                      .max_copied_bytes_per_s = environment_.profile.max_copied_bytes_per_s};
   incarnation_ = environment_.random.draw_bytes(options.incarnation.size());
   std::ranges::copy(incarnation_, options.incarnation.begin());
   node_ = std::make_unique<Node>(options, static_cast<Host&>(*this), cluster_.allocator);
