@@ -4,6 +4,8 @@
 #include <limits>
 #include <utility>
 
+#include "packet/rewrite.h"
+
 namespace zinnia {
 
 void PacketBatch::originate_packet(ByteVector frame, Side side, const Packet* cause) {
@@ -27,8 +29,13 @@ void PacketBatch::answer_packet(Packet& packet, ByteVector reply) {
   const size_t index = reverse_packets_.size();
   originate_packet(std::move(reply), get_opposite_side(side_));
   if (index < reverse_packets_.size()) {
-    reverse_packets_[index].max_fragment_size = packet.max_fragment_size;
-    reverse_packets_[index].fragment_id = packet.fragment_id;
+    Packet& answer = reverse_packets_[index];
+    answer.max_fragment_size = packet.max_fragment_size;
+    answer.fragment_id = packet.fragment_id;
+    // Originated packets have the identification 0, which fragments must not share.
+    if (packet.max_fragment_size != 0 && answer.view.get_address_size() == 4) {
+      set_identification(answer.view, packet.fragment_id);
+    }
   }
   consume_packet(packet);
 }

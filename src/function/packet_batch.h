@@ -25,7 +25,7 @@ struct Packet {
   // An index into VSwitchConfig.ports that sends the packet there at once, past the remaining
   // functions. With kNoPort, the packet leaves on the side opposite to the one from which it came.
   uint32_t output_port = kNoPort;
-  // The identification of the packet's IPv6 fragments.
+  // The identification of the fragments that arrived, which IPv6 fragments leave with.
   uint32_t fragment_id = 0;
   // The position in the input of this packet, or of the one that caused it.
   uint16_t order = 0;

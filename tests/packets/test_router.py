@@ -126,6 +126,15 @@ def test_the_router_answers_on_its_addresses(tenant, version):
         / TCP(sport=22, dport=9, ack=71, flags="RA", window=0))
 
 
+def test_a_fragmented_echo_reply_has_the_identification_of_its_request(tenant):
+    for identification in (7, 8):
+        tenant.site1.send_packets(*fragment(
+            IP(src="10.1.0.1", dst="10.1.0.254", id=identification) / ICMP(id=5) / bytes(2000)))
+        reply = IP(src="10.1.0.254", dst="10.1.0.1", id=identification, flags="DF")
+        tenant.site1.expect_packets(*(REPLY_ETHERNET / part for part in
+                                      fragment(reply / ICMP(type=0, id=5) / bytes(2000))))
+
+
 def test_some_packets_get_no_error(tenant):
     error = make_ip("10.1.0.1", "10.9.0.1") / ICMP(type=3) / make_packet(4, 9, 1)
     with tenant.expect_drops("not_routable", 4), tenant.expect_drops("no_route"):
