@@ -4,35 +4,8 @@ from collections import defaultdict
 
 from fault_history import TIME_TOLERANCE_S, Fault
 from layout import Layout
+from outcome_checker import OutcomeChecker, list_vswitches
 from verdict import Verdict
-
-ENDED_MOVE_STATES = {"STATE_COMMITTED", "STATE_ABORTED", "STATE_CANCELLED"}
-# A fault may relocate a primary this much later: a move away from a cut link repeats after 10 s.
-FAULT_EFFECT_S = 12
-
-
-def list_vswitches(call: dict) -> dict[tuple[str, str], dict]:
-    return {(view["name"], vswitch["name"]): {**vswitch, "generation": view["generation"]}
-            for view in call["reply"]["slices"] for vswitch in view["vswitches"]}
-
-
-def list_move_intervals(calls: list[dict]) -> dict[tuple[str, str], list[tuple]]:
-    """By vswitch: (start, end, ID) of each ended operation that had a move of it."""
-    intervals = defaultdict(list)
-    starts: dict[str, float] = {}
-    ended_ids = set()
-    for call in sorted(calls, key=lambda call: call["end"]):
-        view = call["reply"]
-        if "request" not in view or view["id"] in ended_ids:
-            continue
-        # A retried request may have started its operation before the call that returned it.
-        start = starts.setdefault(view["id"], min(
-            [call["start"], *(move["started_at_s"] or call["start"] for move in view["moves"])]))
-        if view["state"] != "STATE_RUNNING":
-            ended_ids.add(view["id"])
-            for move in view["moves"]:
-                intervals[move["slice"], move["vswitch"]].append((start, call["end"], view["id"]))
-    return intervals
 
 
 class ApiChecker:
@@ -44,7 +17,6 @@ class ApiChecker:
         self._faults = faults
         self._reads = [call for call in self._calls if "slices" in call["reply"]]
         self._read_ends = [call["end"] for call in self._reads]
-        self._epoch_first_seen: dict[tuple, float] = {}
         # By operation ID: the first call that returned it, and the first that showed its end.
         self._first_calls: dict[str, dict] = {}
         self._final_calls: dict[str, dict] = {}
@@ -54,7 +26,10 @@ class ApiChecker:
         self._check_locations()
         self._check_minorities()
         self._check_operations()
-        self._check_outcomes(list_move_intervals(self._calls + other_calls))
+        outcomes = OutcomeChecker(self._layout, self._calls, other_calls, self._faults)
+        for operation_id, call in self._final_calls.items():
+            outcomes.check_operation(self._first_calls[operation_id]["start"], call)
+        self.verdict.merge(outcomes.verdict)
         final_views = self._reads[-1]["reply"]["slices"] if self._reads else []
         for name in self._slices - {view["name"] for view in final_views
                                     if view["health"] == "HEALTH_PROTECTED"}:
@@ -76,7 +51,6 @@ class ApiChecker:
             highest = dict(highest_epochs[-1])
             for key, view in vswitches.items():
                 highest[key] = max(highest.get(key, 0), int(view["epoch"]))
-                self._epoch_first_seen.setdefault((key, view["epoch"]), call["end"])
                 members = (view["primary"], *sorted(view["backups"]))
                 if replica_sets.setdefault((key, view["epoch"]), members) != members:
                     report("replica_sets_differ", f"{key} {origin}: {view}")
@@ -130,64 +104,3 @@ class ApiChecker:
                 self._final_calls[view["id"]] = call
         for operation_id in self._first_calls.keys() - self._final_calls.keys():
             report("operation_unfinished", str(self._first_calls[operation_id]["reply"]))
-
-    def _check_outcomes(self, intervals: dict) -> None:
-        reads = sorted(self._reads, key=lambda call: call["start"])
-        read_starts = [call["start"] for call in reads]
-        for call in self._final_calls.values():
-            view = call["reply"]
-            for move in view["moves"]:
-                is_relocation = move["source"] != move["target"]
-                name = "moves" if is_relocation else "moves_keeping_primary"
-                self.verdict.counts[f"{name}_{move['state'][6:].lower()}"] += 1
-                if move["state"] not in ENDED_MOVE_STATES:
-                    self.verdict.add_violation("move_outlives_operation", str(view)[:900])
-            index = bisect.bisect_right(read_starts, call["end"])
-            if index == len(reads):
-                continue
-            if "move" in view["request"]:
-                self._check_move_outcome(view, reads[index], intervals)
-            elif "drain" in view["request"]:
-                self._check_drain_outcome(view, reads[index])
-
-    def _check_move_outcome(self, view: dict, read: dict, intervals: dict) -> None:
-        """A success leaves each vswitch on the target. Any other end leaves it on its source."""
-        start = self._first_calls[view["id"]]["start"]
-        vswitches = list_vswitches(read)
-        # The first move of each vswitch; a later one is its rollback.
-        moves = {(move["slice"], move["vswitch"]): move for move in reversed(view["moves"])}
-        for key, move in moves.items():
-            succeeded = view["state"] == "STATE_SUCCEEDED"
-            expected = view["request"]["move"]["to"] if succeeded else move["source"]
-            actual = vswitches.get(key, {}).get("primary")
-            if actual == expected:
-                self.verdict.counts["move_outcomes_confirmed"] += 1
-            elif (any(other_id != view["id"] and other_start <= read["end"] and start <= other_end
-                      for other_start, other_end, other_id in intervals[key])
-                  or any(expected in (fault.machine, fault.peer)
-                         and fault.overlaps(start - FAULT_EFFECT_S, read["end"])
-                         for fault in self._faults)):
-                self.verdict.counts["move_outcomes_superseded"] += 1
-            else:
-                self.verdict.add_violation(
-                    "wrong_location", f"{key} is on {actual}, not {expected}, at {read['end']:.3f} "
-                                      f"after operation {view['id']} ({view['state']})")
-
-    def _check_drain_outcome(self, view: dict, read: dict) -> None:
-        self.verdict.counts[f"drains_{view['state'][6:].lower()}"] += 1
-        machine = view["request"]["drain"]["of"]["machine"]
-        start = self._first_calls[view["id"]]["start"]
-        is_uncordoned = any("uncordon" in (call["body"] or {})
-                            and start < call["start"] < read["end"] for call in self._calls)
-        if view["state"] == "STATE_SUCCEEDED" and not is_uncordoned:
-            for key, vswitch in list_vswitches(read).items():
-                if (machine in (vswitch["primary"], *vswitch["backups"])
-                        and not self._has_crashed_since(machine, key, vswitch["epoch"], read)):
-                    self.verdict.add_violation(
-                        "drained_machine_in_use", f"{key} on {machine} at {read['end']:.3f}")
-
-    def _has_crashed_since(self, machine: str, key: tuple, epoch: str, read: dict) -> bool:
-        """Whether the epoch's replica on `machine` is gone, although the API still names it."""
-        return any(fault.kind == "crash" and fault.machine == machine
-                   and self._epoch_first_seen[key, epoch] < fault.end < read["end"]
-                   for fault in self._faults)

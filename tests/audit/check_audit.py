@@ -1,4 +1,4 @@
-"""Checks one client's record against the promises. Exits with 1 if it finds a violation."""
+"""Checks the clients' records against the promises. Exits with 1 if it finds a violation."""
 import argparse
 import json
 import sys
@@ -13,42 +13,53 @@ from records import read_events, read_json_lines
 from verdict import Verdict
 
 
-def check_tenant(tenant: Tenant, faults: TenantFaults, directory: Path) -> Verdict:
-    checker = PacketChecker(tenant, faults)
+def check_tenant(checker: PacketChecker, tenant: Tenant, directory: Path) -> Verdict:
     checker.check_events(read_events(directory / f"{tenant.name}.packets"))
     flows_path = directory / f"{tenant.name}.flows.json"
     checker.check_flows(json.loads(flows_path.read_text()) if flows_path.exists() else [])
     return checker.verdict
 
 
-def check_record(layout: Layout, client: str, directory: Path, log_directory: Path) -> Verdict:
-    calls = read_json_lines(directory / "api.jsonl")
-    other_calls = [call for path in log_directory.rglob("*.calls.jsonl")
-                   for call in read_json_lines(path)]
-    logged_faults = [Fault(**entry) for path in log_directory.rglob("*.faults.jsonl")
-                     for entry in read_json_lines(path)]
-    faults = remove_implied_silences(logged_faults)
-    checker = ApiChecker(layout, client, calls, faults)
-    with ProcessPoolExecutor() as pool:
-        tasks = [pool.submit(check_tenant, tenant,
-                             TenantFaults(layout, tenant, faults, calls + other_calls), directory)
-                 for tenant in layout.tenants if tenant.client == client]
-        checker.check_calls(other_calls)
+def get_queue_drop_count(tenant: Tenant, calls: list[dict]) -> int:
+    return max((int(call["reply"].get("drops", {}).get("queue_full", 0)) for call in calls
+                if call["path"] == f"/slices/{tenant.name}/statistics"), default=0)
+
+
+def read_faults(log_directory: Path) -> list[Fault]:
+    return remove_implied_silences([Fault(**entry) for path in log_directory.rglob("*.faults.jsonl")
+                                    for entry in read_json_lines(path)])
+
+
+def check_records(layout: Layout, record_directory: Path, log_directory: Path) -> Verdict:
+    calls_by_client = {client.name: read_json_lines(record_directory / client.name / "api.jsonl")
+                       for client in layout.select_machines("client")}
+    all_calls = [call for calls in calls_by_client.values() for call in calls]
+    faults = read_faults(log_directory)
+    verdict = Verdict(count_faults(faults))
+    with ProcessPoolExecutor(len(layout.tenants)) as pool:
+        tasks = [pool.submit(check_tenant,
+                             PacketChecker(tenant, TenantFaults(layout, tenant, faults, all_calls),
+                                           get_queue_drop_count(tenant, all_calls)),
+                             tenant, record_directory / tenant.client)
+                 for tenant in layout.tenants]
+        for client, calls in calls_by_client.items():
+            checker = ApiChecker(layout, client, calls, faults)
+            checker.check_calls([call for name, other_calls in calls_by_client.items()
+                                 if name != client for call in other_calls])
+            verdict.merge(checker.verdict)
     for task in tasks:
-        checker.verdict.merge(task.result())
-    checker.verdict.counts.update(count_faults(faults))
-    return checker.verdict
+        verdict.merge(task.result())
+    return verdict
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("layout", type=Path)
-    parser.add_argument("name", help="the client's machine in the layout")
-    parser.add_argument("record_directory", type=Path)
+    parser.add_argument("record_directory", type=Path, help="holds one directory for each client")
     parser.add_argument("log_directory", type=Path, help="holds every machine's fault log")
     arguments = parser.parse_args()
-    verdict = check_record(load_layout(arguments.layout), arguments.name,
-                           arguments.record_directory, arguments.log_directory)
+    verdict = check_records(load_layout(arguments.layout), arguments.record_directory,
+                            arguments.log_directory)
     print("counts:", json.dumps(verdict.counts, sort_keys=True))
     print("violations:", json.dumps(verdict.violations, sort_keys=True))
     print(*verdict.examples, sep="\n")

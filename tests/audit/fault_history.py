@@ -1,14 +1,15 @@
-"""Decides which losses, delays and relocations the logged faults can account for."""
-import bisect
+"""The logged faults, and the losses and delays that they can account for."""
+import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from layout import Layout, Tenant
+from placement_history import PlacementHistory
 
 # Covers the clock offset between machines and the monitor's heartbeat interval.
 TIME_TOLERANCE_S = 0.15
-# A switch counts as a replica for this long around the answers that name it.
-LOCATION_TOLERANCE_S = 2.0
+# A takeover from a paused or isolated primary is recorded at most this long after the fault.
+TAKEOVER_TOLERANCE_S = 2.0
 # A silence that a pause or crash covers, to within this time, is not a partition.
 SILENCE_TOLERANCE_S = 0.5
 
@@ -22,6 +23,9 @@ class Fault:
     end: float
     peer: str = ""
     note: str = ""
+
+    def list_machines(self) -> set[str]:
+        return {self.machine, self.peer} - {""}
 
     def overlaps(self, start: float, end: float) -> bool:
         return self.start - TIME_TOLERANCE_S <= end and start <= self.end + TIME_TOLERANCE_S
@@ -57,52 +61,56 @@ def count_faults(faults: list[Fault]) -> Counter:
     return counts
 
 
+def find_last_contact(silences: list[Fault], switches: set[str], source: str, destination: str,
+                      time: float) -> float:
+    """The last moment up to `time` at which `source` reached `destination`, over any `switches`."""
+    cut_at = {(silence.peer, silence.machine): silence.start for silence in silences
+              if silence.start <= time <= silence.end}
+    pending = {name: time if name == source else -math.inf for name in switches}
+    while (sender := max(pending, key=pending.get)) != destination:
+        contact = pending.pop(sender)
+        for name in pending:
+            pending[name] = max(pending[name], min(contact, cut_at.get((sender, name), time)))
+    return pending[destination]
+
+
 class TenantFaults:
     """The faults, related to where the API showed one tenant's vswitches at the time."""
 
     def __init__(self, layout: Layout, tenant: Tenant, faults: list[Fault], calls: list[dict]):
         self._tenant = tenant
-        self._faults = [fault for fault in faults
-                        if "controller" not in (layout.machines[name].role
-                                                for name in (fault.machine, fault.peer) if name)]
-        # (time, primaries, all replicas)
-        self._locations: list[tuple[float, set[str], set[str]]] = []
-        for call in calls:
-            for view in call["reply"].get("slices", []):
-                if view["name"] == tenant.name:
-                    primaries = {vswitch["primary"] for vswitch in view["vswitches"]}
-                    backups = {name for vswitch in view["vswitches"] for name in vswitch["backups"]}
-                    self._locations.append((call["end"], primaries, primaries | backups))
-            for move in call["reply"].get("moves", []):
-                if move["slice"] == tenant.name:
-                    ends = {move["source"], move["target"]}
-                    self._locations.append((call["start"], ends, ends | set(move["backups"])))
-        self._locations.sort(key=lambda location: location[0])
-        self._times = [location[0] for location in self._locations]
+        self._placements = PlacementHistory(tenant, calls)
+        self._switches = {machine.name for machine in layout.machines.values()
+                          if machine.role in ("host", "gateway")}
+        self._faults = [
+            fault for fault in faults
+            if fault.list_machines() <= self._placements.find_switches(fault.start, fault.end)
+            | {tenant.client}]
+        silences = [fault for fault in faults if fault.kind == "silence"]
+        # By sending side: (fault, failed primary, last send time of a packet that it can hold).
+        self._failures = [
+            [(fault, primary,
+              find_last_contact(silences, self._switches, gateway, primary, fault.start))
+             for fault in self._faults for primary in self._list_failed_primaries(fault)]
+            for gateway in tenant.gateways]
 
-    def _find_switches(self, start: float, end: float) -> tuple[set[str], set[str]]:
-        """Returns the primaries of the interval, and all its replicas and gateways."""
-        first = max(0, bisect.bisect_left(self._times, start - LOCATION_TOLERANCE_S) - 1)
-        last = bisect.bisect_right(self._times, end + LOCATION_TOLERANCE_S) + 1
-        locations = self._locations[first:last]
-        return (set().union(*(location[1] for location in locations)),
-                set(self._tenant.gateways).union(*(location[2] for location in locations)))
+    def _list_failed_primaries(self, fault: Fault) -> set[str]:
+        """A primary that survives the fault loses packets only if another switch takes over."""
+        if not fault.list_machines() <= self._switches:
+            return set()
+        if fault.kind == "crash":
+            return {fault.machine}
+        return fault.list_machines() & self._placements.find_replaced_primaries(
+            fault.start - TAKEOVER_TOLERANCE_S, fault.end + TAKEOVER_TOLERANCE_S)
 
-    def find_loss_cause(self, sent_at: float, overtaken_at: float) -> Fault | None:
-        """Finds a fault that may drop a packet. `overtaken_at` is when a later one arrived."""
-        primaries, switches = self._find_switches(sent_at, overtaken_at)
-        for fault in self._faults:
-            if not fault.overlaps(sent_at, overtaken_at):
-                continue
-            if fault.kind == "silence":
-                ends = {fault.machine, fault.peer}
-                if ends & primaries and ends <= switches:
-                    return fault
-            elif fault.machine in primaries:
-                # A failed primary cannot have committed a packet that was sent after it stopped.
-                if sent_at - TIME_TOLERANCE_S <= fault.start:
-                    return fault
-            elif fault.kind == "crash" and fault.machine in self._tenant.gateways:
+    def find_loss_cause(self, side: int, sent_at: float, overtaken_at: float) -> Fault | None:
+        """Finds the failure of a primary that can have held the packet when the fault began.
+
+        `overtaken_at` is when a later packet from the same `side` arrived.
+        """
+        for fault, primary, last_contact in self._failures[side]:
+            if (sent_at - TIME_TOLERANCE_S <= last_contact and fault.overlaps(sent_at, overtaken_at)
+                    and primary in self._placements.find_primaries(sent_at, fault.start)):
                 return fault
         return None
 
@@ -112,6 +120,4 @@ class TenantFaults:
 
     def is_disturbed(self, start: float, end: float) -> bool:
         """Whether a fault hit the data path. Faults of controllers alone never count."""
-        machines = self._find_switches(start, end)[1] | {self._tenant.client}
-        return any(fault.overlaps(start, end) and {fault.machine, fault.peer} - {""} <= machines
-                   for fault in self._faults)
+        return any(fault.overlaps(start, end) for fault in self._faults)

@@ -22,20 +22,24 @@ def monitor_faults(layout: Layout, name: str, log_directory: Path, note: str) ->
     """Never returns. `log_directory` must keep unsynchronized writes across a crash."""
     log = JsonLog(log_directory / f"{name}.faults.jsonl")
     tick_path = log_directory / f"{name}.tick"
-    if tick_path.exists():
-        log.append(kind="crash", machine=name, start=struct.unpack("d", tick_path.read_bytes())[0],
-                   end=time.time(), note=note)
-    tick_file = tick_path.open("wb", buffering=0)
     addresses = {machine.name: (socket.gethostbyname(machine.address), machine.ports["monitor"])
                  for machine in layout.machines.values()}
     heartbeats = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     heartbeats.bind(addresses.pop(name))
-    heard_at: dict[str, float] = {}
+    # The time of the last tick, then that of each peer's last heartbeat or 0. A silence is logged
+    # when it ends, so its start must outlast a crash.
+    tick_format = struct.Struct(f"{1 + len(addresses)}d")
+    heard_at = dict.fromkeys(addresses, 0.0)
+    if tick_path.exists():
+        crashed_at, *heartbeat_times = tick_format.unpack(tick_path.read_bytes())
+        heard_at.update(zip(addresses, heartbeat_times))
+        log.append(kind="crash", machine=name, start=crashed_at, end=time.time(), note=note)
+    tick_file = tick_path.open("wb", buffering=0)
     previous_tick, next_heartbeat = time.time(), 0.0
     while True:
         now = time.time()
         tick_file.seek(0)
-        tick_file.write(struct.pack("d", now))
+        tick_file.write(tick_format.pack(now, *heard_at.values()))
         if now - previous_tick > MIN_PAUSE_S:
             log.append(kind="pause", machine=name, start=previous_tick, end=now)
         previous_tick = now
@@ -48,6 +52,6 @@ def monitor_faults(layout: Layout, name: str, log_directory: Path, note: str) ->
                     pass  # The peer logs the silence.
         if select.select([heartbeats], [], [], TICK_S)[0]:
             peer = heartbeats.recv(64).decode()
-            if now - heard_at.get(peer, now) > MIN_SILENCE_S:
+            if heard_at[peer] and now - heard_at[peer] > MIN_SILENCE_S:
                 log.append(kind="silence", machine=name, peer=peer, start=heard_at[peer], end=now)
             heard_at[peer] = now

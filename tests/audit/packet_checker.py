@@ -17,10 +17,12 @@ SERVICE_ENDPOINT = encode_endpoint(*SERVICE)
 
 
 class PacketChecker:
-    def __init__(self, tenant: Tenant, faults: TenantFaults):
+    def __init__(self, tenant: Tenant, faults: TenantFaults, queue_drop_count: int):
+        """`queue_drop_count` is the slice's final `queue_full` counter."""
         self.verdict = Verdict()
         self._tenant = tenant
         self._faults = faults
+        self._queue_drop_count = queue_drop_count
         self._sent: dict[int, Event] = {}
         self._delivered: set[int] = set()
         self._last_sequence: dict[tuple[int, int], int] = {}
@@ -108,8 +110,11 @@ class PacketChecker:
             overtaken_at = arrivals[index][1] if index < len(arrivals) else math.inf
             if any(start <= overtaken_at and sent.time <= end for start, end in outages):
                 self.verdict.counts["packets_lost_in_gateway_crash"] += 1
-            elif cause := self._faults.find_loss_cause(sent.time, overtaken_at):
+            elif cause := self._faults.find_loss_cause(sent.side, sent.time, overtaken_at):
                 self.verdict.counts[f"packets_lost_in_{cause.kind}"] += 1
+            elif (self.verdict.counts["packets_lost_in_full_queue"] < self._queue_drop_count
+                  and self._faults.is_disturbed(sent.time, sent.time)):
+                self.verdict.counts["packets_lost_in_full_queue"] += 1
             else:
                 self._report("lost", f"{sent}, overtaken at {overtaken_at:.3f}")
 

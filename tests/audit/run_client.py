@@ -53,7 +53,7 @@ def main() -> None:
     parser.add_argument("record_directory", type=Path)
     parser.add_argument("--tls-directory", type=Path, help="an administrator's credentials")
     arguments = parser.parse_args()
-    layout, directory = load_layout(arguments.layout), arguments.record_directory
+    layout, directory = load_layout(arguments.layout), arguments.record_directory / arguments.name
     directory.mkdir(parents=True)
     tenants = [tenant for tenant in layout.tenants if tenant.client == arguments.name]
     api = ApiClient(layout, JsonLog(directory / "api.jsonl"), arguments.tls_directory)

@@ -3,6 +3,7 @@ import random
 import select
 import socket
 import time
+from collections import deque
 from multiprocessing.synchronize import Event as Flag
 from pathlib import Path
 
@@ -15,6 +16,8 @@ TICK_S = 0.01
 FINAL_TIMEOUT_S = 90
 FRAME_LENGTHS = [64, 64, 64, 65, 96, 128, 128, 201, 577, 1514]
 HOT_FLOW_COUNT = 4
+# Frames that are verified between two polls of the sockets.
+FRAMES_PER_POLL = 32
 FIRST_CLIENT = encode_endpoint("10.1.0.1", 2000)
 SERVICE_ENDPOINT = encode_endpoint(*SERVICE)
 UNSOLICITED_SOURCE = encode_endpoint("198.51.100.99", 999)
@@ -30,6 +33,9 @@ class TenantTraffic:
         self._random = random.Random(tenant.number)
         self._sockets: dict[int, socket.socket] = {}
         self._input = [bytearray(), bytearray()]
+        # (side, arrival time, records). Verification is slower than the product's delivery of a
+        # backlog, so it must not delay reading.
+        self._unverified: deque[tuple[int, float, bytearray]] = deque()
         self._output = [bytearray(), bytearray()]
         self._sequence = 0
         self._flow_count = 0
@@ -105,7 +111,8 @@ class TenantTraffic:
             self._connect(side)
         while (remaining_s := deadline - time.monotonic()) > 0:
             writers = [stream for side, stream in self._sockets.items() if self._output[side]]
-            readable, writable, _ = select.select(self._sockets.values(), writers, [], remaining_s)
+            readable, writable, _ = select.select(self._sockets.values(), writers, [],
+                                                  0 if self._unverified else remaining_s)
             for side, stream in list(self._sockets.items()):
                 try:
                     if stream in readable:
@@ -114,6 +121,7 @@ class TenantTraffic:
                         del self._output[side][:stream.send(self._output[side])]
                 except OSError:
                     self._sockets.pop(side).close()
+            self._verify_frames()
 
     def _connect(self, side: int) -> None:
         try:
@@ -131,12 +139,27 @@ class TenantTraffic:
         data = self._sockets[side].recv(1 << 18)
         if not data:
             raise ConnectionResetError(f"the gateway closed the attachment on side {side}")
+        now = time.time()
         buffer = self._input[side]
         buffer += data
-        now = time.time()
-        while len(buffer) >= (end := 4 + int.from_bytes(buffer[:4], "big")):
-            event = parse_frame(bytes(buffer[4:end]), side, now)
-            del buffer[:end]
+        whole_length = 0
+        while (end := whole_length + 4 + int.from_bytes(buffer[whole_length:whole_length + 4],
+                                                        "big")) <= len(buffer):
+            whole_length = end
+        if whole_length:
+            self._unverified.append((side, now, buffer[:whole_length]))
+            del buffer[:whole_length]
+
+    def _verify_frames(self) -> None:
+        for _ in range(FRAMES_PER_POLL):
+            if not self._unverified:
+                return
+            side, arrival_time, records = self._unverified[0]
+            end = 4 + int.from_bytes(records[:4], "big")
+            event = parse_frame(bytes(records[4:end]), side, arrival_time)
+            del records[:end]
+            if not records:
+                self._unverified.popleft()
             self._record(event)
             if event.kind != RECEIVED:
                 continue

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from api_client import ApiClient
-from check_audit import check_record
+from check_audit import check_records
 from layout import load_layout
 
 HOSTS = [f"host{index}" for index in range(5)]
@@ -119,7 +119,7 @@ def test_moves_and_crashes_keep_every_promise(audit):
     assert client.wait(TIMEOUT_S) == 0
     audit.kill_all()
 
-    verdict = check_record(audit.layout, "client", audit.directory / "record", audit.directory)
+    verdict = check_records(audit.layout, audit.directory / "record", audit.directory)
     print(verdict.counts)
     # A delay is a matter of speed, which a shared machine cannot promise.
     del verdict.violations["delayed"]

@@ -31,11 +31,26 @@ def make_read(time, generation="1", health="HEALTH_PROTECTED", **changes):
         {"name": "acme", "generation": generation, "health": health, "vswitches": [vswitch]}]})
 
 
-def make_operation(time, state="SUCCEEDED", move_state="COMMITTED", to="s1", **changes):
-    move = {"slice": "acme", "vswitch": "nat", "source": "s4", "target": to, "backups": [],
-            "state": f"STATE_{move_state}", "started_at_s": 0}
-    return make_call(time, {"id": "7", "request": {"move": {"to": to}}, "state": f"STATE_{state}",
-                            "moves": [move], **changes}, body={"idempotency_key": "key"})
+def make_move(time, move_state="COMMITTED", to="s1", id="7", **changes):
+    return {"id": f"{id}0", "operation_id": id, "slice": "acme", "vswitch": "nat", "source": "s4",
+            "target": to, "backups": [], "state": f"STATE_{move_state}", "started_at_s": time,
+            "armed_at_s": 0, "finished_at_s": time, **changes}
+
+
+def make_operation(time, state="SUCCEEDED", move_state="COMMITTED", to="s1", id="7", **changes):
+    return make_call(time, {"id": id, "request": {"move": {"to": to}}, "state": f"STATE_{state}",
+                            "detail": "", "moves": [make_move(time, move_state, to, id)],
+                            **changes}, body={"idempotency_key": "key"})
+
+
+def make_cordon(start, end, machine):
+    return [make_call(start, {}, body={"drain": {"of": {"machine": machine}}}),
+            make_operation(end, id="9", request={"uncordon": {"machine": machine}}, moves=[])]
+
+
+def make_partition(start, end, side):
+    return [Fault("silence", machine, start, end, peer) for machine in ROLES for peer in ROLES
+            if (machine in side) != (peer in side)]
 
 
 def make_events():
@@ -59,11 +74,21 @@ def make_flows(**changes):
         {**entry, "vswitch": "balancer", "source": NAT_POOL[0], "source_port": 40000}]
 
 
-def find_packet_violations(events, flows=None, faults=()):
-    checker = PacketChecker(TENANT, TenantFaults(LAYOUT, TENANT, list(faults), [make_read(10)]))
+def find_packet_violations(events, flows=None, faults=(), calls=None, queue_drop_count=0):
+    """By default the API shows a failover from s1 to s2 between times 10 and 16."""
+    calls = calls or [make_read(10), make_read(16, primary="s2", backups=["s3"])]
+    checker = PacketChecker(TENANT, TenantFaults(LAYOUT, TENANT, list(faults), calls),
+                            queue_drop_count)
     checker.check_events(events)
     checker.check_flows(make_flows() if flows is None else flows)
     return set(checker.verdict.violations)
+
+
+def find_loss_violations(faults, **arguments):
+    """The packet that was sent at time 12 is lost, and the next one arrives at 13.01."""
+    events = make_events()
+    del events[3]
+    return find_packet_violations(events, faults=faults, **arguments)
 
 
 def find_api_violations(calls, faults=(), other_calls=()):
@@ -119,19 +144,54 @@ def test_reordering_a_shared_port_and_an_empty_record_are_rejected():
     (Fault("crash", "s1", 12.0, 13), True),
     (Fault("pause", "s1", 12.0, 13), True),
     (Fault("crash", "gw", 11.5, 12.5), True),
-    (Fault("silence", "gw", 11, 13, "s1"), True),
+    (Fault("silence", "gw", 12.0, 13, "s1"), True),
+    (Fault("silence", "gw", 11, 13, "s1"), False),
     (Fault("crash", "s1", 11.5, 13), False),
     (Fault("crash", "s1", 13.5, 14), False),
-    (Fault("crash", "s2", 12.0, 13), False),
+    (Fault("crash", "s3", 12.0, 13), False),
     (Fault("pause", "gw", 12.0, 13), False),
     (Fault("crash", "c1", 12.0, 13), False),
-    (Fault("silence", "s4", 11, 13, "s1"), False),
-    (Fault("silence", "c1", 11, 13, "s1"), False),
+    (Fault("silence", "s4", 12.0, 13, "s1"), False),
+    (Fault("silence", "c1", 12.0, 13, "s1"), False),
+    (Fault("silence", "client", 12.0, 13, "s1"), False),
 ])
 def test_only_a_fault_that_can_hit_the_packet_excuses_its_loss(fault, is_cause):
+    assert find_loss_violations([fault]) == (set() if is_cause else {"lost"})
+
+
+@pytest.mark.parametrize("kind, peer, violations", [
+    ("crash", "", set()), ("pause", "", {"lost"}), ("silence", "gw", {"lost"})])
+def test_a_primary_that_survives_and_is_not_replaced_loses_nothing(kind, peer, violations):
+    assert find_loss_violations([Fault(kind, "s1", 12.0, 13, peer)],
+                                calls=[make_read(10), make_read(16)]) == violations
+
+
+def test_a_crash_beyond_a_partition_does_not_excuse_the_backlog_before_it():
+    crash = Fault("crash", "s1", 12.5, 12.8)
+    assert find_loss_violations([crash, *make_partition(11, 13, {"gw", "s4"})]) == {"lost"}
+    assert not find_loss_violations([crash, *make_partition(11, 12.3, {"gw", "s4"})])
+    # The packet can have reached s1 through another switch.
+    assert not find_loss_violations([crash, Fault("silence", "s1", 11, 13, "gw")])
+
+
+@pytest.mark.parametrize("move, violations", [
+    (make_move(12, source="s1", to="s4"), set()),
+    (make_move(12, "ABORTED", source="s1", to="s4", armed_at_s=12), set()),
+    (make_move(12, "ABORTED", source="s1", to="s4"), {"lost"}),
+    (make_move(5, source="s1", to="s4"), {"lost"}),
+])
+def test_only_a_current_and_armed_move_makes_its_target_a_primary(move, violations):
+    calls = [make_read(10), make_operation(12, moves=[move]), make_read(16)]
+    assert find_loss_violations([Fault("crash", "s4", 12.0, 13)], calls=calls) == violations
+
+
+def test_a_full_queue_excuses_only_counted_drops_during_a_fault():
+    faults = [Fault("silence", "gw", 11, 14, "s1")]
+    assert not find_loss_violations(faults, queue_drop_count=1)
+    assert find_loss_violations([], queue_drop_count=1) == {"lost"}
     events = make_events()
-    del events[3]
-    assert find_packet_violations(events, faults=[fault]) == (set() if is_cause else {"lost"})
+    del events[5], events[3]
+    assert find_packet_violations(events, faults=faults, queue_drop_count=1) == {"lost"}
 
 
 @pytest.mark.parametrize("rule, flows", [
@@ -169,22 +229,52 @@ def test_a_doctored_answer_is_rejected(rule, calls):
     assert find_api_violations(calls) == {rule}
 
 
-def test_only_a_concurrent_operation_excuses_another_location():
+@pytest.mark.parametrize("other_call, is_cause", [
+    (make_operation(2.5, id="8"), True),
+    (make_operation(4, id="8"), False),
+    (make_operation(2.5, "FAILED", "ABORTED", id="8"), False),
+    (make_operation(2.5, to="s3", id="8"), False),
+    (make_operation(2.5, id="8", moves=[make_move(1.5, id="8")]), False),
+])
+def test_only_a_later_commit_to_the_observed_switch_excuses_another_location(other_call, is_cause):
     calls = [make_operation(2, to="s2"), make_read(3)]
-    assert not find_api_violations(calls, other_calls=[make_operation(2.5, id="8")])
-    assert find_api_violations(calls, other_calls=[make_operation(4, id="8")]) == {"wrong_location"}
+    assert find_api_violations(calls, other_calls=[other_call]) == (
+        set() if is_cause else {"wrong_location"})
 
 
-def test_a_drained_machine_may_be_named_only_for_a_replica_that_crashed():
+@pytest.mark.parametrize("fault, is_cause", [
+    (Fault("crash", "s4", 19.8, 21), True),
+    (Fault("silence", "s3", 20, 21, "s4"), True),
+    (Fault("silence", "s4", 20, 21, "gw"), True),
+    (Fault("silence", "s3", 20, 21, "s2"), False),
+    (Fault("silence", "s3", 9, 10, "s4"), False),
+    (Fault("silence", "client", 20, 21, "s4"), False),
+    (Fault("silence", "s4", 20, 21, "c1"), False),
+    (Fault("pause", "s4", 9, 10), False),
+])
+def test_only_a_concurrent_failure_of_the_target_excuses_another_location(fault, is_cause):
+    calls = [make_operation(20, to="s4"), make_read(21)]
+    assert find_api_violations(calls, [fault]) == (set() if is_cause else {"wrong_location"})
+
+
+@pytest.mark.parametrize("detail, cordon, is_cause", [
+    ("nat could not move back", make_cordon(1, 5, "s4"), True),
+    ("", make_cordon(1, 5, "s4"), False),
+    ("nat could not move back", make_cordon(1, 5, "s3"), False),
+    ("nat could not move back", make_cordon(0, 1, "s4"), False),
+])
+def test_only_a_reported_cordon_of_the_source_excuses_a_missing_rollback(detail, cordon, is_cause):
+    calls = [make_operation(2, "CANCELLED", detail=detail), make_read(3)]
+    assert find_api_violations(calls, other_calls=cordon) == (
+        set() if is_cause else {"wrong_location"})
+
+
+@pytest.mark.parametrize("start, end, is_cause", [
+    (1.5, 1.8, True), (0, 0.5, False), (2.5, 2.8, False)])
+def test_a_drained_machine_may_be_named_only_for_a_replica_that_had_crashed(start, end, is_cause):
     calls = [make_operation(2, request={"drain": {"of": {"machine": "s3"}}}), make_read(3)]
-    assert not find_api_violations(calls, [Fault("crash", "s3", 1.5, 1.8)])
-    assert find_api_violations(calls, [Fault("crash", "s3", 0, 0.5)]) == {"drained_machine_in_use"}
-
-
-def test_a_one_way_partition_excuses_a_failover_from_its_sender_only():
-    calls = [make_operation(2, to="s2"), make_read(3)]
-    assert not find_api_violations(calls, [Fault("silence", "s3", 2, 3, "s2")])
-    assert find_api_violations(calls, [Fault("silence", "s3", 2, 3, "s4")]) == {"wrong_location"}
+    assert find_api_violations(calls, [Fault("crash", "s3", start, end)]) == (
+        set() if is_cause else {"drained_machine_in_use"})
 
 
 def test_only_a_controller_that_hears_a_majority_may_answer():

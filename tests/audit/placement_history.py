@@ -1,0 +1,69 @@
+"""Where the API's answers showed one tenant's vswitches over time."""
+import bisect
+import math
+
+from layout import Tenant
+
+# Covers the clock offsets, and the restart of a move after a failed attempt.
+LOCATION_TOLERANCE_S = 0.5
+
+
+def list_moves(calls: list[dict]) -> list[dict]:
+    """The last view of each move."""
+    return list({move["id"]: move for call in sorted(calls, key=lambda call: call["start"])
+                 for move in call["reply"].get("moves", [])}.values())
+
+
+def list_move_primaries(move: dict) -> set[str]:
+    """The target of a move that ended before it was armed was never a primary."""
+    was_armed = move["armed_at_s"] or move["state"] not in ("STATE_ABORTED", "STATE_CANCELLED")
+    return {move["source"], move["target"]} if was_armed else {move["source"]}
+
+
+class PlacementHistory:
+    def __init__(self, tenant: Tenant, calls: list[dict]):
+        self._gateways = set(tenant.gateways)
+        self._moves = [move for move in list_moves(calls)
+                       if move["slice"] == tenant.name and move["started_at_s"]]
+        # (start, end, vswitches) of each read, in order of completion.
+        self._reads = sorted(((call["start"], call["end"], view["vswitches"]) for call in calls
+                              for view in call["reply"].get("slices", [])
+                              if view["name"] == tenant.name), key=lambda read: read[1])
+        self._read_ends = [read[1] for read in self._reads]
+        self._moves_by_range: dict[tuple[int, int], list[dict]] = {}
+
+    def _select_answers(self, start: float, end: float) -> tuple[list[dict], list[dict]]:
+        """Returns the vswitch views of the reads that enclose the interval, and their moves."""
+        first = bisect.bisect_left(self._read_ends, start - LOCATION_TOLERANCE_S) - 1
+        last = bisect.bisect_right(self._read_ends, end + LOCATION_TOLERANCE_S)
+        while last < len(self._reads) and self._reads[last][0] < end:
+            last += 1
+        if (first, last) not in self._moves_by_range:
+            earliest = self._reads[first][0] if first >= 0 else -math.inf
+            latest = self._reads[last][1] if last < len(self._reads) else math.inf
+            self._moves_by_range[first, last] = [
+                move for move in self._moves if move["started_at_s"] <= latest
+                and earliest <= (move["finished_at_s"] or math.inf)]
+        return ([view for read in self._reads[max(first, 0):last + 1] for view in read[2]],
+                self._moves_by_range[first, last])
+
+    def find_primaries(self, start: float, end: float) -> set[str]:
+        views, moves = self._select_answers(start, end)
+        return {view["primary"] for view in views}.union(*map(list_move_primaries, moves))
+
+    def find_switches(self, start: float, end: float) -> set[str]:
+        """Returns the gateways, and every replica of the interval, learners included."""
+        views, moves = self._select_answers(start, end)
+        return self._gateways.union(
+            *((view["primary"], *view["backups"]) for view in views),
+            *((move["source"], move["target"], *move["backups"]) for move in moves))
+
+    def find_replaced_primaries(self, start: float, end: float) -> set[str]:
+        """Returns the primaries of each vswitch that had more than one in the interval."""
+        views, moves = self._select_answers(start, end)
+        primaries: dict[str, set[str]] = {}
+        for view in views:
+            primaries.setdefault(view["name"], set()).add(view["primary"])
+        for move in moves:
+            primaries.setdefault(move["vswitch"], set()).update(list_move_primaries(move))
+        return set().union(*(names for names in primaries.values() if len(names) > 1))
