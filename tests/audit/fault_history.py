@@ -1,4 +1,5 @@
 """The logged faults, and the losses and delays that they can account for."""
+import bisect
 import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass
@@ -61,6 +62,15 @@ def count_faults(faults: list[Fault]) -> Counter:
     return counts
 
 
+def list_undisturbed_intervals(faults: list[Fault]) -> list[tuple[float, float]]:
+    intervals, start = [], -math.inf
+    for fault in sorted(faults, key=lambda fault: fault.start):
+        if start < fault.start - TIME_TOLERANCE_S:
+            intervals.append((start, fault.start - TIME_TOLERANCE_S))
+        start = max(start, fault.end + TIME_TOLERANCE_S)
+    return [*intervals, (start, math.inf)]
+
+
 def find_last_contact(silences: list[Fault], switches: set[str], source: str, destination: str,
                       time: float) -> float:
     """The last moment up to `time` at which `source` reached `destination`, over any `switches`."""
@@ -86,6 +96,7 @@ class TenantFaults:
             fault for fault in faults
             if fault.list_machines() <= self._placements.find_switches(fault.start, fault.end)
             | {tenant.client}]
+        self._undisturbed = list_undisturbed_intervals(self._faults)
         silences = [fault for fault in faults if fault.kind == "silence"]
         # By sending side: (fault, failed primary, last send time of a packet that it can hold).
         self._failures = [
@@ -118,6 +129,15 @@ class TenantFaults:
         return [fault for fault in self._faults
                 if fault.kind == "crash" and fault.machine in self._tenant.gateways]
 
-    def is_disturbed(self, start: float, end: float) -> bool:
-        """Whether a fault hit the data path. Faults of controllers alone never count."""
-        return any(fault.overlaps(start, end) for fault in self._faults)
+    def is_disturbed(self, time: float) -> bool:
+        return any(fault.overlaps(time, time) for fault in self._faults)
+
+    def measure_undisturbed_time(self, start: float, end: float) -> float:
+        """The longest part of the interval without a fault on the data path.
+
+        Faults of controllers alone never count.
+        """
+        first = bisect.bisect_right(self._undisturbed, start, key=lambda interval: interval[1])
+        last = bisect.bisect_left(self._undisturbed, end, key=lambda interval: interval[0])
+        return max((min(end, interval[1]) - max(start, interval[0])
+                    for interval in self._undisturbed[first:last]), default=0)

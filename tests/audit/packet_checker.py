@@ -76,10 +76,15 @@ class PacketChecker:
         arrivals = self._arrivals[sent.side]
         if not arrivals or event.sequence > arrivals[-1][0]:
             arrivals.append((event.sequence, event.time))
-        if (event.time - sent.time > MAX_UNDISTURBED_DELAY_S
-                and not self._faults.is_disturbed(sent.time, event.time)):
-            self._report("delayed", f"{sent} took {event.time - sent.time:.3f} s")
+        self._check_delay(sent, event.time)
         self._check_translation(event)
+
+    def _check_delay(self, sent: Event, end: float) -> None:
+        """`end` is the packet's arrival, or the fault that dropped it."""
+        if (end - sent.time > MAX_UNDISTURBED_DELAY_S
+                and self._faults.measure_undisturbed_time(sent.time, end)
+                > MAX_UNDISTURBED_DELAY_S):
+            self._report("delayed", f"{sent} took {end - sent.time:.3f} s")
 
     def _check_translation(self, event: Event) -> None:
         actual = (event.source, event.destination)
@@ -112,8 +117,9 @@ class PacketChecker:
                 self.verdict.counts["packets_lost_in_gateway_crash"] += 1
             elif cause := self._faults.find_loss_cause(sent.side, sent.time, overtaken_at):
                 self.verdict.counts[f"packets_lost_in_{cause.kind}"] += 1
+                self._check_delay(sent, cause.start)
             elif (self.verdict.counts["packets_lost_in_full_queue"] < self._queue_drop_count
-                  and self._faults.is_disturbed(sent.time, sent.time)):
+                  and self._faults.is_disturbed(sent.time)):
                 self.verdict.counts["packets_lost_in_full_queue"] += 1
             else:
                 self._report("lost", f"{sent}, overtaken at {overtaken_at:.3f}")

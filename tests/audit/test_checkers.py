@@ -185,6 +185,25 @@ def test_only_a_current_and_armed_move_makes_its_target_a_primary(move, violatio
     assert find_loss_violations([Fault("crash", "s4", 12.0, 13)], calls=calls) == violations
 
 
+@pytest.mark.parametrize("faults, violations", [
+    ([Fault("pause", "s1", 15, 17)], set()),
+    ([Fault("pause", "s1", 16.2, 16.5)], set()),
+    ([Fault("pause", "s1", 15, 15.5)], {"delayed"}),
+    ([Fault("pause", "s1", 17.5, 18)], {"delayed"}),
+    ([Fault("pause", "c1", 15, 18)], {"delayed"}),
+])
+def test_a_fault_excuses_only_the_part_of_a_delay_that_it_covers(faults, violations):
+    events = make_events()
+    events[9] = events[9]._replace(time=18)
+    assert find_packet_violations(events, faults=faults) == violations
+
+
+def test_a_later_crash_does_not_excuse_a_stalled_link():
+    events = make_events()[:-1]
+    assert not find_packet_violations(events, faults=[Fault("crash", "s2", 16, 17)])
+    assert find_packet_violations(events, faults=[Fault("crash", "s2", 18, 19)]) == {"delayed"}
+
+
 def test_a_full_queue_excuses_only_counted_drops_during_a_fault():
     faults = [Fault("silence", "gw", 11, 14, "s1")]
     assert not find_loss_violations(faults, queue_drop_count=1)
