@@ -16,7 +16,6 @@ constexpr Duration kSweepInterval = 1s;
 // A sweep is spread over this time, because a burst of steps overloads a busy primary.
 constexpr Duration kSweepDuration = kSweepInterval * 3 / 4;
 constexpr Duration kMaxStepInterval = 1ms;
-constexpr size_t kMaxDeletionsPerStep = 192;
 // Reading a group's entries costs about as much as skipping this many groups.
 constexpr int kGroupReadCost = 32;
 
@@ -85,13 +84,14 @@ void RawTable::probe_entries(std::span<Probe> probes) const {
   }
 }
 
-Slot RawTable::insert_slot(uint32_t hash, Tick deadline) {
+[[gnu::flatten]] Slot RawTable::insert_slot(uint32_t hash, Tick deadline) {
   const Slot slot = storage_->slots.find_free_slot();
   if (slot != kNoSlot) {
     storage_->slots.occupy_slot(slot);
     storage_->index.insert_slot(hash, slot);
     mark_dirty(slot);
     record_deadline(slot, deadline);
+    sweep_debt_ += kInsertionDebt;
   }
   return slot;
 }
@@ -265,6 +265,7 @@ size_t RawTable::collect_expired(Slot first_slot, Tick now, Slot* expired) {
 
 void RawTable::expire_entries(Time clock) {
   if (sweep_cursor_ == kNoSlot) {
+    sweep_debt_ = 0;
     sweep_cursor_ = 0;
     earliest_deadline_ = kNoDeadline;
     next_sweep_ = clock + kSweepInterval;
@@ -277,8 +278,8 @@ void RawTable::expire_entries(Time clock) {
   const Tick now = get_tick(clock);
   std::array<Slot, kMaxDeletionsPerStep + kSlotsPerGroup> expired;
   size_t count = 0;
-  // A handler's cache misses do not overlap, so its table takes smaller steps.
-  const size_t max_count = expiry_handler_ ? kSlotsPerGroup / 2 : kMaxDeletionsPerStep;
+  const size_t max_count = get_step_size();
+  sweep_debt_ -= std::min(sweep_debt_, get_step_credit());
   for (int budget = kMaxGroupsPerStep;
        budget > 0 && count < max_count && sweep_cursor_ < slots.get_end_slot(); --budget) {
     const Slot slot = sweep_cursor_;

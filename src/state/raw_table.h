@@ -116,6 +116,11 @@ class RawTable {
   // Runs a bounded step of the sweep that deletes expired entries.
   void expire_entries(Time clock);
   Time get_next_expiry() const;
+  // True if the sweep needs another step at once, because a busy primary inserts more entries
+  // between two calls than one step deletes.
+  bool is_sweep_behind() const {
+    return sweep_cursor_ != kNoSlot && sweep_debt_ >= get_step_credit();
+  }
 
   // Makes this empty table an overlay of `base`, which has the same layout and hasher and must not
   // change while this table exists. A scan visits only the entries that a lookup has copied.
@@ -130,6 +135,15 @@ class RawTable {
 
  private:
   static constexpr int kMaxGroupsPerStep = 1024;
+  static constexpr size_t kMaxDeletionsPerStep = 192;
+
+  // A handler's cache misses do not overlap, so its table takes smaller steps.
+  size_t get_step_size() const {
+    return expiry_handler_ ? kSlotsPerGroup / 2 : kMaxDeletionsPerStep;
+  }
+  // A sweep may delete 3 entries for every 2 insertions.
+  static constexpr size_t kInsertionDebt = 3;
+  size_t get_step_credit() const { return 2 * get_step_size(); }
 
   uint32_t hash_entry(const uint8_t* entry) const { return hasher_.compute_hash(entry, key_size_); }
 
@@ -167,6 +181,8 @@ class RawTable {
 
   // A lower bound on all deadlines. During a sweep it covers only the part already swept.
   Tick earliest_deadline_ = kNoDeadline;
+  // Raised by insertions during a sweep, and lowered by its steps.
+  size_t sweep_debt_ = 0;
   // The next group to sweep, or kNoSlot between sweeps.
   Slot sweep_cursor_ = kNoSlot;
   Time next_sweep_ = Time::min();

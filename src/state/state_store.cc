@@ -151,7 +151,9 @@ void StateStore::finish_learning() { learning_ = false; }
 void StateStore::expire_entries(Time clock) {
   for (const auto& [id, table] : tables_) {
     if (table->get_next_expiry() <= clock) {
-      table->expire_entries(clock);
+      do {
+        table->expire_entries(clock);
+      } while (table->is_sweep_behind());
       next_expiry_step_ = clock + kExpiryStepInterval;
     }
   }

@@ -304,6 +304,20 @@ TEST(StateStoreTest, ProbeSeesInsertionsAndDeletionsOfItsBatch) {
   EXPECT_FALSE(lookups.find_entry(0, 0));
 }
 
+TEST(StateStoreTest, ExpiryKeepsUpWithManyInsertionsPerCall) {
+  SmallReplica replica;
+  uint64_t key = 0;
+  for (Time clock = 0s; clock < 10s; clock += 20ms) {
+    for (int index = 0; index < 1000; ++index) {
+      replica.put_value(key++, 0, get_tick(clock + 1s));
+    }
+    replica.store.expire_entries(clock);
+    replica.take_changes();
+    // 50,000 entries are live, and a sweep starts once a second.
+    ASSERT_LT(replica.store.get_entry_count(), 150'000) << "at " << clock / 1ms << " ms";
+  }
+}
+
 TEST(StateStoreTest, SweepsDeleteExactlyTheExpiredEntriesAcrossPromotions) {
   std::array<SmallReplica, 2> replicas;
   std::map<uint64_t, Tick> deadlines;
