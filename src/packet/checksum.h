@@ -10,6 +10,9 @@ namespace zinnia {
 // lie in memory, and the result is written with store(), not store_be16().
 class Checksum {
  public:
+  // `sum` is a partial sum of words in memory order.
+  explicit Checksum(uint64_t sum = 0) : sum_(sum) {}
+
   // Only the last `bytes` added may have an odd size. They have at most 1 MiB.
   void add_bytes(Bytes bytes) {
     size_t offset = bytes.size() >= kMinVectorSize ? add_vectors(bytes) : 0;
@@ -17,8 +20,13 @@ class Checksum {
       const auto word = load<uint64_t>(&bytes[offset]);
       sum_ += (word >> 32) + static_cast<uint32_t>(word);
     }
-    for (; offset + 2 <= bytes.size(); offset += 2) {
+    if (offset + 4 <= bytes.size()) {
+      sum_ += load<uint32_t>(&bytes[offset]);
+      offset += 4;
+    }
+    if (offset + 2 <= bytes.size()) {
       sum_ += load<uint16_t>(&bytes[offset]);
+      offset += 2;
     }
     if (offset < bytes.size()) {
       sum_ += bytes[offset];
@@ -39,15 +47,10 @@ class Checksum {
 
   // Zero if the data included a correct checksum field.
   uint16_t get_result() const {
-    uint64_t sum = (sum_ >> 32) + static_cast<uint32_t>(sum_);
-    for (int round = 0; round < 3; ++round) {
-      sum = (sum >> 16) + (sum & 0xffff);
-    }
-    return static_cast<uint16_t>(~sum);
+    // Adding a rotation puts the sum of both halves, with its carry, into the high half.
+    const auto word = static_cast<uint32_t>((sum_ + std::rotl(sum_, 32)) >> 32);
+    return static_cast<uint16_t>(~(word + std::rotl(word, 16)) >> 16);
   }
-
-  // Equals get_result() == 0. The one's complement sum is the remainder modulo 65,535.
-  bool is_valid() const { return sum_ % 0xffff == 0 && sum_ != 0; }
 
  private:
   using Vector = uint32_t __attribute__((vector_size(16)));
@@ -72,7 +75,7 @@ class Checksum {
     return offset;
   }
 
-  uint64_t sum_ = 0;
+  uint64_t sum_;
 };
 
 }  // namespace zinnia

@@ -43,7 +43,7 @@ bool is_extension_header(uint8_t protocol) {
 [[gnu::noinline]] bool has_valid_checksum(Bytes bytes) {
   Checksum checksum;
   checksum.add_bytes(bytes);
-  return checksum.is_valid();
+  return checksum.get_result() == 0;
 }
 
 }  // namespace
@@ -108,7 +108,7 @@ ParseResult PacketView::parse_ipv4() {
   if (header_size == kIpv4HeaderSize) [[likely]] {
     Checksum checksum;
     checksum.add_words<kIpv4HeaderSize>(header);
-    if (!checksum.is_valid()) {
+    if (checksum.get_result() != 0) {
       return ParseResult::kBadHeaderChecksum;
     }
   } else if (has_valid_checksum({header, header_size})) {
@@ -193,14 +193,18 @@ bool PacketView::has_valid_transport_checksum() const {
   return compute_transport_checksum() == 0;
 }
 
-uint16_t PacketView::compute_transport_checksum() const {
+[[gnu::flatten]] uint16_t PacketView::compute_transport_checksum() const {
   Bytes segment = get_transport_bytes();
   if (protocol_ == kProtocolUdp) {
     segment = segment.first(load_be16(&segment[4]));
   }
   Checksum checksum;
   if (protocol_ != kProtocolIcmp) {
-    checksum.add_bytes({get_source_address(), 2 * get_address_size()});
+    if (is_ipv4()) {
+      checksum.add_words<8>(get_source_address());
+    } else {
+      checksum.add_words<32>(get_source_address());
+    }
     checksum.add_be16(protocol_);
     checksum.add_be16(segment.size());
   }

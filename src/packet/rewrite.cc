@@ -1,8 +1,8 @@
 #include "packet/rewrite.h"
 
 #include <algorithm>
-#include <bit>
 #include <functional>
+#include "packet/checksum.h"
 
 namespace zinnia {
 namespace {
@@ -16,10 +16,7 @@ size_t get_checksum_offset(const PacketView& view) {
 
 // A difference is the one's complement sum of the new bytes minus the old, not yet folded.
 void apply_difference(uint8_t* field, uint64_t difference) {
-  const uint64_t sum = (load<uint16_t>(field) ^ 0xffffU) + difference;
-  // Adding a rotation puts the sum of both halves, with its carry, into the high half.
-  const auto word = static_cast<uint32_t>((sum + std::rotl(sum, 32)) >> 32);
-  store(field, static_cast<uint16_t>(~(word + std::rotl(word, 16)) >> 16));
+  store(field, Checksum((load<uint16_t>(field) ^ 0xffffU) + difference).get_result());
 }
 
 // Stores `value` at `target`, and returns the difference for the checksums that cover it.
