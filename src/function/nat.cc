@@ -176,20 +176,23 @@ void Nat::prefetch_slow_path(Side side, const NatSessions::Lookups& lookups, Pac
                              size_t first_index) {
   BatchLookup opposite_lookups(sessions_.get_table(get_opposite_side(side)));
   std::array<NatEndpoint, kMaxProbeCount> new_endpoints;
+  std::array<NatEndpoint, kMaxProbeCount> remote_endpoints;
   size_t new_count = 0;
   for (size_t index = first_index; index < lookups.get_count(); ++index) {
     const PacketView& view = packets[index]->view;
     const NatSessions::Entry* entry = lookups.peek_entry(index);
-    if (entry == nullptr) {
-      new_endpoints[new_count++] = lookups.get_key(index).local;
-    } else if (can_have_session(view, side) && !is_steady(view, side, *entry)) {
+    if (entry == nullptr && side == Side::kInside) {
+      new_endpoints[new_count] = lookups.get_key(index).local;
+      remote_endpoints[new_count++] = lookups.get_key(index).remote;
+    } else if (entry != nullptr && can_have_session(view, side) && !is_steady(view, side, *entry)) {
       opposite_lookups.add_key(NatSessions::make_opposite_key(*entry));
     }
   }
-  opposite_lookups.probe_entries();
-  if (side == Side::kInside) {
-    mappings_.prefetch_mappings(std::span(new_endpoints).first(new_count));
+  mappings_.prefetch_mappings(std::span(new_endpoints).first(new_count), clock_);
+  for (size_t index = 0; index < new_count; ++index) {
+    opposite_lookups.add_key({new_endpoints[index], remote_endpoints[index]});
   }
+  opposite_lookups.probe_entries();
 }
 
 bool Nat::is_exempt(const PacketView& view, Side side) const {

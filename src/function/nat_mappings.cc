@@ -46,7 +46,7 @@ std::optional<NatMapping> NatMappings::find_mapping(Side side, NatEndpoint endpo
   return !is_former_port && is_current(mapping) ? std::optional(mapping) : std::nullopt;
 }
 
-void NatMappings::prefetch_mappings(std::span<const NatEndpoint> endpoints) {
+void NatMappings::prefetch_mappings(std::span<NatEndpoint> endpoints, Time clock) {
   BatchLookup subscriber_lookups(subscribers_);
   BatchLookup mapping_lookups(outside_endpoints_);
   for (const NatEndpoint inside : endpoints) {
@@ -55,6 +55,29 @@ void NatMappings::prefetch_mappings(std::span<const NatEndpoint> endpoints) {
   }
   subscriber_lookups.probe_entries();
   mapping_lookups.probe_entries();
+  BatchLookup port_lookups(ports_);
+  for (size_t index = 0; index < endpoints.size(); ++index) {
+    NatEndpoint& endpoint = endpoints[index];
+    const auto* subscriber = subscriber_lookups.peek_entry(index);
+    const auto* mapping = mapping_lookups.peek_entry(index);
+    endpoint =
+        mapping != nullptr
+            ? NatEndpoint(mapping->value.address, mapping->value.port, endpoint.get_protocol())
+            : allocator_.get_candidate(make_request(
+                  endpoint, subscriber != nullptr ? subscriber->value : Subscriber{}, clock));
+    port_lookups.add_key(endpoint);
+  }
+  allocator_.prefetch_blocks(endpoints);
+  port_lookups.probe_entries();
+}
+
+NatPortAllocator::Request NatMappings::make_request(NatEndpoint inside,
+                                                    const Subscriber& subscriber,
+                                                    Time clock) const {
+  // A full paired address refuses the mapping (RFC 7857, section 4).
+  const bool is_paired = subscriber.port_counts != std::array<uint32_t, 3>{} &&
+                         settings_.pool.contains_address(subscriber.outside_address);
+  return {inside, is_paired ? std::optional(subscriber.outside_address) : std::nullopt, clock};
 }
 
 proto::DropReason NatMappings::acquire_mapping(NatEndpoint inside, Time clock,
@@ -85,12 +108,8 @@ proto::DropReason NatMappings::create_mapping(NatEndpoint inside, Subscriber& su
   if (port_count >= settings_.ports_per_subscriber) {
     return proto::DROP_REASON_NAT_QUOTA;
   }
-  // A full paired address refuses the mapping (RFC 7857, section 4).
-  const bool is_paired = subscriber.port_counts != std::array<uint32_t, 3>{} &&
-                         settings_.pool.contains_address(subscriber.outside_address);
   const std::optional<NatEndpoint> outside =
-      is_paired ? allocator_.allocate_port(subscriber.outside_address, protocol)
-                : allocator_.allocate_address_and_port(protocol);
+      allocator_.allocate_port(make_request(inside, subscriber, clock));
   if (!outside) {
     return proto::DROP_REASON_NAT_PORTS_EXHAUSTED;
   }

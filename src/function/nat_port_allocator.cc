@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "state/batch_lookup.h"
+
 namespace zinnia {
 namespace {
 
@@ -46,14 +48,53 @@ uint32_t NatPortAllocator::draw_below(uint32_t bound) {
   return bits * bound >> 32;
 }
 
-std::optional<NatEndpoint> NatPortAllocator::allocate_port(uint32_t address, uint8_t protocol) {
+NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t address_offset) const {
+  const auto draw_for_request = [&](uint64_t purpose, uint32_t bound) {
+    const std::array<uint64_t, 3> words = {std::bit_cast<uint64_t>(request.inside),
+                                           static_cast<uint64_t>(request.clock.count()), purpose};
+    const uint64_t bits = random_hasher_.compute_hash(view_object(words).data(), sizeof(words));
+    return static_cast<uint32_t>(bits * bound >> 32);
+  };
   const PortRange ports = settings_.ports;
-  const uint32_t first_block = ports.first / kPortsPerBlock;
-  const uint32_t last_block = ports.last / kPortsPerBlock;
-  uint32_t block = (ports.first + draw_below(ports.last - ports.first + 1)) / kPortsPerBlock;
+  const uint32_t address_count = settings_.pool.get_address_count();
+  const uint32_t address =
+      request.address ? *request.address
+                      : settings_.pool.get_address(
+                            (draw_for_request(0, address_count) + address_offset) % address_count);
+  return {address,
+          static_cast<uint16_t>(ports.first + draw_for_request(1, ports.last - ports.first + 1)),
+          request.inside.get_protocol()};
+}
+
+void NatPortAllocator::prefetch_blocks(std::span<const NatEndpoint> candidates) {
+  BatchLookup lookups(blocks_);
+  for (const NatEndpoint candidate : candidates) {
+    lookups.add_key(get_block_key(candidate));
+  }
+  lookups.probe_entries();
+}
+
+std::optional<NatEndpoint> NatPortAllocator::allocate_port(const Request& request) {
+  const uint32_t attempt_count =
+      request.address ? 1 : std::min(settings_.pool.get_address_count(), kMaxAddressAttemptCount);
+  for (uint32_t offset = 0; offset < attempt_count; ++offset) {
+    if (const auto outside = allocate_from_candidate(get_candidate(request, offset))) {
+      return outside;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<NatEndpoint> NatPortAllocator::allocate_from_candidate(NatEndpoint candidate) {
+  if (take_port(candidate)) {
+    return candidate;
+  }
+  const uint32_t first_block = settings_.ports.first / kPortsPerBlock;
+  const uint32_t last_block = settings_.ports.last / kPortsPerBlock;
+  uint32_t block = candidate.get_port() / kPortsPerBlock;
   for (uint32_t attempt = first_block; attempt <= last_block; ++attempt) {
-    if (const auto outside =
-            allocate_in_block(NatEndpoint(address, block * kPortsPerBlock, protocol))) {
+    if (const auto outside = allocate_in_block(NatEndpoint(
+            candidate.get_address(), block * kPortsPerBlock, candidate.get_protocol()))) {
       return outside;
     }
     block = block == last_block ? first_block : block + 1;
@@ -61,16 +102,19 @@ std::optional<NatEndpoint> NatPortAllocator::allocate_port(uint32_t address, uin
   return std::nullopt;
 }
 
-std::optional<NatEndpoint> NatPortAllocator::allocate_address_and_port(uint8_t protocol) {
-  const uint32_t address_count = settings_.pool.get_address_count();
-  const uint32_t first_index = draw_below(address_count);
-  for (uint32_t offset = 0; offset < std::min(address_count, kMaxAddressAttemptCount); ++offset) {
-    const uint32_t address = settings_.pool.get_address((first_index + offset) % address_count);
-    if (const std::optional<NatEndpoint> outside = allocate_port(address, protocol)) {
-      return outside;
-    }
+bool NatPortAllocator::take_port(NatEndpoint outside) {
+  const uint32_t position = outside.get_port() % kPortsPerBlock;
+  const uint64_t bit = uint64_t{1} << (position % 64);
+  const auto entry = blocks_.find_stored_entry(get_block_key(outside));
+  const Block block = entry ? entry->value : Block{};
+  auto used_bits = block.used_bits;
+  if ((used_bits[position / 64] & bit) != 0 ||
+      settings_.static_mappings.find_translation(Side::kOutside, outside)) {
+    return false;
   }
-  return std::nullopt;
+  used_bits[position / 64] |= bit;
+  return static_cast<bool>(blocks_.write_entry(entry, get_block_key(outside),
+                                               {used_bits, block.used_count + 1}, kNoDeadline));
 }
 
 std::optional<NatEndpoint> NatPortAllocator::allocate_in_block(NatEndpoint first) {
@@ -78,8 +122,7 @@ std::optional<NatEndpoint> NatPortAllocator::allocate_in_block(NatEndpoint first
   if (entry && entry->value.used_count == kPortsPerBlock) {
     return std::nullopt;
   }
-  Block block = entry ? entry->value : Block{};
-  auto used_bits = block.used_bits;
+  const auto used_bits = (entry ? entry->value : Block{}).used_bits;
   std::array<uint64_t, kWordsPerBlock> free_bits;
   int free_count = 0;
   for (int word = 0; word < int{kWordsPerBlock}; ++word) {
@@ -93,11 +136,8 @@ std::optional<NatEndpoint> NatPortAllocator::allocate_in_block(NatEndpoint first
     const uint64_t bit = uint64_t{1} << (position % 64);
     const NatEndpoint outside(first.get_address(), first.get_port() + position,
                               first.get_protocol());
-    if (!settings_.static_mappings.find_translation(Side::kOutside, outside)) {
-      used_bits[position / 64] |= bit;
-      block = {used_bits, block.used_count + 1};
-      return blocks_.write_entry(entry, first, block, kNoDeadline) ? std::optional(outside)
-                                                                   : std::nullopt;
+    if (take_port(outside)) {
+      return outside;
     }
     free_bits[position / 64] &= ~bit;
   }
@@ -106,8 +146,7 @@ std::optional<NatEndpoint> NatPortAllocator::allocate_in_block(NatEndpoint first
 
 void NatPortAllocator::free_port(NatEndpoint outside) {
   const uint32_t position = outside.get_port() % kPortsPerBlock;
-  const auto entry = blocks_.find_stored_entry(
-      NatEndpoint(outside.get_address(), outside.get_port() - position, outside.get_protocol()));
+  const auto entry = blocks_.find_stored_entry(get_block_key(outside));
   if (!entry) {
     return;
   }

@@ -14,10 +14,20 @@ class NatPortAllocator {
  public:
   NatPortAllocator(StateStore& store, uint64_t function_id, const NatSettings& settings);
 
-  // Takes a random free port of `address` that no static mapping reserves.
-  std::optional<NatEndpoint> allocate_port(uint32_t address, uint8_t protocol);
-  // Like allocate_port(), for one of a few consecutive addresses from a random one in the pool.
-  std::optional<NatEndpoint> allocate_address_and_port(uint8_t protocol);
+  struct Request {
+    NatEndpoint inside;
+    // Without it, the port is of one of a few consecutive addresses from a random one in the pool.
+    std::optional<uint32_t> address;
+    Time clock;
+  };
+
+  // Takes a random free port that no static mapping reserves.
+  std::optional<NatEndpoint> allocate_port(const Request& request);
+  // The endpoint that allocate_port() takes if it is free. It is a keyed hash of `request`, so that
+  // the entries of a batch's new mappings can be loaded ahead.
+  NatEndpoint get_candidate(const Request& request, uint32_t address_offset = 0) const;
+  // Starts loading the bitmaps of at most kMaxProbeCount `candidates`.
+  void prefetch_blocks(std::span<const NatEndpoint> candidates);
   void free_port(NatEndpoint outside);
 
  private:
@@ -30,7 +40,14 @@ class NatPortAllocator {
     uint32_t used_count;
   };
 
+  static NatEndpoint get_block_key(NatEndpoint outside) {
+    return {outside.get_address(), static_cast<uint16_t>(outside.get_port() & -kPortsPerBlock),
+            outside.get_protocol()};
+  }
+  std::optional<NatEndpoint> allocate_from_candidate(NatEndpoint candidate);
   std::optional<NatEndpoint> allocate_in_block(NatEndpoint first);
+  // Returns false if `outside` is used or reserved, or if the table is full.
+  bool take_port(NatEndpoint outside);
   uint32_t draw_below(uint32_t bound);
 
   const NatSettings& settings_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+
 #include "packet/checksum.h"
 
 namespace zinnia {

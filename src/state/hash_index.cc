@@ -97,8 +97,10 @@ void HashIndex::split_bucket() {
     next = chained.next;
   }
 
-  // Overflow buckets are scattered, so fetch the one that a later split will read.
+  // Fetches the buckets of later splits: first their heads, and then their scattered overflow.
   constexpr uint32_t kLookahead = 16;
+  __builtin_prefetch(&buckets_[(high_index + 2 * kLookahead) & (split_bit - 1)]);
+  __builtin_prefetch(reinterpret_cast<const uint8_t*>(&high) + sizeof(Bucket) * kLookahead / 2);
   if (const uint32_t ahead = high_index - split_bit + kLookahead; ahead < split_bit) {
     const uint32_t ahead_next = buckets_[ahead].next;
     if (ahead_next != kNoBucket) {
