@@ -39,9 +39,9 @@ a duplicate, a reordering, a cross-tenant packet or lost state.
 
 The checker flagged only 5 of the 90,942: those sent after the heal. It excuses the others, because
 their primary was cut off from its neighbor. The size of the excused count revealed the defect, so read
-the `packets_lost_in_*` counts as well as the verdict. The fix avoids that failover. Why a deposed but
-reachable primary stopped before the end of its backlog is not established, and such a loss is
-still not counted.
+the `packets_lost_in_*` counts as well as the verdict. The fix avoids that failover. Two causes of a
+deposed but reachable primary stopping before the end of its backlog were later
+[reproduced and fixed](receiver-decides-skips.md#how-long-to-wait), and skips are now counted.
 
 Run 3 had none of these findings, and its edge client lost 22 packets to partitions in place of 86,399.
 That tenant had no seal pending 2 s into the cut, so only the unit test shows the third fix.

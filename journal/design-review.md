@@ -59,4 +59,15 @@ No sequence was found that duplicates, reorders or leaks a packet, or that loses
 
 Defects 1, 3, 4, 6 and 7 were fixed as proposed. Defect 1 was reproduced first:
 `Node.LateSealKeepsWhatABackupAcknowledgedToTheNewEpoch` fails without the fix. `LinkSenderTest` covers 6
-and 7; 3 and 4 have no test of their own. Defects 2, 5 and 8 and the differences from the design remain.
+and 7; 3 and 4 have no test of their own.
+
+Later changes:
+
+- Defect 5 and the skip of a reachable former primary: see [the wait](receiver-decides-skips.md#how-long-to-wait).
+- Defect 8: a deletion frees the counters, and a switch keeps those of at most 1,024 former endpoints. It
+  still keeps 16 bytes for each endpoint, against late updates, but never walks them.
+- Slices share the thread by deficit round robin. A frame's tag covers its destination's address; a restarted
+  switch at the same address can still accept a replay once.
+- `node.cc` is split into the datagram path, `EndpointRegistry` and the queries.
+
+A move still never aborts because a buffer would overflow, and retention is still under 250 ms above 34 Gbit/s.
