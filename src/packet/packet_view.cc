@@ -53,11 +53,21 @@ bool is_extension_header(uint8_t protocol) {
   data_ = frame.data();
   frame_size_ = frame.size();
   network_offset_ = kEthernetHeaderSize;
+  // The compiler specializes this call for untagged IPv4 without options.
+  if (frame_size_ >= kEthernetHeaderSize + kIpv4HeaderSize &&
+      load_be16(get_network_header() - 2) == kEtherTypeIpv4 && get_network_header()[0] == 0x45)
+      [[likely]] {
+    return parse_ipv4<false>();
+  }
+  return parse_ethernet();
+}
+
+[[gnu::noinline, gnu::flatten]] ParseResult PacketView::parse_ethernet() {
   if (frame_size_ < network_offset_) {
     return ParseResult::kMalformed;
   }
   uint16_t ether_type = load_be16(get_network_header() - 2);
-  if (ether_type != kEtherTypeIpv4 && is_vlan_type(ether_type)) {
+  if (is_vlan_type(ether_type)) {
     network_offset_ += kVlanTagSize;
     if (frame_size_ < network_offset_) {
       return ParseResult::kMalformed;
@@ -65,7 +75,7 @@ bool is_extension_header(uint8_t protocol) {
     vlan_id_ = load_be16(data_ + kEthernetHeaderSize) & 0x0fff;
     ether_type = load_be16(get_network_header() - 2);
   }
-  if (ether_type == kEtherTypeIpv4) [[likely]] {
+  if (ether_type == kEtherTypeIpv4) {
     return parse_ipv4<false>();
   }
   if (ether_type == kEtherTypeIpv6) {

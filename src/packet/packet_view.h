@@ -109,6 +109,7 @@ class PacketView {
 
  private:
   bool is_ipv4() const { return network_protocol_ == NetworkProtocol::kIpv4; }
+  ParseResult parse_ethernet();
   template <bool kIsQuoted>
   ParseResult parse_ipv4();
   template <bool kIsQuoted>
