@@ -94,7 +94,7 @@ checked again.
 ### Review of the corrections
 
 Each has a valid cause, and none changes the rules for duplicates, reordering, isolation or state. Each
-exempts more than its cause requires, as a doctored record showed. The checker has not been tightened.
+exempts more than its cause requires, as a doctored record showed. The checker was tightened after run 5.
 
 | Correction | Doctored record that passes | Sufficient condition |
 |---|---|---|
@@ -116,17 +116,87 @@ from the expected location, and a separate script checked those against narrower
 
 The third exemption was used once, for a crash that preceded the drain's success.
 
+## The tightened checker
+
+The promises and the manual were compared with the rules again. Besides the three exemptions above, five
+others allowed more than any document does. Each row has a test that the former checker accepted.
+
+| Former exemption | Now |
+|---|---|
+| A wrong location, with any concurrent operation | A later move committed to the observed switch. |
+| A wrong location, within 12 s of any silence that involved the expected switch | The silence is with a switch of the slice, from 0.5 s before the operation. A rollback to a cordoned source needs the cordon and the operation's detail. |
+| A replica on a drained machine that crashed before the next read | The crash precedes the drain's success. |
+| Any loss while a primary was cut off | The packet was in flight when the fault began, or `queue_full` counts it. |
+| Loss at any pause or partition of a primary | Another switch took over. |
+| Loss of a backlog, at the crash of a primary beyond the partition | The packet can have reached that primary. The monitor now remembers silences across its own crash. |
+| Any switch in an answer within 2 s was a primary, also in a reread of an old operation. | Moves count for their own duration, and a target only once it was armed. |
+| Any delay that overlapped any fault | The fault covers all but 2 s at a stretch. This also applies to the wait of a packet that a later fault drops. |
+
+The last row came from a broken build: a stalled link held about 24,000 packets, and later partitions
+excused them as in flight.
+
+The rules were tried in 22 network namespaces on one machine, joined by TUN devices with the same delays
+and MTU. The failure timeout was 200 ms, because the load average was 50 to 200.
+
+| Commit | Faults | Committed moves | Packets | Findings |
+|---|---|---|---|---|
+| 46497b1 | 49 | 1,779 | 1,838,190 | 3 `lost` |
+| abbbc41 | 86 | 2,485 | 2,890,361 | none, and no loss outside gateway restarts |
+
+The three packets were the last outputs of a healthy primary. A sender that had been cut off was still
+recorded as suspecting it 0.47 s after the heal. The backups were in the controller's site, and made a
+quorum before the primary's answer could cross 10 ms, since a suspected member had only 3 ms.
+
+## The backlog's rate was the client's
+
+The client verified each frame before it read the next, at 120,000 to 210,000 frames/s on an idle
+socket, for both directions together. It now records the arrival time first and verifies later.
+
+The test was one tenant across a 20 ms round trip, with a backlog of 240,000 packets (70 MB), on 46497b1.
+Runs alternated.
+
+| Client | Last packet after the heal | Packets/s in each direction | Worst delay of a later packet |
+|---|---|---|---|
+| Former | 3.09, 2.24, 3.62 s | 34,000 to 62,000 | 2.95, 2.09, 3.48 s |
+| Present | 1.75, 0.88, 1.55 s | 72,000 to 155,000 | 1.60, 0.73, 1.41 s |
+
+The workload and the limit are unchanged. The rest is the product's ramp-up: the first tenth of the backlog
+took up to 0.9 s.
+
+## Review of the meters' timeout
+
+Commit c0996cf raised the meters' timeout in three scenarios from 60 to 3,600 s, after a run with 1,726
+wrong entries ([fault-injection.md](fault-injection.md)). **The test was wrong, and its comparison is as
+strict as before.** The lab sends nothing while it compares, and a meter must drop an idle entry.
+
+A scaled scenario with 20,000 flows and no fault showed it. Only the lab was paused, as the comparison began:
+
+| Timeout | Pause | Entries compared | Wrong or missing |
+|---|---|---|---|
+| 6 s | none | 21,024 | 0 |
+| 6 s | 8.8 s | 0 | 20,000 |
+| 3,600 s | none | 21,024 | 0 |
+| 3,600 s | 8.8 s | 21,024 | 0 |
+
+- Entries of old short flows cannot hide missing ones: the lab counts only flows that it still tracks.
+- The faults, rates, seeds and exact equality are unchanged.
+- Meter entries no longer expire in these scenarios, and one that expired early might go unnoticed.
+  The firewall in the same vswitch still has 60 s, and uses the same table code.
+- The failed run's logs are gone. Expiry is sufficient to explain it, but is not proven to be its cause.
+
 ## Broken builds
 
-One run of the single-machine audit for each one-line fault:
+One run for each one-line fault in 39ade3e, with the tightened checker. The second setup has four tenants
+in 12 namespaces, backups 20 ms from their primaries, 12 silent crashes and 12 partitions.
 
-| Fault | Result |
-|---|---|
-| A snapshot omits slot 200. | Caught: 134 `translation_changed`, 117 `lost`, 44 `meter`, 27 `entry_missing`, 4 `port_shared` |
-| A snapshot chunk overwrites a newer log record. | Caught: 2 `meter` |
-| Packets are released before their commit. | Missed |
-| An armed move aborts without the source's answer. | Missed |
-| A recovery ignores the pending set. | Missed |
+| Fault | On loopback | With delay |
+|---|---|---|
+| None | No finding | No finding |
+| A snapshot omits slot 200. | 168 `translation_changed`, 140 `lost`, 48 `meter`, 23 `entry_missing`, 1 `port_shared` | Not run |
+| A snapshot chunk overwrites a newer log record. | 12 `meter` | Not run |
+| Packets are released before their commit. | Missed | 4,631 `lost`, 8,270 `delayed` |
+| An armed move aborts without the source's answer. | Missed | 1,136 `lost`, 98 `state_lost` |
+| A recovery ignores the pending set. | Missed | Missed |
 
-The last three need a crash or a cancellation within a window of well under a millisecond on loopback.
-The simulator covers them. They were not tried on separate machines.
+The early release showed as a stalled link, not as changed state. The last fault needs the loss of the
+source between the handoff and its record; the simulator and the model cover it.
