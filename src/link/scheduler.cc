@@ -58,6 +58,13 @@ void Scheduler::run_tasks(Priority priority, Time now) {
     task->wake();
   }
   std::vector<Task*>& ready = get_ready_tasks(priority);
+  // A round in which every task is deferred must not cost the caller another poll.
+  while (!ready.empty() && !run_round(ready, now)) {
+  }
+}
+
+// Returns false if it deferred every task.
+bool Scheduler::run_round(std::vector<Task*>& ready, Time now) {
   const size_t task_count = ready.size();
   size_t deferred_count = 0;
   ++round_;
@@ -80,6 +87,7 @@ void Scheduler::run_tasks(Priority priority, Time now) {
   }
   ready.erase(ready.begin() + static_cast<ptrdiff_t>(deferred_count),
               ready.begin() + static_cast<ptrdiff_t>(task_count));
+  return deferred_count < task_count;
 }
 
 Time Scheduler::get_next_deadline(Time now) const {

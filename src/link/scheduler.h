@@ -88,6 +88,7 @@ class Scheduler {
  private:
   friend class Task;
 
+  bool run_round(std::vector<Task*>& ready, Time now);
   std::vector<Task*>& get_ready_tasks(Priority priority) {
     return ready_tasks_[static_cast<size_t>(priority)];
   }

@@ -44,6 +44,16 @@ TEST(Scheduler, GroupsGetEqualSharesWhateverTheirTaskCountsAndTurnCosts) {
   }
 }
 
+TEST(Scheduler, GroupWithoutCompetitionIsNeverDeferred) {
+  Scheduler scheduler;
+  TaskGroup group;
+  const BusyTask task(scheduler, group, 3 * TaskGroup::kQuantum);
+  for (int call = 0; call < 10; ++call) {
+    scheduler.run_tasks(Priority::kForeground, {});
+  }
+  EXPECT_EQ(task.total_cost, 30 * TaskGroup::kQuantum);
+}
+
 TEST(Scheduler, ForgetsADeferredTaskThatIsDestroyed) {
   Scheduler scheduler;
   TaskGroup group;
