@@ -1,7 +1,9 @@
 #include "switch/tunnel_socket.h"
 
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
+#include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -21,6 +23,10 @@ struct alignas(cmsghdr) ControlBuffer {
   std::array<uint8_t, CMSG_SPACE(sizeof(Value))> bytes;
 };
 
+std::shared_ptr<ByteVector> allocate_buffer(size_t batch_size) {
+  return std::make_shared<ByteVector>(std::min(batch_size, kMaxBatchSize) * kMaxAggregateSize);
+}
+
 void split_aggregate(MutableBytes remaining, size_t datagram_size,
                      absl::FunctionRef<void(MutableBytes)> handler) {
   do {
@@ -37,6 +43,40 @@ void split_aggregate(MutableBytes remaining, size_t datagram_size,
 }  // namespace
 
 absl::StatusOr<TunnelSocket> TunnelSocket::open_socket(Address address, size_t batch_size) {
+  return bind_socket(address, allocate_buffer(batch_size), false);
+}
+
+absl::StatusOr<std::vector<TunnelSocket>> TunnelSocket::open_socket_group(Address address,
+                                                                          uint32_t count,
+                                                                          size_t batch_size) {
+  const Buffer buffer = allocate_buffer(batch_size);
+  std::vector<TunnelSocket> sockets;
+  while (sockets.size() < count) {
+    // The first socket allows sharing only once it is bound, so an address in use is refused.
+    absl::StatusOr<TunnelSocket> socket = bind_socket(address, buffer, !sockets.empty());
+    if (!socket.ok()) {
+      return socket.status();
+    }
+    set_socket_option(socket->socket_, SOL_SOCKET, SO_REUSEPORT, 1);
+    address = socket->address_;
+    sockets.push_back(*std::move(socket));
+  }
+  std::array<sock_filter, 3> instructions{{
+      {.code = BPF_LD | BPF_W | BPF_ABS,
+       .k = static_cast<uint32_t>(SKF_NET_OFF + offsetof(iphdr, saddr))},
+      {.code = BPF_ALU | BPF_MOD | BPF_K, .k = count},
+      {.code = BPF_RET | BPF_A},
+  }};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  if (setsockopt(sockets.back().socket_.get_value(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                 sizeof(program)) != 0) {
+    return make_errno_status("cannot divide the receive queue of UDP " + format_address(address));
+  }
+  return sockets;
+}
+
+absl::StatusOr<TunnelSocket> TunnelSocket::bind_socket(Address address, Buffer receive_buffer,
+                                                       bool joins_group) {
   const std::string operation = "cannot listen on UDP " + format_address(address);
   FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   sockaddr_in local = convert_address(address);
@@ -45,6 +85,7 @@ absl::StatusOr<TunnelSocket> TunnelSocket::open_socket(Address address, size_t b
   // are not authenticated.
   if (!descriptor.is_open() || !set_socket_option(descriptor, SOL_UDP, UDP_GRO, 1) ||
       !set_socket_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE) ||
+      !set_socket_option(descriptor, SOL_SOCKET, SO_REUSEPORT, joins_group ? 1 : 0) ||
       bind(descriptor.get_value(), reinterpret_cast<sockaddr*>(&local), size) != 0 ||
       getsockname(descriptor.get_value(), reinterpret_cast<sockaddr*>(&local), &size) != 0) {
     return make_errno_status(operation);
@@ -52,13 +93,11 @@ absl::StatusOr<TunnelSocket> TunnelSocket::open_socket(Address address, size_t b
   set_socket_buffer_sizes(descriptor, kSocketBufferSize);
   return TunnelSocket(std::move(descriptor),
                       Address::from_parts(address.get_ip(), ntohs(local.sin_port)),
-                      std::min(batch_size, kMaxBatchSize));
+                      std::move(receive_buffer));
 }
 
-TunnelSocket::TunnelSocket(FileDescriptor socket, Address address, size_t batch_size)
-    : socket_(std::move(socket)),
-      address_(address),
-      receive_buffer_(batch_size * kMaxAggregateSize) {}
+TunnelSocket::TunnelSocket(FileDescriptor socket, Address address, Buffer receive_buffer)
+    : socket_(std::move(socket)), address_(address), receive_buffer_(std::move(receive_buffer)) {}
 
 int TunnelSocket::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
   sockaddr_in remote = convert_address(destination);
@@ -85,7 +124,7 @@ int TunnelSocket::send_datagrams(Address destination, Bytes datagrams, size_t da
 
 bool TunnelSocket::receive_datagrams(size_t max_aggregates,
                                      absl::FunctionRef<void(MutableBytes)> handler) {
-  const size_t batch_size = receive_buffer_.size() / kMaxAggregateSize;
+  const size_t batch_size = receive_buffer_->size() / kMaxAggregateSize;
   for (size_t total = 0; total < max_aggregates; total += batch_size) {
     if (receive_aggregates([&](Address /*source*/, MutableBytes aggregate, size_t datagram_size) {
           split_aggregate(aggregate, datagram_size, handler);
@@ -103,12 +142,12 @@ bool TunnelSocket::receive_aggregates(
     sockaddr_in source;
     ControlBuffer<int> control;
   };
-  const size_t batch_size = receive_buffer_.size() / kMaxAggregateSize;
+  const size_t batch_size = receive_buffer_->size() / kMaxAggregateSize;
   std::array<mmsghdr, kMaxBatchSize> messages;
   std::array<Slot, kMaxBatchSize> slots;
   for (size_t index = 0; index < batch_size; ++index) {
     Slot& slot = slots[index];
-    slot.buffer = {&receive_buffer_[index * kMaxAggregateSize], kMaxAggregateSize};
+    slot.buffer = {&(*receive_buffer_)[index * kMaxAggregateSize], kMaxAggregateSize};
     messages[index] = {{.msg_name = &slot.source,
                         .msg_namelen = sizeof(slot.source),
                         .msg_iov = &slot.buffer,

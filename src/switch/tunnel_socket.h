@@ -3,6 +3,9 @@
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
+#include <memory>
+#include <vector>
+
 #include "base/address.h"
 #include "base/bytes.h"
 #include "switch/file_descriptor.h"
@@ -15,6 +18,12 @@ class TunnelSocket {
  public:
   // Each of the `batch_size` buffers holds one aggregate of up to 64 KiB.
   static absl::StatusOr<TunnelSocket> open_socket(Address address, size_t batch_size = 4);
+
+  // Opens `count` sockets on one address. A datagram goes to the one whose index is its source IP
+  // address modulo `count`, so that a sender which fills a receive buffer delays few others.
+  static absl::StatusOr<std::vector<TunnelSocket>> open_socket_group(Address address,
+                                                                     uint32_t count,
+                                                                     size_t batch_size);
 
   const FileDescriptor& get_descriptor() const { return socket_; }
   Address get_address() const { return address_; }
@@ -39,11 +48,16 @@ class TunnelSocket {
   uint64_t read_receive_drop_count() const;
 
  private:
-  TunnelSocket(FileDescriptor socket, Address address, size_t batch_size);
+  using Buffer = std::shared_ptr<ByteVector>;
+
+  TunnelSocket(FileDescriptor socket, Address address, Buffer receive_buffer);
+  static absl::StatusOr<TunnelSocket> bind_socket(Address address, Buffer receive_buffer,
+                                                  bool joins_group);
 
   FileDescriptor socket_;
   Address address_;
-  ByteVector receive_buffer_;
+  // The sockets of a group share one.
+  Buffer receive_buffer_;
   uint64_t send_failure_count_ = 0;
   int last_send_error_ = 0;
 };

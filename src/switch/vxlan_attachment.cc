@@ -10,6 +10,8 @@
 namespace zinnia {
 namespace {
 
+// Receive queues per listen address. A prime, so that regularly spaced remote addresses differ.
+constexpr uint32_t kQueueCount = 13;
 constexpr size_t kReceiveBatchSize = 16;
 constexpr size_t kMaxAggregatesPerDispatch = 128;
 
@@ -22,27 +24,45 @@ class VxlanSocket {
   // The remote IP address and the VNI.
   using Key = std::pair<uint32_t, uint32_t>;
 
-  VxlanSocket(TunnelSocket socket, AttachmentContext& context)
-      : context_(context),
-        handler_([this](uint32_t events) { handle_events(events); }),
-        socket_(std::move(socket)) {}
-  ~VxlanSocket() { context_.vxlan_sockets.erase(socket_.get_address()); }
-
-  absl::Status watch_events(uint32_t events) {
-    return context_.poller.watch_descriptor(socket_.get_descriptor(), events, handler_);
+  VxlanSocket(std::vector<TunnelSocket> sockets, AttachmentContext& context) : context_(context) {
+    for (TunnelSocket& socket : sockets) {
+      queues_.push_back({[this, index = queues_.size()](uint32_t events) {
+                           handle_events(queues_[index], events);
+                         },
+                         std::move(socket)});
+    }
   }
-  TunnelSocket& get_socket() { return socket_; }
+  ~VxlanSocket() { context_.vxlan_sockets.erase(get_socket().get_address()); }
+
+  absl::Status watch_input() {
+    absl::Status status;
+    for (Queue& queue : queues_) {
+      status.Update(watch_events(queue, EPOLLIN));
+    }
+    return status;
+  }
+  // Changing the events of a watched descriptor cannot fail.
+  void watch_output() { watch_events(queues_.front(), EPOLLIN | EPOLLOUT).IgnoreError(); }
+  // The one that sends.
+  TunnelSocket& get_socket() { return queues_.front().socket; }
   absl::flat_hash_map<Key, VxlanAttachment*>& get_attachments() { return attachments_; }
 
  private:
-  void handle_events(uint32_t events);
-  void receive_packets();
+  struct Queue {
+    Poller::Handler handler;
+    TunnelSocket socket;
+    uint64_t overflow_count = 0;
+  };
+
+  absl::Status watch_events(Queue& queue, uint32_t events) {
+    return context_.poller.watch_descriptor(queue.socket.get_descriptor(), events, queue.handler);
+  }
+  void handle_events(Queue& queue, uint32_t events);
+  void receive_packets(Queue& queue);
 
   AttachmentContext& context_;
-  Poller::Handler handler_;
-  TunnelSocket socket_;
+  std::vector<Queue> queues_;
   absl::flat_hash_map<Key, VxlanAttachment*> attachments_;
-  uint64_t overflow_count_ = 0;
 };
 
 namespace {
@@ -99,8 +119,7 @@ class VxlanAttachment final : public AttachmentPort {
           socket_->get_socket().send_datagrams(config_.remote, datagrams, datagram_size);
       if (error == EAGAIN) {
         unsent_records_.assign(records.begin(), records.end());
-        // Changing the events of a watched descriptor cannot fail.
-        socket_->watch_events(EPOLLIN | EPOLLOUT).IgnoreError();
+        socket_->watch_output();
         return;
       }
       if (error != 0 && datagrams.size() > datagram_size) {
@@ -129,12 +148,12 @@ absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(Address address,
       entry != context.vxlan_sockets.end()) {
     return entry->second.lock();
   }
-  absl::StatusOr<TunnelSocket> opened = TunnelSocket::open_socket(address, kReceiveBatchSize);
+  auto opened = TunnelSocket::open_socket_group(address, kQueueCount, kReceiveBatchSize);
   if (!opened.ok()) {
     return opened.status();
   }
   auto socket = std::make_shared<VxlanSocket>(*std::move(opened), context);
-  if (absl::Status status = socket->watch_events(EPOLLIN); !status.ok()) {
+  if (absl::Status status = socket->watch_input(); !status.ok()) {
     return status;
   }
   context.vxlan_sockets[address] = socket;
@@ -143,19 +162,19 @@ absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(Address address,
 
 }  // namespace
 
-void VxlanSocket::handle_events(uint32_t events) {
+void VxlanSocket::handle_events(Queue& queue, uint32_t events) {
   if ((events & EPOLLOUT) != 0) {
-    watch_events(EPOLLIN).IgnoreError();
+    watch_events(queue, EPOLLIN).IgnoreError();
     for (const auto& [key, attachment] : attachments_) {
       attachment->resume_output();
     }
   }
   if ((events & ~EPOLLOUT) != 0) {
-    receive_packets();
+    receive_packets(queue);
   }
 }
 
-void VxlanSocket::receive_packets() {
+void VxlanSocket::receive_packets(Queue& queue) {
   ByteVector& records = context_.records;
   records.clear();
   VxlanAttachment* owner = nullptr;
@@ -190,14 +209,14 @@ void VxlanSocket::receive_packets() {
   for (size_t count = 0;
        !is_drained && count < kMaxAggregatesPerDispatch && byte_count < kAttachmentBufferSize;
        count += kReceiveBatchSize) {
-    is_drained = socket_.receive_aggregates(handle_aggregate);
+    is_drained = queue.socket.receive_aggregates(handle_aggregate);
   }
   deliver_records();
   if (!is_drained) {
-    const uint64_t count = socket_.read_receive_drop_count();
-    if (count > overflow_count_) {
+    const uint64_t count = queue.socket.read_receive_drop_count();
+    if (count > queue.overflow_count) {
       context_.drop_counts["vxlan_receive_overflow"] +=
-          count - std::exchange(overflow_count_, count);
+          count - std::exchange(queue.overflow_count, count);
     }
   }
 }

@@ -53,6 +53,26 @@ TEST_F(TunnelSocketTest, CountsRefusedSendsAndReceiveOverflow) {
   EXPECT_GT(receiver.read_receive_drop_count(), 0);
 }
 
+TEST_F(TunnelSocketTest, GroupSeparatesSourceAddresses) {
+  std::vector<TunnelSocket> group =
+      TunnelSocket::open_socket_group(parse_address("127.0.0.1:0").value(), 5, 1).value();
+  for (uint32_t ip = 0x7f000001; ip < 0x7f00000b; ++ip) {
+    TunnelSocket::open_socket(Address::from_parts(ip, 0))
+        ->send_datagrams(group[0].get_address(), ByteVector(10), 10);
+    TunnelSocket& expected_socket = group[ip % group.size()];
+    Poller poller;
+    Poller::Handler handler;
+    ASSERT_TRUE(poller.watch_descriptor(expected_socket.get_descriptor(), EPOLLIN, handler).ok());
+    ASSERT_TRUE(poller.wait_for_events(kTestTimeout));
+    uint32_t source_ip = 0;
+    expected_socket.receive_aggregates(
+        [&](Address source, MutableBytes, size_t) { source_ip = source.get_ip(); });
+    EXPECT_EQ(source_ip, ip);
+  }
+  EXPECT_THAT(TunnelSocket::open_socket_group(group[0].get_address(), 5, 1).status().ToString(),
+              testing::HasSubstr("Address already in use"));
+}
+
 TEST_F(TunnelSocketTest, RefusesPortInUse) {
   EXPECT_THAT(TunnelSocket::open_socket(receiver.get_address()).status().ToString(),
               testing::HasSubstr("Address already in use"));
