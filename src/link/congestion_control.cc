@@ -8,20 +8,22 @@ namespace {
 struct WindowLimits {
   uint64_t minimum;
   uint64_t initial;
-  // Growth per round trip after slow start.
+  // The least growth per round trip, apart from the effect of queueing delay.
   uint64_t increment;
 };
 
 constexpr uint64_t kKibibyte = 1024;
 constexpr WindowLimits kInteractiveLimits{128 * kKibibyte, 2048 * kKibibyte, 64 * kKibibyte};
-constexpr WindowLimits kBackgroundLimits{32 * kKibibyte, 64 * kKibibyte, 16 * kKibibyte};
+constexpr WindowLimits kBackgroundLimits{32 * kKibibyte, 64 * kKibibyte, 8 * kKibibyte};
+constexpr double kReductionFactor = 0.75;
 constexpr uint64_t kMaxWindow = 64 * kKibibyte * kKibibyte;
 
 constexpr uint64_t kMaxInteractiveBurst = 256 * kKibibyte;
 constexpr uint64_t kMinBackgroundBurst = 4 * kKibibyte;
 constexpr uint64_t kMaxBackgroundBurst = 56 * kKibibyte;
 constexpr Duration kPacingInterval = 250us;
-constexpr Duration kMaxQueueingDelay = 750us;
+constexpr Duration kMaxQueueingDelay = 500us;
+constexpr Duration kQueueingDelayPerRtt = 400us;
 // A shorter scheduling delay also occurs on a busy thread that has a core of its own.
 constexpr Duration kMinSchedulingDelay = 1ms;
 constexpr uint64_t kWindowPerMillisecondOfDelay = 64 * kKibibyte;
@@ -44,7 +46,6 @@ CongestionControl::CongestionControl(TrafficClass traffic_class, Duration initia
       latest_rtt_(initial_rtt) {}
 
 void CongestionControl::handle_rtt_sample(Duration rtt) {
-  const Duration previous_rtt = latest_rtt_;
   if (min_rtt_ == Duration::max()) {
     smoothed_rtt_ = rtt;
   }
@@ -56,28 +57,37 @@ void CongestionControl::handle_rtt_sample(Duration rtt) {
   latest_rtt_ = bounded_rtt;
   min_rtt_ = std::min(min_rtt_, rtt);
   if (traffic_class_ == TrafficClass::kBackground) {
-    has_queueing_delay_ = rtt - min_rtt_ > kMaxQueueingDelay;
-    if (has_queueing_delay_ && previous_rtt - min_rtt_ > kMaxQueueingDelay) {
-      reduce_window();
+    queueing_delay_ = rtt - min_rtt_;
+    if (queueing_delay_ > kMaxQueueingDelay) {
+      // Removes twice the queue, because the other traffic's share of it does not yield.
+      reduce_window(std::max(kReductionFactor, 1 - 2.0 * queueing_delay_ / rtt));
     }
   }
 }
 
 void CongestionControl::handle_delivery(uint64_t byte_count, bool was_limited) {
-  if (!was_limited || has_queueing_delay_) {
+  if (!was_limited || queueing_delay_ > kMaxQueueingDelay) {
     return;
   }
-  const uint64_t slow_start_growth =
-      traffic_class_ == TrafficClass::kInteractive ? byte_count : byte_count / 4;
-  window_ += is_slow_start_ ? slow_start_growth
-                            : get_limits(traffic_class_).increment * byte_count / window_;
-  window_ = std::min(window_, kMaxWindow);
+  window_ = std::min(window_ + get_growth_per_rtt() * byte_count / window_, kMaxWindow);
+}
+
+uint64_t CongestionControl::get_growth_per_rtt() const {
+  const uint64_t increment = get_limits(traffic_class_).increment;
+  if (traffic_class_ == TrafficClass::kInteractive) {
+    return is_slow_start_ ? window_ : increment;
+  }
+  // A queue shows only two round trips after it starts. On a full link, growth by this share of the
+  // window adds kQueueingDelayPerRtt, whatever the link's rate. Growth fades as the queue builds.
+  const Duration rtt = std::max(smoothed_rtt_, 4 * kQueueingDelayPerRtt);
+  return std::max<uint64_t>(increment, window_ * kQueueingDelayPerRtt.count() / rtt.count()) *
+         (kMaxQueueingDelay - queueing_delay_).count() / kMaxQueueingDelay.count();
 }
 
 void CongestionControl::handle_loss(Time sent_at, Time now) {
   if (sent_at > last_reduction_) {
     last_reduction_ = now;
-    reduce_window();
+    reduce_window(kReductionFactor);
   }
 }
 
@@ -88,9 +98,10 @@ void CongestionControl::handle_outage_end(Time now) {
   }
 }
 
-void CongestionControl::reduce_window() {
+void CongestionControl::reduce_window(double factor) {
   is_slow_start_ = false;
-  window_ = std::max(window_ * 3 / 4, get_limits(traffic_class_).minimum);
+  window_ = std::max(static_cast<uint64_t>(static_cast<double>(window_) * factor),
+                     get_limits(traffic_class_).minimum);
 }
 
 void CongestionControl::set_scheduling_delay(Duration delay) {

@@ -51,14 +51,16 @@ class CongestionControl {
   Time get_next_send_time() const { return next_send_time_; }
 
  private:
-  void reduce_window();
+  uint64_t get_growth_per_rtt() const;
+  void reduce_window(double factor);
 
   TrafficClass traffic_class_;
   uint64_t window_;
   Duration scheduling_delay_{};
   uint64_t scheduling_window_ = 0;
   bool is_slow_start_ = true;
-  bool has_queueing_delay_ = false;
+  // Of a background sender's latest sample.
+  Duration queueing_delay_{};
   Time last_reduction_ = Time::min();
   Time next_send_time_ = Time::min();
   Duration smoothed_rtt_;

@@ -1,0 +1,101 @@
+// A snapshot's congestion control at a simulated bottleneck that other traffic shares.
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+#include <utility>
+
+#include "link/congestion_control.h"
+
+namespace zinnia {
+namespace {
+
+constexpr double kLinkBytesPerSecond = 300e6 / 8;
+constexpr uint64_t kSegmentSize = 1400;
+constexpr Duration kStep = 50us;
+constexpr Duration kCopyDuration = 5s;
+
+struct Path {
+  Duration rtt;
+  // The other traffic's share of the link.
+  double utilization;
+};
+
+struct CopyResult {
+  // The largest p99 of the other traffic's queueing delay in any second.
+  Duration worst_p99{};
+  // Of the capacity that the other traffic leaves.
+  double used_share = 0;
+};
+
+CopyResult simulate_copy(const Path& path) {
+  struct Transmission {
+    Time send_time;
+    Time ack_time;
+    uint64_t size;
+    bool is_timed;
+  };
+  CongestionControl control(TrafficClass::kBackground, path.rtt);
+  std::mt19937 random(1);
+  std::poisson_distribution<uint64_t> draw_segment_count(path.utilization * kLinkBytesPerSecond *
+                                                         (kStep / 1.0s) / kSegmentSize);
+  std::deque<Transmission> transmissions;
+  std::vector<Duration> delays;
+  uint64_t bytes_in_flight = 0;
+  uint64_t delivered_bytes = 0;
+  bool is_timing = false;
+  Time idle_time{};
+  CopyResult result;
+  for (Time now{}; now < kCopyDuration; now += kStep) {
+    const auto enqueue_bytes = [&](uint64_t size) {
+      return idle_time = std::max(idle_time, now) +
+                         std::chrono::duration_cast<Duration>(size * 1.0s / kLinkBytesPerSecond);
+    };
+    for (; !transmissions.empty() && transmissions[0].ack_time <= now; transmissions.pop_front()) {
+      if (transmissions[0].is_timed) {
+        control.handle_rtt_sample(now - transmissions[0].send_time);
+        is_timing = false;
+      }
+      control.handle_delivery(transmissions[0].size, 2 * bytes_in_flight >= control.get_window());
+      bytes_in_flight -= transmissions[0].size;
+      delivered_bytes += transmissions[0].size;
+    }
+    if (now >= control.get_next_send_time()) {
+      uint64_t size = 0;
+      while (size < control.get_burst_size() && bytes_in_flight + size < control.get_window()) {
+        size += kSegmentSize;
+      }
+      if (size > 0) {
+        transmissions.push_back(
+            {now, enqueue_bytes(size) + path.rtt, size, !std::exchange(is_timing, true)});
+      }
+      bytes_in_flight += size;
+      control.handle_transmission(size, now);
+    }
+    delays.push_back(enqueue_bytes(draw_segment_count(random) * kSegmentSize) - now);
+    if (std::ssize(delays) == 1s / kStep) {
+      std::ranges::sort(delays);
+      result.worst_p99 = std::max(result.worst_p99, delays[delays.size() * 99 / 100]);
+      delays.clear();
+    }
+  }
+  result.used_share = static_cast<double>(delivered_bytes) /
+                      ((1 - path.utilization) * kLinkBytesPerSecond * (kCopyDuration / 1.0s));
+  return result;
+}
+
+TEST(BackgroundCopyTest, AddsUnderTwoMillisecondsAtABottleneck) {
+  for (const Duration rtt : {2ms, 10ms, 20ms, 60ms}) {
+    for (const double utilization : {0.1, 0.3, 0.5}) {
+      const CopyResult result = simulate_copy({rtt, utilization});
+      SCOPED_TRACE(testing::Message() << "RTT " << rtt / 1ms << " ms, utilization " << utilization);
+      EXPECT_LT(result.worst_p99 / 1us, 2000);
+      // The window of the longest path is still growing at the end.
+      EXPECT_GT(result.used_share, rtt < 60ms ? 0.75 : 0.15);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace zinnia
