@@ -20,14 +20,15 @@ namespace zinnia::traffic {
 namespace {
 
 constexpr uint64_t kWakeKey = UINT64_MAX;
-// A worker with at least this many packets per second polls instead of sleeping.
-constexpr double kPollingRate = 400e3;
-// The same for a pinned worker. Waking an idle virtual CPU can take milliseconds.
+// A worker with at least this many packets per second polls, and sends at the short interval.
+constexpr double kHighRate = 400e3;
+// A pinned worker polls from this rate on, because waking an idle virtual CPU can take
+// milliseconds.
 constexpr double kPinnedPollingRate = 10e3;
 // The least time between two rounds of scheduled packets. It bounds the system calls on both ends
 // of the socket, and adds half its length to the mean delay.
-constexpr Duration kPollingSendInterval = 20us;
-constexpr Duration kSleepingSendInterval = 250us;
+constexpr Duration kShortSendInterval = 20us;
+constexpr Duration kLongSendInterval = 250us;
 
 }  // namespace
 
@@ -78,7 +79,8 @@ absl::StatusOr<std::unique_ptr<Worker>> Worker::create(std::vector<PortPlan> pla
       rate += plan.get_packet_rate();
     }
     self->deadlines_.resize(plans.size());
-    self->is_polling_ = rate >= (cpu ? kPinnedPollingRate : kPollingRate);
+    self->is_polling_ = rate >= (cpu ? kPinnedPollingRate : kHighRate);
+    self->send_interval_ = rate >= kHighRate ? kShortSendInterval : kLongSendInterval;
     self->run_loop(stop_token);
   });
   pthread_setname_np(worker->thread_.native_handle(), "traffic");
@@ -140,8 +142,7 @@ void Worker::run_loop(const std::stop_token& stop_token) {
     Time deadline = std::ranges::min(deadlines_);
     if (std::max(deadline, next_round) <= now) {
       deadline = send_due_packets(now);
-      const Duration interval = is_polling_ ? kPollingSendInterval : kSleepingSendInterval;
-      next_round = deadline <= now ? now : now + interval;
+      next_round = deadline <= now ? now : now + send_interval_;
       now = get_time();
     }
     const Duration timeout = std::clamp<Duration>(std::max(deadline, next_round) - now, 0s, 10s);

@@ -74,6 +74,7 @@ class Worker {
   int epoll_descriptor_;
   int wake_descriptor_;
   bool is_polling_ = false;
+  Duration send_interval_{};
   std::vector<std::unique_ptr<Port>> ports_;
   std::vector<Time> deadlines_;
   std::vector<Bytes> frames_;
