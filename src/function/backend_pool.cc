@@ -107,6 +107,21 @@ std::vector<uint64_t> BackendPool::find_records(bool (*matches)(const BackendRec
   return ids;
 }
 
+// Lookups rely on records that have distinct keys and never expire. Only a faulty former primary
+// leaves others.
+void BackendPool::repair_records() {
+  std::vector<uint64_t> ids = find_records([](const auto&) { return true; });
+  std::ranges::sort(ids);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const Records::Reference record = records_.find_stored_entry(ids[index]);
+    if (index + 1 < ids.size() && ids[index + 1] == ids[index]) {
+      records_.erase_entry(record);
+    } else if (record->deadline != kNoDeadline) {
+      records_.update_entry(record, record->value, kNoDeadline);
+    }
+  }
+}
+
 void BackendPool::update_records(Time clock) {
   needs_synchronization_ = false;
   const Tick now = get_tick(clock);
@@ -115,12 +130,7 @@ void BackendPool::update_records(Time clock) {
       value.drain_deadline = now + value.drain_timeout;
     }
   };
-  // Lookups rely on records that never expire. Only a faulty former primary leaves others.
-  for (const uint64_t id : find_records([](const auto&) { return true; })) {
-    if (const auto record = records_.find_stored_entry(id); record->deadline != kNoDeadline) {
-      records_.update_entry(record, record->value, kNoDeadline);
-    }
-  }
+  repair_records();
   std::vector<uint64_t> configured_ids;
   for (const Service& service : services_) {
     for (const BackendSettings& backend : service.settings.backends) {

@@ -101,6 +101,7 @@ class BackendPool {
     uint64_t deadline;
   };
 
+  void repair_records();
   void update_records(Time clock);
   void write_record(Records::Reference record, const BackendRecord& value);
   std::vector<uint64_t> find_records(bool (*matches)(const BackendRecord&)) const;

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "function/backend_pool.h"
 #include "function/forwarding_fixture.h"
 #include "function/validation.h"
 #include "packet/ip_address.h"
@@ -193,6 +194,20 @@ TEST_F(LoadBalancerTest, AFullTableKeepsItsFlowsAndOtherTrafficPasses) {
   EXPECT_THAT(send_flows(1000, 3), ElementsAre(1, 1, 0));
   EXPECT_EQ(vswitch_.drops.get_count(proto::DROP_REASON_TABLE_FULL), 2);
   EXPECT_EQ(vswitch_.send_packet(kInside, {.destination = "203.0.113.1"}), "forwarded");
+}
+
+// A snapshot from a faulty primary can hold one key in two slots.
+TEST_F(LoadBalancerTest, DuplicateBackendRecordsAreRemoved) {
+  BackendPool::Records records(vswitch_.store, {1, kFirstAuxiliaryTableIndex});
+  const uint64_t backend_id = 7;
+  for (int copy = 0; copy < 3; ++copy) {
+    records.insert_entry(backend_id, records.compute_hash(backend_id),
+                         {.packet_count = 1, .drain_timeout = get_tick(1h)}, kNoDeadline);
+  }
+  configure(make_service(kTwoBackends));
+  vswitch_.advance_clock(1s);
+  // Two configured backends and one that drains.
+  EXPECT_EQ(records.get_entry_count(), 3);
 }
 
 TEST_F(LoadBalancerTest, ErrorsNameTheField) {
