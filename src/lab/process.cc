@@ -9,6 +9,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <condition_variable>
 #include <csignal>
 #include <fstream>
@@ -23,7 +24,6 @@
 namespace zinnia::lab {
 namespace {
 
-constexpr size_t kChildStackSize = 256 * 1024;
 constexpr int kSignalExitCodeBase = 128;
 
 // PR_SET_PDEATHSIG fires when the parent thread ends, so all children descend from one thread that
@@ -66,8 +66,8 @@ struct ChildSetup {
   std::vector<char*> arguments;
   std::vector<char*> environment;
   pid_t parent_pid;
-  // Written by the child, which shares the parent's memory until execve().
-  int error_number = 0;
+  // A pipe that execve() closes. A child that fails writes its errno.
+  std::array<int, 2> error_pipe{};
 };
 
 bool redirect_streams(const ProcessOptions& options) {
@@ -81,23 +81,43 @@ bool redirect_streams(const ProcessOptions& options) {
          dup2(output, STDOUT_FILENO) >= 0 && dup2(error, STDERR_FILENO) >= 0;
 }
 
-// Runs between clone() and execve(), so it makes system calls only.
-int execute_child(void* argument) {
-  ChildSetup& setup = *static_cast<ChildSetup*>(argument);
+// Runs between vfork() and execve(), so it makes system calls only.
+[[noreturn]] void execute_child(const ChildSetup& setup) {
   const ProcessOptions& options = setup.options;
   const cpu_set_t cpus = make_cpu_set(options.cpus);
   const bool bound_to_parent = !options.outlives_parent && setpgid(0, 0) == 0 &&
                                prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 &&
                                getppid() == setup.parent_pid;
   if ((options.outlives_parent ? setsid() >= 0 : bound_to_parent) && redirect_streams(options) &&
-      (options.cpus.empty() || sched_setaffinity(0, sizeof(cpus), &cpus) == 0)) {
-    closefrom(STDERR_FILENO + 1);
+      (options.cpus.empty() || sched_setaffinity(0, sizeof(cpus), &cpus) == 0) &&
+      close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) == 0) {
     // Only a negative increment can fail.
     std::ignore = nice(options.nice_increment);
     execve(setup.arguments[0], setup.arguments.data(), setup.environment.data());
   }
-  setup.error_number = errno;
+  const int error_number = errno;
+  std::ignore = write(setup.error_pipe[1], &error_number, sizeof(error_number));
   _exit(EXIT_FAILURE);
+}
+
+// Returns zero once the child runs its program, or an errno value.
+int spawn_child(ChildSetup& setup, pid_t& pid) {
+  if (pipe2(setup.error_pipe.data(), O_CLOEXEC) != 0) {
+    return errno;
+  }
+  // fork() would copy the generator's page tables and stall it in the middle of a run.
+  const pid_t child_pid = vfork();
+  if (child_pid == 0) {
+    execute_child(setup);
+  }
+  pid = child_pid;
+  int error_number = pid < 0 ? errno : 0;
+  close(setup.error_pipe[1]);
+  if (TEMP_FAILURE_RETRY(read(setup.error_pipe[0], &error_number, sizeof(error_number))) > 0) {
+    waitpid(pid, nullptr, 0);
+  }
+  close(setup.error_pipe[0]);
+  return error_number;
 }
 
 std::vector<char*> make_pointers(const std::vector<std::string>& strings) {
@@ -122,21 +142,10 @@ absl::StatusOr<std::unique_ptr<Process>> Process::start_process(const ProcessOpt
 
   static auto* const parent_thread = new ParentThread;
   pid_t pid = -1;
-  parent_thread->run_task([&] {
-    // fork() would copy the generator's page tables and stall it in the middle of a run.
-    std::vector<char> stack(kChildStackSize);
-    pid =
-        clone(execute_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &setup);
-    if (pid < 0) {
-      setup.error_number = errno;
-    }
-  });
-  if (setup.error_number != 0) {
-    if (pid > 0) {
-      waitpid(pid, nullptr, 0);
-    }
-    return absl::ErrnoToStatus(setup.error_number,
-                               absl::StrCat("cannot start ", options.arguments[0]));
+  int error_number = 0;
+  parent_thread->run_task([&] { error_number = spawn_child(setup, pid); });
+  if (error_number != 0) {
+    return absl::ErrnoToStatus(error_number, absl::StrCat("cannot start ", options.arguments[0]));
   }
   return std::unique_ptr<Process>(new Process(pid, options.outlives_parent));
 }
