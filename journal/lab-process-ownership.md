@@ -12,8 +12,9 @@ These were reasoned out, not benchmarked against each other.
 - **`PR_SET_PDEATHSIG` with SIGKILL**, not a signal handler or a PID file: it also works when the lab
   gets SIGKILL and when the child is stopped. The signal fires when the parent *thread* ends, and
   faults restart daemons from short-lived threads, so one permanent thread starts every child.
-- **`clone(CLONE_VM | CLONE_VFORK)`**, not `fork()`: the generator lives in the same process, and a
-  restart must not copy its page tables in the middle of a measurement.
+- **`vfork()`**, not `fork()`: the generator lives in the same process, and a restart must not copy its
+  page tables in the middle of a measurement. The first version called `clone(CLONE_VM | CLONE_VFORK)`. The
+  thread sanitizer takes that for a fork, and then reported false races in 8 of 9 system tests.
 - **One loopback address per lab**, locked by an abstract socket, not ports found by binding port 0
   and closing it. Those can be taken before the daemon binds them, and again while it restarts.
 - **A shell that waits on a pipe** removes the tmpfs directory, which the kernel would not.
