@@ -105,8 +105,9 @@ int spawn_child(ChildSetup& setup, pid_t& pid) {
   if (pipe2(setup.error_pipe.data(), O_CLOEXEC) != 0) {
     return errno;
   }
-  // fork() would copy the generator's page tables and stall it in the middle of a run.
-  const pid_t child_pid = vfork();
+  // fork() would copy the generator's page tables and stall it in the middle of a run, and
+  // posix_spawn() cannot set PR_SET_PDEATHSIG.
+  const pid_t child_pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (child_pid == 0) {
     execute_child(setup);
   }
