@@ -46,6 +46,7 @@ enum class MessageType : uint16_t {
   kSnapshotRequest,  // SnapshotHeader, SnapshotRequest
   kSnapshotData,     // SnapshotHeader, SegmentHeader, bytes
   kSnapshotAck,      // SnapshotHeader, AckHeader, AckRange...
+  kSealNotice,       // SealHeader, proto::SealNotice
 };
 
 struct MessageHeader {
@@ -146,6 +147,11 @@ struct CommitNotice {
   uint64_t generation;
   // In a reply: records that end at or below this position are committed; later ones never will be.
   uint64_t position;
+};
+
+struct SealHeader {
+  EndpointId vswitch_id;
+  ReplicaId to_replica;
 };
 
 struct SnapshotHeader {

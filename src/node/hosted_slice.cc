@@ -75,6 +75,7 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
     case MessageType::kLogData:
     case MessageType::kCommitQuery:
     case MessageType::kCommitReply:
+    case MessageType::kSealNotice:
     case MessageType::kSnapshotRequest:
     case MessageType::kSnapshotData:
     case MessageType::kSnapshotAck: {

@@ -136,6 +136,9 @@ bool HostedVSwitch::handle_replication_message(MessageType type, Bytes body, Add
     case MessageType::kLogAck:
       task_.wake();
       return replica_ == nullptr || replica_->handle_log_ack(body, now);
+    case MessageType::kSealNotice:
+      task_.wake();
+      return replica_ == nullptr || replica_->handle_seal_notice(body, now);
     case MessageType::kCommitQuery:
     case MessageType::kCommitReply:
       return handle_commit_message(type, body, sender);
@@ -204,6 +207,8 @@ HostedVSwitch::StatusSummary HostedVSwitch::summarize_status() const {
   if (replica_ != nullptr) {
     summary.role = replica_->get_role();
     summary.log_epoch = replica_->get_state().get_epoch();
+    summary.sealed_epoch = replica_->get_sealed_epoch();
+    summary.voted_epoch = replica_->get_voted_epoch();
     summary.config_version = replica_->get_state().get_config().version();
     summary.lagging_count = replica_->get_lagging_ids().size();
     summary.has_committed = replica_->has_committed();
@@ -220,6 +225,8 @@ proto::VSwitchStatus HostedVSwitch::build_status() const {
   status.set_keys_version(context_.slice.cipher.get_keys_version());
   status.set_role(summary.role);
   status.set_log_epoch(summary.log_epoch);
+  status.set_sealed_epoch(summary.sealed_epoch);
+  status.set_voted_epoch(summary.voted_epoch);
   status.set_config_version(summary.config_version);
   status.set_committed(summary.has_committed);
   status.set_holds_outputs(summary.holds_outputs);
@@ -234,7 +241,7 @@ proto::VSwitchStatus HostedVSwitch::build_status() const {
     status.set_log_position(replica_->get_state().get_position());
     status.set_log_epoch_position(replica_->get_state().get_epoch_position());
     status.set_handoff_pause_ns(replica_->get_handoff_pause().count());
-    status.set_sealed_epoch(replica_->get_sealed_epoch());
+    status.set_log_epoch_start(replica_->get_state().find_epoch_end(summary.log_epoch - 1));
     status.set_refused_epoch(replica_->get_refused_epoch());
     status.set_entries_copied(replica_->get_snapshots().get_copied_entry_count());
     status.set_bytes_copied(replica_->get_snapshots().get_copied_byte_count());

@@ -21,7 +21,7 @@ class HostedVSwitch {
 
   void handle_link_message(const LinkMessage& message, Time now);
 
-  // Takes a log, commit or snapshot message. Returns false if it is malformed.
+  // Takes a log, commit, seal or snapshot message. Returns false if it is malformed.
   bool handle_replication_message(MessageType type, Bytes body, Address sender, Time now);
 
   const proto::Placement& get_placement() const { return desired_.placement; }
@@ -35,6 +35,8 @@ class HostedVSwitch {
   struct StatusSummary {
     proto::VSwitchStatus::Role role = proto::VSwitchStatus::ROLE_NONE;
     Epoch log_epoch = 0;
+    Epoch sealed_epoch = 0;
+    Epoch voted_epoch = 0;
     uint64_t config_version = 0;
     size_t lagging_count = 0;
     bool has_committed = false;

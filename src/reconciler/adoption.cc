@@ -34,8 +34,16 @@ bool is_superseded(const ClusterState& state, const Placement& placement) {
          });
 }
 
+// A replica can learn of a seal from another replica, without the placement that announced it.
+bool has_unknown_seal(const ClusterState& state, const Placement& placement) {
+  return std::ranges::any_of(list_replicas(placement), [&](const proto::Member* member) {
+    return state.get_replica_status(placement, *member).sealed_epoch() >
+           std::max(placement.seal_epoch(), placement.current().epoch());
+  });
+}
+
 // A later set arises from a handoff or a seal. Each involves the primary or every backup, so the
-// primary or any one backup would have reported a newer placement.
+// primary or any one backup would have reported a newer placement or seal.
 bool is_set_unchanged(const ClusterState& state, const Placement& placement,
                       const proto::ReplicaSet& set) {
   const auto has_reported = [&](const proto::Member* member) {
@@ -67,7 +75,7 @@ bool is_latest_placement(const VSwitchStep& vswitch, const Placement& newest) {
       })) {
     return false;
   }
-  if (is_set_unchanged(state, newest, newest.current()) &&
+  if (!has_unknown_seal(state, newest) && is_set_unchanged(state, newest, newest.current()) &&
       (!is_handoff_possible(newest) || is_set_unchanged(state, newest, newest.pending()))) {
     return true;
   }
@@ -93,7 +101,8 @@ void adopt_placement(const VSwitchStep& vswitch) {
     return;
   }
   Placement& edited = vswitch.edit_placement();
-  if (&newest == &vswitch.placement) {
+  const bool needs_seal = has_unknown_seal(vswitch.state, newest);
+  if (&newest == &vswitch.placement && !needs_seal) {
     return;
   }
   const uint64_t version = edited.version();
@@ -106,7 +115,7 @@ void adopt_placement(const VSwitchStep& vswitch) {
                     "the store was restored to a time before the end of the move");
   }
   // The store has no record of the change in progress. A recovery can end it at any stage.
-  if (newest.phase() != Placement::PHASE_STABLE) {
+  if (needs_seal || newest.phase() != Placement::PHASE_STABLE) {
     edited.set_phase(Placement::PHASE_SEALING);
     edited.set_seal_epoch(vswitch.allocate_epoch());
   }

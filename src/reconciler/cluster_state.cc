@@ -119,9 +119,12 @@ bool ClusterState::is_lagging(const proto::Placement& placement,
 
 bool ClusterState::is_handoff_observed(const proto::Placement& placement) const {
   return is_handoff_possible(placement) &&
-         std::ranges::any_of(list_replicas(placement), [&](const proto::Member* member) {
-           return get_replica_status(placement, *member).log_epoch() == placement.pending().epoch();
-         });
+         (placement.proposal().follows_handoff() ||
+          std::ranges::any_of(list_replicas(placement), [&](const proto::Member* member) {
+            const Epoch epoch = get_replica_status(placement, *member).log_epoch();
+            return epoch == placement.pending().epoch() ||
+                   (placement.fallback_epoch() != 0 && epoch == placement.fallback_epoch() + 1);
+          }));
 }
 
 const proto::ReplicaSet& ClusterState::get_serving_set(const proto::Placement& placement) const {

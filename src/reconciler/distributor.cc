@@ -15,8 +15,8 @@ void add_forwarding_entry(const StoreCache& store, EndpointId id, ForwardingEntr
     entry.set_address(address);
   };
   if (const proto::VSwitchRecord* vswitch = store.find_vswitch(id)) {
-    const proto::ReplicaSet& current = vswitch->placement().current();
-    add_entry(vswitch->placement(), current.epoch(), get_primary(current).address());
+    const proto::ReplicaSet& set = get_announced_set(vswitch->placement());
+    add_entry(vswitch->placement(), set.epoch(), get_primary(set).address());
   } else if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
     add_entry(attachment->update(), attachment->update().epoch(), attachment->address());
   }
@@ -101,7 +101,8 @@ void Distributor::handle_vswitch_change(const RecordChange& change) {
       add_deletion(before.slice_id(), before.vswitch_id(), true, outbox->deletions);
     }
   }
-  if (change.before && change.after && before.current().epoch() != after.current().epoch()) {
+  if (change.before && change.after &&
+      get_announced_set(before).epoch() != get_announced_set(after).epoch()) {
     for (const proto::Port& port : state_.store.get_config(change.after->vswitch()).ports()) {
       queue_forwarding(after.vswitch_id(), port);
     }

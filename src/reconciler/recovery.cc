@@ -87,6 +87,10 @@ bool hold_all_commits(const SealedReplicas& replicas, const Placement& placement
       return false;
     }
   }
+  // After a repeated seal, the set that was proposed for the first one may have started unnoticed.
+  if (placement.has_proposal() && !has_quorum(replicas, placement.proposal().replica_set())) {
+    return false;
+  }
   return replicas.front().status->log_position() >= placement.base_position();
 }
 
@@ -106,10 +110,12 @@ void ignore_isolated_primary(const VSwitchStep& vswitch, SealedReplicas& replica
 }
 
 // Whether `base` wrote the newest epoch. The log of each member of the serving set is then a prefix
-// of its log and stays one, whether or not the member is sealed.
+// of its log and stays one, whether or not the member is sealed. After a vote with an unknown
+// outcome, the newest epoch is unknown too.
 bool is_log_author(const VSwitchStep& vswitch, const SealedReplica& base) {
   const proto::ReplicaSet& serving = vswitch.state.get_serving_set(vswitch.placement);
-  return base.member->replica_id() == get_primary(serving).replica_id() &&
+  return (vswitch.placement.fallback_epoch() == 0 || allows_fallback(vswitch.placement)) &&
+         base.member->replica_id() == get_primary(serving).replica_id() &&
          (&serving == &vswitch.placement.current() || base.status->log_epoch() == serving.epoch());
 }
 
@@ -146,6 +152,16 @@ proto::ReplicaSet choose_replica_set(const VSwitchStep& vswitch, SealedReplicas 
   return set;
 }
 
+// The answer of `member` can follow that of `other` by the round trip between their sites.
+Duration estimate_answer_lag(const ClusterState& state, const proto::Member& member,
+                             const proto::Member& other) {
+  const std::chrono::duration<double, std::milli> rtt(state.load_history.get_site_rtt_ms(
+      state.store, state.get_identity(member.switch_name()).site(),
+      state.get_identity(other.switch_name()).site()));
+  return rtt < kMemberAnswerTimeout ? std::chrono::duration_cast<Duration>(rtt)
+                                    : kMemberAnswerTimeout;
+}
+
 Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& member,
                             const proto::ReplicaSet& set) {
   const ClusterState& state = vswitch.state;
@@ -155,10 +171,19 @@ Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& mem
       vswitch.timers.quorum_seen_at - vswitch.timers.phase_started_at > kSilenceTimeout) {
     return kReconnectTimeout;
   }
+  // A set without a usable backup passes no traffic until a controller repairs it, and the log of a
+  // replica outside the serving set may be too short to use. A member that nobody suspects
+  // probably runs, and then the fallback keeps it.
+  const auto is_serving = [&](const proto::Member* backup) {
+    return find_member(state.get_serving_set(vswitch.placement), backup->incarnation()) != nullptr;
+  };
+  if (std::ranges::none_of(list_backups(set), is_serving) && !state.is_suspected_dead(member)) {
+    return kLoneBackupWaitLimit;
+  }
   if (!state.is_reachable(member)) {
     return kSuspectAnswerTimeout;
   }
-  Duration timeout = kSuspectAnswerTimeout;
+  Duration timeout = kSuspectAnswerTimeout + estimate_answer_lag(state, member, get_primary(set));
   if (!state.is_suspected_dead(member)) {
     timeout = is_stall_likely(vswitch, state.get_serving_set(vswitch.placement))
                   ? kStallTimeout
@@ -194,10 +219,20 @@ bool should_await_members(const VSwitchStep& vswitch, const MemberList& awaited,
               .ok();
 }
 
-void install_recovered_set(const VSwitchStep& vswitch, const proto::ReplicaSet& set,
-                           Placement::Origin origin, uint64_t base_position) {
+proto::Proposal make_proposal(const VSwitchStep& vswitch, const proto::ReplicaSet& set,
+                              uint64_t base_position) {
+  proto::Proposal proposal;
+  *proposal.mutable_replica_set() = set;
+  proposal.set_base_position(base_position);
+  proposal.set_follows_handoff(vswitch.state.is_handoff_observed(vswitch.placement));
+  return proposal;
+}
+
+void install_recovered_set(const VSwitchStep& vswitch, const proto::Proposal& outcome,
+                           Placement::Origin origin = Placement::ORIGIN_RECOVERY) {
+  const proto::ReplicaSet& set = outcome.replica_set();
   vswitch.step.is_failover = true;
-  vswitch.install_replica_set(set, origin, base_position);
+  vswitch.install_replica_set(set, origin, outcome.base_position());
   vswitch.edit_record().clear_state_loss_accepted();
   vswitch.log_event(fmt::format("recovered in epoch {} with primary {} and {} backups", set.epoch(),
                                 get_primary(set).switch_name(), set.members_size() - 1));
@@ -205,7 +240,7 @@ void install_recovered_set(const VSwitchStep& vswitch, const proto::ReplicaSet& 
   if (move == nullptr || !is_handoff_possible(vswitch.placement)) {
     return;
   }
-  if (vswitch.state.is_handoff_observed(vswitch.placement) &&
+  if (outcome.follows_handoff() &&
       get_primary(set).replica_id() == get_primary(vswitch.placement.pending()).replica_id()) {
     finish_move(vswitch, *move, proto::MoveView::STATE_COMMITTED, "");
   } else {
@@ -216,8 +251,8 @@ void install_recovered_set(const VSwitchStep& vswitch, const proto::ReplicaSet& 
 // Restarts from the longest remaining log, or from no state.
 void restart_with_state_loss(const VSwitchStep& vswitch, const SealedReplicas& replicas) {
   if (!replicas.empty()) {
-    install_recovered_set(vswitch, choose_replica_set(vswitch, replicas),
-                          Placement::ORIGIN_RECOVERY, replicas.front().status->log_position());
+    install_recovered_set(vswitch, make_proposal(vswitch, choose_replica_set(vswitch, replicas),
+                                                 replicas.front().status->log_position()));
   } else {
     const proto::SliceSpec& spec = vswitch.state.store.get_slice_of(vswitch.record).spec();
     PlacementRequest request{.backup_count = spec.backups(),
@@ -235,7 +270,7 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const SealedReplicas& r
     for (const std::string& name : *names) {
       *set.add_members() = allocate_member(vswitch.state, vswitch.edit_record(), name);
     }
-    install_recovered_set(vswitch, set, Placement::ORIGIN_CREATION, 0);
+    install_recovered_set(vswitch, make_proposal(vswitch, set, 0), Placement::ORIGIN_CREATION);
   }
   vswitch.edit_placement().set_generation(
       vswitch.state.store.get_next_link_generation(vswitch.placement.generation()));
@@ -243,6 +278,48 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const SealedReplicas& r
   vswitch.log_event(fmt::format(
       "StateLost: the replicas that may have held the last commits {}",
       vswitch.record.state_loss_accepted() ? "were abandoned by an operator" : "have restarted"));
+}
+
+// Returns the set that has won the replicas' vote, if any report shows it.
+std::optional<proto::Proposal> find_vote_outcome(const ClusterState& state,
+                                                 const Placement& placement) {
+  if (placement.fallback_epoch() == 0) {
+    return std::nullopt;
+  }
+  const Epoch proposed_epoch = placement.proposal().replica_set().epoch();
+  for (const proto::Member* member : list_replicas(placement)) {
+    const proto::VSwitchStatus& status = state.get_replica_status(placement, *member);
+    if (placement.has_proposal() &&
+        (status.voted_epoch() == proposed_epoch || status.log_epoch() == proposed_epoch)) {
+      return placement.proposal();
+    }
+    const bool resumes_pending = status.log_epoch() == placement.fallback_epoch() + 1;
+    if (resumes_pending || status.log_epoch() == placement.fallback_epoch()) {
+      proto::Proposal fallback;
+      *fallback.mutable_replica_set() = resumes_pending ? placement.pending() : placement.current();
+      fallback.mutable_replica_set()->set_epoch(status.log_epoch());
+      fallback.set_base_position(status.log_epoch_start());
+      fallback.set_follows_handoff(resumes_pending);
+      return fallback;
+    }
+  }
+  return std::nullopt;
+}
+
+// Whether the proposal can no longer expect a vote.
+bool is_vote_blocked(const VSwitchStep& vswitch) {
+  const ClusterState& state = vswitch.state;
+  const Placement& placement = vswitch.placement;
+  const MemberList members = list_replicas(placement);
+  const auto has_voted_against = [&](const proto::Member* member) {
+    return state.get_replica_status(placement, *member).voted_epoch() >= placement.fallback_epoch();
+  };
+  Time& seen_at = vswitch.timers.proposal_seen_at;
+  seen_at = std::min(seen_at, vswitch.step.now);
+  return vswitch.record.state_loss_accepted() ||
+         std::ranges::all_of(members, [&](const auto* member) { return state.is_gone(*member); }) ||
+         (std::ranges::any_of(members, has_voted_against) &&
+          vswitch.step.has_elapsed(seen_at, kVoteTimeout));
 }
 
 }  // namespace
@@ -296,8 +373,12 @@ void seal_replicas(const VSwitchStep& vswitch, const std::string& reason) {
     }
   }
   Placement& edited = vswitch.edit_placement();
-  edited.set_phase(Placement::PHASE_SEALING);
   edited.set_seal_epoch(vswitch.allocate_epoch());
+  if (edited.phase() != Placement::PHASE_SEALING) {
+    edited.set_phase(Placement::PHASE_SEALING);
+    edited.set_fallback_epoch(vswitch.allocate_epoch());
+    vswitch.allocate_epoch();
+  }
   vswitch.step.is_failover = true;
   vswitch.log_event(fmt::format("sealing at epoch {}: {}", edited.seal_epoch(), reason));
 }
@@ -307,9 +388,28 @@ void complete_recovery(const VSwitchStep& vswitch) {
   if (placement.phase() != Placement::PHASE_SEALING) {
     return;
   }
+  if (const std::optional<proto::Proposal> outcome = find_vote_outcome(vswitch.state, placement)) {
+    install_recovered_set(vswitch, *outcome);
+    if (!allows_fallback(placement)) {
+      seal_replicas(vswitch, "the outcome of a vote was reported after a repeated seal");
+    }
+    return;
+  }
+  if (allows_fallback(placement) && placement.has_proposal()) {
+    if (is_vote_blocked(vswitch)) {
+      seal_replicas(vswitch, "no replica has voted for the proposed set");
+    }
+    return;
+  }
   SealedReplicas replicas = list_sealed_replicas(vswitch.state, placement);
   const MemberList awaited = list_awaited_members(vswitch.state, placement);
   if (!hold_all_commits(replicas, placement)) {
+    if (allows_fallback(placement)) {
+      if (awaited.empty() || vswitch.record.state_loss_accepted()) {
+        seal_replicas(vswitch, "a restart with less state must exclude the fallback");
+      }
+      return;
+    }
     Time& forced_at = vswitch.timers.forced_at;
     forced_at =
         vswitch.record.state_loss_accepted() ? std::min(forced_at, vswitch.step.now) : kNever;
@@ -321,9 +421,16 @@ void complete_recovery(const VSwitchStep& vswitch) {
   }
   ignore_isolated_primary(vswitch, replicas);
   const proto::ReplicaSet set = choose_replica_set(vswitch, replicas);
-  if (!should_await_members(vswitch, awaited, set)) {
-    install_recovered_set(vswitch, set, Placement::ORIGIN_RECOVERY,
-                          replicas.front().status->log_position());
+  if (should_await_members(vswitch, awaited, set)) {
+    return;
+  }
+  const proto::Proposal proposal =
+      make_proposal(vswitch, set, replicas.front().status->log_position());
+  if (allows_fallback(placement)) {
+    vswitch.step.is_failover = true;
+    *vswitch.edit_placement().mutable_proposal() = proposal;
+  } else {
+    install_recovered_set(vswitch, proposal);
   }
 }
 

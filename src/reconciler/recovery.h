@@ -1,6 +1,9 @@
 #pragma once
 
-// Recovery takes two transactions: one seals the replicas, and one records the new replica set.
+// Recovery takes three transactions. The first seals the replicas, and the second proposes a new
+// replica set, which starts at once. The third records the outcome of the replicas' vote
+// (replication/seal_vote.h). A vote without an outcome ends with a repeated seal, which allows no
+// fallback, so that its set is recorded without a proposal.
 
 #include "reconciler/vswitch_step.h"
 
@@ -8,7 +11,7 @@ namespace zinnia::reconciler {
 
 void seal_replicas(const VSwitchStep& vswitch, const std::string& reason);
 
-// In PHASE_SEALING, records the new replica set once the sealed replicas provably hold everything
+// In PHASE_SEALING, chooses the new replica set once the sealed replicas provably hold everything
 // committed, or once every other replica is provably gone.
 void complete_recovery(const VSwitchStep& vswitch);
 

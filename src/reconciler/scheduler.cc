@@ -171,17 +171,19 @@ void Scheduler::run_task(const std::string& key, Time now, double unix_time_s) {
         tasks_[key].is_waiting = false;
         mark_dirty(key);
       };
-      const bool is_seal = step.is_failover &&
-                           task.vswitch_timers.phase_identity[0] != proto::Placement::PHASE_SEALING;
+      const bool is_sealing =
+          step.is_failover &&
+          step.writes.at(key)->vswitch().placement().phase() == proto::Placement::PHASE_SEALING;
       task.is_waiting = true;
-      committer_.submit_step(step, {.on_result =
-                                        [this, key, is_seal, resume](TransactionOutcome outcome) {
-                                          if (outcome == TransactionOutcome::kSuccess) {
-                                            tasks_[key].leads_failover = is_seal;
-                                            resume();
-                                          }
-                                        },
-                                    .on_retry = resume});
+      committer_.submit_step(step,
+                             {.on_result =
+                                  [this, key, is_sealing, resume](TransactionOutcome outcome) {
+                                    if (outcome == TransactionOutcome::kSuccess) {
+                                      tasks_[key].leads_failover = is_sealing;
+                                      resume();
+                                    }
+                                  },
+                              .on_retry = resume});
     }
   }
   task.wakeup = step.wakeup;

@@ -34,6 +34,8 @@ inline constexpr Duration kAbortTimeout = 5s;
 // Once a seal has its quorum, the further wait for a suspected member, and for any other member.
 inline constexpr Duration kSuspectAnswerTimeout = 3ms;
 inline constexpr Duration kMemberAnswerTimeout = 100ms;
+// The wait for the outcome of a vote in which a replica has voted against the proposal.
+inline constexpr Duration kVoteTimeout = 300ms;
 // A suspicion that is refuted within this time shows a stall. After stalls, a primary is sealed
 // only for a suspicion this old (journal/failure-policy-under-load.md).
 inline constexpr Duration kStallTimeout = 500ms;

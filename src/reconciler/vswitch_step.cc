@@ -32,9 +32,9 @@ VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitch
   const std::array<uint64_t, 3> identity{static_cast<uint64_t>(placement.phase()),
                                          record.last_epoch(),
                                          record.move_ids().empty() ? 0 : record.move_ids(0)};
-  const Epoch epoch = placement.current().epoch();
-  if (std::exchange(timers.current_epoch, epoch) != epoch &&
-      placement.origin() == proto::Placement::ORIGIN_RECOVERY) {
+  const Epoch epoch = get_announced_set(placement).epoch();
+  if (std::exchange(timers.announced_epoch, epoch) != epoch &&
+      (placement.has_proposal() || placement.origin() == proto::Placement::ORIGIN_RECOVERY)) {
     timers.recovered_at = step.now;
   }
   if (identity != timers.phase_identity) {
@@ -44,6 +44,7 @@ VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitch
     timers.handoff_seen_at = kNever;
     timers.quorum_seen_at = kNever;
     timers.forced_at = kNever;
+    timers.proposal_seen_at = kNever;
   }
 }
 
@@ -77,6 +78,8 @@ void VSwitchStep::drop_pending_set() const {
   edited.clear_pending();
   edited.clear_learners();
   edited.clear_seal_epoch();
+  edited.clear_fallback_epoch();
+  edited.clear_proposal();
   edited.clear_copy_bytes_per_s();
 }
 

@@ -14,9 +14,10 @@ struct VSwitchTimers {
   Time handoff_seen_at = kNever;
   Time quorum_seen_at = kNever;
   Time forced_at = kNever;
+  Time proposal_seen_at = kNever;
   Time progress_seen_at = kNever;
   uint64_t copied_entry_count = 0;
-  Epoch current_epoch = 0;
+  Epoch announced_epoch = 0;
   // Suspicions older than the last recovery have been acted on.
   Time recovered_at = Time::min();
   Time senders_probed_at = Time::min();

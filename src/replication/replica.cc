@@ -48,23 +48,19 @@ void Replica::apply_desired_state(Time now) {
   if (placement.phase() == Placement::PHASE_SEALING) {
     seal(placement.seal_epoch(), now);
   }
+  if (const auto announced = SealVote::find_seal(placement);
+      announced && join_vote(*announced, now)) {
+    apply_vote_outcome(now);
+  }
   if (current.epoch() > state_.get_epoch()) {
     if (current.epoch() >= sealed_epoch_) {
       lagging_ids_at_seal_.clear();
     }
     if (!is_primary_of(current)) {
-      if (primary_ != nullptr) {
-        shipper_.reset();
-        retire();
-      }
+      step_down();
     } else if (placement.origin() != Placement::ORIGIN_HANDOFF &&
-               current.epoch() >= sealed_epoch_ &&
-               get_role() != proto::VSwitchStatus::ROLE_LEARNER) {
-      if (primary_ == nullptr) {
-        become_primary(now);
-      }
-      state_.set_replica_set(current, placement.generation());
-      start_epoch(now);
+               current.epoch() >= sealed_epoch_) {
+      start_recovered_epoch(current, placement.generation(), now);
     }
   }
   apply_primary_instructions(now);
@@ -82,6 +78,68 @@ void Replica::seal(Epoch epoch, Time now) {
   // never repeat the bytes that this replica has acknowledged to it since.
   if (follower_ != nullptr && !follower_->has_sender_since(epoch)) {
     follower_->seal(now);
+  }
+}
+
+bool Replica::join_vote(const proto::Seal& announced, Time now) {
+  seal(announced.epoch(), now);
+  if (!is_sealed() || announced.epoch() != sealed_epoch_) {
+    return false;
+  }
+  if (!is_voting()) {
+    vote_ = std::make_unique<SealVote>(context_, id_, announced, now);
+  }
+  vote_->learn_proposal(announced);
+  return true;
+}
+
+bool Replica::handle_seal_notice(Bytes body, Time now) {
+  ByteReader reader(body);
+  const auto header = reader.read_object<SealHeader>();
+  const Bytes bytes = reader.get_remaining();
+  proto::SealNotice notice;
+  if (reader.has_failed() || !notice.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      !SealVote::is_valid(notice.seal())) {
+    return false;
+  }
+  if (header.to_replica == id_ && join_vote(notice.seal(), now)) {
+    vote_->handle_notice(notice, now);
+    apply_vote_outcome(now);
+    apply_primary_instructions(now);
+  }
+  return true;
+}
+
+void Replica::apply_vote_outcome(Time now) {
+  const std::optional<proto::ReplicaSet> outcome = vote_->decide_outcome(state_.get_epoch());
+  if (!outcome.has_value()) {
+    return;
+  }
+  if (is_primary_of(*outcome)) {
+    start_recovered_epoch(*outcome, vote_->get_generation(), now);
+    return;
+  }
+  context_.slice.forwarding.update_location(context_.id, {outcome->epoch(), vote_->get_generation(),
+                                                          Address{outcome->members(0).address()}});
+  step_down();
+}
+
+void Replica::start_recovered_epoch(const proto::ReplicaSet& replica_set, uint32_t generation,
+                                    Time now) {
+  if (get_role() == proto::VSwitchStatus::ROLE_LEARNER) {
+    return;
+  }
+  if (primary_ == nullptr) {
+    become_primary(now);
+  }
+  state_.set_replica_set(replica_set, generation);
+  start_epoch(now);
+}
+
+void Replica::step_down() {
+  if (primary_ != nullptr) {
+    shipper_.reset();
+    retire();
   }
 }
 
@@ -105,6 +163,7 @@ void Replica::update_skip_wait() {
 void Replica::start_epoch(Time now) {
   handoff_time_ = kNever;
   handoff_pause_ = {};
+  lagging_ids_at_seal_.clear();
   gate_.reset();
   publish_location();
   const uint64_t begin = log_.get_end();
@@ -247,6 +306,11 @@ std::optional<CommitNotice> Replica::answer_commit_query(const CommitNotice& que
 }
 
 Time Replica::run(Time now) {
+  const Time deadline = run_role(now);
+  return is_voting() ? std::min(deadline, vote_->transmit(state_.get_epoch(), now)) : deadline;
+}
+
+Time Replica::run_role(Time now) {
   const Time follower_deadline = follower_ != nullptr ? run_follower(now) : kNever;
   if (primary_ != nullptr) {
     return run_primary(now);

@@ -3,6 +3,7 @@
 #include "replication/handoff_gate.h"
 #include "replication/log_follower.h"
 #include "replication/primary.h"
+#include "replication/seal_vote.h"
 #include "replication/snapshot_exchange.h"
 
 namespace zinnia {
@@ -33,6 +34,7 @@ class Replica {
   // These return false if the message is malformed.
   bool handle_log_data(Bytes body, Address sender, Time now);
   bool handle_log_ack(Bytes body, Time now);
+  bool handle_seal_notice(Bytes body, Time now);
   bool handle_snapshot_message(MessageType type, Bytes body, Time now) {
     return snapshots_.handle_message(type, body, now);
   }
@@ -58,6 +60,7 @@ class Replica {
   }
   proto::VSwitchStatus::Role get_role() const;
   Epoch get_sealed_epoch() const { return sealed_epoch_; }
+  Epoch get_voted_epoch() const { return vote_ != nullptr ? vote_->get_voted_epoch() : 0; }
   Epoch get_refused_epoch() const { return refused_epoch_; }
   bool has_committed() const { return get_shipper() && shipper_->get_commit_position() != 0; }
   // From the handoff that started this primary's epoch to its first commit. The record's time in
@@ -68,6 +71,12 @@ class Replica {
   bool is_sealed() const { return sealed_epoch_ > state_.get_epoch(); }
   bool is_primary_of(const proto::ReplicaSet& replica_set) const;
   void seal(Epoch epoch, Time now);
+  bool is_voting() const { return is_sealed() && vote_ && vote_->get_epoch() == sealed_epoch_; }
+  // Returns false if `announced` is over or superseded.
+  bool join_vote(const proto::Seal& announced, Time now);
+  void apply_vote_outcome(Time now);
+  void start_recovered_epoch(const proto::ReplicaSet& replica_set, uint32_t generation, Time now);
+  void step_down();
   void become_primary(Time now);
   void update_skip_wait();
   void start_epoch(Time now);
@@ -75,6 +84,7 @@ class Replica {
   void hand_off(Time now);
   void retire();
   void publish_location();
+  Time run_role(Time now);
   Time run_follower(Time now);
   Time run_primary(Time now);
   Time run_handoff_gate(Time now);
@@ -101,6 +111,8 @@ class Replica {
   // Outlives `primary_` after a handoff, until the successor has taken over the log.
   std::unique_ptr<LogShipper> shipper_;
   std::unique_ptr<HandoffGate> gate_;
+  // Of the latest seal that allowed a fallback.
+  std::unique_ptr<SealVote> vote_;
   // Link messages for a later epoch: each a MessageHeader and a body.
   ByteVector early_messages_;
 };

@@ -2,7 +2,8 @@ set(checker ${PROJECT_SOURCE_DIR}/model/check.sh)
 add_test(NAME model.HasNoViolation COMMAND ${checker})
 set(tests model.HasNoViolation)
 foreach(fault RELEASE_BEFORE_COMMIT ONE_BACKUP_OF_TWO IGNORE_PENDING_SET IGNORE_BASE_POSITION
-              ABORT_WITHOUT_SOURCE KEEP_UNSEALED_BACKUPS)
+              ABORT_WITHOUT_SOURCE KEEP_UNSEALED_BACKUPS FALLBACK_WITH_ONE_VOTE VOTE_TWICE
+              FALLBACK_IGNORES_HANDOFF IGNORE_PROPOSED_SET)
   add_test(NAME model.Finds.${fault} COMMAND ${checker} FAULT_${fault})
   list(APPEND tests model.Finds.${fault})
 endforeach()

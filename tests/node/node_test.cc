@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 
 #include "node/test_fabric.h"
 
@@ -214,6 +215,96 @@ TEST(Node, RecoveryDuringAHandoffWaitsForALiveSource) {
   ASSERT_EQ(fabric.get_status(2).role(), VSwitchStatus::ROLE_PRIMARY);
   fabric.filter = nullptr;
   EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
+}
+
+constexpr Epoch kSealEpoch = 100;
+constexpr Epoch kFallbackEpoch = 101;
+
+// Only `nodes` hear from the controller.
+void publish_placement_to(TestFabric& fabric, const std::vector<size_t>& nodes) {
+  const auto was_paused = fabric.is_paused;
+  fabric.is_paused.fill(true);
+  for (const size_t node : nodes) {
+    fabric.is_paused[node] = false;
+  }
+  fabric.publish_placement();
+  fabric.is_paused = was_paused;
+}
+
+void seal_with_fallback(TestFabric& fabric, const std::vector<size_t>& nodes) {
+  fabric.placement.set_phase(proto::Placement::PHASE_SEALING);
+  fabric.placement.set_seal_epoch(kSealEpoch);
+  fabric.placement.set_fallback_epoch(kFallbackEpoch);
+  publish_placement_to(fabric, nodes);
+}
+
+TEST(Node, ResumesWithoutAControllerWhicheverReplicasHeardOfTheSeal) {
+  for (const std::vector<size_t>& nodes : {std::vector<size_t>{1, 2, 3}, {1}, {2, 3}, {3}}) {
+    SCOPED_TRACE(testing::PrintToString(nodes));
+    TestFabric fabric;
+    fabric.loss_probability = 0.05;
+    fabric.run_for(10ms);
+    seal_with_fallback(fabric, nodes);
+    EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
+    EXPECT_EQ(fabric.get_status(1).role(), VSwitchStatus::ROLE_PRIMARY);
+    EXPECT_EQ(fabric.get_status(1).log_epoch(), kFallbackEpoch);
+  }
+}
+
+TEST(Node, ResumesWithoutAControllerAtEveryStageOfAHandoff) {
+  std::set<Epoch> epochs;
+  for (Duration delay{}; delay < 600us; delay += 20us) {
+    SCOPED_TRACE(delay / 1us);
+    TestFabric fabric;
+    ASSERT_TRUE(fabric.copy_state({4, 5, 6}));
+    fabric.arm_move();
+    fabric.run_for(delay);
+    seal_with_fallback(fabric, {1, 2, 3, 4, 5, 6});
+    fabric.packet_interval = 1ms;
+    fabric.run_for(600ms);
+    const bool has_moved = fabric.get_status(4).role() == VSwitchStatus::ROLE_PRIMARY;
+    epochs.insert(fabric.get_status(has_moved ? 4 : 1).log_epoch());
+    EXPECT_EQ(finish_traffic(
+                  fabric, has_moved ? std::vector<size_t>{4, 5, 6} : std::vector<size_t>{1, 2, 3}),
+              0);
+  }
+  EXPECT_THAT(epochs, ElementsAre(kFallbackEpoch, kFallbackEpoch + 1));
+}
+
+// The silent replica may have started the proposed epoch.
+TEST(Node, FallbackWaitsForEveryReplica) {
+  TestFabric fabric;
+  fabric.run_for(10ms);
+  seal_with_fallback(fabric, {1, 2, 3});
+  fabric.is_paused[3] = true;
+  fabric.packet_interval = 1ms;
+  fabric.run_for(3s);
+  EXPECT_LT(fabric.get_status(1).log_epoch(), kSealEpoch);
+  fabric.is_paused[3] = false;
+  EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
+}
+
+TEST(Node, ProposalThatRacesWithTheFallbackLeavesExactlyOneWriter) {
+  std::set<Epoch> epochs;
+  for (size_t run = 0; run < 60; ++run) {
+    SCOPED_TRACE(run);
+    TestFabric fabric;
+    fabric.packet_interval = 1ms;
+    fabric.run_for(10500us);
+    seal_with_fallback(fabric, {1, 2, 3});
+    fabric.run_for(499950us + static_cast<int64_t>(run / 3) * 25us);
+    proto::ReplicaSet& proposed = *fabric.placement.mutable_proposal()->mutable_replica_set();
+    proposed = fabric.placement.current();
+    proposed.set_epoch(kSealEpoch);
+    proposed.mutable_members()->DeleteSubrange(0, 1);
+    publish_placement_to(fabric, {1 + run % 3});
+    EXPECT_EQ(finish_traffic(fabric, {2, 3}), 0);
+    const Epoch epoch = fabric.get_status(3).log_epoch();
+    epochs.insert(epoch);
+    EXPECT_EQ(fabric.get_status(1).committed(), epoch == kFallbackEpoch);
+    EXPECT_EQ(fabric.get_status(2).committed(), epoch == kSealEpoch);
+  }
+  EXPECT_THAT(epochs, ElementsAre(kSealEpoch, kFallbackEpoch));
 }
 
 TEST(Node, SkipsTheOutputsOfASourceThatDiesAfterTheHandoff) {

@@ -145,6 +145,10 @@ void FakeCluster::follow_placement(FakeSwitch& fake, const Placement& placement)
                          status.log_epoch() < placement.pending().epoch();
   if (placement.phase() == Placement::PHASE_SEALING) {
     status.set_sealed_epoch(placement.seal_epoch());
+    if (placement.proposal().replica_set().epoch() == placement.seal_epoch() &&
+        status.voted_epoch() < placement.seal_epoch()) {
+      status.set_voted_epoch(placement.seal_epoch());
+    }
   } else if (placement.phase() == Placement::PHASE_ARMED && is_source && fake.appends_handoff) {
     append_handoff(fake, placement);
   } else if (placement.phase() == Placement::PHASE_ABORTING && is_source && fake.confirms_abort) {

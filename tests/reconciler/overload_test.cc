@@ -67,7 +67,8 @@ TEST_F(OverloadTest, FailoverIsImmediateAfterOneStallOfABackupAndAfterOldStalls)
   stall_switch("s3", 50ms);
   lose_switch("s1");
   run_for(8ms);
-  EXPECT_EQ(read_members()[0], "s2");
+  EXPECT_EQ(switches["gw1"].forwarding[read_placement().vswitch_id()].address(),
+            switches["s2"].hello.address());
 }
 
 TEST_F(OverloadTest, RepeatedFalseSuspicionsRestartACopyAtMostOnce) {
@@ -83,8 +84,8 @@ TEST_F(OverloadTest, RepeatedFalseSuspicionsRestartACopyAtMostOnce) {
   }
   switches["s4"].finishes_copies = true;
   EXPECT_EQ(wait_for_operation(id).state(), proto::OperationView::STATE_SUCCEEDED);
-  // Creation, the first copy, the seal and the second copy each take one epoch.
-  EXPECT_LE(read_placement().current().epoch(), 4U);
+  // Creation and each of the two copies take one epoch, and the seal three.
+  EXPECT_LE(read_placement().current().epoch(), 6U);
 }
 
 TEST_F(OverloadTest, SuspicionByALearnerCausesNoSeal) {

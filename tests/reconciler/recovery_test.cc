@@ -33,6 +33,20 @@ class RecoveryTest : public FakeCluster {
     switches[first].suspects.insert(second);
     switches[second].suspects.insert(first);
   }
+  // Seals the replicas, after which no controller reaches the store. Returns the placement.
+  Placement seal_and_lose_store() {
+    switches["gw1"].suspects.insert("s1");
+    EXPECT_TRUE(wait_for_phase(Placement::PHASE_SEALING));
+    switches["gw1"].suspects.clear();
+    set_store_reachable(false);
+    run_for(1s);
+    return read_placement();
+  }
+  void set_store_reachable(bool is_reachable) {
+    for (FakeReplica& replica : replicas) {
+      replica.reaches_store = is_reachable;
+    }
+  }
   // Arms a move from s1, s2, s3 to w1, w2, w3, and stops before the handoff.
   uint64_t arm_remote_move() {
     for (const char* name : {"w1", "w2", "w3"}) {
@@ -52,10 +66,11 @@ TEST_F(RecoveryTest, PromotesTheLongestLogInTwoTransactionsAndRestoresBackups) {
   const size_t commits_before = count_commits();
   const Time start = now;
   lose_switch("s1");
-  ASSERT_TRUE(wait_for_recovery());
+  ASSERT_TRUE(run_until([&] { return get_status("s3").voted_epoch() != 0; }));
   // Virtual time: five messages of 1 ms, and 3 ms of waiting for the primary's answer.
   EXPECT_LE(now - start, 8ms);
   EXPECT_EQ(count_commits() - commits_before, 2U);
+  ASSERT_TRUE(wait_for_recovery());
   EXPECT_THAT(read_members(), ElementsAre("s3", "s2"));
   EXPECT_EQ(read_placement().base_position(), 500U);
   EXPECT_EQ(read_placement().retiring(0).switch_name(), "s1");
@@ -65,6 +80,81 @@ TEST_F(RecoveryTest, PromotesTheLongestLogInTwoTransactionsAndRestoresBackups) {
   EXPECT_THAT(read_members(), ElementsAre("s3", "s2", "s4"));
   EXPECT_EQ(read_placement().generation(), 1U);
   EXPECT_TRUE(switches["s1"].statuses.empty());
+}
+
+TEST_F(RecoveryTest, FallbackIsRecordedAlthoughAnotherSetWasProposed) {
+  const Placement sealed = seal_and_lose_store();
+  for (const char* name : {"s1", "s2", "s3"}) {
+    get_status(name).set_voted_epoch(sealed.fallback_epoch());
+  }
+  disconnect_switch("s1");
+  set_store_reachable(true);
+  ASSERT_TRUE(run_until([&] { return read_placement().has_proposal(); }));
+  ASSERT_EQ(read_placement().proposal().replica_set().members(0).switch_name(), "s2");
+  get_status("s3").set_log_epoch(sealed.fallback_epoch());
+  get_status("s3").set_log_epoch_start(700);
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
+  EXPECT_EQ(read_placement().current().epoch(), sealed.fallback_epoch());
+  EXPECT_EQ(read_placement().base_position(), 700U);
+}
+
+TEST_F(RecoveryTest, FallbackToThePendingSetCommitsTheMove) {
+  const uint64_t id = arm_remote_move();
+  const Placement sealed = seal_and_lose_store();
+  get_status("w1").set_log_epoch(sealed.fallback_epoch() + 1);
+  run_for(10ms);
+  set_store_reachable(true);
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(read_members(), ElementsAre("w1", "w2", "w3"));
+  EXPECT_EQ(read_placement().current().epoch(), sealed.fallback_epoch() + 1);
+}
+
+TEST_F(RecoveryTest, LossOfTheLeaderOfAVoteIsResolvedAboveTheFallbackEpochs) {
+  const Placement sealed = seal_and_lose_store();
+  for (const char* name : {"s2", "s3"}) {
+    get_status(name).set_voted_epoch(sealed.fallback_epoch());
+  }
+  lose_switch("s1");
+  run_for(4s);
+  set_store_reachable(true);
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_THAT(read_members(), ElementsAre("s2", "s3"));
+  EXPECT_GT(read_placement().current().epoch(), sealed.fallback_epoch() + 1);
+}
+
+TEST_F(RecoveryTest, BackupsThatNobodySuspectsAreAwaitedUntilTheFallbackCanStart) {
+  disconnect_switch("s2");
+  disconnect_switch("s3");
+  start_replica(0);
+  replicas[1].is_running = replicas[2].is_running = false;
+  run_for(4s);
+  switches["gw1"].suspects.insert("s1");
+  ASSERT_TRUE(wait_for_phase(Placement::PHASE_SEALING));
+  run_for(1s);
+  EXPECT_EQ(read_placement().phase(), Placement::PHASE_SEALING);
+  EXPECT_FALSE(read_placement().has_proposal());
+}
+
+TEST_F(RecoveryTest, DistantPrimaryHasARoundTripToAnswerAFalseSuspicion) {
+  start_switch("w1", "west");
+  run_for(10ms);
+  proto::OperationRequest configure;
+  auto& rtt = *configure.mutable_configure()->add_site_rtts();
+  rtt.set_from("east");
+  rtt.set_to("west");
+  rtt.set_rtt_ms(20);
+  wait_for_operation(start_operation(configure));
+  proto::OperationRequest move = make_move("w1");
+  move.mutable_move()->add_backups("s2");
+  move.mutable_move()->add_backups("s3");
+  wait_for_operation(start_operation(move));
+  switches["w1"].is_running = false;
+  switches["gw1"].suspects.insert("w1");
+  run_for(20ms);
+  switches["w1"].is_running = true;
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_THAT(read_members(), ElementsAre("w1", "s2", "s3"));
 }
 
 TEST_F(RecoveryTest, OneBackupOfTwoIsNoQuorum) {

@@ -103,6 +103,13 @@ TEST_F(RestoreTest, AHandoffWithoutAMoveRecordEndsThroughRecovery) {
   EXPECT_EQ(read_placement().generation(), 1U);
 }
 
+TEST_F(RestoreTest, ASealThatOnlyAReplicaReportsEndsThroughRecovery) {
+  get_status("s2").set_sealed_epoch(2);
+  restore_store();
+  EXPECT_TRUE(run_until([&] { return read_placement().origin() == Placement::ORIGIN_RECOVERY; }));
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
+}
+
 TEST_F(RestoreTest, LostPrimaryFailsOverAfterARebuild) {
   lose_switch("s1");
   restore_store(1);

@@ -42,7 +42,8 @@ void FaultInjector::handle_transaction(const std::vector<RecordWrite>& writes) {
   for (const RecordWrite& write : writes) {
     const proto::Placement& before = write.before.vswitch().placement();
     const proto::Placement& after = write.after.vswitch().placement();
-    if (before.phase() != after.phase() || before.current().epoch() != after.current().epoch()) {
+    if (before.phase() != after.phase() || reconciler::get_announced_set(before).epoch() !=
+                                               reconciler::get_announced_set(after).epoch()) {
       schedule_targeted_fault(after);
     }
   }
@@ -77,14 +78,17 @@ void FaultInjector::inject_fault(SimulatedSwitch& victim, SimulatedSwitch& peer)
     return;
   }
   const FaultKind kind = random_.draw_element(profile.fault_kinds);
-  const Duration duration = random_.draw_scaled_duration(2ms, profile.max_fault_duration);
+  // Whatever the profile, the majority sometimes stays away for longer than traffic may wait.
+  const Duration duration = kind == FaultKind::kMajorityLoss && random_.draw_boolean(0.05)
+                                ? 2500ms
+                                : random_.draw_scaled_duration(2ms, profile.max_fault_duration);
   const char* name = kFaultNames[static_cast<size_t>(kind)];
   const uint64_t number = ++environment_.counters["faults"];
   ++environment_.counters[std::string("faults.") + name];
   environment_.write_trace("fault {} starts: {} for {} us, victim {}, peer {}", number, name,
                            duration / 1us, victim.name, peer.name);
   Toggle toggle = kind < FaultKind::kControllerCrash ? create_switch_fault(kind, victim, peer)
-                                                     : create_controller_fault(kind, victim);
+                                                     : create_controller_fault(kind, victim, peer);
   toggle(1);
   ++active_fault_count_;
   environment_.schedule_action(duration, [this, number, toggle = std::move(toggle)] {
@@ -126,7 +130,11 @@ FaultInjector::Toggle FaultInjector::create_switch_fault(FaultKind kind, Simulat
 }
 
 FaultInjector::Toggle FaultInjector::create_controller_fault(FaultKind kind,
-                                                             SimulatedSwitch& victim) {
+                                                             SimulatedSwitch& victim,
+                                                             SimulatedSwitch& peer) {
+  if (kind == FaultKind::kMajorityLoss) {
+    return create_majority_loss(victim, peer);
+  }
   const size_t controller_index = random_.draw_index(kControllerCount);
   SimulatedController& controller = *cluster_.controllers[controller_index];
   environment_.write_trace("the fault affects {}", controller.name);
@@ -177,6 +185,22 @@ FaultInjector::Toggle FaultInjector::create_controller_fault(FaultKind kind,
         }
       };
   }
+}
+
+// A false suspicion comes first, so that the store often stops between the steps of a recovery.
+FaultInjector::Toggle FaultInjector::create_majority_loss(SimulatedSwitch& suspect,
+                                                          SimulatedSwitch& reporter) {
+  const Duration delay = random_.draw_duration(6 * environment_.profile.store_delay);
+  return [this, &suspect, &reporter, delay](int step) {
+    if (step > 0) {
+      reporter.report_false_suspicion(suspect);
+    }
+    environment_.schedule_action(delay, [this, step] {
+      for (const auto& controller : cluster_.controllers) {
+        controller->minority_count += step;
+      }
+    });
+  };
 }
 
 FaultInjector::Toggle FaultInjector::create_crash(Processes processes) {

@@ -27,7 +27,8 @@ class FaultInjector : public Observer {
   // `victim` and `peer` are used by the kinds that affect one switch or one path.
   void inject_fault(SimulatedSwitch& victim, SimulatedSwitch& peer);
   Toggle create_switch_fault(FaultKind kind, SimulatedSwitch& victim, SimulatedSwitch& peer);
-  Toggle create_controller_fault(FaultKind kind, SimulatedSwitch& victim);
+  Toggle create_controller_fault(FaultKind kind, SimulatedSwitch& victim, SimulatedSwitch& peer);
+  Toggle create_majority_loss(SimulatedSwitch& suspect, SimulatedSwitch& reporter);
   Toggle create_crash(Processes processes);
   // Affects the paths from `side` to `others`, the reverse paths, or both.
   Toggle create_path_fault(const Processes& side, const Processes& others, PathCounter counter);

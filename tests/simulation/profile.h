@@ -20,14 +20,15 @@ enum class FaultKind {
   kControllerCrash,
   kControllerPause,
   kMinorityPartition,
+  kMajorityLoss,
   kWatchDelay,
   kControlDelay,
   kDisconnection,
 };
 inline constexpr std::array kFaultNames = {
-    "switch_crash", "switch_pause",   "switch_isolation", "path_cut",         "site_partition",
-    "loss_burst",   "blocked_egress", "controller_crash", "controller_pause", "minority_partition",
-    "watch_delay",  "control_delay",  "disconnection"};
+    "switch_crash",  "switch_pause",   "switch_isolation", "path_cut",         "site_partition",
+    "loss_burst",    "blocked_egress", "controller_crash", "controller_pause", "minority_partition",
+    "majority_loss", "watch_delay",    "control_delay",    "disconnection"};
 
 inline constexpr size_t kGatewayCount = 2;
 inline constexpr size_t kControllerCount = 3;

@@ -19,13 +19,16 @@ std::string format_members(const google::protobuf::RepeatedPtrField<proto::Membe
 std::string format_placement(const proto::Placement& placement) {
   return fmt::format(
       "vswitch {} version {} generation {} {} {} base {} current {}:[{}] pending {}:[{}] seal {} "
-      "retiring [{}]",
+      "fallback {} proposal {}:[{}] retiring [{}]",
       placement.vswitch_id(), placement.version(), placement.generation(),
       proto::Placement::Phase_Name(placement.phase()),
       proto::Placement::Origin_Name(placement.origin()), placement.base_position(),
       placement.current().epoch(), format_members(placement.current().members()),
       placement.pending().epoch(), format_members(placement.pending().members()),
-      placement.seal_epoch(), format_members(placement.retiring()));
+      placement.seal_epoch(), placement.fallback_epoch(),
+      placement.proposal().replica_set().epoch(),
+      format_members(placement.proposal().replica_set().members()),
+      format_members(placement.retiring()));
 }
 
 bool SimulatedStore::commit_transaction(const StateTransaction& transaction) {

@@ -6,6 +6,7 @@ namespace zinnia::simulation {
 namespace {
 
 constexpr Duration kLoadReportInterval = 1s;
+constexpr Duration kFalseSuspicionDuration = 20ms;
 // The socket buffer of a paused switch.
 constexpr size_t kMaxQueuedDatagrams = 1000;
 
@@ -127,6 +128,21 @@ void SimulatedSwitch::send_report(proto::SwitchMessage message) {
   for (size_t controller_index = 0; controller_index < kControllerCount; ++controller_index) {
     send_message(controller_index, shared);
   }
+}
+
+void SimulatedSwitch::report_false_suspicion(const SimulatedSwitch& suspect) {
+  post_action([this, address = suspect.get_address()] {
+    const auto build_suspicions = [this] {
+      proto::SwitchMessage message;
+      *message.mutable_suspicions() = node_->build_full_report().suspicions();
+      return message;
+    };
+    proto::SwitchMessage message = build_suspicions();
+    message.mutable_suspicions()->add_addresses(address.value);
+    send_report(std::move(message));
+    start_timer(kFalseSuspicionDuration,
+                [this, build_suspicions] { send_report(build_suspicions()); });
+  });
 }
 
 void SimulatedSwitch::send_load_report() {

@@ -27,6 +27,8 @@ class SimulatedSwitch : public Process, private Host {
     return is_running() && open_attachments_.contains(id);
   }
   void send_ingress(EndpointId id, Bytes records);
+  // Reports `suspect` to the controllers, and withdraws that report shortly afterwards.
+  void report_false_suspicion(const SimulatedSwitch& suspect);
   // Blocks nest.
   void block_egress() { ++egress_block_count_; }
   void unblock_egress();

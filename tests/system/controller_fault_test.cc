@@ -96,6 +96,27 @@ TEST_F(ControllerFaultTest, MinorityRefusesMovesWhileNewFlowsWork) {
   EXPECT_EQ(check_traffic(), 0);
 }
 
+TEST_F(ControllerFaultTest, SealedReplicasResumeWhileTheMajorityIsLost) {
+  ASSERT_OK(start_traffic());
+  // The answer of one backup is no quorum, so the recovery stays at its seal.
+  get_cluster().pause_node("s2");
+  get_cluster().pause_node("s1");
+  ASSERT_OK(wait_for_vswitch([](const proto::VSwitchView& view) {
+    return view.detail() == "recovering; waiting for s1 on machine host1, s2 on machine host2";
+  }));
+  get_cluster().pause_node("c2");
+  get_cluster().pause_node("c3");
+  get_cluster().resume_node("s1");
+  get_cluster().resume_node("s2");
+  ASSERT_OK(wait_for_traffic());
+  get_cluster().resume_node("c2");
+  get_cluster().resume_node("c3");
+  ASSERT_OK(lab->wait_until_recovered());
+  EXPECT_EQ(read_vswitch().primary(), "s1");
+  ASSERT_OK(move_vswitch("s4"));
+  EXPECT_EQ(check_traffic(), 0);
+}
+
 // One of the three controllers owns the vswitch, and one leads the store.
 class ControllerKillTest : public FaultTest, public ::testing::WithParamInterface<std::string> {
  protected:

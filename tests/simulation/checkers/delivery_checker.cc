@@ -1,6 +1,7 @@
 #include "simulation/checkers/delivery_checker.h"
 
 #include "node/attachment.h"
+#include "reconciler/records.h"
 #include "simulation/slice_specs.h"
 
 namespace zinnia::simulation {
@@ -8,8 +9,8 @@ namespace {
 
 // A former primary that is paused or cut off for less than this loses nothing.
 constexpr Duration kHarmlessImpairment = 1s;
-// Applies to runs without faults of the data plane, unless a placement of the slice was sealed
-// while the packet was in flight: only a further store transaction ends a seal.
+// Applies to runs without faults of the data plane, from the slice's first delivery on: its
+// creation does need the controllers.
 constexpr Duration kMaxUndisturbedDelay = 2s;
 // At least the number of vswitches of any slice.
 constexpr size_t kAllHops = 1000;
@@ -64,9 +65,9 @@ void DeliveryChecker::check_packet(const PacketTag& tag, Bytes frame) {
     environment.report_violation("P2: the size or translation of flow {} of {} changed",
                                  packet.flow_index, slice_.spec.name());
   }
-  const Duration delay = environment.get_time() - packet.sent_at;
-  if (delay > kMaxUndisturbedDelay && !environment.profile.has_data_plane_faults() &&
-      last_sealed_time_ < packet.sent_at) {
+  first_delivery_time_ = std::min(first_delivery_time_, environment.get_time());
+  const Duration delay = environment.get_time() - std::max(packet.sent_at, first_delivery_time_);
+  if (delay > kMaxUndisturbedDelay && !environment.profile.has_data_plane_faults()) {
     environment.report_violation("P3: faults of the controllers delayed a packet of {} by {} ms",
                                  slice_.spec.name(), delay / 1ms);
   }
@@ -141,8 +142,9 @@ void DeliveryChecker::handle_transaction(const std::vector<RecordWrite>& writes)
   for (const RecordWrite& write : writes) {
     const proto::Placement& before = write.before.vswitch().placement();
     const proto::Placement& after = write.after.vswitch().placement();
+    const proto::ReplicaSet& announced = reconciler::get_announced_set(after);
     if (!write.before.has_vswitch() || after.slice_id() != slice_.id ||
-        after.current().epoch() == before.current().epoch()) {
+        announced.epoch() == reconciler::get_announced_set(before).epoch()) {
       continue;
     }
     if (after.generation() != before.generation()) {
@@ -150,9 +152,9 @@ void DeliveryChecker::handle_transaction(const std::vector<RecordWrite>& writes)
         start_link_reset(side, {0, kAllHops});
       }
     }
-    const SimulatedSwitch& primary = cluster_.get_switch(after.current().members(0));
+    const SimulatedSwitch& primary = cluster_.get_switch(announced.members(0));
     const Replica* replica = primary.find_replica(after.vswitch_id());
-    if (after.origin() == proto::Placement::ORIGIN_RECOVERY &&
+    if ((after.has_proposal() || after.origin() == proto::Placement::ORIGIN_RECOVERY) &&
         (replica == nullptr || replica->get_primary() == nullptr)) {
       const size_t index =
           std::ranges::find(slice_.vswitch_ids, after.vswitch_id()) - slice_.vswitch_ids.begin();
@@ -170,21 +172,8 @@ bool DeliveryChecker::is_impaired(const SimulatedSwitch& host) const {
   });
 }
 
-bool DeliveryChecker::has_sealed_placement() const {
-  return std::ranges::any_of(slice_.vswitch_ids, [&](EndpointId id) {
-    return std::ranges::any_of(cluster_.switches, [&](const auto& host) {
-      const HostedVSwitch* vswitch = host->find_vswitch(id);
-      return vswitch != nullptr &&
-             vswitch->get_placement().phase() == proto::Placement::PHASE_SEALING;
-    });
-  });
-}
-
 void DeliveryChecker::handle_tick() {
   const Time now = cluster_.environment.get_time();
-  if (!cluster_.environment.profile.has_data_plane_faults() && has_sealed_placement()) {
-    last_sealed_time_ = now;
-  }
   for (const auto& host : cluster_.switches) {
     if (!is_impaired(*host)) {
       impaired_since_.erase(host->index);

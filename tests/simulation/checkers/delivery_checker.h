@@ -59,8 +59,6 @@ class DeliveryChecker : public Observer {
   void endanger_outputs(const SimulatedSwitch& host, size_t vswitch_index, bool includes_primary);
   void start_link_reset(size_t side, HopRange hops);
   bool is_impaired(const SimulatedSwitch& host) const;
-  // Whether any switch holds a placement of the slice in PHASE_SEALING.
-  bool has_sealed_placement() const;
   // Returns the lowest and highest possible totals of each flow.
   std::vector<std::array<MeterTotals, 2>> compute_meter_bounds(size_t vswitch_index) const;
   void check_meter(size_t vswitch_index);
@@ -72,8 +70,7 @@ class DeliveryChecker : public Observer {
   std::array<Direction, 2> directions_;
   // Since when each switch has been paused or cut off, by index.
   std::map<size_t, Time> impaired_since_;
-  // The last tick at which has_sealed_placement() was true.
-  Time last_sealed_time_ = Time::min();
+  Time first_delivery_time_ = kNever;
 };
 
 }  // namespace zinnia::simulation

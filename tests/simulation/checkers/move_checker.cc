@@ -64,9 +64,17 @@ void MoveChecker::check_placement(const Placement& before, const Placement& afte
     environment.report_violation("P5: invalid step from {} to {}", format_placement(before),
                                  format_placement(after));
   }
+  if (before.seal_epoch() != 0 && after.seal_epoch() > before.seal_epoch()) {
+    ++environment.counters["repeated_seals"];
+  }
   const Epoch epoch = before.pending().epoch();
   if (after.current().epoch() != before.current().epoch()) {
     environment.counters["recoveries"] += after.origin() == Placement::ORIGIN_HANDOFF ? 0 : 1;
+    if (before.fallback_epoch() != 0 && after.current().epoch() - before.fallback_epoch() <= 1) {
+      ++environment.counters[after.current().epoch() == before.fallback_epoch()
+                                 ? "recoveries.fallback_to_source"
+                                 : "recoveries.fallback_to_target"];
+    }
   } else if (epoch != 0 && after.pending().epoch() != epoch) {
     aborted_epochs_.emplace(after.vswitch_id(), epoch);
     check_epoch(after.vswitch_id(), epoch);
