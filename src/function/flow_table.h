@@ -68,13 +68,11 @@ class FlowTable {
   template <typename Visitor>
   void visit_flows(PacketBatch& batch, Visitor visit) {
     clock_ = batch.get_clock();
-    for (std::span<Packet> rest = batch.get_packets(); !rest.empty();) {
-      const std::span<Packet> packets = rest.first(std::min(rest.size(), kMaxProbeCount));
-      rest = rest.subspan(packets.size());
+    batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
       if (visit_family<4>(batch, packets, visit) < packets.size()) {
         visit_family<16>(batch, packets, visit);
       }
-    }
+    });
   }
 
   // Returns the value of the flow of `view`, an IP packet from `side`, or null. It serves packets

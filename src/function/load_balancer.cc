@@ -30,14 +30,12 @@ void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwit
 void LoadBalancer::process_batch(PacketBatch& batch) {
   context_.pool.synchronize_records(batch.get_clock());
   context_.set_clock(batch.get_clock());
-  for (std::span<Packet> rest = batch.get_packets(); !rest.empty();) {
-    const std::span<Packet> packets = rest.first(std::min(rest.size(), kMaxProbeCount));
-    rest = rest.subspan(packets.size());
+  batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
     if (ipv4_flows_.process_packets(batch, packets, ipv6_flows_.get_flow_count()) <
         packets.size()) {
       ipv6_flows_.process_packets(batch, packets, ipv4_flows_.get_flow_count());
     }
-  }
+  });
 }
 
 void LoadBalancer::run_timer(PacketBatch& batch) {

@@ -127,11 +127,8 @@ void Nat::process_batch(PacketBatch& batch) {
                     DeadlineRange(clock_, settings_.tcp_closing_timeout)};
   udp_deadlines_ = DeadlineRange(clock_, settings_.udp_timeout);
   icmp_deadlines_ = DeadlineRange(clock_, settings_.icmp_timeout);
-  for (std::span<Packet> rest = batch.get_packets(); !rest.empty();) {
-    const size_t count = std::min(rest.size(), kMaxProbeCount);
-    process_packets(batch, rest.first(count));
-    rest = rest.subspan(count);
-  }
+  batch.visit_chunks(kMaxProbeCount,
+                     [&](std::span<Packet> packets) { process_packets(batch, packets); });
 }
 
 void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {

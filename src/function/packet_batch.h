@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -39,6 +40,15 @@ struct Packet {
 class PacketBatch {
  public:
   std::span<Packet> get_packets() { return packets_; }
+  // Calls `visit(packets)` for consecutive parts of get_packets() with at most `max_count` each.
+  template <typename Visitor>
+  void visit_chunks(size_t max_count, Visitor visit) {
+    for (std::span<Packet> rest = packets_; !rest.empty();) {
+      const std::span<Packet> chunk = rest.first(std::min(rest.size(), max_count));
+      rest = rest.subspan(chunk.size());
+      visit(chunk);
+    }
+  }
   // The side from which the packets came.
   Side get_side() const { return side_; }
   // The port that the outside stands for. With a router, which has many, it is the input port.

@@ -79,11 +79,21 @@ void Policer::process_batch(PacketBatch& batch) {
   if (packet_limits_[index].rate == 0 && bit_limits_[index].rate == 0) {
     return;
   }
-  for (Packet& packet : batch.get_packets()) {
-    if (const auto reason = police_packet(packet.view, batch.get_side(), batch.get_clock())) {
-      batch.drop_packet(packet, reason);
+  batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
+    BatchLookup lookups(buckets_);
+    for (const Packet& packet : packets) {
+      lookups.add_key(make_key(packet.view, batch.get_side()));
     }
-  }
+    lookups.probe_entries();
+    for (size_t position = 0; position < packets.size(); ++position) {
+      // An expired bucket has drained, so it is reused and not erased.
+      if (const auto reason =
+              police_packet(packets[position].view, batch.get_side(), batch.get_clock(),
+                            lookups.get_key(position), lookups.find_entry(position, 0))) {
+        batch.drop_packet(packets[position], reason);
+      }
+    }
+  });
 }
 
 Policer::Key Policer::make_key(const PacketView& view, Side side) const {
@@ -97,9 +107,8 @@ Policer::Key Policer::make_key(const PacketView& view, Side side) const {
           static_cast<uint64_t>(side) | static_cast<uint64_t>(protocol) << 8};
 }
 
-proto::DropReason Policer::police_packet(const PacketView& view, Side side, Time clock) {
-  const Key key = make_key(view, side);
-  const auto entry = buckets_.find_stored_entry(key);
+proto::DropReason Policer::police_packet(const PacketView& view, Side side, Time clock,
+                                         const Key& key, Table<Key, Bucket>::Reference entry) {
   const Bucket previous = entry ? entry->value : Bucket{};
   const Duration elapsed = clock - Time(int64_t{previous.updated_ns});
   Duration drain_time{};

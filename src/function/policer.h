@@ -6,7 +6,7 @@
 #include "function/flow_limiter.h"
 #include "function/function.h"
 #include "function/validation.h"
-#include "state/table.h"
+#include "state/batch_lookup.h"
 
 namespace zinnia {
 
@@ -45,7 +45,9 @@ class Policer final : public Function {
   };
 
   Key make_key(const PacketView& view, Side side) const;
-  proto::DropReason police_packet(const PacketView& view, Side side, Time clock);
+  // `entry` is the result of a lookup of `key`.
+  proto::DropReason police_packet(const PacketView& view, Side side, Time clock, const Key& key,
+                                  Table<Key, Bucket>::Reference entry);
 
   Table<Key, Bucket> buckets_;
   FlowLimiter limiter_;
