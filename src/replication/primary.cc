@@ -211,7 +211,7 @@ Time Primary::transmit(Time now) {
   return deadline;
 }
 
-std::unique_ptr<RetiredPrimary> Primary::retire() {
+std::unique_ptr<RetiredPrimary> Primary::convert_to_retired() {
   std::vector<std::unique_ptr<LinkSender>> senders;
   for (const auto& port : ports_) {
     port->get_receiver().hand_off(context_.id);

@@ -41,7 +41,7 @@ class Primary {
   const std::vector<std::unique_ptr<LinkPort>>& get_ports() const { return ports_; }
 
   // Hands the unread input to the successor in the forwarding table. Leaves this object unusable.
-  std::unique_ptr<RetiredPrimary> retire();
+  std::unique_ptr<RetiredPrimary> convert_to_retired();
 
  private:
   struct UncommittedRecord {

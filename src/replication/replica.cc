@@ -139,7 +139,7 @@ void Replica::start_recovered_epoch(const proto::ReplicaSet& replica_set, uint32
 void Replica::step_down() {
   if (primary_ != nullptr) {
     shipper_.reset();
-    retire();
+    retire_primary();
   }
 }
 
@@ -225,12 +225,12 @@ void Replica::hand_off(Time now) {
   // The record must precede the relayed input, and every microsecond until it leaves is pause.
   shipper_->transmit(now);
   publish_location();
-  retire();
+  retire_primary();
 }
 
-void Replica::retire() {
+void Replica::retire_primary() {
   gate_.reset();
-  retired_.push_back(primary_->retire());
+  retired_.push_back(primary_->convert_to_retired());
   if (desired_.config.version() > state_.get_config().version()) {
     retired_.back()->apply_config(desired_.config);
   }

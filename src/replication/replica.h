@@ -82,7 +82,7 @@ class Replica {
   void start_epoch(Time now);
   void apply_primary_instructions(Time now);
   void hand_off(Time now);
-  void retire();
+  void retire_primary();
   void publish_location();
   Time run_role(Time now);
   Time run_follower(Time now);
