@@ -75,7 +75,7 @@ void CongestionControl::handle_delivery(uint64_t byte_count, bool was_limited) {
 uint64_t CongestionControl::get_growth_per_rtt() const {
   const uint64_t increment = get_limits(traffic_class_).increment;
   if (traffic_class_ == TrafficClass::kInteractive) {
-    return is_slow_start_ ? window_ : increment;
+    return window_ < slow_start_limit_ ? window_ : increment;
   }
   // A queue shows only two round trips after it starts. On a full link, growth by this share of the
   // window adds kQueueingDelayPerRtt, whatever the link's rate. Growth fades as the queue builds.
@@ -94,12 +94,12 @@ void CongestionControl::handle_loss(Time sent_at, Time now) {
 void CongestionControl::handle_outage_end(Time now) {
   if (traffic_class_ == TrafficClass::kInteractive) {
     last_reduction_ = now;
-    is_slow_start_ = true;
+    slow_start_limit_ = kInteractiveLimits.initial;
   }
 }
 
 void CongestionControl::reduce_window(double factor) {
-  is_slow_start_ = false;
+  slow_start_limit_ = 0;
   window_ = std::max(static_cast<uint64_t>(static_cast<double>(window_) * factor),
                      get_limits(traffic_class_).minimum);
 }

@@ -31,7 +31,8 @@ class CongestionControl {
   void handle_loss(Time sent_at, Time now);
 
   // The receiver answers again after a long silence. What was lost meanwhile shows no congestion,
-  // and a backlog waits, so an interactive sender resumes slow start from its current window.
+  // and a backlog waits, so an interactive sender resumes slow start. It does so only up to the
+  // initial window: the backlog has no rate limit, and would overflow the path's queue.
   void handle_outage_end(Time now);
 
   void handle_transmission(uint64_t byte_count, Time now);
@@ -58,7 +59,7 @@ class CongestionControl {
   uint64_t window_;
   Duration scheduling_delay_{};
   uint64_t scheduling_window_ = 0;
-  bool is_slow_start_ = true;
+  uint64_t slow_start_limit_ = UINT64_MAX;
   // Of a background sender's latest sample.
   Duration queueing_delay_{};
   Time last_reduction_ = Time::min();
