@@ -172,12 +172,15 @@ Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& mem
     return kReconnectTimeout;
   }
   // A set without a usable backup passes no traffic until a controller repairs it, and the log of a
-  // replica outside the serving set may be too short to use. A member that nobody suspects
-  // probably runs, and then the fallback keeps it.
+  // replica outside the serving set may be too short to use. So unless a suspected primary has to
+  // be replaced, the fallback gets time to keep the set whole.
+  const proto::ReplicaSet& serving = state.get_serving_set(vswitch.placement);
   const auto is_serving = [&](const proto::Member* backup) {
-    return find_member(state.get_serving_set(vswitch.placement), backup->incarnation()) != nullptr;
+    return find_member(serving, backup->incarnation()) != nullptr;
   };
-  if (std::ranges::none_of(list_backups(set), is_serving) && !state.is_suspected_dead(member)) {
+  if (std::ranges::none_of(list_backups(set), is_serving) &&
+      (get_primary(set).replica_id() == get_primary(serving).replica_id() ||
+       !state.is_suspected_dead(member))) {
     return kLoneBackupWaitLimit;
   }
   if (!state.is_reachable(member)) {

@@ -15,14 +15,16 @@ namespace zinnia::reconciler {
 namespace {
 
 // A recovery that yields `set` judges the primary that it deposes, and former ones that are silent.
-// A source that has handed off is not judged by the suspicion that caused the recovery.
+// A source that has handed off is not judged by the suspicion that caused the recovery, nor by a
+// control connection that has only just closed.
 bool is_judged_lost(const VSwitchStep& vswitch, const proto::Member& former,
                     const proto::ReplicaSet& set, proto::Placement::Origin origin) {
   const proto::Member& serving = get_primary(vswitch.state.get_serving_set(vswitch.placement));
   return std::ranges::count(vswitch.placement.lost_replica_ids(), former.replica_id()) > 0 ||
          (origin != proto::Placement::ORIGIN_HANDOFF &&
           find_member(set, former.incarnation()) == nullptr &&
-          (former.replica_id() == serving.replica_id() || !vswitch.state.is_reachable(former)));
+          (former.replica_id() == serving.replica_id() ||
+           vswitch.step.has_elapsed(vswitch.state.get_unreachable_since(former), kSilenceTimeout)));
 }
 
 }  // namespace

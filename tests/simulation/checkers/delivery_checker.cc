@@ -9,8 +9,8 @@ namespace {
 
 // A former primary that is paused or cut off for less than this loses nothing.
 constexpr Duration kHarmlessImpairment = 1s;
-// Applies to runs without faults of the data plane, from the slice's first delivery on: its
-// creation does need the controllers.
+// Applies to runs without faults of the data plane. Two things do need the controllers: the slice's
+// creation, and a new backup for a lone one that has replaced its suspected primary.
 constexpr Duration kMaxUndisturbedDelay = 2s;
 // At least the number of vswitches of any slice.
 constexpr size_t kAllHops = 1000;
@@ -65,8 +65,10 @@ void DeliveryChecker::check_packet(const PacketTag& tag, Bytes frame) {
     environment.report_violation("P2: the size or translation of flow {} of {} changed",
                                  packet.flow_index, slice_.spec.name());
   }
-  first_delivery_time_ = std::min(first_delivery_time_, environment.get_time());
-  const Duration delay = environment.get_time() - std::max(packet.sent_at, first_delivery_time_);
+  if (exempt_until_ == kNever || !lone_successor_ids_.empty()) {
+    exempt_until_ = environment.get_time();
+  }
+  const Duration delay = environment.get_time() - std::max(packet.sent_at, exempt_until_);
   if (delay > kMaxUndisturbedDelay && !environment.profile.has_data_plane_faults()) {
     environment.report_violation("P3: faults of the controllers delayed a packet of {} by {} ms",
                                  slice_.spec.name(), delay / 1ms);
@@ -152,10 +154,16 @@ void DeliveryChecker::handle_transaction(const std::vector<RecordWrite>& writes)
         start_link_reset(side, {0, kAllHops});
       }
     }
+    if (announced.members_size() > 1 && lone_successor_ids_.erase(after.vswitch_id()) > 0) {
+      exempt_until_ = std::max(exempt_until_, cluster_.environment.get_time());
+    }
     const SimulatedSwitch& primary = cluster_.get_switch(announced.members(0));
     const Replica* replica = primary.find_replica(after.vswitch_id());
     if ((after.has_proposal() || after.origin() == proto::Placement::ORIGIN_RECOVERY) &&
         (replica == nullptr || replica->get_primary() == nullptr)) {
+      if (announced.members_size() == 1) {
+        lone_successor_ids_.insert(after.vswitch_id());
+      }
       const size_t index =
           std::ranges::find(slice_.vswitch_ids, after.vswitch_id()) - slice_.vswitch_ids.begin();
       for (const auto& host : cluster_.switches) {

@@ -70,7 +70,10 @@ class DeliveryChecker : public Observer {
   std::array<Direction, 2> directions_;
   // Since when each switch has been paused or cut off, by index.
   std::map<size_t, Time> impaired_since_;
-  Time first_delivery_time_ = kNever;
+  // The vswitches whose only backup has replaced the primary, and has no backup of its own yet.
+  std::set<EndpointId> lone_successor_ids_;
+  // Delay up to this time is not limited. kNever before the first delivery.
+  Time exempt_until_ = kNever;
 };
 
 }  // namespace zinnia::simulation
