@@ -27,6 +27,22 @@ std::string describe_use(const ClusterState& state, const proto::VSwitchRecord& 
   return fmt::format("relays for {} until every sender uses the new primary", name);
 }
 
+// A rollback ignores cordons, so its destination is in use until the operation ends.
+void add_rollback_blockers(const StoreCache& store, const std::string& name,
+                           std::vector<std::string>& blockers) {
+  for (const uint64_t operation_id : store.get_indexes().reversible_operation_ids) {
+    for (const uint64_t move_id : store.find_operation(operation_id)->move_ids()) {
+      const proto::MoveRecord* move = store.find_move(move_id);
+      if (move != nullptr && !move->rollback() && move->attempt_count() > 0 &&
+          move->view().source() == name) {
+        blockers.push_back(fmt::format("switch {} gets {}/{} back unless operation {} succeeds",
+                                       name, move->view().slice(), move->view().vswitch(),
+                                       operation_id));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void add_blockers(const ClusterState& state, const std::string& name,
@@ -39,6 +55,7 @@ void add_blockers(const ClusterState& state, const std::string& name,
     blockers.push_back(fmt::format("switch {} {}", name,
                                    describe_use(state, *state.store.find_vswitch(id), process)));
   }
+  add_rollback_blockers(state.store, name, blockers);
   for (const EndpointId id : indexes.attachments_by_gateway.get_values(name)) {
     const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
     blockers.push_back(fmt::format("gateway {} terminates attachment {}/{}, which cannot move",

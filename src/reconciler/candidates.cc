@@ -167,7 +167,8 @@ absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_replicas(
     status.Update(check_host_switch(state_, request.primary));
   }
   const proto::ReplicaSet& current = vswitch.placement().current();
-  if (!request.primary.empty() && request.primary != get_primary(current).switch_name()) {
+  if (!request.primary.empty() && request.primary != get_primary(current).switch_name() &&
+      request.primary != exempt_switch_) {
     status.Update(check_in_service(state_, request.primary));
   }
   for (const std::string& name : request.required_backups) {

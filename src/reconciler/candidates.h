@@ -16,6 +16,9 @@ class ReplicaSelector {
   explicit ReplicaSelector(const ClusterState& state, std::set<std::string> excluded_switches = {})
       : state_(state), excluded_switches_(std::move(excluded_switches)) {}
 
+  // Accepts `name` as a requested primary although it is cordoned or on standby.
+  void exempt_from_cordon(std::string name) { exempt_switch_ = std::move(name); }
+
   // Returns the primary's name, then the backups'. `vswitch` is empty for a new vswitch.
   absl::StatusOr<std::vector<std::string>> select_replicas(const proto::VSwitchRecord& vswitch,
                                                            PlacementRequest request);
@@ -33,6 +36,7 @@ class ReplicaSelector {
 
   const ClusterState& state_;
   std::set<std::string> excluded_switches_;
+  std::string exempt_switch_;
   // Only the usage and the counts are set.
   std::map<std::string, Candidate> reservations_;
 };

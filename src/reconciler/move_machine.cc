@@ -156,8 +156,12 @@ void advance_queued(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
     finish_move(vswitch, move, MoveView::STATE_COMMITTED, "already on switch " + target);
     return;
   }
-  // A rollback prefers its recorded backups, but does not depend on them.
   ReplicaSelector selector(vswitch.state, vswitch.list_failed_learners());
+  if (move.rollback()) {
+    // No drain has reported the source as safe to stop: see add_blockers().
+    selector.exempt_from_cordon(target);
+  }
+  // A rollback prefers its recorded backups, but does not depend on them.
   auto names = selector.select_move_replicas(vswitch.record, target, move.backups());
   if (!names.ok() && move.rollback()) {
     names = selector.select_move_replicas(vswitch.record, target, {});

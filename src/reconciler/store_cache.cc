@@ -63,6 +63,8 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
       update_history(record.operation().created_at_s());
     } else if (is_planned(record.operation())) {
       update_set(indexes_.running_planned_operation_ids, record.operation().view().id());
+    } else if (record.operation().atomic() && record.operation().move_ids_size() > 1) {
+      update_set(indexes_.reversible_operation_ids, record.operation().view().id());
     }
   } else if (record.has_move()) {
     const proto::MoveRecord& move = record.move();

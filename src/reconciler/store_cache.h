@@ -52,6 +52,8 @@ struct StoreIndexes {
   Index<uint64_t, std::pair<std::string, std::string>> sites_by_address;
   Index<uint64_t, std::string> operation_keys_by_id;
   std::set<uint64_t> running_planned_operation_ids;
+  // The unfinished operations whose committed moves may still be reversed.
+  std::set<uint64_t> reversible_operation_ids;
   // Creation time and ID of each move, and the IDs of the unfinished ones.
   Index<uint64_t, std::pair<double, uint64_t>> moves_by_operation;
   Index<uint64_t, uint64_t> active_moves_by_operation;

@@ -268,5 +268,70 @@ TEST_F(FleetTest, ASiteDrainGoesToTheNearestSiteWithinTheLatencyBound) {
   EXPECT_THAT(view.blockers(), Not(IsEmpty()));
 }
 
+// A whole-slice move whose first vswitch has left s1, while the second one stays armed on s2.
+class RollbackTest : public FleetTest, public ::testing::WithParamInterface<bool> {
+ protected:
+  RollbackTest() {
+    tick = 1ms;
+    proto::SliceSpec spec = make_spec(2);
+    spec.mutable_vswitches(1)->set_initial_switch("s2");
+    spec.mutable_vswitches(1)->set_initial_backups(0, "s5");
+    create_slice(spec);
+    switches["s2"].appends_handoff = false;
+    move_id = start_operation(make_move("s4"));
+    EXPECT_TRUE(wait_for_phase(proto::Placement::PHASE_ARMED, 1));
+    EXPECT_THAT(read_members(0), ElementsAre("s4", "s2", "s3"));
+  }
+
+  // Cancels the move, or lets its second handoff time out.
+  OperationView stop_move() {
+    if (GetParam()) {
+      send_request(CancelRequest{move_id});
+    }
+    OperationView view = wait_for_operation(move_id);
+    switches["s2"].appends_handoff = true;
+    EXPECT_EQ(view.state(),
+              GetParam() ? OperationView::STATE_CANCELLED : OperationView::STATE_FAILED);
+    EXPECT_THAT(view.detail(), Not(HasSubstr("could not move back")));
+    return view;
+  }
+
+  uint64_t move_id = 0;
+};
+
+TEST_P(RollbackTest, ReturnsToASourceWhoseSwitchOrMachineWasCordoned) {
+  run_operation("cordon { name: 's1' }");
+  run_operation("cordon { machine: 'machine-s1' }");
+  stop_move();
+  EXPECT_THAT(read_members(0), ElementsAre("s1", "s2", "s3"));
+  EXPECT_EQ(read_members(1)[0], "s2");
+}
+
+TEST_P(RollbackTest, DrainOfTheSourceWaitsForItAndThenMovesTheVSwitchOn) {
+  const uint64_t drain_id = start_operation(parse_request("drain { of { name: 's1' } }"));
+  run_for(2s);
+  EXPECT_THAT(get_core().get_operation(drain_id)->blockers(),
+              ElementsAre(HasSubstr("gets acme/v0 back unless operation")));
+  const OperationView stopped = stop_move();
+  EXPECT_EQ(stopped.moves().rbegin()->target(), "s1");
+  EXPECT_THAT(wait_for_operation(drain_id).safe_to_stop(), ElementsAre("s1"));
+  run_for(5s);
+  EXPECT_THAT(switches["s1"].statuses, IsEmpty());
+}
+
+TEST_P(RollbackTest, ConsolidationPutsNoSourceOnStandbyThatAVSwitchReturnsTo) {
+  const uint64_t consolidation_id = start_operation(parse_request("consolidate {}"));
+  run_for(2s);
+  stop_move();
+  const OperationView consolidation = wait_for_operation(consolidation_id);
+  run_for(5s);
+  EXPECT_THAT(consolidation.safe_to_stop(), Not(IsEmpty()));
+  for (const std::string& name : consolidation.safe_to_stop()) {
+    EXPECT_THAT(switches[name].statuses, IsEmpty()) << name;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(IsCancelled, RollbackTest, ::testing::Bool());
+
 }  // namespace
 }  // namespace zinnia::testing
