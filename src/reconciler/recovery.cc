@@ -262,7 +262,12 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const SealedReplicas& r
                              .site_diversity = spec.site_diversity()};
     request.site =
         vswitch.state.get_identity(get_primary(vswitch.placement.current()).switch_name()).site();
-    const auto names = ReplicaSelector(vswitch.state).select_replicas({}, request);
+    auto names = ReplicaSelector(vswitch.state).select_replicas({}, request);
+    if (!names.ok()) {
+      // The whole site may be lost.
+      request.site.clear();
+      names = ReplicaSelector(vswitch.state).select_replicas({}, request);
+    }
     if (!names.ok()) {
       vswitch.step.schedule_retry(kRepairRetryInterval);
       return;
@@ -417,7 +422,10 @@ void complete_recovery(const VSwitchStep& vswitch) {
     forced_at =
         vswitch.record.state_loss_accepted() ? std::min(forced_at, vswitch.step.now) : kNever;
     // Running replicas get time to answer, since they may make the loss smaller or unnecessary.
-    if (awaited.empty() || vswitch.step.has_elapsed(forced_at, kStallTimeout)) {
+    // Without any, new switches are chosen, and those that were lost with the replicas must first
+    // count as unreachable.
+    if (awaited.empty() ||
+        vswitch.step.has_elapsed(forced_at, replicas.empty() ? kSilenceTimeout : kStallTimeout)) {
       restart_with_state_loss(vswitch, replicas);
     }
     return;

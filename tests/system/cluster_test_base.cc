@@ -57,11 +57,14 @@ void ClusterTest::TearDown() {
 
 absl::Status ClusterTest::start_cluster(const std::string& vswitches,
                                         const AddressRouter& route_address) {
-  ZINNIA_ASSIGN_OR_RETURN(
-      Scenario scenario,
-      parse_scenario(absl::Substitute(kScenarioTemplate, vswitches, kFlowCount, topology_options,
-                                      traffic_options, clock_offset_s),
-                     "test"));
+  return start_scenario(absl::Substitute(kScenarioTemplate, vswitches, kFlowCount, topology_options,
+                                         traffic_options, clock_offset_s),
+                        route_address);
+}
+
+absl::Status ClusterTest::start_scenario(const std::string& text,
+                                         const AddressRouter& route_address) {
+  ZINNIA_ASSIGN_OR_RETURN(Scenario scenario, parse_scenario(text, "test"));
   ZINNIA_ASSIGN_OR_RETURN(
       lab, Lab::start_lab(std::move(scenario), {.binary_directory = ZINNIA_BINARY_DIRECTORY,
                                                 .log_directory = directory,

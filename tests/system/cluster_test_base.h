@@ -28,6 +28,8 @@ class ClusterTest : public ProgramTest {
 
   // A cluster with `route_address` runs without TLS, so that the route can read control messages.
   absl::Status start_cluster(const std::string& vswitches, const AddressRouter& route_address = {});
+  // The same for a whole scenario in YAML.
+  absl::Status start_scenario(const std::string& text, const AddressRouter& route_address = {});
   ProgramResult run_cli(std::vector<std::string> arguments);
 
   // Runs the CLI with `-o json`, expects success and parses its output.
