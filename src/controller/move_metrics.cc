@@ -47,8 +47,8 @@ void MoveMetrics::record_move(const MoveView& move) {
     return;
   }
   // The timestamps may come from controllers whose clocks differ.
-  copy_duration_.Observe(std::max(0.0, move.armed_at_s() - move.started_at_s()));
-  armed_duration_.Observe(std::max(0.0, move.finished_at_s() - move.armed_at_s()));
+  copy_duration_.Observe(move.armed_at_s() - move.started_at_s());
+  armed_duration_.Observe(move.finished_at_s() - move.armed_at_s());
   if (move.pause_s() != 0) {
     pause_.Observe(move.pause_s());
   }

@@ -27,6 +27,23 @@ struct MemberFailure {
   std::string detail;
 };
 
+// The present on the wall clock of the replica that started `move`, which may differ from this one.
+double estimate_move_time_s(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
+  const MoveView& view = move.view();
+  const VSwitchTimers& timers = vswitch.timers;
+  double time_s = vswitch.step.unix_time_s;
+  if (timers.started_move_id == view.id()) {
+    using Seconds = std::chrono::duration<double>;
+    const double earliest_s =
+        view.started_at_s() + Seconds(vswitch.step.now - timers.move_seen_at).count();
+    if (time_s < earliest_s ||
+        (timers.saw_move_start && time_s > earliest_s + Seconds(kMaxWatchDelay).count())) {
+      time_s = earliest_s;
+    }
+  }
+  return time_s;
+}
+
 // The moves that must copy before `move` is armed, and whose failure stops it.
 std::vector<const proto::MoveRecord*> list_siblings(const StoreCache& store,
                                                     const proto::MoveRecord& move) {
@@ -183,7 +200,7 @@ void arm_move(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
   vswitch.edit_placement().set_phase(Placement::PHASE_ARMED);
   MoveView& view = *vswitch.step.edit_move(move.view().id()).mutable_view();
   view.set_state(MoveView::STATE_ARMED);
-  view.set_armed_at_s(vswitch.step.unix_time_s);
+  view.set_armed_at_s(estimate_move_time_s(vswitch, move));
   view.set_entries_copied(vswitch.state.count_copied_entries(vswitch.placement, false));
   view.set_entries_total(view.entries_copied());
   vswitch.log_event(fmt::format("move {} is armed", view.id()));
@@ -334,12 +351,13 @@ void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
                                 view.source(), fmt::join(switch_names, ", ")));
 }
 
-void set_final_state(Step& step, uint64_t move_id, MoveView::State state,
-                     const std::string& detail) {
+void set_final_state(Step& step, uint64_t move_id, MoveView::State state, const std::string& detail,
+                     std::optional<double> time_s) {
   MoveView& view = *step.edit_move(move_id).mutable_view();
   view.set_state(state);
   view.set_detail(detail);
-  view.set_finished_at_s(step.unix_time_s);
+  view.set_finished_at_s(
+      std::max({time_s.value_or(step.unix_time_s), view.started_at_s(), view.armed_at_s()}));
   step.events.push_back(fmt::format("{}/{}: move {} {}{}", view.slice(), view.vswitch(), move_id,
                                     state == MoveView::STATE_COMMITTED ? "committed" : "stopped",
                                     detail.empty() ? "" : ": " + detail));
@@ -347,7 +365,8 @@ void set_final_state(Step& step, uint64_t move_id, MoveView::State state,
 
 void finish_move(const VSwitchStep& vswitch, const proto::MoveRecord& move, MoveView::State state,
                  const std::string& detail) {
-  set_final_state(vswitch.step, move.view().id(), state, detail);
+  set_final_state(vswitch.step, move.view().id(), state, detail,
+                  estimate_move_time_s(vswitch, move));
   auto& ids = *vswitch.edit_record().mutable_move_ids();
   ids.erase(std::find(ids.begin(), ids.end(), move.view().id()));
 }

@@ -84,6 +84,12 @@ absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operati
   return absl::OkStatus();
 }
 
+// A finished move is never written again, so revisions order the ends without any clock.
+bool has_finished_before(const StoreCache& store, const MoveView& first, const MoveView& second) {
+  return store.get_mod_revision(make_key(kMovePrefix, first.id())) <
+         store.get_mod_revision(make_key(kMovePrefix, second.id()));
+}
+
 // Scans every move in the store, so it is for rare cases only.
 bool has_later_requested_commit(const StoreCache& store, const proto::MoveRecord& move) {
   return std::ranges::any_of(
@@ -91,7 +97,7 @@ bool has_later_requested_commit(const StoreCache& store, const proto::MoveRecord
         const MoveView& view = record->move().view();
         return record->move().vswitch_id() == move.vswitch_id() && view.operation_id() != 0 &&
                view.state() == MoveView::STATE_COMMITTED &&
-               view.finished_at_s() > move.view().finished_at_s();
+               has_finished_before(store, move.view(), view);
       });
 }
 
@@ -197,7 +203,7 @@ void reconcile_operation(Step& step, const proto::OperationRecord& operation) {
     } else if (move->rollback()) {
       rollback_failures +=
           fmt::format("; {} could not move back: {}", view.vswitch(), view.detail());
-    } else if (first_failure == nullptr || view.finished_at_s() < first_failure->finished_at_s()) {
+    } else if (first_failure == nullptr || has_finished_before(step.store, view, *first_failure)) {
       first_failure = &view;
     }
   }

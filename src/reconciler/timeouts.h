@@ -11,6 +11,10 @@ namespace zinnia::reconciler {
 inline constexpr Duration kTakeoverDelay = 200ms;
 inline constexpr Duration kFailoverTakeoverDelay = 10ms;
 
+// A move's start normally reaches every replica within this time. A wall clock that shows a longer
+// delay is taken as ahead of the starter's.
+inline constexpr Duration kMaxWatchDelay = 100ms;
+
 // A switch sends a load report each second. Without any message for this long it is unreachable.
 inline constexpr Duration kSilenceTimeout = 3500ms;
 // A suspicion this old fails a backup or a learner. A shorter pause costs no copy.

@@ -34,6 +34,12 @@ VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitch
   const std::array<uint64_t, 3> identity{static_cast<uint64_t>(placement.phase()),
                                          record.last_epoch(),
                                          record.move_ids().empty() ? 0 : record.move_ids(0)};
+  if (const proto::MoveRecord* move = find_first_move();
+      move != nullptr && move->attempt_count() > 0 && move->view().id() != timers.started_move_id) {
+    timers.started_move_id = move->view().id();
+    timers.move_seen_at = step.now;
+    timers.saw_move_start = timers.announced_epoch != 0;
+  }
   const Epoch epoch = get_announced_set(placement).epoch();
   if (std::exchange(timers.announced_epoch, epoch) != epoch &&
       (placement.has_proposal() || placement.origin() == proto::Placement::ORIGIN_RECOVERY)) {

@@ -17,6 +17,11 @@ struct VSwitchTimers {
   Time proposal_seen_at = kNever;
   Time progress_seen_at = kNever;
   uint64_t copied_entry_count = 0;
+  // The first move, once it has started, and when this replica saw that. `saw_move_start` is false
+  // if the move may be older than this process.
+  uint64_t started_move_id = 0;
+  Time move_seen_at = kNever;
+  bool saw_move_start = false;
   Epoch announced_epoch = 0;
   // Suspicions older than the last recovery have been acted on.
   Time recovered_at = Time::min();

@@ -18,7 +18,7 @@ FakeCluster::FakeCluster() {
   run_for(500ms);
 }
 
-void FakeCluster::start_replica(size_t index) {
+void FakeCluster::start_replica(size_t index, Duration unix_time_offset) {
   const auto generate_random_bytes = [this](size_t size) {
     std::string bytes(size, 0);
     std::ranges::generate(bytes, [&] { return static_cast<char>(random_()); });
@@ -27,6 +27,7 @@ void FakeCluster::start_replica(size_t index) {
   replicas[index] = {.core = std::make_unique<Reconciler>(
                          ReconcilerOptions{.replica_name = fmt::format("c{}", index),
                                            .generate_random_bytes = generate_random_bytes,
+                                           .unix_time_offset = unix_time_offset,
                                            .history_limit = 20},
                          now),
                      .watch_index = store.log.size()};

@@ -81,7 +81,7 @@ class FakeCluster : public ::testing::Test {
   // Stops the switch without closing its connections, and makes all others suspect it.
   void lose_switch(const std::string& name);
   void resume_switch(const std::string& name);
-  void start_replica(size_t index);
+  void start_replica(size_t index, Duration unix_time_offset = {});
   void set_replicas_running(bool is_running);
 
   void run_for(Duration duration);

@@ -252,6 +252,34 @@ TEST_F(MoveTest, WholeSliceMovesBackAfterAFailoverFromItsTarget) {
   EXPECT_EQ(read_members(0)[0], "s1");
 }
 
+TEST_F(MoveTest, DurationsDoNotDependOnTheClocksOfTheControllers) {
+  create_slice();
+  start_replica(0, 1h);
+  start_replica(1, 2h);
+  start_replica(2, 3h);
+  run_for(1s);
+  for (const auto& [finisher, target] : {std::pair{0, "s4"}, {2, "s5"}}) {
+    SCOPED_TRACE(target);
+    const auto select_writer = [&](int writer) {
+      for (int index = 0; index < 3; ++index) {
+        replicas[index].reaches_store = index == writer;
+      }
+    };
+    select_writer(1);
+    switches[target].finishes_copies = false;
+    const uint64_t id = start_operation(make_move(target), 1);
+    ASSERT_TRUE(wait_for_phase(Placement::PHASE_COPYING));
+    select_writer(finisher);
+    run_for(5s);
+    switches[target].finishes_copies = true;
+    run_for(1s);
+    const proto::MoveView move = replicas[finisher].core->get_operation(id)->moves(0);
+    ASSERT_EQ(move.state(), proto::MoveView::STATE_COMMITTED);
+    EXPECT_NEAR(move.armed_at_s() - move.started_at_s(), 5.3, 0.3);
+    EXPECT_NEAR(move.finished_at_s() - move.armed_at_s(), 0.3, 0.3);
+  }
+}
+
 TEST_F(MoveTest, DeleteAbortsItsMoves) {
   create_slice();
   const uint64_t id = start_held_move(Placement::PHASE_COPYING);
