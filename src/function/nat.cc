@@ -122,6 +122,7 @@ inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState sta
 
 void Nat::process_batch(PacketBatch& batch) {
   clock_ = batch.get_clock();
+  mappings_.start_batch();
   tcp_deadlines_ = {DeadlineRange(clock_, settings_.tcp_opening_timeout),
                     DeadlineRange(clock_, settings_.tcp_established_timeout),
                     DeadlineRange(clock_, settings_.tcp_closing_timeout)};
@@ -185,7 +186,7 @@ void Nat::prefetch_slow_path(Side side, const NatSessions::Lookups& lookups, Pac
       opposite_lookups.add_key(NatSessions::make_opposite_key(*entry));
     }
   }
-  mappings_.prefetch_mappings(std::span(new_endpoints).first(new_count), clock_);
+  mappings_.prefetch_mappings(std::span(new_endpoints).first(new_count));
   for (size_t index = 0; index < new_count; ++index) {
     opposite_lookups.add_key({new_endpoints[index], remote_endpoints[index]});
   }

@@ -46,7 +46,7 @@ std::optional<NatMapping> NatMappings::find_mapping(Side side, NatEndpoint endpo
   return !is_former_port && is_current(mapping) ? std::optional(mapping) : std::nullopt;
 }
 
-void NatMappings::prefetch_mappings(std::span<NatEndpoint> endpoints, Time clock) {
+void NatMappings::prefetch_mappings(std::span<NatEndpoint> endpoints) {
   BatchLookup subscriber_lookups(subscribers_);
   BatchLookup mapping_lookups(outside_endpoints_);
   for (const NatEndpoint inside : endpoints) {
@@ -63,8 +63,8 @@ void NatMappings::prefetch_mappings(std::span<NatEndpoint> endpoints, Time clock
     endpoint =
         mapping != nullptr
             ? NatEndpoint(mapping->value.address, mapping->value.port, endpoint.get_protocol())
-            : allocator_.get_candidate(make_request(
-                  endpoint, subscriber != nullptr ? subscriber->value : Subscriber{}, clock));
+            : allocator_.get_candidate(
+                  make_request(endpoint, subscriber != nullptr ? subscriber->value : Subscriber{}));
     port_lookups.add_key(endpoint);
   }
   allocator_.prefetch_blocks(endpoints);
@@ -72,12 +72,11 @@ void NatMappings::prefetch_mappings(std::span<NatEndpoint> endpoints, Time clock
 }
 
 NatPortAllocator::Request NatMappings::make_request(NatEndpoint inside,
-                                                    const Subscriber& subscriber,
-                                                    Time clock) const {
+                                                    const Subscriber& subscriber) const {
   // A full paired address refuses the mapping (RFC 7857, section 4).
   const bool is_paired = subscriber.port_counts != std::array<uint32_t, 3>{} &&
                          settings_.pool.contains_address(subscriber.outside_address);
-  return {inside, is_paired ? std::optional(subscriber.outside_address) : std::nullopt, clock};
+  return {inside, is_paired ? std::optional(subscriber.outside_address) : std::nullopt};
 }
 
 proto::DropReason NatMappings::acquire_mapping(NatEndpoint inside, Time clock,
@@ -109,7 +108,7 @@ proto::DropReason NatMappings::create_mapping(NatEndpoint inside, Subscriber& su
     return proto::DROP_REASON_NAT_QUOTA;
   }
   const std::optional<NatEndpoint> outside =
-      allocator_.allocate_port(make_request(inside, subscriber, clock));
+      allocator_.allocate_port(make_request(inside, subscriber));
   if (!outside) {
     return proto::DROP_REASON_NAT_PORTS_EXHAUSTED;
   }

@@ -37,9 +37,10 @@ class NatMappings {
              statics.find_translation(Side::kOutside, mapping.outside));
   }
 
+  void start_batch() { allocator_.start_batch(); }
   // Starts loading what acquire_mapping() reads for at most kMaxProbeCount inside `endpoints`, and
   // replaces each with the outside endpoint that it will probably get.
-  void prefetch_mappings(std::span<NatEndpoint> endpoints, Time clock);
+  void prefetch_mappings(std::span<NatEndpoint> endpoints);
   // Counts a new session of `inside`, and stores its mapping, which it creates if necessary, in
   // `mapping`. Returns the reason for a refusal, which changes nothing.
   proto::DropReason acquire_mapping(NatEndpoint inside, Time clock, NatMapping& mapping);
@@ -72,8 +73,7 @@ class NatMappings {
   size_t get_held_port_count() const {
     return ports_.get_entry_count() - outside_endpoints_.get_entry_count();
   }
-  NatPortAllocator::Request make_request(NatEndpoint inside, const Subscriber& subscriber,
-                                         Time clock) const;
+  NatPortAllocator::Request make_request(NatEndpoint inside, const Subscriber& subscriber) const;
   proto::DropReason create_mapping(NatEndpoint inside, Subscriber& subscriber, Time clock,
                                    NatMapping& mapping);
 

@@ -50,8 +50,8 @@ uint32_t NatPortAllocator::draw_below(uint32_t bound) {
 
 NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t address_offset) const {
   const auto draw_for_request = [&](uint64_t purpose, uint32_t bound) {
-    const std::array<uint64_t, 3> words = {std::bit_cast<uint64_t>(request.inside),
-                                           static_cast<uint64_t>(request.clock.count()), purpose};
+    const std::array<uint64_t, 3> words = {std::bit_cast<uint64_t>(request.inside), batch_count_,
+                                           purpose};
     const uint64_t bits = random_hasher_.compute_hash(view_object(words).data(), sizeof(words));
     return static_cast<uint32_t>(bits * bound >> 32);
   };

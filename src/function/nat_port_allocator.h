@@ -18,9 +18,11 @@ class NatPortAllocator {
     NatEndpoint inside;
     // Without it, the port is of one of a few consecutive addresses from a random one in the pool.
     std::optional<uint32_t> address;
-    Time clock;
   };
 
+  // Changes every candidate. The clock cannot serve for that, because a trace repeats its inputs at
+  // a later time and needs the same ports.
+  void start_batch() { ++batch_count_; }
   // Takes a random free port that no static mapping reserves.
   std::optional<NatEndpoint> allocate_port(const Request& request);
   // The endpoint that allocate_port() takes if it is free. It is a keyed hash of `request`, so that
@@ -56,6 +58,7 @@ class NatPortAllocator {
   // Each replica has its own secret, since only the chosen port affects later packets.
   KeyHasher random_hasher_;
   uint64_t draw_count_ = 0;
+  uint64_t batch_count_ = 0;
 };
 
 }  // namespace zinnia
