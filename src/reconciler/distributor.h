@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include "reconciler/cluster_state.h"
 
 namespace zinnia::reconciler {
@@ -59,7 +61,7 @@ class Distributor {
                           Outbox& outbox, proto::ControllerMessage& message) const;
 
   const ClusterState& state_;
-  std::map<ConnectionId, Outbox> outboxes_;
+  absl::node_hash_map<ConnectionId, Outbox> outboxes_;
   std::set<ConnectionId> pending_connections_;
   std::map<std::pair<ConnectionId, EndpointId>, UnknownEndpoint> unknown_endpoints_;
 };

@@ -59,12 +59,14 @@ void record_status(Session& session, std::map<EndpointId, Status>& statuses, End
 }  // namespace
 
 void Observations::expect_session(const IncarnationId& incarnation, Time now) {
-  sessions_.try_emplace(incarnation, Session{.last_heard = now});
+  if (find_session(incarnation) == nullptr) {
+    sessions_.find_or_insert(incarnation).last_heard = now;
+  }
 }
 
 std::optional<ConnectionId> Observations::open_session(ConnectionId connection,
                                                        const proto::Hello& hello, Time now) {
-  Session& session = sessions_[hello.incarnation()];
+  Session& session = sessions_.find_or_insert(hello.incarnation());
   const std::optional<ConnectionId> replaced = session.connection;
   if (replaced) {
     close_connection(*replaced, now);
@@ -181,20 +183,21 @@ void Observations::close_connection(ConnectionId connection, Time now) {
 }
 
 void Observations::erase_session(const IncarnationId& incarnation) {
-  if (const auto node = sessions_.extract(incarnation)) {
-    stalls_by_address_.erase(node.mapped().identity.address());
-    incarnations_by_name_.update(node.mapped().identity.name(), incarnation, false);
+  if (const Session* session = find_session(incarnation)) {
+    stalls_by_address_.erase(session->identity.address());
+    incarnations_by_name_.update(session->identity.name(), incarnation, false);
+    sessions_.erase_value(incarnation);
   }
 }
 
 void Observations::expire_silent_sessions(Time now) {
   while (!silence_queue_.empty() && silence_queue_.begin()->first + kSilenceTimeout <= now) {
-    set_reachable(sessions_.at(silence_queue_.begin()->second), false, now);
+    set_reachable(sessions_.find_or_insert(silence_queue_.begin()->second), false, now);
   }
 }
 
 const Session* Observations::find_session(const IncarnationId& incarnation) const {
-  return find_value(sessions_, incarnation);
+  return sessions_.find_value(incarnation);
 }
 
 const Session* Observations::find_connection(ConnectionId connection) const {

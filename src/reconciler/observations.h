@@ -72,7 +72,7 @@ class Observations {
   const std::set<IncarnationId>& get_suspecting_switches(uint64_t address) const;
   // Whether the switch at `address` refuted a suspicion quickly, within the last kStallHistory.
   bool has_stalled_recently(uint64_t address, Time now) const;
-  const std::map<IncarnationId, Session>& get_sessions() const { return sessions_; }
+  const auto& get_sessions() const { return sessions_.get_entries(); }
 
  private:
   struct StallRecord {
@@ -85,8 +85,8 @@ class Observations {
   void set_reachable(Session& session, bool reachable, Time now);
   void update_suspicions(Session& session, Time now);
 
-  std::map<IncarnationId, Session> sessions_;
-  std::map<ConnectionId, Session*> connections_;
+  HashedOrderedMap<Session> sessions_;
+  absl::flat_hash_map<ConnectionId, Session*> connections_;
   Index<std::string, IncarnationId> incarnations_by_name_;
   Index<uint64_t, IncarnationId> suspecting_by_address_;
   std::map<uint64_t, StallRecord> stalls_by_address_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include "reconciler/committer.h"
 #include "reconciler/executor.h"
 #include "reconciler/periodic_tasks.h"
@@ -50,7 +52,7 @@ class Scheduler {
   std::set<std::string> dirty_keys_{kExecutorKey, kPeaksKey};
   ExecutorTimers executor_timers_;
   PeriodicTimers periodic_timers_;
-  std::map<std::string, Task> tasks_;
+  absl::node_hash_map<std::string, Task> tasks_;
   std::set<std::pair<Time, std::string>> timers_;
 };
 

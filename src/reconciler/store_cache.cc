@@ -8,7 +8,7 @@ bool StoreCache::update_record(const std::string& key, RecordPointer record, int
   if (revision <= watch_revision_) {
     return false;
   }
-  Entry& entry = entries_[key];
+  Entry& entry = entries_.find_or_insert(key);
   if (revision <= entry.revision) {
     return false;
   }
@@ -84,9 +84,9 @@ void StoreCache::set_watch_revision(int64_t revision) {
   watch_revision_ = std::max(watch_revision_, revision);
   while (!tombstones_.empty() && tombstones_.begin()->first <= watch_revision_) {
     const auto tombstone = tombstones_.extract(tombstones_.begin());
-    const Entry* entry = find_value(entries_, tombstone.mapped());
+    const Entry* entry = entries_.find_value(tombstone.mapped());
     if (entry != nullptr && entry->revision == tombstone.key()) {
-      entries_.erase(tombstone.mapped());
+      entries_.erase_value(tombstone.mapped());
     }
   }
 }
@@ -96,19 +96,20 @@ uint64_t StoreCache::get_successor(uint64_t value) const {
 }
 
 int64_t StoreCache::get_mod_revision(const std::string& key) const {
-  const Entry* entry = find_value(entries_, key);
+  const Entry* entry = entries_.find_value(key);
   return entry != nullptr && entry->record ? entry->revision : 0;
 }
 
 RecordPointer StoreCache::find_record(const std::string& key) const {
-  const Entry* entry = find_value(entries_, key);
+  const Entry* entry = entries_.find_value(key);
   return entry != nullptr ? entry->record : nullptr;
 }
 
 std::vector<const proto::StoreRecord*> StoreCache::list_records(std::string_view prefix) const {
   std::vector<const proto::StoreRecord*> records;
-  for (auto entry = entries_.lower_bound(prefix);
-       entry != entries_.end() && entry->first.starts_with(prefix); ++entry) {
+  const auto& entries = entries_.get_entries();
+  for (auto entry = entries.lower_bound(prefix);
+       entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
     if (entry->second.record) {
       records.push_back(entry->second.record.get());
     }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "reconciler/hashed_ordered_map.h"
 #include "reconciler/records.h"
 
 namespace zinnia::reconciler {
@@ -118,7 +119,7 @@ class StoreCache {
 
   uint32_t generation_;
   int64_t watch_revision_ = 0;
-  std::map<std::string, Entry, std::less<>> entries_;
+  HashedOrderedMap<Entry> entries_;
   // A deleted key keeps its entry until the watch passes the deletion, so that an earlier event
   // cannot bring the record back.
   std::multimap<int64_t, std::string> tombstones_;
