@@ -124,7 +124,7 @@ others allowed more than any document does. Each row has a test that the former 
 | Former exemption | Now |
 |---|---|
 | A wrong location, with any concurrent operation | A later move committed to the observed switch. |
-| A wrong location, within 12 s of any silence that involved the expected switch | The silence is with a switch of the slice, from 0.5 s before the operation. A rollback to a cordoned source needs the cordon and the operation's detail. |
+| A wrong location, within 12 s of any silence that involved the expected switch | The silence is with a switch of the slice, from 0.5 s before the operation. A rollback to a cordoned source has no exemption, since e93612a makes it succeed. |
 | A replica on a drained machine that crashed before the next read | The crash precedes the drain's success. |
 | Any loss while a primary was cut off | The packet was in flight when the fault began, or `queue_full` counts it. |
 | Loss at any pause or partition of a primary | Another switch took over. |

@@ -1,6 +1,5 @@
 """Compares the end of each operation with the next read. README.md defines the rules."""
 import bisect
-import math
 from collections import defaultdict
 
 from fault_history import TIME_TOLERANCE_S, Fault
@@ -18,20 +17,6 @@ def list_vswitches(call: dict) -> dict[tuple[str, str], dict]:
             for view in call["reply"]["slices"] for vswitch in view["vswitches"]}
 
 
-def list_cordons(calls: list[dict]) -> list[tuple[str, float, float]]:
-    """(machine, start, end) from each first request of a drain to the answer to its uncordon."""
-    cordons, starts = [], {}
-    for call in sorted(calls, key=lambda call: call["start"]):
-        body, view = call["body"] or {}, call["reply"]
-        if "drain" in body:
-            starts.setdefault(body["drain"]["of"]["machine"], call["start"])
-        elif "uncordon" in view.get("request", {}) and view["state"] == "STATE_SUCCEEDED":
-            machine = view["request"]["uncordon"]["machine"]
-            if machine in starts:
-                cordons.append((machine, starts.pop(machine), call["end"]))
-    return cordons + [(machine, start, math.inf) for machine, start in starts.items()]
-
-
 class OutcomeChecker:
     def __init__(self, layout: Layout, calls: list[dict], other_calls: list[dict],
                  faults: list[Fault]):
@@ -39,7 +24,6 @@ class OutcomeChecker:
         self._gateways = {tenant.name: tenant.gateways for tenant in layout.tenants}
         self._calls = calls
         self._faults = faults
-        self._cordons = list_cordons(calls + other_calls)
         self._reads = sorted((call for call in calls if "slices" in call["reply"]),
                              key=lambda call: call["start"])
         self._read_starts = [call["start"] for call in self._reads]
@@ -81,8 +65,6 @@ class OutcomeChecker:
                    if other["operation_id"] != view["id"] and other["source"] != other["target"]
                    and settled_at - TIME_TOLERANCE_S <= other["finished_at_s"]
                    <= read["end"] + TIME_TOLERANCE_S}
-        if not succeeded and self._is_rollback_barred(view, move, start, read["start"]):
-            reasons[move["target"]] = "source_cordoned"
         reasons[expected] = "confirmed"
         switches = set(self._gateways[move["slice"]]).union(
             *((vswitch["primary"], *vswitch["backups"])
@@ -98,12 +80,6 @@ class OutcomeChecker:
             self.verdict.add_violation(
                 "wrong_location", f"{key} is on {actual}, not {expected}, at {read['end']:.3f} "
                                   f"after operation {view['id']} ({view['state']})")
-
-    def _is_rollback_barred(self, view: dict, move: dict, start: float, end: float) -> bool:
-        """A vswitch does not return to a cordoned source, and the operation must say so."""
-        return (move["state"] == "STATE_COMMITTED" and move["vswitch"] in view["detail"]
-                and any(machine == move["source"] and cordon_start <= end and start <= cordon_end
-                        for machine, cordon_start, cordon_end in self._cordons))
 
     def _check_drain(self, final_call: dict, start: float, read: dict) -> None:
         view = final_call["reply"]

@@ -39,13 +39,8 @@ def make_move(time, move_state="COMMITTED", to="s1", id="7", **changes):
 
 def make_operation(time, state="SUCCEEDED", move_state="COMMITTED", to="s1", id="7", **changes):
     return make_call(time, {"id": id, "request": {"move": {"to": to}}, "state": f"STATE_{state}",
-                            "detail": "", "moves": [make_move(time, move_state, to, id)],
-                            **changes}, body={"idempotency_key": "key"})
-
-
-def make_cordon(start, end, machine):
-    return [make_call(start, {}, body={"drain": {"of": {"machine": machine}}}),
-            make_operation(end, id="9", request={"uncordon": {"machine": machine}}, moves=[])]
+                            "moves": [make_move(time, move_state, to, id)], **changes},
+                     body={"idempotency_key": "key"})
 
 
 def make_partition(start, end, side):
@@ -241,6 +236,7 @@ def test_a_doctored_flow_table_is_rejected(rule, flows):
     ("move_outlives_operation", [make_operation(2, move_state="ARMED")]),
     ("wrong_location", [make_operation(2, to="s2"), make_read(3)]),
     ("wrong_location", [make_operation(2, "CANCELLED", "CANCELLED"), make_read(3)]),
+    ("wrong_location", [make_operation(2, "CANCELLED"), make_read(3)]),
     ("drained_machine_in_use",
      [make_operation(2, request={"drain": {"of": {"machine": "s3"}}}), make_read(3)]),
 ])
@@ -274,18 +270,6 @@ def test_only_a_later_commit_to_the_observed_switch_excuses_another_location(oth
 def test_only_a_concurrent_failure_of_the_target_excuses_another_location(fault, is_cause):
     calls = [make_operation(20, to="s4"), make_read(21)]
     assert find_api_violations(calls, [fault]) == (set() if is_cause else {"wrong_location"})
-
-
-@pytest.mark.parametrize("detail, cordon, is_cause", [
-    ("nat could not move back", make_cordon(1, 5, "s4"), True),
-    ("", make_cordon(1, 5, "s4"), False),
-    ("nat could not move back", make_cordon(1, 5, "s3"), False),
-    ("nat could not move back", make_cordon(0, 1, "s4"), False),
-])
-def test_only_a_reported_cordon_of_the_source_excuses_a_missing_rollback(detail, cordon, is_cause):
-    calls = [make_operation(2, "CANCELLED", detail=detail), make_read(3)]
-    assert find_api_violations(calls, other_calls=cordon) == (
-        set() if is_cause else {"wrong_location"})
 
 
 @pytest.mark.parametrize("start, end, is_cause", [
