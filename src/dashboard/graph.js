@@ -4,6 +4,8 @@ import { createSvgElement, formatEnum } from "./elements.js";
 
 const NODE = { width: 116, height: 42 };
 const COLUMN_WIDTH = 138;
+// A wider graph scrolls, because scaling it to its panel would make the text too small.
+const MAX_FITTED_WIDTH = 900;
 const ROW_HEIGHT = 54;
 const BAND_HEADER_HEIGHT = 22;
 const MARGIN = 10;
@@ -95,6 +97,9 @@ export function renderGraph(slice, switches) {
     x1: from.x + NODE.width / 2, y1: from.y + NODE.height / 2,
     x2: to.x + NODE.width / 2, y2: to.y + NODE.height / 2,
   }));
-  return createSvgElement("svg", { width, height, role: "img", "aria-label": `Graph of ${slice.name}` },
-    ...bands, ...lines, ...nodes.map(createNode));
+  const attributes = {
+    width, height, viewBox: `0 0 ${width} ${height}`, class: width <= MAX_FITTED_WIDTH ? "fitted" : "",
+    role: "img", "aria-label": `Graph of ${slice.name}`,
+  };
+  return createSvgElement("svg", attributes, ...bands, ...lines, ...nodes.map(createNode));
 }
