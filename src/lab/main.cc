@@ -8,6 +8,7 @@
 #include "lab/rate_search.h"
 #include "lab/report.h"
 #include "lab/runner.h"
+#include "lab/scenario_json.h"
 #include "lab/split_traffic.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
@@ -56,6 +57,12 @@ absl::Status generate_traffic(const GeneratorOptions& options) {
   return run_generator(options);
 }
 
+absl::StatusOr<bool> print_expansion(const std::string& scenario_path) {
+  ZINNIA_ASSIGN_OR_RETURN(const Scenario scenario, load_scenario(scenario_path));
+  std::cout << format_scenario_json(scenario);
+  return true;
+}
+
 CLI::App* add_generate_command(CLI::App& app, GeneratorOptions& options) {
   CLI::App* command =
       app.add_subcommand("generate", "Send and receive one side's traffic through attachments");
@@ -73,6 +80,9 @@ CLI::App* add_generate_command(CLI::App& app, GeneratorOptions& options) {
       ->capture_default_str();
   command->add_option("--duration-s", options.duration_s, "Duration of the traffic")
       ->check(CLI::Range(1, 86'400))
+      ->capture_default_str();
+  command->add_option("--idle-timeout-s", options.idle_timeout_s, "Silence that ends each phase")
+      ->check(CLI::Range(1, 3600))
       ->capture_default_str();
   command->add_option("--seed", options.seed, "Seed of the traffic")->capture_default_str();
   command->add_option("--output", options.output_path, "File for `check`")->required();
@@ -141,6 +151,9 @@ int run_command(int argc, char** argv) {
   up->add_option("FILE", scenario_path, "Scenario file")->required();
   up->add_flag("--foreground", foreground, "Keep running until interrupted");
   app.add_subcommand("down", "Stop the cluster that `up` started");
+  CLI::App* expand =
+      app.add_subcommand("expand", "Print a scenario's switches and tenants as JSON");
+  expand->add_option("FILE", scenario_path, "Scenario file")->required();
   GeneratorOptions generator_options;
   const CLI::App* generate = add_generate_command(app, generator_options);
   std::vector<std::string> result_paths;
@@ -160,6 +173,8 @@ int run_command(int argc, char** argv) {
     passed = run_file(program, scenario_path, options);
   } else if (validate->parsed()) {
     passed = print_scenario(scenario_path);
+  } else if (expand->parsed()) {
+    passed = print_expansion(scenario_path);
   } else if (check->parsed()) {
     passed = check_files(result_paths, options.report_path);
   } else if (const absl::Status status = generate->parsed() ? generate_traffic(generator_options)

@@ -19,8 +19,6 @@ namespace {
 
 // The servers must be connected before the first flow opens.
 constexpr Duration kConnectTime = 2s;
-// The silence after which a side expects no further packet.
-constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kMaxStartDelay = 1h;
 
 absl::StatusOr<std::vector<proto::TenantTraffic>> load_tenants(
@@ -37,10 +35,12 @@ absl::StatusOr<std::vector<proto::TenantTraffic>> load_tenants(
 absl::Status run_phases(traffic::Engine& engine, const GeneratorOptions& options) {
   const auto sleep_until = [&](Time time) { return sleep_for(time - engine.get_time()); };
   const Time traffic_start = from_seconds(options.setup_s);
+  const Duration idle_timeout = from_seconds(options.idle_timeout_s);
   ZINNIA_RETURN_IF_ERROR(engine.wait_until_connected(kConnectTime));
   if (!options.is_server) {
     ZINNIA_RETURN_IF_ERROR(sleep_until(kConnectTime));
-    ZINNIA_RETURN_IF_ERROR(engine.warm_up(kIdleTimeout));
+    ZINNIA_RETURN_IF_ERROR(engine.warm_up(idle_timeout));
+    print_progress("flows opened: {}", format_count(engine.get_progress().initial_flows));
   }
   if (engine.get_time() > traffic_start) {
     return absl::DeadlineExceededError(
@@ -53,8 +53,8 @@ absl::Status run_phases(traffic::Engine& engine, const GeneratorOptions& options
   ZINNIA_RETURN_IF_ERROR(sleep_until(traffic_start + from_seconds(options.duration_s)));
   engine.stop_traffic();
   print_progress("probing every live flow from the server side");
-  engine.wait_until_drained(kIdleTimeout);
-  engine.probe_flows(kIdleTimeout);
+  engine.wait_until_drained(idle_timeout);
+  engine.probe_flows(idle_timeout);
   return is_interrupted() ? absl::CancelledError("interrupted") : absl::OkStatus();
 }
 
@@ -108,6 +108,9 @@ absl::Status run_generator(const GeneratorOptions& options) {
     }
     engine->cancel_waits();
   });
+  if (engine->get_progress().attachments == 0) {
+    return absl::InvalidArgumentError("no path has an address for this --side");
+  }
   ZINNIA_RETURN_IF_ERROR(run_phases(*engine, options));
   if (!engine->collect_results().SerializeToOstream(&output) || !output.flush()) {
     return absl::ErrnoToStatus(errno, "cannot write " + options.output_path);

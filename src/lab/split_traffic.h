@@ -22,6 +22,8 @@ struct GeneratorOptions {
   // From the origin until the traffic starts. The clients open their flows meanwhile.
   double setup_s = 10;
   double duration_s = 10;
+  // The silence after which a side expects no further packet.
+  double idle_timeout_s = 3;
   uint64_t seed = 1;
   std::string output_path;
 };

@@ -100,10 +100,10 @@ absl::StatusOr<std::map<std::string, PortPlan>> plan_ports(
             fmt::format("tenant {}: path {} needs more than its share of the {} flow IDs",
                         tenant.id(), index, 1U << kFlowBits));
       }
-      if (options.run_clients) {
+      if (options.run_clients && (options.run_servers || !path.client().empty())) {
         status.Update(add_to_port(ports, path.client(), false, tenant.paths_size(), plan));
       }
-      if (options.run_servers) {
+      if (options.run_servers && (options.run_clients || !path.server().empty())) {
         status.Update(add_to_port(ports, path.server(), true, tenant.paths_size(), plan));
       }
     }

@@ -16,7 +16,8 @@ namespace zinnia::traffic {
 struct EngineOptions {
   uint64_t seed = 1;
   // The two sides share no memory, so they can run in separate processes that are given the same
-  // tenants, seed and origin.
+  // tenants, seed and origin. An engine with one side leaves a path whose address is empty to
+  // another process.
   bool run_clients = true;
   bool run_servers = true;
   // The reading of std::chrono::steady_clock that is time zero in packets and results. It must not

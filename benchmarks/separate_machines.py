@@ -1,0 +1,155 @@
+#!/usr/bin/python3
+"""Runs one host's share of a scenario. Run the same command on every host; see docs/lab.md."""
+
+import argparse
+import json
+import os
+import pathlib
+import resource
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from typing import Any
+
+from host_layout import API_PORT, RESULTS_PORT, SIDES, HostLayout
+
+RESULTS_TIMEOUT_S = 600
+
+
+def write_documents(path: pathlib.Path, documents: list[dict[str, Any]]) -> None:
+    path.write_text("\n---\n".join(map(json.dumps, documents)))
+
+
+def start_child(arguments: list[str], log_path: pathlib.Path) -> subprocess.Popen[bytes]:
+    """Starts a process that ends when this one does."""
+    with log_path.open("wb") as log:
+        return subprocess.Popen(["setpriv", "--pdeathsig", "TERM", "--", *arguments],
+                                stdout=log, stderr=log)
+
+
+def serve_daemons(layout: HostLayout, options: argparse.Namespace) -> int:
+    directory: pathlib.Path = layout.directory / options.host
+    directory.mkdir(parents=True)
+
+    def issue_certificate(role: str, name: str) -> str:
+        path = str(directory / "tls" / name)
+        subprocess.run(["zinnia", "pki", "issue", role, name, path, "--ca", options.ca,
+                        *(["--host", options.host] if role == "controller" else [])],
+                       check=True, stdout=subprocess.DEVNULL)
+        return path
+
+    write_documents(directory / "slices.yaml", layout.list_slices())
+    write_documents(directory / "config.yaml", [{
+        "endpoints": layout.list_controller_endpoints(API_PORT),
+        "tls_directory": issue_certificate("operator", "benchmark")}])
+    # A controller holds a connection from every switch.
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    children = {daemon.name: start_child(
+        ["nice", "-n", str(daemon.nice_increment), f"zinnia-{daemon.role}", "--name", daemon.name,
+         "--tls-directory", issue_certificate(daemon.role, daemon.name), *daemon.options],
+        directory / f"{daemon.name}.log") for daemon in layout.list_daemons(options.host)}
+    print(f"started {len(children)} daemons; logs are in {directory}", flush=True)
+    names_by_process_id = {child.pid: name for name, child in children.items()}
+    while names_by_process_id:
+        process_id, status = os.wait()
+        print(f"{names_by_process_id.pop(process_id)} ended with exit code "
+              f"{os.waitstatus_to_exitcode(status)}", flush=True)
+    return 1
+
+
+def generate_traffic(layout: HostLayout, options: argparse.Namespace) -> bytes:
+    """Returns the TrafficResults of this host's generators, or nothing if one of them failed."""
+    directory: pathlib.Path = layout.directory / options.host
+    write_documents(directory / "traffic.yaml", layout.list_traffic(options.host))
+    children = {side: start_child(
+        ["zinnia-lab", "generate", str(directory / "traffic.yaml"), "--side", f"{side}s",
+         "--output", str(directory / f"{side}s.bin"), *options.generate_options],
+        directory / f"{side}s.log")
+        for side in SIDES if (options.host, side) in layout.list_generators()}
+    failed_sides = [side for side, child in children.items() if child.wait() != 0]
+    for side in failed_sides:
+        print((directory / f"{side}s.log").read_text(), end="", file=sys.stderr)
+    # Concatenation merges serialized protobuf messages.
+    return b"" if failed_sides else b"".join((directory / f"{side}s.bin").read_bytes()
+                                             for side in children)
+
+
+def receive_results(listener: socket.socket, hosts: set[str],
+                    directory: pathlib.Path) -> list[pathlib.Path]:
+    paths: dict[str, pathlib.Path] = {}
+    listener.settimeout(RESULTS_TIMEOUT_S)
+    while len(paths) < len(hosts):
+        connection, (host, _) = listener.accept()
+        connection.settimeout(RESULTS_TIMEOUT_S)
+        with connection, connection.makefile("rb") as source:
+            if host in hosts:
+                paths[host] = directory / f"results-{host}.bin"
+                with paths[host].open("wb") as destination:
+                    shutil.copyfileobj(source, destination)
+    return list(paths.values())
+
+
+def run_traffic(layout: HostLayout, options: argparse.Namespace) -> int:
+    """The first host with a generator receives every result and prints the verdict."""
+    hosts = {host for host, _ in layout.list_generators()}
+    checker_host = next(host for host in options.switch_hosts if host in hosts)
+    if options.host not in hosts:
+        return 0
+    if options.host != checker_host:
+        results = generate_traffic(layout, options)
+        with socket.create_connection((checker_host, RESULTS_PORT), RESULTS_TIMEOUT_S,
+                                      (options.host, 0)) as connection:
+            connection.sendall(results)
+        return 0 if results else 1
+    directory: pathlib.Path = layout.directory / options.host
+    with socket.create_server((checker_host, RESULTS_PORT), backlog=len(hosts)) as listener:
+        own_path = directory / f"results-{checker_host}.bin"
+        own_path.write_bytes(generate_traffic(layout, options))
+        paths = receive_results(listener, hosts - {checker_host}, directory)
+    return subprocess.call(["zinnia-lab", "check", own_path, *paths,
+                            "--report", directory / "report.json"])
+
+
+def parse_options() -> argparse.Namespace:
+    def resolve_hosts(text: str) -> list[str]:
+        return [socket.gethostbyname(name) for name in text.split(",")]
+
+    parser = argparse.ArgumentParser(description=__doc__, fromfile_prefix_chars="@")
+    parser.add_argument("--scenario", required=True)
+    parser.add_argument("--switch-hosts", type=resolve_hosts, required=True, metavar="HOST,...")
+    parser.add_argument("--controller-hosts", type=resolve_hosts, required=True, metavar="HOST,...")
+    parser.add_argument("--host", type=socket.gethostbyname, required=True, help="this host")
+    parser.add_argument("--directory", type=pathlib.Path, required=True,
+                        help="for sockets, logs and data; the same short path on every host")
+    commands = parser.add_subparsers(required=True)
+    serve = commands.add_parser("serve", help="run this host's daemons until SIGTERM")
+    serve.add_argument("--ca", required=True, help="a copy of the output of `zinnia pki init`")
+    serve.set_defaults(command=serve_daemons)
+    commands.add_parser("traffic", help="run this host's generators, with the further options of "
+                        "`zinnia-lab generate`").set_defaults(command=run_traffic)
+    options, other_arguments = parser.parse_known_args()
+    options.generate_options = other_arguments
+    if options.generate_options and options.command is serve_daemons:
+        parser.error(f"unrecognized arguments: {' '.join(options.generate_options)}")
+    if options.host not in options.switch_hosts + options.controller_hosts:
+        parser.error(f"--host {options.host} is in neither --switch-hosts nor --controller-hosts")
+    return options
+
+
+def main() -> int:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    options = parse_options()
+    try:
+        scenario = json.loads(subprocess.check_output(["zinnia-lab", "expand", options.scenario]))
+        return int(options.command(HostLayout(scenario, options.switch_hosts,
+                                              options.controller_hosts,
+                                              options.directory.absolute()), options))
+    except (OSError, subprocess.CalledProcessError) as error:
+        sys.exit(f"{sys.argv[0]}: {error}")
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,108 @@
+"""benchmarks/separate_machines.py, with a loopback address for each host."""
+
+import json
+import os
+import pathlib
+import random
+import subprocess
+import sys
+import tempfile
+import time
+
+import pytest
+
+from harness import start_child, wait_until
+
+BENCHMARKS = pathlib.Path(__file__).resolve().parents[2] / "benchmarks"
+SCENARIO = """
+topology:
+  failure_timeout_ms: 10000
+  sites:
+    - name: core
+      machines:
+        - {name: host, count: 4, switches: [{name: s}]}
+        - {name: edge, count: 3, switches: [{name: gw, gateway: true}]}
+tenants:
+  - count: 2
+    traffic: {packets_per_s: 200, persistent_flows: 150, protocols: {udp: 1}}
+    slice:
+      name: tenant
+      attachments: [{name: lan, gateway: gw*}, {name: wan, gateway: gw*}]
+      vswitches: [{name: edge, functions: [{firewall: {rules: [{action: allow, from: inside}]}}]}]
+"""
+
+
+class Hosts:
+    """Four hosts for switches, and one for a controller."""
+
+    def __init__(self, directory):
+        # The lab's addresses end in 1.
+        prefix = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+        self.addresses = [f"{prefix}.{number}" for number in range(2, 7)]
+        self.directory = directory
+        self.first_directory = directory / self.addresses[0]
+        self.environment = {
+            **os.environ, "ZINNIA_CONFIG": str(self.first_directory / "config.yaml"),
+            "PATH": f"{os.environ['ZINNIA_BINARY_DIRECTORY']}:{os.environ['PATH']}"}
+
+    def run_program(self, *arguments):
+        return subprocess.run(arguments, env=self.environment, stdout=subprocess.PIPE, text=True,
+                              check=False)
+
+    def start_share(self, address, *arguments):
+        return start_child([
+            sys.executable, "-B", BENCHMARKS / "separate_machines.py",
+            "--scenario", self.directory / "scenario.yaml", "--directory", self.directory,
+            "--switch-hosts", ",".join(self.addresses[:4]), "--controller-hosts", self.addresses[4],
+            "--host", address, *arguments], env=self.environment)
+
+    def run_traffic(self, failing_address=None):
+        """Returns each host's exit code."""
+        start_time = time.time() + 8
+        processes = [self.start_share(
+            address, "traffic", "--start-time", str(1 if address == failing_address else start_time),
+            "--setup-s", "8", "--duration-s", "2") for address in self.addresses]
+        return [process.wait() for process in processes]
+
+    def count_connected_switches(self):
+        result = self.run_program("zinnia", "status", "-o", "json")
+        return json.loads(result.stdout)["connected_switch_count"] if result.returncode == 0 else 0
+
+
+@pytest.fixture(name="hosts", scope="module")
+def start_hosts():
+    with tempfile.TemporaryDirectory(prefix="zinnia-", ignore_cleanup_errors=True) as directory:
+        hosts = Hosts(pathlib.Path(directory))
+        (hosts.directory / "scenario.yaml").write_text(SCENARIO)
+        hosts.run_program("zinnia", "pki", "init", hosts.directory / "ca").check_returncode()
+        servers = [hosts.start_share(address, "serve", "--ca", hosts.directory / "ca")
+                   for address in hosts.addresses]
+        try:
+            wait_until(lambda: hosts.count_connected_switches() == 7, "7 connected switches")
+            hosts.run_program("zinnia", "apply", "--wait", "-f",
+                              hosts.first_directory / "slices.yaml").check_returncode()
+            yield hosts
+        finally:
+            for server in servers:
+                server.terminate()
+                server.wait()
+
+
+def test_the_first_host_checks_the_traffic_of_all(hosts):
+    assert hosts.run_traffic() == [0] * 5
+    report = json.loads((hosts.first_directory / "report.json").read_text())
+    assert report["valid"]
+    assert report["flows"]["probed"] == 300
+    assert report["packets"]["delivered"] == report["packets"]["sent"] > 300
+
+
+def test_a_failed_generator_fails_the_check(hosts):
+    exit_codes = hosts.run_traffic(failing_address=hosts.addresses[2])
+    assert (exit_codes[0], exit_codes[2]) == (2, 1)
+
+
+def test_every_timed_request_succeeds(hosts):
+    result = hosts.run_program(sys.executable, "-B", BENCHMARKS / "api_latency.py", "--repeat", "1",
+                               hosts.first_directory / "config.yaml")
+    assert result.returncode == 0
+    assert "GET /metrics" in result.stdout
