@@ -6,7 +6,6 @@
 #include <fmt/core.h>
 #include <httplib.h>
 
-#include <csignal>
 #include <random>
 #include <thread>
 
@@ -70,35 +69,28 @@ absl::StatusCode get_status_code(int http_status) {
   }
 }
 
-// OpenSSL writes without MSG_NOSIGNAL. The process may rely on SIGPIPE for its standard output.
-httplib::Result send_without_sigpipe(httplib::Client& client, const httplib::Request& request) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGPIPE);
-  sigset_t previous_mask;
-  pthread_sigmask(SIG_BLOCK, &signals, &previous_mask);
-  httplib::Result result = client.send(request);
-  const timespec no_wait{};
-  sigtimedwait(&signals, nullptr, &no_wait);
-  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
-  return result;
-}
-
-Attempt send_to_endpoint(const ApiClientOptions& options, const std::string& endpoint,
-                         const httplib::Request& request) {
-  httplib::Client client((options.tls ? "https://" : "http://") + endpoint);
+std::unique_ptr<httplib::Client> create_http_client(const ApiClientOptions& options,
+                                                    const std::string& endpoint) {
+  auto client =
+      std::make_unique<httplib::Client>((options.tls ? "https://" : "http://") + endpoint);
   if (options.tls) {
     // The context's verification then applies, in place of httplib's comparison of host names.
-    client.enable_server_certificate_verification(false);
-    options.tls->configure_context(client.ssl_context(), TlsPurpose::kClient);
-    ERR_clear_error();
+    client->enable_server_certificate_verification(false);
+    options.tls->configure_context(client->ssl_context(), TlsPurpose::kClient);
   }
-  client.set_url_encode(false);
-  client.set_tcp_nodelay(true);
-  client.set_connection_timeout(options.connect_timeout);
-  client.set_read_timeout(options.request_timeout);
-  client.set_write_timeout(options.request_timeout);
-  httplib::Result result = send_without_sigpipe(client, request);
+  client->set_url_encode(false);
+  client->set_tcp_nodelay(true);
+  client->set_connection_timeout(options.connect_timeout);
+  client->set_read_timeout(options.request_timeout);
+  client->set_write_timeout(options.request_timeout);
+  return client;
+}
+
+Attempt send_to_endpoint(ConnectionPool& connections, const ApiClientOptions& options,
+                         const std::string& endpoint, const httplib::Request& request) {
+  ERR_clear_error();
+  httplib::Result result = connections.send_request(
+      endpoint, request, [&] { return create_http_client(options, endpoint); });
   if (result.error() == httplib::Error::SSLConnection) {
     return {absl::UnavailableError("TLS handshake failed: " + take_openssl_error()), false};
   }
@@ -182,7 +174,7 @@ absl::StatusOr<std::string> ApiClient::send_request(const std::string& method,
     const size_t first_index = endpoint_index_;
     for (size_t offset = 0; offset < endpoints.size(); ++offset) {
       const size_t index = (first_index + offset) % endpoints.size();
-      Attempt attempt = send_to_endpoint(options_, endpoints[index], request);
+      Attempt attempt = send_to_endpoint(connections_, options_, endpoints[index], request);
       const absl::Status& status = attempt.body.status();
       if (!absl::IsUnavailable(status)) {
         endpoint_index_ = index;

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "api_client/connection_pool.h"
 #include "base/time.h"
 #include "tls/identity.h"
 #include "zinnia/api.pb.h"
@@ -97,6 +98,8 @@ class ApiClient {
 
   const ApiClientOptions options_;
   std::atomic<size_t> endpoint_index_ = 0;
+  // After `options_`, whose TLS identity its connections use.
+  ConnectionPool connections_;
 };
 
 }  // namespace zinnia

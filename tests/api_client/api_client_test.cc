@@ -61,6 +61,17 @@ TEST_F(ApiClientTest, StaysWithTheEndpointThatAnswered) {
   EXPECT_THAT(second_.get_routes(), SizeIs(2));
 }
 
+TEST_F(ApiClientTest, ReusesConnectionsAndReplacesThoseThatTheServerCloses) {
+  constexpr size_t kRequestCount = 40;
+  first_.add_reply("GET /v1/slices", "{}");
+  for (size_t index = 0; index < kRequestCount; ++index) {
+    ASSERT_TRUE(client_.list_slices().ok());
+  }
+  // The mock closes a connection after five requests.
+  EXPECT_GT(first_.count_connections(), 1);
+  EXPECT_LT(first_.count_connections(), kRequestCount / 2);
+}
+
 TEST_F(ApiClientTest, RetriesUntilAnEndpointRecovers) {
   first_.add_reply("GET /v1/moves", "", 503);
   first_.add_reply("GET /v1/moves", R"({"moves":[{"id":"7"}]})");

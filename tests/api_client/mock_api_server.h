@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -16,6 +17,7 @@ class MockApiServer {
  public:
   MockApiServer() {
     server_.new_task_queue = [] { return new httplib::ThreadPool(2); };
+    server_.set_tcp_nodelay(true);
     const auto handler = [this](const httplib::Request& request, httplib::Response& response) {
       handle_request(request, response);
     };
@@ -50,11 +52,17 @@ class MockApiServer {
     return bodies_.at(index);
   }
 
+  size_t count_connections() const {
+    const std::lock_guard lock(mutex_);
+    return client_ports_.size();
+  }
+
  private:
   void handle_request(const httplib::Request& request, httplib::Response& response) {
     const std::lock_guard lock(mutex_);
     routes_.push_back(request.method + " " + request.target);
     bodies_.push_back(request.body);
+    client_ports_.insert(request.remote_port);
     auto& replies = replies_[routes_.back()];
     if (replies.empty()) {
       response.status = 404;
@@ -74,6 +82,7 @@ class MockApiServer {
   std::map<std::string, std::deque<std::pair<int, std::string>>> replies_;
   std::vector<std::string> routes_;
   std::vector<std::string> bodies_;
+  std::set<int> client_ports_;
 };
 
 }  // namespace zinnia
