@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -6,6 +7,10 @@
 #include "transport/daemon.h"
 
 namespace {
+
+// An arena keeps the memory of its largest reply, and the API's threads take requests in turn. With
+// the default of 8 arenas per core, scrapes of 2,000 switches triple the resident memory.
+constexpr int kMaxMallocArenaCount = 4;
 
 void add_flags(CLI::App& app, zinnia::ControllerFlags& flags) {
   const auto add_flag = [&](const char* name, const char* type, std::string& value,
@@ -43,6 +48,7 @@ void add_flags(CLI::App& app, zinnia::ControllerFlags& flags) {
 }  // namespace
 
 int main(int argc, char** argv) try {
+  mallopt(M_ARENA_MAX, kMaxMallocArenaCount);
   CLI::App app("One replica of the Zinnia controller.", "zinnia-controller");
   app.set_version_flag("--version", "zinnia-controller " ZINNIA_VERSION);
   zinnia::ControllerFlags flags;
