@@ -13,7 +13,7 @@ import subprocess
 import time
 from typing import Callable
 
-import yaml  # type: ignore
+import yaml
 
 
 def run_command(command: str) -> bytes:

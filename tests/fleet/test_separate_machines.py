@@ -60,8 +60,9 @@ class Hosts:
         """Returns each host's exit code."""
         start_time = time.time() + 8
         processes = [self.start_share(
-            address, "traffic", "--start-time", str(1 if address == failing_address else start_time),
-            "--setup-s", "8", "--duration-s", "2") for address in self.addresses]
+            address, "traffic", "--setup-s", "8", "--duration-s", "2",
+            "--start-time", str(1 if address == failing_address else start_time))
+            for address in self.addresses]
         return [process.wait() for process in processes]
 
     def count_connected_switches(self):
