@@ -5,7 +5,7 @@ import argparse
 import json
 from typing import Any
 
-FLOWS_PER_TENANT = 100_000
+FLOWS_PER_TENANT = 25_000
 
 
 def build_tenant(number: int, options: argparse.Namespace) -> dict[str, Any]:
