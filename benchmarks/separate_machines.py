@@ -11,6 +11,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from typing import Any
 
 from host_layout import API_PORT, RESULTS_PORT, SIDES, HostLayout
@@ -77,6 +78,21 @@ def generate_traffic(layout: HostLayout, options: argparse.Namespace) -> bytes:
                                              for side in children)
 
 
+def send_results(results: bytes, host: str, checker_host: str) -> None:
+    """A generator that fails at once can be here before `checker_host` listens."""
+    deadline = time.monotonic() + RESULTS_TIMEOUT_S
+    while True:
+        try:
+            with socket.create_connection((checker_host, RESULTS_PORT), RESULTS_TIMEOUT_S,
+                                          (host, 0)) as connection:
+                connection.sendall(results)
+            return
+        except ConnectionRefusedError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.5)
+
+
 def receive_results(listener: socket.socket, hosts: set[str],
                     directory: pathlib.Path) -> list[pathlib.Path]:
     paths: dict[str, pathlib.Path] = {}
@@ -100,9 +116,7 @@ def run_traffic(layout: HostLayout, options: argparse.Namespace) -> int:
         return 0
     if options.host != checker_host:
         results = generate_traffic(layout, options)
-        with socket.create_connection((checker_host, RESULTS_PORT), RESULTS_TIMEOUT_S,
-                                      (options.host, 0)) as connection:
-            connection.sendall(results)
+        send_results(results, options.host, checker_host)
         return 0 if results else 1
     directory: pathlib.Path = layout.directory / options.host
     with socket.create_server((checker_host, RESULTS_PORT), backlog=len(hosts)) as listener:

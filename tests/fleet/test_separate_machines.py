@@ -11,7 +11,7 @@ import time
 
 import pytest
 
-from harness import start_child, wait_until
+from harness import TIMEOUT_S, start_child, wait_until
 
 BENCHMARKS = pathlib.Path(__file__).resolve().parents[2] / "benchmarks"
 SCENARIO = """
@@ -42,7 +42,8 @@ class Hosts:
         self.directory = directory
         self.first_directory = directory / self.addresses[0]
         self.environment = {
-            **os.environ, "ZINNIA_CONFIG": str(self.first_directory / "config.yaml"),
+            **{name: value for name, value in os.environ.items() if not name.startswith("ZINNIA_")},
+            "ZINNIA_CONFIG": str(self.first_directory / "config.yaml"),
             "PATH": f"{os.environ['ZINNIA_BINARY_DIRECTORY']}:{os.environ['PATH']}"}
 
     def run_program(self, *arguments):
@@ -56,14 +57,11 @@ class Hosts:
             "--switch-hosts", ",".join(self.addresses[:4]), "--controller-hosts", self.addresses[4],
             "--host", address, *arguments], env=self.environment)
 
-    def run_traffic(self, failing_address=None):
+    def run_traffic(self, addresses):
         """Returns each host's exit code."""
-        start_time = time.time() + 8
-        processes = [self.start_share(
-            address, "traffic", "--setup-s", "8", "--duration-s", "2",
-            "--start-time", str(1 if address == failing_address else start_time))
-            for address in self.addresses]
-        return [process.wait() for process in processes]
+        options = ("--start-time", str(time.time() + 10), "--setup-s", "8", "--duration-s", "2")
+        processes = [self.start_share(address, "traffic", *options) for address in addresses]
+        return [process.wait(2 * TIMEOUT_S) for process in processes]
 
     def count_connected_switches(self):
         result = self.run_program("zinnia", "status", "-o", "json")
@@ -90,16 +88,20 @@ def start_hosts():
 
 
 def test_the_first_host_checks_the_traffic_of_all(hosts):
-    assert hosts.run_traffic() == [0] * 5
+    assert hosts.run_traffic(hosts.addresses) == [0] * 5
     report = json.loads((hosts.first_directory / "report.json").read_text())
     assert report["valid"]
     assert report["flows"]["probed"] == 300
     assert report["packets"]["delivered"] == report["packets"]["sent"] > 300
 
 
-def test_a_failed_generator_fails_the_check(hosts):
-    exit_codes = hosts.run_traffic(failing_address=hosts.addresses[2])
-    assert (exit_codes[0], exit_codes[2]) == (2, 1)
+def test_a_generator_that_fails_before_the_checker_starts_fails_the_check(hosts):
+    failing_address = hosts.addresses[2]
+    log_path = hosts.directory / failing_address / "clients.log"
+    failing_host = hosts.start_share(failing_address, "traffic", "--start-time", "1")
+    wait_until(lambda: log_path.exists() and "--start-time" in log_path.read_text(), "the failure")
+    assert hosts.run_traffic(hosts.addresses[:2])[0] == 2
+    assert failing_host.wait() == 1
 
 
 def test_every_timed_request_succeeds(hosts):
