@@ -78,7 +78,7 @@ drain in 2 s at this rate.
 **A rollback does not return to a cordoned source.** A whole-slice move was cancelled after its firewall
 had committed, while a drain had cordoned the source. The operation ended as cancelled, with "firewall
 could not move back", and the firewall stayed on the target. The manual did not state this exception, and
-now does. The checker exempted it; the review below found it.
+now does. The checker exempted it; the review below found it. [Since fixed](rollback-and-drain.md).
 
 ## Errors of the checker
 

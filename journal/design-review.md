@@ -15,7 +15,7 @@ No sequence was found that duplicates, reorders or leaks a packet, or that loses
 | | Sequence | Effect | Proposed fix |
 |---|---|---|---|
 | 1 | A recovery keeps the primary and an unsealed backup. The backup selectively acknowledges log bytes of the new epoch above a gap. The late seal then makes it discard them. | The sender never repeats them. The backup stalls but answers probes, so it counts as healthy, and copies from it make no progress. | Discard nothing if a sender of the seal's epoch or a later one is known. |
-| 2 | A healthy vswitch is sealed, and the controllers lose their majority before the second transaction. | Traffic stops until the majority returns, against P3. | Needs a protocol change. Documented as a limit. |
+| 2 | A healthy vswitch is sealed, and the controllers lose their majority before the second transaction. | Traffic stops until the majority returns, against P3. | Needs a protocol change: [the vote after a seal](seal-vote.md). |
 | 3 | A cut-off primary learns of its replacement and of a removed link in one update. | It retains that link's outputs for ever, which blocks cleanup and drains. | Apply the newer configuration when the primary retires. |
 | 4 | The nearer of two backups dies. | Input is paced by the dead backup's RTT: with 0.1 and 20 ms, it runs for 0.7 ms in every 20 until the backup is replaced. | Ignore silent backups in the commit RTT. |
 | 5 | The source pauses for three failure timeouts just after its handoff. | Its last outputs are skipped, and no counter shows any skip. | Count skipped bytes. The limit is now documented. |

@@ -40,12 +40,11 @@ and the primary never repeats those. The backup still counted as healthy and was
 source. The run's logs were not kept, so this cause comes from reading the code; a node test
 reproduced such a stall, and passed with the fix.
 
-**A seal outlasts the controllers' quorum. Not fixed.** In one `split-brain` run on an overloaded
+**A seal outlasts the controllers' quorum.** In one `split-brain` run on an overloaded
 machine, a 266 ms stall made a gateway suspect a healthy primary, and the lab paused two controllers
 before the recovery was recorded. The slice passed no traffic for the 123 s of the pause, although its
-primary reached both backups. Sealed replicas cannot resume by themselves, because a paused controller may
-already have recorded another primary. Letting replicas refuse a seal while the primary commits would
-narrow the window; it changes the recovery protocol and was not tried.
+primary reached both backups. Sealed replicas could not resume by themselves, because a paused controller might
+already have recorded another primary. [The vote after a seal](seal-vote.md) fixed this.
 
 **`move-storm` loses packets. Not fixed, cause not established.** Both complete runs had overloaded cores,
 with delays of up to 3.7 and 1.5 s. Every uncancelled move committed and no state was lost, but 771 packets of
@@ -69,7 +68,7 @@ an hour, and the next two runs matched exactly.
 - The report scanned the whole run for every window. Records are now sorted and searched.
 - Control windows as long as a whole storm doubled its 930 s. They now cover its first 90 s.
 - A move's start and end may come from different controllers, so clock offsets gave a duration of -79 s.
-  The report now bounds it by what the lab observed; the API's times still differ.
+  The report now bounds it by what the lab observed. The API now keeps a move's times on the clock of the controller that started it.
 - One median over the losses of primaries and of backups would mix 50 ms with 2 ms. They are now separate.
 
 ## The generator's last packets

@@ -10,6 +10,14 @@ without queue states. A record counts as released as soon as a backup could ackn
 | 1 | 4,170,071 | 20 s | 0 |
 | 2 | 20,608,879 | 103 s | 0 |
 
-CI uses one record. Epoch records are committed and compared too, and one data record is enough to find
-all six deliberate faults, after 140 to 1.6M states. `model/check.sh` reads any macro as a fault, so
-change `DATA_RECORDS` in the model for the larger search.
+With the [vote after a seal](seal-vote.md), and one record:
+
+| Search | States | Time on a loaded machine | Memory | Violations |
+|---|---|---|---|---|
+| Default: two decisions in a run with a vote, three in others | 8,471,606 | 38 s | 2 GB | 0 |
+| `LONG_SEARCH`: an armed move or none, the seal with the vote, and one more seal | 109,505,840 | 760 s | 26 GB | 0 |
+| Three decisions in any order | stopped at 128 million | 1,380 s | 37 GB | 0 so far |
+
+CI uses the default search and one record. Epoch records are committed and compared too, and one data record is enough to find
+all ten deliberate faults. `model/check.sh` reads any macro as a fault, so change `DATA_RECORDS` or
+define `LONG_SEARCH` in the model for the larger searches.
