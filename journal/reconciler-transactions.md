@@ -32,3 +32,20 @@ checked by tests against a fake store; no alternative was measured.
 Views first listed the stored replica set while health described the set that had taken over. For
 the milliseconds between a handoff and its record, a vswitch could be "protected" with no backups
 listed. A test that waited for "protected" found it. Both now describe the serving set.
+
+## CPU per move
+
+A move should cost the same in any fleet, and does not quite. A 3 s profile during the consolidation of
+20,000 switches showed no function that walks the fleet. Of the reconcilers' time, about a fifth was the
+dispatcher, a sixth was searches in ordered maps, and an eighth was `malloc` for one small vector, in a heap
+that the simulated switches share. Records, sessions, tasks and outboxes are now found by hash.
+
+| Switches | Ordered maps, ms per move | Hash lookups |
+|---|---|---|
+| 200 | 1.00, 1.22, 1.32, 1.34 | 0.87, 0.92, 1.10, 1.11 |
+| 2,000 | 1.71, 1.76, 1.81, 1.95 | 1.57, 1.58, 1.59, 1.77 |
+| 20,000 | 2.52 | 2.17 |
+
+Both versions ran at the same time on a loaded machine. The gain is 10 to 20% at every size, so the
+searches were not the cause of the growth, as had been guessed. Most of the growth comes before 2,000 switches,
+where the messages per move rise from 14 to 23 and then stay; their share of the time was not measured.
