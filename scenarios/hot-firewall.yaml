@@ -3,19 +3,19 @@ description: >
   Moves a firewall with 4.5 million live flows 20 times, under 1.2 million packets/s and 150,000 new
   flows/s, between two switches that also carry other tenants. Sized for 32 cores.
 topology:
-  controllers: {cpus: 24-31}
-  traffic_cpus: 16-23
+  controllers: {cpus: 28-31}
+  traffic_cpus: 24-27
   sites:
     - name: core
       machines:
         - name: host
           count: 4
           switches:
-            - {name: s, cpus: 0-7, cpus_per_switch: 2, capacity: {flows: 20000000, packets_per_s: 8000000}}
+            - {name: s, cpus: 0-11, cpus_per_switch: 3, capacity: {flows: 20000000, packets_per_s: 8000000}}
         - name: edge
           count: 4
           switches:
-            - {name: gw, gateway: true, cpus: 8-15, cpus_per_switch: 2}
+            - {name: gw, gateway: true, cpus: 12-23, cpus_per_switch: 3}
 tenants:
   - slice:
       name: hot

@@ -1,11 +1,13 @@
 #include "lab/cpu_reservation.h"
 
+#include <array>
 #include <set>
 #include <string>
 
 namespace zinnia::lab {
 
 void reserve_packet_cpus(Scenario& scenario, const std::vector<int>& allowed_cpus) {
+  constexpr std::array kOptions{"--packet-cpu", "--send-cpu"};
   std::set<int> reserved_cpus(scenario.traffic_cpus.begin(), scenario.traffic_cpus.end());
   reserved_cpus.insert(scenario.network.cpus.begin(), scenario.network.cpus.end());
   std::multiset<int> named_cpus(reserved_cpus.begin(), reserved_cpus.end());
@@ -14,10 +16,12 @@ void reserve_packet_cpus(Scenario& scenario, const std::vector<int>& allowed_cpu
   }
   bool has_packet_cpu = false;
   for (NodeSpec& node : scenario.nodes) {
-    if (node.kind != NodeSpec::Kind::kController && node.cpus.size() > 1 &&
-        named_cpus.count(node.cpus.front()) == 1) {
-      node.options.insert(node.options.end(), {"--packet-cpu", std::to_string(node.cpus.front())});
-      reserved_cpus.insert(node.cpus.front());
+    // One CPU is left for the control thread.
+    for (size_t index = 0; node.kind != NodeSpec::Kind::kController && index < kOptions.size() &&
+                           index + 1 < node.cpus.size() && named_cpus.count(node.cpus[index]) == 1;
+         ++index) {
+      node.options.insert(node.options.end(), {kOptions[index], std::to_string(node.cpus[index])});
+      reserved_cpus.insert(node.cpus[index]);
       has_packet_cpu = true;
     }
   }

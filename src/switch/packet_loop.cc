@@ -35,6 +35,9 @@ PacketLoop::PacketLoop(const SwitchOptions& options, const NodeOptions& node_opt
       tunnel_(std::move(tunnel)),
       spin_policy_(std::chrono::microseconds(options.poll_us)),
       node_(node_options, *this, pages) {
+  if (options.send_cpu.has_value()) {
+    send_thread_.emplace(tunnel_, *options.send_cpu);
+  }
   if (options.is_gateway) {
     attachment_context_.emplace(poller_, tasks_);
   }
@@ -89,6 +92,7 @@ void PacketLoop::wait_for_work(Time now, Time deadline) {
     if (has_events) {
       return;
     }
+    pause_cpu();
   }
   poller_.wait_for_events(std::max(deadline, now) - now);
 }
@@ -111,7 +115,11 @@ void PacketLoop::complete_load_report(proto::LoadReport& report) const {
 }
 
 void PacketLoop::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
-  tunnel_.send_datagrams(destination, datagrams, datagram_size);
+  if (send_thread_.has_value()) {
+    send_thread_->send_datagrams(destination, datagrams, datagram_size);
+  } else {
+    tunnel_.send_datagrams(destination, datagrams, datagram_size);
+  }
 }
 
 absl::Status PacketLoop::open_attachment(EndpointId id, const proto::AttachmentSpec& spec) {

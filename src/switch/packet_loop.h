@@ -5,6 +5,7 @@
 #include "node/node.h"
 #include "switch/attachment.h"
 #include "switch/page_pool.h"
+#include "switch/send_thread.h"
 #include "switch/spin_policy.h"
 #include "switch/switch_options.h"
 #include "switch/task_queue.h"
@@ -59,6 +60,7 @@ class PacketLoop final : private Host {
   // The socket is read in every batch, so its event only has to end the wait.
   Poller::Handler tunnel_handler_ = [](uint32_t /*events*/) {};
   TunnelSocket tunnel_;
+  std::optional<SendThread> send_thread_;
   // Empty unless the switch is a gateway.
   std::optional<AttachmentContext> attachment_context_;
   absl::flat_hash_map<EndpointId, std::unique_ptr<AttachmentPort>> attachments_;

@@ -45,13 +45,16 @@ proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_o
   return hello;
 }
 
-// Moves the calling thread off `packet_cpu`, unless the process has no other CPU.
-absl::Status reserve_packet_cpu(int packet_cpu) {
+// Moves the calling thread off the CPUs that `options` names, unless the process has no other CPU.
+absl::Status reserve_cpus(const SwitchOptions& options) {
   std::vector<int> cpus = get_allowed_cpus();
-  if (std::erase(cpus, packet_cpu) == 0) {
-    return absl::InvalidArgumentError(
-        fmt::format("--packet-cpu is {}: expected one of this process's CPUs, {}", packet_cpu,
-                    fmt::join(cpus, ",")));
+  for (const auto& [name, cpu] :
+       {std::pair("--packet-cpu", options.packet_cpu), std::pair("--send-cpu", options.send_cpu)}) {
+    if (cpu.has_value() && std::erase(cpus, *cpu) == 0) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} is {}: expected one of this process's free CPUs, [{}]", name, *cpu,
+                      fmt::join(cpus, ",")));
+    }
   }
   set_thread_cpus(cpus);
   return absl::OkStatus();
@@ -222,10 +225,8 @@ class SwitchDaemon {
 absl::Status run_switch(const SwitchOptions& options) {
   mallopt(M_MMAP_THRESHOLD, kHeapRetentionBytes);
   mallopt(M_TRIM_THRESHOLD, kHeapRetentionBytes);
-  if (options.packet_cpu.has_value()) {
-    if (absl::Status status = reserve_packet_cpu(*options.packet_cpu); !status.ok()) {
-      return status;
-    }
+  if (absl::Status status = reserve_cpus(options); !status.ok()) {
+    return status;
   }
   const auto tls = load_daemon_identity(options.tls, {Role::kSwitch, options.name});
   if (!tls.ok()) {

@@ -115,9 +115,8 @@ int TunnelSocket::send_datagrams(Address destination, Bytes datagrams, size_t da
     store(CMSG_DATA(header), static_cast<uint16_t>(datagram_size));
   }
   if (sendmsg(socket_.get_value(), &message, 0) < 0) {
-    ++send_failure_count_;
-    last_send_error_ = errno;
-    return last_send_error_;
+    ++send_failures_->count;
+    return send_failures_->last_error = errno;
   }
   return 0;
 }

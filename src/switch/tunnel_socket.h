@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -29,7 +30,7 @@ class TunnelSocket {
   Address get_address() const { return address_; }
 
   // See Host::send_datagrams(). Datagrams that the kernel refuses are dropped and counted.
-  // Returns zero or the errno.
+  // Returns zero or the errno. Thread-safe.
   int send_datagrams(Address destination, Bytes datagrams, size_t datagram_size);
 
   // Passes each waiting datagram to `handler`, until none is left or the kernel has returned about
@@ -41,14 +42,18 @@ class TunnelSocket {
   // datagrams. Returns whether none is left.
   bool receive_aggregates(absl::FunctionRef<void(Address, MutableBytes, size_t)> handler);
 
-  uint64_t get_send_failure_count() const { return send_failure_count_; }
+  uint64_t get_send_failure_count() const { return send_failures_->count; }
   // The errno of the last failed send.
-  int get_last_send_error() const { return last_send_error_; }
+  int get_last_send_error() const { return send_failures_->last_error; }
   // Aggregates that the kernel dropped because the receive buffer was full.
   uint64_t read_receive_drop_count() const;
 
  private:
   using Buffer = std::shared_ptr<ByteVector>;
+  struct SendFailures {
+    std::atomic<uint64_t> count;
+    std::atomic<int> last_error;
+  };
 
   TunnelSocket(FileDescriptor socket, Address address, Buffer receive_buffer);
   static absl::StatusOr<TunnelSocket> bind_socket(Address address, Buffer receive_buffer,
@@ -58,8 +63,7 @@ class TunnelSocket {
   Address address_;
   // The sockets of a group share one.
   Buffer receive_buffer_;
-  uint64_t send_failure_count_ = 0;
-  int last_send_error_ = 0;
+  std::unique_ptr<SendFailures> send_failures_ = std::make_unique<SendFailures>();
 };
 
 }  // namespace zinnia

@@ -21,6 +21,13 @@ TEST(CpuReservationTest, KeepsEverythingElseOffAPacketCpu) {
   EXPECT_THAT(scenario.shared_cpus, ElementsAre(1, 3));
 }
 
+TEST(CpuReservationTest, ThirdCpuGivesASendThread) {
+  Scenario scenario{.nodes = {make_switch({0, 1, 2})}};
+  reserve_packet_cpus(scenario, {0, 1, 2, 3});
+  EXPECT_THAT(scenario.nodes[0].options, ElementsAre("--packet-cpu", "0", "--send-cpu", "1"));
+  EXPECT_THAT(scenario.shared_cpus, ElementsAre(2, 3));
+}
+
 TEST(CpuReservationTest, ReservesNothingWhenCpuSetsOverlap) {
   Scenario scenario{
       .nodes = {make_switch({0, 1}), make_switch({0, 1}), make_switch({2, 3}), make_switch({})},

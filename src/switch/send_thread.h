@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <thread>
+
+#include "base/time.h"
+#include "switch/tunnel_socket.h"
+
+namespace zinnia {
+
+// Takes large sends off the packet thread, which then copies the datagrams instead of waiting for
+// the kernel. Datagrams for one destination stay in order. One thread calls send_datagrams().
+class SendThread {
+ public:
+  // `tunnel` outlives this.
+  SendThread(TunnelSocket& tunnel, int cpu);
+  SendThread(const SendThread&) = delete;
+  SendThread& operator=(const SendThread&) = delete;
+  // Sends what is queued.
+  ~SendThread();
+
+  // See Host::send_datagrams().
+  void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size);
+
+ private:
+  struct alignas(64) Slot {
+    Address destination;
+    size_t datagram_size = 0;
+    ByteVector datagrams;
+  };
+
+  void run();
+  // Returns false once the thread must stop.
+  bool wait_for_slot(uint64_t sent_count);
+  void wake_thread();
+
+  TunnelSocket& tunnel_;
+  std::array<Slot, 16> slots_;
+  alignas(64) std::atomic<uint64_t> queued_count_ = 0;
+  alignas(64) std::atomic<uint64_t> sent_count_ = 0;
+  alignas(64) std::atomic<bool> is_awake_ = true;
+  std::atomic<bool> is_stopped_ = false;
+  std::thread thread_;
+};
+
+}  // namespace zinnia
