@@ -11,7 +11,8 @@ using proto::Placement;
 constexpr uint64_t kApplyBytesPerTurn = 64 * 1024;
 constexpr uint64_t kLearnBytesPerTurn = 4 * 1024;
 
-constexpr size_t kMaxEarlyBytes = 2 << 20;
+// The initial windows of two senders, and their headers.
+constexpr size_t kMaxEarlyBytes = 5 << 20;
 
 }  // namespace
 
@@ -172,10 +173,16 @@ void Replica::start_epoch(Time now) {
   primary_->append_checkpoint(now);
   shipper_ =
       std::make_unique<LogShipper>(context_, log_, state_.get_replica_set(), begin, log_.get_end());
-  const ByteVector messages = std::exchange(early_messages_, {});
-  for (ByteReader reader(messages); !reader.is_empty();) {
-    const auto header = reader.read_object<MessageHeader>();
-    primary_->handle_message(*parse_link_message(header.type, reader.read_bytes(header.size)), now);
+  ByteVector body;
+  while (early_messages_.get_size() > 0) {
+    const uint64_t offset = early_messages_.get_begin();
+    std::array<uint8_t, sizeof(MessageHeader)> header_bytes;
+    early_messages_.read(offset, header_bytes);
+    const auto header = load<MessageHeader>(header_bytes.data());
+    body.resize(header.size);
+    early_messages_.read(offset + sizeof(header), body);
+    early_messages_.trim(offset + sizeof(header) + body.size());
+    primary_->handle_message(*parse_link_message(header.type, body), now);
   }
 }
 
@@ -288,10 +295,10 @@ void Replica::handle_link_message(const LinkMessage& message, Time now) {
   if (primary_ != nullptr) {
     primary_->handle_message(message, now);
   } else if (message.header.to_epoch > state_.get_epoch() &&
-             early_messages_.size() < kMaxEarlyBytes) {
-    append_object(early_messages_,
-                  MessageHeader{message.type, static_cast<uint16_t>(message.body.size())});
-    append_bytes(early_messages_, message.body);
+             early_messages_.get_size() < kMaxEarlyBytes) {
+    const MessageHeader header{message.type, static_cast<uint16_t>(message.body.size())};
+    early_messages_.append(view_object(header));
+    early_messages_.append(message.body);
   }
 }
 
@@ -344,7 +351,7 @@ Time Replica::run_follower(Time now) {
     apply_primary_instructions(now);
   } else {
     publish_location();
-    early_messages_ = {};
+    early_messages_.trim(early_messages_.get_end());
   }
   return now;
 }

@@ -114,7 +114,7 @@ class Replica {
   // Of the latest seal that allowed a fallback.
   std::unique_ptr<SealVote> vote_;
   // Link messages for a later epoch: each a MessageHeader and a body.
-  ByteVector early_messages_;
+  ByteQueue early_messages_{context_.slice.local.allocator, 0};
 };
 
 }  // namespace zinnia
