@@ -20,17 +20,19 @@ ROOT = pathlib.Path(__file__).resolve().parents[1]
 MOVE_FIGURES = [
     "excess_us.move_max_median", "excess_us.move_max", "excess_us.control_max_median",
     "excess_us.control_max", "moves.median_duration_s"]
+BYSTANDER_FIGURES = [
+    "excess_us.bystander_worst_second_p99", "excess_us.control_bystander_worst_second_p99"]
 DELAY_FIGURES = ["steady.one_way_p50_us", "steady.one_way_p99_us"]
 RATE_FIGURES = [
     "search.highest_lossless_rate", "load.packets_per_s", "steady.packets_per_primary_core_s",
     "steady.packets_per_total_core_s", "steady.bytes_per_firewall_entry"]
 # The report fields of each scenario, besides DELAY_FIGURES.
 FIGURES = {
-    "hot-firewall": MOVE_FIGURES + ["excess_us.bystander_worst_second_p99",
-                                    "excess_us.control_bystander_worst_second_p99"],
+    "hot-firewall": MOVE_FIGURES + BYSTANDER_FIGURES,
     "move-10k": MOVE_FIGURES,
     "move-10m": MOVE_FIGURES,
     "wan-move": MOVE_FIGURES,
+    "wan-copy": MOVE_FIGURES + BYSTANDER_FIGURES,
     "failover": ["faults.outage_median_ms", "faults.outage_max_ms", "faults.backup_outage_max_ms",
                  "faults.backup_lost"],
     "throughput": RATE_FIGURES,

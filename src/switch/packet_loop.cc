@@ -92,7 +92,6 @@ void PacketLoop::wait_for_work(Time now, Time deadline) {
     if (has_events) {
       return;
     }
-    pause_cpu();
   }
   poller_.wait_for_events(std::max(deadline, now) - now);
 }

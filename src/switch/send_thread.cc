@@ -14,6 +14,15 @@ constexpr size_t kMinQueuedSize = 8 * 1024;
 constexpr size_t kMaxSendSize = 64 * 1024;
 constexpr Duration kSpinDuration = 2ms;
 
+// Leaves the core to its other hardware thread for about a microsecond.
+void pause_cpu() {
+#ifdef __x86_64__
+  for (int count = 0; count < 32; ++count) {
+    __builtin_ia32_pause();
+  }
+#endif
+}
+
 }  // namespace
 
 SendThread::SendThread(TunnelSocket& tunnel, int cpu) : tunnel_(tunnel) {

@@ -29,7 +29,7 @@ struct SwitchOptions {
   // 1 to 4 ms at a time. Unset by default, because only the operator knows which CPU is free. Set
   // it wherever a switch can have a core. See journal/packet-thread-stalls.md.
   std::optional<int> packet_cpu;
-  // Takes a quarter of the work off a packet thread that carries several Gbit/s. Unset by default,
+  // Nearly halves the p99 delay of a packet thread that carries several Gbit/s. Unset by default,
   // because it costs a second polling core. Set it where that thread is over half busy with large
   // packets. See journal/packet-thread-stalls.md.
   std::optional<int> send_cpu;

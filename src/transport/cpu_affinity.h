@@ -15,13 +15,4 @@ std::vector<int> get_allowed_cpus();
 // empty.
 void set_thread_cpus(const std::vector<int>& cpus);
 
-// For spin loops. Leaves the core to its other hardware thread for about a microsecond.
-inline void pause_cpu() {
-#ifdef __x86_64__
-  for (int count = 0; count < 32; ++count) {
-    __builtin_ia32_pause();
-  }
-#endif
-}
-
 }  // namespace zinnia
