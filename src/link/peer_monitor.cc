@@ -139,9 +139,8 @@ Time PeerMonitor::probe_peer(Peer& peer, Time now) {
           .send_message(MessageType::kPing, view_object(probe));
     }
   }
-  if (!peer.has_rtt()) {
-    peer.next_idle_probe = now + kSuspectProbeInterval;
-  }
+  // Otherwise every reply before the pong would schedule another probe, at a time in the past.
+  peer.next_idle_probe = std::max(peer.next_idle_probe, now + kSuspectProbeInterval);
   return now + get_probe_interval(peer);
 }
 

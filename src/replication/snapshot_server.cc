@@ -5,6 +5,9 @@ namespace {
 
 constexpr size_t kChunkSize = 14 * 1024;
 constexpr int kChunksPerTurn = 4;
+// A backup does not probe the learner. With too low a guess, the stream's own probes would keep
+// restarting its first RTT measurement while the window grows unpaced.
+constexpr Duration kUnmeasuredRtt = 50ms;
 
 }  // namespace
 
@@ -15,7 +18,8 @@ SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaState
       header_(header),
       learner_(learner),
       queue_(context.slice.local.allocator, 0),
-      stream_(queue_, 0, TrafficClass::kBackground, context.slice.estimate_rtt(learner)),
+      stream_(queue_, 0, TrafficClass::kBackground,
+              context.slice.local.monitor.get_rtt(learner).value_or(kUnmeasuredRtt)),
       task_(context.slice.local.scheduler, Priority::kBackground,
             [this](Time now) { return run(now); }) {
   if (bytes_per_s != 0) {
