@@ -3,19 +3,19 @@ description: >
   The load of hot-firewall, with 20 silent losses of the primary's machine and 20 of a backup's. Sized
   for 32 cores.
 topology:
-  controllers: {cpus: 28-31}
-  traffic_cpus: 16-27
+  controllers: {cpus: 25-31}
+  traffic_cpus: 21-24
   sites:
     - name: core
       machines:
         - name: host
           count: 5
           switches:
-            - {name: s, cpus: 2-11, cpus_per_switch: 2, capacity: {flows: 20000000, packets_per_s: 8000000}}
+            - {name: s, cpus: 0-14, cpus_per_switch: 3, capacity: {flows: 20000000, packets_per_s: 8000000}}
         - name: edge
           count: 2
           switches:
-            - {name: gw, gateway: true, cpus: 12-15, cpus_per_switch: 2}
+            - {name: gw, gateway: true, cpus: 15-20, cpus_per_switch: 3}
 tenants:
   - slice:
       name: hot
