@@ -65,8 +65,8 @@ def load_scenario(name: str, options: argparse.Namespace) -> dict[str, Any]:
     return scenario
 
 
-def run_scenario(scenario: dict[str, Any], seed: int,
-                 options: argparse.Namespace) -> dict[str, Any]:
+def run_scenario(scenario: dict[str, Any], seed: int, options: argparse.Namespace,
+                 plot_path: pathlib.Path | None = None) -> dict[str, Any]:
     """Returns the lab's report, or a report that is invalid if the lab wrote none."""
     with tempfile.TemporaryDirectory() as directory:
         scenario_path = pathlib.Path(directory, "scenario.yaml")
@@ -75,7 +75,8 @@ def run_scenario(scenario: dict[str, Any], seed: int,
         report_path.touch()
         exit_code = subprocess.call(
             [options.binary_directory / "zinnia-lab", "run", scenario_path, "--seed", str(seed),
-             "--report", report_path], stdout=sys.stderr)
+             "--report", report_path, *(["--html", plot_path] if plot_path else [])],
+            stdout=sys.stderr)
         report: dict[str, Any] = json.loads(report_path.read_text() or "{}")
     return report or {"valid": False, "violations": [],
                       "invalid_reason": f"zinnia-lab exited with {exit_code} and wrote no report"}
@@ -86,7 +87,8 @@ def measure_scenario(name: str, options: argparse.Namespace) -> bool:
     values = collections.defaultdict(list)
     failures = []
     for seed in range(options.runs):
-        report = run_scenario(load_scenario(name, options), seed, options)
+        plot_path = options.plot_directory and options.plot_directory / f"{name}-{seed}.html"
+        report = run_scenario(load_scenario(name, options), seed, options, plot_path)
         if not report["valid"] or report["violations"]:
             failures.append(f"seed {seed}: {report['invalid_reason'] or report['violations'][0]}")
             continue
@@ -109,6 +111,8 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO",
                         help=f"default: {' '.join(FIGURES)}")
     parser.add_argument("--binary-directory", type=pathlib.Path, default=ROOT / "build/bin")
+    parser.add_argument("--plot-directory", type=pathlib.Path,
+                        help="write each run's report and plot of delay to this existing directory")
     parser.add_argument("--runs", type=int, default=3, help="runs per scenario (default: 3)")
     parser.add_argument("--repeat", type=int, help="moves or faults per run")
     parser.add_argument("--warmup-s", type=float, help="traffic before the measurement")
