@@ -73,10 +73,10 @@ def run_scenario(scenario: dict[str, Any], seed: int, options: argparse.Namespac
         report_path = pathlib.Path(directory, "report.json")
         scenario_path.write_text(yaml.safe_dump(scenario))
         report_path.touch()
+        plot_arguments = ["--html", str(plot_path)] if plot_path else []
         exit_code = subprocess.call(
             [options.binary_directory / "zinnia-lab", "run", scenario_path, "--seed", str(seed),
-             "--report", report_path, *(["--html", plot_path] if plot_path else [])],
-            stdout=sys.stderr)
+             "--report", report_path, *plot_arguments], stdout=sys.stderr)
         report: dict[str, Any] = json.loads(report_path.read_text() or "{}")
     return report or {"valid": False, "violations": [],
                       "invalid_reason": f"zinnia-lab exited with {exit_code} and wrote no report"}
