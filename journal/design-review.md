@@ -71,3 +71,64 @@ Later changes:
 - `node.cc` is split into the datagram path, `EndpointRegistry` and the queries.
 
 A move still never aborts because a buffer would overflow, and retention is still under 250 ms above 34 Gbit/s.
+
+## Second review
+
+An independent reading of the changes from 46497b1 to 6cd46a9: the vote after a seal and its model, the
+output copies, the skip rule, rollbacks against drains, the dirty bits, the scheduler, the send thread,
+the HTTP server, and the changes to existing tests. For structure, `src/function`, `src/planner`,
+`src/store`, `src/controller`, `src/switch` and `src/lab` were searched, and a few large files of each
+were read. Nothing was built or run, so no sequence below was reproduced.
+
+### Defects
+
+| | Sequence | Effect | Proposed fix |
+|---|---|---|---|
+| 1 | A's log ends at 100, and B's and C's at 90. B starts a proposed set at 90, processes input, and is cut off before anyone sees its vote. A repeated seal installs A and C at 100. B returns, still named (as a learner, say), and asks how much of its epoch survived. | `find_epoch_end` answers 100 for a log that B never wrote. B releases uncommitted outputs at offsets that A also uses, against P1. The model has no commit query. | The query names the asker's first epoch. Answer zero unless the log contains one of the asker's epochs. |
+| 2 | Outputs commit before the peer's generation is known, and are sent before the checkpoint with that generation commits. The primary is lost and the gateway restarts. | The successor sees no reset and sends its copies again: duplicates. | Discard the copies of a link whose logged peer generation is zero. |
+| 3 | A packet of a light link is unacknowledged when a learner joins. The learner becomes the primary, and the former primary is lost. | The learner has no copy, and the backups trim theirs to its queue. The packet is skipped, although the manual says that a light link loses nothing. | State the limit. |
+| 4 | A seal reaches one backup, another member is dead, and the controllers lose their majority. | The backup's notice seals a healthy primary, and no fallback can get every vote. | Within a documented limit. |
+| 5 | An API handler throws. | The controller terminates; the former server answered 500. No request that throws is known. | Catch in `handle_request`. |
+
+No sequence was found in which both outcomes of a vote start, a commit is lost, a drain succeeds before a
+rollback to its switch, a change is missing from the log, or a link stalls for ever.
+
+### Changes to tests
+
+| Change | Verdict |
+|---|---|
+| The simulator's 2 s bound covers sealed slices, and a former primary may be impaired for 1 s, not 30 ms. | Stricter. Two exemptions are new: the time before a slice's first delivery, and a successor without a backup. Both cases need a controller. |
+| The simulator draws a rate for output copies, and a loss of the majority. | Every seed now gives another run; none is pinned to a defect. The checker excuses a deposed primary's outputs whether or not they were copied, so only node tests check that a light link loses nothing. |
+| The mutation `no_skip_after_handoff` follows the new code. | As strict: the same expected violation. |
+| The model has a fifth epoch and the vote. | As strict without a vote. An armed move, a vote and a repeated seal together are searched only with `LONG_SEARCH`, which no test sets. |
+| The failover tests' 8 ms and two transactions end at the vote or at the gateway's forwarding entry. | As strict for traffic, which resumes there. The third transaction has no bound. |
+| The false-suspicion test allows epoch 6, not 4. | As strict: a seal takes three epochs, and a second seal still fails it. |
+| Node tests drain for 3 s, not 2 s, and their fabric marks a deposed primary as lost. | The longer time follows the 2 s skip wait, and is a looser bound on it. Skipped bytes must now equal the loss exactly, which is stricter. |
+| HTTP: 431 above 16 KiB replaces 414, and a compressed body gets 415. | As strict, for changed behavior. A chunked body is added. |
+| The NAT's fragment test accepts any outbound identification. | Needed, because the NAT now assigns it. All fragments must agree, and the other bytes are exact. |
+| The audit's rules for loss, delay and location. | Stricter, except that a loss during any fault of the data path is now accepted up to the slice's `queue_full` count. |
+| `scenarios/ci/split-brain.yaml` has all six functions. | More functions, but no ICMP flows, which were 2%. Other scenarios only gain functions. |
+| `failover`, `hot-firewall` and `wan-move` give switches or gateways more CPUs. | The load and limits are the same, but the figures do not compare with earlier ones. |
+| The thread sanitizer ignores races with a frame in `libcrypto`. | Weaker: it also hides a real race on an OpenSSL object. |
+| Fuzz targets, state and link tests, and one error text follow new interfaces. | As strict. |
+
+### Structure
+
+1. `src/store` has its own listener and accept loop (`open_acceptor`, `accept_stream`, `SupervisorServer`),
+   with the logic and the error text of `transport/acceptor.cc`. Both call their type `Acceptor`.
+2. The steady clock is read by three identical functions, in `transport/event_loop.h`, `lab/wait.cc` and
+   `traffic/worker.cc`. Unix time is computed in seven more files, and only the lab has `to_seconds`.
+3. `function/backend_pool.cc` has three jobs: records and drains, selection, and health checks.
+   `reconciler/recovery.cc` has four: quorums, waits, the vote's outcome and forced restarts.
+   `lab/process.cc` also reads `/proc` and files.
+4. Limits that must agree are defined twice: `kMaxDatagramsPerSend` and `kMaxBytesPerSend` (`link/outbox.cc`,
+   `attachment/vxlan.cc`), and `kMaxMtu`. `kForward` is defined twice, and is `kAdmitted` in a third file.
+5. `Cluster::find_socket_owner` and `kill_node` recognize a controller by its data directory, and
+   `configure_tls` by its API endpoint, although `NodeSpec::kind` exists.
+6. Metaphors remain: `victim`, `straggler` and `endanger` in the simulator, `doctored` and `excuse` in the
+   audit and the lab, `DropLedger`, `LoadLedger` and `sweep_debt_`. `TokenBucket::refill` and `consume`, and
+   `Function::configure`, are bare verbs.
+
+The first 30 rows of the search for duplicated lines held no logic written twice. Every function in a
+header has a caller, though six have one only in tests. No core includes a header for I/O or reads a clock.
+No source file has more than 460 lines.
