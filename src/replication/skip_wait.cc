@@ -20,8 +20,12 @@ Duration choose_skip_wait(const proto::Placement& placement, const proto::Replic
     return id != deposed_id && std::ranges::count(placement.lost_replica_ids(), id) == 0;
   };
   const proto::ReplicaSet& recorded = placement.current();
+  // A placement that does not even announce the epoch may lack its source as well.
+  const bool is_outdated = std::max({recorded.epoch(), placement.pending().epoch(),
+                                     placement.seal_epoch()}) < replica_set.epoch();
   const bool has_live_primary =
-      has_local_outputs || std::ranges::any_of(placement.retiring(), is_presumed_live) ||
+      has_local_outputs || is_outdated ||
+      std::ranges::any_of(placement.retiring(), is_presumed_live) ||
       (recorded.epoch() < replica_set.epoch() && is_presumed_live(recorded.members(0)));
   return has_live_primary ? std::max(kLivePrimaryWait, 3 * failure_timeout) : kLostPrimaryWait;
 }

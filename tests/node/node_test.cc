@@ -231,6 +231,27 @@ void publish_placement_to(TestFabric& fabric, const std::vector<size_t>& nodes) 
   fabric.is_paused = was_paused;
 }
 
+TEST(Node, TargetThatMissedEveryUpdateSinceItsOwnHandoffWaitsForItsSource) {
+  TestFabric fabric;
+  ASSERT_TRUE(fabric.copy_state({4, 1, 3}));
+  fabric.packet_interval = 10us;
+  fabric.arm_move();
+  fabric.run_for(50ms);
+  proto::Placement& placement = fabric.placement;
+  *placement.mutable_current() = placement.pending();
+  placement.clear_learners();
+  placement.mutable_pending()->set_epoch(placement.current().epoch() + 1);
+  placement.mutable_pending()->mutable_members()->SwapElements(0, 1);
+  publish_placement_to(fabric, {0, 3, 4});
+  ASSERT_TRUE(fabric.run_until(
+      [&] { return fabric.get_status(4).log_epoch() == placement.pending().epoch(); }));
+  fabric.packet_interval = 100us;
+  fabric.is_paused[4] = true;
+  fabric.run_for(300ms);
+  fabric.is_paused[4] = false;
+  EXPECT_EQ(finish_traffic(fabric, {1, 4, 3}), 0);
+}
+
 void seal_with_fallback(TestFabric& fabric, const std::vector<size_t>& nodes) {
   fabric.placement.set_phase(proto::Placement::PHASE_SEALING);
   fabric.placement.set_seal_epoch(kSealEpoch);
