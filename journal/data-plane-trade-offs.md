@@ -35,7 +35,7 @@ the first and third rows the generator fell under 99% of its schedule.
 | A backup's packet thread | 2.7, 1.9, 2.0 | 2.1, 1.9, 1.6 | 0.93, 0.76, 0.82 |
 | The primary's (`snapshot-from-the-primary.patch`) | 3.7, 3.0 | 1.2, 1.4 | 1.85, 1.03 |
 
-A copy thread was not built.
+[packet-thread-stalls.md](packet-thread-stalls.md) compares a copy thread.
 
 ## Throughput
 
@@ -56,6 +56,8 @@ The report's per-core rates showed the offered rate in overload (5.0M while 3.5M
 so they mean something only in a run without a backlog.
 
 ## Stalls of 2 ms
+
+These were guesses. [packet-thread-stalls.md](packet-thread-stalls.md) has the causes.
 
 The steady p99 of `hot-firewall` without moves, one run per figure:
 
