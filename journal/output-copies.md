@@ -50,3 +50,8 @@ moves. The two builds also differ by unrelated changes to the functions.
 - Backups hold tenant packets in memory. They already hold the slice's key.
 - A follower has only the copies since it joined, and a link that has just become light has none of its earlier
   outputs. Those are skipped as before.
+- Followers trim their copies to the current primary's queue. If a replica without the older copies becomes the
+  primary, the others drop theirs too, and only the former primary still has those packets.
+- Copies are trimmed only by the link's next record, so they can include delivered packets, and `link_reset` can
+  count those.
+- In `nightly` the copies raised the [underlay traffic](separate-machines.md) of a host by half.
