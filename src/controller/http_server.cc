@@ -160,7 +160,14 @@ struct HttpServer::State {
       return create_error_reply(403, "the request was caused by another site");
     }
     const absl::Status status = limiter.admit_request(principal, read_clock());
-    return status.ok() ? dispatch_request(routes, principal, message) : create_limit_reply(status);
+    if (!status.ok()) {
+      return create_limit_reply(status);
+    }
+    try {
+      return dispatch_request(routes, principal, message);
+    } catch (const std::exception& error) {
+      return create_error_reply(500, fmt::format("internal error: {}", error.what()));
+    }
   }
 
   // Connections refer to the members above `loop`, and are owned by its handlers and the tasks of

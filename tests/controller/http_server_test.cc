@@ -22,21 +22,27 @@ class HttpServerTest : public testing::Test {
     EXPECT_THAT(reply->body, HasSubstr(text));
   }
 
-  HttpServer server_{{{"PUT",
-                       "/items/*",
-                       {"limit"},
-                       [](const HttpRequest& request) {
-                         return HttpReply{.body = request.path_parameter + ":" +
-                                                  std::to_string(request.body.size())};
-                       }},
-                      {"GET", "/unavailable", {}, [](const HttpRequest&) {
-                         return absl::UnavailableError("no \"quorum\"");
-                       }}}};
+  HttpServer server_{
+      {{"PUT",
+        "/items/*",
+        {"limit"},
+        [](const HttpRequest& request) {
+          return HttpReply{.body =
+                               request.path_parameter + ":" + std::to_string(request.body.size())};
+        }},
+       {"GET",
+        "/exception",
+        {},
+        [](const HttpRequest&) -> HttpReply { throw std::runtime_error("no memory"); }},
+       {"GET", "/unavailable", {}, [](const HttpRequest&) {
+          return absl::UnavailableError("no \"quorum\"");
+        }}}};
   std::optional<httplib::Client> client_;
 };
 
 TEST_F(HttpServerTest, ReportsEveryFailureAsJson) {
   expect_reply(client_->Get("/unavailable"), 503, R"({"error":"no \"quorum\""})");
+  expect_reply(client_->Get("/exception"), 500, "internal error: no memory");
   expect_reply(client_->Get("/absent"), 404, "unknown path '/absent'");
   expect_reply(client_->Get("/items/a"), 405, "accepts PUT, not GET");
   expect_reply(client_->Put("/items/a/b"), 404, "unknown path");
