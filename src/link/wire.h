@@ -145,7 +145,10 @@ struct CommitNotice {
   // The former primary's last epoch and its generation.
   Epoch epoch;
   uint64_t generation;
-  // In a reply: records that end at or below this position are committed; later ones never will be.
+  // An epoch that it started. It asks about earlier ones while the position in the reply is zero.
+  Epoch queried_epoch;
+  // In a reply: the end of `queried_epoch` in the current log, or zero if the log lacks that epoch.
+  // Records that end at or below it are committed; later ones never will be.
   uint64_t position;
 };
 

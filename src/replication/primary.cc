@@ -50,6 +50,12 @@ std::unique_ptr<LinkPort> Primary::create_port(const proto::Port& port,
 void Primary::update_ports() {
   epoch_ = state_.get_epoch();
   first_epoch_ = std::min(first_epoch_, epoch_);
+  if (started_epochs_.empty() || started_epochs_.back() != epoch_) {
+    started_epochs_.push_back(epoch_);
+    if (started_epochs_.size() > kEpochHistorySize) {
+      started_epochs_.erase(started_epochs_.begin());
+    }
+  }
   generation_ = state_.get_generation();
   std::vector<std::unique_ptr<LinkPort>> former_ports = std::exchange(ports_, {});
   for (const proto::Port& port : state_.get_config().ports()) {
@@ -217,7 +223,8 @@ std::unique_ptr<RetiredPrimary> Primary::convert_to_retired() {
     port->get_receiver().hand_off(context_.id);
     senders.push_back(port->take_sender());
   }
-  return std::make_unique<RetiredPrimary>(context_, epoch_, generation_, std::move(senders));
+  return std::make_unique<RetiredPrimary>(context_, started_epochs_, generation_,
+                                          std::move(senders));
 }
 
 }  // namespace zinnia

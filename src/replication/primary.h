@@ -59,6 +59,8 @@ class Primary {
   ReplicaState& state_;
   ByteQueue& log_;
   Epoch first_epoch_ = UINT64_MAX;
+  // The last kEpochHistorySize epochs that this primary started, ascending.
+  std::vector<Epoch> started_epochs_;
   Epoch epoch_;
   uint32_t generation_;
   std::vector<std::unique_ptr<LinkPort>> ports_;

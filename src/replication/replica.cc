@@ -307,8 +307,9 @@ std::optional<CommitNotice> Replica::answer_commit_query(const CommitNotice& que
     return std::nullopt;
   }
   CommitNotice reply = query;
-  reply.position =
-      query.generation == state_.get_generation() ? state_.find_epoch_end(query.epoch) : 0;
+  const bool is_in_log =
+      query.generation == state_.get_generation() && state_.has_epoch(query.queried_epoch);
+  reply.position = is_in_log ? state_.find_epoch_end(query.queried_epoch) : 0;
   return reply;
 }
 

@@ -22,8 +22,6 @@ struct LinkUpdate {
   LinkCursors cursors;
 };
 
-// A former primary that asks about an older epoch discards its uncommitted outputs.
-constexpr int kHistorySize = 16;
 constexpr int64_t kMaxClockNs = int64_t{1} << 61;
 
 }  // namespace
@@ -39,6 +37,10 @@ ReplicaState::ReplicaState(const VSwitchContext& context, Time now)
 ReplicaState::~ReplicaState() {
   store_->drop_all_tables();
   context_.reclaimer.add_store(store_);
+}
+
+bool ReplicaState::has_epoch(Epoch epoch) const {
+  return std::ranges::count(history_, epoch, &proto::Checkpoint::EpochStart::epoch) != 0;
 }
 
 uint64_t ReplicaState::find_epoch_end(Epoch epoch) const {
@@ -60,7 +62,7 @@ absl::Status ReplicaState::set_config(const proto::VSwitchConfig& config) {
 void ReplicaState::set_replica_set(const proto::ReplicaSet& replica_set, uint32_t generation) {
   replica_set_ = replica_set;
   generation_ = generation;
-  if (history_.size() == kHistorySize) {
+  if (history_.size() == kEpochHistorySize) {
     history_.erase(history_.begin());
   }
   proto::Checkpoint::EpochStart& start = *history_.Add();
@@ -140,7 +142,7 @@ bool ReplicaState::apply_checkpoint(Bytes body, uint64_t end) {
   proto::Checkpoint checkpoint;
   if (!checkpoint.ParseFromArray(body.data(), static_cast<int>(body.size())) ||
       checkpoint.replica_set().members().empty() || checkpoint.history().empty() ||
-      checkpoint.history().size() > kHistorySize) {
+      checkpoint.history().size() > kEpochHistorySize) {
     return false;
   }
   const bool has_new_config =

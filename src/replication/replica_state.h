@@ -18,6 +18,9 @@ struct VSwitchContext {
   Task& task;
 };
 
+// A former primary whose epochs are all older than that many discards its uncommitted outputs.
+inline constexpr int kEpochHistorySize = 16;
+
 // The replicated state machine of a vswitch: its tables, configuration, link cursors, replica set
 // and clock, and the encoding of the log records that change them. The primary changes the state
 // and then appends a record; a follower applies the record.
@@ -52,8 +55,9 @@ class ReplicaState {
   // The vswitch's own clock continues from the last record, so it does not depend on the machine.
   Time get_clock(Time now) const { return now + clock_offset_; }
 
-  // The position below which the log of the primary of `epoch` agrees with this one, or zero if
-  // this log does not go back that far.
+  // Whether `epoch` is one of the last kEpochHistorySize epochs that started in this log.
+  bool has_epoch(Epoch epoch) const;
+  // The start of the first epoch above `epoch`, or zero if this log does not go back that far.
   uint64_t find_epoch_end(Epoch epoch) const;
 
   // Primary side. After these three, the caller appends a checkpoint.

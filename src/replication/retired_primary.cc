@@ -2,9 +2,14 @@
 
 namespace zinnia {
 
-RetiredPrimary::RetiredPrimary(const VSwitchContext& context, Epoch epoch, uint32_t generation,
+RetiredPrimary::RetiredPrimary(const VSwitchContext& context, std::vector<Epoch> started_epochs,
+                               uint32_t generation,
                                std::vector<std::unique_ptr<LinkSender>> senders)
-    : context_(context), epoch_(epoch), generation_(generation), senders_(std::move(senders)) {
+    : context_(context),
+      epoch_(started_epochs.back()),
+      candidate_epochs_(std::move(started_epochs)),
+      generation_(generation),
+      senders_(std::move(senders)) {
   for (const auto& sender : senders_) {
     sender->set_successor(context.id);
   }
@@ -17,9 +22,15 @@ void RetiredPrimary::commit(uint64_t log_position) {
 }
 
 void RetiredPrimary::handle_commit_reply(const CommitNotice& reply) {
-  if (reply.epoch != epoch_ || std::exchange(has_successor_, true)) {
+  if (has_successor_ || reply.epoch != epoch_ || reply.queried_epoch != candidate_epochs_.back()) {
     return;
   }
+  if (reply.position == 0 && candidate_epochs_.size() > 1) {
+    candidate_epochs_.pop_back();
+    next_query_time_ = Time{};
+    return;
+  }
+  has_successor_ = true;
   commit(reply.position);
   for (const auto& sender : senders_) {
     sender->discard_uncommitted();
@@ -72,7 +83,8 @@ Time RetiredPrimary::query_commit(Time now) {
   } else if (now >= next_query_time_) {
     context_.slice.get_writer(context_.slice.forwarding.get_location(context_.id).address)
         .send_message(MessageType::kCommitQuery,
-                      view_object(CommitNotice{context_.id, epoch_, generation_, 0}));
+                      view_object(CommitNotice{context_.id, epoch_, generation_,
+                                               candidate_epochs_.back(), 0}));
     query_interval_ = std::min(query_interval_ * 3 / 2, context_.slice.local.failure_timeout / 4);
     next_query_time_ = now + query_interval_;
   }

@@ -9,8 +9,9 @@ namespace zinnia {
 // the receivers have committed them.
 class RetiredPrimary {
  public:
-  RetiredPrimary(const VSwitchContext& context, Epoch epoch, uint32_t generation,
-                 std::vector<std::unique_ptr<LinkSender>> senders);
+  // `started_epochs` is ascending and not empty.
+  RetiredPrimary(const VSwitchContext& context, std::vector<Epoch> started_epochs,
+                 uint32_t generation, std::vector<std::unique_ptr<LinkSender>> senders);
 
   // The last epoch in which it was the primary.
   Epoch get_epoch() const { return epoch_; }
@@ -36,6 +37,9 @@ class RetiredPrimary {
 
   const VSwitchContext& context_;
   Epoch epoch_;
+  // The last one is queried. An epoch that a recovery abandoned is absent from the current log,
+  // which then agrees with this primary's only up to the end of an earlier one.
+  std::vector<Epoch> candidate_epochs_;
   uint32_t generation_;
   std::vector<std::unique_ptr<LinkSender>> senders_;
   bool has_successor_ = false;
