@@ -9,8 +9,8 @@ namespace zinnia {
 
 // Replicates the output packets of a vswitch's lightly loaded links through the log. A follower
 // keeps those that the receiver has not committed, and sends them again if it becomes the primary,
-// so a failover loses nothing on such a link. A busier link replicates only its cursor. See
-// journal/output-copies.md.
+// so a failover normally loses nothing on such a link. A busier link replicates only its cursor.
+// See journal/output-copies.md.
 //
 // The encoding is a uint32 with the size of the primary's queue, then the queue's new records; or
 // kNotCopied alone.

@@ -39,7 +39,11 @@ std::unique_ptr<LinkPort> Primary::create_port(const proto::Port& port,
                                                const ReplicaState::Link& link) {
   const LinkEnd end{port.link_id(), port.peer_id(), link.peer_generation, generation_, epoch_};
   // The predecessor may not have delivered these.
-  const ByteVector copies = state_.get_output_copies().take_records(port.link_id());
+  ByteVector copies = state_.get_output_copies().take_records(port.link_id());
+  if (link.peer_generation == 0) {
+    // The log does not say which generation of the peer got them, so they could be duplicates.
+    copies.clear();
+  }
   auto created = std::make_unique<LinkPort>(
       context_.slice, context_.counters, end,
       LinkCursors{link.cursors.input, link.cursors.output - copies.size()});

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "replication/primary.h"
+
 namespace zinnia {
 namespace {
 
@@ -65,6 +67,45 @@ TEST_F(OutputCopiesTest, RefusesATruncatedPacket) {
   ByteReader reader(record);
   EXPECT_FALSE(follower.apply_outputs(kLinkId, 0, 8, reader));
   EXPECT_EQ(follower.take_records(kLinkId).size(), 0);
+}
+
+// Returns the bytes that a new primary queues after its predecessor logged one output packet for a
+// peer in `peer_generation`.
+uint64_t count_restored_bytes(uint32_t peer_generation) {
+  HeapPageAllocator allocator;
+  Scheduler scheduler;
+  Outbox outbox{{}, {}, 1372, allocator, [](Address, Bytes) {}};
+  PeerMonitor monitor{scheduler, outbox, 30ms};
+  SwitchContext local{{}, {}, 30ms, allocator, scheduler, outbox, monitor, kRecordSize};
+  SliceContext slice{local, 1};
+  EndpointCounters counters;
+  StateReclaimer reclaimer{scheduler};
+  Task task{scheduler, Priority::kForeground, [](Time) { return kNever; }};
+  const VSwitchContext context{slice, 1, counters, reclaimer, task};
+  ReplicaState predecessor{context, 0s};
+  ReplicaState successor{context, 0s};
+  proto::VSwitchConfig config;
+  config.set_version(1);
+  config.add_ports()->set_name("inside");
+  config.mutable_ports(0)->set_link_id(kLinkId);
+  EXPECT_TRUE(predecessor.set_config(config).ok());
+  proto::ReplicaSet replica_set;
+  replica_set.add_members();
+  predecessor.set_replica_set(replica_set, 1);
+  ByteQueue log{allocator, 0};
+  predecessor.append_checkpoint(log, {{peer_generation, {}}}, 0s);
+  EXPECT_TRUE(successor.apply_record(local.record, log.get_end(), 0s));
+  ByteQueue output{allocator, 0};
+  output.append_record(ByteVector(kRecordSize - kRecordHeaderSize));
+  predecessor.append_batch(log, {{peer_generation, {0, kRecordSize}}},
+                           std::vector<const ByteQueue*>{&output}, 0s);
+  EXPECT_TRUE(successor.apply_record(local.record, log.get_end(), 0s));
+  return Primary(context, successor, log).get_ports()[0]->get_sender().get_queue().get_size();
+}
+
+TEST(OutputCopies, AreNotSentAgainToAPeerWhoseRestartWouldGoUnnoticed) {
+  EXPECT_EQ(count_restored_bytes(1), kRecordSize);
+  EXPECT_EQ(count_restored_bytes(0), 0);
 }
 
 }  // namespace
