@@ -328,6 +328,48 @@ TEST(Node, ProposalThatRacesWithTheFallbackLeavesExactlyOneWriter) {
   EXPECT_THAT(epochs, ElementsAre(kSealEpoch, kFallbackEpoch));
 }
 
+TEST(Node, PrimaryOfAnAbandonedProposalReleasesNothing) {
+  TestFabric fabric;
+  fabric.packet_interval = 10us;
+  fabric.run_for(10ms);
+  // Node 1 appends records that never commit, and node 2 processes the same input in its own epoch.
+  fabric.filter = [](size_t from, size_t to, Bytes) { return from == 0 || to == 0; };
+  fabric.run_for(500us);
+  fabric.packet_interval = kNever;
+  fabric.run_for(1ms);
+  seal_with_fallback(fabric, {1, 2, 3});
+  proto::Placement& placement = fabric.placement;
+  const proto::ReplicaSet original = placement.current();
+  proto::ReplicaSet proposed = original;
+  proposed.set_epoch(kSealEpoch);
+  proposed.mutable_members()->DeleteSubrange(0, 1);
+  *placement.mutable_proposal()->mutable_replica_set() = proposed;
+  publish_placement_to(fabric, {2});
+  *placement.mutable_current() = proposed;
+  publish_placement_to(fabric, {0});
+  fabric.run_for(10ms);
+  ASSERT_GT(fabric.get_statistics(2).packets_out(), 0);
+
+  // A repeated seal continues from the log of node 1, whose own outputs do not arrive.
+  const size_t delivered_count = fabric.delivered.size();
+  fabric.filter = [](size_t from, size_t to, Bytes) { return from != 1 || to != 0; };
+  placement.set_phase(proto::Placement::PHASE_STABLE);
+  placement.set_origin(proto::Placement::ORIGIN_RECOVERY);
+  placement.clear_seal_epoch();
+  placement.clear_fallback_epoch();
+  placement.clear_proposal();
+  *placement.add_retiring() = original.members(1);
+  *placement.mutable_current() = original;
+  placement.mutable_current()->set_epoch(kFallbackEpoch + 2);
+  placement.mutable_current()->mutable_members()->DeleteSubrange(1, 1);
+  fabric.publish_placement();
+  fabric.run_for(100ms);
+  ASSERT_TRUE(fabric.get_status(1).committed());
+  EXPECT_EQ(fabric.delivered.size(), delivered_count);
+  fabric.filter = nullptr;
+  EXPECT_EQ(finish_traffic(fabric, {1, 3}), 0);
+}
+
 TEST(Node, SkipsTheOutputsOfASourceThatDiesAfterTheHandoff) {
   TestFabric fabric;
   ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
