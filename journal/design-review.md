@@ -132,3 +132,12 @@ rollback to its switch, a change is missing from the log, or a link stalls for e
 The first 30 rows of the search for duplicated lines held no logic written twice. Every function in a
 header has a caller, though six have one only in tests. No core includes a header for I/O or reads a clock.
 No source file has more than 460 lines.
+
+### What was done
+
+- The commit query was fixed differently from the proposal. Another primary's epoch can lie between two of
+  the asker's, so the asker's first epoch is not a sufficient bound. It now asks about each epoch that it
+  started, newest first, until one is in the current log.
+- The copies of a link without a logged peer generation are discarded, and an API handler's exception gives
+  status 500.
+- Structure: items 3 and 4 were fixed, and most names of item 6. Items 1, 2 and 5 remain, as do the bare verbs.

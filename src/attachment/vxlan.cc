@@ -4,6 +4,7 @@
 
 #include "attachment/offload.h"
 #include "attachment/records.h"
+#include "base/udp_segmentation.h"
 #include "packet/checksum.h"
 #include "packet/rewrite.h"
 
@@ -11,8 +12,6 @@ namespace zinnia {
 namespace {
 
 constexpr uint8_t kVniFlag = 0x08;
-constexpr size_t kMaxDatagramsPerSend = 64;
-constexpr size_t kMaxBytesPerSend = 65000;
 constexpr size_t kMinPathMtu = 296;
 
 // Whether `aggregate` is one packet with an unsegmented UDP packet inside.

@@ -220,8 +220,8 @@ void Controller::remove_deleted_slice_counters() {
     slice_ids.insert(slice.id());
   }
   const auto is_deleted = [&](SliceId id) { return !slice_ids.contains(id); };
-  switch_server_.get_drop_ledger().remove_slices_if(is_deleted);
-  switch_server_.get_load_ledger().remove_slices_if(is_deleted);
+  switch_server_.get_drop_registry().remove_slices_if(is_deleted);
+  switch_server_.get_load_registry().remove_slices_if(is_deleted);
   cleanup_timer_.start(kCleanupInterval, [this] { remove_deleted_slice_counters(); });
 }
 

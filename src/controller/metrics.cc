@@ -19,7 +19,7 @@ struct Snapshot {
   // In the order of `slices`.
   std::vector<uint64_t> flow_limits;
   std::map<MoveView::State, size_t> move_counts;
-  LoadLedger ledger;
+  LoadRegistry registry;
 };
 
 Labels append_label(Labels labels, std::string name, std::string value) {
@@ -58,7 +58,7 @@ Snapshot take_snapshot(Controller& controller) {
   const Reconciler& reconciler = controller.get_reconciler();
   Snapshot snapshot{.switches = reconciler.list_switches(),
                     .slices = reconciler.list_slices(),
-                    .ledger = controller.get_switch_server().get_load_ledger()};
+                    .registry = controller.get_switch_server().get_load_registry()};
   for (const proto::SliceView& slice : snapshot.slices.slices()) {
     snapshot.flow_limits.push_back(reconciler.get_slice_limits(slice.name()).flows());
     for (const proto::VSwitchView& vswitch : slice.vswitches()) {
@@ -122,8 +122,8 @@ void add_health(std::string_view name, const Labels& labels, proto::Health healt
   }
 }
 
-void add_traffic(const Labels& labels, const LoadLedger::Totals* recorded, FamilySet& set) {
-  const LoadLedger::Totals totals = recorded != nullptr ? *recorded : LoadLedger::Totals{};
+void add_traffic(const Labels& labels, const LoadRegistry::Totals* recorded, FamilySet& set) {
+  const LoadRegistry::Totals totals = recorded != nullptr ? *recorded : LoadRegistry::Totals{};
   for (const auto& [direction, packets, bytes] :
        {std::tuple("in", totals.packets_in, totals.bytes_in),
         std::tuple("out", totals.packets_out, totals.bytes_out)}) {
@@ -171,14 +171,14 @@ void add_function(const Labels& labels, const proto::FunctionStatistics& functio
   }
 }
 
-void add_vswitch(const Labels& labels, const proto::VSwitchView& view, const LoadLedger& ledger,
+void add_vswitch(const Labels& labels, const proto::VSwitchView& view, const LoadRegistry& registry,
                  FamilySet& set) {
   add_health("vswitch_health", labels, view.health(), set);
   set.add_sample("vswitch_info", "Always one. Names the primary.",
                  append_label(labels, "primary", view.primary()), 1);
   set.add_sample("vswitch_state_lost_timestamp_seconds",
                  "Unix time of the last loss of state, or zero.", labels, view.state_lost_at_s());
-  if (const auto* statistics = ledger.find_statistics(view.primary(), view.id())) {
+  if (const auto* statistics = registry.find_statistics(view.primary(), view.id())) {
     set.add_sample("vswitch_state_bytes", "Table memory of the primary.", labels,
                    statistics->state_bytes());
     set.add_sample("vswitch_replication_lag_bytes",
@@ -190,7 +190,7 @@ void add_vswitch(const Labels& labels, const proto::VSwitchView& view, const Loa
   }
 }
 
-void add_slice(const proto::SliceView& slice, uint64_t flow_limit, const LoadLedger& ledger,
+void add_slice(const proto::SliceView& slice, uint64_t flow_limit, const LoadRegistry& registry,
                FamilySet& set) {
   const Labels labels = {{"slice", slice.name()}};
   const auto get_endpoint_labels = [&](const std::string& name, const char* kind) {
@@ -200,15 +200,15 @@ void add_slice(const proto::SliceView& slice, uint64_t flow_limit, const LoadLed
   set.add_sample("slice_flow_limit", "Flows that each function of the slice may hold.", labels,
                  flow_limit);
   for (const proto::VSwitchView& vswitch : slice.vswitches()) {
-    add_vswitch(append_label(labels, "vswitch", vswitch.name()), vswitch, ledger, set);
-    add_traffic(get_endpoint_labels(vswitch.name(), "vswitch"), ledger.find_totals(vswitch.id()),
+    add_vswitch(append_label(labels, "vswitch", vswitch.name()), vswitch, registry, set);
+    add_traffic(get_endpoint_labels(vswitch.name(), "vswitch"), registry.find_totals(vswitch.id()),
                 set);
   }
   for (const proto::AttachmentView& attachment : slice.attachments()) {
     set.add_sample("attachment_ready", "Whether the gateway has opened the attachment.",
                    append_label(labels, "attachment", attachment.name()), attachment.ready());
     add_traffic(get_endpoint_labels(attachment.name(), "attachment"),
-                ledger.find_totals(attachment.id()), set);
+                registry.find_totals(attachment.id()), set);
   }
 }
 
@@ -223,7 +223,7 @@ std::string format_metrics(EventLoop& loop, Controller& controller,
     add_switch(view, set);
   }
   for (int index = 0; index < snapshot.slices.slices_size(); ++index) {
-    add_slice(snapshot.slices.slices(index), snapshot.flow_limits[index], snapshot.ledger, set);
+    add_slice(snapshot.slices.slices(index), snapshot.flow_limits[index], snapshot.registry, set);
   }
   for (const MoveView::State state : {MoveView::STATE_QUEUED, MoveView::STATE_COPYING,
                                       MoveView::STATE_ARMED, MoveView::STATE_ABORTING}) {

@@ -156,7 +156,7 @@ absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Control
   const SliceId slice_id = locations->front().slice_id;
   SwitchServer& server = controller.get_switch_server();
   const std::vector<SwitchProcess> holders =
-      run_on_loop(loop, [&] { return server.get_drop_ledger().get_holders(slice_id); });
+      run_on_loop(loop, [&] { return server.get_drop_registry().get_holders(slice_id); });
 
   proto::Query query;
   query.mutable_statistics()->set_slice_id(slice_id);
@@ -187,9 +187,9 @@ absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Control
     }
   }
   result.mutable_unreachable_switches()->Add(unreachable_names.begin(), unreachable_names.end());
-  // The replies have updated the ledger.
+  // The replies have updated the registry.
   return run_on_loop(loop, [&] {
-    server.get_drop_ledger().add_totals(slice_id, *result.mutable_drops());
+    server.get_drop_registry().add_totals(slice_id, *result.mutable_drops());
     return result;
   });
 }

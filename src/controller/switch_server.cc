@@ -145,9 +145,9 @@ void SwitchServer::handle_report(ConnectionId id, Session& session,
     spdlog::info("switch {} connected from {}", format_name(session.process),
                  session.connection->get_peer_name());
   }
-  drop_ledger_.record_message(*session.process, report);
+  drop_registry_.record_message(*session.process, report);
   if (report.has_load()) {
-    load_ledger_.record_report(*session.process, report.load());
+    load_registry_.record_report(*session.process, report.load());
   }
   handlers_.on_report(id, report);
 }
@@ -174,7 +174,7 @@ void SwitchServer::handle_reply(Session& session, proto::QueryReply reply) {
     query.mapped().callback(create_query_error(session.process, reply.error()));
     return;
   }
-  drop_ledger_.record_counters(*session.process, reply.statistics());
+  drop_registry_.record_counters(*session.process, reply.statistics());
   query.mapped().callback(std::move(reply));
 }
 

@@ -8,8 +8,8 @@
 #include <optional>
 
 #include "base/address.h"
-#include "controller/drop_ledger.h"
-#include "controller/load_ledger.h"
+#include "controller/drop_registry.h"
+#include "controller/load_registry.h"
 #include "reconciler/interface.h"
 #include "transport/connection.h"
 
@@ -50,8 +50,8 @@ class SwitchServer {
   void send_query(ConnectionId id, proto::Query query, QueryCallback callback);
 
   std::optional<ConnectionId> find_connection(const SwitchProcess& process) const;
-  DropLedger& get_drop_ledger() { return drop_ledger_; }
-  LoadLedger& get_load_ledger() { return load_ledger_; }
+  DropRegistry& get_drop_registry() { return drop_registry_; }
+  LoadRegistry& get_load_registry() { return load_registry_; }
 
  private:
   struct PendingQuery {
@@ -91,8 +91,8 @@ class SwitchServer {
   uint64_t last_query_id_ = 0;
   absl::flat_hash_map<ConnectionId, Session> sessions_;
   std::map<SwitchProcess, ConnectionId> connections_by_process_;
-  DropLedger drop_ledger_;
-  LoadLedger load_ledger_;
+  DropRegistry drop_registry_;
+  LoadRegistry load_registry_;
 };
 
 }  // namespace zinnia

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "function/protocol_names.h"
+#include "function/verdict.h"
 #include "packet/ip_address.h"
 #include "packet/rewrite.h"
 #include "state/batch_lookup.h"
@@ -11,7 +12,6 @@
 namespace zinnia {
 namespace {
 
-constexpr proto::DropReason kAdmitted = proto::DROP_REASON_UNSPECIFIED;
 constexpr Side kClient = Side::kOutside;
 constexpr Side kBackend = Side::kInside;
 constexpr size_t kEntriesPerSweepStep = 256;
@@ -107,7 +107,7 @@ template <size_t kAddressSize>
 bool BalancedFlows<kAddressSize>::update_flow(PacketBatch& batch, Packet& packet, Reference entry) {
   const PacketView& view = packet.view;
   Value next = entry->value;
-  proto::DropReason reason = kAdmitted;
+  proto::DropReason reason = kForward;
   if (view.get_protocol() == kProtocolTcp) {
     reason = are_tcp_flags_valid(view.get_tcp_flags())
                  ? track_tcp_segment(next.connection, view,
@@ -116,7 +116,7 @@ bool BalancedFlows<kAddressSize>::update_flow(PacketBatch& batch, Packet& packet
   } else if (next.is_from_client == 0) {
     next.connection.state = ConnectionState::kReplied;
   }
-  if (reason == kAdmitted &&
+  if (reason == kForward &&
       (next.connection != entry->value.connection ||
        !context_.deadlines[get_timeout_kind(next.connection.state)].contains(entry->deadline))) {
     if (view.has_valid_transport_checksum()) {
@@ -125,10 +125,10 @@ bool BalancedFlows<kAddressSize>::update_flow(PacketBatch& batch, Packet& packet
       reason = proto::DROP_REASON_BAD_CHECKSUM;
     }
   }
-  if (reason != kAdmitted) {
+  if (reason != kForward) {
     batch.drop_packet(packet, reason);
   }
-  return reason == kAdmitted;
+  return reason == kForward;
 }
 
 template <size_t kAddressSize>
@@ -193,7 +193,7 @@ void BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, 
   const proto::DropReason reason =
       partner ? context_.limiter.admit_flow(get_flow_count() + other_flow_count_, batch.get_clock())
               : proto::DROP_REASON_TABLE_FULL;
-  if (reason != kAdmitted) {
+  if (reason != kForward) {
     batch.drop_packet(packet, reason);
     return;
   }

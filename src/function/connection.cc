@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <bit>
 
+#include "function/verdict.h"
 #include "packet/ip_options.h"
 #include "packet/reply.h"
 
 namespace zinnia {
 namespace {
 
-constexpr proto::DropReason kAdmitted = proto::DROP_REASON_UNSPECIFIED;
 constexpr uint8_t kMaxScale = 14;
 
 bool has_flag(const PacketView& view, uint8_t flag) { return (view.get_tcp_flags() & flag) != 0; }
@@ -60,12 +60,12 @@ proto::DropReason track_unanswered(TrackedConnection& connection, const PacketVi
       return proto::DROP_REASON_INVALID_TCP;
     }
     connection.state = ConnectionState::kReset;
-    return kAdmitted;
+    return kForward;
   }
   if (!has_flag(view, kTcpSyn | kTcpRst)) {
     // A responder that still has an earlier connection answers with a bare ACK, to which the
     // originator replies with RST (RFC 9293, section 3.5.1).
-    return has_flag(view, kTcpFin) ? proto::DROP_REASON_INVALID_TCP : kAdmitted;
+    return has_flag(view, kTcpFin) ? proto::DROP_REASON_INVALID_TCP : kForward;
   }
   // The responder's SYN has no ACK in a simultaneous open.
   if (has_flag(view, kTcpAck) ? !connection.get_window(side).contains(get_tcp_acknowledgement(view))
@@ -77,7 +77,7 @@ proto::DropReason track_unanswered(TrackedConnection& connection, const PacketVi
   } else {
     accept_responder_syn(connection, view, side);
   }
-  return kAdmitted;
+  return kForward;
 }
 
 proto::DropReason track_originator_syn(TrackedConnection& connection, const PacketView& view) {
@@ -89,7 +89,7 @@ proto::DropReason track_originator_syn(TrackedConnection& connection, const Pack
                  get_tcp_sequence(view) + 1) {
     connection = start_tcp_connection(view, connection.originator);
   }
-  return kAdmitted;
+  return kForward;
 }
 
 // Both sides have sent a SYN, and the segment fits the windows.
@@ -157,7 +157,7 @@ proto::DropReason track_tcp_segment(TrackedConnection& connection, const PacketV
     return track_unanswered(connection, view, side);
   }
   if (connection.state == ConnectionState::kReset && connection.was_established == 0) {
-    return has_flag(view, kTcpRst) ? kAdmitted : proto::DROP_REASON_INVALID_TCP;
+    return has_flag(view, kTcpRst) ? kForward : proto::DROP_REASON_INVALID_TCP;
   }
   // The acknowledgment field of an RST is arbitrary on some systems.
   const bool is_ack_valid = !has_flag(view, kTcpAck) ||
@@ -185,7 +185,7 @@ proto::DropReason track_tcp_segment(TrackedConnection& connection, const PacketV
   if (connection != previous) {
     connection.has_pending_syn = 0;
   }
-  return kAdmitted;
+  return kForward;
 }
 
 }  // namespace zinnia

@@ -3,11 +3,11 @@
 #include <utility>
 
 #include "function/timeout.h"
+#include "function/verdict.h"
 
 namespace zinnia {
 namespace {
 
-constexpr proto::DropReason kForward = proto::DROP_REASON_UNSPECIFIED;
 constexpr uint16_t kEtherTypeArp = 0x0806;
 constexpr Duration kCounterUpdateInterval = 100us;
 

@@ -5,12 +5,12 @@
 
 #include "function/connection.h"
 #include "function/protocol_names.h"
+#include "function/verdict.h"
 #include "packet/rewrite.h"
 
 namespace zinnia {
 namespace {
 
-constexpr proto::DropReason kForward = proto::DROP_REASON_UNSPECIFIED;
 // Further unsolicited SYNs are dropped without an answer.
 constexpr size_t kMaxPendingErrorCount = 1024;
 

@@ -16,7 +16,6 @@ namespace {
 
 // The minimum link MTUs of IPv4 (RFC 791) and IPv6 (RFC 8200).
 constexpr uint32_t kMinIpv4Mtu = 68;
-constexpr uint32_t kMaxMtu = 9216;
 
 // Collects the routes of a RouterSpec and keeps the first error.
 class RouteParser {

@@ -7,6 +7,9 @@
 
 namespace zinnia {
 
+// The largest MTU of a router port or an attachment.
+inline constexpr uint32_t kMaxMtu = 9216;
+
 inline constexpr int kMaxRouterPortCount = 128;
 inline constexpr int kMaxPortAddressCount = 16;
 // Route prefixes of one router, and of all routers of one slice.

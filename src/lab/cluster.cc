@@ -11,6 +11,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "lab/proc_files.h"
 #include "lab/status_macros.h"
 #include "tls/authority.h"
 

@@ -34,7 +34,7 @@ struct FaultRecord {
   Time repair_time{};
   // Those of the tenants that lost only backups or learners.
   std::vector<uint32_t> backup_tenants;
-  bool excuses_loss = true;
+  bool exempts_loss = true;
 };
 
 struct EventResults {

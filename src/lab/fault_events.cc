@@ -168,8 +168,8 @@ absl::Status EventRunner::inject_fault(Action& action) {
   if (fault.has_peers()) {
     ZINNIA_ASSIGN_OR_RETURN(peers, select_nodes(fault.peers(), SIZE_MAX, action));
   }
-  FaultRecord record{.excuses_loss = !fault.expect_no_loss()};
-  // Neither an impairment nor the loss of a controller connection excuses the loss of a packet.
+  FaultRecord record{.exempts_loss = !fault.expect_no_loss()};
+  // Neither an impairment nor the loss of a controller connection exempts the loss of a packet.
   if (!event.has_impair() && get_channels(fault).contains(proto::CHANNEL_TUNNEL)) {
     ZINNIA_RETURN_IF_ERROR(find_affected_tenants(nodes, record));
   }

@@ -52,7 +52,7 @@ bool has_forked_state(const Observations& observations, const TenantResult& tena
 std::vector<Window> make_fault_windows(const Observations& observations, uint32_t tenant_id) {
   std::vector<Window> windows;
   for (const FaultRecord& fault : observations.events.faults) {
-    if (fault.excuses_loss && std::ranges::count(fault.injection.tenants, tenant_id) > 0) {
+    if (fault.exempts_loss && std::ranges::count(fault.injection.tenants, tenant_id) > 0) {
       windows.push_back(fault.injection);
     }
   }

@@ -8,7 +8,7 @@
 namespace zinnia::lab {
 
 // The windows of the faults that affect `tenant_id`, each widened by the tenant's steady-state
-// maximum delay. A loss is excused only within one of them.
+// maximum delay. A loss is exempted only within one of them.
 std::vector<traffic::Window> make_fault_windows(const Observations& observations,
                                                 uint32_t tenant_id);
 

@@ -12,6 +12,7 @@
 
 #include "config/yaml_message.h"
 #include "lab/lab.h"
+#include "lab/proc_files.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
 #include "zinnia/cli.pb.h"

@@ -7,6 +7,7 @@
 #include "lab/console.h"
 #include "lab/html_report.h"
 #include "lab/ownership_monitor.h"
+#include "lab/proc_files.h"
 #include "lab/report.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"

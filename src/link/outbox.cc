@@ -2,14 +2,9 @@
 
 #include <algorithm>
 
+#include "base/udp_segmentation.h"
+
 namespace zinnia {
-namespace {
-
-// The limits of one UDP_SEGMENT send.
-constexpr size_t kMaxDatagramsPerSend = 64;
-constexpr size_t kMaxBytesPerSend = 65000;
-
-}  // namespace
 
 Outbox::Outbox(Address address, const Incarnation& incarnation, size_t datagram_size,
                PageAllocator& allocator, Sink sink)

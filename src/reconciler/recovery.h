@@ -18,7 +18,4 @@ void complete_recovery(const VSwitchStep& vswitch);
 // Lets the selected vswitches that wait for a switch recover without it.
 absl::Status force_recovery(Step& step, const proto::RecoverRequest& request);
 
-// The replicas that have neither answered the seal nor restarted.
-MemberList list_awaited_members(const ClusterState& state, const proto::Placement& placement);
-
 }  // namespace zinnia::reconciler

@@ -9,7 +9,7 @@
 #include "reconciler/blockers.h"
 #include "reconciler/dispatch.h"
 #include "reconciler/fleet_policy.h"
-#include "reconciler/recovery.h"
+#include "reconciler/sealed_replicas.h"
 
 namespace zinnia::reconciler {
 namespace {

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "function/router_settings.h"
 #include "packet/packet_view.h"
 
 namespace zinnia {
@@ -15,7 +16,6 @@ namespace {
 
 constexpr uint32_t kMaxVni = (1 << 24) - 1;
 constexpr uint32_t kMinMtu = 576;
-constexpr uint32_t kMaxMtu = 9216;
 constexpr size_t kMaxInterfaceNameLength = 15;
 
 using Route = RoutingConfig::Route;

@@ -122,11 +122,11 @@ std::vector<LostRange> list_lost_outside(const Verdict& verdict,
                                          const std::vector<Window>& fault_windows) {
   std::vector<LostRange> ranges;
   for (const LostRange& range : verdict.lost_ranges) {
-    const bool is_excused = std::ranges::any_of(fault_windows, [&](const Window& window) {
+    const bool is_exempted = std::ranges::any_of(fault_windows, [&](const Window& window) {
       return range.begin < window.end && window.begin < range.end &&
              window.has_tenant(range.stream.tenant());
     });
-    if (!is_excused) {
+    if (!is_exempted) {
       ranges.push_back(range);
     }
   }

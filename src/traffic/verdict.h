@@ -61,7 +61,7 @@ struct Verdict {
   std::vector<LostRange> lost_ranges;
 
   bool is_valid() const { return invalid_reason.empty(); }
-  // The sum of all violations except `lost`, which faults and rate limits can excuse.
+  // The sum of all violations except `lost`, which faults and rate limits can exempt.
   uint64_t count_violations_except_loss() const;
 };
 

@@ -1,4 +1,4 @@
-"""Each rule rejects a doctored record, and accepts the record from which it was made."""
+"""Each rule rejects a modified record, and accepts the record from which it was made."""
 import pytest
 
 from api_checker import ApiChecker
@@ -119,7 +119,7 @@ def test_any_changed_byte_of_a_frame_is_detected():
     ("translation_changed", 3, {"destination": encode_endpoint(*BACKENDS[1])}),
     ("translation_changed", 9, {"destination": CLIENT + 1}),
 ])
-def test_a_doctored_event_is_rejected(rule, index, changes):
+def test_a_modified_event_is_rejected(rule, index, changes):
     events = make_events()
     events[index] = events[index]._replace(**changes)
     assert rule in find_packet_violations(events)
@@ -150,7 +150,7 @@ def test_reordering_a_shared_port_and_an_empty_record_are_rejected():
     (Fault("silence", "c1", 12.0, 13, "s1"), False),
     (Fault("silence", "client", 12.0, 13, "s1"), False),
 ])
-def test_only_a_fault_that_can_hit_the_packet_excuses_its_loss(fault, is_cause):
+def test_only_a_fault_that_can_hit_the_packet_exempts_its_loss(fault, is_cause):
     assert find_loss_violations([fault]) == (set() if is_cause else {"lost"})
 
 
@@ -161,7 +161,7 @@ def test_a_primary_that_survives_and_is_not_replaced_loses_nothing(kind, peer, v
                                 calls=[make_read(10), make_read(16)]) == violations
 
 
-def test_a_crash_beyond_a_partition_does_not_excuse_the_backlog_before_it():
+def test_a_crash_beyond_a_partition_does_not_exempt_the_backlog_before_it():
     crash = Fault("crash", "s1", 12.5, 12.8)
     assert find_loss_violations([crash, *make_partition(11, 13, {"gw", "s4"})]) == {"lost"}
     assert not find_loss_violations([crash, *make_partition(11, 12.3, {"gw", "s4"})])
@@ -187,19 +187,19 @@ def test_only_a_current_and_armed_move_makes_its_target_a_primary(move, violatio
     ([Fault("pause", "s1", 17.5, 18)], {"delayed"}),
     ([Fault("pause", "c1", 15, 18)], {"delayed"}),
 ])
-def test_a_fault_excuses_only_the_part_of_a_delay_that_it_covers(faults, violations):
+def test_a_fault_exempts_only_the_part_of_a_delay_that_it_covers(faults, violations):
     events = make_events()
     events[9] = events[9]._replace(time=18)
     assert find_packet_violations(events, faults=faults) == violations
 
 
-def test_a_later_crash_does_not_excuse_a_stalled_link():
+def test_a_later_crash_does_not_exempt_a_stalled_link():
     events = make_events()[:-1]
     assert not find_packet_violations(events, faults=[Fault("crash", "s2", 16, 17)])
     assert find_packet_violations(events, faults=[Fault("crash", "s2", 18, 19)]) == {"delayed"}
 
 
-def test_a_full_queue_excuses_only_counted_drops_during_a_fault():
+def test_a_full_queue_exempts_only_counted_drops_during_a_fault():
     faults = [Fault("silence", "gw", 11, 14, "s1")]
     assert not find_loss_violations(faults, queue_drop_count=1)
     assert find_loss_violations([], queue_drop_count=1) == {"lost"}
@@ -216,7 +216,7 @@ def test_a_full_queue_excuses_only_counted_drops_during_a_fault():
     ("entry_missing", make_flows()[1:]),
     ("flow_listed_twice", make_flows() * 2),
 ])
-def test_a_doctored_flow_table_is_rejected(rule, flows):
+def test_a_modified_flow_table_is_rejected(rule, flows):
     assert find_packet_violations(make_events(), flows) == {rule}
 
 
@@ -240,7 +240,7 @@ def test_a_doctored_flow_table_is_rejected(rule, flows):
     ("drained_machine_in_use",
      [make_operation(2, request={"drain": {"of": {"machine": "s3"}}}), make_read(3)]),
 ])
-def test_a_doctored_answer_is_rejected(rule, calls):
+def test_a_modified_answer_is_rejected(rule, calls):
     assert find_api_violations(calls) == {rule}
 
 
@@ -251,7 +251,7 @@ def test_a_doctored_answer_is_rejected(rule, calls):
     (make_operation(2.5, to="s3", id="8"), False),
     (make_operation(2.5, id="8", moves=[make_move(1.5, id="8")]), False),
 ])
-def test_only_a_later_commit_to_the_observed_switch_excuses_another_location(other_call, is_cause):
+def test_only_a_later_commit_to_the_observed_switch_exempts_another_location(other_call, is_cause):
     calls = [make_operation(2, to="s2"), make_read(3)]
     assert find_api_violations(calls, other_calls=[other_call]) == (
         set() if is_cause else {"wrong_location"})
@@ -267,7 +267,7 @@ def test_only_a_later_commit_to_the_observed_switch_excuses_another_location(oth
     (Fault("silence", "s4", 20, 21, "c1"), False),
     (Fault("pause", "s4", 9, 10), False),
 ])
-def test_only_a_concurrent_failure_of_the_target_excuses_another_location(fault, is_cause):
+def test_only_a_concurrent_failure_of_the_target_exempts_another_location(fault, is_cause):
     calls = [make_operation(20, to="s4"), make_read(21)]
     assert find_api_violations(calls, [fault]) == (set() if is_cause else {"wrong_location"})
 

@@ -10,6 +10,7 @@
 #include "base/protocol.h"
 #include "controller/loop_call.h"
 #include "controller/random_bytes.h"
+#include "lab/proc_files.h"
 #include "transport/daemon.h"
 
 namespace zinnia {

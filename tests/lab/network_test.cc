@@ -7,6 +7,7 @@
 #include <boost/asio/write.hpp>
 #include <thread>
 
+#include "lab/proc_files.h"
 #include "lab/process.h"
 #include "lab/proxy.h"
 #include "lab/wait.h"

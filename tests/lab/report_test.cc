@@ -64,7 +64,7 @@ TEST_F(ReportTest, EachPacketViolationFails) {
   }
 }
 
-TEST_F(ReportTest, OnlyAFaultOfTheSameTenantAndTimeExcusesALoss) {
+TEST_F(ReportTest, OnlyAFaultOfTheSameTenantAndTimeExemptsALoss) {
   set_delivered_count(999);
   EXPECT_FALSE(has_run_passed());
   observations.events.faults = {{.injection = {490ms, 510ms, {2}}},
@@ -76,7 +76,7 @@ TEST_F(ReportTest, OnlyAFaultOfTheSameTenantAndTimeExcusesALoss) {
   EXPECT_EQ(build_report(observations).packets().lost(), 1);
 }
 
-TEST_F(ReportTest, PolicingExcusesALossOnlyIfExactAndAboveTheContract) {
+TEST_F(ReportTest, PolicingExemptsALossOnlyIfExactAndAboveTheContract) {
   set_delivered_count(900);
   (*get_tenant().statistics.mutable_drops())["rate_limit"] = 100;
   EXPECT_FALSE(has_run_passed());
@@ -86,7 +86,7 @@ TEST_F(ReportTest, PolicingExcusesALossOnlyIfExactAndAboveTheContract) {
   EXPECT_FALSE(has_run_passed());
 }
 
-TEST_F(ReportTest, PolicingAboveTheContractedBitRateExcusesALoss) {
+TEST_F(ReportTest, PolicingAboveTheContractedBitRateExemptsALoss) {
   set_delivered_count(900);
   (*get_tenant().statistics.mutable_drops())["rate_limit"] = 100;
   sender.add_bytes_by_second(1'000'000);
@@ -96,10 +96,10 @@ TEST_F(ReportTest, PolicingAboveTheContractedBitRateExcusesALoss) {
   EXPECT_TRUE(has_run_passed());
 }
 
-TEST_F(ReportTest, AFaultExcusesNoLossLaterInItsOutageOrIfItExpectsNone) {
+TEST_F(ReportTest, AFaultExemptsNoLossLaterInItsOutageOrIfItExpectsNone) {
   set_delivered_count(999);
   observations.events.faults = {{.injection = {400ms, 410ms, {1}}, .repair_time = 900ms},
-                                {.injection = {490ms, 510ms, {1}}, .excuses_loss = false}};
+                                {.injection = {490ms, 510ms, {1}}, .exempts_loss = false}};
   EXPECT_EQ(build_report(observations).packets().lost_outside_fault_window(), 1);
 }
 

@@ -19,12 +19,12 @@ FaultInjector::FaultInjector(Cluster& cluster)
 }
 
 void FaultInjector::schedule_random_fault() {
-  environment_.schedule_action(random_.draw_duration(2 * environment_.profile.fault_interval),
-                               [this] {
-                                 SimulatedSwitch& victim = *random_.draw_element(cluster_.switches);
-                                 inject_fault(victim, *random_.draw_element(cluster_.switches));
-                                 schedule_random_fault();
-                               });
+  environment_.schedule_action(
+      random_.draw_duration(2 * environment_.profile.fault_interval), [this] {
+        SimulatedSwitch& fault_target = *random_.draw_element(cluster_.switches);
+        inject_fault(fault_target, *random_.draw_element(cluster_.switches));
+        schedule_random_fault();
+      });
 }
 
 // The first report of an epoch comes from the source as it hands off, or from a recovered primary.
@@ -62,17 +62,18 @@ void FaultInjector::schedule_targeted_fault(const proto::Placement& placement) {
     }
   }
   do {
-    SimulatedSwitch& victim = cluster_.get_switch(*random_.draw_element(members));
+    SimulatedSwitch& fault_target = cluster_.get_switch(*random_.draw_element(members));
     SimulatedSwitch& peer =
         random_.draw_boolean(0.7)
             ? cluster_.get_switch(*random_.draw_element(members))
             : *random_.draw_element(cluster_.get_slice(placement.slice_id()).gateways);
-    environment_.schedule_action(random_.draw_scaled_duration(2us, 10ms),
-                                 [this, &victim, &peer] { inject_fault(victim, peer); });
+    environment_.schedule_action(
+        random_.draw_scaled_duration(2us, 10ms),
+        [this, &fault_target, &peer] { inject_fault(fault_target, peer); });
   } while (random_.draw_boolean(0.3));
 }
 
-void FaultInjector::inject_fault(SimulatedSwitch& victim, SimulatedSwitch& peer) {
+void FaultInjector::inject_fault(SimulatedSwitch& fault_target, SimulatedSwitch& peer) {
   const Profile& profile = environment_.profile;
   if (is_stopped_ || active_fault_count_ >= profile.max_concurrent_faults) {
     return;
@@ -85,10 +86,11 @@ void FaultInjector::inject_fault(SimulatedSwitch& victim, SimulatedSwitch& peer)
   const char* name = kFaultNames[static_cast<size_t>(kind)];
   const uint64_t number = ++environment_.counters["faults"];
   ++environment_.counters[std::string("faults.") + name];
-  environment_.write_trace("fault {} starts: {} for {} us, victim {}, peer {}", number, name,
-                           duration / 1us, victim.name, peer.name);
-  Toggle toggle = kind < FaultKind::kControllerCrash ? create_switch_fault(kind, victim, peer)
-                                                     : create_controller_fault(kind, victim, peer);
+  environment_.write_trace("fault {} starts: {} for {} us, fault_target {}, peer {}", number, name,
+                           duration / 1us, fault_target.name, peer.name);
+  Toggle toggle = kind < FaultKind::kControllerCrash
+                      ? create_switch_fault(kind, fault_target, peer)
+                      : create_controller_fault(kind, fault_target, peer);
   toggle(1);
   ++active_fault_count_;
   environment_.schedule_action(duration, [this, number, toggle = std::move(toggle)] {
@@ -98,42 +100,44 @@ void FaultInjector::inject_fault(SimulatedSwitch& victim, SimulatedSwitch& peer)
   });
 }
 
-FaultInjector::Toggle FaultInjector::create_switch_fault(FaultKind kind, SimulatedSwitch& victim,
+FaultInjector::Toggle FaultInjector::create_switch_fault(FaultKind kind,
+                                                         SimulatedSwitch& fault_target,
                                                          SimulatedSwitch& peer) {
-  const Processes others = list_processes([&](const Process& other) { return &other != &victim; });
+  const Processes others =
+      list_processes([&](const Process& other) { return &other != &fault_target; });
   switch (kind) {
     case FaultKind::kSwitchCrash:
       return create_crash(list_processes([&](const Process& other) {
         return other.index < cluster_.switches.size() &&
-               cluster_.switches[other.index]->machine == victim.machine;
+               cluster_.switches[other.index]->machine == fault_target.machine;
       }));
     case FaultKind::kSwitchPause:
-      return create_pause(victim);
+      return create_pause(fault_target);
     case FaultKind::kSwitchIsolation:
       return create_path_fault(
-          {&victim}, others,
+          {&fault_target}, others,
           random_.draw_option({&PathFaults::cut_count, &PathFaults::datagram_cut_count}));
     case FaultKind::kPathCut:
-      return create_path_fault({&victim}, {&peer}, &PathFaults::cut_count);
+      return create_path_fault({&fault_target}, {&peer}, &PathFaults::cut_count);
     case FaultKind::kSitePartition:
       return create_path_fault(
-          list_processes([&](const Process& other) { return other.site == victim.site; }),
-          list_processes([&](const Process& other) { return other.site != victim.site; }),
+          list_processes([&](const Process& other) { return other.site == fault_target.site; }),
+          list_processes([&](const Process& other) { return other.site != fault_target.site; }),
           &PathFaults::cut_count);
     case FaultKind::kLossBurst:
-      return create_path_fault({&victim}, others, &PathFaults::loss_burst_count);
+      return create_path_fault({&fault_target}, others, &PathFaults::loss_burst_count);
     default:
-      return [&gateway = *cluster_.switches[victim.index % kGatewayCount]](int step) {
+      return [&gateway = *cluster_.switches[fault_target.index % kGatewayCount]](int step) {
         step > 0 ? gateway.block_egress() : gateway.unblock_egress();
       };
   }
 }
 
 FaultInjector::Toggle FaultInjector::create_controller_fault(FaultKind kind,
-                                                             SimulatedSwitch& victim,
+                                                             SimulatedSwitch& fault_target,
                                                              SimulatedSwitch& peer) {
   if (kind == FaultKind::kMajorityLoss) {
-    return create_majority_loss(victim, peer);
+    return create_majority_loss(fault_target, peer);
   }
   const size_t controller_index = random_.draw_index(kControllerCount);
   SimulatedController& controller = *cluster_.controllers[controller_index];
@@ -144,10 +148,10 @@ FaultInjector::Toggle FaultInjector::create_controller_fault(FaultKind kind,
     case FaultKind::kControllerPause:
       return create_pause(controller);
     case FaultKind::kMinorityPartition: {
-      // In half of the cases the replica also loses every switch except `victim`.
+      // In half of the cases the replica also loses every switch except `fault_target`.
       const bool is_isolated = random_.draw_boolean(0.5);
-      const Processes lost =
-          list_processes([&](const Process& other) { return is_isolated && &other != &victim; });
+      const Processes lost = list_processes(
+          [&](const Process& other) { return is_isolated && &other != &fault_target; });
       return [&controller,
               cut = create_path_fault({&controller}, lost, &PathFaults::cut_count)](int step) {
         controller.minority_count += step;
@@ -167,21 +171,23 @@ FaultInjector::Toggle FaultInjector::create_controller_fault(FaultKind kind,
                                     : list_processes([&](const Process& other) {
                                         return other.index >= cluster_.switches.size();
                                       });
-      return [&controller, &victim, is_blocking = random_.draw_boolean(0.5),
-              delay = create_path_fault(delayed, {&victim}, &PathFaults::control_delay_count)](
-                 int step) {
+      return [&controller, &fault_target, is_blocking = random_.draw_boolean(0.5),
+              delay = create_path_fault(delayed, {&fault_target},
+                                        &PathFaults::control_delay_count)](int step) {
         delay(step);
         if (is_blocking) {
-          controller.post_action(
-              [&controller, &victim, step] { controller.set_switch_blocked(victim, step > 0); });
+          controller.post_action([&controller, &fault_target, step] {
+            controller.set_switch_blocked(fault_target, step > 0);
+          });
         }
       };
     }
     default:
-      return [&victim, controller_index](int step) {
+      return [&fault_target, controller_index](int step) {
         if (step > 0) {
-          victim.post_action(
-              [&victim, controller_index] { victim.close_connection(controller_index); });
+          fault_target.post_action([&fault_target, controller_index] {
+            fault_target.close_connection(controller_index);
+          });
         }
       };
   }

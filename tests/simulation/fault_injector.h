@@ -24,10 +24,11 @@ class FaultInjector : public Observer {
 
   void schedule_random_fault();
   void schedule_targeted_fault(const proto::Placement& placement);
-  // `victim` and `peer` are used by the kinds that affect one switch or one path.
-  void inject_fault(SimulatedSwitch& victim, SimulatedSwitch& peer);
-  Toggle create_switch_fault(FaultKind kind, SimulatedSwitch& victim, SimulatedSwitch& peer);
-  Toggle create_controller_fault(FaultKind kind, SimulatedSwitch& victim, SimulatedSwitch& peer);
+  // `fault_target` and `peer` are used by the kinds that affect one switch or one path.
+  void inject_fault(SimulatedSwitch& fault_target, SimulatedSwitch& peer);
+  Toggle create_switch_fault(FaultKind kind, SimulatedSwitch& fault_target, SimulatedSwitch& peer);
+  Toggle create_controller_fault(FaultKind kind, SimulatedSwitch& fault_target,
+                                 SimulatedSwitch& peer);
   Toggle create_majority_loss(SimulatedSwitch& suspect, SimulatedSwitch& reporter);
   Toggle create_crash(Processes processes);
   // Affects the paths from `side` to `others`, the reverse paths, or both.

@@ -27,7 +27,7 @@ Duration Network::draw_delay(const Process& from, const Process& to) {
 
 Duration Network::draw_datagram_delay(const Process& from, const Process& to) {
   const Duration delay = draw_delay(from, to);
-  return environment_.random.draw_boolean(environment_.profile.straggler_probability)
+  return environment_.random.draw_boolean(environment_.profile.long_delay_probability)
              ? delay + environment_.random.draw_scaled_duration(100us, 200ms)
              : delay;
 }

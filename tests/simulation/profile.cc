@@ -35,7 +35,7 @@ Profile draw_profile(Random& random) {
   profile.store_delay = random.draw_scaled_duration(100us, 4ms);
   profile.packet_interval = random.draw_scaled_duration(1ms, 30ms);
   profile.duplication_probability = random.draw_option({0.0, 0.01, 0.1});
-  profile.straggler_probability = random.draw_option({0.0, 0.001, 0.02});
+  profile.long_delay_probability = random.draw_option({0.0, 0.001, 0.02});
   profile.unknown_result_probability = random.draw_option({0.0, 0.01, 0.1});
   profile.cancel_probability = random.draw_option({0.0, 0.1, 0.4});
 

@@ -51,7 +51,7 @@ struct Profile {
   double loss_probability = 0;
   double duplication_probability = 0;
   // Of a datagram that arrives up to 200 ms late.
-  double straggler_probability = 0;
+  double long_delay_probability = 0;
   double unknown_result_probability = 0;
   double cancel_probability = 0;
 

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "lab/proc_files.h"
 #include "lab/process.h"
 #include "switch/fake_controller.h"
 #include "switch/stream_client.h"

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <map>
 
+#include "lab/proc_files.h"
 #include "lab/wait.h"
 #include "system/program_test_base.h"
 

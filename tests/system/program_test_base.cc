@@ -3,6 +3,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "lab/proc_files.h"
 #include "lab/temporary_directory.h"
 
 namespace zinnia::lab {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "config/json_message.h"
+#include "lab/proc_files.h"
 #include "system/program_test_base.h"
 #include "zinnia/report.pb.h"
 

@@ -34,8 +34,8 @@ void DeliveryChecker::handle_egress(EndpointId attachment_id, Bytes frame) {
   account_for_gap(tag);
   check_packet(tag, frame);
   direction.next_sequence = tag.sequence + 1;
-  direction.endangered.erase(direction.endangered.begin(),
-                             direction.endangered.upper_bound(tag.sequence));
+  direction.droppable.erase(direction.droppable.begin(),
+                            direction.droppable.upper_bound(tag.sequence));
   if (tag.sequence >= direction.reset_sequence) {
     direction.reset_hops = {};
   }
@@ -44,7 +44,7 @@ void DeliveryChecker::handle_egress(EndpointId attachment_id, Bytes frame) {
 void DeliveryChecker::account_for_gap(const PacketTag& tag) {
   Direction& direction = directions_[tag.side];
   for (uint32_t sequence = direction.next_sequence; sequence < tag.sequence; ++sequence) {
-    HopRange& hops = direction.lost[sequence] = direction.endangered[sequence];
+    HopRange& hops = direction.lost[sequence] = direction.droppable[sequence];
     hops.add_range(direction.reset_hops);
     if (hops.is_empty()) {
       cluster_.environment.report_violation(
@@ -79,8 +79,8 @@ size_t DeliveryChecker::count_hops(size_t side, size_t vswitch_index) const {
   return side == 0 ? vswitch_index + 1 : slice_.vswitch_ids.size() - vswitch_index;
 }
 
-void DeliveryChecker::endanger_packets(const LinkSender& sender,
-                                       std::optional<size_t> vswitch_index) {
+void DeliveryChecker::mark_packets_droppable(const LinkSender& sender,
+                                             std::optional<size_t> vswitch_index) {
   const ByteQueue& queue = sender.get_queue();
   std::array<uint8_t, kMinFrameSize> frame{};
   for (uint64_t offset = queue.get_begin(); offset < queue.get_end();
@@ -96,25 +96,25 @@ void DeliveryChecker::endanger_packets(const LinkSender& sender,
       return;
     }
     const size_t hop_count = vswitch_index ? count_hops(tag.side, *vswitch_index) : 0;
-    directions_[tag.side].endangered[tag.sequence].add_range({hop_count, hop_count});
+    directions_[tag.side].droppable[tag.sequence].add_range({hop_count, hop_count});
   }
 }
 
-void DeliveryChecker::endanger_outputs(const SimulatedSwitch& host, size_t vswitch_index,
-                                       bool includes_primary) {
+void DeliveryChecker::mark_outputs_droppable(const SimulatedSwitch& host, size_t vswitch_index,
+                                             bool includes_primary) {
   const HostedVSwitch* vswitch = host.find_vswitch(slice_.vswitch_ids[vswitch_index]);
   if (vswitch == nullptr) {
     return;
   }
   for (const auto& retired : vswitch->get_retired_primaries()) {
     for (const auto& sender : retired->get_senders()) {
-      endanger_packets(*sender, vswitch_index);
+      mark_packets_droppable(*sender, vswitch_index);
     }
   }
   const Replica* replica = vswitch->get_replica();
   if (includes_primary && replica != nullptr && replica->get_primary() != nullptr) {
     for (const auto& port : replica->get_primary()->get_ports()) {
-      endanger_packets(port->get_sender(), vswitch_index);
+      mark_packets_droppable(port->get_sender(), vswitch_index);
     }
   }
 }
@@ -127,7 +127,7 @@ void DeliveryChecker::start_link_reset(size_t side, HopRange hops) {
 void DeliveryChecker::handle_crash(const SimulatedSwitch& crashing) {
   const size_t vswitch_count = slice_.vswitch_ids.size();
   for (size_t index = 0; index < vswitch_count; ++index) {
-    endanger_outputs(crashing, index, true);
+    mark_outputs_droppable(crashing, index, true);
   }
   for (size_t side = 0; side < 2; ++side) {
     if (slice_.gateways[side] != &crashing) {
@@ -135,7 +135,7 @@ void DeliveryChecker::handle_crash(const SimulatedSwitch& crashing) {
     }
     start_link_reset(1 - side, {kAllHops, kAllHops});
     if (const Attachment* attachment = crashing.find_attachment(slice_.attachment_ids[side])) {
-      endanger_packets(attachment->get_link().get_sender(), std::nullopt);
+      mark_packets_droppable(attachment->get_link().get_sender(), std::nullopt);
     }
   }
 }
@@ -167,7 +167,7 @@ void DeliveryChecker::handle_transaction(const std::vector<RecordWrite>& writes)
       const size_t index =
           std::ranges::find(slice_.vswitch_ids, after.vswitch_id()) - slice_.vswitch_ids.begin();
       for (const auto& host : cluster_.switches) {
-        endanger_outputs(*host, index, true);
+        mark_outputs_droppable(*host, index, true);
       }
     }
   }
@@ -188,7 +188,7 @@ void DeliveryChecker::handle_tick() {
     } else if (now - impaired_since_.try_emplace(host->index, now).first->second >=
                kHarmlessImpairment) {
       for (size_t index = 0; index < slice_.vswitch_ids.size(); ++index) {
-        endanger_outputs(*host, index, false);
+        mark_outputs_droppable(*host, index, false);
       }
     }
   }

@@ -34,7 +34,7 @@ class DeliveryChecker : public Observer {
   struct Direction {
     uint32_t next_sequence = 0;
     // The packets that a fault may have destroyed, by sequence number.
-    std::map<uint32_t, HopRange> endangered;
+    std::map<uint32_t, HopRange> droppable;
     std::map<uint32_t, HopRange> lost;
     // A link reset explains every loss until a packet that was sent after it arrives.
     HopRange reset_hops;
@@ -55,8 +55,9 @@ class DeliveryChecker : public Observer {
   void check_packet(const PacketTag& tag, Bytes frame);
   size_t count_hops(size_t side, size_t vswitch_index) const;
   // `vswitch_index` is absent for an attachment.
-  void endanger_packets(const LinkSender& sender, std::optional<size_t> vswitch_index);
-  void endanger_outputs(const SimulatedSwitch& host, size_t vswitch_index, bool includes_primary);
+  void mark_packets_droppable(const LinkSender& sender, std::optional<size_t> vswitch_index);
+  void mark_outputs_droppable(const SimulatedSwitch& host, size_t vswitch_index,
+                              bool includes_primary);
   void start_link_reset(size_t side, HopRange hops);
   bool is_impaired(const SimulatedSwitch& host) const;
   // Returns the lowest and highest possible totals of each flow.

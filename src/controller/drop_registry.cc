@@ -1,10 +1,11 @@
-#include "controller/drop_ledger.h"
+#include "controller/drop_registry.h"
 
 #include <algorithm>
 
 namespace zinnia {
 
-void DropLedger::record_message(const SwitchProcess& sender, const proto::SwitchMessage& message) {
+void DropRegistry::record_message(const SwitchProcess& sender,
+                                  const proto::SwitchMessage& message) {
   for (const proto::VSwitchStatus& status : message.vswitches()) {
     slices_[status.slice_id()].try_emplace(sender);
   }
@@ -14,7 +15,7 @@ void DropLedger::record_message(const SwitchProcess& sender, const proto::Switch
   record_counters(sender, message.load());
 }
 
-void DropLedger::record_counters(const SwitchProcess& sender, const proto::LoadReport& report) {
+void DropRegistry::record_counters(const SwitchProcess& sender, const proto::LoadReport& report) {
   for (const proto::EndpointStatistics& endpoint : report.endpoints()) {
     Drops& drops = slices_[endpoint.slice_id()][sender];
     for (const auto& counter : endpoint.drops()) {
@@ -25,7 +26,7 @@ void DropLedger::record_counters(const SwitchProcess& sender, const proto::LoadR
   }
 }
 
-std::vector<SwitchProcess> DropLedger::get_holders(SliceId slice_id) const {
+std::vector<SwitchProcess> DropRegistry::get_holders(SliceId slice_id) const {
   std::vector<SwitchProcess> holders;
   if (const auto slice = slices_.find(slice_id); slice != slices_.end()) {
     for (const auto& [process, drops] : slice->second) {
@@ -35,8 +36,8 @@ std::vector<SwitchProcess> DropLedger::get_holders(SliceId slice_id) const {
   return holders;
 }
 
-void DropLedger::add_totals(SliceId slice_id,
-                            google::protobuf::Map<std::string, uint64_t>& totals) const {
+void DropRegistry::add_totals(SliceId slice_id,
+                              google::protobuf::Map<std::string, uint64_t>& totals) const {
   if (const auto slice = slices_.find(slice_id); slice != slices_.end()) {
     for (const auto& [process, drops] : slice->second) {
       for (const auto& [key, count] : drops) {
@@ -46,7 +47,7 @@ void DropLedger::add_totals(SliceId slice_id,
   }
 }
 
-void DropLedger::remove_slices_if(const std::function<bool(SliceId)>& predicate) {
+void DropRegistry::remove_slices_if(const std::function<bool(SliceId)>& predicate) {
   absl::erase_if(slices_, [&](const auto& slice) { return predicate(slice.first); });
 }
 

@@ -1,4 +1,4 @@
-#include "controller/load_ledger.h"
+#include "controller/load_registry.h"
 
 #include <algorithm>
 
@@ -18,7 +18,7 @@ uint64_t get_increase(uint64_t former, uint64_t current) {
 }
 
 void add_increases(const Statistics& former, const Statistics& current,
-                   LoadLedger::Totals& totals) {
+                   LoadRegistry::Totals& totals) {
   totals.slice_id = current.slice_id();
   totals.packets_in += get_increase(former.packets_in(), current.packets_in());
   totals.bytes_in += get_increase(former.bytes_in(), current.bytes_in());
@@ -37,7 +37,7 @@ void add_increases(const Statistics& former, const Statistics& current,
 
 }  // namespace
 
-void LoadLedger::record_report(const SwitchProcess& sender, const proto::LoadReport& report) {
+void LoadRegistry::record_report(const SwitchProcess& sender, const proto::LoadReport& report) {
   LastReport& last = reports_by_switch_[sender.name];
   if (last.report != nullptr && last.incarnation == sender.incarnation) {
     if (report.time_ns() < last.report->time_ns()) {
@@ -52,16 +52,17 @@ void LoadLedger::record_report(const SwitchProcess& sender, const proto::LoadRep
   last = {sender.incarnation, std::make_shared<proto::LoadReport>(report)};
 }
 
-void LoadLedger::remove_slices_if(const std::function<bool(SliceId)>& predicate) {
+void LoadRegistry::remove_slices_if(const std::function<bool(SliceId)>& predicate) {
   absl::erase_if(totals_, [&](const auto& entry) { return predicate(entry.second.slice_id); });
 }
 
-const Statistics* LoadLedger::find_statistics(const std::string& switch_name, EndpointId id) const {
+const Statistics* LoadRegistry::find_statistics(const std::string& switch_name,
+                                                EndpointId id) const {
   const auto last = reports_by_switch_.find(switch_name);
   return last == reports_by_switch_.end() ? nullptr : find_endpoint(*last->second.report, id);
 }
 
-const LoadLedger::Totals* LoadLedger::find_totals(EndpointId id) const {
+const LoadRegistry::Totals* LoadRegistry::find_totals(EndpointId id) const {
   const auto totals = totals_.find(id);
   return totals == totals_.end() ? nullptr : &totals->second;
 }

@@ -21,7 +21,7 @@ struct SwitchProcess {
 
 // Remembers which switch processes hold counters of each slice, and the last drop counts of each,
 // so that a slice's totals do not fall when a former primary is powered off.
-class DropLedger {
+class DropRegistry {
  public:
   // Records the slices that `message` mentions and the counters of its load report.
   void record_message(const SwitchProcess& sender, const proto::SwitchMessage& message);

@@ -4,14 +4,14 @@
 
 #include <memory>
 
-#include "controller/drop_ledger.h"
+#include "controller/drop_registry.h"
 
 namespace zinnia {
 
 // Keeps each switch's last load report, and adds up the increase of every endpoint's counters over
 // all switches. The totals start at zero with this process, as Prometheus expects, and never fall
 // when a vswitch moves or a switch restarts.
-class LoadLedger {
+class LoadRegistry {
  public:
   struct Totals {
     SliceId slice_id = 0;
@@ -37,7 +37,7 @@ class LoadLedger {
  private:
   struct LastReport {
     std::string incarnation;
-    // Shared, so that a copy of the ledger is cheap.
+    // Shared, so that a copy of the registry is cheap.
     std::shared_ptr<const proto::LoadReport> report;
   };
 
