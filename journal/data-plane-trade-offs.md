@@ -47,7 +47,7 @@ samples: `probe_entries` 179, `mark_written` 177, `find_first_slots` 174, the ke
 
 The guess was that `mark_written` and `find_stored_entry` were serial cache misses of NAT session updates.
 `nat-update-prefetch.patch` overlaps them. It delivered 3.6, 3.6, 3.4M packets/s against 3.4, 3.8, 3.7M without
-it: no gain. No redesign was tried.
+it: no gain. [A later profile](packet-path-cost.md) found that the lab was a limit too.
 
 `flow-setup` sends three packets per flow, so 2M flows/s also needs 6M packets/s. At that rate the median delay
 was 3 to 5 s, and one of three runs dropped 1.2M packets at a full queue.

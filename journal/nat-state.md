@@ -52,4 +52,4 @@ firewall's 11%. The roofline is four cache misses, 32 to 56 ns here.
 
 A new mapping is 28 times as slow as a new firewall flow (93 ns). It touches eight tables, and those
 misses are not overlapped. That limits a core to about 380,000 new mappings per second. Prefetching
-the subscriber and the mapping for a batch's unknown flows is the next thing to try.
+the subscriber and the mapping for a batch's unknown flows came [later](packet-path-cost.md).

@@ -36,19 +36,31 @@ ns per packet in the best of two to four runs. Differences under 10 ns are withi
 | `BatchLookup` prefetches a bucket as it hashes; dirty bits are set when the change set is written | 87 | 258 | 312 | 1,990 |
 | Steady checks and the rewrite without a branch; the NAT prefetches for its slow path | 74 | 144 | 163 | 1,370 |
 
-- **A new mapping's port is a keyed hash** of the inside endpoint and the clock, if that port is free. The bitmap, the port
+- **A new mapping's port is a keyed hash** of the inside endpoint and a batch count, if that port is free. (The first version hashed the clock, which gave
+  a trace a different port on each call.) The bitmap, the port
   and the second session entry can then be loaded for a whole batch. With a prefetch in the index's split, the
   tenth percentile of a new session fell from 1,225, 1,240, 1,245 ns to 585, 608, 687.
 - **Smaller savings**, in instructions per packet: 813 to 771 by inlining the parser's caller and skipping absent
   static mappings; 118 to 86 in the parser by specializing it for plain IPv4; 111 to 85 in a transport checksum.
 - **The policer** looked up one bucket at a time, and now uses `BatchLookup`.
 
-BEFORE_AFTER
+All of them together, by `benchmarks/functions.py` on Zen 3, in M packets/s per primary core. Versions alternate, both have the
+corrected lab, and the new one also has other changes to links and CPU placement. The third round was slower in most cases.
+
+| Case | Before | After |
+|---|---|---|
+| Firewall and NAT | 3.71, 3.55, 3.57 | 4.53, 4.29, 3.92 |
+| Policer | 3.61, 3.70, 2.38 | 5.14, 4.97, invalid |
+| New firewall flows | 3.75, 3.53, 3.92 | 4.30, 4.25, 3.14 |
+| New NAT mappings | 1.22, 1.22, 0.75 | 1.44, 1.18, 1.10 |
+
+The last two gains are within the spread. A new mapping's factor of two in the microbenchmark does not appear in a cluster, whose
+profile is flat: its largest entry, 9%, is encryption, mostly of the mapping's 280 bytes of log.
 
 ## What failed
 
 - **Probing 32 packets ahead of the one being processed**, so that entry misses overlap with the functions' work:
-  3 to 5 ns slower in 7 of 8 alternating pairs. The processor already overlaps them.
+  1 to 6 ns slower in 7 of 8 alternating pairs. The processor already overlaps them.
 - **Longer turns**, to spread the system calls. With 1,024, 2,048 and 4,096 packets per port, a saturated primary
   forwarded 4.69 and 4.21M, 4.73M, and 4.64 and 4.85M packets/s (Zen 3). That is within the spread, and other
   tenants would wait longer.
@@ -70,7 +82,7 @@ longest turns:
 | Probing both indexes: four overlapped misses | 21 |
 | Parser and chain | 10 |
 
-The first three rows leave 40 ns of the 167 that 6M packets/s allow, and the four misses alone take half of that. Debian 12's
+A vswitch without functions took 130 ns, which agrees with the first three rows. They leave 40 ns of the 167 that 6M packets/s allow, and the four misses alone take half of that. Debian 12's
 `intel-ipsec-mb` uses wide AES instructions only with AVX-512; on Zen 5 the first row took 21 ns.
 
 A new flow in `flow-setup` is three packets and 79 bytes of log, which are encrypted once for each backup. On Zen 3
@@ -89,4 +101,5 @@ Not built:
 With 200 slices at 5,000 packets/s each, the primary was fully busy at 1M packets/s, and the median delay was 14 ms (Zen 5,
 with two cores for the generator). The profile is flat: no function has more than 8%. Each visit to a slice misses the
 cache on its keys, queues, timers and tables, and batches grow until the visits fit. The gateways are as busy, with two
-system calls per attachment. Nothing was changed for this case.
+system calls per attachment. At 500 packets/s per slice on Zen 3, the p99 was still 7.5 to 11.8 ms; that run was not profiled.
+This is the worst remaining gap, and nothing was changed for it.
