@@ -83,6 +83,8 @@ void run_input(Bytes input) {
     append_bytes(stream, step.bytes);
     gateway.dispatch_events();
   }
+  // close() alone delays the end of the stream while another process reads /proc/PID/fd.
+  shutdown(client, SHUT_WR);
   close(client);
   gateway.dispatch_events();
   gateway.fabric.run_for(500us);
