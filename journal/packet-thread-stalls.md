@@ -63,6 +63,7 @@ core's other hardware thread work; that cannot be seen from inside. A slowdown o
   states are the same code, the median p99 is 0.95 against 1.75 in the six runs without it. It costs a core, so it is off by default.
   `hot-firewall` and `failover` use it.
 
+The final runs had a p99 of 1.5, 1.1 and 2.0, so the 0.95 was optimistic. Both targets of 1 ms are still missed.
 The next step would be a receive thread, or a NIC queue without system calls. The first two rows of the profile are two thirds of the time.
 
 ## Copy thread against a scan on the packet thread
@@ -85,7 +86,7 @@ One traced failover of 48 ms: 30 for the failure timeout, 10 for two transaction
 primary read its promotion, and 4 for its first commit and the skip.
 
 The 4 ms before the promotion were 1,100 page faults. The gateways heard first and sent their windows, which the replica kept in a growing
-vector, of 2 MiB at most. It now uses prefaulted pages and holds 5 MiB. The median of four failovers went from 47.5 to 46.2, in one run each.
+vector, of 2 MiB at most. It now uses prefaulted pages and holds 5 MiB. The median of four failovers went from 47.5 to 46.2, in one run each. A later run of ten gave 49.1, so the gain is within the noise.
 Turns of 96 KiB instead of 256 KiB made it worse on a loaded machine: 55 and 57 against 52 and 49.
 
 ## VXLAN
