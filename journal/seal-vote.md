@@ -58,11 +58,18 @@ member is freed meanwhile.
 | A slice stalled for 3.9 s. | The only backup chosen was the former source, whose log the new primary had already trimmed. | The same wait, unless a backup of the serving set remains. |
 | Two packets were lost. | A defect of this change. At the third transaction the reports no longer showed the handoff, so the live source was judged lost and skipped. | The proposal records that a handoff was seen. |
 | One packet was lost. | A live source was judged lost because one control connection had closed 0.3 s earlier. | That takes 3.5 s now. |
+| A planned move lost a packet. | The target had missed every update since its own earlier handoff, so its placement named no live source. | A placement that does not announce the epoch means the long skip wait. |
 | A packet waited 10 s. | The checker was wrong: the slice's creation had not reached its second gateway. | The bound starts at the first delivery. |
 | Slices stalled for 2.7 and 4.1 s. | A primary with one backup was suspected and did not answer, so the backup replaced it, and then needed a controller to get a backup of its own. | **Not fixed**, and exempt in the checker. |
 
+Neither the model nor the simulator found the worst defect of this change; a [review](design-review.md) did.
+An epoch can now start and be abandoned, and its primary's commit query was answered from a log that it
+never wrote. `Node.PrimaryOfAnAbandonedProposalReleasesNothing` released 53 uncommitted packets before the fix.
+
 ## What remains
 
+- A seal that reaches one backup now spreads to a healthy primary. If another replica is dead and the
+  majority is gone, traffic stops where it used to continue on the unsealed backup.
 - The last row. It cannot be told from a real failure without making every failover of a vswitch with
   one backup wait for the fallback, 0.5 s.
 - The fallback needs every replica. With all but one, the proposed primary would need a second vote

@@ -90,6 +90,7 @@ Each seed has `--moves 100`. A move counts if a client requested it and it start
 | 7010a4f | 10,000 | 1,045,204 | 878,354 | 1,122,723 | 662,762 | 1: seed 3413 |
 | 531ef23 | 2,160 | 226,301 | 190,647 | 245,739 | 81,785 | 0 |
 | c468afa | 10,000 | 1,045,513 | 878,586 | 1,125,831 | 476,994 | 0 |
+| ff942eb | 10,000 | 1,027,285 | 865,658 | 1,488,446 | 459,341 | 0 |
 
 The runs with fewer than 10,000 seeds were stopped when the code changed. A stopped run of 7010a4f's
 simulator had passed 2,960 seeds. Its full run took about 140 s on 200 cores, and that of c468afa took
