@@ -46,13 +46,15 @@ before the recovery was recorded. The slice passed no traffic for the 123 s of t
 primary reached both backups. Sealed replicas could not resume by themselves, because a paused controller might
 already have recorded another primary. [The vote after a seal](seal-vote.md) fixed this.
 
-**`move-storm` loses packets. Not fixed, cause not established.** Both complete runs had overloaded cores,
-with delays of up to 3.7 and 1.5 s. Every uncancelled move committed and no state was lost, but 771 packets of
-four tenants and 130 packets of one were missing, with no drop counted. In the first run, false
-suspicions replaced primaries, which may explain its losses. In the second, the affected tenant was sealed
-twice and kept its primary both times. The likeliest cause there is a `Skip` over the last outputs of a live
-source that was silent for three failure timeouts after its handoff. The report does not list the send times of lost
-packets, which would tell a handoff from a seal.
+**`move-storm` lost packets on overloaded cores.** The first two complete runs lost 771 and 130 packets, with no drop
+counted. Their reports did not give the send times, so their causes remain guesses: replaced primaries in the first, and a `Skip`
+over a slow source in the second. The report now lists the times, and skips are counted. Two changes followed: the
+[wait before a skip](receiver-decides-skips.md#how-long-to-wait) depends on the controller's verdict, and
+[light links replicate their outputs](output-copies.md). The table below has every full run since.
+
+**A stalled primary that is replaced can still lose packets. Not fixed.** This holds for any busy link, and for a light
+one whose copies are missing. The one packet that `move-storm` lost with copies was sent as its vswitch's primary was
+replaced, and then replaced again. The copies may have exceeded their 256 KiB, or predated a new replica; which is not known.
 
 **A `split-brain` run reported 1,726 wrong meter entries.** The final comparison took 88 s on an
 overloaded machine, no keepalive runs during it, and the meters' timeout was 60 s. Entries were missing from the
@@ -70,6 +72,29 @@ an hour, and the next two runs matched exactly.
 - A move's start and end may come from different controllers, so clock offsets gave a duration of -79 s.
   The report now bounds it by what the lab observed. The API now keeps a move's times on the clock of the controller that started it.
 - One median over the losses of primaries and of backups would mix 50 ms with 2 ms. They are now separate.
+
+## Full runs
+
+"Shared" is 20 cores that also ran compilers and other tests, at a load average of 20 to 165. "Reserved" is the other 12,
+with the rest still busy. All six functions ran in `move-storm`, `split-brain` and `wan-move`.
+
+| Scenario | Commit | Cores | Result |
+|---|---|---|---|
+| `move-storm` | c4381e5 | Shared | Passed, with 6 recoveries. |
+| `move-storm` | d100940, no copies | Shared | **Lost 157 packets** at one false failover, of 78 recoveries. Delays reached 5.7 s. |
+| `move-storm` | a2cd8b7, before its last edits | Shared | Passed, with 40 recoveries. |
+| `move-storm` | 7487d81 | Shared | **Lost 1 packet** of 6.4 million. There were 618 seals, delays reached 17 s, and 23 moves aborted. |
+| `move-storm` | ff942eb | Reserved | Passed, with 4 seals. |
+| `split-brain` | d100940, 7487d81 | Shared | Both passed. Outage median 548 and 618 ms. |
+| `split-brain` | ff942eb | Reserved | Passed. |
+| `wan-move` | b4271bc | Shared | **Lost 4,260 packets**, sent within 0.3 s of a false failover of two vswitches. Its links are not light. |
+| `wan-move` | 55da6f7 | Reserved | No verdict: a time limit outside the lab ended it during the comparison of the meters. |
+| `wan-move` | cd5019f | Reserved | Passed. The median move took 22 s, with the CPU sets of 32 cores wrapped onto 12. |
+| `pauses` | b4271bc | Shared | **Dropped 6.2 million packets** as `queue_full`. The cluster delivered as few as 41,000 of 200,000 packets/s. |
+| `pauses` | 7487d81, cd5019f, ff942eb | Reserved | All passed. |
+| `failover`, primaries only | After a2cd8b7, CPU sets wrapped | Reserved | **Lost 6,722 packets** outside the windows. One switch could not carry the load, and crashed with a backlog of 2 s. |
+| `failover`, primaries only | b4271bc, 55da6f7, no CPU sets | Reserved | Both passed. Outage median 51.3 and 51.8 ms, above the target. |
+| `failover` | ff942eb, no CPU sets | Reserved | Passed. Outage median 49.2 ms. |
 
 ## The generator's last packets
 
