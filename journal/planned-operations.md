@@ -35,3 +35,11 @@ sooner, but would silently make "safe to stop" false.
   so copied a primary where a promotion was free. It now avoids only the learners.
 - Continuous rebalancing checked once a second whether another operation was running. It missed one
   of 0.12 s and planned again 0.3 s later from stale load reports. Operations now wake it.
+
+## A drain's move suppressed a rollback
+
+The single-machine audit, run on two busy cores, found a firewall on its target after a cancelled whole-slice
+move. Its record was not kept, so the cause comes from reading the code. A rollback gave way to any later move
+that belonged to an operation, and a drain's move may only replace a backup. `RollbackTest` reproduced the same
+result with a drain of a backup's switch, and a drain of the target left the vswitch on a third switch.
+Only a `move` request now supersedes a rollback, which otherwise queues behind the planned move.

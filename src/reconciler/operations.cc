@@ -90,12 +90,19 @@ bool has_finished_before(const StoreCache& store, const MoveView& first, const M
          store.get_mod_revision(make_key(kMovePrefix, second.id()));
 }
 
+// Whether a client named the move's target. A repair or a planned operation may only replace a
+// backup, and leaves the choice of the switch to the controller.
+bool is_requested_move(const StoreCache& store, const MoveView& view) {
+  const proto::OperationRecord* operation = store.find_operation(view.operation_id());
+  return operation != nullptr && !is_planned(*operation);
+}
+
 // Scans every move in the store, so it is for rare cases only.
 bool has_later_requested_commit(const StoreCache& store, const proto::MoveRecord& move) {
   return std::ranges::any_of(
       store.list_records(kMovePrefix), [&](const proto::StoreRecord* record) {
         const MoveView& view = record->move().view();
-        return record->move().vswitch_id() == move.vswitch_id() && view.operation_id() != 0 &&
+        return record->move().vswitch_id() == move.vswitch_id() && is_requested_move(store, view) &&
                view.state() == MoveView::STATE_COMMITTED &&
                has_finished_before(store, move.view(), view);
       });
@@ -106,7 +113,7 @@ void enqueue_rollback(Step& step, const proto::OperationRecord& operation,
                       const proto::MoveRecord& move) {
   const proto::VSwitchRecord* vswitch = step.store.find_vswitch(move.vswitch_id());
   const auto is_requested = [&](uint64_t move_id) {
-    return step.store.find_move(move_id)->view().operation_id() != 0;
+    return is_requested_move(step.store, step.store.find_move(move_id)->view());
   };
   if (vswitch == nullptr || move.attempt_count() == 0 ||
       std::ranges::any_of(vswitch->move_ids(), is_requested)) {

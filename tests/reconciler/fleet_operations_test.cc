@@ -319,6 +319,39 @@ TEST_P(RollbackTest, DrainOfTheSourceWaitsForItAndThenMovesTheVSwitchOn) {
   EXPECT_THAT(switches["s1"].statuses, IsEmpty());
 }
 
+TEST_P(RollbackTest, FollowsTheUnfinishedMoveOfADrain) {
+  for (auto& [name, fake_switch] : switches) {
+    fake_switch.finishes_copies = false;
+  }
+  const uint64_t drain_id = start_operation(parse_request("drain { of { name: 's3' } }"));
+  ASSERT_TRUE(wait_for_phase(proto::Placement::PHASE_COPYING, 0));
+  if (GetParam()) {
+    send_request(CancelRequest{move_id});
+  }
+  while (get_core().get_operation(move_id)->moves(1).state() == MoveView::STATE_ARMED) {
+    run_for(10ms);
+  }
+  run_for(100ms);
+  for (auto& [name, fake_switch] : switches) {
+    fake_switch.finishes_copies = true;
+  }
+  stop_move();
+  EXPECT_THAT(wait_for_operation(drain_id).safe_to_stop(), ElementsAre("s3"));
+  EXPECT_EQ(read_members(0)[0], "s1");
+  EXPECT_EQ(read_members(1)[0], "s2");
+}
+
+TEST_P(RollbackTest, FollowsADrainOfTheTarget) {
+  // s2 appends no handoff, so the vswitch could not leave it again.
+  run_operation("cordon { name: 's2' }");
+  const uint64_t drain_id = start_operation(parse_request("drain { of { name: 's4' } }"));
+  run_for(2s);
+  ASSERT_NE(read_members(0)[0], "s4");
+  stop_move();
+  EXPECT_THAT(wait_for_operation(drain_id).safe_to_stop(), ElementsAre("s4"));
+  EXPECT_EQ(read_members(0)[0], "s1");
+}
+
 TEST_P(RollbackTest, ConsolidationPutsNoSourceOnStandbyThatAVSwitchReturnsTo) {
   const uint64_t consolidation_id = start_operation(parse_request("consolidate {}"));
   run_for(2s);
