@@ -6,8 +6,8 @@ The source was read only after its first findings.
 
 ## Design
 
-A checker that excuses any loss near any fault excuses everything at one fault per three seconds. This
-one excuses a packet only if a fault hit a primary or gateway of its own tenant while it was in flight.
+A checker that exempts any loss near any fault exempts everything at one fault per three seconds. This
+one exempts a packet only if a fault hit a primary or gateway of its own tenant while it was in flight.
 A monitor on each machine logs the faults, so their times are measured. In run 1 it found exactly the
 13 crashes, 7 pauses and 23 partitions that were injected.
 
@@ -25,6 +25,9 @@ After each power loss, the next fault waited for protection or for the restarted
 | 3 | 5563391 with 61a9b71 | the same 212 | 7,092 | 7,397,005 | 324 `delayed` |
 | 4 | ba8f50c with 61a9b71, TLS on | none | 380 | 193,034 | none, and no loss |
 | 5 | 5216e21, TLS on | the same 212 | 7,111 | 8,180,522 | 882 `delayed`; 1 incomplete rollback that the checker exempted |
+| Rehearsal | 9710d77 | 73 | 4,823 | 5,433,574 | 9,811 `delayed` |
+| 6 | ff942eb | 253 | 9,617 | 13,428,655 | 3 `wrong_location`; 1,070 lost packets that the checker exempted; the end was invalid |
+| 7 | 45546aa | the same plans, 252 | 9,085 | 9,593,256 | 1 `wrong_location` |
 
 Run 2 had the edge site cut off for 265 s, and six power losses of four controllers at once. No run had
 a duplicate, a reordering, a cross-tenant packet or lost state.
@@ -37,8 +40,8 @@ a duplicate, a reordering, a cross-tenant packet or lost state.
 | A whole-slice move failed, and left 2 vswitches on neither source nor target. | The target crashed after their commits. The rollback took their failover for a later request. | The rollback looks for such a request. `WholeSliceMovesBackAfterAFailoverFromItsTarget` |
 | 90,942 packets of one tenant vanished when the edge site returned, under no drop counter. | A seal from the start of the cut got its quorum from the backups, before the healthy primary had reconnected to that controller. The deposed primary delivered about 35,000 packets of its backlog in 0.7 s, and no more. | After a late quorum, the primary has 3 s to reconnect. `PrimaryThatReturnsJustAfterItsBackupsStaysThePrimary` |
 
-The checker flagged only 5 of the 90,942: those sent after the heal. It excuses the others, because
-their primary was cut off from its neighbor. The size of the excused count revealed the defect, so read
+The checker flagged only 5 of the 90,942: those sent after the heal. It exempts the others, because
+their primary was cut off from its neighbor. The size of the exempted count revealed the defect, so read
 the `packets_lost_in_*` counts as well as the verdict. The fix avoids that failover. Two causes of a
 deposed but reachable primary stopping before the end of its backlog were later
 [reproduced and fixed](receiver-decides-skips.md#how-long-to-wait), and skips are now counted.
@@ -59,7 +62,7 @@ meter count different from what was sent. The cause is unknown.
 
 The plans, seeds, limits and checker were those of run 3, and it ran once. It lost 10,615 packets in
 gateway restarts, 664 in crashes, 553 in pauses and 2,098 in partitions. Commits 531ef23 and c468afa came
-later and have not been audited.
+later.
 
 **Backlog explains all 882 `delayed` findings.** Times are from the end of the 247 s edge partition.
 
@@ -80,6 +83,47 @@ had committed, while a drain had cordoned the source. The operation ended as can
 could not move back", and the firewall stayed on the target. The manual did not state this exception, and
 now does. The checker exempted it; the review below found it. [Since fixed](rollback-and-drain.md).
 
+## Runs 6 and 7
+
+These and their rehearsal used the tightened checker, the faster client and new plans, since the former
+scripts were lost. The machines had 4 cores, and the clients 8. Each ran once.
+
+Four plans each drew a fault about every 2 s from 25 kinds: partitions of 1 s (a host in either or both
+directions, a controller, a gateway, a site), pauses, and power losses. Between the second and the third, the
+edge site was cut off for 249 s, with 46 pauses and power losses in the other sites. Ten seconds without
+a fault followed. The counts in the table are the monitors'.
+
+| Backlog after the edge partition | Last packet of each direction | Worst delay of a later packet |
+|---|---|---|
+| Rehearsal | 1.63, 2.32 s | 2.16 s |
+| Run 6 | 1.36, 1.53 s | 1.37 s |
+| Run 7 | 2.04, 2.10 s | 1.95 s |
+
+Three transfers of the same bytes over plain TCP, on the same paths, took 1.4 to 1.9 s. The rule is thus
+near the network's limit, and the runs' differences are probably not due to the commits. In the rehearsal one
+direction slowed to a third for a second, with no move or seal.
+
+| Run | Finding | Cause | State |
+|---|---|---|---|
+| 6 | 3 vswitches were not rolled back after a cancelled whole-slice move. The single-machine audit found the same on 5d00f89. | A drain's move of the same vswitch suppressed the rollback ([planned-operations.md](planned-operations.md)). | Fixed in 45546aa; none in run 7. |
+| 6 | 1,070 packets of the backlog were lost. | 0.13 s after the heal, a switch suspected the primary that was receiving the backlog, and a backup took over. A busy link has no output copies. The burst probably delayed the probes. | **Open.** |
+| 7 | A vswitch was not on its source after an aborted move. | The target had heard nothing for 1 s. 0.14 s after that, its suspicion of the source caused a seal, and 60 ms later a backup replaced the source, which had no fault. Why the source's answer did not count is not established. Nothing was lost. | **Open.** |
+
+The checker exempted the 1,070 packets: a monitor logged a silence of 0.4 s between the gateway and the
+new primary, which nobody had injected. A monitor cannot tell a partition from congestion that the product
+causes, so compare `packets_lost_in_silence` with the injected faults.
+
+The finding of run 7 is on the border of its rule. The source was cut off from the move's target, which served the
+slice during the operation, but the checker counts only the switches in the next read. It was left
+unchanged, since the failover was needless and followed the partition.
+
+**The end of run 6 was invalid, through an error in the fault scripts.** They restored a controller's old
+disk without `sync`. The next power loss, 8 s later, truncated every restored file to zero bytes; the files that
+the controller had written were intact. It refused the unreadable `cluster.json`, although a newer member
+directory was valid, and the store waited for it. Traffic continued for the five minutes until the run was
+killed. That left 6 `operation_unfinished`, 453 `lost` packets in flight, and no flow listing (543,547
+`entry_missing`). Run 7 adds the `sync`, a change that was reviewed separately, and passed the same step.
+
 ## Errors of the checker
 
 Each was corrected with a test that the rule still fails without the cause, and the same record was
@@ -94,9 +138,9 @@ checked again.
 ### Review of the corrections
 
 Each has a valid cause, and none changes the rules for duplicates, reordering, isolation or state. Each
-exempts more than its cause requires, as a doctored record showed. The checker was tightened after run 5.
+exempts more than its cause requires, as a modified record showed. The checker was tightened after run 5.
 
-| Correction | Doctored record that passes | Sufficient condition |
+| Correction | Modified record that passes | Sufficient condition |
 |---|---|---|
 | Other clients' drains | A wrong location, with a concurrent move that aborted or had another target. The client's own operations were already treated so. | The other move committed, to the observed switch. |
 | Both sides of a partition | A wrong location, 10 s after only the client stopped hearing the expected switch. Before the correction, any silence that the switch itself logged was already enough. | The expected switch is cut off from a replica during the operation. |
@@ -133,7 +177,7 @@ others allowed more than any document does. Each row has a test that the former 
 | Any delay that overlapped any fault | The fault covers all but 2 s at a stretch. This also applies to the wait of a packet that a later fault drops. |
 
 The last row came from a broken build: a stalled link held about 24,000 packets, and later partitions
-excused them as in flight.
+exempted them as in flight.
 
 The rules were tried in 22 network namespaces on one machine, joined by TUN devices with the same delays
 and MTU. The failure timeout was 200 ms, because the load average was 50 to 200.
