@@ -3,6 +3,8 @@
 #include <array>
 #include <utility>
 
+#include "function/mix_hash.h"
+
 namespace zinnia {
 namespace {
 
@@ -20,10 +22,9 @@ uint16_t permute_value(uint16_t value, const KeyHasher& hasher) {
 }  // namespace
 
 void IdentificationAllocator::replace_identification(const PacketView& view, Time clock) {
-  const std::array<uint64_t, 2> tuple = {load<uint64_t>(view.get_source_address()),
-                                         view.get_protocol()};
   // The table's own hash differs between replicas.
-  const uint32_t tuple_hash = KeyHasher(0).compute_hash(view_object(tuple).data(), sizeof(tuple));
+  const uint32_t tuple_hash =
+      mix_hash(load<uint64_t>(view.get_source_address()), view.get_protocol());
   const uint64_t key = tuple_hash % kCounterCount;
   const auto entry = counters_.find_entry(key, counters_.compute_hash(key), get_tick(clock));
   Counter counter{};

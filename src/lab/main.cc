@@ -57,12 +57,6 @@ absl::Status generate_traffic(const GeneratorOptions& options) {
   return run_generator(options);
 }
 
-absl::StatusOr<bool> print_expansion(const std::string& scenario_path) {
-  ZINNIA_ASSIGN_OR_RETURN(const Scenario scenario, load_scenario(scenario_path));
-  std::cout << format_scenario_json(scenario);
-  return true;
-}
-
 CLI::App* add_generate_command(CLI::App& app, GeneratorOptions& options) {
   CLI::App* command =
       app.add_subcommand("generate", "Send and receive one side's traffic through attachments");
@@ -89,9 +83,10 @@ CLI::App* add_generate_command(CLI::App& app, GeneratorOptions& options) {
   return command;
 }
 
-absl::StatusOr<bool> print_scenario(const std::string& path) {
+absl::StatusOr<bool> print_scenario(const std::string& path, bool is_expanded) {
   ZINNIA_ASSIGN_OR_RETURN(const Scenario scenario, load_scenario(path));
-  std::cout << format_json_message(scenario.file, JsonLayout::kIndented);
+  std::cout << (is_expanded ? format_scenario_json(scenario)
+                            : format_json_message(scenario.file, JsonLayout::kIndented));
   return true;
 }
 
@@ -171,10 +166,8 @@ int run_command(int argc, char** argv) {
   absl::StatusOr<bool> passed = true;
   if (run->parsed()) {
     passed = run_file(program, scenario_path, options);
-  } else if (validate->parsed()) {
-    passed = print_scenario(scenario_path);
-  } else if (expand->parsed()) {
-    passed = print_expansion(scenario_path);
+  } else if (validate->parsed() || expand->parsed()) {
+    passed = print_scenario(scenario_path, expand->parsed());
   } else if (check->parsed()) {
     passed = check_files(result_paths, options.report_path);
   } else if (const absl::Status status = generate->parsed() ? generate_traffic(generator_options)
