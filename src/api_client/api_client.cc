@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "base/clock.h"
 #include "config/json_message.h"
 
 namespace zinnia {
@@ -167,7 +168,7 @@ absl::StatusOr<std::string> ApiClient::send_request(const std::string& method,
   request.body = body;
   request.set_header("Content-Type", "application/json");
 
-  const auto deadline = std::chrono::steady_clock::now() + options_.retry_timeout;
+  const auto deadline = read_clock() + options_.retry_timeout;
   std::vector<std::string> failures(endpoints.size());
   bool may_have_executed = false;
   while (true) {
@@ -187,7 +188,7 @@ absl::StatusOr<std::string> ApiClient::send_request(const std::string& method,
       may_have_executed |= attempt.was_sent;
       failures[index] = fmt::format("{}: {}", endpoints[index], std::string(status.message()));
     }
-    if (std::chrono::steady_clock::now() + kRetryInterval >= deadline) {
+    if (read_clock() + kRetryInterval >= deadline) {
       return absl::UnavailableError(
           fmt::format("no controller served the request ({}){}", absl::StrJoin(failures, "; "),
                       may_have_executed && method != "GET" ? "; it may still take effect" : ""));

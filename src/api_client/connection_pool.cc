@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "base/clock.h"
+
 namespace zinnia {
 namespace {
 
@@ -40,9 +42,8 @@ void ConnectionPool::ClientDeleter::operator()(httplib::Client* client) const {
 
 ConnectionPool::ClientPointer ConnectionPool::take_idle_connection(const std::string& endpoint) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(idle_connections_, [now = std::chrono::steady_clock::now()](const auto& entry) {
-    return entry.second.expiry < now;
-  });
+  std::erase_if(idle_connections_,
+                [now = read_clock()](const auto& entry) { return entry.second.expiry < now; });
   auto node = idle_connections_.extract(endpoint);
   return node.empty() ? nullptr : std::move(node.mapped().client);
 }
@@ -59,9 +60,8 @@ httplib::Result ConnectionPool::send_request(const std::string& endpoint,
   httplib::Result result = client->send(request);
   if (result) {
     const std::scoped_lock lock(mutex_);
-    idle_connections_.emplace(
-        endpoint,
-        IdleConnection{std::move(client), std::chrono::steady_clock::now() + kMaxIdleTime});
+    idle_connections_.emplace(endpoint,
+                              IdleConnection{std::move(client), read_clock() + kMaxIdleTime});
   }
   return result;
 }

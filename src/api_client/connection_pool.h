@@ -34,7 +34,7 @@ class ConnectionPool {
   using ClientPointer = std::unique_ptr<httplib::Client, ClientDeleter>;
   struct IdleConnection {
     ClientPointer client;
-    std::chrono::steady_clock::time_point expiry;
+    Time expiry;
   };
 
   // Returns null if there is none.

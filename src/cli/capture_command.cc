@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/protocol.h"
 #include "cli/commands.h"
 
@@ -93,7 +94,7 @@ void write_packet(const proto::CapturedPacket& packet, const Dumper& dumper) {
 absl::Status copy_packets(const CaptureOptions& options, ApiClient& client, CaptureRequest request,
                           proto::CaptureReply reply, const Dumper& dumper,
                           proto::CaptureOutput& output) {
-  const auto deadline = std::chrono::steady_clock::now() + options.duration;
+  const auto deadline = read_clock() + options.duration;
   while (true) {
     for (const auto& [time_ns, packet] : take_packets(options, reply, request)) {
       if (output.packet_count() < options.count) {
@@ -113,8 +114,8 @@ absl::Status copy_packets(const CaptureOptions& options, ApiClient& client, Capt
     if (is_empty && request.action() == CaptureRequest::ACTION_STOP) {
       return absl::OkStatus();
     }
-    const bool should_stop = is_interrupted != 0 || output.packet_count() == options.count ||
-                             std::chrono::steady_clock::now() >= deadline;
+    const bool should_stop =
+        is_interrupted != 0 || output.packet_count() == options.count || read_clock() >= deadline;
     if (is_empty && !should_stop) {
       std::this_thread::sleep_for(kPollInterval);
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/clock.h"
 #include "base/escape.h"
 #include "base/time.h"
 #include "config/json_message.h"
@@ -85,7 +86,7 @@ void Console::print_note(std::string_view line) {
 }
 
 void Console::show_progress(std::string_view phase, std::string_view line) {
-  const auto now = std::chrono::steady_clock::now();
+  const auto now = read_clock();
   if (is_terminal_) {
     output_.flush();
     // Automatic wrapping is off while the line is written, so that it occupies a single row.

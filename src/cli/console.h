@@ -3,11 +3,12 @@
 #include <absl/status/statusor.h>
 #include <google/protobuf/message.h>
 
-#include <chrono>
 #include <ostream>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "base/time.h"
 
 namespace zinnia::cli {
 
@@ -67,7 +68,7 @@ class Console {
   bool is_progress_visible_ = false;
   std::string progress_phase_;
   std::string progress_line_;
-  std::chrono::steady_clock::time_point progress_time_;
+  Time progress_time_{};
 };
 
 }  // namespace zinnia::cli

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "base/clock.h"
+
 namespace zinnia::cli {
 namespace {
 
@@ -14,7 +16,7 @@ constexpr Duration kMaxPollInterval = 100ms;
 
 absl::Status poll_until(const std::function<absl::StatusOr<bool>()>& check_done, Duration timeout,
                         Console& console) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  const auto deadline = read_clock() + timeout;
   for (Duration interval = kFirstPollInterval;;
        interval = std::min(interval * 2, kMaxPollInterval)) {
     const absl::StatusOr<bool> is_done = check_done();
@@ -23,7 +25,7 @@ absl::Status poll_until(const std::function<absl::StatusOr<bool>()>& check_done,
     } else if (!is_done.ok() || *is_done) {
       return is_done.status();
     }
-    if (timeout != Duration::zero() && std::chrono::steady_clock::now() >= deadline) {
+    if (timeout != Duration::zero() && read_clock() >= deadline) {
       return absl::DeadlineExceededError("timed out after " +
                                          absl::FormatDuration(absl::FromChrono(timeout)));
     }

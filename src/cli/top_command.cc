@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/clock.h"
 #include "cli/commands.h"
 #include "cli/format.h"
 #include "config/scalar_text.h"
@@ -101,8 +102,7 @@ absl::Status run_top(const TopOptions& options, ApiClient& client, Console& cons
     if (!output.ok()) {
       return output.status();
     }
-    console.print_record(
-        *output, "--- " + format_time(std::chrono::system_clock::now().time_since_epoch() / 1.0s));
+    console.print_record(*output, "--- " + format_time(read_unix_time() / 1.0s));
     if (console.get_format() == OutputFormat::kTable) {
       print_loads(*output, console);
     }

@@ -6,6 +6,7 @@
 
 #include <utility>
 
+#include "base/clock.h"
 #include "controller/http_server.h"
 #include "controller/random_bytes.h"
 
@@ -18,7 +19,7 @@ constexpr Duration kCleanupInterval = 60s;
 ReconcilerOptions create_reconciler_options(const std::string& name) {
   return {.replica_name = name,
           .generate_random_bytes = generate_random_bytes,
-          .unix_time_offset = std::chrono::system_clock::now().time_since_epoch() - read_clock()};
+          .unix_time_offset = read_unix_time() - read_clock()};
 }
 
 template <typename Source>

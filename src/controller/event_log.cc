@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "config/scalar_text.h"
 #include "reconciler/interface.h"
 #include "reconciler/records.h"
@@ -150,7 +151,7 @@ void EventLog::handle_reload(const kv::Snapshot& snapshot) {
 }
 
 void EventLog::handle_changes(const std::vector<kv::Change>& changes) {
-  const double time_s = std::chrono::system_clock::now().time_since_epoch() / 1.0s;
+  const double time_s = read_unix_time() / 1.0s;
   for (const kv::Change& change : changes) {
     position_.second = change.revision;
     for (proto::ClusterEvent& event : update_record(change.key, change.value, false)) {

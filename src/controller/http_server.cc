@@ -198,7 +198,7 @@ HttpServer::~HttpServer() {
 }
 
 absl::Status HttpServer::bind(const HostPort& address) {
-  auto acceptor = Acceptor::create(state_->loop, address, state_->tls,
+  auto acceptor = Acceptor::create(state_->loop, address, state_->tls, TlsPurpose::kServer,
                                    std::bind_front(&State::accept_stream, state_.get()));
   if (!acceptor.ok()) {
     return acceptor.status();

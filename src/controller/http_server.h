@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "controller/http_connection.h"
+#include "http/http_connection.h"
 #include "tls/identity.h"
 #include "transport/host_port.h"
 

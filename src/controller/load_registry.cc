@@ -17,20 +17,24 @@ uint64_t get_increase(uint64_t former, uint64_t current) {
   return current - std::min(former, current);
 }
 
-void add_increases(const Statistics& former, const Statistics& current,
-                   LoadRegistry::Totals& totals) {
-  totals.slice_id = current.slice_id();
-  totals.packets_in += get_increase(former.packets_in(), current.packets_in());
-  totals.bytes_in += get_increase(former.bytes_in(), current.bytes_in());
-  totals.packets_out += get_increase(former.packets_out(), current.packets_out());
-  totals.bytes_out += get_increase(former.bytes_out(), current.bytes_out());
-  totals.retransmitted_bytes +=
-      get_increase(former.retransmitted_bytes(), current.retransmitted_bytes());
-  totals.skipped_gaps += get_increase(former.skipped_gaps(), current.skipped_gaps());
-  totals.skipped_bytes += get_increase(former.skipped_bytes(), current.skipped_bytes());
+void add_increases(const Statistics& former, const Statistics& current, Statistics& totals) {
+  totals.set_slice_id(current.slice_id());
+  totals.set_packets_in(totals.packets_in() +
+                        get_increase(former.packets_in(), current.packets_in()));
+  totals.set_bytes_in(totals.bytes_in() + get_increase(former.bytes_in(), current.bytes_in()));
+  totals.set_packets_out(totals.packets_out() +
+                         get_increase(former.packets_out(), current.packets_out()));
+  totals.set_bytes_out(totals.bytes_out() + get_increase(former.bytes_out(), current.bytes_out()));
+  totals.set_retransmitted_bytes(
+      totals.retransmitted_bytes() +
+      get_increase(former.retransmitted_bytes(), current.retransmitted_bytes()));
+  totals.set_skipped_gaps(totals.skipped_gaps() +
+                          get_increase(former.skipped_gaps(), current.skipped_gaps()));
+  totals.set_skipped_bytes(totals.skipped_bytes() +
+                           get_increase(former.skipped_bytes(), current.skipped_bytes()));
   for (const auto& drop : current.drops()) {
     const auto found = former.drops().find(drop.first);
-    totals.drops[drop.first] +=
+    (*totals.mutable_drops())[drop.first] +=
         get_increase(found == former.drops().end() ? 0 : found->second, drop.second);
   }
 }
@@ -53,7 +57,7 @@ void LoadRegistry::record_report(const SwitchProcess& sender, const proto::LoadR
 }
 
 void LoadRegistry::remove_slices_if(const std::function<bool(SliceId)>& predicate) {
-  absl::erase_if(totals_, [&](const auto& entry) { return predicate(entry.second.slice_id); });
+  absl::erase_if(totals_, [&](const auto& entry) { return predicate(entry.second.slice_id()); });
 }
 
 const Statistics* LoadRegistry::find_statistics(const std::string& switch_name,
@@ -62,7 +66,7 @@ const Statistics* LoadRegistry::find_statistics(const std::string& switch_name,
   return last == reports_by_switch_.end() ? nullptr : find_endpoint(*last->second.report, id);
 }
 
-const LoadRegistry::Totals* LoadRegistry::find_totals(EndpointId id) const {
+const Statistics* LoadRegistry::find_totals(EndpointId id) const {
   const auto totals = totals_.find(id);
   return totals == totals_.end() ? nullptr : &totals->second;
 }

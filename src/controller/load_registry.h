@@ -13,26 +13,15 @@ namespace zinnia {
 // when a vswitch moves or a switch restarts.
 class LoadRegistry {
  public:
-  struct Totals {
-    SliceId slice_id = 0;
-    uint64_t packets_in = 0;
-    uint64_t bytes_in = 0;
-    uint64_t packets_out = 0;
-    uint64_t bytes_out = 0;
-    uint64_t retransmitted_bytes = 0;
-    uint64_t skipped_gaps = 0;
-    uint64_t skipped_bytes = 0;
-    std::map<std::string, uint64_t> drops;
-  };
-
   // A process's first report only sets the base of later increases.
   void record_report(const SwitchProcess& sender, const proto::LoadReport& report);
   void remove_slices_if(const std::function<bool(SliceId)>& predicate);
 
-  // Both return null if there was no report. The first looks in the switch's last report.
+  // Both return null if there was no report. The first looks in the switch's last report. The
+  // second has only the traffic counters.
   const proto::EndpointStatistics* find_statistics(const std::string& switch_name,
                                                    EndpointId id) const;
-  const Totals* find_totals(EndpointId id) const;
+  const proto::EndpointStatistics* find_totals(EndpointId id) const;
 
  private:
   struct LastReport {
@@ -42,7 +31,7 @@ class LoadRegistry {
   };
 
   absl::flat_hash_map<std::string, LastReport> reports_by_switch_;
-  absl::flat_hash_map<EndpointId, Totals> totals_;
+  absl::flat_hash_map<EndpointId, proto::EndpointStatistics> totals_;
 };
 
 }  // namespace zinnia

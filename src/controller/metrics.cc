@@ -122,22 +122,23 @@ void add_health(std::string_view name, const Labels& labels, proto::Health healt
   }
 }
 
-void add_traffic(const Labels& labels, const LoadRegistry::Totals* recorded, FamilySet& set) {
-  const LoadRegistry::Totals totals = recorded != nullptr ? *recorded : LoadRegistry::Totals{};
+void add_traffic(const Labels& labels, const proto::EndpointStatistics* recorded, FamilySet& set) {
+  const auto& totals =
+      recorded != nullptr ? *recorded : proto::EndpointStatistics::default_instance();
   for (const auto& [direction, packets, bytes] :
-       {std::tuple("in", totals.packets_in, totals.bytes_in),
-        std::tuple("out", totals.packets_out, totals.bytes_out)}) {
+       {std::tuple("in", totals.packets_in(), totals.bytes_in()),
+        std::tuple("out", totals.packets_out(), totals.bytes_out())}) {
     const Labels directed = append_label(labels, "direction", direction);
     set.add_sample("packets_total", "Packets into and out of an endpoint.", directed, packets);
     set.add_sample("bytes_total", "Frame bytes into and out of an endpoint.", directed, bytes);
   }
   set.add_sample("retransmitted_bytes_total", "Bytes that an endpoint sent again.", labels,
-                 totals.retransmitted_bytes);
+                 totals.retransmitted_bytes());
   set.add_sample("skipped_gaps_total", "Gaps in an endpoint's input that a lost primary left.",
-                 labels, totals.skipped_gaps);
+                 labels, totals.skipped_gaps());
   set.add_sample("skipped_bytes_total", "Bytes of the packets in those gaps.", labels,
-                 totals.skipped_bytes);
-  for (const auto& [reason, count] : totals.drops) {
+                 totals.skipped_bytes());
+  for (const auto& [reason, count] : totals.drops()) {
     set.add_sample("drops_total", "Packets that an endpoint dropped.",
                    append_label(labels, "reason", reason), count);
   }

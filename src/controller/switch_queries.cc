@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "base/clock.h"
 #include "controller/loop_call.h"
 
 namespace zinnia {
@@ -58,8 +59,7 @@ absl::StatusOr<proto::MappingLogPage> read_committed_page(EventLoop& loop, Contr
                                                           proto::Query query, Time deadline) {
   const EndpointId vswitch_id = query.mapping_log().vswitch_id();
   QueryResult first = query_endpoint(loop, controller, slice_name, vswitch_id, query);
-  const double unix_time_s =
-      std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+  const double unix_time_s = read_unix_time() / 1.0s;
   query.mutable_mapping_log()->set_limit(0);
   QueryResult latest = first;
   while (latest.ok() && latest->commit_position() < first->log_position() &&

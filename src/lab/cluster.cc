@@ -129,7 +129,7 @@ std::string Cluster::route_address(Service service, const NodeSpec* client, cons
 std::string Cluster::find_socket_owner(uint32_t inode) const {
   const std::scoped_lock lock(mutex_);
   for (const auto& [name, node] : nodes_) {
-    if (!node.data_directory.empty() && node.process != nullptr &&
+    if (node.is_controller && node.process != nullptr &&
         holds_socket(node.process->get_pid(), inode)) {
       return name;
     }
@@ -156,9 +156,9 @@ void Cluster::configure_nodes() {
   std::vector<std::string> store_peers;
   for (const NodeSpec& spec : specs_) {
     Node& node = nodes_[spec.name];
-    const bool is_controller = spec.kind == NodeSpec::Kind::kController;
+    node.is_controller = spec.kind == NodeSpec::Kind::kController;
     node.options = {.arguments = {options_.binary_directory /
-                                      (is_controller ? "zinnia-controller" : "zinnia-switch"),
+                                      (node.is_controller ? "zinnia-controller" : "zinnia-switch"),
                                   "--name", spec.name},
                     .output_path = options_.log_directory / (spec.name + ".log"),
                     .cpus = spec.cpus,
@@ -168,7 +168,7 @@ void Cluster::configure_nodes() {
       set_clock_offset(spec, node.options);
     }
     const std::string address = addresses_->allocate_address();
-    if (!is_controller) {
+    if (!node.is_controller) {
       append_arguments(node.options, {"--listen", address, "--advertise",
                                       route_address(Service::kTunnel, nullptr, spec, address)});
       continue;
@@ -218,7 +218,7 @@ absl::Status Cluster::configure_tls() {
     const std::filesystem::path directory = get_ca_directory() / "nodes" / name;
     const std::string& endpoint = node.api_endpoint;
     ZINNIA_RETURN_IF_ERROR(
-        endpoint.empty()
+        !node.is_controller
             ? authority.issue_certificate({Role::kSwitch, name}, {}, directory, kPeriod)
             : authority.issue_certificate({Role::kController, name},
                                           {endpoint.substr(0, endpoint.rfind(':'))}, directory,
@@ -235,7 +235,7 @@ absl::Status Cluster::configure_tls() {
 std::vector<std::string> Cluster::get_api_endpoints(const std::string& controller) const {
   std::vector<std::string> endpoints;
   for (const auto& [name, node] : nodes_) {
-    if (!node.api_endpoint.empty() && (controller.empty() || controller == name)) {
+    if (node.is_controller && (controller.empty() || controller == name)) {
       endpoints.push_back(node.api_endpoint);
     }
   }
@@ -280,7 +280,7 @@ void Cluster::kill_node(const std::string& name) {
     remove_faketime_objects(node.process->get_pid());
     node.process.reset();
     node.paused = false;
-    if (!node.data_directory.empty()) {
+    if (node.is_controller) {
       std::ofstream(node.options.output_path.parent_path() / (name + "-etcd.log"))
           << read_file_or_empty(node.data_directory / "store" / "etcd.log");
     }
@@ -293,7 +293,7 @@ absl::Status Cluster::restart_node(const std::string& name, bool empty_disk,
   const std::scoped_lock lock(mutex_);
   Node& node = nodes_.at(name);
   std::error_code error;
-  if (empty_disk && !node.data_directory.empty()) {
+  if (empty_disk && node.is_controller) {
     std::filesystem::remove_all(node.data_directory, error);
   }
   if (error) {

@@ -94,7 +94,9 @@ class Cluster {
 
  private:
   struct Node {
+    bool is_controller = false;
     ProcessOptions options;
+    // Both are empty for a switch.
     std::string api_endpoint;
     std::filesystem::path data_directory;
     std::unique_ptr<Process> process;

@@ -6,6 +6,7 @@
 #include <thread>
 #include <tuple>
 
+#include "base/clock.h"
 #include "config/yaml_message.h"
 #include "lab/console.h"
 #include "lab/report.h"
@@ -84,8 +85,7 @@ absl::Status validate_streams(const proto::TrafficResults& results) {
 
 absl::Status run_generator(const GeneratorOptions& options) {
   ZINNIA_ASSIGN_OR_RETURN(auto tenants, load_tenants(options.traffic_paths));
-  const double start_delay_s =
-      options.start_time_s - to_seconds(std::chrono::system_clock::now().time_since_epoch());
+  const double start_delay_s = options.start_time_s - to_seconds(read_unix_time());
   if (!(start_delay_s >= 0 && start_delay_s <= to_seconds(kMaxStartDelay))) {
     return absl::InvalidArgumentError(fmt::format(
         "--start-time must be within the next hour, but is {:.0f} s from now", start_delay_s));

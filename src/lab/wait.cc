@@ -13,8 +13,6 @@ std::atomic<bool> interrupted = false;
 
 }  // namespace
 
-Time read_clock() { return std::chrono::steady_clock::now().time_since_epoch(); }
-
 void install_interrupt_handler() {
   struct sigaction action{};
   action.sa_handler = [](int) { interrupted = true; };

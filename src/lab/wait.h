@@ -3,12 +3,9 @@
 #include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 
-#include "base/time.h"
+#include "base/clock.h"
 
 namespace zinnia::lab {
-
-// CLOCK_MONOTONIC, which is also the generator's clock.
-Time read_clock();
 
 inline double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();

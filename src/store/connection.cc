@@ -1,6 +1,5 @@
 #include "store/connection.h"
 
-#include <fmt/format.h>
 #include <poll.h>
 
 #include <boost/asio/connect.hpp>
@@ -45,27 +44,6 @@ void connect_stream(const std::shared_ptr<Stream>& stream, const HostPort& addre
           boost::asio::async_connect(stream->get_socket(), results, finish);
         }
       });
-}
-
-absl::StatusOr<Acceptor> open_acceptor(boost::asio::io_context& io_context,
-                                       const HostPort& address) {
-  try {
-    const auto results =
-        tcp::resolver(io_context).resolve(tcp::v4(), address.host, std::to_string(address.port));
-    return Acceptor(io_context, results.begin()->endpoint());
-  } catch (const boost::system::system_error& error) {
-    return absl::UnavailableError(
-        fmt::format("cannot listen on {}: {}", format_host_port(address), error.code().message()));
-  }
-}
-
-void accept_stream(Acceptor& acceptor, std::function<void(error_code, tcp::socket)> callback) {
-  acceptor.async_accept([callback = std::move(callback)](error_code error, tcp::socket socket) {
-    if (!error) {
-      error = disable_nagle(socket);
-    }
-    callback(error, std::move(socket));
-  });
 }
 
 bool is_stream_reusable(Stream& stream) {

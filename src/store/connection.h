@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/status/statusor.h>
-
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <functional>
@@ -10,20 +8,13 @@
 #include "transport/host_port.h"
 #include "transport/stream.h"
 
-// All connections of the store client and the supervisors are set up here.
+// The outgoing connections of the store client and the supervisors.
 namespace zinnia::kv {
-
-using Acceptor = boost::asio::ip::tcp::acceptor;
 
 // Connects `stream` and runs its handshake. Closing the stream cancels the attempt, except during
 // name resolution.
 void connect_stream(const std::shared_ptr<Stream>& stream, const HostPort& address,
                     std::function<void(boost::system::error_code)> callback);
-
-absl::StatusOr<Acceptor> open_acceptor(boost::asio::io_context& io_context,
-                                       const HostPort& address);
-void accept_stream(Acceptor& acceptor,
-                   std::function<void(boost::system::error_code, Stream::Socket)> callback);
 
 // False if the peer has closed an idle connection.
 bool is_stream_reusable(Stream& stream);

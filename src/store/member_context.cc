@@ -32,12 +32,12 @@ MemberContext::MemberContext(SupervisorOptions options, std::unique_ptr<MemberSt
 }
 
 absl::Status MemberContext::start_server() {
-  auto acceptor = open_acceptor(io_context_, *options_.supervisor_listen);
+  auto acceptor = start_supervisor_server(loop_, *options_.supervisor_listen, options_.tls,
+                                          std::bind_front(&MemberContext::handle_request, this));
   if (!acceptor.ok()) {
     return acceptor.status();
   }
-  server_.emplace(*std::move(acceptor), std::bind_front(&MemberContext::handle_request, this),
-                  options_.tls);
+  acceptor_ = *std::move(acceptor);
   return absl::OkStatus();
 }
 

@@ -64,10 +64,11 @@ class MemberContext {
 
   SupervisorOptions options_;
   std::unique_ptr<MemberStorage> storage_;
-  boost::asio::io_context io_context_;
+  EventLoop loop_;
+  boost::asio::io_context& io_context_ = loop_.get_context();
   HttpClient etcd_client_;
   std::map<std::string, HttpClient> peer_clients_;
-  std::optional<SupervisorServer> server_;
+  std::unique_ptr<Acceptor> acceptor_;
   MemberReport report_;
   mutable std::mutex status_mutex_;
   SupervisorStatus status_;

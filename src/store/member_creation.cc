@@ -28,10 +28,10 @@ absl::StatusOr<Json> wait_until_serving(MemberContext& context, const EtcdConfig
 
 // Moves the listen addresses to free loopback ports, where no client or peer expects a member.
 absl::Status assign_private_addresses(MemberContext& context, EtcdConfig& config) {
-  std::vector<Acceptor> reservations;
+  std::vector<boost::asio::ip::tcp::acceptor> reservations;
   for (HostPort* address : {&config.client_listen, &config.peer_listen}) {
     *address = {"127.0.0.1", 0};
-    auto acceptor = open_acceptor(context.get_io_context(), *address);
+    auto acceptor = open_listening_socket(context.get_io_context(), *address);
     if (!acceptor.ok()) {
       return acceptor.status();
     }

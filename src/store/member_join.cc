@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/connection.h"
+
 namespace zinnia::kv {
 namespace {
 

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/clock.h"
 #include "store/member_creation.h"
 #include "store/member_join.h"
 
@@ -14,19 +15,12 @@ namespace zinnia::kv {
 namespace {
 
 using Action = Decision::Action;
-using Clock = std::chrono::steady_clock;
-
 constexpr Duration kVoterPollInterval = 200ms;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 2s;
 // How long a member defers to others that are joining, or a forced one to those still starting.
 constexpr Duration kDeferralTimeout = 2s;
 constexpr Duration kShutdownTimeout = 300ms;
-
-template <typename Unit>
-uint64_t get_unix_time() {
-  return std::chrono::system_clock::now().time_since_epoch() / Unit(1);
-}
 
 // Raft drops a membership change while another is pending, so members join in name order.
 bool has_prior_joiner(const ClusterView& view) {
@@ -91,21 +85,21 @@ class MemberLifecycle {
   }
 
   absl::StatusOr<RunningMember> start_member() {
-    const auto start_time = Clock::now();
+    const auto start_time = read_clock();
     auto join_deadline = start_time + kDeferralTimeout;
     for (; !context_.is_stopped(); context_.wait_for(kStartPollInterval)) {
-      if (!has_voted_ && Clock::now() > start_time + kDeferralTimeout) {
+      if (!has_voted_ && read_clock() > start_time + kDeferralTimeout) {
         report_.force_token = context_.get_options().force_rebuild_token;
       }
       const ClusterView view = context_.poll_peers();
-      const Decision decision = decide_start(view, get_unix_time<std::chrono::seconds>());
+      const Decision decision = decide_start(view, read_unix_time() / 1s);
       context_.set_status({false, decision.description, list_unreachable_names(view)});
       if (decision.action == Action::kCreate) {
         return create_member(view, decision.cluster);
       }
       if (decision.action == Action::kWait) {
-        join_deadline = Clock::now() + kDeferralTimeout;
-      } else if (!has_prior_joiner(view) || Clock::now() > join_deadline) {
+        join_deadline = read_clock() + kDeferralTimeout;
+      } else if (!has_prior_joiner(view) || read_clock() > join_deadline) {
         report_.phase = MemberPhase::kJoining;
         report_.cluster = decision.cluster;
         return join_cluster(context_, view, decision.sponsor_name);
@@ -121,7 +115,7 @@ class MemberLifecycle {
       return absl::AbortedError("another member changed its state");
     }
     report_.cluster = cluster;
-    report_.cluster.id = get_unix_time<std::chrono::microseconds>();
+    report_.cluster.id = read_unix_time() / 1us;
     if (backup_) {
       report_.cluster.generation = std::max(cluster.generation, backup_->generation + 1);
       return create_cluster(context_, backup_->entries);
@@ -151,7 +145,7 @@ class MemberLifecycle {
   }
 
   absl::Status supervise_voter(EtcdProcess& process) {
-    auto stall_start = Clock::now();
+    auto stall_start = read_clock();
     while (!context_.is_stopped() && process.is_running()) {
       context_.get_storage().limit_log_size();
       const auto read = context_.call_etcd(kRangePath, {{"key", encode_bytes(kGenerationKey)}});
@@ -162,16 +156,16 @@ class MemberLifecycle {
             {is_open, fmt::format("{} generation {}",
                                   is_open ? "voting in" : "waiting for more voters to open",
                                   report_.cluster.generation)});
-        stall_start = Clock::now();
+        stall_start = read_clock();
         context_.wait_for(is_open ? kVoterPollInterval : kStartPollInterval);
         continue;
       }
       const std::vector<EtcdMember> members = list_members();
       const ClusterView view = context_.poll_peers();
       if (!is_cluster_stalled(view)) {
-        stall_start = Clock::now();
+        stall_start = read_clock();
       }
-      if (should_stop_voter(view, members, Clock::now() - stall_start)) {
+      if (should_stop_voter(view, members, read_clock() - stall_start)) {
         return absl::UnavailableError("the quorum cannot return, so this member stopped");
       }
       context_.set_status({true, describe_missing_quorum(view), list_unreachable_names(view)});
@@ -183,8 +177,8 @@ class MemberLifecycle {
   // On SIGTERM a leader hands its role over, which spares the others an election timeout.
   static void stop_gracefully(EtcdProcess& process) {
     process.send_signal(SIGTERM);
-    const auto deadline = Clock::now() + kShutdownTimeout;
-    while (process.is_running() && Clock::now() < deadline) {
+    const auto deadline = read_clock() + kShutdownTimeout;
+    while (process.is_running() && read_clock() < deadline) {
       std::this_thread::sleep_for(5ms);
     }
   }

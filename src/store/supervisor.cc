@@ -7,12 +7,15 @@
 #include <sstream>
 #include <thread>
 
+#include "base/clock.h"
 #include "store/backup.h"
 #include "store/member_context.h"
 #include "store/member_lifecycle.h"
 
 namespace zinnia::kv {
 namespace {
+
+using boost::asio::ip::tcp;
 
 // The etcd of a killed predecessor releases its ports a moment after that process has ended.
 constexpr Duration kPortReleaseTimeout = 1s;
@@ -45,18 +48,18 @@ absl::Status resolve_listen_addresses(SupervisorOptions& options) {
   options.peer_listen = options.peer_listen.value_or(self->peer_address);
   options.supervisor_listen = options.supervisor_listen.value_or(self->supervisor_address);
   boost::asio::io_context io_context;
-  std::vector<Acceptor> acceptors;
-  const auto deadline = std::chrono::steady_clock::now() + kPortReleaseTimeout;
+  std::vector<tcp::acceptor> acceptors;
+  const auto deadline = read_clock() + kPortReleaseTimeout;
   for (HostPort* address :
        {&options.client_listen, &*options.peer_listen, &*options.supervisor_listen}) {
     if (address->port == 0) {
       return absl::InvalidArgumentError(
           fmt::format("the store cannot listen on {}: port 0", format_host_port(*address)));
     }
-    auto acceptor = open_acceptor(io_context, *address);
-    while (!acceptor.ok() && std::chrono::steady_clock::now() < deadline) {
+    auto acceptor = open_listening_socket(io_context, *address, tcp::v4());
+    while (!acceptor.ok() && read_clock() < deadline) {
       std::this_thread::sleep_for(kStartPollInterval);
-      acceptor = open_acceptor(io_context, *address);
+      acceptor = open_listening_socket(io_context, *address, tcp::v4());
     }
     if (!acceptor.ok()) {
       return acceptor.status();

@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/clock.h"
 #include "switch/controller_session.h"
 #include "switch/packet_loop.h"
 #include "switch/page_arena.h"
@@ -17,7 +18,7 @@ namespace zinnia {
 namespace {
 
 void convert_to_unix_time(proto::CapturePage& page) {
-  const Duration offset = std::chrono::system_clock::now().time_since_epoch() - read_clock();
+  const Duration offset = read_unix_time() - read_clock();
   for (proto::CapturedPacket& packet : *page.mutable_packets()) {
     packet.set_time_ns(packet.time_ns() + offset.count());
   }

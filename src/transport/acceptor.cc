@@ -19,27 +19,40 @@ void set_close_on_exec(int descriptor) { fcntl(descriptor, F_SETFD, FD_CLOEXEC);
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Acceptor>> Acceptor::create(EventLoop& loop, const HostPort& address,
-                                                           TlsIdentityPointer tls,
-                                                           StreamHandler on_accepted) {
+absl::StatusOr<tcp::acceptor> open_listening_socket(boost::asio::io_context& context,
+                                                    const HostPort& address,
+                                                    std::optional<tcp> protocol) {
   try {
+    tcp::resolver resolver(context);
+    const std::string port = std::to_string(address.port);
     const auto endpoints =
-        tcp::resolver(loop.get_context())
-            .resolve(address.host, std::to_string(address.port), tcp::resolver::passive);
-    return std::make_unique<Acceptor>(loop, *endpoints.begin(), std::move(tls),
-                                      std::move(on_accepted));
+        protocol ? resolver.resolve(*protocol, address.host, port, tcp::resolver::passive)
+                 : resolver.resolve(address.host, port, tcp::resolver::passive);
+    return tcp::acceptor(context, endpoints.begin()->endpoint());
   } catch (const boost::system::system_error& error) {
     return absl::UnavailableError(
         fmt::format("cannot listen on {}: {}", format_host_port(address), error.code().message()));
   }
 }
 
-Acceptor::Acceptor(EventLoop& loop, const tcp::endpoint& endpoint, TlsIdentityPointer tls,
-                   StreamHandler on_accepted)
-    : socket_(std::make_shared<tcp::acceptor>(loop.get_context(), endpoint)),
+absl::StatusOr<std::unique_ptr<Acceptor>> Acceptor::create(EventLoop& loop, const HostPort& address,
+                                                           TlsIdentityPointer tls,
+                                                           TlsPurpose purpose,
+                                                           StreamHandler on_accepted) {
+  auto socket = open_listening_socket(loop.get_context(), address);
+  if (!socket.ok()) {
+    return socket.status();
+  }
+  return std::make_unique<Acceptor>(loop, *std::move(socket), std::move(tls), purpose,
+                                    std::move(on_accepted));
+}
+
+Acceptor::Acceptor(EventLoop& loop, tcp::acceptor socket, TlsIdentityPointer tls,
+                   TlsPurpose purpose, StreamHandler on_accepted)
+    : socket_(std::make_shared<tcp::acceptor>(std::move(socket))),
       retry_timer_(loop),
       on_accepted_(std::move(on_accepted)),
-      handshakes_(tls ? std::make_unique<HandshakePool>(std::move(tls)) : nullptr) {
+      handshakes_(tls ? std::make_unique<HandshakePool>(std::move(tls), purpose) : nullptr) {
   set_close_on_exec(socket_->native_handle());
   accept_connection();
 }

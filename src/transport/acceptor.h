@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "transport/event_loop.h"
 #include "transport/host_port.h"
 #include "transport/stream.h"
@@ -7,6 +9,12 @@
 namespace zinnia {
 
 class HandshakePool;
+
+// Returns a listening socket on the first address that `address` resolves to, optionally within
+// `protocol`. Port 0 selects a free port.
+absl::StatusOr<boost::asio::ip::tcp::acceptor> open_listening_socket(
+    boost::asio::io_context& context, const HostPort& address,
+    std::optional<boost::asio::ip::tcp> protocol = std::nullopt);
 
 // Accepts TCP connections on a loop. With an identity, it delivers only those that complete a TLS
 // handshake.
@@ -17,11 +25,11 @@ class Acceptor {
   // Port 0 selects a free port. `on_accepted` runs on the loop, and never after destruction.
   static absl::StatusOr<std::unique_ptr<Acceptor>> create(EventLoop& loop, const HostPort& address,
                                                           TlsIdentityPointer tls,
+                                                          TlsPurpose purpose,
                                                           StreamHandler on_accepted);
 
-  // Throws boost::system::system_error.
-  Acceptor(EventLoop& loop, const boost::asio::ip::tcp::endpoint& endpoint, TlsIdentityPointer tls,
-           StreamHandler on_accepted);
+  Acceptor(EventLoop& loop, boost::asio::ip::tcp::acceptor socket, TlsIdentityPointer tls,
+           TlsPurpose purpose, StreamHandler on_accepted);
   Acceptor(const Acceptor&) = delete;
   Acceptor& operator=(const Acceptor&) = delete;
   ~Acceptor();

@@ -46,7 +46,7 @@ absl::StatusOr<std::unique_ptr<Listener>> create_listener(EventLoop& loop, const
                                                           ConnectionLimits limits,
                                                           TlsIdentityPointer tls) {
   auto acceptor = Acceptor::create(
-      loop, address, std::move(tls),
+      loop, address, std::move(tls), TlsPurpose::kServer,
       [on_accepted = std::move(on_accepted), limits](std::unique_ptr<Stream> stream,
                                                      const HostPort& peer) {
         on_accepted(std::make_unique<Connection>(

@@ -3,16 +3,13 @@
 #include <functional>
 #include <memory>
 
-#include "base/time.h"
+#include "base/clock.h"
 
 namespace boost::asio {
 class io_context;  // NOLINT(readability-identifier-naming)
 }
 
 namespace zinnia {
-
-// Reads the monotonic clock.
-inline Time read_clock() { return std::chrono::steady_clock::now().time_since_epoch(); }
 
 // A single-threaded Asio event loop, without Asio's headers. Timers, listeners and connections are
 // used only on the thread that calls run(), and are destroyed before their loop.

@@ -29,8 +29,8 @@ struct HandshakePool::Handshake : std::enable_shared_from_this<Handshake> {
         descriptor(asio::make_strand(threads), socket.release()),
         timer(descriptor.get_executor()) {}
 
-  void start() {
-    session = identity->create_session(TlsPurpose::kServer);
+  void start_handshake(TlsPurpose purpose) {
+    session = identity->create_session(purpose);
     SSL_set_fd(session.get(), descriptor.native_handle());
     descriptor.non_blocking(true);
     timer.expires_after(kHandshakeTimeout);
@@ -39,20 +39,20 @@ struct HandshakePool::Handshake : std::enable_shared_from_this<Handshake> {
         self->descriptor.close();
       }
     });
-    advance();
+    continue_handshake();
   }
 
-  void advance() {
+  void continue_handshake() {
     ERR_clear_error();
     const int result = SSL_get_error(session.get(), SSL_accept(session.get()));
     if (result == SSL_ERROR_NONE) {
-      finish();
+      deliver_stream();
     } else if (result == SSL_ERROR_WANT_READ || result == SSL_ERROR_WANT_WRITE) {
       descriptor.async_wait(result == SSL_ERROR_WANT_READ ? stream_descriptor::wait_read
                                                           : stream_descriptor::wait_write,
                             [self = shared_from_this()](error_code error) {
                               if (!error && self->descriptor.is_open()) {
-                                self->advance();
+                                self->continue_handshake();
                               }
                             });
     } else {
@@ -63,7 +63,7 @@ struct HandshakePool::Handshake : std::enable_shared_from_this<Handshake> {
     }
   }
 
-  void finish() {
+  void deliver_stream() {
     // The protocol matters only to calls that create a socket.
     Stream::Socket socket(loop_executor, asio::ip::tcp::v4(), descriptor.release());
     asio::post(loop_executor,
@@ -90,7 +90,8 @@ void HandshakePool::start_handshake(Stream::Socket socket, std::string peer_name
   const auto handshake = std::make_shared<Handshake>(threads_, std::move(socket), identity_);
   handshake->peer_name = std::move(peer_name);
   handshake->callback = std::move(callback);
-  asio::post(handshake->descriptor.get_executor(), [handshake] { handshake->start(); });
+  asio::post(handshake->descriptor.get_executor(),
+             [handshake, purpose = purpose_] { handshake->start_handshake(purpose); });
 }
 
 }  // namespace zinnia

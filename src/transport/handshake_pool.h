@@ -14,7 +14,8 @@ class HandshakePool {
  public:
   using Callback = std::function<void(std::unique_ptr<Stream>)>;
 
-  explicit HandshakePool(TlsIdentityPointer identity) : identity_(std::move(identity)) {}
+  HandshakePool(TlsIdentityPointer identity, TlsPurpose purpose)
+      : identity_(std::move(identity)), purpose_(purpose) {}
   HandshakePool(const HandshakePool&) = delete;
   HandshakePool& operator=(const HandshakePool&) = delete;
   ~HandshakePool();
@@ -27,6 +28,7 @@ class HandshakePool {
   struct Handshake;
 
   TlsIdentityPointer identity_;
+  TlsPurpose purpose_;
   boost::asio::thread_pool threads_{4};
 };
 

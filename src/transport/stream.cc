@@ -15,9 +15,8 @@ void Stream::start_handshake(TlsPurpose purpose,
     callback({});
     return;
   }
-  const bool is_client = purpose == TlsPurpose::kClient || purpose == TlsPurpose::kStoreClient;
   tls_ = std::make_unique<TlsStream>(socket_, identity_->create_session(purpose).release());
-  tls_->async_handshake(is_client ? TlsStream::client : TlsStream::server, std::move(callback));
+  tls_->async_handshake(TlsStream::client, std::move(callback));
 }
 
 std::optional<Principal> Stream::get_peer_principal() const {

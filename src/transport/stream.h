@@ -22,7 +22,8 @@ class Stream {
   Stream& operator=(const Stream&) = delete;
   ~Stream();
 
-  // Runs the handshake on the connected socket. Without an identity, calls `callback` at once.
+  // Runs the client's handshake on the connected socket. Without an identity, calls `callback` at
+  // once.
   void start_handshake(TlsPurpose purpose, std::function<void(boost::system::error_code)> callback);
 
   // Absent on a plain connection.

@@ -1,4 +1,4 @@
-#include "controller/http_connection.h"
+#include "http/http_connection.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>

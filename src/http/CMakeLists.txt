@@ -1,0 +1,1 @@
+zinnia_add_library(http zinnia_config zinnia_transport)
