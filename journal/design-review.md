@@ -140,4 +140,5 @@ No source file has more than 460 lines.
   started, newest first, until one is in the current log.
 - The copies of a link without a logged peer generation are discarded, and an API handler's exception gives
   status 500.
-- Structure: items 3 and 4 were fixed, and most names of item 6. Items 1, 2 and 5 remain, as do the bare verbs.
+- Structure: items 3 and 4 were fixed, and most names of item 6. Items 1, 2 and 5 followed later: the supervisors use the
+  transport's acceptor and `src/http`, and `base/clock.h` reads both clocks.
