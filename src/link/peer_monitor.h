@@ -13,8 +13,11 @@ namespace zinnia {
 // Measures the round-trip time to peer switches and detects silent ones.
 //
 // A peer is suspected after a number of spaced, unanswered probes rather than after a span of time,
-// so a stall of this process cannot make it suspect others. Only replies count as signs of life: a
-// peer that sends but cannot hear is as useless as a dead one.
+// so a stall of this process cannot make it suspect others. A peer that sends but does not reply
+// gets longer: it is either congested, or cannot hear and is as useless as a dead one.
+//
+// Probing starts when a reply is overdue, when a steady stream of frames stops, and otherwise after
+// an idle interval.
 class PeerMonitor {
  public:
   // Keeps a peer under observation until it is destroyed.
@@ -26,13 +29,19 @@ class PeerMonitor {
   ~PeerMonitor();
 
   // Probes use the keys of the slices that watch the peer. `cipher` must outlive the watch.
-  Watch watch_peer(Address address, const SliceCipher& cipher);
+  // A `listener` makes the probing continuous, and is woken when is_unresponsive() changes.
+  Watch watch_peer(Address address, const SliceCipher& cipher, Task* listener = nullptr);
 
   // Notes that a message which needs a reply was sent. Unwatched peers are ignored.
   void expect_reply(Address address, Time now);
+  // Notes an authenticated frame, before its messages are handled.
+  void handle_frame(Address address, Time now);
   void handle_reply(Address address);
   void handle_pong(Address address, const PeerProbe& probe, Time now);
 
+  // Whether the peer has failed the probes of the failure timeout that ends now. A suspicion may be
+  // older, because probes back off and only a reply withdraws it.
+  bool is_unresponsive(Address address) const;
   std::optional<Duration> get_rtt(Address address) const;
   // The peers that have answered a probe, in no particular order.
   std::vector<std::pair<Address, Duration>> list_rtts() const;
@@ -47,6 +56,7 @@ class PeerMonitor {
 
   Time probe_peer(Peer& peer, Time now);
   Duration get_probe_interval(const Peer& peer) const;
+  void schedule_first_probe(Peer& peer) const;
   void set_suspected(Address address, bool is_suspected);
 
   Scheduler& scheduler_;

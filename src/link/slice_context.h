@@ -38,8 +38,8 @@ struct SliceContext {
     return local.monitor.get_rtt(address).value_or(200us);
   }
 
-  PeerMonitor::Watch watch_peer(Address address) const {
-    return address == local.address ? nullptr : local.monitor.watch_peer(address, cipher);
+  PeerMonitor::Watch watch_peer(Address address, Task* listener = nullptr) const {
+    return address == local.address ? nullptr : local.monitor.watch_peer(address, cipher, listener);
   }
 
   void send_redirect(Address destination, EndpointId endpoint_id) const {

@@ -35,6 +35,7 @@ void HostedSlice::update_forwarding(const proto::ForwardingEntry& entry) {
 }
 
 bool HostedSlice::handle_messages(Bytes messages, Address sender, Time now) {
+  context_.local.monitor.handle_frame(sender, now);
   for (ByteReader reader(messages); !reader.is_empty();) {
     const auto header = reader.read_object<MessageHeader>();
     const Bytes body = reader.read_bytes(header.size);

@@ -201,6 +201,19 @@ Time HostedVSwitch::run(Time now) {
   return deadline;
 }
 
+// A recovery deposes a primary on the evidence of its sealed backups.
+std::vector<const proto::Member*> HostedVSwitch::list_probed_primaries() const {
+  std::vector<const proto::Member*> primaries;
+  if (replica_ != nullptr && replica_->is_sealed()) {
+    for (const auto* set : {&desired_.placement.current(), &desired_.placement.pending()}) {
+      if (!set->members().empty()) {
+        primaries.push_back(&set->members(0));
+      }
+    }
+  }
+  return primaries;
+}
+
 HostedVSwitch::StatusSummary HostedVSwitch::summarize_status() const {
   StatusSummary summary;
   summary.holds_outputs = std::ranges::any_of(retired_, &RetiredPrimary::holds_outputs);
@@ -212,6 +225,11 @@ HostedVSwitch::StatusSummary HostedVSwitch::summarize_status() const {
     summary.config_version = replica_->get_state().get_config().version();
     summary.lagging_count = replica_->get_lagging_ids().size();
     summary.has_committed = replica_->has_committed();
+  }
+  for (const proto::Member* primary : list_probed_primaries()) {
+    if (context_.slice.local.monitor.is_unresponsive(Address{primary->address()})) {
+      summary.unresponsive_ids.push_back(primary->replica_id());
+    }
   }
   return summary;
 }
@@ -230,6 +248,8 @@ proto::VSwitchStatus HostedVSwitch::build_status() const {
   status.set_config_version(summary.config_version);
   status.set_committed(summary.has_committed);
   status.set_holds_outputs(summary.holds_outputs);
+  status.mutable_unresponsive_replica_ids()->Add(summary.unresponsive_ids.begin(),
+                                                 summary.unresponsive_ids.end());
   if (summary.role == proto::VSwitchStatus::ROLE_PRIMARY || summary.holds_outputs) {
     for (const proto::Port& port : desired_.config.ports()) {
       (*status.mutable_neighbor_epochs())[port.peer_id()] =
@@ -265,8 +285,8 @@ void HostedVSwitch::add_statistics(proto::EndpointStatistics& statistics) const 
   }
 }
 
-// A backup watches its primary. A primary watches everyone that it sends to, and so does the target
-// of a move, which thereby has their keys and round-trip times before the handoff.
+// A backup watches its primary and the target of a move. A primary watches everyone that it sends
+// to, and so does the target, which thereby has their keys and round-trip times before the handoff.
 void HostedVSwitch::update_watches() {
   const std::vector<PeerMonitor::Watch> former_watches = std::exchange(watches_, {});
   if (replica_ == nullptr) {
@@ -288,7 +308,10 @@ void HostedVSwitch::update_watches() {
     watch_address(current[index].address());
   }
   for (const proto::Member& member : pending) {
-    watch_address(is_primary || is_target ? member.address() : 0);
+    watch_address(is_primary || is_target || &member == &pending[0] ? member.address() : 0);
+  }
+  for (const proto::Member* primary : list_probed_primaries()) {
+    watches_.push_back(context_.slice.watch_peer(Address{primary->address()}, &task_));
   }
   for (const proto::Port& port : desired_.config.ports()) {
     watch_address(is_primary || is_target

@@ -39,6 +39,7 @@ class HostedVSwitch {
     Epoch voted_epoch = 0;
     uint64_t config_version = 0;
     size_t lagging_count = 0;
+    std::vector<ReplicaId> unresponsive_ids;
     bool has_committed = false;
     bool holds_outputs = false;
 
@@ -50,6 +51,7 @@ class HostedVSwitch {
   bool handle_commit_message(MessageType type, Bytes body, Address sender);
   Time run_replica(Time now);
   Time run(Time now);
+  std::vector<const proto::Member*> list_probed_primaries() const;
   StatusSummary summarize_status() const;
   void update_watches();
 

@@ -82,6 +82,7 @@ std::optional<ConnectionId> Observations::open_session(ConnectionId connection,
   session.attachments.clear();
   session.reported_suspicions.Clear();
   connections_[connection] = &session;
+  connections_by_address_.update(hello.address(), connection, true);
   incarnations_by_name_.update(hello.name(), hello.incarnation(), true);
   return replaced;
 }
@@ -96,6 +97,10 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
   set_reachable(session, true, now);
   if (!message.predecessor().empty() && session.predecessors.insert(message.predecessor()).second) {
     changes_.incarnations.insert(session.identity.incarnation());
+  }
+  if (message.has_probe_time_ns()) {
+    session.answered_probe_time = std::min(Time(message.probe_time_ns()), now);
+    session.unanswered_probe_time.reset();
   }
   if (message.has_load()) {
     record_load(session, message.load());
@@ -166,6 +171,9 @@ void Observations::update_suspicions(Session& session, Time now) {
       if (!right.contains(address)) {
         suspecting_by_address_.update(address, session.identity.incarnation(), suspected);
         changes_.addresses.insert(address);
+        if (suspected) {
+          newly_suspected_addresses_.insert(address);
+        }
         changes_.incarnations.insert(session.identity.incarnation());
       }
     }
@@ -178,6 +186,7 @@ void Observations::update_suspicions(Session& session, Time now) {
 void Observations::close_connection(ConnectionId connection, Time now) {
   if (const auto node = connections_.extract(connection)) {
     node.mapped()->connection.reset();
+    connections_by_address_.update(node.mapped()->identity.address(), connection, false);
     set_reachable(*node.mapped(), false, now);
   }
 }
@@ -193,6 +202,17 @@ void Observations::erase_session(const IncarnationId& incarnation) {
 void Observations::expire_silent_sessions(Time now) {
   while (!silence_queue_.empty() && silence_queue_.begin()->first + kSilenceTimeout <= now) {
     set_reachable(sessions_.find_or_insert(silence_queue_.begin()->second), false, now);
+  }
+}
+
+void Observations::build_probes(Time now, std::vector<OutgoingMessage>& messages) {
+  for (const uint64_t address : std::exchange(newly_suspected_addresses_, {})) {
+    for (const ConnectionId connection : connections_by_address_.get_values(address)) {
+      std::optional<Time>& first_time = connections_.at(connection)->unanswered_probe_time;
+      first_time = first_time.value_or(now);
+      messages.emplace_back(OutgoingMessage{.connection = connection})
+          .message.set_probe_time_ns(now.count());
+    }
   }
 }
 

@@ -26,6 +26,10 @@ struct Session {
   // Connected, and heard from within kSilenceTimeout.
   bool reachable = false;
   Time last_heard{};
+  // When this replica sent the latest probe that the process has answered, and the first that it
+  // has sent since that answer.
+  Time answered_probe_time = Time::min();
+  std::optional<Time> unanswered_probe_time;
   std::map<EndpointId, proto::VSwitchStatus> vswitches;
   std::map<EndpointId, proto::AttachmentStatus> attachments;
   // When each suspected address was first reported. Empty while the switch is unreachable.
@@ -64,6 +68,8 @@ class Observations {
   void erase_session(const IncarnationId& incarnation);
   void expire_silent_sessions(Time now);
   LivenessChanges take_liveness_changes() { return std::exchange(changes_, {}); }
+  // Appends a probe for each connected switch that has gained a suspicion since the last call.
+  void build_probes(Time now, std::vector<OutgoingMessage>& messages);
 
   const Session* find_session(const IncarnationId& incarnation) const;
   const Session* find_connection(ConnectionId connection) const;
@@ -89,6 +95,8 @@ class Observations {
   absl::flat_hash_map<ConnectionId, Session*> connections_;
   Index<std::string, IncarnationId> incarnations_by_name_;
   Index<uint64_t, IncarnationId> suspecting_by_address_;
+  Index<uint64_t, ConnectionId> connections_by_address_;
+  std::set<uint64_t> newly_suspected_addresses_;
   std::map<uint64_t, StallRecord> stalls_by_address_;
   // last_heard of each reachable session.
   std::set<std::pair<Time, IncarnationId>> silence_queue_;

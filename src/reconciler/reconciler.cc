@@ -259,6 +259,7 @@ ReconcilerOutput Reconciler::poll(Time now) {
     core.state.load_history.advance_time(core.state.store, unix_time_s);
     core.state.observations.expire_silent_sessions(core.time);
     core.scheduler.handle_liveness_changes(core.state.observations.take_liveness_changes());
+    core.state.observations.build_probes(core.time, output.messages);
     core.committer.release_transactions(core.time);
     core.scheduler.run_tasks(core.time, unix_time_s);
     core.requests.run_requests(core.time, unix_time_s);

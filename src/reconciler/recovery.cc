@@ -214,7 +214,9 @@ void complete_recovery(const VSwitchStep& vswitch) {
     }
     return;
   }
-  ignore_isolated_primary(vswitch, replicas);
+  if (ignore_isolated_primary(vswitch, replicas) && should_await_isolated_primary(vswitch)) {
+    return;
+  }
   const proto::ReplicaSet set = choose_replica_set(vswitch, replicas);
   if (should_await_members(vswitch, awaited, set)) {
     return;

@@ -9,29 +9,42 @@
 namespace zinnia::reconciler {
 namespace {
 
-// The answer of `member` can follow that of `other` by the round trip between their sites.
-Duration estimate_answer_lag(const ClusterState& state, const proto::Member& member,
-                             const proto::Member& other) {
-  const std::chrono::duration<double, std::milli> rtt(state.load_history.get_site_rtt_ms(
-      state.store, state.get_identity(member.switch_name()).site(),
-      state.get_identity(other.switch_name()).site()));
-  return rtt < kMemberAnswerTimeout ? std::chrono::duration_cast<Duration>(rtt)
-                                    : kMemberAnswerTimeout;
+// A suspicion may be stale, or its reporter may be the one that is cut off, so it is no evidence.
+bool is_unresponsive_to_all_backups(const VSwitchStep& vswitch) {
+  const proto::ReplicaSet& serving = vswitch.state.get_serving_set(vswitch.placement);
+  return std::ranges::all_of(list_backups(serving), [&](const proto::Member* backup) {
+    return std::ranges::count(vswitch.state.get_replica_status(vswitch.placement, *backup)
+                                  .unresponsive_replica_ids(),
+                              get_primary(serving).replica_id()) > 0;
+  });
+}
+
+// The control thread answers probes even while the packet thread stalls. The time for that answer
+// normally passes during the seal's transaction.
+bool is_process_silent(const VSwitchStep& vswitch, const proto::Member& member) {
+  if (!vswitch.state.is_reachable(member)) {
+    return true;
+  }
+  const Session& session = *vswitch.state.observations.find_session(member.incarnation());
+  return vswitch.step.has_elapsed(session.answered_probe_time, kStallTimeout) &&
+         vswitch.step.has_elapsed(session.unanswered_probe_time.value_or(Time::min()),
+                                  kSuspectAnswerTimeout);
 }
 
 Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& member,
                             const proto::ReplicaSet& set) {
   const ClusterState& state = vswitch.state;
+  const proto::ReplicaSet& serving = state.get_serving_set(vswitch.placement);
+  const bool is_primary = member.replica_id() == get_primary(serving).replica_id();
   // A late quorum means that a partition has just healed, and its switches reconnect in any order.
   // The primary may be healthy, with the outputs of the whole partition in its links.
-  if (member.replica_id() == get_primary(state.get_serving_set(vswitch.placement)).replica_id() &&
+  if (is_primary &&
       vswitch.timers.quorum_seen_at - vswitch.timers.phase_started_at > kSilenceTimeout) {
     return kReconnectTimeout;
   }
   // A set without a usable backup passes no traffic until a controller repairs it, and the log of a
   // replica outside the serving set may be too short to use. So unless a suspected primary has to
   // be replaced, the fallback gets time to keep the set whole.
-  const proto::ReplicaSet& serving = state.get_serving_set(vswitch.placement);
   const auto is_serving = [&](const proto::Member* backup) {
     return find_member(serving, backup->incarnation()) != nullptr;
   };
@@ -40,22 +53,26 @@ Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& mem
        !state.is_suspected_dead(member))) {
     return kLoneBackupWaitLimit;
   }
-  if (!state.is_reachable(member)) {
-    return kSuspectAnswerTimeout;
-  }
-  Duration timeout = kSuspectAnswerTimeout + estimate_answer_lag(state, member, get_primary(set));
-  if (!state.is_suspected_dead(member)) {
-    timeout = is_stall_likely(vswitch, state.get_serving_set(vswitch.placement))
-                  ? kStallTimeout
-                  : kMemberAnswerTimeout;
+  Duration timeout = kSuspectAnswerTimeout;
+  if (is_primary) {
+    const bool is_lost =
+        is_unresponsive_to_all_backups(vswitch) && is_process_silent(vswitch, member);
+    timeout = is_lost ? Duration{} : kPrimaryAnswerTimeout;
+  } else if (state.is_reachable(member) && !state.is_suspected_dead(member)) {
+    timeout = is_stall_likely(vswitch, serving) ? kStallTimeout : kMemberAnswerTimeout;
   }
   const auto entry_count = static_cast<int64_t>(state.get_demand(vswitch.placement).flows);
-  return set.members_size() > 1
+  return set.members_size() > 1 || !state.is_reachable(member)
              ? timeout
              : std::clamp(entry_count * kLoneBackupWaitPerEntry, timeout, kLoneBackupWaitLimit);
 }
 
 }  // namespace
+
+bool should_await_isolated_primary(const VSwitchStep& vswitch) {
+  return !is_unresponsive_to_all_backups(vswitch) &&
+         !vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kPrimaryAnswerTimeout);
+}
 
 bool should_await_members(const VSwitchStep& vswitch, const MemberList& awaited,
                           const proto::ReplicaSet& set) {

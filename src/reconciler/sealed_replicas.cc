@@ -99,18 +99,20 @@ bool hold_all_commits(const SealedReplicas& replicas, const Placement& placement
   return replicas.front().status->log_position() >= placement.base_position();
 }
 
-void ignore_isolated_primary(const VSwitchStep& vswitch, SealedReplicas& replicas) {
+bool ignore_isolated_primary(const VSwitchStep& vswitch, SealedReplicas& replicas) {
   const proto::ReplicaSet& serving = vswitch.state.get_serving_set(vswitch.placement);
   if (!is_primary_isolated(vswitch, serving)) {
-    return;
+    return false;
   }
   SealedReplicas others = replicas;
   std::erase_if(others, [&](const SealedReplica& replica) {
     return replica.member->replica_id() == get_primary(serving).replica_id();
   });
-  if (hold_all_commits(others, vswitch.placement)) {
-    replicas = std::move(others);
+  if (others.size() == replicas.size() || !hold_all_commits(others, vswitch.placement)) {
+    return false;
   }
+  replicas = std::move(others);
+  return true;
 }
 
 proto::ReplicaSet choose_replica_set(const VSwitchStep& vswitch, SealedReplicas replicas) {

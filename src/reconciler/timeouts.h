@@ -35,7 +35,10 @@ inline constexpr Duration kArmedTimeout = 5s;
 inline constexpr Duration kHandoffTimeout = 1s;
 inline constexpr Duration kAbortTimeout = 5s;
 
-// Once a seal has its quorum, the further wait for a suspected member, and for any other member.
+// Once a seal has its quorum, the further wait for a primary that shows any sign of life. It
+// exceeds the time in which the replicas' own vote resumes that primary.
+inline constexpr Duration kPrimaryAnswerTimeout = 1s;
+// The same for another member that is suspected, and for one that is not.
 inline constexpr Duration kSuspectAnswerTimeout = 3ms;
 inline constexpr Duration kMemberAnswerTimeout = 100ms;
 // The wait for the outcome of a vote in which a replica has voted against the proposal.

@@ -59,6 +59,7 @@ class Replica {
     return get_shipper() != nullptr ? shipper_->get_lagging_ids() : lagging_ids_at_seal_;
   }
   proto::VSwitchStatus::Role get_role() const;
+  bool is_sealed() const { return sealed_epoch_ > state_.get_epoch(); }
   Epoch get_sealed_epoch() const { return sealed_epoch_; }
   Epoch get_voted_epoch() const { return vote_ != nullptr ? vote_->get_voted_epoch() : 0; }
   Epoch get_refused_epoch() const { return refused_epoch_; }
@@ -68,7 +69,6 @@ class Replica {
   Duration get_handoff_pause() const { return handoff_pause_; }
 
  private:
-  bool is_sealed() const { return sealed_epoch_ > state_.get_epoch(); }
   bool is_primary_of(const proto::ReplicaSet& replica_set) const;
   void seal(Epoch epoch, Time now);
   bool is_voting() const { return is_sealed() && vote_ && vote_->get_epoch() == sealed_epoch_; }

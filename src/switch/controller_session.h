@@ -9,7 +9,8 @@
 namespace zinnia {
 
 // The connection to one controller replica, re-established for as long as the session exists. It
-// lives on the control thread.
+// lives on the control thread, and answers the controller's probes there, so that a stall of the
+// packet thread is not taken for the loss of the switch.
 class ControllerSession {
  public:
   // Numbers the session's connections, so that a late hello or reply cannot reach a later one.

@@ -130,6 +130,11 @@ void FakeCluster::run_replica(size_t index) {
         fake.refusal = outgoing.message.refusal();
         fake.connections.erase(index);
       }
+      if (outgoing.message.has_probe_time_ns() && (fake.is_running || fake.runs_control_thread)) {
+        proto::SwitchMessage answer;
+        answer.set_probe_time_ns(outgoing.message.probe_time_ns());
+        replica.core->handle_switch_message(outgoing.connection, answer, now);
+      }
       fake.inbox.push_back(std::move(outgoing.message));
     }
   }

@@ -30,7 +30,11 @@ struct FakeSwitch {
   bool receives_handoff = true;
   bool confirms_abort = true;
   bool applies_forwarding = true;
+  // Its control thread answers probes even while `is_running` is false.
+  bool runs_control_thread = false;
   std::set<std::string> suspects;
+  // The members of `suspects` that answer the probes which follow a seal.
+  std::set<std::string> stale_suspects;
   // Entries reported for each replica.
   uint64_t flow_count = 0;
 

@@ -143,8 +143,15 @@ void FakeCluster::follow_placement(FakeSwitch& fake, const Placement& placement)
   }
   const bool is_source = member == &get_primary(placement.current()) &&
                          status.log_epoch() < placement.pending().epoch();
+  status.clear_unresponsive_replica_ids();
   if (placement.phase() == Placement::PHASE_SEALING) {
     status.set_sealed_epoch(placement.seal_epoch());
+    for (const proto::ReplicaSet* set : {&placement.current(), &placement.pending()}) {
+      const std::string& name = get_primary(*set).switch_name();
+      if (fake.suspects.contains(name) && !fake.stale_suspects.contains(name)) {
+        status.add_unresponsive_replica_ids(get_primary(*set).replica_id());
+      }
+    }
     if (placement.proposal().replica_set().epoch() == placement.seal_epoch() &&
         status.voted_epoch() < placement.seal_epoch()) {
       status.set_voted_epoch(placement.seal_epoch());

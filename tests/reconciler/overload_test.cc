@@ -88,6 +88,16 @@ TEST_F(OverloadTest, RepeatedFalseSuspicionsRestartACopyAtMostOnce) {
   EXPECT_LE(read_placement().current().epoch(), 6U);
 }
 
+TEST_F(OverloadTest, FirstStallOfAPacketThreadCostsNoPrimaryButAHungOneIsReplaced) {
+  create_slice();
+  switches["s1"].runs_control_thread = true;
+  stall_switch("s1", 450ms);
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
+  run_for(31s);
+  lose_switch("s1");
+  EXPECT_TRUE(wait_for_primary("s2", 510ms));
+}
+
 TEST_F(OverloadTest, SuspicionByALearnerCausesNoSeal) {
   create_slice();
   switches["s4"].finishes_copies = false;

@@ -157,6 +157,52 @@ TEST_F(RecoveryTest, DistantPrimaryHasARoundTripToAnswerAFalseSuspicion) {
   EXPECT_THAT(read_members(), ElementsAre("w1", "s2", "s3"));
 }
 
+TEST_F(RecoveryTest, StaleSuspicionsDoNotDeposeAPrimaryWhoseAnswerIsLate) {
+  for (const char* name : {"gw1", "s2", "s3"}) {
+    switches[name].suspects = switches[name].stale_suspects = {"s1"};
+  }
+  switches["s1"].is_running = false;
+  run_for(900ms);
+  switches["s1"].is_running = true;
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
+}
+
+TEST_F(RecoveryTest, PrimaryThatOneBackupHearsStaysWithoutAControlConnection) {
+  disconnect_switch("s1");
+  switches["gw1"].suspects = switches["s2"].suspects = {"s1"};
+  run_for(900ms);
+  connect_switch("s1");
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
+}
+
+TEST_F(RecoveryTest, StaleSuspicionsOfAHealedIsolationDoNotDeposeAPrimary) {
+  for (const char* name : {"s2", "s3", "gw1"}) {
+    cut_path("s1", name);
+    switches[name].stale_suspects = {"s1"};
+  }
+  run_for(100ms);
+  switches["s1"].suspects.clear();
+  ASSERT_TRUE(wait_for_recovery());
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
+}
+
+TEST_F(RecoveryTest, PrimaryIsDeposedAsSoonAsItsLastBackupFindsItUnresponsive) {
+  switches["s3"].stale_suspects = {"s1"};
+  lose_switch("s1");
+  run_for(100ms);
+  EXPECT_FALSE(read_placement().has_proposal());
+  switches["s3"].stale_suspects.clear();
+  EXPECT_TRUE(run_until([&] { return read_placement().has_proposal(); }, 3ms));
+}
+
+TEST_F(RecoveryTest, PrimaryThatAnswersOnlyItsBackupsProbesIsReplacedAfterASecond) {
+  switches["s1"].is_running = false;
+  switches["gw1"].suspects.insert("s1");
+  EXPECT_TRUE(run_until([&] { return read_members()[0] == "s2"; }, 1010ms));
+}
+
 TEST_F(RecoveryTest, OneBackupOfTwoIsNoQuorum) {
   lose_switch("s1");
   lose_switch("s2");

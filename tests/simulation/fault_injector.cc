@@ -113,6 +113,10 @@ FaultInjector::Toggle FaultInjector::create_switch_fault(FaultKind kind,
       }));
     case FaultKind::kSwitchPause:
       return create_pause(fault_target);
+    case FaultKind::kPacketThreadStall:
+      return [&fault_target](int step) {
+        step > 0 ? fault_target.start_stall() : fault_target.end_stall();
+      };
     case FaultKind::kSwitchIsolation:
       return create_path_fault(
           {&fault_target}, others,
@@ -138,6 +142,9 @@ FaultInjector::Toggle FaultInjector::create_controller_fault(FaultKind kind,
                                                              SimulatedSwitch& peer) {
   if (kind == FaultKind::kMajorityLoss) {
     return create_majority_loss(fault_target, peer);
+  }
+  if (kind == FaultKind::kStaleSuspicion) {
+    return create_stale_suspicion(fault_target, peer);
   }
   const size_t controller_index = random_.draw_index(kControllerCount);
   SimulatedController& controller = *cluster_.controllers[controller_index];
@@ -166,11 +173,8 @@ FaultInjector::Toggle FaultInjector::create_controller_fault(FaultKind kind,
         }
       };
     case FaultKind::kControlDelay: {
-      const Processes delayed = random_.draw_boolean(0.5)
-                                    ? Processes{&controller}
-                                    : list_processes([&](const Process& other) {
-                                        return other.index >= cluster_.switches.size();
-                                      });
+      const Processes delayed =
+          random_.draw_boolean(0.5) ? Processes{&controller} : list_controllers();
       return [&controller, &fault_target, is_blocking = random_.draw_boolean(0.5),
               delay = create_path_fault(delayed, {&fault_target},
                                         &PathFaults::control_delay_count)](int step) {
@@ -206,6 +210,19 @@ FaultInjector::Toggle FaultInjector::create_majority_loss(SimulatedSwitch& suspe
         controller->minority_count += step;
       }
     });
+  };
+}
+
+// As after a partition: the reporter's connections recover before those of the healthy suspect.
+FaultInjector::Toggle FaultInjector::create_stale_suspicion(SimulatedSwitch& suspect,
+                                                            SimulatedSwitch& reporter) {
+  return [&suspect, &reporter,
+          delay = create_path_fault({&suspect}, list_controllers(),
+                                    &PathFaults::control_delay_count)](int step) {
+    if (step > 0) {
+      reporter.report_false_suspicion(suspect);
+    }
+    delay(step);
   };
 }
 
@@ -252,6 +269,11 @@ FaultInjector::Processes FaultInjector::list_processes(
   }
   std::erase_if(processes, [&](const Process* process) { return !predicate(*process); });
   return processes;
+}
+
+FaultInjector::Processes FaultInjector::list_controllers() const {
+  return list_processes(
+      [&](const Process& other) { return other.index >= cluster_.switches.size(); });
 }
 
 }  // namespace zinnia::simulation

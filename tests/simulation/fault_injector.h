@@ -30,10 +30,12 @@ class FaultInjector : public Observer {
   Toggle create_controller_fault(FaultKind kind, SimulatedSwitch& fault_target,
                                  SimulatedSwitch& peer);
   Toggle create_majority_loss(SimulatedSwitch& suspect, SimulatedSwitch& reporter);
+  Toggle create_stale_suspicion(SimulatedSwitch& suspect, SimulatedSwitch& reporter);
   Toggle create_crash(Processes processes);
   // Affects the paths from `side` to `others`, the reverse paths, or both.
   Toggle create_path_fault(const Processes& side, const Processes& others, PathCounter counter);
   Processes list_processes(const std::function<bool(const Process&)>& predicate) const;
+  Processes list_controllers() const;
 
   Cluster& cluster_;
   Environment& environment_;

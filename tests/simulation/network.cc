@@ -32,27 +32,30 @@ Duration Network::draw_datagram_delay(const Process& from, const Process& to) {
              : delay;
 }
 
-void Network::send_control_message(const Process& from, Process& to, Action action) {
+void Network::send_control_message(const Process& from, Process& to, Action action, Thread thread) {
   Path& path = get_path(from, to);
   const Duration delay = draw_delay(from, to);
-  path.control_messages.emplace_back(environment_.get_time() + delay, std::move(action));
+  path.control_messages.push_back({environment_.get_time() + delay, std::move(action), thread});
   if (path.control_messages.size() == 1) {
     environment_.schedule_action(delay, [this, &path, &to] { deliver_control_messages(path, to); });
   }
 }
 
 void Network::deliver_control_messages(Path& path, Process& to) {
-  Duration delay = kControlRetransmissionInterval;
+  path.backoff = std::clamp(2 * path.backoff, kControlRetransmissionInterval,
+                            environment_.profile.max_control_backoff);
+  Duration delay = path.backoff;
   if (path.faults.cut_count + path.faults.control_delay_count == 0) {
+    path.backoff = {};
     auto& messages = path.control_messages;
-    for (; !messages.empty() && messages.front().first <= environment_.get_time();
+    for (; !messages.empty() && messages.front().arrival_time <= environment_.get_time();
          messages.pop_front()) {
-      to.post_action(std::move(messages.front().second));
+      to.post_action(std::move(messages.front().action), messages.front().thread);
     }
     if (messages.empty()) {
       return;
     }
-    delay = messages.front().first - environment_.get_time();
+    delay = messages.front().arrival_time - environment_.get_time();
   }
   environment_.schedule_action(delay, [this, &path, &to] { deliver_control_messages(path, to); });
 }

@@ -34,12 +34,20 @@ class Network {
   int draw_copy_count(const Process& from, const Process& to);
   Duration draw_datagram_delay(const Process& from, const Process& to);
   // Posts `action` to `to`, after all earlier ones of this path.
-  void send_control_message(const Process& from, Process& to, Action action);
+  void send_control_message(const Process& from, Process& to, Action action,
+                            Thread thread = Thread::kMain);
 
  private:
+  struct ControlMessage {
+    Time arrival_time;
+    Action action;
+    Thread thread;
+  };
   struct Path {
     PathFaults faults;
-    std::deque<std::pair<Time, Action>> control_messages;
+    std::deque<ControlMessage> control_messages;
+    // Zero unless the control messages wait for a retransmission.
+    Duration backoff{};
   };
 
   Path& get_path(const Process& from, const Process& to) {

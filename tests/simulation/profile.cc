@@ -58,6 +58,7 @@ Profile draw_profile(Random& random) {
   profile.max_fault_duration =
       random.draw_boolean(0.02) ? 80s : random.draw_option<Duration>({20ms, 200ms, 200ms, 2s, 8s});
   profile.targeted_fault_probability = random.draw_option({0.01, 0.05, 0.3});
+  profile.max_control_backoff = random.draw_option<Duration>({20ms, 200ms, 2s});
   return profile;
 }
 

@@ -16,6 +16,7 @@ enum class FaultKind {
   kSitePartition,
   kLossBurst,
   kBlockedEgress,
+  kPacketThreadStall,
   // The kinds from here on leave the data plane alone.
   kControllerCrash,
   kControllerPause,
@@ -24,11 +25,13 @@ enum class FaultKind {
   kWatchDelay,
   kControlDelay,
   kDisconnection,
+  kStaleSuspicion,
 };
 inline constexpr std::array kFaultNames = {
-    "switch_crash",  "switch_pause",   "switch_isolation", "path_cut",         "site_partition",
-    "loss_burst",    "blocked_egress", "controller_crash", "controller_pause", "minority_partition",
-    "majority_loss", "watch_delay",    "control_delay",    "disconnection"};
+    "switch_crash",     "switch_pause",     "switch_isolation",   "path_cut",
+    "site_partition",   "loss_burst",       "blocked_egress",     "packet_thread_stall",
+    "controller_crash", "controller_pause", "minority_partition", "majority_loss",
+    "watch_delay",      "control_delay",    "disconnection",      "stale_suspicion"};
 
 inline constexpr size_t kGatewayCount = 2;
 inline constexpr size_t kControllerCount = 3;
@@ -47,6 +50,8 @@ struct Profile {
   Duration wan_delay{};
   Duration jitter{};
   Duration store_delay{};
+  // The limit of a control connection's retransmission backoff, by which reports outlast a cut.
+  Duration max_control_backoff{};
   Duration packet_interval{};
   double loss_probability = 0;
   double duplication_probability = 0;

@@ -109,9 +109,13 @@ void SimulatedController::send_message(OutgoingMessage outgoing) {
   if (!outgoing.message.refusal().empty()) {
     connections_.erase(entry);
   }
-  cluster_.network.send_control_message(*this, peer, [this, &peer, outgoing = std::move(outgoing)] {
-    peer.handle_control_message(controller_index_, outgoing.connection, outgoing.message);
-  });
+  const Thread thread = outgoing.message.has_probe_time_ns() ? Thread::kControl : Thread::kMain;
+  cluster_.network.send_control_message(
+      *this, peer,
+      [this, &peer, outgoing = std::move(outgoing)] {
+        peer.handle_control_message(controller_index_, outgoing.connection, outgoing.message);
+      },
+      thread);
 }
 
 void SimulatedController::send_reset(SimulatedSwitch& peer, ConnectionId connection) {

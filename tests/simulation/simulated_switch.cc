@@ -205,6 +205,10 @@ void SimulatedSwitch::handle_control_message(size_t controller_index, Connection
   } else if (!message.refusal().empty()) {
     environment_.write_trace("{} is refused: {}", name, message.refusal());
     handle_connection_reset(controller_index, connection);
+  } else if (message.has_probe_time_ns()) {
+    auto answer = std::make_shared<proto::SwitchMessage>();
+    answer->set_probe_time_ns(message.probe_time_ns());
+    send_message(controller_index, std::move(answer));
   } else {
     cluster_.notify_observers(&Observer::handle_update, *this, message);
     node_->handle_control(message, read_clock());

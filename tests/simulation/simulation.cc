@@ -5,6 +5,7 @@
 #include "simulation/checkers/delivery_checker.h"
 #include "simulation/checkers/durability_checker.h"
 #include "simulation/checkers/isolation_checker.h"
+#include "simulation/checkers/liveness_checker.h"
 #include "simulation/checkers/move_checker.h"
 #include "simulation/fault_injector.h"
 #include "simulation/operator.h"
@@ -23,7 +24,7 @@ class Simulation {
   explicit Simulation(const SimulationOptions& options)
       : options_(options), environment_(options.seed, options.trace) {
     for (Observer* observer : std::initializer_list<Observer*>{
-             &isolation_, &durability_, &authority_, &moves_, &operator_, &faults_}) {
+             &isolation_, &durability_, &authority_, &moves_, &liveness_, &operator_, &faults_}) {
       cluster_.add_observer(*observer);
     }
     for (const Slice& slice : cluster_.slices) {
@@ -107,6 +108,7 @@ class Simulation {
   DurabilityChecker durability_{cluster_};
   AuthorityChecker authority_{cluster_};
   MoveChecker moves_{cluster_};
+  LivenessChecker liveness_{cluster_};
   Operator operator_{cluster_};
   FaultInjector faults_{cluster_};
   std::deque<Tenant> tenants_;
