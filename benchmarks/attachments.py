@@ -43,32 +43,23 @@ def measure_tcp_gbit_s(client: lab.Host, options: argparse.Namespace) -> float:
     return float(report["end"]["sum_received"]["bits_per_second"]) / 1e9
 
 
-def read_received_count(host: lab.Host) -> int:
-    links = json.loads(host.run_command("ip -json -stats link show eth0"))
-    return int(links[0]["stats64"]["rx"]["packets"])
-
-
 def measure_overload(client: lab.Host, server: lab.Host, neighbor: lab.Host,
                      directory: pathlib.Path, duration_s: int) -> tuple[float, float]:
     """Returns the Mpps that arrive from three senders, and the ping time of another slice."""
     senders = [client.start_process(directory / "sender.log", sys.executable, "-c", SENDER,
                                     str(duration_s + 1)) for _ in range(3)]
     time.sleep(0.5)
-    first_count, start_time = read_received_count(server), time.monotonic()
+    first_count, start_time = server.read_received_count(), time.monotonic()
     summary = neighbor.run_command(f"ping -n -q -i 0.02 -w {duration_s} 192.0.2.11")
-    rate = (read_received_count(server) - first_count) / (time.monotonic() - start_time)
+    rate = (server.read_received_count() - first_count) / (time.monotonic() - start_time)
     for sender in senders:
         sender.wait()
     return rate / 1e6, float(summary.split("mdev = ")[1].split("/")[1])
 
 
-def print_result(label: str, values: list[float]) -> None:
-    print(f"{label:38} median {statistics.median(values):6.2f}   runs",
-          " ".join(f"{value:.2f}" for value in values), flush=True)
-
-
 def measure_kind(cluster: lab.Cluster, directory: pathlib.Path, kind: str, has_offloads: bool,
-                 options: argparse.Namespace) -> None:
+                 options: argparse.Namespace) -> dict[str, list[float]]:
+    """Returns each figure's values."""
     cpus = sorted(os.sched_getaffinity(0))
     client, server = lab.Host(kind, cpus), lab.Host(kind, cpus)
     name = f"{kind}-offloads-{'on' if has_offloads else 'off'}"
@@ -78,8 +69,8 @@ def measure_kind(cluster: lab.Cluster, directory: pathlib.Path, kind: str, has_o
     server.start_process(directory / "sink.log", sys.executable, "-c", SINK)
     server.wait_for_listener(5201)
     server.wait_for_listener(9000)
-    print_result(f"{name} TCP Gbit/s",
-                 [measure_tcp_gbit_s(client, options) for _ in range(options.runs)])
+    figures = {f"{name} TCP Gbit/s":
+               [measure_tcp_gbit_s(client, options) for _ in range(options.runs)]}
     if has_offloads:
         # Otherwise the VXLAN device would hand over 64 packets as one.
         client.run_command("ethtool -K eth0 tx-udp-segmentation off")
@@ -87,10 +78,11 @@ def measure_kind(cluster: lab.Cluster, directory: pathlib.Path, kind: str, has_o
         lab.create_path(cluster, f"{name}-neighbor", neighbor, lab.Host(kind, cpus), [FIREWALL])
         results = [measure_overload(client, server, neighbor, directory, options.duration_s)
                    for _ in range(options.runs)]
-        print_result(f"{kind} 64-byte Mpps", [mpps for mpps, _ in results])
-        print_result(f"{kind} neighbor's mean round trip, ms", [delay for _, delay in results])
+        figures[f"{kind} 64-byte Mpps"] = [mpps for mpps, _ in results]
+        figures[f"{kind} neighbor's mean round trip, ms"] = [delay for _, delay in results]
     # The backlog of the overload would otherwise compete with the next measurement.
     cluster.run_cli("delete", "slice", name)
+    return figures
 
 
 def main() -> None:
@@ -102,16 +94,21 @@ def main() -> None:
     parser.add_argument("--congestion-control", default="cubic")
     parser.add_argument("--duration-s", type=int, default=2)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--json", action="store_true", help="print the runs' values as JSON")
     options = parser.parse_args()
     lab.enter_sandbox()
+    figures: dict[str, list[float]] = {}
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as name:
         directory = pathlib.Path(name)
         cluster = lab.Cluster(options.binary_directory.resolve(), directory, {}, {},
                               failure_timeout_ms=2000, mtu=options.mtu)
         for kind in options.kinds:
             for offloads in options.offloads:
-                measure_kind(cluster, directory, kind, offloads == "on", options)
+                figures |= measure_kind(cluster, directory, kind, offloads == "on", options)
         lab.run_command([str(cluster.binary_directory / "zinnia-lab"), "down"])
+    print(json.dumps(figures) if options.json else "\n".join(
+        f"{label:38} median {statistics.median(values):6.2f}   runs "
+        + " ".join(f"{value:.2f}" for value in values) for label, values in figures.items()))
 
 
 if __name__ == "__main__":

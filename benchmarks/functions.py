@@ -16,6 +16,7 @@ from typing import Any
 import yaml
 
 import run
+from summary import describe_failure
 
 Spec = dict[str, Any]
 
@@ -94,10 +95,10 @@ def measure_case(name: str, options: argparse.Namespace) -> bool:
     reports = []
     for seed in range(options.runs):
         report = run.run_scenario(make_scenario(CASES[name], options.duration_s), seed, options)
-        if report["valid"] and not report["violations"]:
-            reports.append(report)
+        if failure := describe_failure(report):
+            print(f"{name}, seed {seed}: {failure}")
         else:
-            print(f"{name}, seed {seed}: {report['invalid_reason'] or report['violations'][0]}")
+            reports.append(report)
     if reports:
         rates = [report["steady"]["packets_per_primary_core_s"] / 1e6 for report in reports]
         delay_ms = statistics.median(report["steady"]["one_way_p99_us"] / 1e3 for report in reports)

@@ -6,6 +6,7 @@ Needs 32 idle cores. A run that is invalid or breaks a promise is named and left
 
 import argparse
 import collections
+import dataclasses
 import json
 import pathlib
 import statistics
@@ -15,6 +16,8 @@ import tempfile
 from typing import Any
 
 import yaml
+
+from summary import describe_failure
 
 ROOT = pathlib.Path(__file__).resolve().parents[1]
 MOVE_FIGURES = [
@@ -40,28 +43,40 @@ FIGURES = {
 }
 
 
-def load_scenario(name: str, options: argparse.Namespace) -> dict[str, Any]:
-    """Returns scenarios/NAME.yaml with the overrides in `options` applied."""
+@dataclasses.dataclass
+class Overrides:
+    """Changes to a scenario. Each is the command line option of the same name."""
+
+    repeat: int | None = None
+    warmup_s: float | None = None
+    hold_s: float | None = None
+    rate: float | None = None
+    backups: int | None = None
+    poll_us: int | None = None
+
+
+def load_scenario(name: str, overrides: Overrides) -> dict[str, Any]:
+    """Returns scenarios/NAME.yaml with `overrides` applied."""
     scenario: dict[str, Any] = yaml.safe_load((ROOT / "scenarios" / f"{name}.yaml").read_text())
-    if options.repeat is not None:
+    if overrides.repeat is not None:
         for event in scenario.get("events", []):
-            event["repeat"] = options.repeat
-    if options.warmup_s is not None:
-        scenario["warmup_s"] = options.warmup_s
-    if options.hold_s is not None and "search" in scenario:
-        scenario["duration_s"] = options.hold_s
-    if options.rate is not None and "search" in scenario:
-        scenario["tenants"][0]["traffic"][scenario.pop("search")["rate"]] = options.rate
-    if options.backups is not None:
+            event["repeat"] = overrides.repeat
+    if overrides.warmup_s is not None:
+        scenario["warmup_s"] = overrides.warmup_s
+    if overrides.hold_s is not None and "search" in scenario:
+        scenario["duration_s"] = overrides.hold_s
+    if overrides.rate is not None and "search" in scenario:
+        scenario["tenants"][0]["traffic"][scenario.pop("search")["rate"]] = overrides.rate
+    if overrides.backups is not None:
         for tenant in scenario["tenants"]:
-            tenant["slice"]["backups"] = options.backups
+            tenant["slice"]["backups"] = overrides.backups
             for vswitch in tenant["slice"]["vswitches"]:
-                del vswitch.get("initial_backups", [])[options.backups:]
-    if options.poll_us is not None:
+                del vswitch.get("initial_backups", [])[overrides.backups:]
+    if overrides.poll_us is not None:
         for site in scenario["topology"]["sites"]:
             for machine in site["machines"]:
                 for switch in machine["switches"]:
-                    switch["poll_us"] = options.poll_us
+                    switch["poll_us"] = overrides.poll_us
     return scenario
 
 
@@ -86,11 +101,13 @@ def measure_scenario(name: str, options: argparse.Namespace) -> bool:
     """Prints the figures of one scenario. Returns True if every run passed."""
     values = collections.defaultdict(list)
     failures = []
+    overrides = Overrides(**{field.name: getattr(options, field.name)
+                             for field in dataclasses.fields(Overrides)})
     for seed in range(options.runs):
         plot_path = options.plot_directory and options.plot_directory / f"{name}-{seed}.html"
-        report = run_scenario(load_scenario(name, options), seed, options, plot_path)
-        if not report["valid"] or report["violations"]:
-            failures.append(f"seed {seed}: {report['invalid_reason'] or report['violations'][0]}")
+        report = run_scenario(load_scenario(name, overrides), seed, options, plot_path)
+        if failure := describe_failure(report):
+            failures.append(f"seed {seed}: {failure}")
             continue
         for figure in FIGURES[name] + DELAY_FIGURES:
             group, field = figure.split(".")

@@ -48,6 +48,14 @@ def wait_until(condition: Callable[[], object], description: str) -> None:
         time.sleep(0.02)
 
 
+def steer_received_packets(namespace: str, device: str, cpu: int) -> None:
+    """Makes `cpu` process what `device` receives, instead of the CPU that sent it."""
+    # The mask is written in groups of 32 bits.
+    mask = f"{1 << cpu % 32:x}" + ",00000000" * (cpu // 32)
+    run_command(["ip", "netns", "exec", namespace, "tee",
+                 f"/sys/class/net/{device}/queues/rx-0/rps_cpus"], mask)
+
+
 class Cluster:
     """A controller, switches s1 to s5, and gateways gw1 and gw2."""
 
@@ -144,6 +152,9 @@ class Host:
         with output_path.open("wb") as output:
             return subprocess.Popen([*self.prefix, *command.split(), *arguments],
                                     stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+
+    def read_received_count(self) -> int:
+        return int(self.run_command("cat /sys/class/net/eth0/statistics/rx_packets"))
 
     def wait_for_listener(self, port: int) -> None:
         wait_until(lambda: run_command(f"ss -N {self.name} -Hltun sport = {port}".split()),

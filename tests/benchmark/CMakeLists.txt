@@ -16,3 +16,6 @@ set_target_properties(move_cost_benchmark PROPERTIES
 target_include_directories(move_cost_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_compile_options(move_cost_benchmark PRIVATE ${ZINNIA_WARNINGS})
 target_link_libraries(move_cost_benchmark PRIVATE zinnia_reconciler GTest::gmock GTest::gtest_main)
+
+# The tests of the Python programs in benchmarks/.
+zinnia_add_pytests(benchmark)

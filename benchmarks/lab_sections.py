@@ -1,0 +1,200 @@
+"""The sections of suite.py that run scenarios of zinnia-lab."""
+
+import argparse
+import dataclasses
+import json
+import re
+from collections.abc import Callable
+from typing import Any
+
+import functions
+import run
+from summary import Figure, Summary, describe_failure
+
+Spec = dict[str, Any]
+
+MAX_LOSSLESS_P99_US = 5000
+LOSSLESS_HOLD_S = 30
+# A quick search holds each rate for a short time, and then lowers its result until it lasts.
+QUICK_SEARCH_HOLD_S = 3
+RATE_STEP = 0.9
+MAX_HOLD_TRIAL_COUNT = 4
+
+
+@dataclasses.dataclass(frozen=True)
+class ReportFigure:
+    """`field` of a report, less its field `control` if that is set, times `scale`."""
+
+    figure: Figure
+    field: str
+    control: str | None = None
+    scale: float = 1e-3
+
+    def compute_value(self, report: Spec) -> float:
+        def read_field(path: str) -> float:
+            group, field = path.split(".")
+            return float(report[group][field])
+
+        control_value = 0 if self.control is None else read_field(self.control)
+        return (read_field(self.field) - control_value) * self.scale
+
+
+def list_move_figures(max_excess_ms: float | None) -> list[ReportFigure]:
+    return [ReportFigure(Figure("Median move's worst excess delay, ms", max_excess_ms),
+                         "excess_us.move_max_median"),
+            ReportFigure(Figure("Its control, ms"), "excess_us.control_max_median")]
+
+
+def make_bystander_figure(max_increase_ms: float) -> ReportFigure:
+    return ReportFigure(Figure("Bystanders' p99 above the control's, ms", max_increase_ms),
+                        "excess_us.bystander_worst_second_p99",
+                        "excess_us.control_bystander_worst_second_p99")
+
+
+@dataclasses.dataclass(frozen=True)
+class EventScenario:
+    figures: list[ReportFigure]
+    # The runs, and the moves or faults of each, without --full.
+    quick_run_count: int
+    quick_repeat_count: int
+
+
+MOVE_SCENARIOS = {
+    "hot-firewall": EventScenario([
+        *list_move_figures(1),
+        ReportFigure(Figure("Worst move above the control's worst, ms", 5), "excess_us.move_max",
+                     "excess_us.control_max"),
+        make_bystander_figure(0.5),
+        ReportFigure(Figure("Steady one-way p99, ms", 1), "steady.one_way_p99_us"),
+        ReportFigure(Figure("Steady one-way median, ms"), "steady.one_way_p50_us"),
+        ReportFigure(Figure("Duration of a move, s", 2), "moves.median_duration_s", scale=1),
+    ], 3, 5),
+    "move-10k": EventScenario(list_move_figures(1), 3, 5),
+    "move-10m": EventScenario(list_move_figures(1), 1, 4),
+    "wan-move": EventScenario([
+        *list_move_figures(23),
+        ReportFigure(Figure("Worst move's excess delay, ms"), "excess_us.move_max")], 1, 10),
+    "wan-copy": EventScenario([make_bystander_figure(2)], 2, 2),
+}
+FAILOVER_SCENARIOS = {
+    "failover": EventScenario([
+        ReportFigure(Figure(label, target), f"faults.{field}", scale=1)
+        for label, target, field in [
+            ("Median outage after a primary's loss, ms", 50, "outage_median_ms"),
+            ("Longest outage, ms", 100, "outage_max_ms"),
+            ("Longest wait after a backup's loss, ms", None, "backup_outage_max_ms"),
+            ("Packets lost with a backup", 0, "backup_lost")]], 2, 10),
+}
+LOSSLESS_FIGURES = {"throughput": Figure("Lossless rate, M packets/s", at_least=6),
+                    "flow-setup": Figure("Lossless rate, M new flows/s", at_least=2)}
+
+
+class Session:
+    """The options and the results of one invocation of suite.py."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.summary = Summary()
+        # By scenario, once the section `lossless` has found them.
+        self.lossless_rates: dict[str, float] = {}
+        self.report_count = 0
+
+    def list_seeds(self, quick_run_count: int) -> range:
+        return range(self.options.runs or (3 if self.options.full else quick_run_count))
+
+    def run_scenario(self, name: str, scenario: Spec, seed: int) -> Spec:
+        """Keeps the report and its page in the output directory."""
+        self.report_count += 1
+        stem = self.options.output_directory / f"{self.report_count:03}-{name}"
+        page_path = stem.with_suffix(".html")
+        report = run.run_scenario(scenario, seed, self.options, page_path)
+        stem.with_suffix(".json").write_text(json.dumps(report, indent=2))
+        if name == "hot-firewall" and seed == 0 and not describe_failure(report):
+            stem.with_name("move-delay.svg").write_text(extract_plot(page_path.read_text()))
+        return report
+
+
+def extract_plot(page: str) -> str:
+    match = re.search("<svg.*</svg>", page)
+    if match is None:
+        raise ValueError("the page of zinnia-lab has no plot")
+    return match[0] + "\n"
+
+
+def measure_events(session: Session, scenarios: dict[str, EventScenario]) -> None:
+    for name, settings in scenarios.items():
+        overrides = run.Overrides(
+            repeat=None if session.options.full else settings.quick_repeat_count)
+        for seed in session.list_seeds(settings.quick_run_count):
+            report = session.run_scenario(name, run.load_scenario(name, overrides), seed)
+            if session.summary.accept_report(name, report):
+                for item in settings.figures:
+                    session.summary.add_value(name, item.figure, item.compute_value(report))
+
+
+def is_lossless(report: Spec) -> bool:
+    return (not describe_failure(report)
+            and report["packets"]["delivered"] == report["packets"]["sent"]
+            and report["steady"]["one_way_p99_us"] < MAX_LOSSLESS_P99_US)
+
+
+def has_violation_besides_loss(report: Spec) -> bool:
+    """Overload may lose or delay packets, and nothing else."""
+    packets = report.get("packets", {})
+    return bool(report.get("flows", {}).get("mapping_changed") or any(
+        packets.get(field) for field in
+        ("duplicated", "reordered", "corrupted", "cross_tenant", "denied_delivered")))
+
+
+def find_lasting_rate(rate: float, run_trial: Callable[[float], Spec]) -> tuple[float, Spec]:
+    """Lowers `rate` until a trial is lossless. Returns the last trial's rate and report."""
+    for index in range(MAX_HOLD_TRIAL_COUNT):
+        trial_rate = round(rate * RATE_STEP ** index)
+        report = run_trial(trial_rate)
+        if is_lossless(report) or has_violation_besides_loss(report):
+            break
+    return trial_rate, report
+
+
+def search_lossless_rate(session: Session, name: str, seed: int) -> tuple[float, Spec]:
+    def run_trial(overrides: run.Overrides) -> Spec:
+        return session.run_scenario(name, run.load_scenario(name, overrides), seed)
+
+    report = run_trial(run.Overrides(
+        hold_s=LOSSLESS_HOLD_S if session.options.full else QUICK_SEARCH_HOLD_S))
+    rate = report.get("search", {}).get("highest_lossless_rate", 0)
+    if session.options.full or not is_lossless(report):
+        return rate, report
+    return find_lasting_rate(rate, lambda trial_rate: run_trial(
+        run.Overrides(hold_s=LOSSLESS_HOLD_S, rate=trial_rate)))
+
+
+def measure_lossless_rates(session: Session) -> None:
+    summary = session.summary
+    for name, figure in LOSSLESS_FIGURES.items():
+        for seed in session.list_seeds(1):
+            rate, report = search_lossless_rate(session, name, seed)
+            if not summary.accept_report(name, report):
+                continue
+            if not is_lossless(report):
+                summary.failures.append(f"{name}: even the lowest rate tried was not lossless")
+                continue
+            session.lossless_rates[name] = min(rate, session.lossless_rates.get(name, rate))
+            summary.add_value(name, figure, rate / 1e6)
+            summary.add_value(name, Figure("Its one-way p99, ms"),
+                              report["steady"]["one_way_p99_us"] / 1e3)
+            summary.add_value(name, Figure("Bytes per firewall entry", 96),
+                              report["steady"]["bytes_per_firewall_entry"])
+
+
+def measure_functions(session: Session) -> None:
+    for seed in session.list_seeds(2):
+        for name, case in functions.CASES.items():
+            report = session.run_scenario(name, functions.make_scenario(case, 2), seed)
+            if not session.summary.accept_report(name, report):
+                continue
+            session.summary.add_value(name, Figure("M packets/s per primary core"),
+                                      report["steady"]["packets_per_primary_core_s"] / 1e6)
+            if case.slice_count > 1:
+                session.summary.add_value(name, Figure("One-way p99, ms"),
+                                          report["steady"]["one_way_p99_us"] / 1e3)
