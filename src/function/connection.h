@@ -31,7 +31,17 @@ struct [[gnu::packed]] ReceiveWindow {
   // The value of `scale` after a SYN without the window scale option.
   static constexpr uint8_t kNoScale = 15;
 
-  uint32_t get_size() const { return 1U << (kMinSizeBits + extra_size_bits); }
+  uint32_t get_size() const {
+    // A load is cheaper than a shift by a variable count.
+    static constexpr std::array<uint32_t, 16> kSizes = [] {
+      std::array<uint32_t, 16> sizes{};
+      for (size_t bits = 0; bits < sizes.size(); ++bits) {
+        sizes[bits] = 1U << (kMinSizeBits + bits);
+      }
+      return sizes;
+    }();
+    return kSizes[extra_size_bits];
+  }
   // True from the oldest possible retransmission to the furthest possible edge of the window.
   bool contains(uint32_t number) const { return number - base + get_size() <= 3 * get_size(); }
 
@@ -72,9 +82,9 @@ inline bool are_tcp_flags_valid(uint8_t flags) {
 inline bool is_initial_syn(uint8_t flags) { return (flags & (kTcpSyn | kTcpAck)) == kTcpSyn; }
 
 // Zero if a packet is a TCP segment with ACK and without SYN, FIN and RST, and unspecified for
-// other protocols. `view` has at least 8 transport bytes.
+// other protocols. `view` has ports or is ICMP.
 inline uint32_t get_unusual_tcp_flags(const PacketView& view) {
-  const uint8_t flags = view.get_transport_bytes()[view.get_tcp_mask() & 13];
+  const uint8_t flags = *view.get_tcp_field(13);
   return (flags & (kTcpFin | kTcpSyn | kTcpRst | kTcpAck)) ^ kTcpAck;
 }
 
@@ -84,18 +94,15 @@ inline bool is_steady_packet(const TrackedConnection& connection, const PacketVi
                              Side side) {
   constexpr uint32_t kSteadyStates = 1U << static_cast<int>(ConnectionState::kEstablished) |
                                      1U << static_cast<int>(ConnectionState::kReplied);
-  const uint8_t* header = view.get_transport_bytes().data();
-  const uint32_t tcp_mask = view.get_tcp_mask();
   const ReceiveWindow& own = connection.get_window(side);
-  // The masked offsets stay within a UDP header.
-  const uint32_t acknowledged_size = load_be32(header + (tcp_mask & 8)) - own.base;
-  const uint32_t offered_size = uint32_t{load_be16(header + (tcp_mask & 14))} << own.scale;
+  const uint32_t acknowledged_size = load_be32(view.get_tcp_field(8)) - own.base;
+  const uint32_t offered_size = uint32_t{load_be16(view.get_tcp_field(14))} << own.scale;
   const uint32_t tcp_changes =
       get_unusual_tcp_flags(view) | ((acknowledged_size | offered_size) & -own.get_size()) |
-      static_cast<uint32_t>(
-          !connection.get_window(get_opposite_side(side)).contains(load_be32(header + 4)));
+      static_cast<uint32_t>(!connection.get_window(get_opposite_side(side))
+                                 .contains(load_be32(view.get_tcp_field(4))));
   return (kSteadyStates >> static_cast<int>(connection.state) % 32 & 1) != 0 &&
-         (tcp_changes & tcp_mask) == 0;
+         (tcp_changes & view.get_tcp_mask()) == 0;
 }
 
 // The state after the first segment, which is a SYN or, in the middle of a stream, an ACK.

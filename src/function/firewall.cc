@@ -1,5 +1,6 @@
 #include "function/firewall.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "function/timeout.h"
@@ -41,14 +42,20 @@ void Firewall::configure(const proto::FunctionSpec& spec, const proto::VSwitchCo
 }
 
 void Firewall::process_batch(PacketBatch& batch) {
-  for (size_t kind = 0; kind < kTimeoutKindCount; ++kind) {
-    deadlines_[kind] = DeadlineRange(batch.get_clock(), timeouts_[kind]);
-  }
-  size_t ip_packet_count = 0;
-  flows_.visit_flows(batch, [&](Packet& packet, auto& lookup) {
-    ++ip_packet_count;
-    if (const proto::DropReason reason = filter_packet(batch, packet, lookup); reason != kForward) {
-      batch.drop_packet(packet, reason);
+  const auto make_range = [&](TimeoutKind kind) {
+    return DeadlineRange(batch.get_clock(), timeouts_[kind]);
+  };
+  static constexpr std::array kStateTimeouts = {kTcpOpening, kTcpOpening, kTcpEstablished,
+                                                kTcpClosing, kTcpClosing, kTcpReset,
+                                                kUdp,        kUdpStream};
+  std::ranges::transform(kStateTimeouts, state_deadlines_.begin(), make_range);
+  icmp_deadlines_ = make_range(kIcmp);
+  other_deadlines_ = make_range(kOther);
+  const size_t ip_packet_count = flows_.visit_flows(batch, [&](Packet& packet, auto& lookup) {
+    if (!lookup.has_entry() || !packet.view.visit_specialized([&](const PacketView& view) {
+          return is_steady(view, lookup.get_side(), lookup.get_value(), lookup.get_deadline());
+        })) [[unlikely]] {
+      process_packet(batch, packet, lookup);
     }
   });
   rule_counters_.write_counts(classifier_.get_rules());
@@ -71,53 +78,58 @@ void Firewall::run_timer(PacketBatch& batch) {
 
 inline const DeadlineRange& Firewall::get_deadlines(const PacketView& view,
                                                     ConnectionState state) const {
-  static constexpr std::array kStateTimeouts = {kTcpOpening, kTcpOpening, kTcpEstablished,
-                                                kTcpClosing, kTcpClosing, kTcpReset,
-                                                kUdp,        kUdpStream};
   if (view.has_ports()) {
-    return deadlines_[kStateTimeouts[static_cast<size_t>(state) % kStateTimeouts.size()]];
+    return state_deadlines_[static_cast<size_t>(state) % state_deadlines_.size()];
   }
-  return deadlines_[view.is_icmp() ? kIcmp : kOther];
+  return view.is_icmp() ? icmp_deadlines_ : other_deadlines_;
+}
+
+inline bool Firewall::is_steady(const PacketView& view, Side side,
+                                const TrackedConnection& connection, Tick deadline) const {
+  return !view.is_source_routed() &&
+         ((view.has_ports() && is_steady_packet(connection, view, side)) ||
+          (connection.state == ConnectionState::kUnreplied && connection.originator == side)) &&
+         get_deadlines(view, connection.state).contains(deadline);
 }
 
 template <typename Lookup>
-inline proto::DropReason Firewall::filter_packet(PacketBatch& batch, const Packet& packet,
-                                                 Lookup& lookup) {
-  const PacketView& view = packet.view;
+void Firewall::process_packet(PacketBatch& batch, Packet& packet, Lookup lookup) {
+  const proto::DropReason reason = packet.view.visit_specialized(
+      [&](const PacketView& view) { return filter_packet(batch, packet, view, lookup); });
+  if (reason != kForward) {
+    batch.drop_packet(packet, reason);
+  }
+}
+
+template <typename Lookup>
+proto::DropReason Firewall::filter_packet(PacketBatch& batch, const Packet& packet,
+                                          const PacketView& view, Lookup& lookup) {
   if (view.is_source_routed()) {
     return proto::DROP_REASON_UNSUPPORTED_HEADER;
-  }
-  if (lookup.has_entry()) {
-    const TrackedConnection& current = lookup.get_value();
-    const bool is_steady =
-        (view.has_ports() && is_steady_packet(current, view, batch.get_side())) ||
-        (current.state == ConnectionState::kUnreplied && current.originator == batch.get_side());
-    if (is_steady && get_deadlines(view, current.state).contains(lookup.get_deadline())) {
-      return kForward;
-    }
   }
   if (view.get_protocol() == kProtocolTcp && !are_tcp_flags_valid(view.get_tcp_flags())) {
     return proto::DROP_REASON_INVALID_TCP;
   }
-  return lookup.has_entry() ? update_flow(batch, packet, lookup) : open_flow(batch, packet, lookup);
+  return lookup.has_entry() ? update_flow(batch, packet, view, lookup)
+                            : open_flow(batch, packet, view, lookup);
 }
 
 template <typename Lookup>
-proto::DropReason Firewall::update_flow(PacketBatch& batch, const Packet& packet, Lookup& lookup) {
-  const PacketView& view = packet.view;
+proto::DropReason Firewall::update_flow(PacketBatch& batch, const Packet& packet,
+                                        const PacketView& view, Lookup& lookup) {
   const TrackedConnection& current = lookup.get_value();
   TrackedConnection next = current;
   if (view.get_protocol() == kProtocolTcp) {
     const bool is_syn = is_initial_syn(view.get_tcp_flags());
     if (is_syn &&
         (current.state == ConnectionState::kTimeWait || current.state == ConnectionState::kReset)) {
-      return open_flow(batch, packet, lookup);
+      return open_flow(batch, packet, view, lookup);
     }
     // This SYN may become a new connection.
     proto::DropReason reason =
         is_syn && current.was_established != 0 ? apply_rules(batch, packet) : kForward;
     if (reason == kForward) {
-      reason = track_tcp_segment(next, view, batch.get_side());
+      reason = track_tcp_segment(next, packet.view, batch.get_side());
     }
     if (reason != kForward) {
       const bool is_tolerated = has_liberal_window_ && reason == proto::DROP_REASON_OUT_OF_WINDOW &&
@@ -140,8 +152,8 @@ proto::DropReason Firewall::update_flow(PacketBatch& batch, const Packet& packet
 }
 
 template <typename Lookup>
-proto::DropReason Firewall::open_flow(PacketBatch& batch, const Packet& packet, Lookup& lookup) {
-  const PacketView& view = packet.view;
+proto::DropReason Firewall::open_flow(PacketBatch& batch, const Packet& packet,
+                                      const PacketView& view, Lookup& lookup) {
   TrackedConnection connection{.originator = batch.get_side()};
   if (view.get_protocol() == kProtocolTcp) {
     const uint8_t flags = view.get_tcp_flags();
@@ -149,7 +161,7 @@ proto::DropReason Firewall::open_flow(PacketBatch& batch, const Packet& packet, 
         !(midstream_pickup_ && (flags & (kTcpSyn | kTcpFin | kTcpRst)) == 0)) {
       return proto::DROP_REASON_NO_STATE;
     }
-    connection = start_tcp_connection(view, batch.get_side());
+    connection = start_tcp_connection(packet.view, batch.get_side());
   } else if (view.is_icmp() && view.get_icmp_kind() != IcmpKind::kQuery) {
     return filter_icmp(batch, packet);
   }
@@ -166,7 +178,8 @@ proto::DropReason Firewall::open_flow(PacketBatch& batch, const Packet& packet, 
   return kForward;
 }
 
-proto::DropReason Firewall::filter_icmp(const PacketBatch& batch, const Packet& packet) {
+[[gnu::noinline]] proto::DropReason Firewall::filter_icmp(const PacketBatch& batch,
+                                                          const Packet& packet) {
   const IcmpKind kind = packet.view.get_icmp_kind();
   if (kind == IcmpKind::kLinkLocalControl) {
     // RFC 6980 forbids fragmented neighbor discovery.
@@ -188,7 +201,8 @@ proto::DropReason Firewall::filter_icmp(const PacketBatch& batch, const Packet& 
              : proto::DROP_REASON_NO_STATE;
 }
 
-proto::DropReason Firewall::apply_rules(PacketBatch& batch, const Packet& packet) {
+[[gnu::noinline]] proto::DropReason Firewall::apply_rules(PacketBatch& batch,
+                                                          const Packet& packet) {
   const std::optional<size_t> index = classifier_.find_rule(packet.view, batch.get_side());
   if (!index) {
     return proto::DROP_REASON_POLICY;

@@ -41,13 +41,25 @@ class Firewall final : public Function {
     kTimeoutKindCount,
   };
 
-  // Each of these returns DROP_REASON_UNSPECIFIED to forward the packet.
+  // True if the packet is admitted and changes nothing.
+  bool is_steady(const PacketView& view, Side side, const TrackedConnection& connection,
+                 Tick deadline) const;
+  // The slow path, which handles every IP packet.
   template <typename Lookup>
-  proto::DropReason filter_packet(PacketBatch& batch, const Packet& packet, Lookup& lookup);
+  [[gnu::noinline, gnu::flatten]] void process_packet(PacketBatch& batch, Packet& packet,
+                                                      Lookup lookup);
+
+  // Each of these returns DROP_REASON_UNSPECIFIED to forward the packet. `view` is the packet's
+  // specialized view.
   template <typename Lookup>
-  proto::DropReason update_flow(PacketBatch& batch, const Packet& packet, Lookup& lookup);
+  proto::DropReason filter_packet(PacketBatch& batch, const Packet& packet, const PacketView& view,
+                                  Lookup& lookup);
   template <typename Lookup>
-  proto::DropReason open_flow(PacketBatch& batch, const Packet& packet, Lookup& lookup);
+  proto::DropReason update_flow(PacketBatch& batch, const Packet& packet, const PacketView& view,
+                                Lookup& lookup);
+  template <typename Lookup>
+  proto::DropReason open_flow(PacketBatch& batch, const Packet& packet, const PacketView& view,
+                              Lookup& lookup);
   // For ICMP other than an echo request, without a flow of its own.
   proto::DropReason filter_icmp(const PacketBatch& batch, const Packet& packet);
   proto::DropReason apply_rules(PacketBatch& batch, const Packet& packet);
@@ -63,8 +75,10 @@ class Firewall final : public Function {
   bool midstream_pickup_ = false;
   bool has_liberal_window_ = false;
   std::array<Duration, kTimeoutKindCount> timeouts_{};
-  // The ranges for the current batch's clock.
-  std::array<DeadlineRange, kTimeoutKindCount> deadlines_;
+  // The ranges for the current batch's clock. The first are for TCP and UDP, by ConnectionState.
+  std::array<DeadlineRange, 8> state_deadlines_;
+  DeadlineRange icmp_deadlines_;
+  DeadlineRange other_deadlines_;
   // Counts this replica's time as primary only.
   uint64_t created_flow_count_ = 0;
 };

@@ -23,9 +23,15 @@ class FlowTable {
    public:
     [[gnu::always_inline]] Lookup(FlowTable& flows,
                                   BatchLookup<FlowKey<kAddressSize>, Value>& batch, size_t index,
-                                  Tick now)
-        : flows_(flows), batch_(batch), index_(index), entry_(batch.find_entry(index, now)) {}
+                                  Side side, Tick now)
+        : flows_(flows),
+          batch_(batch),
+          index_(index),
+          side_(side),
+          entry_(batch.find_entry(index, now)) {}
 
+    // The batch's side, as a constant in an inlined visitor.
+    Side get_side() const { return side_; }
     bool has_entry() const { return static_cast<bool>(entry_); }
     const Value& get_value() const { return entry_->value; }
     Tick get_deadline() const { return entry_->deadline; }
@@ -48,6 +54,7 @@ class FlowTable {
     FlowTable& flows_;
     const BatchLookup<FlowKey<kAddressSize>, Value>& batch_;
     size_t index_;
+    Side side_;
     typename Table<FlowKey<kAddressSize>, Value>::Reference entry_;
   };
 
@@ -64,15 +71,23 @@ class FlowTable {
     return ipv4_table_.get_entry_count() + ipv6_table_.get_entry_count();
   }
 
-  // Calls `visit(packet, lookup)` for each IP packet of `batch`, in order within each flow.
+  // Calls `visit(packet, lookup)` for each IP packet of `batch`, in order within each flow, and
+  // returns their number.
   template <typename Visitor>
-  void visit_flows(PacketBatch& batch, Visitor visit) {
+  size_t visit_flows(PacketBatch& batch, Visitor visit) {
     clock_ = batch.get_clock();
+    size_t total_count = 0;
     batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
-      if (visit_family<4>(batch, packets, visit) < packets.size()) {
-        visit_family<16>(batch, packets, visit);
+      const Side side = batch.get_side();
+      size_t count = side == Side::kInside ? visit_family<4, Side::kInside>(packets, visit)
+                                           : visit_family<4, Side::kOutside>(packets, visit);
+      if (count < packets.size()) {
+        count += side == Side::kInside ? visit_family<16, Side::kInside>(packets, visit)
+                                       : visit_family<16, Side::kOutside>(packets, visit);
       }
+      total_count += count;
     });
+    return total_count;
   }
 
   // Returns the value of the flow of `view`, an IP packet from `side`, or null. It serves packets
@@ -114,23 +129,24 @@ class FlowTable {
   }
 
   // Returns the number of packets visited.
-  template <size_t kAddressSize, typename Visitor>
-  size_t visit_family(PacketBatch& batch, std::span<Packet> packets, Visitor& visit) {
+  template <size_t kAddressSize, Side kSide, typename Visitor>
+  [[gnu::noinline, gnu::flatten]] size_t visit_family(std::span<Packet> packets, Visitor visit) {
     constexpr auto kFamily = kAddressSize == 4 ? NetworkProtocol::kIpv4 : NetworkProtocol::kIpv6;
-    const Side side = batch.get_side();
     BatchLookup lookups(get_table<kAddressSize>());
     std::array<Packet*, kMaxProbeCount> members;
-    size_t count = 0;
     for (Packet& packet : packets) {
-      if (packet.view.get_network_protocol() == kFamily) {
-        members[count++] = &packet;
-        lookups.add_key(make_flow_key<kAddressSize>(packet.view, side));
-      }
+      packet.view.visit_specialized([&](const PacketView& view) {
+        if (view.get_network_protocol() == kFamily) {
+          members[lookups.get_count()] = &packet;
+          lookups.add_key(make_flow_key<kAddressSize>(view, kSide));
+        }
+      });
     }
     lookups.probe_entries();
-    const Tick now = get_tick(batch.get_clock());
+    const size_t count = lookups.get_count();
+    const Tick now = get_tick(clock_);
     for (size_t index = 0; index < count; ++index) {
-      Lookup<kAddressSize> lookup(*this, lookups, index, now);
+      Lookup<kAddressSize> lookup(*this, lookups, index, kSide, now);
       visit(*members[index], lookup);
     }
     return count;

@@ -28,13 +28,16 @@ std::span<const PipelineOutput> FunctionChain::process_frames(uint32_t port,
   if (batch_.side_ == Side::kOutside) {
     batch_.outside_port_ = port;
   }
-  uint16_t order = 0;
-  for (const MutableBytes frame : frames) {
-    if (batch_.append_frame(frame, order++, batch_.packets_) &&
-        batch_.packets_.back().view.is_fragment()) {
-      reassemble_last_packet(port);
+  std::vector<Packet>& packets = batch_.packets_;
+  packets.resize(frames.size());
+  Packet* next = packets.data();
+  for (size_t order = 0; order < frames.size(); ++order) {
+    if (batch_.parse_packet(frames[order], order, *next) &&
+        (!next->view.is_fragment() || reassemble_packet(*next, port))) [[likely]] {
+      ++next;
     }
   }
+  packets.resize(next - packets.data());
   run_steps(0, 0);
   run_reversed_batches();
   return outputs_;
@@ -62,17 +65,16 @@ void FunctionChain::begin_call(Time clock) {
   batch_.outside_port_ = side_ports_[1];
 }
 
-void FunctionChain::reassemble_last_packet(uint32_t port) {
-  Packet& packet = batch_.packets_.back();
+[[gnu::noinline]] bool FunctionChain::reassemble_packet(Packet& packet, uint32_t port) {
   std::optional<Reassembler::Datagram> datagram =
       reassembler_.add_fragment(packet.view, port, batch_.clock_);
   if (!datagram) {
-    batch_.packets_.pop_back();
-    return;
+    return false;
   }
   packet.view.parse_frame(batch_.originated_frames_.emplace_back(std::move(datagram->frame)));
   packet.fragment_id = datagram->identification;
   packet.max_fragment_size = datagram->max_fragment_size;
+  return true;
 }
 
 void FunctionChain::append_fragments(const Packet& packet, uint32_t port) {
@@ -102,22 +104,22 @@ void FunctionChain::run_steps(size_t first_step, int reversal_count) {
   }
   const uint32_t default_port =
       batch_.side_ == Side::kInside ? batch_.outside_port_ : side_ports_[0];
-  size_t output_count = outputs_.size();
-  outputs_.resize(output_count + batch_.packets_.size());
+  outputs_.resize(outputs_.size() + batch_.packets_.size());
+  PipelineOutput* next = std::to_address(outputs_.end()) - batch_.packets_.size();
   for (const Packet& packet : batch_.packets_) {
     const uint32_t port = packet.output_port == kNoPort ? default_port : packet.output_port;
-    if (port == kNoPort) {
+    if (port == kNoPort) [[unlikely]] {
       batch_.drops_.count_drop(proto::DROP_REASON_NO_ROUTE);
     } else if (packet.max_fragment_size == 0) [[likely]] {
-      outputs_[output_count++] = {packet.view.get_frame(), port};
+      *next++ = {packet.view.get_frame(), port};
     } else {
-      outputs_.resize(output_count);
+      outputs_.resize(next - outputs_.data());
       append_fragments(packet, port);
-      output_count = outputs_.size();
-      outputs_.resize(output_count + batch_.packets_.size());
+      outputs_.resize(outputs_.size() + batch_.packets_.size());
+      next = std::to_address(outputs_.end()) - batch_.packets_.size();
     }
   }
-  outputs_.resize(output_count);
+  outputs_.resize(next - outputs_.data());
   batch_.packets_.clear();
 }
 

@@ -44,8 +44,8 @@ class FunctionChain {
   };
 
   void begin_call(Time clock);
-  // Replaces the batch's last packet, a fragment, with its datagram if that is now complete.
-  void reassemble_last_packet(uint32_t port);
+  // Replaces `packet`, a fragment, with its datagram. Returns false if that is not complete yet.
+  bool reassemble_packet(Packet& packet, uint32_t port);
   void append_fragments(const Packet& packet, uint32_t port);
   // A step is a function's position, counted from the side from which the batch came.
   void run_steps(size_t first_step, int reversal_count);

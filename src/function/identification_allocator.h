@@ -24,8 +24,10 @@ class IdentificationAllocator {
 
   // Call this for an IPv4 packet after the translation of its addresses.
   void update_packet(const Packet& packet, Time clock) {
+    // The frame's size is the cheaper test, and decides for small packets.
     if (packet.max_fragment_size != 0 ||
-        (get_ip_packet_size(packet.view) > kMaxUnchangedSize && can_router_fragment(packet.view))) {
+        (packet.view.get_frame().size() > kMaxUnchangedSize &&
+         get_ip_packet_size(packet.view) > kMaxUnchangedSize && can_router_fragment(packet.view))) {
       replace_identification(packet.view, clock);
     }
   }

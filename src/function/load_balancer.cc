@@ -4,6 +4,7 @@
 
 #include "function/rule.h"
 #include "function/timeout.h"
+#include "state/batch_lookup.h"
 
 namespace zinnia {
 namespace {

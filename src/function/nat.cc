@@ -1,6 +1,7 @@
 #include "function/nat.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "function/connection.h"
@@ -21,19 +22,18 @@ PacketEnd get_local_end(Side side) {
 
 // The identifier of an ICMP echo is the port of its local end.
 [[gnu::always_inline]] inline NatSessionKey read_endpoints(const PacketView& view, Side side) {
-  const uint8_t* addresses = view.get_network_header() + 12;
-  const size_t local_index = side == Side::kInside ? 0 : 1;
-  const size_t remote_index = 1 - local_index;
-  uint16_t local_port = 0;
-  uint16_t remote_port = 0;
+  // Each has the local end in its high half.
+  uint64_t addresses = __builtin_bswap64(load<uint64_t>(view.get_network_header() + 12));
+  addresses = side == Side::kInside ? addresses : std::rotl(addresses, 32);
+  uint32_t ports = 0;
   if (view.has_ports()) {
-    local_port = load_be16(view.get_transport_bytes().data() + 2 * local_index);
-    remote_port = load_be16(view.get_transport_bytes().data() + 2 * remote_index);
+    ports = load_be32(view.get_transport_bytes().data());
+    ports = side == Side::kInside ? ports : std::rotl(ports, 16);
   } else if (view.is_icmp()) {
-    local_port = view.get_icmp_identifier();
+    ports = uint32_t{view.get_icmp_identifier()} << 16;
   }
-  return {{load_be32(addresses + 4 * local_index), local_port, view.get_protocol()},
-          {load_be32(addresses + 4 * remote_index), remote_port, view.get_protocol()}};
+  return {NatEndpoint(addresses >> 32, ports >> 16, view.get_protocol()),
+          NatEndpoint(addresses, ports, view.get_protocol())};
 }
 
 // Echo requests leave and echo replies return. A source route would reveal inside addresses
@@ -50,9 +50,9 @@ bool is_icmp_error(const PacketView& view) {
 }
 
 [[gnu::always_inline]] inline void rewrite_packet(const PacketView& view, Side side,
-                                                  NatEndpoint translation) {
-  rewrite_endpoint(view, get_local_end(side), translation.get_address_bytes(),
-                   translation.get_port());
+                                                  const NatSession& session) {
+  const uint32_t address = __builtin_bswap32(session.address);
+  rewrite_endpoint(view, get_local_end(side), view_object(address), session.port);
 }
 
 bool is_resource_refusal(proto::DropReason reason) {
@@ -101,7 +101,7 @@ inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState sta
   if (protocol == kProtocolTcp) {
     return tcp_deadlines_[static_cast<size_t>(state.get_phase())];
   }
-  return protocol == kProtocolUdp ? udp_deadlines_ : icmp_deadlines_;
+  return protocol == kProtocolUdp ? steady_deadlines_[0] : icmp_deadlines_;
 }
 
 [[gnu::always_inline]] inline bool Nat::is_steady(const PacketView& view, Side side,
@@ -110,14 +110,16 @@ inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState sta
   const uint32_t tcp_changes =
       get_unusual_tcp_flags(view) | entry.value.tcp_state.get_unestablished_bits() |
       (get_tcp_sequence(view) - entry.value.tcp_sequence) / NatTcpConnection::kSequenceStep;
-  const std::array port_deadlines = {
-      &udp_deadlines_, &tcp_deadlines_[static_cast<size_t>(NatTcpState::Phase::kEstablished)]};
   const DeadlineRange& deadlines =
-      view.has_ports() ? *port_deadlines[tcp_mask & 1] : icmp_deadlines_;
+      view.has_ports() ? steady_deadlines_[tcp_mask & 1] : icmp_deadlines_;
   // Inbound UDP and ICMP do not refresh, so a remote host cannot keep a mapping alive.
   const uint32_t refresh_mask = side == Side::kInside ? 1 : tcp_mask;
   return ((tcp_changes & tcp_mask) |
           (static_cast<uint32_t>(!deadlines.contains(entry.deadline)) & refresh_mask)) == 0;
+}
+
+[[gnu::noinline]] bool Nat::is_current(Side side, const NatSessions::Entry& entry) const {
+  return mappings_.is_current(NatSessions::get_mapping(side, entry));
 }
 
 void Nat::process_batch(PacketBatch& batch) {
@@ -126,52 +128,70 @@ void Nat::process_batch(PacketBatch& batch) {
   tcp_deadlines_ = {DeadlineRange(clock_, settings_.tcp_opening_timeout),
                     DeadlineRange(clock_, settings_.tcp_established_timeout),
                     DeadlineRange(clock_, settings_.tcp_closing_timeout)};
-  udp_deadlines_ = DeadlineRange(clock_, settings_.udp_timeout);
+  steady_deadlines_ = {DeadlineRange(clock_, settings_.udp_timeout),
+                       tcp_deadlines_[static_cast<size_t>(NatTcpState::Phase::kEstablished)]};
   icmp_deadlines_ = DeadlineRange(clock_, settings_.icmp_timeout);
-  batch.visit_chunks(kMaxProbeCount,
-                     [&](std::span<Packet> packets) { process_packets(batch, packets); });
+  batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
+    if (batch.get_side() == Side::kInside) {
+      process_packets<Side::kInside>(batch, packets);
+    } else {
+      process_packets<Side::kOutside>(batch, packets);
+    }
+  });
 }
 
+template <Side kSide>
 void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
-  const Side side = batch.get_side();
-  BatchLookup lookups(sessions_.get_table(side));
+  BatchLookup lookups(sessions_.get_table(kSide));
   std::array<Packet*, kMaxProbeCount> members;
-  size_t count = 0;
+  const bool has_exemptions = !settings_.exemptions.empty();
   for (Packet& packet : packets) {
-    if (packet.view.get_network_protocol() == NetworkProtocol::kIpv4 &&
-        (settings_.exemptions.empty() || !is_exempt(packet.view, side))) {
-      members[count++] = &packet;
-      lookups.add_key(make_key(packet.view, side));
+    if (has_exemptions && packet.view.get_network_protocol() == NetworkProtocol::kIpv4 &&
+        is_exempt(packet.view, kSide)) [[unlikely]] {
+      continue;
     }
+    packet.view.visit_specialized([&](const PacketView& view) {
+      if (view.get_network_protocol() == NetworkProtocol::kIpv4) {
+        members[lookups.get_count()] = &packet;
+        lookups.add_key(make_key(view, kSide));
+      }
+    });
   }
   lookups.probe_entries();
+  const size_t count = lookups.get_count();
   const Tick now = get_tick(clock_);
+  const bool has_static_mappings = !settings_.static_mappings.is_empty();
   size_t slow_count = 0;
   for (size_t index = 0; index < count; ++index) {
     Packet& packet = *members[index];
-    const PacketView& view = packet.view;
     const Reference session = lookups.find_entry(index, now);
-    if (session && can_have_session(view, side) && is_steady(view, side, *session.entry) &&
-        mappings_.is_current(NatSessions::get_mapping(side, *session.entry))) {
-      rewrite_packet(view, side, NatSessions::get_translation(*session.entry));
-    } else {
-      // A single slow packet has no other with which its cache misses could overlap.
-      if (++slow_count == 2) {
-        prefetch_slow_path(side, lookups, members.data(), index);
+    packet.view.visit_specialized([&](const PacketView& view) {
+      if (session && can_have_session(view, kSide) && is_steady(view, kSide, *session.entry) &&
+          ((!has_static_mappings && session->value.is_static == 0) ||
+           is_current(kSide, *session.entry))) [[likely]] {
+        rewrite_packet(view, kSide, session->value);
+      } else {
+        // A single slow packet has no other with which its cache misses could overlap.
+        if (++slow_count == 2) {
+          prefetch_slow_path(kSide, lookups, members.data(), index);
+        }
+        process_packet(batch, packet);
+        if (packet.is_removed) {
+          return;
+        }
       }
-      process_packet(batch, packet);
-    }
-    if (side == Side::kInside && !packet.is_removed) {
-      identifications_.update_packet(packet, clock_);
-      if (settings_.own_addresses.contains_address(load_be32(view.get_network_header() + 16))) {
-        hairpin_packet(batch, packet);
+      if (kSide == Side::kInside) {
+        identifications_.update_packet(packet, clock_);
+        if (settings_.own_addresses.contains_address(load_be32(view.get_network_header() + 16))) {
+          hairpin_packet(batch, packet);
+        }
       }
-    }
+    });
   }
 }
 
-void Nat::prefetch_slow_path(Side side, const NatSessions::Lookups& lookups, Packet* const* packets,
-                             size_t first_index) {
+[[gnu::noinline]] void Nat::prefetch_slow_path(Side side, const NatSessions::Lookups& lookups,
+                                               Packet* const* packets, size_t first_index) {
   BatchLookup opposite_lookups(sessions_.get_table(get_opposite_side(side)));
   std::array<NatEndpoint, kMaxProbeCount> new_endpoints;
   std::array<NatEndpoint, kMaxProbeCount> remote_endpoints;
@@ -193,7 +213,7 @@ void Nat::prefetch_slow_path(Side side, const NatSessions::Lookups& lookups, Pac
   opposite_lookups.probe_entries();
 }
 
-bool Nat::is_exempt(const PacketView& view, Side side) const {
+[[gnu::noinline]] bool Nat::is_exempt(const PacketView& view, Side side) const {
   // A packet to an outside address is always translated, whatever its source port is.
   if (settings_.own_addresses.contains_address(load_be32(view.get_destination_address()))) {
     return false;
@@ -205,7 +225,7 @@ bool Nat::is_exempt(const PacketView& view, Side side) const {
   return settings_.is_exempt(read_endpoints(view, side).remote);
 }
 
-void Nat::process_packet(PacketBatch& batch, Packet& packet) {
+[[gnu::noinline]] void Nat::process_packet(PacketBatch& batch, Packet& packet) {
   if (batch.get_side() == Side::kOutside && is_own_echo_request(packet.view)) {
     batch.answer_packet(packet, make_echo_reply(packet.view));
     return;
@@ -222,7 +242,7 @@ void Nat::process_packet(PacketBatch& batch, Packet& packet) {
   batch.drop_packet(packet, reason);
 }
 
-void Nat::hairpin_packet(PacketBatch& batch, Packet& packet) {
+[[gnu::noinline]] void Nat::hairpin_packet(PacketBatch& batch, Packet& packet) {
   PacketView inbound = packet.view;
   ByteVector reply;
   if (is_own_echo_request(packet.view)) {
@@ -247,7 +267,7 @@ bool Nat::is_own_echo_request(const PacketView& view) const {
 Nat::Reference Nat::find_session(Side side, const NatSessionKey& key) {
   NatSessions::SessionTable& table = sessions_.get_table(side);
   const Reference session = table.find_entry(key, table.compute_hash(key), get_tick(clock_));
-  if (session && !mappings_.is_current(NatSessions::get_mapping(side, *session.entry))) {
+  if (session && !is_current(side, *session.entry)) {
     sessions_.erase_session(side, session, clock_);
     return {};
   }
@@ -274,7 +294,7 @@ proto::DropReason Nat::translate_packet(const PacketView& view, Side side) {
   const proto::DropReason reason =
       session ? track_packet(view, side, session) : open_session(view, side, key, session);
   if (reason == kForward) {
-    rewrite_packet(view, side, NatSessions::get_translation(*session.entry));
+    rewrite_packet(view, side, session->value);
   }
   return reason;
 }
@@ -362,9 +382,8 @@ proto::DropReason Nat::translate_error(const PacketView& view, Side side) {
   if (!session) {
     return proto::DROP_REASON_NAT_NO_MAPPING;
   }
-  const NatEndpoint translation = NatSessions::get_translation(*session.entry);
-  rewrite_packet(quoted, quoted_side, translation);
-  rewrite_packet(view, side, translation);
+  rewrite_packet(quoted, quoted_side, session->value);
+  rewrite_packet(view, side, session->value);
   recompute_transport_checksum(view);
   return kForward;
 }

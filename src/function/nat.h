@@ -42,8 +42,12 @@ class Nat final : public Function {
   const DeadlineRange& get_deadlines(uint8_t protocol, NatTcpState state) const;
   // True if the packet needs no check beyond these, and changes nothing.
   bool is_steady(const PacketView& view, Side side, const NatSessions::Entry& entry) const;
+  // False if a change of the static mappings made the session obsolete.
+  bool is_current(Side side, const NatSessions::Entry& entry) const;
 
-  void process_packets(PacketBatch& batch, std::span<Packet> packets);
+  template <Side kSide>
+  [[gnu::noinline, gnu::flatten]] void process_packets(PacketBatch& batch,
+                                                       std::span<Packet> packets);
   // Starts loading the entries that the slow path will need for the packets from `first_index` on.
   void prefetch_slow_path(Side side, const NatSessions::Lookups& lookups, Packet* const* packets,
                           size_t first_index);
@@ -82,7 +86,8 @@ class Nat final : public Function {
   // For the current batch.
   Time clock_{};
   std::array<DeadlineRange, 3> tcp_deadlines_;
-  DeadlineRange udp_deadlines_;
+  // For UDP, and for established TCP.
+  std::array<DeadlineRange, 2> steady_deadlines_;
   DeadlineRange icmp_deadlines_;
   // Counts this replica's time as primary only.
   uint64_t created_session_count_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 
 #include "function/packet_batch.h"
@@ -21,7 +22,10 @@ struct NatTcpState {
   }
   // Zero in Phase::kEstablished. It has no branch.
   uint32_t get_unestablished_bits() const {
-    return (acknowledging_sides ^ 3U) | reset_sides | (fin_sides & fin_sides >> 1);
+    // The fields in the order of their declaration, from the low bits on.
+    const uint32_t bits = std::bit_cast<uint8_t>(*this);
+    // Adding 1 to `fin_sides` overflows into `reset_sides` if both sides have sent a FIN.
+    return ((bits ^ 0b00'00'11'00) + 0b00'01'00'00) & 0b1'11'00'11'00;
   }
 
   bool operator==(const NatTcpState&) const = default;

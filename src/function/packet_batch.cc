@@ -11,9 +11,11 @@ namespace zinnia {
 void PacketBatch::originate_packet(ByteVector frame, Side side, const Packet* cause) {
   // Reversed packets form a new batch, in the order of the calls.
   const bool follows_cause = cause != nullptr && side == side_;
-  append_frame(originated_frames_.emplace_back(std::move(frame)),
-               follows_cause ? cause->order : std::numeric_limits<uint16_t>::max(),
-               side == side_ ? forward_packets_ : reverse_packets_);
+  Packet packet;
+  if (parse_packet(originated_frames_.emplace_back(std::move(frame)),
+                   follows_cause ? cause->order : std::numeric_limits<uint16_t>::max(), packet)) {
+    (side == side_ ? forward_packets_ : reverse_packets_).push_back(packet);
+  }
 }
 
 void PacketBatch::reverse_packet(Packet& packet) {

@@ -82,15 +82,11 @@ class PacketBatch {
 
   explicit PacketBatch(DropCounters& drops) : drops_(drops) {}
 
-  // Appends a packet to `packets` if `frame` is well-formed. Otherwise counts a drop and returns
-  // false.
-  [[gnu::always_inline]] bool append_frame(MutableBytes frame, uint16_t order,
-                                           std::vector<Packet>& packets) {
-    Packet& packet = packets.emplace_back();
-    packet.order = order;
+  // Parses `frame` into `packet`. If it is not well-formed, counts a drop and returns false.
+  [[gnu::always_inline]] bool parse_packet(MutableBytes frame, uint16_t order, Packet& packet) {
     const ParseResult result = packet.view.parse_frame(frame);
+    packet.order = order;
     if (result != ParseResult::kOk) [[unlikely]] {
-      packets.pop_back();
       count_parse_failure(result);
     }
     return result == ParseResult::kOk;

@@ -45,6 +45,9 @@ class Checksum {
   // Adds `value` as a big-endian word.
   void add_be16(uint16_t value) { sum_ += __builtin_bswap16(value); }
 
+  // Equals get_result() == 0 for data that is not all zeros. The compiler needs no division.
+  bool is_valid() const { return sum_ % 0xffff == 0; }
+
   // Zero if the data included a correct checksum field.
   uint16_t get_result() const {
     // Adding a rotation puts the sum of both halves, with its carry, into the high half.

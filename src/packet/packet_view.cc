@@ -2,16 +2,12 @@
 
 #include <algorithm>
 
-#include "packet/checksum.h"
 #include "packet/ip_options.h"
 
 namespace zinnia {
 namespace {
 
-constexpr size_t kEthernetHeaderSize = 14;
 constexpr size_t kVlanTagSize = 4;
-constexpr size_t kTcpHeaderSize = 20;
-constexpr size_t kUdpHeaderSize = 8;
 constexpr size_t kIcmpHeaderSize = 8;
 
 constexpr uint16_t kEtherTypeIpv4 = 0x0800;
@@ -40,29 +36,13 @@ bool is_extension_header(uint8_t protocol) {
   return is_found;
 }
 
-[[gnu::noinline]] bool has_valid_checksum(Bytes bytes) {
-  Checksum checksum;
-  checksum.add_bytes(bytes);
-  return checksum.get_result() == 0;
-}
-
 }  // namespace
 
-[[gnu::flatten]] ParseResult PacketView::parse_frame(MutableBytes frame) {
+[[gnu::flatten]] ParseResult PacketView::parse_ethernet(MutableBytes frame) {
   *this = PacketView();
   data_ = frame.data();
   frame_size_ = frame.size();
   network_offset_ = kEthernetHeaderSize;
-  // The compiler specializes this call for untagged IPv4 without options.
-  if (frame_size_ >= kEthernetHeaderSize + kIpv4HeaderSize &&
-      load_be16(get_network_header() - 2) == kEtherTypeIpv4 && get_network_header()[0] == 0x45)
-      [[likely]] {
-    return parse_ipv4<false>();
-  }
-  return parse_ethernet();
-}
-
-[[gnu::noinline, gnu::flatten]] ParseResult PacketView::parse_ethernet() {
   if (frame_size_ < network_offset_) {
     return ParseResult::kMalformed;
   }
@@ -115,18 +95,14 @@ ParseResult PacketView::parse_ipv4() {
   if (header_size < kIpv4HeaderSize || total_size < header_size || total_size > available) {
     return ParseResult::kMalformed;
   }
-  if (header_size == kIpv4HeaderSize) [[likely]] {
-    Checksum checksum;
-    checksum.add_words<kIpv4HeaderSize>(header);
-    if (checksum.get_result() != 0) {
-      return ParseResult::kBadHeaderChecksum;
-    }
-  } else if (has_valid_checksum({header, header_size})) {
-    is_source_routed_ = has_source_route_option(
-        {get_network_header() + kIpv4HeaderSize, header_size - kIpv4HeaderSize});
-  } else {
+  Checksum checksum;
+  checksum.add_bytes({header, header_size});
+  if (!checksum.is_valid()) {
     return ParseResult::kBadHeaderChecksum;
   }
+  is_source_routed_ = header_size > kIpv4HeaderSize &&
+                      has_source_route_option(
+                          {get_network_header() + kIpv4HeaderSize, header_size - kIpv4HeaderSize});
   network_protocol_ = NetworkProtocol::kIpv4;
   protocol_ = header[9];
   is_fragment_ = (load_be16(header + 6) & (kIsQuoted ? 0x1fff : 0x3fff)) != 0;
@@ -172,8 +148,8 @@ ParseResult PacketView::parse_ipv6() {
 
 template <bool kIsQuoted>
 ParseResult PacketView::parse_transport() {
-  constexpr uint32_t kPortProtocols = 1U << kProtocolTcp | 1U << kProtocolUdp;
-  has_ports_ = !is_fragment_ && protocol_ < 32 && (kPortProtocols >> protocol_ & 1) != 0;
+  tcp_mask_ = make_tcp_mask(protocol_);
+  has_ports_ = !is_fragment_ && is_port_protocol(protocol_);
   if (kIsQuoted) {
     return ParseResult::kOk;
   }
@@ -181,45 +157,9 @@ ParseResult PacketView::parse_transport() {
     return is_icmp() && transport_size_ < kIcmpHeaderSize ? ParseResult::kMalformed
                                                           : ParseResult::kOk;
   }
-  const uint32_t tcp_mask = get_tcp_mask();
-  const uint32_t min_size = kUdpHeaderSize + (tcp_mask & (kTcpHeaderSize - kUdpHeaderSize));
-  if (transport_size_ < min_size) {
-    return ParseResult::kMalformed;
-  }
-  // UDP's length at offset 4, or TCP's data offset in the top 4 bits at offset 12.
-  const uint32_t field = load_be16(data_ + transport_offset_ + 4 + (tcp_mask & 8));
-  const uint32_t declared_size = field >> (tcp_mask & 12) << (tcp_mask & 2);
-  return declared_size >= min_size && declared_size <= transport_size_ ? ParseResult::kOk
-                                                                       : ParseResult::kMalformed;
-}
-
-bool PacketView::has_valid_transport_checksum() const {
-  if (!has_ports() && !is_icmp()) {
-    return true;
-  }
-  if (protocol_ == kProtocolUdp && load_be16(&get_transport_bytes()[6]) == 0) {
-    return is_ipv4();
-  }
-  return compute_transport_checksum() == 0;
-}
-
-[[gnu::flatten]] uint16_t PacketView::compute_transport_checksum() const {
-  Bytes segment = get_transport_bytes();
-  if (protocol_ == kProtocolUdp) {
-    segment = segment.first(load_be16(&segment[4]));
-  }
-  Checksum checksum;
-  if (protocol_ != kProtocolIcmp) {
-    if (is_ipv4()) {
-      checksum.add_words<8>(get_source_address());
-    } else {
-      checksum.add_words<32>(get_source_address());
-    }
-    checksum.add_be16(protocol_);
-    checksum.add_be16(segment.size());
-  }
-  checksum.add_bytes(segment);
-  return checksum.get_result();
+  return transport_size_ >= get_min_header_size() && is_declared_size_valid(transport_size_)
+             ? ParseResult::kOk
+             : ParseResult::kMalformed;
 }
 
 IcmpKind PacketView::get_icmp_kind() const {

@@ -31,14 +31,14 @@ class DeadlineRange {
   DeadlineRange() = default;
   DeadlineRange(Time clock, Duration timeout)
       : earliest_(get_tick(clock + timeout) + 1),
-        latest_(get_tick(clock + timeout + timeout / 32) + 1) {}
+        width_(get_tick(clock + timeout + timeout / 32) + 1 - earliest_) {}
 
-  bool contains(Tick deadline) const { return deadline - earliest_ <= latest_ - earliest_; }
-  Tick get_latest() const { return latest_; }
+  bool contains(Tick deadline) const { return deadline - earliest_ <= width_; }
+  Tick get_latest() const { return earliest_ + width_; }
 
  private:
   Tick earliest_ = 0;
-  Tick latest_ = 0;
+  Tick width_ = 0;
 };
 
 }  // namespace zinnia

@@ -1,8 +1,13 @@
 #include "state/hash_index.h"
 
 namespace zinnia {
+namespace {
 
-constinit const HashIndex::Bucket HashIndex::kEmptyBucket;
+constinit const HashIndex::Bucket kEmptyBucket;
+
+}  // namespace
+
+constinit HashIndex::Bucket* const HashIndex::kEmptyPage = const_cast<Bucket*>(&kEmptyBucket);
 
 void HashIndex::insert_slot(uint32_t hash, Slot slot) {
   if (buckets_.get_length() == 0) {

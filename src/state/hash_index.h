@@ -21,18 +21,50 @@ class HashIndex {
   // Every bucket of a chain but the last is full.
   struct alignas(64) Bucket {
     // Returns a bit for each pair that has this hash.
-    uint32_t match_hash(uint32_t hash) const {
+    uint32_t match_hash(uint32_t hash) const { return match_lanes(hash) & ((1U << count) - 1); }
+    // Returns the position of the first pair that has this hash, or a value not below `count`.
+    uint32_t find_hash(uint32_t hash) const {
+      return std::countr_zero(match_lanes(hash) | 1U << kBucketCapacity);
+    }
+    // Like match_hash(), but the bits from `count` on are arbitrary.
+    uint32_t match_lanes(uint32_t hash) const {
       const auto* lanes = reinterpret_cast<const __m128i*>(this);
       const __m128i pattern = _mm_set1_epi32(static_cast<int>(hash));
       const __m128i words =
           _mm_packs_epi32(_mm_cmpeq_epi32(lanes[0], pattern), _mm_cmpeq_epi32(lanes[1], pattern));
-      return _mm_movemask_epi8(_mm_packs_epi16(words, words)) & ((1U << count) - 1);
+      return _mm_movemask_epi8(_mm_packs_epi16(words, words));
     }
 
     std::array<uint32_t, kBucketCapacity> hashes{};
     uint32_t count = 0;
     std::array<Slot, kBucketCapacity> slots{};
     uint32_t next = kNoBucket;
+  };
+
+  // Maps hashes to the first buckets of their chains, until the index changes. A loop keeps its
+  // members in registers.
+  class Locator {
+   public:
+    Locator(Bucket* const* pages, uint32_t bucket_count, uint32_t mask)
+        : pages_(pages), bucket_count_(bucket_count), mask_(mask) {}
+
+    Bucket& get_bucket(uint32_t hash) const {
+      // A bucket that does not exist yet is still part of the one with the top bit cleared.
+      const uint32_t index = hash & mask_;
+      const uint32_t is_missing = index >= bucket_count_ ? 1 : 0;
+      return PagedArray<Bucket>::get_element(pages_, index & (mask_ >> is_missing));
+    }
+    // Always inlined because GCC treats a function that only prefetches as having no effect.
+    [[gnu::always_inline]] const Bucket* prefetch_bucket(uint32_t hash) const {
+      const Bucket* bucket = &get_bucket(hash);
+      __builtin_prefetch(bucket);
+      return bucket;
+    }
+
+   private:
+    Bucket* const* pages_;
+    uint32_t bucket_count_;
+    uint32_t mask_;
   };
 
   explicit HashIndex(PageAllocator& allocator) : buckets_(allocator), overflow_(allocator) {}
@@ -60,14 +92,11 @@ class HashIndex {
     }
   }
 
-  // Starts loading the first bucket of this hash, and returns it. It is valid until the index
-  // changes. Always inlined because GCC treats a function that only prefetches as having no effect.
-  [[gnu::always_inline]] const Bucket* prefetch_bucket(uint32_t hash) const {
-    const Bucket* bucket = size_ == 0 ? &kEmptyBucket : &get_bucket(hash);
-    __builtin_prefetch(bucket);
-    return bucket;
+  Locator get_locator() const {
+    return size_ == 0 ? Locator(&kEmptyPage, 1, 0)
+                      : Locator(buckets_.get_pages(), buckets_.get_length(), mask_);
   }
-  // Like prefetch_bucket(), for the bucket that follows `bucket` in its chain.
+  // Starts loading the bucket that follows `bucket` in its chain, and returns it.
   [[gnu::always_inline]] const Bucket* prefetch_next_bucket(const Bucket& bucket) const {
     const Bucket* next = &overflow_[bucket.next];
     __builtin_prefetch(next);
@@ -84,13 +113,11 @@ class HashIndex {
 
  private:
   static constexpr uint32_t kMeanBucketLoad = 3;
-  static const Bucket kEmptyBucket;
+  // One empty bucket, which is never written.
+  static Bucket* const kEmptyPage;
 
   Bucket& get_bucket(uint32_t hash) const {
-    const uint32_t index = hash & mask_;
-    // A bucket that does not exist yet is still part of the one with the top bit cleared.
-    const uint32_t is_missing = index >= buckets_.get_length() ? 1 : 0;
-    return buckets_[index & (mask_ >> is_missing)];
+    return Locator(buckets_.get_pages(), buckets_.get_length(), mask_).get_bucket(hash);
   }
 
   void append_pair(Bucket& head, uint32_t hash, Slot slot);

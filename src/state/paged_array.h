@@ -20,7 +20,12 @@ class PagedArray {
     }
   }
 
-  T& operator[](uint32_t index) const { return pages_[index / kPageLength][index % kPageLength]; }
+  T& operator[](uint32_t index) const { return get_element(pages_.data(), index); }
+  // Valid until the array grows.
+  T* const* get_pages() const { return pages_.data(); }
+  static T& get_element(T* const* pages, uint32_t index) {
+    return pages[index / kPageLength][index % kPageLength];
+  }
   uint32_t get_length() const { return length_; }
   size_t get_memory_bytes() const { return pages_.size() * kPageSize; }
 

@@ -7,8 +7,6 @@
 namespace zinnia {
 namespace {
 
-constexpr size_t kCacheLineSize = 64;
-
 // Cache misses of this many changes overlap.
 constexpr size_t kApplyBatchSize = 128;
 
@@ -35,14 +33,6 @@ bool have_equal_keys(const uint8_t* left, const uint8_t* right, size_t key_size)
   return difference == 0;
 }
 
-[[gnu::always_inline]] inline void prefetch_entry(const uint8_t* entry, size_t size) {
-  __builtin_prefetch(entry);
-  // An entry of 16, 32 or 64 bytes is within one cache line.
-  if (size > kCacheLineSize || (size & (size - 1)) != 0) {
-    __builtin_prefetch(entry + size - 1);
-  }
-}
-
 }  // namespace
 
 RawTable::RawTable(PageAllocator& allocator, KeyHasher hasher, TableId id, size_t key_size,
@@ -53,36 +43,6 @@ RawTable::RawTable(PageAllocator& allocator, KeyHasher hasher, TableId id, size_
       key_size_(key_size),
       entry_size_(entry_size),
       storage_(std::make_unique<TableStorage>(allocator, entry_size)) {}
-
-// Each round reads one bucket of every chain that is not decided yet.
-void RawTable::probe_entries(std::span<Probe> probes) const {
-  const SlotArray& slots = storage_->slots;
-  const size_t entry_size = entry_size_;
-  std::array<Probe*, kMaxProbeCount> pending;
-  size_t pending_count = 0;
-  const auto read_bucket = [&](Probe& probe) __attribute__((always_inline)) {
-    const HashIndex::Bucket& bucket = *probe.bucket;
-    if (const uint32_t matches = bucket.match_hash(probe.hash); matches != 0) {
-      probe.slot = bucket.slots[std::countr_zero(matches)];
-      probe.entry = slots.get_entry(probe.slot);
-      prefetch_entry(probe.entry, entry_size);
-      return;
-    }
-    probe.entry = nullptr;
-    if (bucket.next != HashIndex::kNoBucket) {
-      probe.bucket = storage_->index.prefetch_next_bucket(bucket);
-      pending[pending_count++] = &probe;
-    }
-  };
-  for (Probe& probe : probes) {
-    read_bucket(probe);
-  }
-  while (pending_count > 0) {
-    for (Probe* probe : std::span(pending).first(std::exchange(pending_count, 0))) {
-      read_bucket(*probe);
-    }
-  }
-}
 
 [[gnu::flatten]] Slot RawTable::insert_slot(uint32_t hash, Tick deadline) {
   const Slot slot = storage_->slots.find_free_slot();
@@ -202,9 +162,10 @@ void RawTable::apply_range(const TableSection& section, size_t begin, size_t end
   };
   std::array<IndexUpdate, 2 * kApplyBatchSize> updates;
   size_t update_count = 0;
+  const HashIndex::Locator locator = index.get_locator();
   const auto queue_update = [&](Slot slot, const uint8_t* entry, bool is_insertion) {
     const uint32_t hash = hash_entry(entry);
-    index.prefetch_bucket(hash);
+    locator.prefetch_bucket(hash);
     updates[update_count++] = {hash, slot, is_insertion};
   };
   for (size_t position = begin; position < end; ++position) {
@@ -307,9 +268,10 @@ void RawTable::expire_entries(Time clock) {
   }
 
   std::array<uint32_t, expired.size()> hashes;
+  const HashIndex::Locator locator = storage_->index.get_locator();
   for (size_t position = 0; position < count; ++position) {
     hashes[position] = hash_entry(slots.get_entry(expired[position]));
-    storage_->index.prefetch_bucket(hashes[position]);
+    locator.prefetch_bucket(hashes[position]);
   }
   for (size_t position = 0; position < count; ++position) {
     expire_slot(expired[position], hashes[position], now);

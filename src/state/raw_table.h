@@ -26,18 +26,6 @@ struct TableStorage {
   HashIndex index;
 };
 
-inline constexpr size_t kMaxProbeCount = 128;
-
-// One lookup of a batch. It yields the first entry that has the hash, which is nearly always the
-// one that the lookup needs.
-struct Probe {
-  uint32_t hash;
-  Slot slot;
-  const HashIndex::Bucket* bucket;
-  // Null, and `slot` is unspecified, if there is no entry.
-  const uint8_t* entry;
-};
-
 // A replicated table of untyped entries. An entry begins with its key, whose size is a multiple of
 // 8, ends with its deadline, and has between kMinEntrySize and kPageSize - 1 bytes.
 class RawTable {
@@ -54,9 +42,7 @@ class RawTable {
     return load<Tick>(entry + entry_size_ - sizeof(Tick));
   }
 
-  // Completes at most kMaxProbeCount `probes` that have a hash and a bucket, and starts loading
-  // their entries. The results are valid while get_erase_count() is unchanged.
-  void probe_entries(std::span<Probe> probes) const;
+  // The address of an entry is valid while this count is unchanged.
   uint64_t get_erase_count() const { return erase_count_; }
 
   // The primary's writes. Each adds its slot to the next change set.

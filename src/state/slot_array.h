@@ -31,6 +31,15 @@ inline uint64_t get_slot_bit(Slot slot) { return uint64_t{1} << (slot % kSlotsPe
 inline uint32_t get_page_number(Slot slot) { return slot >> kSlotIndexBits; }
 inline Slot get_first_slot(uint32_t page_number) { return page_number << kSlotIndexBits; }
 
+[[gnu::always_inline]] inline void prefetch_entry(const uint8_t* entry, size_t size) {
+  constexpr size_t kCacheLineSize = 64;
+  __builtin_prefetch(entry);
+  // An entry of 16, 32 or 64 bytes is within one cache line.
+  if (size > kCacheLineSize || (size & (size - 1)) != 0) {
+    __builtin_prefetch(entry + size - 1);
+  }
+}
+
 // Fixed-size entries in stable slots. Only pages with an occupied slot hold memory, and pages are
 // never zeroed. The free slots follow from the occupied ones, so a follower needs no allocator
 // state from its primary.
@@ -65,8 +74,10 @@ class SlotArray {
   bool is_occupied(Slot slot) const { return (get_group(slot).occupied & get_slot_bit(slot)) != 0; }
   bool is_page_empty(Slot slot) const { return pages_[get_page_number(slot)].entries == nullptr; }
   // Requires a page that is not empty.
-  uint8_t* get_entry(Slot slot) const {
-    return pages_[get_page_number(slot)].entries + get_index(slot) * entry_size_;
+  uint8_t* get_entry(Slot slot) const { return get_entry(slot, entry_size_); }
+  // For a caller that has the entry size as a constant.
+  uint8_t* get_entry(Slot slot, size_t entry_size) const {
+    return pages_[get_page_number(slot)].entries + get_index(slot) * entry_size;
   }
   void occupy_slot(Slot slot);
   void release_slot(Slot slot);

@@ -131,7 +131,7 @@ class Table {
   }
 
   Entry* get_entry(Slot slot) const {
-    return reinterpret_cast<Entry*>(table_.get_storage().slots.get_entry(slot));
+    return reinterpret_cast<Entry*>(table_.get_storage().slots.get_entry(slot, sizeof(Entry)));
   }
 
   RawTable& table_;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "function/nat_log.h"
+#include "function/nat_tcp.h"
 #include "function/pipeline_fixture.h"
 #include "function/validation.h"
 #include "packet/ip_address.h"
@@ -395,6 +396,15 @@ TEST(NatSettingsTest, ErrorsNameTheField) {
             .value_or(FunctionError{});
     EXPECT_EQ(error.path, path);
     EXPECT_THAT(error.message, HasSubstr(message));
+  }
+}
+
+TEST(NatTcpStateTest, IsEstablishedWithBothAcknowledgementsWithoutResetOrBothFins) {
+  for (int bits = 0; bits < 256; ++bits) {
+    const auto state = std::bit_cast<NatTcpState>(static_cast<uint8_t>(bits));
+    EXPECT_EQ(state.get_phase() == NatTcpState::Phase::kEstablished,
+              state.acknowledging_sides == 3 && state.reset_sides == 0 && state.fin_sides != 3)
+        << bits;
   }
 }
 
