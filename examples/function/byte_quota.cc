@@ -4,7 +4,8 @@
 
 namespace zinnia {
 
-void ByteQuota::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchConfig& config) {
+void ByteQuota::apply_config(const proto::FunctionSpec& /*spec*/,
+                             const proto::VSwitchConfig& config) {
   limiter_.set_limits(config.limits());
 }
 

@@ -22,7 +22,7 @@ BackendPool::BackendPool(StateStore& store, uint64_t function_id)
     : records_(store, {function_id, kFirstAuxiliaryTableIndex}),
       flow_counts_(store, {function_id, kFirstAuxiliaryTableIndex + 1}) {}
 
-void BackendPool::configure(std::vector<ServiceSettings> services, Side backend_side) {
+void BackendPool::set_services(std::vector<ServiceSettings> services, Side backend_side) {
   backend_side_ = backend_side;
   std::vector<Service> previous = std::exchange(services_, {});
   services_.reserve(services.size());

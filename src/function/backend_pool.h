@@ -53,10 +53,10 @@ class BackendPool {
   // Uses the first two auxiliary table indexes of `function_id`.
   BackendPool(StateStore& store, uint64_t function_id);
 
-  void configure(std::vector<ServiceSettings> services, Side backend_side);
+  void set_services(std::vector<ServiceSettings> services, Side backend_side);
   // `original` has the same configuration.
   void copy_maglev_tables(const BackendPool& original);
-  // Creates and retires records after configure(). Call it before any other use of the records.
+  // Creates and retires records after set_services(). Call it before any other use of the records.
   void synchronize_records(Time clock) {
     if (needs_synchronization_) {
       update_records(clock);

@@ -14,7 +14,8 @@ constexpr Duration kSweepStepInterval = 250us;
 
 }  // namespace
 
-void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
+void LoadBalancer::apply_config(const proto::FunctionSpec& spec,
+                                const proto::VSwitchConfig& config) {
   const proto::LoadBalancerSpec& settings = spec.load_balancer();
   context_.limiter.set_limits(config.limits());
   context_.affinity.set_max_client_count(config.limits().flows());
@@ -25,7 +26,7 @@ void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwit
       get_timeout(timeouts.tcp_closing_s(), 120s), get_timeout(timeouts.udp_s(), 120s)};
   std::vector<ServiceSettings> services;
   parse_services(settings, services);
-  context_.pool.configure(std::move(services), context_.backend_side);
+  context_.pool.set_services(std::move(services), context_.backend_side);
 }
 
 void LoadBalancer::process_batch(PacketBatch& batch) {

@@ -42,18 +42,15 @@ NatPortAllocator::NatPortAllocator(StateStore& store, uint64_t function_id,
       random_hasher_(function_id ^ uint64_t{blocks_.compute_hash({0, 0, 0})} << 32 ^
                      blocks_.compute_hash({1, 0, 0})) {}
 
-uint32_t NatPortAllocator::draw_below(uint32_t bound) {
-  ++draw_count_;
-  const uint64_t bits = random_hasher_.compute_hash(view_object(draw_count_).data(), 8);
-  return bits * bound >> 32;
+uint32_t NatPortAllocator::draw_below(uint32_t bound, Bytes nonce) const {
+  return uint64_t{random_hasher_.compute_hash(nonce.data(), nonce.size())} * bound >> 32;
 }
 
 NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t address_offset) const {
   const auto draw_for_request = [&](uint64_t purpose, uint32_t bound) {
     const std::array<uint64_t, 3> words = {std::bit_cast<uint64_t>(request.inside), batch_count_,
                                            purpose};
-    const uint64_t bits = random_hasher_.compute_hash(view_object(words).data(), sizeof(words));
-    return static_cast<uint32_t>(bits * bound >> 32);
+    return draw_below(bound, view_object(words));
   };
   const PortRange ports = settings_.ports;
   const uint32_t address_count = settings_.pool.get_address_count();
@@ -132,7 +129,8 @@ std::optional<NatEndpoint> NatPortAllocator::allocate_in_block(NatEndpoint first
     free_count += std::popcount(free_bits[word]);
   }
   for (; free_count > 0; --free_count) {
-    const uint32_t position = select_bit(free_bits, static_cast<int>(draw_below(free_count)));
+    const uint32_t position =
+        select_bit(free_bits, static_cast<int>(draw_below(free_count, view_object(++draw_count_))));
     const uint64_t bit = uint64_t{1} << (position % 64);
     const NatEndpoint outside(first.get_address(), first.get_port() + position,
                               first.get_protocol());

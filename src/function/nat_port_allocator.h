@@ -50,7 +50,8 @@ class NatPortAllocator {
   std::optional<NatEndpoint> allocate_in_block(NatEndpoint first);
   // Returns false if `outside` is used or reserved, or if the table is full.
   bool take_port(NatEndpoint outside);
-  uint32_t draw_below(uint32_t bound);
+  // A keyed hash of `nonce`, whose size is a multiple of 8, scaled to [0, bound).
+  uint32_t draw_below(uint32_t bound, Bytes nonce) const;
 
   const NatSettings& settings_;
   // The key is the block's first endpoint.

@@ -95,7 +95,7 @@ Pipeline::Pipeline(StateStore& store, DropCounters& drops)
 
 Pipeline::~Pipeline() = default;
 
-absl::Status Pipeline::configure(const proto::VSwitchConfig& config) {
+absl::Status Pipeline::apply_config(const proto::VSwitchConfig& config) {
   if (absl::Status status = validate_config(config); !status.ok()) {
     return status;
   }
@@ -118,7 +118,7 @@ absl::Status Pipeline::configure(const proto::VSwitchConfig& config) {
     if (function == nullptr) {
       function = create_function(config.functions(index), store_);
     }
-    function->configure(config.functions(index), config);
+    function->apply_config(config.functions(index), config);
     functions.push_back(function.get());
   }
   std::array<uint32_t, 2> side_ports = {kNoPort, kNoPort};
@@ -129,13 +129,13 @@ absl::Status Pipeline::configure(const proto::VSwitchConfig& config) {
   }
   next_preparation_ = std::ranges::all_of(functions, &Function::is_prepared) ? kNever : Time{};
   chain_->get_reassembler().set_limits(config.limits());
-  chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
+  chain_->set_functions(std::move(functions), side_ports[0], side_ports[1]);
   return absl::OkStatus();
 }
 
-std::span<const Pipeline::Output> Pipeline::process(uint32_t port,
-                                                    std::span<const MutableBytes> frames,
-                                                    Time clock) {
+std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,
+                                                           std::span<const MutableBytes> frames,
+                                                           Time clock) {
   return chain_->process_frames(port, frames, clock);
 }
 

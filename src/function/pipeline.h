@@ -29,8 +29,8 @@ struct PipelineOutput {
   uint32_t port;
 };
 
-// The functions of one vswitch. It exists on every replica; only the primary calls process() and
-// run_timers(). `clock` is always the vswitch's own clock.
+// The functions of one vswitch. It exists on every replica; only the primary calls process_frames()
+// and run_timers(). `clock` is always the vswitch's own clock.
 class Pipeline {
  public:
   using Output = PipelineOutput;
@@ -44,11 +44,12 @@ class Pipeline {
   // entries. Ports are named "inside" and "outside", or are those of a router, whose routes
   // compile_routes() has replaced. Function IDs are distinct. On error the
   // previous configuration stays.
-  absl::Status configure(const proto::VSwitchConfig& config);
+  absl::Status apply_config(const proto::VSwitchConfig& config);
 
   // Processes at most kMaxBatchSize frames that arrived on `port`, and may edit them in place. The
   // result is in order, and valid until the next call while `frames` are.
-  std::span<const Output> process(uint32_t port, std::span<const MutableBytes> frames, Time clock);
+  std::span<const Output> process_frames(uint32_t port, std::span<const MutableBytes> frames,
+                                         Time clock);
 
   // Runs a step of Function::run_preparation_step() if one is due. A follower calls it when
   // convenient, so that it is prepared when it becomes the primary. run_timers() includes it.

@@ -55,7 +55,7 @@ absl::Status Pipeline::trace_frame(const proto::VSwitchConfig& config,
   StateStore overlay(allocator, store_);
   DropCounters drops;
   Pipeline copy(overlay, drops);
-  if (absl::Status status = copy.configure(config); !status.ok()) {
+  if (absl::Status status = copy.apply_config(config); !status.ok()) {
     return status;
   }
   std::vector<proto::FunctionStatistics> statistics(stages_.size());
@@ -88,7 +88,8 @@ absl::Status Pipeline::trace_frame(const proto::VSwitchConfig& config,
     hop.Clear();
     ByteVector frame(input.frame().begin(), input.frame().end());
     const MutableBytes view(frame);
-    for (const Output& output : copy.process(port - config.ports().begin(), {&view, 1}, clock)) {
+    for (const Output& output :
+         copy.process_frames(port - config.ports().begin(), {&view, 1}, clock)) {
       proto::TracedPacket& packet = *hop.add_outputs();
       packet.set_frame(output.frame.data(), output.frame.size());
       packet.set_port(config.ports(static_cast<int>(output.port)).name());

@@ -162,7 +162,8 @@ bool Primary::process_port(uint32_t port_index, Time clock) {
   size_t byte_count = 0;
   while (packet_count < kPacketsPerTurn && byte_count < kBytesPerTurn &&
          receiver.peek_packets(kMaxBatchSize, batch)) {
-    queue_outputs(state_.get_pipeline().process(port_index, batch.bodies, clock), batch.bytes);
+    queue_outputs(state_.get_pipeline().process_frames(port_index, batch.bodies, clock),
+                  batch.bytes);
     packet_count += batch.bodies.size();
     byte_count += batch.bytes.size();
     receiver.consume_batch(batch);

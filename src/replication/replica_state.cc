@@ -50,7 +50,7 @@ uint64_t ReplicaState::find_epoch_end(Epoch epoch) const {
 }
 
 absl::Status ReplicaState::set_config(const proto::VSwitchConfig& config) {
-  absl::Status status = pipeline_.configure(config);
+  absl::Status status = pipeline_.apply_config(config);
   if (status.ok()) {
     config_ = config;
     is_config_logged_ = false;

@@ -195,7 +195,7 @@ struct Engine::State {
   // Returns false once no packet has arrived for `idle_timeout` while no probes are being sent.
   bool wait_until(Duration idle_timeout, const std::function<bool(const Progress&)>& is_done) {
     Progress previous;
-    Time deadline = read_steady_clock() + idle_timeout;
+    Time deadline = read_clock() + idle_timeout;
     while (!is_cancelled) {
       const Progress progress = get_progress();
       // Workers are read one after another, so only two equal readings are consistent.
@@ -204,8 +204,8 @@ struct Engine::State {
       }
       if (progress.probing_paths > 0 || progress.delivered != previous.delivered ||
           progress.probes_delivered != previous.probes_delivered) {
-        deadline = read_steady_clock() + idle_timeout;
-      } else if (read_steady_clock() > deadline) {
+        deadline = read_clock() + idle_timeout;
+      } else if (read_clock() > deadline) {
         return false;
       }
       previous = progress;
@@ -236,7 +236,7 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::create(std::vector<proto::Tenant
     return ports.status();
   }
   auto state = std::make_unique<State>();
-  state->origin = options.origin.value_or(read_steady_clock());
+  state->origin = options.origin.value_or(read_clock());
   state->has_both_sides = options.run_clients && options.run_servers;
   for (std::vector<PortPlan>& plans : assign_ports(*std::move(ports), options.thread_count)) {
     std::optional<int> cpu;
@@ -252,7 +252,7 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::create(std::vector<proto::Tenant
   return std::unique_ptr<Engine>(new Engine(std::move(state)));
 }
 
-Time Engine::get_time() const { return read_steady_clock() - state_->origin; }
+Time Engine::get_time() const { return read_clock() - state_->origin; }
 
 absl::Status Engine::wait_until_connected(Duration timeout) {
   if (state_->wait_until(timeout, [](const Progress& progress) {

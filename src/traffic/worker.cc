@@ -32,8 +32,6 @@ constexpr Duration kLongSendInterval = 250us;
 
 }  // namespace
 
-Time read_steady_clock() { return std::chrono::steady_clock::now().time_since_epoch(); }
-
 double PortPlan::get_packet_rate() const {
   double rate = 0;
   for (const PathPlan& path : paths) {

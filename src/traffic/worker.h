@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/clock.h"
 #include "traffic/connection.h"
 #include "traffic/peer.h"
 
@@ -35,8 +36,6 @@ struct Port {
   std::vector<Peer*> peers_by_path;
 };
 
-Time read_steady_clock();
-
 // A thread that owns some ports. Other threads reach them only through post_task().
 class Worker {
  public:
@@ -61,7 +60,7 @@ class Worker {
 
   explicit Worker(Time origin);
 
-  Time get_time() const { return read_steady_clock() - origin_; }
+  Time get_time() const { return read_clock() - origin_; }
   void run_loop(const std::stop_token& stop_token);
   // Returns the earliest time at which a port has more work.
   Time send_due_packets(Time now);

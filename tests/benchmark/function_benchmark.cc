@@ -62,7 +62,7 @@ class Workload {
     }
     changes_.clear();
     primary_timer.time_call([&] {
-      lost_count += kMaxBatchSize - primary.pipeline.process(0, views_, clock).size();
+      lost_count += kMaxBatchSize - primary.pipeline.process_frames(0, views_, clock).size();
       primary.store.write_changes(changes_);
     });
     follower_timer.time_call([&] { follower.store.apply_changes(changes_); });
@@ -249,7 +249,7 @@ class NatWorkload {
     }
     changes_.clear();
     timer.time_call([&] {
-      forwarded_count += primary_.pipeline.process(port, views_, clock).size();
+      forwarded_count += primary_.pipeline.process_frames(port, views_, clock).size();
       primary_.store.write_changes(changes_);
     });
     change_bytes += changes_.size();
@@ -371,7 +371,7 @@ void measure_configuration(benchmark::State& state) {
   CallTimer step_timer;
   while (state.KeepRunning()) {
     Replica replica({});
-    configure_timer.time_call([&] { replica.pipeline.configure(config).IgnoreError(); });
+    configure_timer.time_call([&] { replica.pipeline.apply_config(config).IgnoreError(); });
     Time clock = 0s;
     do {
       step_timer.time_call([&] { replica.pipeline.prepare_functions(clock); });

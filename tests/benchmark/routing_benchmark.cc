@@ -30,7 +30,7 @@ void send_batches(benchmark::State& state, Replica& replica, bool is_ipv6, size_
     }
     changes.clear();
     timer.time_call([&] {
-      if (replica.pipeline.process(0, views, 0s).size() != kMaxBatchSize) {
+      if (replica.pipeline.process_frames(0, views, 0s).size() != kMaxBatchSize) {
         state.SkipWithError("packets were dropped");
       }
       replica.store.write_changes(changes);
@@ -67,7 +67,7 @@ void measure_router(benchmark::State& state) {
   std::array<CallTimer, 2> timers;
   timers[0].time_call([&] { compile_routes(config); });
   Replica replica({});
-  timers[1].time_call([&] { replica.pipeline.configure(config).IgnoreError(); });
+  timers[1].time_call([&] { replica.pipeline.apply_config(config).IgnoreError(); });
   timers[0].report_calls(state, "compile", addresses.size());
   timers[1].report_calls(state, "configure", addresses.size());
   while (state.KeepRunning()) {
@@ -128,7 +128,7 @@ void measure_load_balancer_updates(benchmark::State& state) {
   ByteVector changes;
   for (Time clock = 0s; state.KeepRunning(); clock += 1s) {
     service.mutable_backends(0)->set_weight(1 + clock / 1s % 2);
-    timers[0].time_call([&] { replica.pipeline.configure(config).IgnoreError(); });
+    timers[0].time_call([&] { replica.pipeline.apply_config(config).IgnoreError(); });
     while (replica.pipeline.get_next_timer(clock) == clock) {
       changes.clear();
       timers[1].time_call([&] {

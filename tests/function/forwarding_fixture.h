@@ -20,7 +20,7 @@ inline std::vector<SentFrame> copy_outputs(std::span<const Pipeline::Output> out
 
 inline std::vector<SentFrame> process_frame(TestVSwitch& vswitch, uint32_t port, ByteVector frame) {
   const MutableBytes view = frame;
-  return copy_outputs(vswitch.pipeline.process(port, {&view, 1}, vswitch.clock));
+  return copy_outputs(vswitch.pipeline.process_frames(port, {&view, 1}, vswitch.clock));
 }
 
 }  // namespace zinnia

@@ -35,7 +35,7 @@ class NatTest : public ::testing::Test {
   Result send_frame(uint32_t port, ByteVector frame, const FrameSpec& spec = {}) {
     const MutableBytes bytes = frame;
     vswitch.drops = {};
-    const auto outputs = vswitch.pipeline.process(port, {&bytes, 1}, vswitch.clock);
+    const auto outputs = vswitch.pipeline.process_frames(port, {&bytes, 1}, vswitch.clock);
     google::protobuf::Map<std::string, uint64_t> counts;
     vswitch.drops.add_to(counts);
     if (!counts.empty()) {

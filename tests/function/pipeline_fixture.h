@@ -23,7 +23,7 @@ Message parse_message(const std::string& text) {
 
 struct TestVSwitch {
   absl::Status configure(const std::string& text) {
-    return pipeline.configure(parse_message<proto::VSwitchConfig>(
+    return pipeline.apply_config(parse_message<proto::VSwitchConfig>(
         "ports {name: 'outside'} ports {name: 'inside'} " + text));
   }
 
@@ -32,7 +32,7 @@ struct TestVSwitch {
     const ByteVector original = frame;
     const MutableBytes view = frame;
     drops = {};
-    const auto outputs = pipeline.process(port, {&view, 1}, clock);
+    const auto outputs = pipeline.process_frames(port, {&view, 1}, clock);
     google::protobuf::Map<std::string, uint64_t> counts;
     drops.add_to(counts);
     EXPECT_EQ(outputs.size() + counts.size(), 1);

@@ -39,7 +39,7 @@ TEST(PipelineTest, MixedBatchesKeepOrderAndContinueOnALearner) {
   }
   const std::vector<MutableBytes> views(frames.begin(), frames.end());
   const auto send_batch = [&](TestVSwitch& vswitch) {
-    const auto outputs = vswitch.pipeline.process(kInside, views, 0s);
+    const auto outputs = vswitch.pipeline.process_frames(kInside, views, 0s);
     ASSERT_EQ(outputs.size(), frames.size());
     for (size_t index = 0; index < frames.size(); ++index) {
       ASSERT_EQ(outputs[index].frame.data(), frames[index].data());

@@ -80,18 +80,18 @@ proto::VSwitchConfig make_config() {
 TEST(RouterTest, RefusesAConfigurationWithoutAValidRouteTable) {
   TestVSwitch vswitch;
   proto::VSwitchConfig config = make_config();
-  EXPECT_FALSE(vswitch.pipeline.configure(config).ok());
+  EXPECT_FALSE(vswitch.pipeline.apply_config(config).ok());
   compile_routes(config);
-  EXPECT_TRUE(vswitch.pipeline.configure(config).ok());
+  EXPECT_TRUE(vswitch.pipeline.apply_config(config).ok());
   config.mutable_route_table()->mutable_ipv4()->mutable_targets()->front() = 2;
-  EXPECT_FALSE(vswitch.pipeline.configure(config).ok());
+  EXPECT_FALSE(vswitch.pipeline.apply_config(config).ok());
 }
 
 TEST(RouterTest, ForwardsWithEveryTtlAndLimitsErrors) {
   TestVSwitch vswitch;
   proto::VSwitchConfig config = make_config();
   compile_routes(config);
-  ASSERT_TRUE(vswitch.pipeline.configure(config).ok());
+  ASSERT_TRUE(vswitch.pipeline.apply_config(config).ok());
   for (uint8_t ttl = 255; ttl > 1; --ttl) {
     const FrameSpec expected{.vlan_id = 7, .hop_limit = static_cast<uint8_t>(ttl - 1)};
     EXPECT_THAT(process_frame(vswitch, 1, build_frame({.vlan_id = 7, .hop_limit = ttl})),

@@ -166,7 +166,7 @@ void run_packets(Pipeline& pipeline, Bytes input, Time& clock) {
     batch.emplace_back(step.bytes);
     if ((step.control & kEndsBatch) != 0 || batch.size() == kMaxBatchSize ||
         &step == &steps.back()) {
-      check_outputs(pipeline.process(step.control & kFromOutside, batch, clock));
+      check_outputs(pipeline.process_frames(step.control & kFromOutside, batch, clock));
       batch.clear();
       clock += 250ms * ((1 << (step.control >> 4)) - 1);
       run_due_timers(pipeline, clock);

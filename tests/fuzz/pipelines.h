@@ -27,7 +27,7 @@ void inspect_and_expire(Pipeline& pipeline, Time clock);
 
 struct Replica {
   explicit Replica(uint8_t selector) {
-    const absl::Status status = pipeline.configure(get_config(selector));
+    const absl::Status status = pipeline.apply_config(get_config(selector));
     check_invariant(status.ok(), status.ToString());
   }
 

@@ -100,9 +100,9 @@ class EngineTest : public ::testing::Test {
   }
 
   static void wait_until(const std::function<bool()>& condition) {
-    const Time deadline = read_steady_clock() + kTimeout;
+    const Time deadline = read_clock() + kTimeout;
     while (!condition()) {
-      ASSERT_LT(read_steady_clock(), deadline);
+      ASSERT_LT(read_clock(), deadline);
       std::this_thread::sleep_for(1ms);
     }
   }
@@ -405,7 +405,7 @@ TEST_F(EngineTest, ReconnectsAndKeepsFrameBoundaries) {
 
 TEST_F(EngineTest, SeparateSidesMergeTheirResults) {
   start_relay(kFullProfile, make_firewall());
-  const Time origin = read_steady_clock();
+  const Time origin = read_clock();
   const auto servers = connect_engine(tenants_, {.run_clients = false, .origin = origin});
   const auto clients = connect_engine(tenants_, {.run_servers = false, .origin = origin});
   ASSERT_EQ(clients->warm_up(kTimeout), absl::OkStatus());
