@@ -1,73 +1,75 @@
 #pragma once
 
-#include <algorithm>
-#include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 
 namespace zinnia {
 
-enum class TrafficClass {
-  // Packets and the log. Their rate is policed at ingress, so the window starts large and has a
-  // high minimum: it exists to drain a backlog without overflowing the path.
-  kInteractive,
-  // Snapshots, which are paced and yield as soon as queueing delay rises.
-  kBackground,
+// What one acknowledgement reports.
+struct Delivery {
+  uint64_t byte_count;
+  // Of the latest transmission that it covers, if that supplied new bytes.
+  std::optional<Duration> rtt;
+  // At least half of the window was in flight.
+  bool was_limited;
+  // Bytes also waited for the window or for pacing.
+  bool was_blocked = false;
 };
 
-// The round-trip time, window and pacing of one sender.
+// The round-trip time, timeouts and pacing of one sender. Subclasses choose the window.
 class CongestionControl {
  public:
   // `initial_rtt` stands in until the first sample.
-  CongestionControl(TrafficClass traffic_class, Duration initial_rtt);
+  explicit CongestionControl(Duration initial_rtt);
+  CongestionControl(const CongestionControl&) = delete;
+  CongestionControl& operator=(const CongestionControl&) = delete;
+  virtual ~CongestionControl() = default;
 
-  void handle_rtt_sample(Duration rtt);
+  // Takes about one sample per round trip.
+  virtual void handle_rtt_sample(Duration rtt);
+  virtual void handle_delivery(const Delivery& delivery, Time now) = 0;
+  virtual void handle_loss(uint64_t byte_count, Time sent_at, Time now) = 0;
 
-  // `was_limited` says that the window, not the supply of data, limited the sender.
-  void handle_delivery(uint64_t byte_count, bool was_limited);
+  // The receiver answers again after a long silence. What was lost meanwhile shows no congestion.
+  virtual void handle_outage_end(Time /*now*/) {}
 
-  // Reduces the window, once for all losses among the segments sent before the last reduction.
-  void handle_loss(Time sent_at, Time now);
+  virtual void handle_transmission(uint64_t byte_count, Time now) = 0;
 
-  // The receiver answers again after a long silence. What was lost meanwhile shows no congestion,
-  // and a backlog waits, so an interactive sender resumes slow start. It does so only up to the
-  // initial window: the backlog has no rate limit, and would overflow the path's queue.
-  void handle_outage_end(Time now);
+  // A sender that waits `delay` for a CPU at each wake-up must send more per wake-up. See
+  // journal/copying-on-a-saturated-host.md.
+  virtual void set_scheduling_delay(Duration delay);
 
-  void handle_transmission(uint64_t byte_count, Time now);
-
-  // A background sender that waits `delay` for a CPU at each wake-up must send more per wake-up,
-  // and its RTT says nothing about the network. See journal/copying-on-a-saturated-host.md.
-  void set_scheduling_delay(Duration delay);
-
-  uint64_t get_window() const { return std::max(window_, scheduling_window_); }
+  virtual uint64_t get_window() const = 0;
+  bool has_rtt_sample() const { return has_rtt_sample_; }
   Duration get_probe_timeout() const;
 
   // How long after its transmission an overtaken segment counts as lost.
   Duration get_loss_delay() const;
 
   // How many bytes may be sent in one poll, and not before when.
-  uint64_t get_burst_size() const;
+  virtual uint64_t get_burst_size() const = 0;
   Time get_next_send_time() const { return next_send_time_; }
 
- private:
-  uint64_t get_growth_per_rtt() const;
-  void reduce_window(double factor);
+ protected:
+  static constexpr uint64_t kKibibyte = 1024;
+  static constexpr uint64_t kMaxWindow = 64 * kKibibyte * kKibibyte;
 
-  TrafficClass traffic_class_;
-  uint64_t window_;
+  // Delays the next transmission by `duration`, less up to `max_credit` of unused earlier time.
+  void delay_next_send(Duration duration, Duration max_credit, Time now);
+
+  Duration get_smoothed_rtt() const { return smoothed_rtt_; }
+  // Zero unless the host is saturated.
+  Duration get_scheduling_delay() const { return scheduling_delay_; }
+
+ private:
   Duration scheduling_delay_{};
-  uint64_t scheduling_window_ = 0;
-  uint64_t slow_start_limit_ = UINT64_MAX;
-  // Of a background sender's latest sample.
-  Duration queueing_delay_{};
-  Time last_reduction_ = Time::min();
   Time next_send_time_ = Time::min();
+  bool has_rtt_sample_ = false;
   Duration smoothed_rtt_;
   Duration rtt_variation_{};
   Duration latest_rtt_;
-  Duration min_rtt_ = Duration::max();
 };
 
 }  // namespace zinnia

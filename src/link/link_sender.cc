@@ -118,6 +118,7 @@ Time LinkSender::transmit(Time now) {
   header.detour = is_detouring_ ? destination : Address{};
   const Time skip_deadline = send_skip(header, destination, now);
   const uint64_t limit = released_.get_committed();
+  stream_.set_scheduling_delay(slice_.local.scheduler.get_scheduling_delay());
   if (stream_.transmit(
           {slice_.get_writer(destination), MessageType::kLinkData, view_object(header)}, limit,
           now)) {

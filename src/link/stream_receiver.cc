@@ -57,6 +57,7 @@ void StreamReceiver::insert_range(Range range) {
     range = {std::min(range.begin, last->begin), std::max(range.end, last->end),
              std::min(range.record, last->record)};
   }
+  range.change = ++change_count_;
   ranges_.insert(ranges_.erase(first, last), range);
 }
 
@@ -135,24 +136,49 @@ Time StreamReceiver::send_acks(uint64_t consumed, Time now,
       deadline = std::min(deadline, sender.ack_deadline);
       continue;
     }
-    const size_t range_count = std::min(ranges_.size(), kMaxAckRanges);
-    struct {
-      AckHeader header;
-      std::array<AckRange, kMaxAckRanges> ranges;
-    } ack;
-    const uint64_t backlog_kib = has_flow_control_ ? (received_ - position_) / 1024 : 0;
-    ack.header = {consumed, received_, sender.serial,
-                  static_cast<uint16_t>(std::min<uint64_t>(backlog_kib, UINT16_MAX)),
-                  ranges_.size() > range_count};
-    for (size_t index = 0; index < range_count; ++index) {
-      ack.ranges[index] = {static_cast<uint32_t>(ranges_[index].begin - received_),
-                           static_cast<uint32_t>(ranges_[index].end - received_)};
-    }
-    send(sender, view_object(ack).first(sizeof(AckHeader) + range_count * sizeof(AckRange)));
-    sender.acked_consumed = consumed;
-    sender.ack_deadline = kNever;
+    send_ack(sender, consumed, send);
   }
   return deadline;
+}
+
+// Senders remember the ranges, so of many only the new and the recently changed ones are listed.
+// The lowest alone would limit the repairs to kMaxAckRanges per round trip.
+void StreamReceiver::send_ack(Sender& sender, uint64_t consumed,
+                              absl::FunctionRef<void(const Sender&, Bytes)> send) {
+  uint64_t min_change = 0;
+  if (ranges_.size() > kMaxAckRanges) {
+    std::vector<uint64_t> changes(ranges_.size());
+    std::ranges::transform(ranges_, changes.begin(), &Range::change);
+    const auto oldest_listed = changes.end() - kMaxAckRanges;
+    std::ranges::nth_element(changes, oldest_listed);
+    min_change = std::min(*oldest_listed, sender.acked_change + 1);
+  }
+  struct {
+    AckHeader header;
+    std::array<AckRange, kMaxAckRanges> ranges;
+  } ack;
+  size_t range_count = 0;
+  const auto send_message = [&](bool is_truncated) {
+    const uint64_t backlog_kib = has_flow_control_ ? (received_ - position_) / 1024 : 0;
+    ack.header = {consumed, received_, sender.serial,
+                  static_cast<uint16_t>(std::min<uint64_t>(backlog_kib, UINT16_MAX)), is_truncated};
+    send(sender, view_object(ack).first(sizeof(AckHeader) + range_count * sizeof(AckRange)));
+    range_count = 0;
+  };
+  for (const Range& range : ranges_) {
+    if (range.change < min_change) {
+      continue;
+    }
+    if (range_count == kMaxAckRanges) {
+      send_message(true);
+    }
+    ack.ranges[range_count++] = {static_cast<uint32_t>(range.begin - received_),
+                                 static_cast<uint32_t>(range.end - received_)};
+  }
+  send_message(false);
+  sender.acked_change = change_count_;
+  sender.acked_consumed = consumed;
+  sender.ack_deadline = kNever;
 }
 
 }  // namespace zinnia

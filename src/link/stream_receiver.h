@@ -31,6 +31,8 @@ class StreamReceiver {
     uint64_t end = 0;
     uint64_t floor = 0;
     uint64_t acked_consumed = 0;
+    // Its acknowledgements have listed every change of the ranges up to this one.
+    uint64_t acked_change = 0;
     Time ack_deadline = kNever;
   };
 
@@ -78,10 +80,14 @@ class StreamReceiver {
     uint64_t end;
     // The lowest known record boundary in the range, or UINT64_MAX.
     uint64_t record;
+    // The number of its latest change.
+    uint64_t change = 0;
   };
 
   void insert_range(Range range);
   void merge_ranges();
+  void send_ack(Sender& sender, uint64_t consumed,
+                absl::FunctionRef<void(const Sender&, Bytes)> send);
 
   ByteQueue& queue_;
   uint64_t window_;
@@ -91,6 +97,7 @@ class StreamReceiver {
   uint64_t received_;
   // Bytes above received_: ascending, and separated by gaps.
   std::vector<Range> ranges_;
+  uint64_t change_count_ = 0;
   std::vector<Sender> senders_;
 };
 

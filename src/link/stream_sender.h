@@ -1,12 +1,20 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 
 #include "link/byte_queue.h"
 #include "link/congestion_control.h"
 #include "link/stream_messages.h"
 
 namespace zinnia {
+
+enum class TrafficClass {
+  // Packets and the log; see InteractiveControl.
+  kInteractive,
+  // Snapshots; see BackgroundControl.
+  kBackground,
+};
 
 // Transmits the records in a ByteQueue to one receiver and repairs losses. Several senders may
 // share a queue; its owner trims it to the lowest get_consumed().
@@ -41,8 +49,8 @@ class StreamSender {
   // The number of probes sent since the last acknowledgement.
   uint32_t get_unanswered_probe_count() const { return unanswered_probe_count_; }
   uint64_t take_retransmitted_bytes() { return std::exchange(retransmitted_bytes_, 0); }
-  void set_scheduling_delay(Duration delay) { congestion_control_.set_scheduling_delay(delay); }
-  const CongestionControl& get_congestion_control() const { return congestion_control_; }
+  void set_scheduling_delay(Duration delay) { congestion_control_->set_scheduling_delay(delay); }
+  const CongestionControl& get_congestion_control() const { return *congestion_control_; }
 
  private:
   struct SentSegment {
@@ -64,13 +72,11 @@ class StreamSender {
   uint64_t advance_received(uint64_t offset);
   uint64_t mark_ranges(const Ack& ack);
   Time get_probe_time() const;
-  bool is_window_open() const {
-    return bytes_in_flight_ + receiver_backlog_ < congestion_control_.get_window();
-  }
+  uint64_t get_free_window() const;
 
   const ByteQueue& queue_;
   TrafficClass traffic_class_;
-  CongestionControl congestion_control_;
+  std::unique_ptr<CongestionControl> congestion_control_;
   // In stream order, from the first that the receiver lacks up to next_offset_.
   std::deque<SentSegment> segments_;
   uint64_t consumed_;
@@ -85,6 +91,8 @@ class StreamSender {
 
   uint32_t serial_ = 0;
   uint32_t acked_serial_ = 0;
+  // When `acked_serial_` was sent, if the acknowledgement being handled marks its segment.
+  Time acked_sent_at_ = kNever;
   // The last acknowledgement describes the stream below this offset completely.
   uint64_t reported_end_ = 0;
   Time loss_check_time_ = kNever;

@@ -81,7 +81,8 @@ struct AckHeader {
   uint32_t serial;
   // Received bytes that wait to be read, in KiB. They count against the sender's window.
   uint16_t backlog_kib;
-  // Non-zero if the receiver holds more ranges than it lists.
+  // Non-zero if another acknowledgement continues the ranges. Those that earlier acknowledgements
+  // have listed may be omitted in either case.
   uint16_t is_truncated;
 };
 

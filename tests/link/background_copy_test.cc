@@ -2,11 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 #include <random>
 #include <utility>
 
-#include "link/congestion_control.h"
+#include "link/background_control.h"
 
 namespace zinnia {
 namespace {
@@ -36,7 +37,7 @@ CopyResult simulate_copy(const Path& path) {
     uint64_t size;
     bool is_timed;
   };
-  CongestionControl control(TrafficClass::kBackground, path.rtt);
+  BackgroundControl control(path.rtt);
   std::mt19937 random(1);
   std::poisson_distribution<uint64_t> draw_segment_count(path.utilization * kLinkBytesPerSecond *
                                                          (kStep / 1.0s) / kSegmentSize);
@@ -57,7 +58,9 @@ CopyResult simulate_copy(const Path& path) {
         control.handle_rtt_sample(now - transmissions[0].send_time);
         is_timing = false;
       }
-      control.handle_delivery(transmissions[0].size, 2 * bytes_in_flight >= control.get_window());
+      control.handle_delivery({transmissions[0].size, now - transmissions[0].send_time,
+                               2 * bytes_in_flight >= control.get_window()},
+                              now);
       bytes_in_flight -= transmissions[0].size;
       delivered_bytes += transmissions[0].size;
     }

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "link/congestion_control.h"
+#include "link/background_control.h"
 #include "link/scheduler.h"
 
 namespace zinnia {
@@ -24,7 +24,7 @@ TEST(SchedulingDelayTest, RepeatedLatenessCountsAndOneStallDoesNot) {
 }
 
 TEST(SchedulingDelayTest, WidensTheBackgroundWindowUntilALoss) {
-  CongestionControl control(TrafficClass::kBackground, 20ms);
+  BackgroundControl control(20ms);
   const uint64_t initial_window = control.get_window();
   control.set_scheduling_delay(900us);
   EXPECT_EQ(control.get_window(), initial_window);
@@ -32,7 +32,7 @@ TEST(SchedulingDelayTest, WidensTheBackgroundWindowUntilALoss) {
   EXPECT_EQ(control.get_window(), 640 * 1024);
   control.handle_transmission(control.get_window(), 1s);
   EXPECT_LE(control.get_next_send_time(), 1s);
-  control.handle_loss(1s, 2s);
+  control.handle_loss(1400, 1s, 2s);
   control.set_scheduling_delay(10ms);
   EXPECT_LT(control.get_window(), initial_window);
 }

@@ -39,6 +39,36 @@ class StreamReceiverTest : public testing::Test {
   StreamReceiver receiver{queue, 1000};
 };
 
+TEST_F(StreamReceiverTest, ListsEveryNewRangeAndThenOnlyTheRecentOnes) {
+  std::vector<uint32_t> range_begins;
+  std::vector<bool> truncation_flags;
+  const auto collect_acks = [&] {
+    range_begins.clear();
+    truncation_flags.clear();
+    receiver.send_acks(0, {}, [&](const StreamReceiver::Sender&, Bytes message) {
+      const Ack ack = parse_ack(ByteReader(message)).value_or(Ack{});
+      truncation_flags.push_back(ack.header.is_truncated != 0);
+      for (ByteReader reader(ack.ranges); !reader.is_empty();) {
+        range_begins.push_back(reader.read_object<AckRange>().begin);
+      }
+    });
+  };
+  for (uint64_t begin = 10; begin <= 700; begin += 10) {
+    receive_range(begin, begin + 5);
+  }
+  collect_acks();
+  EXPECT_EQ(range_begins.size(), 70);
+  EXPECT_THAT(truncation_flags, ElementsAre(true, true, false));
+
+  receive_range(25, 30);
+  receive_range(900, 905);
+  collect_acks();
+  EXPECT_THAT(truncation_flags, ElementsAre(false));
+  ASSERT_EQ(range_begins.size(), 32);
+  EXPECT_EQ(range_begins.front(), 20);
+  EXPECT_EQ(range_begins.back(), 900);
+}
+
 TEST_F(StreamReceiverTest, ReordersAndDiscardsDuplicates) {
   receive_range(25, 40);
   receive_range(12, 30);

@@ -74,9 +74,10 @@ class TestFabric::Machine : public Host {
           datagrams.subspan(offset, std::min(datagram_size, datagrams.size() - offset));
       if (to < kNodeCount && destination == get_address(to) &&
           (!fabric_.filter || fabric_.filter(index_, to, datagram)) &&
-          !std::bernoulli_distribution(fabric_.loss_probability)(fabric_.random_)) {
+          !std::bernoulli_distribution(fabric_.loss_probability)(fabric_.random_) &&
+          enter_bottleneck(datagram.size())) {
         const Duration jitter(fabric_.random_() % (fabric_.jitter.count() + 1));
-        fabric_.machines_[to]->inbox.emplace(fabric_.now_ + fabric_.latency + jitter,
+        fabric_.machines_[to]->inbox.emplace(idle_time_ + fabric_.latency + jitter,
                                              ByteVector(datagram.begin(), datagram.end()));
       }
     }
@@ -114,8 +115,26 @@ class TestFabric::Machine : public Host {
   proto::Suspicions suspicions;
 
  private:
+  // Returns false if the datagram is dropped.
+  bool enter_bottleneck(size_t byte_count) {
+    const Duration delay = std::max(idle_time_ - fabric_.now_, Duration{});
+    if (delay > fabric_.queue_limit) {
+      ++fabric_.overflow_count;
+      return false;
+    }
+    idle_time_ = fabric_.now_ + delay;
+    if (fabric_.bottleneck_bytes_per_s > 0) {
+      fabric_.max_queueing_delay = std::max(fabric_.max_queueing_delay, delay);
+      idle_time_ +=
+          std::chrono::duration_cast<Duration>(byte_count * 1.0s / fabric_.bottleneck_bytes_per_s);
+    }
+    return true;
+  }
+
   TestFabric& fabric_;
   size_t index_;
+  // When the bottleneck will have sent all that it has accepted.
+  Time idle_time_{};
 };
 
 TestFabric::TestFabric(uint64_t seed, Duration clock_offset, uint64_t max_copied_bytes_per_s)

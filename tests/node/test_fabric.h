@@ -62,6 +62,12 @@ class TestFabric {
   double loss_probability = 0;
   Duration latency = 30us;
   Duration jitter{};
+  // Unless it is zero, each node sends through a bottleneck of this rate, which drops the datagrams
+  // that would wait longer than `queue_limit`.
+  double bottleneck_bytes_per_s = 0;
+  Duration queue_limit = 1s;
+  Duration max_queueing_delay{};
+  size_t overflow_count = 0;
   // Until resume_egress().
   bool is_egress_blocked = false;
   // Datagrams for a paused node wait.

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "link/congestion_control.h"
+
+namespace zinnia {
+
+// The congestion control of packets and the log. Their rate is policed at ingress, so the window
+// starts large and has a high minimum: it exists to drain a backlog at the rate of the path.
+//
+// The window follows the delivery rate times the base RTT and a few milliseconds of queue. Sparse
+// loss only lowers that queue, and heavy loss reduces the window. Transmissions are paced at about
+// one window per RTT. See journal/backlog-after-an-outage.md.
+class InteractiveControl final : public CongestionControl {
+ public:
+  explicit InteractiveControl(Duration initial_rtt);
+
+  void handle_delivery(const Delivery& delivery, Time now) override;
+  void handle_loss(uint64_t byte_count, Time sent_at, Time now) override;
+  void handle_outage_end(Time now) override;
+  void handle_transmission(uint64_t byte_count, Time now) override;
+  uint64_t get_window() const override { return window_; }
+  uint64_t get_burst_size() const override;
+
+ private:
+  static constexpr uint64_t kMinWindow = 128 * kKibibyte;
+  static constexpr uint64_t kInitialWindow = 2048 * kKibibyte;
+  // A backlog has no rate limit, and the initial window would overflow a slower path.
+  static constexpr uint64_t kWindowAfterOutage = 1024 * kKibibyte;
+  // Added in each round without congestion, so that the senders on a path converge to equal shares.
+  static constexpr uint64_t kIncrement = 32 * kKibibyte;
+  static constexpr uint64_t kMinBurst = 32 * kKibibyte;
+  static constexpr uint64_t kMaxBurst = 256 * kKibibyte;
+
+  // The measurements of at least one round trip.
+  struct Round {
+    Time start_time{};
+    Time last_delivery_time = start_time;
+    uint64_t delivered_bytes = 0;
+    uint64_t lost_bytes = 0;
+    Duration min_rtt = Duration::max();
+    // The bytes acknowledged at `last_delivery_time`, and the most at any one time. A bottleneck
+    // delivers continuously, so that many waited for a stalled host and not in the path's queue.
+    uint64_t batch_bytes = 0;
+    uint64_t max_batch_bytes = 0;
+    bool was_limited = false;
+    bool was_blocked = false;
+  };
+
+  void finish_round(Time now);
+  Duration get_target_delay() const;
+  Duration get_pacing_period() const;
+  void set_window(double byte_count);
+
+  uint64_t window_ = kInitialWindow;
+  // The largest window that a measured delivery rate has justified since the last reduction.
+  uint64_t validated_window_ = 0;
+  // The least RTT, until a queue outlasts the reduction to kMinWindow.
+  Duration base_rtt_;
+  bool has_base_rtt_ = false;
+  // The moving mean of the rounds' shares of lost bytes.
+  double loss_ratio_ = 0;
+  // The loss of an earlier transmission is ignored.
+  Time loss_horizon_ = Time::min();
+  Round round_;
+};
+
+}  // namespace zinnia
