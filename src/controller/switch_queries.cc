@@ -155,8 +155,11 @@ absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Control
   }
   const SliceId slice_id = locations->front().slice_id;
   SwitchServer& server = controller.get_switch_server();
-  const std::vector<SwitchProcess> holders =
-      run_on_loop(loop, [&] { return server.get_drop_registry().get_holders(slice_id); });
+  const std::vector<SwitchProcess> holders = run_on_loop(loop, [&] {
+    std::vector<SwitchProcess> processes = server.get_drop_registry().get_holders(slice_id);
+    std::erase_if(processes, [&](const auto& process) { return server.is_replaced(process); });
+    return processes;
+  });
 
   proto::Query query;
   query.mutable_statistics()->set_slice_id(slice_id);

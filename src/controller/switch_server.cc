@@ -92,6 +92,12 @@ std::optional<ConnectionId> SwitchServer::find_connection(const SwitchProcess& p
   return found == connections_by_process_.end() ? std::nullopt : std::optional(found->second);
 }
 
+bool SwitchServer::is_replaced(const SwitchProcess& process) const {
+  const auto namesake = connections_by_process_.lower_bound({process.name, ""});
+  return !find_connection(process) && namesake != connections_by_process_.end() &&
+         namesake->first.name == process.name;
+}
+
 void SwitchServer::accept_connection(std::unique_ptr<Connection> connection) {
   const ConnectionId id = ++last_connection_id_;
   connection->start({

@@ -50,6 +50,8 @@ class SwitchServer {
   void send_query(ConnectionId id, proto::Query query, QueryCallback callback);
 
   std::optional<ConnectionId> find_connection(const SwitchProcess& process) const;
+  // Whether `process` is not connected and another process of its name is.
+  bool is_replaced(const SwitchProcess& process) const;
   DropRegistry& get_drop_registry() { return drop_registry_; }
   LoadRegistry& get_load_registry() { return load_registry_; }
 

@@ -99,6 +99,13 @@ TEST_F(DaemonTest, DropTotalsIncludeFormerPrimaries) {
   statistics = get_value(get_client().get_slice_statistics("acme"));
   EXPECT_EQ(statistics.drops().at("policy"), 75);
   EXPECT_THAT(statistics.unreachable_switches(), ElementsAre("s1"));
+
+  start_switch("s1", create_hello("s1"));
+  wait_until("the restarted s1 is not listed as unreachable", [&] {
+    statistics = get_value(get_client().get_slice_statistics("acme"));
+    return statistics.unreachable_switches().empty();
+  });
+  EXPECT_EQ(statistics.drops().at("policy"), 75);
 }
 
 TEST_F(DaemonTest, PagesReturnEachFlowOnce) {
