@@ -10,7 +10,7 @@ namespace zinnia::fuzz {
 std::span<const FuzzTarget* const> get_targets() {
   static constexpr std::array kTargets = {&kHeadersTarget, &kPacketsTarget,   &kAttachmentsTarget,
                                           &kStreamTarget,  &kDatagramsTarget, &kMessagesTarget,
-                                          &kLogTarget,     &kSnapshotsTarget};
+                                          &kSealsTarget,   &kLogTarget,       &kSnapshotsTarget};
   return kTargets;
 }
 

@@ -90,17 +90,10 @@ ByteVector edit_datagram(Address destination, Bytes datagram, Bytes edit) {
   return result;
 }
 
-// Runs a move under traffic, so that attachments, a primary, backups, learners and a former primary
-// all receive messages. Each step edits the datagram after as many as its control byte says.
-void run_message_input(Bytes input) {
-  const std::vector<Step> steps = parse_steps(input);
-  auto step = steps.begin();
-  int skipped_count = 0;
-  TestFabric fabric(1, {}, NodeOptions{}.max_copied_bytes_per_s);
-  fabric.packet_interval = 200us;
-  fabric.packet_size = 64;
-  fabric.step_timeout = 3ms;
-  fabric.filter = [&](size_t, size_t to, Bytes datagram) {
+// Each step edits the datagram after as many as its control byte says. `steps` outlives `fabric`.
+void install_edits(TestFabric& fabric, const std::vector<Step>& steps) {
+  fabric.filter = [&, step = steps.begin(), skipped_count = 0](size_t, size_t to,
+                                                               Bytes datagram) mutable {
     if (step == steps.end() || skipped_count++ < step->control) {
       return true;
     }
@@ -109,12 +102,50 @@ void run_message_input(Bytes input) {
                            edit_datagram(TestFabric::get_address(to), datagram, (step++)->bytes));
     return false;
   };
+}
+
+// Runs a move under traffic, so that attachments, a primary, backups, learners and a former primary
+// all receive messages.
+void run_message_input(Bytes input) {
+  const std::vector<Step> steps = parse_steps(input);
+  TestFabric fabric(1, {}, NodeOptions{}.max_copied_bytes_per_s);
+  fabric.packet_interval = 200us;
+  fabric.packet_size = 64;
+  fabric.step_timeout = 3ms;
+  install_edits(fabric, steps);
   fabric.run_for(500us);
   const bool is_moved = fabric.move_vswitch({4, 2, 5});
   check_invariant(is_moved || !steps.empty(), "the move succeeds without edits");
   fabric.run_for(500us);
   fabric.packet_interval = kNever;
   fabric.run_for(50ms);
+}
+
+// Seals an armed move and sends no proposal. The edits start with the notices of the replicas'
+// vote.
+void run_seal_input(Bytes input) {
+  constexpr Epoch kSealEpoch = 100;
+  const std::vector<Step> steps = parse_steps(input);
+  TestFabric fabric;
+  fabric.packet_interval = kNever;
+  check_invariant(fabric.copy_state({4, 2, 5}), "the copy succeeds");
+  fabric.placement.set_phase(proto::Placement::PHASE_SEALING);
+  fabric.placement.set_seal_epoch(kSealEpoch);
+  fabric.placement.set_fallback_epoch(kSealEpoch + 1);
+  fabric.publish_placement();
+  fabric.run_for(499ms);
+  install_edits(fabric, steps);
+  fabric.run_for(150ms);
+  check_invariant(fabric.get_status(1).log_epoch() == kSealEpoch + 1 || !steps.empty(),
+                  "the fallback starts without edits");
+}
+
+std::vector<ByteVector> make_seal_seeds() {
+  std::vector<ByteVector> seeds(1);
+  for (uint8_t offset = 0; offset < 160; ++offset) {
+    append_step(seeds.emplace_back(), offset % 40, ByteVector{offset, 0, 2, 1});
+  }
+  return seeds;
 }
 
 std::vector<ByteVector> make_message_seeds() {
@@ -132,5 +163,6 @@ std::vector<ByteVector> make_message_seeds() {
 
 const FuzzTarget kDatagramsTarget = {"datagrams", run_datagram_input, make_datagram_seeds, 20000};
 const FuzzTarget kMessagesTarget = {"messages", run_message_input, make_message_seeds, 500};
+const FuzzTarget kSealsTarget = {"seals", run_seal_input, make_seal_seeds, 200};
 
 }  // namespace zinnia::fuzz
