@@ -123,7 +123,8 @@ bool ClusterState::is_handoff_observed(const proto::Placement& placement) const 
           std::ranges::any_of(list_replicas(placement), [&](const proto::Member* member) {
             const Epoch epoch = get_replica_status(placement, *member).log_epoch();
             return epoch == placement.pending().epoch() ||
-                   (placement.fallback_epoch() != 0 && epoch == placement.fallback_epoch() + 1);
+                   (placement.fallback_epoch() != 0 &&
+                    epoch == get_pending_fallback_epoch(placement.fallback_epoch()));
           }));
 }
 

@@ -99,8 +99,13 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     changes_.incarnations.insert(session.identity.incarnation());
   }
   if (message.has_probe_time_ns()) {
-    session.answered_probe_time = std::min(Time(message.probe_time_ns()), now);
+    const Time sent_at = std::clamp(Time(message.probe_time_ns()), now - kSilenceTimeout, now);
+    session.answered_probe_time = sent_at;
     session.unanswered_probe_time.reset();
+    session.min_probe_rtt = std::min(session.min_probe_rtt, now - sent_at);
+  }
+  if (!message.suspicions().refuted_addresses().empty()) {
+    session.refuted_at = now;
   }
   if (message.has_load()) {
     record_load(session, message.load());

@@ -26,16 +26,19 @@ struct Session {
   // Connected, and heard from within kSilenceTimeout.
   bool reachable = false;
   Time last_heard{};
-  // When this replica sent the latest probe that the process has answered, and the first that it
-  // has sent since that answer.
+  // When this replica sent the latest probe that the process has answered.
   Time answered_probe_time = Time::min();
+  // The first probe since the last answer, and the shortest round trip of any.
   std::optional<Time> unanswered_probe_time;
+  Duration min_probe_rtt = Duration::max();
   std::map<EndpointId, proto::VSwitchStatus> vswitches;
   std::map<EndpointId, proto::AttachmentStatus> attachments;
   // When each suspected address was first reported. Empty while the switch is unreachable.
   std::map<uint64_t, Time> suspicions;
   // The last list reported, which becomes valid again when a silent switch resumes.
   proto::Suspicions reported_suspicions;
+  // When it last reported that a suspect has answered.
+  Time refuted_at = Time::min();
 
   std::map<EndpointId, EndpointLoad> loads;
   uint64_t report_time_ns = 0;

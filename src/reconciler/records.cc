@@ -62,10 +62,6 @@ const proto::Member* find_named_member(const proto::Placement& placement,
   return nullptr;
 }
 
-bool allows_fallback(const proto::Placement& placement) {
-  return placement.fallback_epoch() > placement.seal_epoch();
-}
-
 const proto::ReplicaSet& get_announced_set(const proto::Placement& placement) {
   return placement.has_proposal() ? placement.proposal().replica_set() : placement.current();
 }

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/fallback_epochs.h"
 #include "base/protocol.h"
 #include "zinnia/store.pb.h"
 
@@ -50,8 +51,6 @@ MemberList list_named_members(const proto::Placement& placement);
 const proto::Member* find_named_member(const proto::Placement& placement,
                                        const IncarnationId& incarnation);
 
-// Whether the replicas may still vote for a fallback of the placement's seal.
-bool allows_fallback(const proto::Placement& placement);
 // The set that senders should address: the proposed one, or else the current one.
 const proto::ReplicaSet& get_announced_set(const proto::Placement& placement);
 // Whether the source may have appended the handoff to placement.pending.

@@ -96,7 +96,8 @@ std::optional<proto::Proposal> find_vote_outcome(const ClusterState& state,
         (status.voted_epoch() == proposed_epoch || status.log_epoch() == proposed_epoch)) {
       return placement.proposal();
     }
-    const bool resumes_pending = status.log_epoch() == placement.fallback_epoch() + 1;
+    const bool resumes_pending =
+        status.log_epoch() == get_pending_fallback_epoch(placement.fallback_epoch());
     if (resumes_pending || status.log_epoch() == placement.fallback_epoch()) {
       proto::Proposal fallback;
       *fallback.mutable_replica_set() = resumes_pending ? placement.pending() : placement.current();
@@ -169,7 +170,7 @@ void seal_replicas(const VSwitchStep& vswitch, const std::string& reason) {
   if (edited.phase() != Placement::PHASE_SEALING) {
     edited.set_phase(Placement::PHASE_SEALING);
     edited.set_fallback_epoch(vswitch.allocate_epoch());
-    vswitch.allocate_epoch();
+    vswitch.edit_record().set_last_epoch(get_pending_fallback_epoch(edited.fallback_epoch()));
   }
   vswitch.step.is_failover = true;
   vswitch.log_event(fmt::format("sealing at epoch {}: {}", edited.seal_epoch(), reason));

@@ -19,18 +19,6 @@ bool is_unresponsive_to_all_backups(const VSwitchStep& vswitch) {
   });
 }
 
-// The control thread answers probes even while the packet thread stalls. The time for that answer
-// normally passes during the seal's transaction.
-bool is_process_silent(const VSwitchStep& vswitch, const proto::Member& member) {
-  if (!vswitch.state.is_reachable(member)) {
-    return true;
-  }
-  const Session& session = *vswitch.state.observations.find_session(member.incarnation());
-  return vswitch.step.has_elapsed(session.answered_probe_time, kStallTimeout) &&
-         vswitch.step.has_elapsed(session.unanswered_probe_time.value_or(Time::min()),
-                                  kSuspectAnswerTimeout);
-}
-
 Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& member,
                             const proto::ReplicaSet& set) {
   const ClusterState& state = vswitch.state;
@@ -55,8 +43,8 @@ Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& mem
   }
   Duration timeout = kSuspectAnswerTimeout;
   if (is_primary) {
-    const bool is_lost =
-        is_unresponsive_to_all_backups(vswitch) && is_process_silent(vswitch, member);
+    const bool is_lost = is_unresponsive_to_all_backups(vswitch) &&
+                         is_process_silent(vswitch, member, kSuspectAnswerTimeout);
     timeout = is_lost ? Duration{} : kPrimaryAnswerTimeout;
   } else if (state.is_reachable(member) && !state.is_suspected_dead(member)) {
     timeout = is_stall_likely(vswitch, serving) ? kStallTimeout : kMemberAnswerTimeout;

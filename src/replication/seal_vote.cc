@@ -1,5 +1,7 @@
 #include "replication/seal_vote.h"
 
+#include "base/fallback_epochs.h"
+
 namespace zinnia {
 namespace {
 
@@ -19,7 +21,7 @@ proto::ReplicaSet strip_names(proto::ReplicaSet set) {
 }  // namespace
 
 std::optional<proto::Seal> SealVote::find_seal(const proto::Placement& placement) {
-  if (placement.fallback_epoch() <= placement.seal_epoch()) {
+  if (!allows_fallback(placement)) {
     return std::nullopt;
   }
   proto::Seal seal;
@@ -93,7 +95,8 @@ std::optional<proto::ReplicaSet> SealVote::find_own_fallback(Epoch log_epoch) co
         (target_id == id_ ? log_epoch : peers_.at(target_id).log_epoch) == seal_.pending().epoch();
   }
   proto::ReplicaSet set = resumes_pending ? seal_.pending() : seal_.current();
-  set.set_epoch(seal_.fallback_epoch() + (resumes_pending ? 1 : 0));
+  set.set_epoch(resumes_pending ? get_pending_fallback_epoch(seal_.fallback_epoch())
+                                : seal_.fallback_epoch());
   return set.members(0).replica_id() == id_ ? std::optional(std::move(set)) : std::nullopt;
 }
 

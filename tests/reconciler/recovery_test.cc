@@ -157,6 +157,26 @@ TEST_F(RecoveryTest, DistantPrimaryHasARoundTripToAnswerAFalseSuspicion) {
   EXPECT_THAT(read_members(), ElementsAre("w1", "s2", "s3"));
 }
 
+TEST_F(RecoveryTest, LateReportOfASuspicionCausesNoSeal) {
+  const uint64_t version = read_placement().version();
+  switches["gw1"].suspects.insert("s1");
+  run_for(400ms);
+  switches["gw1"].suspects.clear();
+  run_for(2s);
+  EXPECT_EQ(read_placement().version(), version);
+}
+
+TEST_F(RecoveryTest, LateWithdrawalOfAMutualSuspicionCausesNoSeal) {
+  const uint64_t version = read_placement().version();
+  cut_path("s1", "gw1");
+  run_for(1s);
+  switches["s1"].suspects.clear();
+  run_for(400ms);
+  switches["gw1"].suspects.clear();
+  run_for(2s);
+  EXPECT_EQ(read_placement().version(), version);
+}
+
 TEST_F(RecoveryTest, StaleSuspicionsDoNotDeposeAPrimaryWhoseAnswerIsLate) {
   for (const char* name : {"gw1", "s2", "s3"}) {
     switches[name].suspects = switches[name].stale_suspects = {"s1"};

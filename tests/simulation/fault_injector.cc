@@ -1,6 +1,7 @@
 #include "simulation/fault_injector.h"
 
 #include "reconciler/records.h"
+#include "reconciler/timeouts.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -200,10 +201,12 @@ FaultInjector::Toggle FaultInjector::create_controller_fault(FaultKind kind,
 // A false suspicion comes first, so that the store often stops between the steps of a recovery.
 FaultInjector::Toggle FaultInjector::create_majority_loss(SimulatedSwitch& suspect,
                                                           SimulatedSwitch& reporter) {
-  const Duration delay = random_.draw_duration(6 * environment_.profile.store_delay);
-  return [this, &suspect, &reporter, delay](int step) {
+  const Duration delay = reconciler::kSuspectAnswerTimeout +
+                         random_.draw_duration(6 * environment_.profile.store_delay);
+  return [this, delay, suspicion = create_stale_suspicion(suspect, reporter)](int step) {
     if (step > 0) {
-      reporter.report_false_suspicion(suspect);
+      suspicion(1);
+      environment_.schedule_action(delay, [suspicion] { suspicion(-1); });
     }
     environment_.schedule_action(delay, [this, step] {
       for (const auto& controller : cluster_.controllers) {
