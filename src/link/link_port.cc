@@ -1,6 +1,16 @@
 #include "link/link_port.h"
 
 namespace zinnia {
+namespace {
+
+constexpr Duration kMaxCoalescingDelay = 100us;
+// A send of this size spends little of its time on fixed costs.
+constexpr uint64_t kMaxCoalescedBytes = uint64_t{32} * 1024;
+// New packets wait until they are this fraction of the retained bytes, which gives about this many
+// sends per round trip.
+constexpr uint64_t kSendsPerRoundTrip = 4;
+
+}  // namespace
 
 std::optional<LinkMessage> parse_link_message(MessageType type, Bytes body) {
   ByteReader reader(body);
@@ -63,6 +73,7 @@ bool LinkPort::follow_peer_generation() {
 void LinkPort::set_end(const LinkEnd& end, bool is_reset) {
   if (is_reset) {
     sender_->count_reset_drops();
+    coalesced_cursor_ = 0;
     sender_ = std::make_unique<LinkSender>(slice_, counters_, end, 0);
     receiver_ = std::make_unique<LinkReceiver>(slice_, counters_, end, 0);
   }
@@ -101,6 +112,20 @@ void LinkPort::commit(uint64_t log_position) {
 Time LinkPort::transmit(Time now) {
   const Time sender_deadline = sender_->transmit(now);
   return std::min(sender_deadline, receiver_->send_acks(now));
+}
+
+Time LinkPort::transmit_coalesced(Time now) {
+  const uint64_t new_byte_count = sender_->get_cursor() - coalesced_cursor_;
+  if (new_byte_count > 0) {
+    const uint64_t min_byte_count =
+        std::min(sender_->get_queue().get_size() / kSendsPerRoundTrip, kMaxCoalescedBytes);
+    if (new_byte_count < min_byte_count && now < coalesced_time_ + kMaxCoalescingDelay) {
+      return coalesced_time_ + kMaxCoalescingDelay;
+    }
+    coalesced_cursor_ = sender_->get_cursor();
+    coalesced_time_ = now;
+  }
+  return transmit(now);
 }
 
 }  // namespace zinnia

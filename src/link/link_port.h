@@ -61,6 +61,11 @@ class LinkPort {
   // Sends released packets and acknowledgements. Returns the next deadline.
   Time transmit(Time now);
 
+  // The same, but sends nothing for up to 100 us while the new packets are few beside those that
+  // the peer has yet to commit. A busy peer then receives fewer and larger sends, and an idle link
+  // has no delay. See journal/send-coalescing.md.
+  Time transmit_coalesced(Time now);
+
   // Leaves the port unusable.
   std::unique_ptr<LinkSender> take_sender() { return std::move(sender_); }
 
@@ -72,6 +77,9 @@ class LinkPort {
   std::unique_ptr<LinkSender> sender_;
   std::unique_ptr<LinkReceiver> receiver_;
   uint64_t retention_limit_ = 0;
+  // The sender's cursor and the time when transmit_coalesced() last let new packets go.
+  uint64_t coalesced_cursor_ = 0;
+  Time coalesced_time_ = Time::min();
 };
 
 }  // namespace zinnia

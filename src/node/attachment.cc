@@ -243,7 +243,7 @@ Time Attachment::run(Time now) {
   const Time neighbor_deadline = interface_.has_value() ? interface_->get_deadline() : kNever;
   link_->stage_cursors(0);
   link_->commit(0);
-  const Time link_deadline = link_->transmit(now);
+  const Time link_deadline = link_->transmit_coalesced(now);
   const uint64_t keys_version = slice_.cipher.get_keys_version();
   is_report_due_ |= std::exchange(reported_keys_version_, keys_version) != keys_version;
   if (std::exchange(is_report_due_, false)) {
