@@ -7,16 +7,17 @@
 namespace zinnia {
 
 Outbox::Outbox(Address address, const Incarnation& incarnation, size_t datagram_size,
-               PageAllocator& allocator, Sink sink)
+               PageAllocator& allocator, Sink sink, DeferringSink deferring_sink)
     : header_{kTunnelVersion, address.get_port(), address.get_ip(), incarnation},
       datagram_size_(datagram_size),
       max_batch_size_(std::min(kMaxDatagramsPerSend, kMaxBytesPerSend / datagram_size) *
                       datagram_size),
       allocator_(allocator),
-      sink_(std::move(sink)) {}
+      sink_(std::move(sink)),
+      deferring_sink_(std::move(deferring_sink)) {}
 
 Outbox::~Outbox() {
-  for (const Batch& batch : batches_) {
+  for (const Batch& batch : std::span(batches_).first(batch_indexes_.size())) {
     allocator_.free_page(batch.page);
   }
 }
@@ -46,27 +47,27 @@ MutableBytes Outbox::append_message(Address destination, const SliceCipher& ciph
 }
 
 void Outbox::flush() {
-  for (Batch& batch : batches_) {
+  for (Batch& batch : std::span(batches_).first(batch_indexes_.size())) {
     close_frame(batch);
-    sink_(batch.destination, {batch.page, batch.size});
+    send_batch(batch);
     allocator_.free_page(batch.page);
   }
-  batches_.clear();
   batch_indexes_.clear();
 }
 
 Outbox::Batch& Outbox::get_batch(Address destination) {
-  const auto [entry, is_new] = batch_indexes_.try_emplace(destination, batches_.size());
+  const auto [entry, is_new] = batch_indexes_.try_emplace(destination, batch_indexes_.size());
   if (is_new) {
-    batches_.push_back({destination, allocator_.allocate_page()});
+    batches_.resize(std::max(batches_.size(), batch_indexes_.size()));
+    batches_[entry->second].destination = destination;
+    batches_[entry->second].page = allocator_.allocate_page();
   }
   return batches_[entry->second];
 }
 
 void Outbox::start_datagram(Batch& batch) {
   if (batch.datagram_end == max_batch_size_) {
-    sink_(batch.destination, {batch.page, batch.size});
-    batch.size = batch.datagram_end = 0;
+    send_batch(batch);
   }
   std::memset(batch.page + batch.size, 0, batch.datagram_end - batch.size);
   store(batch.page + batch.datagram_end, header_);
@@ -77,10 +78,21 @@ void Outbox::start_datagram(Batch& batch) {
 void Outbox::close_frame(Batch& batch) {
   if (batch.cipher != nullptr) {
     batch.size += kTagSize;
-    batch.cipher->seal_frame(batch.destination, header_, next_nonce_++,
-                             {batch.page + batch.frame_begin, batch.size - batch.frame_begin});
+    batch.frames.push_back({&batch.cipher->get_send_key(), next_nonce_++,
+                            static_cast<uint32_t>(batch.frame_begin),
+                            static_cast<uint32_t>(batch.size - batch.frame_begin)});
     batch.cipher = nullptr;
   }
+}
+
+void Outbox::send_batch(Batch& batch) {
+  const UnsealedDatagrams datagrams{
+      batch.destination, header_, datagram_size_, {batch.page, batch.size}, batch.frames};
+  if (!deferring_sink_ || !deferring_sink_(datagrams)) {
+    sink_(batch.destination, datagrams.seal_frames());
+  }
+  batch.size = batch.datagram_end = 0;
+  batch.frames.clear();
 }
 
 }  // namespace zinnia

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "base/page_allocator.h"
-#include "link/slice_cipher.h"
+#include "link/unsealed_datagrams.h"
 
 namespace zinnia {
 
@@ -15,9 +15,11 @@ class Outbox {
  public:
   // Receives consecutive datagrams of the outbox's datagram size; the last may be shorter.
   using Sink = std::function<void(Address destination, Bytes datagrams)>;
+  // Is offered the datagrams first. Returns true if it has copied them, to seal and send them.
+  using DeferringSink = std::function<bool(const UnsealedDatagrams& datagrams)>;
 
   Outbox(Address address, const Incarnation& incarnation, size_t datagram_size,
-         PageAllocator& allocator, Sink sink);
+         PageAllocator& allocator, Sink sink, DeferringSink deferring_sink = {});
   Outbox(const Outbox&) = delete;
   Outbox& operator=(const Outbox&) = delete;
   ~Outbox();
@@ -39,18 +41,23 @@ class Outbox {
     size_t frame_begin = 0;
     // Null unless a frame is open.
     const SliceCipher* cipher = nullptr;
+    // The closed frames.
+    std::vector<UnsealedDatagrams::Frame> frames;
   };
 
   Batch& get_batch(Address destination);
   void start_datagram(Batch& batch);
   void close_frame(Batch& batch);
+  void send_batch(Batch& batch);
 
   DatagramHeader header_;
   size_t datagram_size_;
   size_t max_batch_size_;
   PageAllocator& allocator_;
   Sink sink_;
-  // In order of first use, which is the order of sending.
+  DeferringSink deferring_sink_;
+  // In order of first use, which is the order of sending. Those beyond the size of `batch_indexes_`
+  // are empty and have no page.
   std::vector<Batch> batches_;
   absl::flat_hash_map<Address, size_t> batch_indexes_;
   uint64_t next_nonce_ = 0;

@@ -52,6 +52,28 @@ Tag run_gcm(aes_gcm_enc_dec_t function, const gcm_key_data& key, Address destina
 
 }  // namespace
 
+struct SendKey : std::enable_shared_from_this<SendKey> {
+  SendKey(SliceId slice_id, uint32_t key_id, const gcm_key_data& gcm)
+      : slice_id(slice_id), key_id(key_id), gcm(gcm) {}
+
+  // Apart from the reference count, which several threads write.
+  alignas(64) SliceId slice_id;
+  uint32_t key_id;
+  alignas(64) gcm_key_data gcm;
+};
+
+std::shared_ptr<const SendKey> share_send_key(const SendKey& key) { return key.shared_from_this(); }
+
+void seal_frame(const SendKey& key, Address destination, const DatagramHeader& datagram,
+                uint64_t nonce, MutableBytes frame) {
+  const MutableBytes text =
+      frame.subspan(sizeof(FrameHeader), frame.size() - sizeof(FrameHeader) - kTagSize);
+  const FrameHeader header{key.slice_id, nonce, key.key_id, static_cast<uint32_t>(text.size())};
+  store(frame.data(), header);
+  store(frame.last(kTagSize).data(),
+        run_gcm(get_manager()->gcm256_enc, key.gcm, destination, datagram, header, text));
+}
+
 struct SliceCipher::SenderKey {
   alignas(64) gcm_key_data gcm;
   ReplayWindow replay_window;
@@ -75,7 +97,8 @@ void SliceCipher::update_keys(const proto::SliceKeys& keys) {
     return;
   }
   keys_ = keys;
-  send_key_ = derive_key(keys.send_key_id(), incarnation_);
+  send_key_ = std::make_shared<SendKey>(slice_id_, keys.send_key_id(),
+                                        derive_key(keys.send_key_id(), incarnation_)->gcm);
   std::erase_if(receive_keys_, [&](const auto& entry) { return !has_key(entry.first.first); });
 }
 
@@ -90,17 +113,6 @@ std::unique_ptr<SliceCipher::SenderKey> SliceCipher::derive_key(
     }
   }
   return nullptr;
-}
-
-void SliceCipher::seal_frame(Address destination, const DatagramHeader& datagram, uint64_t nonce,
-                             MutableBytes frame) const {
-  const MutableBytes text =
-      frame.subspan(sizeof(FrameHeader), frame.size() - sizeof(FrameHeader) - kTagSize);
-  const FrameHeader header{slice_id_, nonce, keys_.send_key_id(),
-                           static_cast<uint32_t>(text.size())};
-  store(frame.data(), header);
-  store(frame.last(kTagSize).data(),
-        run_gcm(get_manager()->gcm256_enc, send_key_->gcm, destination, datagram, header, text));
 }
 
 proto::DropReason SliceCipher::open_frame(Address destination, const DatagramHeader& datagram,

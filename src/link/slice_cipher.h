@@ -9,6 +9,17 @@
 
 namespace zinnia {
 
+// This switch's key for one slice. It never changes, so any thread may use it.
+struct SendKey;
+
+// Keeps `key` valid after its SliceCipher has replaced it or was destroyed.
+std::shared_ptr<const SendKey> share_send_key(const SendKey& key);
+
+// `frame` has room for a FrameHeader, then the messages, then room for the tag. The caller never
+// repeats `nonce`.
+void seal_frame(const SendKey& key, Address destination, const DatagramHeader& datagram,
+                uint64_t nonce, MutableBytes frame);
+
 // Encrypts and authenticates one slice's frames with AES-256-GCM. Each sender has its own key,
 // HMAC-SHA-256 of its incarnation under the slice key, so nonces need only be unique per process.
 class SliceCipher {
@@ -27,10 +38,8 @@ class SliceCipher {
   bool has_keys() const { return send_key_ != nullptr; }
   SliceId get_slice_id() const { return slice_id_; }
 
-  // `frame` has room for a FrameHeader, then the messages, then room for the tag. Requires
-  // has_keys(). The caller never repeats `nonce`.
-  void seal_frame(Address destination, const DatagramHeader& datagram, uint64_t nonce,
-                  MutableBytes frame) const;
+  // Requires has_keys(). Valid until update_keys().
+  const SendKey& get_send_key() const { return *send_key_; }
 
   // Decrypts the messages and tag in `body` in place. `destination` is this switch's advertised
   // address. Returns DROP_REASON_UNSPECIFIED on success.
@@ -46,7 +55,7 @@ class SliceCipher {
   SliceId slice_id_;
   Incarnation incarnation_;
   proto::SliceKeys keys_;
-  std::unique_ptr<SenderKey> send_key_;
+  std::shared_ptr<const SendKey> send_key_;
   // Only senders that have authenticated a frame.
   std::map<std::pair<uint32_t, Incarnation>, std::unique_ptr<SenderKey>> receive_keys_;
 };

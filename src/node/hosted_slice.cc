@@ -24,7 +24,7 @@ Attachment* HostedSlice::find_attachment(EndpointId id) const {
 }
 
 void HostedSlice::update_keys(const proto::SliceKeys& keys) {
-  // An open frame refers to the cipher.
+  // Unsent frames refer to the send key.
   context_.local.outbox.flush();
   context_.cipher.update_keys(keys);
 }

@@ -9,10 +9,14 @@ class Node::Implementation {
   Implementation(const NodeOptions& options, Host& host, PageAllocator& allocator)
       : datagram_size_(options.datagram_size),
         host_(host),
-        outbox_(options.address, options.incarnation, options.datagram_size, allocator,
-                [this](Address destination, Bytes datagrams) {
-                  send_datagrams(destination, datagrams);
-                }),
+        outbox_(
+            options.address, options.incarnation, options.datagram_size, allocator,
+            [this](Address destination, Bytes datagrams) {
+              send_datagrams(destination, datagrams);
+            },
+            [this](const UnsealedDatagrams& datagrams) {
+              return datagrams.destination != context_.address && host_.defer_datagrams(datagrams);
+            }),
         monitor_(scheduler_, outbox_, options.failure_timeout),
         context_{options.address,
                  options.incarnation,

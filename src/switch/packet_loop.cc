@@ -114,11 +114,11 @@ void PacketLoop::complete_load_report(proto::LoadReport& report) const {
 }
 
 void PacketLoop::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
-  if (send_thread_.has_value()) {
-    send_thread_->send_datagrams(destination, datagrams, datagram_size);
-  } else {
-    tunnel_.send_datagrams(destination, datagrams, datagram_size);
-  }
+  tunnel_.send_datagrams(destination, datagrams, datagram_size);
+}
+
+bool PacketLoop::defer_datagrams(const UnsealedDatagrams& datagrams) {
+  return send_thread_.has_value() && send_thread_->defer_datagrams(datagrams);
 }
 
 absl::Status PacketLoop::open_attachment(EndpointId id, const proto::AttachmentSpec& spec) {

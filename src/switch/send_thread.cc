@@ -11,7 +11,6 @@ namespace {
 // Smaller sends stay on the calling thread. Their fixed cost makes its batches grow to this size,
 // and so limits the number of system calls that this thread must keep up with.
 constexpr size_t kMinQueuedSize = 8 * 1024;
-constexpr size_t kMaxSendSize = 64 * 1024;
 constexpr Duration kSpinDuration = 2ms;
 
 // Leaves the core to its other hardware thread for about a microsecond.
@@ -26,9 +25,6 @@ void pause_cpu() {
 }  // namespace
 
 SendThread::SendThread(TunnelSocket& tunnel, int cpu) : tunnel_(tunnel) {
-  for (Slot& slot : slots_) {
-    slot.datagrams.resize(kMaxSendSize);
-  }
   thread_ = std::thread([this, cpu] {
     prctl(PR_SET_NAME, "zinnia-send");
     set_thread_cpus({cpu});
@@ -42,29 +38,27 @@ SendThread::~SendThread() {
   thread_.join();
 }
 
-void SendThread::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
+bool SendThread::defer_datagrams(const UnsealedDatagrams& datagrams) {
   const uint64_t queued_count = queued_count_.load(std::memory_order_relaxed);
   bool must_queue = false;
   for (uint64_t index = sent_count_; index < queued_count; ++index) {
-    must_queue |= slots_[index % slots_.size()].destination == destination;
+    must_queue |=
+        slots_[index % slots_.size()].datagrams.get_destination() == datagrams.destination;
   }
-  const bool is_large = datagrams.size() >= kMinQueuedSize;
-  if (must_queue || (is_large && is_awake_)) {
+  const bool is_large = datagrams.bytes.size() >= kMinQueuedSize;
+  // A sleeping thread would add its wake-up to the delay.
+  const bool is_deferred = must_queue || (is_large && is_awake_);
+  if (is_deferred) {
     while (queued_count - sent_count_ == slots_.size()) {
       std::this_thread::yield();
     }
-    Slot& slot = slots_[queued_count % slots_.size()];
-    slot.destination = destination;
-    slot.datagram_size = datagram_size;
-    slot.datagrams.assign(datagrams.begin(), datagrams.end());
+    slots_[queued_count % slots_.size()].datagrams.copy_datagrams(datagrams);
     queued_count_ = queued_count + 1;
-  } else {
-    // A sleeping thread would add its wake-up to the delay.
-    tunnel_.send_datagrams(destination, datagrams, datagram_size);
   }
   if ((must_queue || is_large) && !is_awake_) {
     wake_thread();
   }
+  return is_deferred;
 }
 
 void SendThread::wake_thread() {
@@ -74,8 +68,9 @@ void SendThread::wake_thread() {
 
 void SendThread::run() {
   for (uint64_t count = 0; wait_for_slot(count); sent_count_ = ++count) {
-    const Slot& slot = slots_[count % slots_.size()];
-    tunnel_.send_datagrams(slot.destination, slot.datagrams, slot.datagram_size);
+    DetachedDatagrams& datagrams = slots_[count % slots_.size()].datagrams;
+    tunnel_.send_datagrams(datagrams.get_destination(), datagrams.seal_frames(),
+                           datagrams.get_datagram_size());
   }
 }
 

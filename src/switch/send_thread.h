@@ -5,12 +5,13 @@
 #include <thread>
 
 #include "base/time.h"
+#include "link/unsealed_datagrams.h"
 #include "switch/tunnel_socket.h"
 
 namespace zinnia {
 
-// Takes large sends off the packet thread, which then copies the datagrams instead of waiting for
-// the kernel. Datagrams for one destination stay in order. One thread calls send_datagrams().
+// Takes large sends off the packet thread, which then copies the datagrams instead of encrypting
+// them and waiting for the kernel. One thread calls defer_datagrams().
 class SendThread {
  public:
   // `tunnel` outlives this.
@@ -20,14 +21,13 @@ class SendThread {
   // Sends what is queued.
   ~SendThread();
 
-  // See Host::send_datagrams().
-  void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size);
+  // See Host::defer_datagrams(). Returns false only if nothing is queued for the destination, so
+  // that its datagrams stay in order.
+  bool defer_datagrams(const UnsealedDatagrams& datagrams);
 
  private:
   struct alignas(64) Slot {
-    Address destination;
-    size_t datagram_size = 0;
-    ByteVector datagrams;
+    DetachedDatagrams datagrams;
   };
 
   void run();

@@ -86,7 +86,8 @@ ByteVector edit_datagram(Address destination, Bytes datagram, Bytes edit) {
   append_bytes(result, datagram.first(kHeadersSize));
   append_bytes(result, messages);
   result.resize(result.size() + kTagSize);
-  cipher.seal_frame(destination, header, frame.nonce, MutableBytes(result).subspan(sizeof(header)));
+  seal_frame(cipher.get_send_key(), destination, header, frame.nonce,
+             MutableBytes(result).subspan(sizeof(header)));
   return result;
 }
 

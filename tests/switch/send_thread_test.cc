@@ -19,7 +19,9 @@ class SendThreadTest : public testing::Test {
     for (size_t index = 0; index < count; ++index) {
       store(&datagrams[index * kDatagramSize], sent_count++);
     }
-    thread->send_datagrams(receiver.get_address(), datagrams, kDatagramSize);
+    if (!thread->defer_datagrams({receiver.get_address(), {}, kDatagramSize, datagrams})) {
+      sender.send_datagrams(receiver.get_address(), datagrams, kDatagramSize);
+    }
   }
 
   void expect_whole_sequence() {

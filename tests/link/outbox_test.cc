@@ -1,0 +1,50 @@
+#include "link/outbox.h"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kDatagramSize = 1372;
+
+// Fills several datagrams with the messages of two slices, and then destroys their ciphers.
+void send_messages(Outbox& outbox) {
+  std::array<std::optional<SliceCipher>, 2> ciphers;
+  for (size_t index = 0; index < ciphers.size(); ++index) {
+    proto::SliceKeys keys;
+    keys.add_keys()->set_secret("secret " + std::to_string(index));
+    ciphers[index].emplace(index + 1, Incarnation{}).update_keys(keys);
+  }
+  for (uint8_t index = 0; index < 12; ++index) {
+    MessageWriter(outbox, *ciphers[index / 2 % 2], Address::from_parts(2, 2))
+        .send_message(MessageType::kLinkData, ByteVector(500, index));
+  }
+  outbox.flush();
+}
+
+TEST(OutboxTest, DeferredDatagramsSealToTheSameBytesAfterTheirSlicesAreDeleted) {
+  HeapPageAllocator allocator;
+  ByteVector expected;
+  Outbox direct({}, {}, kDatagramSize, allocator,
+                [&](Address, Bytes datagrams) { append_bytes(expected, datagrams); });
+  send_messages(direct);
+  ASSERT_GT(expected.size(), 4 * kDatagramSize);
+
+  DetachedDatagrams detached;
+  Outbox deferring(
+      {}, {}, kDatagramSize, allocator,
+      [](Address, Bytes) { ADD_FAILURE() << "deferred datagrams were also sent"; },
+      [&](const UnsealedDatagrams& datagrams) {
+        detached.copy_datagrams(datagrams);
+        return true;
+      });
+  send_messages(deferring);
+  // Reuses the memory of any key that was freed too early.
+  const std::vector<ByteVector> allocations(64, ByteVector(1024, 0xff));
+  EXPECT_TRUE(std::ranges::equal(detached.seal_frames(), expected));
+}
+
+}  // namespace
+}  // namespace zinnia
