@@ -28,6 +28,8 @@ constexpr size_t kIpAndUdpHeaderSize = 28;
 // With glibc's defaults the packet thread would unmap heap blocks of 128 KiB or more as it frees
 // them, and fault them in again at the next use.
 constexpr int kHeapRetentionBytes = 16 << 20;
+// Covers the default --capacity-flows: a table takes about half a byte of heap for each entry.
+constexpr size_t kPrefaultedHeapBytes = kHeapRetentionBytes * 3 / 4;
 
 using ConnectionId = ControllerSession::ConnectionId;
 
@@ -59,6 +61,14 @@ absl::Status reserve_cpus(const SwitchOptions& options) {
   }
   set_thread_cpus(cpus);
   return absl::OkStatus();
+}
+
+// Grows the calling thread's heap ahead of use. Growth costs page faults and an mprotect() that
+// waits for the control thread's changes of the address space.
+void prefault_heap() {
+  ByteVector block(kPrefaultedHeapBytes);
+  // Keeps the compiler from removing the allocation.
+  explicit_bzero(block.data(), block.size());
 }
 
 proto::SwitchEnvelope wrap_report(proto::SwitchMessage report) {
@@ -108,6 +118,7 @@ class SwitchDaemon {
     std::thread packet_thread([this, packet_cpu] {
       if (packet_cpu.has_value()) {
         set_thread_cpus({*packet_cpu});
+        prefault_heap();
       }
       packet_loop_->run();
     });
