@@ -27,8 +27,8 @@ void OutputCopies::write_outputs(LinkId link_id, const ByteQueue& queue, uint64_
                                  ByteVector& record) {
   Link& link = links_[link_id];
   if (link.window_start == kNever || now - link.window_start >= kRateWindow) {
-    link.is_light = link.window_start == kNever ? link.is_light || begin == 0
-                                                : link.window_bytes <= max_bytes_per_s_;
+    link.is_light =
+        link.window_start == kNever ? link.is_light : link.window_bytes <= max_bytes_per_s_;
     link.window_start = now;
     link.window_bytes = 0;
   }

@@ -38,7 +38,8 @@ class OutputCopies {
 
   struct Link {
     // A new primary continues with its predecessor's choice until it has measured the rate itself.
-    bool is_light = false;
+    // A replica that has seen no record of the link joined while it was idle.
+    bool is_light = true;
     Time window_start = kNever;
     uint64_t window_bytes = 0;
     uint64_t end = 0;

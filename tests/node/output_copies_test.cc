@@ -56,6 +56,14 @@ TEST_F(OutputCopiesTest, NewPrimaryOfABusyLinkDoesNotCopy) {
   EXPECT_EQ(take_copy_count(), 0);
 }
 
+TEST_F(OutputCopiesTest, NewPrimaryThatJoinedWhileTheLinkWasIdleCopies) {
+  replicate_outputs(5, 0s);
+  queue.trim(5 * kRecordSize);
+  primary = OutputCopies(10 * kRecordSize);
+  replicate_outputs(2, 5s);
+  EXPECT_EQ(take_copy_count(), 2);
+}
+
 TEST_F(OutputCopiesTest, LinkResetDiscardsTheCopies) {
   replicate_outputs(5, 0s);
   follower.retain_links({{kLinkId, 0}});
