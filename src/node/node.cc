@@ -91,6 +91,7 @@ class Node::Implementation {
     }
     if (!report_.vswitches().empty() || !report_.attachments().empty() ||
         report_.has_suspicions()) {
+      report_.set_time_ns(now.count());
       host_.send_report(std::exchange(report_, {}));
     }
     return local_datagrams_.empty() ? scheduler_.get_next_deadline(now) : now;

@@ -17,29 +17,29 @@ std::vector<proto::Member> list_peers(const VSwitchStep& vswitch, const proto::R
   return peers;
 }
 
-// One reporter's suspicion may be stale, as after a partition, so it needs confirmation: by the
-// backups, which notice the loss of a busy primary just as early, or by an unanswered probe.
-bool is_suspicion_confirmed(const VSwitchStep& vswitch, const proto::ReplicaSet& set, Time since) {
+// A suspicion may be stale, as after a partition, so it needs confirmation: by the backups, which
+// notice the loss of a busy primary just as early, or by an unanswered probe.
+bool is_suspicion_confirmed(const VSwitchStep& vswitch, const proto::ReplicaSet& set,
+                            const proto::Member& reporter) {
   const ClusterState& state = vswitch.state;
   const proto::Member& primary = get_primary(set);
-  if (!state.is_reachable(primary)) {
-    return true;
-  }
-  if (is_stall_likely(vswitch, set) && !vswitch.step.has_elapsed(since, kStallTimeout)) {
+  const Time since = state.get_suspected_since(reporter, primary);
+  const bool is_late =
+      state.observations.find_session(reporter.incarnation())->late_report_at >= since;
+  if ((is_late || (state.is_reachable(primary) && is_stall_likely(vswitch, set))) &&
+      !vswitch.step.has_elapsed(since, kStallTimeout)) {
     return false;
   }
   const auto suspects_primary = [&](const proto::Member* backup) {
     return state.get_suspected_since(*backup, primary) != kNever;
   };
-  if (std::ranges::all_of(list_backups(set), suspects_primary)) {
+  if (!state.is_reachable(primary) || std::ranges::all_of(list_backups(set), suspects_primary)) {
     return true;
   }
   // When a partition heals, the primary's withdrawal of a mutual suspicion may arrive first.
-  const Session& session = *state.observations.find_session(primary.incarnation());
-  const Duration rtt = session.min_probe_rtt < kMemberAnswerTimeout ? session.min_probe_rtt : 0ns;
-  return (session.refuted_at <= since ||
-          vswitch.step.has_elapsed(session.refuted_at, kStallTimeout)) &&
-         is_process_silent(vswitch, primary, kSuspectAnswerTimeout + rtt);
+  const Time refuted_at = state.observations.find_session(primary.incarnation())->refuted_at;
+  return (refuted_at <= since || vswitch.step.has_elapsed(refuted_at, kStallTimeout)) &&
+         is_process_silent(vswitch, primary);
 }
 
 // Returns the reason to seal, or an empty string.
@@ -64,7 +64,7 @@ std::string find_primary_failure(const VSwitchStep& vswitch, const proto::Replic
     if (since != kNever && state.get_suspected_since(primary, reporter) == kNever &&
         (since > vswitch.timers.recovered_at ||
          vswitch.step.has_elapsed(state.get_unreachable_since(primary), kMemberFailureTimeout)) &&
-        is_suspicion_confirmed(vswitch, set, since)) {
+        is_suspicion_confirmed(vswitch, set, reporter)) {
       return fmt::format("switch {} suspects primary {}", reporter.switch_name(),
                          primary.switch_name());
     }
@@ -79,15 +79,14 @@ std::string find_primary_failure(const VSwitchStep& vswitch, const proto::Replic
 
 }  // namespace
 
-bool is_process_silent(const VSwitchStep& vswitch, const proto::Member& member,
-                       Duration probe_timeout) {
+bool is_process_silent(const VSwitchStep& vswitch, const proto::Member& member) {
   if (!vswitch.state.is_reachable(member)) {
     return true;
   }
   const Session& session = *vswitch.state.observations.find_session(member.incarnation());
   return vswitch.step.has_elapsed(session.answered_probe_time, kStallTimeout) &&
          vswitch.step.has_elapsed(session.unanswered_probe_time.value_or(Time::min()),
-                                  probe_timeout);
+                                  kSuspectAnswerTimeout);
 }
 
 bool is_stall_likely(const VSwitchStep& vswitch, const proto::ReplicaSet& set) {

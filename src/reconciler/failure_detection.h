@@ -14,10 +14,9 @@ bool is_primary_isolated(const VSwitchStep& vswitch, const proto::ReplicaSet& se
 // recently. Silence is then more likely another stall than a failure.
 bool is_stall_likely(const VSwitchStep& vswitch, const proto::ReplicaSet& set);
 
-// Whether the process of `member` has answered no recent probe, and has had `probe_timeout` for an
+// Whether the process of `member` has answered no recent probe, and has had time for an
 // outstanding one. Its control thread answers even while its packet thread stalls.
-bool is_process_silent(const VSwitchStep& vswitch, const proto::Member& member,
-                       Duration probe_timeout);
+bool is_process_silent(const VSwitchStep& vswitch, const proto::Member& member);
 
 // Seals the replicas if the current primary, or the target after a handoff, appears to have failed.
 void seal_failed_primary(const VSwitchStep& vswitch);

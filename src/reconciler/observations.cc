@@ -7,6 +7,10 @@ namespace {
 
 // Reports that queued during a stall follow each other closely, and would measure the burst.
 constexpr uint64_t kMinLoadIntervalNs = 500'000'000;
+// Also lets the offset follow a path that has become longer.
+constexpr Duration kMaxDriftPerLoadReport = 5ms;
+// Keeps the arithmetic on a reported time from overflowing.
+constexpr uint64_t kMaxClockNs = uint64_t{1} << 62;
 constexpr double kCpuAverageWeight = 0.4;
 
 void record_load(Session& session, const proto::LoadReport& report) {
@@ -43,6 +47,19 @@ void record_load(Session& session, const proto::LoadReport& report) {
   session.busy_ns = report.busy_ns();
   session.drops = report.drops();
   session.memory_bytes = report.memory_bytes();
+}
+
+void record_report_age(Session& session, const proto::SwitchMessage& message, Time now) {
+  const uint64_t time_ns = std::max(message.time_ns(), message.load().time_ns());
+  if (time_ns == 0) {
+    return;
+  }
+  const Duration offset = now - Time(std::min(time_ns, kMaxClockNs));
+  if (!session.clock_offset || offset > *session.clock_offset + kMaxReportDelay) {
+    session.late_report_at = now;
+  }
+  const Duration drift = message.has_load() ? kMaxDriftPerLoadReport : 0ns;
+  session.clock_offset = std::min(offset, session.clock_offset.value_or(offset) + drift);
 }
 
 template <typename Status>
@@ -99,11 +116,10 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     changes_.incarnations.insert(session.identity.incarnation());
   }
   if (message.has_probe_time_ns()) {
-    const Time sent_at = std::clamp(Time(message.probe_time_ns()), now - kSilenceTimeout, now);
-    session.answered_probe_time = sent_at;
+    session.answered_probe_time = std::min(Time(message.probe_time_ns()), now);
     session.unanswered_probe_time.reset();
-    session.min_probe_rtt = std::min(session.min_probe_rtt, now - sent_at);
   }
+  record_report_age(session, message, now);
   if (!message.suspicions().refuted_addresses().empty()) {
     session.refuted_at = now;
   }

@@ -28,9 +28,12 @@ struct Session {
   Time last_heard{};
   // When this replica sent the latest probe that the process has answered.
   Time answered_probe_time = Time::min();
-  // The first probe since the last answer, and the shortest round trip of any.
+  // The first probe since the last answer.
   std::optional<Time> unanswered_probe_time;
-  Duration min_probe_rtt = Duration::max();
+  // This replica's clock minus the switch's, as shown by the fastest recent report.
+  std::optional<Duration> clock_offset;
+  // When the last report arrived that was late or of unknown age.
+  Time late_report_at = Time::min();
   std::map<EndpointId, proto::VSwitchStatus> vswitches;
   std::map<EndpointId, proto::AttachmentStatus> attachments;
   // When each suspected address was first reported. Empty while the switch is unreachable.

@@ -43,8 +43,8 @@ Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& mem
   }
   Duration timeout = kSuspectAnswerTimeout;
   if (is_primary) {
-    const bool is_lost = is_unresponsive_to_all_backups(vswitch) &&
-                         is_process_silent(vswitch, member, kSuspectAnswerTimeout);
+    const bool is_lost =
+        is_unresponsive_to_all_backups(vswitch) && is_process_silent(vswitch, member);
     timeout = is_lost ? Duration{} : kPrimaryAnswerTimeout;
   } else if (state.is_reachable(member) && !state.is_suspected_dead(member)) {
     timeout = is_stall_likely(vswitch, serving) ? kStallTimeout : kMemberAnswerTimeout;

@@ -46,6 +46,9 @@ inline constexpr Duration kVoteTimeout = 300ms;
 // A suspicion that is refuted within this time shows a stall. After stalls, a primary is sealed
 // only for a suspicion this old (journal/failure-policy-under-load.md).
 inline constexpr Duration kStallTimeout = 500ms;
+// A report that took this much longer than usual has waited for a TCP retransmission. A suspicion
+// in it must also last for kStallTimeout, because its withdrawal is probably next.
+inline constexpr Duration kMaxReportDelay = 100ms;
 // How long a stall affects the decisions.
 inline constexpr Duration kStallHistory = 30s;
 // Deposing a primary for a lone backup stops traffic for a whole copy. The recovery first waits for

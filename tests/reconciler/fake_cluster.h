@@ -32,6 +32,8 @@ struct FakeSwitch {
   bool applies_forwarding = true;
   // Its control thread answers probes even while `is_running` is false.
   bool runs_control_thread = false;
+  // How long its reports appear to have been under way.
+  Duration report_age{};
   std::set<std::string> suspects;
   // The members of `suspects` that answer the probes which follow a seal.
   std::set<std::string> stale_suspects;

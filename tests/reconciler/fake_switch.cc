@@ -203,6 +203,7 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
     }
     const proto::SwitchMessage previous = std::exchange(fake.reports[connection], state);
     proto::SwitchMessage message = state;
+    message.set_time_ns((now + 1h - fake.report_age).count());
     *message.mutable_vswitches() =
         find_changes(previous.vswitches(), state.vswitches(), &VSwitchStatus::vswitch_id);
     *message.mutable_attachments() = find_changes(previous.attachments(), state.attachments(),

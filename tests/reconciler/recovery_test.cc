@@ -157,7 +157,18 @@ TEST_F(RecoveryTest, DistantPrimaryHasARoundTripToAnswerAFalseSuspicion) {
   EXPECT_THAT(read_members(), ElementsAre("w1", "s2", "s3"));
 }
 
-TEST_F(RecoveryTest, LateReportOfASuspicionCausesNoSeal) {
+TEST_F(RecoveryTest, SuspicionInALateReportCountsOnlyIfItLasts) {
+  const uint64_t version = read_placement().version();
+  disconnect_switch("s1");
+  switches["s2"].report_age = 600ms;
+  switches["s2"].suspects.insert("s1");
+  run_for(400ms);
+  EXPECT_EQ(read_placement().version(), version);
+  run_for(110ms);
+  EXPECT_EQ(read_placement().phase(), Placement::PHASE_SEALING);
+}
+
+TEST_F(RecoveryTest, BriefSuspicionOfAPrimaryThatAnswersProbesCausesNoSeal) {
   const uint64_t version = read_placement().version();
   switches["gw1"].suspects.insert("s1");
   run_for(400ms);
