@@ -119,6 +119,10 @@ void Classifier::add_rule(uint32_t index) {
       side_and_protocol_.add_range(index, value, value);
     }
   }
+  if (index < 64 && rule.sources.empty() && rule.source_ports.empty() &&
+      rule.destinations.empty() && rule.destination_ports.empty()) {
+    unconditional_bits_ |= uint64_t{1} << index;
+  }
   source_.add_rule(index, rule.sources, rule.source_ports);
   destination_.add_rule(index, rule.destinations, rule.destination_ports);
 }
@@ -143,7 +147,8 @@ void Classifier::run_build_step() {
               build_endpoint(destination_);
 }
 
-std::optional<size_t> Classifier::scan_rules(const PacketView& view, Side side) const {
+[[gnu::noinline]] std::optional<size_t> Classifier::scan_rules(const PacketView& view,
+                                                               Side side) const {
   const bool is_ipv6 = view.get_network_protocol() == NetworkProtocol::kIpv6;
   const auto load_address = [&](const uint8_t* address) {
     return is_ipv6 ? load_be128(address) : absl::uint128(load_be32(address));
@@ -174,6 +179,10 @@ std::optional<size_t> Classifier::find_rule(const PacketView& view, Side side) c
   const bool has_ports = view.has_ports();
   const uint64_t* protocol = side_and_protocol_.find_row(
       combine_side_and_protocol(side, view.get_protocol()), word_count_);
+  // The other fields cannot exclude a first candidate that has no conditions on them.
+  if (word_count_ > 0 && (protocol[0] & -protocol[0] & unconditional_bits_) != 0) {
+    return std::countr_zero(protocol[0]);
+  }
   const uint64_t* source = find_address_row(source_, view.get_source_address());
   const uint64_t* destination = find_address_row(destination_, view.get_destination_address());
   const uint64_t* source_port =

@@ -77,6 +77,8 @@ class Classifier {
   size_t word_count_ = 0;
   // The side in bit 8 and the protocol below it.
   Field<uint16_t> side_and_protocol_;
+  // Those of the first 64 rules that admit every address and port.
+  uint64_t unconditional_bits_ = 0;
   EndpointFields source_;
   EndpointFields destination_;
 };

@@ -111,7 +111,8 @@ class PacketView {
   // True for TCP and UDP.
   bool has_ports() const { return has_ports_; }
   bool is_icmp() const {
-    return !is_fragment_ && protocol_ == (is_ipv4() ? kProtocolIcmp : kProtocolIcmpv6);
+    return !has_ports_ && !is_fragment_ &&
+           protocol_ == (is_ipv4() ? kProtocolIcmp : kProtocolIcmpv6);
   }
   // True also for fragments, for IPv4 UDP without a checksum and for unknown protocols.
   bool has_valid_transport_checksum() const;

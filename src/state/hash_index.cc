@@ -9,16 +9,6 @@ constinit const HashIndex::Bucket kEmptyBucket;
 
 constinit HashIndex::Bucket* const HashIndex::kEmptyPage = const_cast<Bucket*>(&kEmptyBucket);
 
-void HashIndex::insert_slot(uint32_t hash, Slot slot) {
-  if (buckets_.get_length() == 0) {
-    buckets_[buckets_.append_element()] = Bucket{};
-  }
-  append_pair(get_bucket(hash), hash, slot);
-  if (++size_ > buckets_.get_length() * kMeanBucketLoad) {
-    split_bucket();
-  }
-}
-
 void HashIndex::erase_slot(uint32_t hash, Slot slot) {
   Bucket* previous = nullptr;
   Bucket* last = &get_bucket(hash);
@@ -45,7 +35,7 @@ void HashIndex::erase_slot(uint32_t hash, Slot slot) {
   }
 }
 
-void HashIndex::append_pair(Bucket& head, uint32_t hash, Slot slot) {
+HashIndex::Bucket& HashIndex::extend_chain(Bucket& head) {
   Bucket* bucket = &head;
   while (bucket->count == kBucketCapacity) {
     if (bucket->next == kNoBucket) {
@@ -59,9 +49,7 @@ void HashIndex::append_pair(Bucket& head, uint32_t hash, Slot slot) {
     }
     bucket = &overflow_[bucket->next];
   }
-  bucket->hashes[bucket->count] = hash;
-  bucket->slots[bucket->count] = slot;
-  ++bucket->count;
+  return *bucket;
 }
 
 void HashIndex::split_bucket() {

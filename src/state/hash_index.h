@@ -69,7 +69,15 @@ class HashIndex {
 
   explicit HashIndex(PageAllocator& allocator) : buckets_(allocator), overflow_(allocator) {}
 
-  void insert_slot(uint32_t hash, Slot slot);
+  void insert_slot(uint32_t hash, Slot slot) {
+    if (buckets_.get_length() == 0) [[unlikely]] {
+      buckets_[buckets_.append_element()] = Bucket{};
+    }
+    append_pair(get_bucket(hash), hash, slot);
+    if (++size_ > buckets_.get_length() * kMeanBucketLoad) {
+      split_bucket();
+    }
+  }
   // The pair must be present.
   void erase_slot(uint32_t hash, Slot slot);
 
@@ -120,7 +128,14 @@ class HashIndex {
     return Locator(buckets_.get_pages(), buckets_.get_length(), mask_).get_bucket(hash);
   }
 
-  void append_pair(Bucket& head, uint32_t hash, Slot slot);
+  void append_pair(Bucket& head, uint32_t hash, Slot slot) {
+    Bucket& bucket = head.count < kBucketCapacity ? head : extend_chain(head);
+    const uint32_t position = bucket.count++;
+    bucket.hashes[position] = hash;
+    bucket.slots[position] = slot;
+  }
+  // Returns the last bucket of the chain, after appending one if it was full.
+  Bucket& extend_chain(Bucket& head);
   void split_bucket();
   void free_overflow_bucket(uint32_t index);
 

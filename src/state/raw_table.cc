@@ -19,7 +19,8 @@ constexpr int kGroupReadCost = 32;
 
 // Entry sizes are known only at run time, and a call to memcpy costs more than these few moves.
 void copy_entry(uint8_t* destination, const uint8_t* source, size_t size) {
-  for (size_t offset = 0; offset + kMinEntrySize < size; offset += kMinEntrySize) {
+  std::memcpy(destination, source, kMinEntrySize);
+  for (size_t offset = kMinEntrySize; offset + kMinEntrySize < size; offset += kMinEntrySize) {
     std::memcpy(destination + offset, source + offset, kMinEntrySize);
   }
   std::memcpy(destination + size - kMinEntrySize, source + size - kMinEntrySize, kMinEntrySize);
@@ -45,13 +46,12 @@ RawTable::RawTable(PageAllocator& allocator, KeyHasher hasher, TableId id, size_
       storage_(std::make_unique<TableStorage>(allocator, entry_size)) {}
 
 [[gnu::flatten]] Slot RawTable::insert_slot(uint32_t hash, Tick deadline) {
-  const Slot slot = storage_->slots.find_free_slot();
+  const Slot slot = storage_->slots.allocate_slot();
   if (slot != kNoSlot) {
-    storage_->slots.occupy_slot(slot);
-    storage_->index.insert_slot(hash, slot);
-    mark_dirty(slot);
     record_deadline(slot, deadline);
+    mark_dirty(slot);
     sweep_debt_ += kInsertionDebt;
+    storage_->index.insert_slot(hash, slot);
   }
   return slot;
 }
@@ -81,28 +81,31 @@ void RawTable::write_header(size_t offset, size_t write_count, size_t deletion_c
 
 void RawTable::write_changes(ByteVector& output) {
   const SlotArray& slots = storage_->slots;
+  const size_t entry_size = entry_size_;
   size_t write_count = 0;
-  std::erase_if(dirty_slots_, [&](Slot slot) {
-    SlotGroup& group = slots.get_group(slot);
-    const bool is_duplicate = (group.dirty & get_slot_bit(slot)) != 0;
-    group.dirty |= get_slot_bit(slot);
-    write_count += !is_duplicate && slots.is_occupied(slot) ? 1 : 0;
-    return is_duplicate;
-  });
+  size_t unique_count = 0;
+  for (DirtySlot dirty : dirty_slots_) {
+    const uint64_t new_bit = get_slot_bit(dirty.slot) & ~dirty.group->dirty;
+    dirty.group->dirty |= new_bit;
+    dirty.is_occupied = (dirty.group->occupied & new_bit) != 0 ? 1 : 0;
+    write_count += dirty.is_occupied;
+    dirty_slots_[unique_count] = dirty;
+    unique_count += new_bit != 0 ? 1 : 0;
+  }
   const size_t start = output.size();
-  output.resize(start + sizeof(SectionHeader) + dirty_slots_.size() * sizeof(Slot) +
-                write_count * entry_size_);
-  write_header(start, write_count, dirty_slots_.size() - write_count, output);
+  output.resize(start + sizeof(SectionHeader) + unique_count * sizeof(Slot) +
+                write_count * entry_size);
+  write_header(start, write_count, unique_count - write_count, output);
   uint8_t* write = output.data() + start + sizeof(SectionHeader);
-  uint8_t* deletion = write + write_count * (sizeof(Slot) + entry_size_);
-  for (const Slot slot : dirty_slots_) {
-    slots.get_group(slot).dirty = 0;
-    if (slots.is_occupied(slot)) {
-      store(write, slot);
-      copy_entry(write + sizeof(Slot), slots.get_entry(slot), entry_size_);
-      write += sizeof(Slot) + entry_size_;
+  uint8_t* deletion = write + write_count * (sizeof(Slot) + entry_size);
+  for (const DirtySlot dirty : std::span(dirty_slots_).first(unique_count)) {
+    dirty.group->dirty = 0;
+    if (dirty.is_occupied != 0) {
+      copy_entry(write + sizeof(Slot), slots.get_entry(dirty.slot, entry_size), entry_size);
+      store(write, dirty.slot);
+      write += sizeof(Slot) + entry_size;
     } else {
-      store(deletion, slot);
+      store(deletion, dirty.slot);
       deletion += sizeof(Slot);
     }
   }

@@ -120,6 +120,16 @@ class RawTable {
   std::unique_ptr<TableStorage> detach_storage();
 
  private:
+  struct DirtySlot {
+    DirtySlot(SlotGroup* slot_group, Slot dirty_slot) : group(slot_group), slot(dirty_slot) {}
+
+    // A group outlives its entries.
+    SlotGroup* group;
+    Slot slot;
+    // Set by write_changes().
+    uint32_t is_occupied = 0;
+  };
+
   static constexpr int kMaxGroupsPerStep = 1024;
   static constexpr size_t kMaxDeletionsPerStep = 192;
 
@@ -135,8 +145,9 @@ class RawTable {
 
   // The group is usually not in the cache, so write_changes() removes the duplicates later.
   void mark_dirty(Slot slot) {
-    __builtin_prefetch(&storage_->slots.get_group(slot));
-    dirty_slots_.push_back(slot);
+    SlotGroup* group = &storage_->slots.get_group(slot);
+    __builtin_prefetch(group);
+    dirty_slots_.emplace_back(group, slot);
   }
 
   void record_deadline(Slot slot, Tick deadline) {
@@ -158,7 +169,7 @@ class RawTable {
   uint32_t key_size_;
   uint32_t entry_size_;
   std::unique_ptr<TableStorage> storage_;
-  std::vector<Slot> dirty_slots_;
+  std::vector<DirtySlot> dirty_slots_;
   uint64_t erase_count_ = 0;
   const RawTable* base_ = nullptr;
   size_t uncopied_count_ = 0;

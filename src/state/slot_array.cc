@@ -1,7 +1,5 @@
 #include "state/slot_array.h"
 
-#include <bit>
-
 namespace zinnia {
 
 SlotArray::SlotArray(PageAllocator& allocator, size_t entry_size)
@@ -12,7 +10,7 @@ SlotArray::~SlotArray() {
   }
 }
 
-Slot SlotArray::find_free_slot() {
+Slot SlotArray::allocate_in_next_group() {
   while (first_free_word_ < full_pages_.size() && full_pages_[first_free_word_] == ~uint64_t{0}) {
     ++first_free_word_;
   }
@@ -28,8 +26,10 @@ Slot SlotArray::find_free_slot() {
   while (page.groups[page.first_free_group].occupied == ~uint64_t{0}) {
     ++page.first_free_group;
   }
-  return get_first_slot(page_number) + page.first_free_group * kSlotsPerGroup +
-         std::countr_one(page.groups[page.first_free_group].occupied);
+  open_group_ = get_first_slot(page_number) + page.first_free_group * kSlotsPerGroup;
+  const Slot slot = open_group_ + std::countr_one(page.groups[page.first_free_group].occupied);
+  occupy_slot(slot);
+  return slot;
 }
 
 void SlotArray::occupy_slot(Slot slot) {
@@ -51,6 +51,7 @@ void SlotArray::release_slot(Slot slot) {
   Page& page = pages_[page_number];
   get_group(slot).occupied &= ~get_slot_bit(slot);
   --occupied_count_;
+  open_group_ = kNoSlot;
   page.first_free_group =
       std::min<uint16_t>(page.first_free_group, get_index(slot) / kSlotsPerGroup);
   full_pages_[page_number / 64] &= ~(uint64_t{1} << (page_number % 64));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -64,8 +65,21 @@ class SlotArray {
     return number < pages_.size() && pages_[number].groups != nullptr;
   }
 
-  // Returns the lowest free slot, prepared, or kNoSlot if kMaxPageCount pages are full.
-  Slot find_free_slot();
+  // Occupies and returns the lowest free slot, or returns kNoSlot if kMaxPageCount pages are full.
+  Slot allocate_slot() {
+    if (open_group_ != kNoSlot) [[likely]] {
+      Page& page = pages_[get_page_number(open_group_)];
+      uint64_t& occupied = get_group(open_group_).occupied;
+      if (occupied != ~uint64_t{0} && page.occupied_count + 1U < slots_per_page_) [[likely]] {
+        const Slot slot = open_group_ + std::countr_one(occupied);
+        occupied |= occupied + 1;
+        ++page.occupied_count;
+        ++occupied_count_;
+        return slot;
+      }
+    }
+    return allocate_in_next_group();
+  }
 
   // The following functions require a prepared slot.
   SlotGroup& get_group(Slot slot) const {
@@ -114,6 +128,7 @@ class SlotArray {
 
   static uint32_t get_index(Slot slot) { return slot & ((1U << kSlotIndexBits) - 1); }
   size_t get_group_count() const { return (slots_per_page_ + kSlotsPerGroup - 1) / kSlotsPerGroup; }
+  Slot allocate_in_next_group();
   void create_metadata(uint32_t page_number);
   void free_entries(Page& page);
 
@@ -125,6 +140,8 @@ class SlotArray {
   std::vector<uint64_t> full_pages_;
   // Every word of full_pages_ before this one has all bits set.
   uint32_t first_free_word_ = 0;
+  // kNoSlot, or the first slot of a group whose page has entries and before which no slot is free.
+  Slot open_group_ = kNoSlot;
   size_t occupied_count_ = 0;
   size_t memory_bytes_ = 0;
 };
