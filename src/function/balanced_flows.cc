@@ -7,7 +7,6 @@
 #include "function/verdict.h"
 #include "packet/ip_address.h"
 #include "packet/rewrite.h"
-#include "state/batch_lookup.h"
 
 namespace zinnia {
 namespace {
@@ -54,52 +53,87 @@ size_t BalancedFlows<kAddressSize>::process_packets(PacketBatch& batch, std::spa
   other_flow_count_ = other_flow_count;
   std::array<Packet*, kMaxProbeCount> members;
   BatchLookup lookups(table_);
-  size_t count = 0;
+  const Side side = batch.get_side();
   for (Packet& packet : packets) {
-    if (packet.view.get_network_protocol() == kFamily) {
-      members[count++] = &packet;
-      lookups.add_key(make_key(packet.view, batch.get_side()));
-    }
+    packet.view.visit_specialized([&](const PacketView& view) {
+      if (view.get_network_protocol() == kFamily) {
+        members[lookups.get_count()] = &packet;
+        lookups.add_key(make_key(view, side));
+      }
+    });
   }
   lookups.probe_entries();
+  const size_t count = lookups.get_count();
+  size_t slow_count = 0;
   for (size_t index = 0; index < count; ++index) {
-    if (const Reference entry = lookups.find_entry(index, context_.now)) {
-      process_known_packet(batch, *members[index], entry);
-    } else {
-      process_unknown_packet(batch, *members[index], lookups.get_key(index));
+    Packet& packet = *members[index];
+    const Reference entry = lookups.find_entry(index, context_.now);
+    if (!entry) [[unlikely]] {
+      process_unknown_packet(batch, packet, lookups.get_key(index));
+      continue;
     }
+    const auto backend = context_.pool.find_record(entry->value.backend_id, context_.now);
+    packet.view.visit_specialized([&](const PacketView& view) {
+      if (is_steady(view, *entry.entry) && !has_ended(entry->value, backend)) [[likely]] {
+        context_.pool.count_packet(backend, view.get_frame().size());
+        translate_packet(batch, packet, view, entry->value);
+        return;
+      }
+      // A single slow packet has no other with which its cache misses could overlap.
+      if (++slow_count == 2) {
+        prefetch_partners(lookups, members.data(), index);
+      }
+      process_known_packet(batch, packet, entry, backend);
+    });
   }
   return count;
 }
 
 template <size_t kAddressSize>
-inline void BalancedFlows<kAddressSize>::process_known_packet(PacketBatch& batch, Packet& packet,
-                                                              Reference entry) {
+inline bool BalancedFlows<kAddressSize>::is_steady(const PacketView& view,
+                                                   const Entry& entry) const {
+  const std::array kinds = {BalancerContext::kUdp, BalancerContext::kTcpEstablished};
+  return is_steady_packet(entry.value.connection, view,
+                          entry.value.is_from_client != 0 ? kClient : kBackend) &&
+         context_.deadlines[kinds[view.get_tcp_mask() & 1]].contains(entry.deadline);
+}
+
+template <size_t kAddressSize>
+void BalancedFlows<kAddressSize>::prefetch_partners(const Lookups& lookups, Packet* const* packets,
+                                                    size_t first_index) {
+  Lookups partner_lookups(table_);
+  for (size_t index = first_index; index < lookups.get_count(); ++index) {
+    const Entry* entry = lookups.peek_entry(index);
+    if (entry != nullptr && !is_steady(packets[index]->view, *entry)) {
+      partner_lookups.add_key(entry->value.get_partner());
+    }
+  }
+  partner_lookups.probe_entries();
+}
+
+template <size_t kAddressSize>
+void BalancedFlows<kAddressSize>::process_known_packet(PacketBatch& batch, Packet& packet,
+                                                       Reference entry,
+                                                       BackendPool::Records::Reference backend) {
   const PacketView& view = packet.view;
   const Value& value = entry->value;
-  const auto backend = context_.pool.find_record(value.backend_id, context_.now);
   const bool is_tcp = view.get_protocol() == kProtocolTcp;
-  const bool has_ended = value.has_ended != 0 || !backend || backend->value.has_ended_flows != 0;
   const bool opens_flow =
       value.is_from_client != 0 && (!is_tcp || is_initial_syn(view.get_tcp_flags()));
-  if (opens_flow && (has_ended || is_closed(value.connection.state)) &&
+  if (opens_flow && (has_ended(value, backend) || is_closed(value.connection.state)) &&
       view.has_valid_transport_checksum()) {
     const Key key = entry->key;
     erase_flow(entry);
     process_unknown_packet(batch, packet, key);
     return;
   }
-  if (has_ended) {
+  if (has_ended(value, backend)) {
     handle_ended_flow(batch, packet, entry);
     return;
   }
-  const bool is_steady =
-      is_steady_packet(value.connection, view, value.is_from_client != 0 ? kClient : kBackend);
-  const DeadlineRange& deadlines =
-      context_.deadlines[is_tcp ? BalancerContext::kTcpEstablished : BalancerContext::kUdp];
-  if ((is_steady && deadlines.contains(entry->deadline)) || update_flow(batch, packet, entry)) {
+  if (update_flow(batch, packet, entry)) {
     context_.pool.count_packet(backend, view.get_frame().size());
-    translate_packet(batch, packet, value);
+    translate_packet(batch, packet, view, value);
   }
 }
 
@@ -216,7 +250,7 @@ void BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, 
   ++context_.created_flow_count;
   context_.pool.count_packet(context_.pool.find_record(backend->id, context_.now),
                              packet.view.get_frame().size());
-  translate_packet(batch, packet, value);
+  translate_packet(batch, packet, packet.view, value);
 }
 
 template <size_t kAddressSize>
@@ -242,8 +276,8 @@ auto BalancedFlows<kAddressSize>::allocate_partner(const Key& key, const Backend
 
 template <size_t kAddressSize>
 inline void BalancedFlows<kAddressSize>::translate_packet(PacketBatch& batch, Packet& packet,
+                                                          const PacketView& view,
                                                           const Value& value) {
-  const PacketView& view = packet.view;
   const Key partner = value.get_partner();
   const bool has_new_source = load<IpAddress>(view.get_source_address()) != partner.destination;
   if (has_new_source || view.get_source_port() != partner.get_destination_port()) {

@@ -9,6 +9,7 @@
 #include "function/flow_limiter.h"
 #include "function/icmp_sender.h"
 #include "function/identification_allocator.h"
+#include "state/batch_lookup.h"
 
 namespace zinnia {
 
@@ -57,7 +58,8 @@ class BalancedFlows {
 
   // Processes those of at most kMaxProbeCount `packets` that have this IP version, and returns
   // their number. `other_flow_count` is the flow count of the other version.
-  size_t process_packets(PacketBatch& batch, std::span<Packet> packets, size_t other_flow_count);
+  [[gnu::flatten]] size_t process_packets(PacketBatch& batch, std::span<Packet> packets,
+                                          size_t other_flow_count);
 
   // Ends the flows of ended backends among a bounded number of entries from `cursor` on. Returns
   // the next cursor, or kNoSlot at the end.
@@ -107,15 +109,27 @@ class BalancedFlows {
   };
 
   using Flows = Table<Key, Value>;
+  using Entry = typename Flows::Entry;
   using Reference = typename Flows::Reference;
+  using Lookups = BatchLookup<Key, Value>;
 
   static Key make_key(const PacketView& view, Side side);
   Reference find_flow(const Key& key) {
     return table_.find_entry(key, table_.compute_hash(key), context_.now);
   }
 
-  void process_known_packet(PacketBatch& batch, Packet& packet, Reference entry);
-  void process_unknown_packet(PacketBatch& batch, Packet& packet, const Key& key);
+  static bool has_ended(const Value& value, BackendPool::Records::Reference backend) {
+    return value.has_ended != 0 || !backend || backend->value.has_ended_flows != 0;
+  }
+  // True if the packet changes nothing in `entry`.
+  bool is_steady(const PacketView& view, const Entry& entry) const;
+  // Starts loading the partners that the packets from `first_index` on will write.
+  [[gnu::noinline]] void prefetch_partners(const Lookups& lookups, Packet* const* packets,
+                                           size_t first_index);
+
+  [[gnu::noinline]] void process_known_packet(PacketBatch& batch, Packet& packet, Reference entry,
+                                              BackendPool::Records::Reference backend);
+  [[gnu::noinline]] void process_unknown_packet(PacketBatch& batch, Packet& packet, const Key& key);
   // Returns false if the packet has been dropped.
   bool update_flow(PacketBatch& batch, Packet& packet, Reference entry);
   void handle_ended_flow(PacketBatch& batch, Packet& packet, Reference entry);
@@ -123,7 +137,9 @@ class BalancedFlows {
   // Returns the key of the backend's replies, or nullopt if no source port is free.
   std::optional<Key> allocate_partner(const Key& key, const BackendSettings& backend,
                                       uint32_t hash);
-  void translate_packet(PacketBatch& batch, Packet& packet, const Value& value);
+  // `view` is that of `packet`, or its specialization.
+  void translate_packet(PacketBatch& batch, Packet& packet, const PacketView& view,
+                        const Value& value);
   bool translate_error(PacketBatch& batch, Packet& packet);
 
   // Writes both entries of a flow. `value` is that of `entry`.

@@ -6,7 +6,7 @@ namespace zinnia {
 namespace {
 
 constexpr size_t kMaxAckRanges = 32;
-constexpr size_t kPrefetchDistance = 1024;
+constexpr size_t kPrefetchDistance = 4096;
 constexpr size_t kMaxStoredRanges = 4096;
 
 }  // namespace
