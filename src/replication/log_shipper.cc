@@ -1,6 +1,13 @@
 #include "replication/log_shipper.h"
 
 namespace zinnia {
+namespace {
+
+// A deferred backup gets one send per interval, or one whenever this many bytes nearly fill it.
+constexpr Duration kDeferredSendInterval = 1ms;
+constexpr uint64_t kMaxDeferredBytes = 48 << 10;
+
+}  // namespace
 
 LogShipper::LogShipper(const VSwitchContext& context, ByteQueue& log,
                        const proto::ReplicaSet& replica_set, uint64_t begin,
@@ -57,25 +64,57 @@ void LogShipper::handle_ack(const LogAckHeader& header, const Ack& ack, Time now
   }
   follower->stream.handle_ack(ack, now);
   follower->is_complete |= header.is_complete != 0;
-  if (follower->is_backup && follower->is_complete && ack.header.received >= first_record_end_) {
-    commit_position_ = std::max(commit_position_, std::min(ack.header.received, log_.get_end()));
+  const uint64_t position = std::min(ack.header.received, log_.get_end());
+  if (follower->is_backup && follower->is_complete && position >= first_record_end_ &&
+      position > commit_position_) {
+    commit_position_ = position;
+    fastest_backup_id_ = follower->id;
   }
+}
+
+void LogShipper::update_commit_deadline(Time now) {
+  const Follower* fastest = find_follower(fastest_backup_id_);
+  if (fastest == nullptr) {
+    commit_deadline_ = Time::min();
+  } else if (commit_position_ >= timed_position_) {
+    timed_position_ = log_.get_end();
+    commit_deadline_ = timed_position_ > commit_position_
+                           ? now + fastest->stream.get_congestion_control().get_loss_delay()
+                           : kNever;
+  }
+}
+
+Time LogShipper::advance_limit(Follower& follower, Time now) {
+  const uint64_t byte_count = log_.get_end() - follower.limit;
+  if (byte_count == 0) {
+    return kNever;
+  }
+  const Time deadline = std::min(follower.limit_time + kDeferredSendInterval, commit_deadline_);
+  if (is_hedging_ && follower.is_backup && follower.id != fastest_backup_id_ &&
+      byte_count < kMaxDeferredBytes && now < deadline) {
+    return deadline;
+  }
+  follower.limit = log_.get_end();
+  follower.limit_time = now;
+  return kNever;
 }
 
 Time LogShipper::transmit(Time now) {
   trim_log();
+  update_commit_deadline(now);
   Time deadline = kNever;
   for (const auto& follower : followers_) {
+    deadline = std::min(deadline, advance_limit(*follower, now));
     const LogHeader header{context_.id, follower->id, epoch_,
                            follower->is_backup ? LogHeader::kNoStart : follower->start,
                            log_.get_begin()};
     if (follower->stream.transmit({context_.slice.get_writer(follower->address),
                                    MessageType::kLogData, view_object(header)},
-                                  log_.get_end(), now)) {
+                                  follower->limit, now)) {
       context_.slice.local.monitor.expect_reply(follower->address, now);
       context_.counters.retransmitted_bytes += follower->stream.take_retransmitted_bytes();
     }
-    deadline = std::min(deadline, follower->stream.get_deadline(log_.get_end(), now));
+    deadline = std::min(deadline, follower->stream.get_deadline(follower->limit, now));
   }
   return deadline;
 }

@@ -8,6 +8,9 @@ namespace zinnia {
 // Sends one epoch's log to its backups and learners, and derives the commit position from their
 // acknowledgements. Positions continue across epochs, so a new primary also supplies whatever a
 // backup lacks of the previous epoch.
+//
+// A commit needs one backup. With hedging, the fastest backup gets each record at once, and the
+// others get fewer and larger sends unless a commit is late. See journal/cpu-per-packet.md.
 class LogShipper {
  public:
   struct Progress {
@@ -25,6 +28,9 @@ class LogShipper {
   // Returns true if there are new ones; the caller then appends a checkpoint with the
   // configuration.
   bool set_learners(const google::protobuf::RepeatedPtrField<proto::Learner>& learners);
+
+  // Off at first. A handoff needs it off, because it waits for particular followers.
+  void set_hedging(bool is_hedging) { is_hedging_ = is_hedging; }
 
   void handle_ack(const LogAckHeader& header, const Ack& ack, Time now);
 
@@ -55,8 +61,14 @@ class LogShipper {
     // False until the first acknowledgement tells where a backup's log ends.
     bool is_located;
     bool is_complete = false;
+    // The record boundary up to which `stream` may send, and when it last advanced.
+    uint64_t limit = 0;
+    Time limit_time = Time::min();
   };
 
+  void update_commit_deadline(Time now);
+  // Advances `follower.limit` unless hedging defers it. Returns the end of the deferral, or kNever.
+  Time advance_limit(Follower& follower, Time now);
   void add_follower(const proto::Member& member, bool is_backup, uint64_t start);
   Follower* find_follower(ReplicaId replica_id) const;
   uint64_t get_position(const Follower& follower) const;
@@ -70,6 +82,12 @@ class LogShipper {
   std::vector<std::unique_ptr<Follower>> followers_;
   std::vector<ReplicaId> lagging_ids_;
   uint64_t commit_position_ = 0;
+  bool is_hedging_ = false;
+  // The backup that last advanced commit_position_, or zero.
+  ReplicaId fastest_backup_id_ = 0;
+  // The commit is late if it has not reached timed_position_ at commit_deadline_.
+  uint64_t timed_position_ = 0;
+  Time commit_deadline_ = Time::min();
 };
 
 // The longest log tail that a primary keeps for a slow follower.

@@ -206,6 +206,7 @@ void Replica::apply_primary_instructions(Time now) {
   if (placement.current().epoch() != state_.get_epoch()) {
     return;
   }
+  shipper_->set_hedging(placement.phase() == Placement::PHASE_STABLE);
   if (shipper_->set_learners(placement.learners())) {
     state_.request_config_record();
     primary_->append_checkpoint(now);

@@ -1,0 +1,82 @@
+#include <gtest/gtest.h>
+
+#include "node/test_fabric.h"
+
+namespace zinnia {
+namespace {
+
+// Runs for `duration` and returns the number of datagrams from the primary to each node.
+std::array<size_t, TestFabric::kNodeCount> count_datagrams(TestFabric& fabric, Duration duration) {
+  std::array<size_t, TestFabric::kNodeCount> counts{};
+  fabric.filter = [&](size_t from, size_t to, Bytes /*datagram*/) {
+    counts.at(to) += from == 1 ? 1 : 0;
+    return true;
+  };
+  fabric.run_for(duration);
+  fabric.filter = nullptr;
+  return counts;
+}
+
+// Returns the backup that gets the most datagrams.
+size_t find_fastest_backup(TestFabric& fabric) {
+  const auto counts = count_datagrams(fabric, 10ms);
+  return counts[2] > counts[3] ? 2 : 3;
+}
+
+// Runs for `duration` and returns the longest delay of a packet, rounded up to packet intervals.
+Duration measure_max_delay(TestFabric& fabric, Duration duration) {
+  size_t max_backlog = 0;
+  for (Duration elapsed{}; elapsed < duration; elapsed += fabric.packet_interval) {
+    fabric.run_for(fabric.packet_interval);
+    max_backlog = std::max(max_backlog, fabric.sent_count - fabric.delivered.size());
+  }
+  return static_cast<int64_t>(max_backlog) * fabric.packet_interval;
+}
+
+TEST(HedgedLog, TheSlowerBackupGetsFewDatagramsAndLagsByAMillisecond) {
+  TestFabric fabric;
+  fabric.run_for(10ms);
+  const auto counts = count_datagrams(fabric, 100ms);
+  EXPECT_GE(std::max(counts[2], counts[3]), 100ms / fabric.packet_interval);
+  EXPECT_LT(std::min(counts[2], counts[3]), std::max(counts[2], counts[3]) / 4);
+  for (int step = 0; step < 40; ++step) {
+    fabric.run_for(fabric.packet_interval);
+    for (const size_t node : {2U, 3U}) {
+      ASSERT_LE(fabric.sent_count - fabric.get_statistics(node).entry_count(),
+                1200us / fabric.packet_interval);
+    }
+  }
+}
+
+TEST(HedgedLog, LosingTheFastestBackupDelaysPacketsByUnderHalfAMillisecond) {
+  // The offset covers every phase of the other backup's sends.
+  for (Duration offset{}; offset < 1ms; offset += 100us) {
+    TestFabric fabric;
+    fabric.run_for(10ms + offset);
+    const Duration steady_delay = measure_max_delay(fabric, 10ms);
+    fabric.is_paused.at(find_fastest_backup(fabric)) = true;
+    EXPECT_LE(measure_max_delay(fabric, 5ms), steady_delay + 400us);
+    EXPECT_LE(measure_max_delay(fabric, 20ms), steady_delay);
+  }
+}
+
+TEST(HedgedLog, SparseRecordsGoToBothBackupsAtOnce) {
+  TestFabric fabric;
+  fabric.packet_interval = 2ms;
+  fabric.run_for(10ms);
+  for (int step = 0; step < 200; ++step) {
+    fabric.run_for(20us);
+    ASSERT_EQ(fabric.get_statistics(2).entry_count(), fabric.get_statistics(3).entry_count());
+  }
+}
+
+TEST(HedgedLog, BothBackupsGetEveryRecordAtOnceDuringAMove) {
+  TestFabric fabric;
+  fabric.run_for(10ms);
+  ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
+  const auto counts = count_datagrams(fabric, 10ms);
+  EXPECT_GE(std::min(counts[2], counts[3]), 9ms / fabric.packet_interval);
+}
+
+}  // namespace
+}  // namespace zinnia
