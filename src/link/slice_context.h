@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/drop_counters.h"
+#include "link/activity_meter.h"
 #include "link/forwarding_table.h"
 #include "link/peer_monitor.h"
 #include "link/stream_receiver.h"
@@ -18,6 +19,7 @@ struct SwitchContext {
   PeerMonitor& monitor;
   // See NodeOptions.
   uint64_t max_copied_bytes_per_s = 0;
+  ActivityMeter activity;
   // Scratch space for the running task.
   RecordBatch batch;
   ByteVector record;

@@ -122,6 +122,9 @@ struct Redirect {
 
 struct LogHeader {
   static constexpr uint64_t kNoStart = UINT64_MAX;
+  // The same from a primary with bulk traffic, for whose records a backup need not spin. A switch
+  // that does not know this value treats it like kNoStart, as it is above every position.
+  static constexpr uint64_t kNoStartBulk = UINT64_MAX - 1;
 
   EndpointId vswitch_id;
   ReplicaId to_replica;

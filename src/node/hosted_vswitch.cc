@@ -173,6 +173,7 @@ Time HostedVSwitch::run_replica(Time now) {
   const uint64_t packet_count = counters.packets_in;
   const uint64_t byte_count = counters.bytes_in + replica_->get_state().get_position();
   const Time deadline = replica_->run(now);
+  context_.slice.local.activity.add_packets(counters.packets_in - packet_count);
   context_.slice.tasks.add_cost(
       counters.packets_in - packet_count,
       counters.bytes_in + replica_->get_state().get_position() - byte_count);

@@ -76,6 +76,7 @@ class Node::Implementation {
   }
 
   EndpointRegistry& get_endpoints() { return endpoints_; }
+  const ActivityMeter& get_activity() const { return context_.activity; }
 
   Time poll(Time now) {
     deliver_local_datagrams(now);
@@ -83,6 +84,7 @@ class Node::Implementation {
       scheduler_.run_tasks(priority, now);
       outbox_.flush();
     }
+    context_.activity.update_window(now);
     if (monitor_.take_suspects_change()) {
       add_suspicions(report_);
       for (const Address address : monitor_.take_refuted_suspects()) {
@@ -208,6 +210,8 @@ void Node::reopen_attachment(EndpointId id) {
 }
 
 Time Node::poll(Time now) { return implementation_->poll(now); }
+
+const ActivityMeter& Node::get_activity() const { return implementation_->get_activity(); }
 
 proto::QueryReply Node::answer_query(const proto::Query& query, Time now) {
   proto::QueryReply reply;

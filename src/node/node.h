@@ -4,6 +4,7 @@
 
 #include "base/page_allocator.h"
 #include "base/time.h"
+#include "link/activity_meter.h"
 #include "node/host.h"
 
 namespace zinnia {
@@ -59,6 +60,8 @@ class Node {
   // Does a bounded amount of work and sends what it produced. Returns the next deadline: at most
   // `now` if work remains, kNever if there is none.
   Time poll(Time now);
+
+  const ActivityMeter& get_activity() const;
 
   proto::QueryReply answer_query(const proto::Query& query, Time now);
 

@@ -16,6 +16,9 @@ void LogFollower::handle_segment(const LogHeader& header, const Segment& segment
                                  Time now) {
   stream_.handle_segment(stream_.get_sender(header.epoch, primary), segment, Duration{}, now);
   tail_ = std::max(tail_, header.tail);
+  if (header.start != LogHeader::kNoStartBulk) {
+    context_.slice.local.activity.add_urgent_work();
+  }
 }
 
 bool LogFollower::apply_records(uint64_t max_bytes, Time now) {

@@ -102,12 +102,13 @@ Time LogShipper::advance_limit(Follower& follower, Time now) {
 Time LogShipper::transmit(Time now) {
   trim_log();
   update_commit_deadline(now);
+  const uint64_t backup_start =
+      context_.slice.local.activity.is_bulk() ? LogHeader::kNoStartBulk : LogHeader::kNoStart;
   Time deadline = kNever;
   for (const auto& follower : followers_) {
     deadline = std::min(deadline, advance_limit(*follower, now));
     const LogHeader header{context_.id, follower->id, epoch_,
-                           follower->is_backup ? LogHeader::kNoStart : follower->start,
-                           log_.get_begin()};
+                           follower->is_backup ? backup_start : follower->start, log_.get_begin()};
     if (follower->stream.transmit({context_.slice.get_writer(follower->address),
                                    MessageType::kLogData, view_object(header)},
                                   follower->limit, now)) {

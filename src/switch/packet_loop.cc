@@ -3,6 +3,8 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "transport/event_loop.h"
 
 namespace zinnia {
@@ -18,6 +20,8 @@ constexpr size_t kMaxAggregatesPerBatch = 32;
 // batch reads far enough to reach the newest acknowledgements.
 constexpr Duration kStallThreshold = 5ms;
 constexpr size_t kMaxAggregatesAfterStall = 4096;
+// A shorter sleep costs more CPU time than it saves.
+constexpr Duration kMinPacingSleep = 20us;
 
 long count_preemptions() {
   rusage usage{};
@@ -34,6 +38,8 @@ PacketLoop::PacketLoop(const SwitchOptions& options, const NodeOptions& node_opt
       tasks_(poller_),
       tunnel_(std::move(tunnel)),
       spin_policy_(std::chrono::microseconds(options.poll_us)),
+      batch_interval_(
+          std::chrono::microseconds(options.is_gateway ? options.batch_interval_us : 0)),
       node_(node_options, *this, pages) {
   if (options.send_cpu.has_value()) {
     send_thread_.emplace(tunnel_, *options.send_cpu);
@@ -58,7 +64,7 @@ void PacketLoop::run() {
     }
     const Time batch_end = read_clock();
     busy_time_ += std::max(batch_end - now_ - kFixedBatchCost, Duration::zero());
-    wait_for_work(batch_end, deadline);
+    wait_for_work(pace_batches(batch_end, deadline), deadline);
     // The clock is read before the tunnel socket, so the node has every datagram that arrived
     // before `now_` even if this thread is preempted in between.
     now_ = read_clock();
@@ -83,8 +89,21 @@ Time PacketLoop::process_batch() {
   return has_tasks ? now_ : std::min(deadline, next_tick_time_);
 }
 
+// Interrupt moderation: a thread that starts a batch whenever there is input spends its whole core
+// on system calls. See journal/cpu-per-packet.md.
+Time PacketLoop::pace_batches(Time now, Time deadline) {
+  const Duration remainder = std::min(deadline, now_ + batch_interval_) - now;
+  if (!node_.get_activity().is_bulk() || remainder < kMinPacingSleep || drain_time_ != now_) {
+    return now;
+  }
+  std::this_thread::sleep_for(remainder);
+  return read_clock();
+}
+
 void PacketLoop::wait_for_work(Time now, Time deadline) {
-  const Time spin_end = std::min(deadline, now + spin_policy_.get_spin_duration(now));
+  const Time spin_end = node_.get_activity().is_urgent()
+                            ? std::min(deadline, now + spin_policy_.get_spin_duration(now))
+                            : now;
   while (now < spin_end) {
     const bool has_events = poller_.wait_for_events(Duration::zero());
     const Time iteration_start = std::exchange(now, read_clock());

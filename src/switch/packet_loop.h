@@ -45,6 +45,8 @@ class PacketLoop final : private Host {
  private:
   // Processes one batch of input. Returns the next deadline.
   Time process_batch();
+  // Sleeps for the rest of the batch interval under bulk traffic. Returns the time afterwards.
+  Time pace_batches(Time now, Time deadline);
   void wait_for_work(Time now, Time deadline);
 
   void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
@@ -66,6 +68,8 @@ class PacketLoop final : private Host {
   std::optional<AttachmentContext> attachment_context_;
   absl::flat_hash_map<EndpointId, std::unique_ptr<AttachmentPort>> attachments_;
   SpinPolicy spin_policy_;
+  // Zero unless the switch is a gateway.
+  Duration batch_interval_;
   Time now_{};
   // The start of the last batch that emptied the tunnel socket.
   Time drain_time_{};

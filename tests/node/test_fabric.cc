@@ -226,7 +226,9 @@ void TestFabric::inject_records(Bytes records) {
 
 void TestFabric::run_step(Time limit) {
   if (packet_interval != kNever && next_packet_time_ <= now_) {
-    send_packet();
+    for (size_t index = 0; index < packets_per_interval; ++index) {
+      send_packet();
+    }
     next_packet_time_ = now_ + packet_interval;
   }
   Time next = packet_interval != kNever ? std::min(limit, next_packet_time_) : limit;
@@ -374,6 +376,10 @@ const proto::Suspicions& TestFabric::get_suspicions(size_t node) const {
 
 proto::LoadReport TestFabric::get_load_report(size_t node) const {
   return machines_[node]->node.build_load_report(0);
+}
+
+const ActivityMeter& TestFabric::get_activity(size_t node) const {
+  return machines_[node]->node.get_activity();
 }
 
 proto::EndpointStatistics TestFabric::get_statistics(size_t node) const {

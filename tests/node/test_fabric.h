@@ -21,7 +21,7 @@ class TestFabric {
                       uint64_t max_copied_bytes_per_s = 0);
   ~TestFabric();
 
-  // Offers one packet every `packet_interval` meanwhile.
+  // Offers packets every `packet_interval` meanwhile.
   void run_for(Duration duration);
   bool run_until(const std::function<bool()>& condition, Duration timeout);
   bool run_until(const std::function<bool()>& condition) {
@@ -45,6 +45,7 @@ class TestFabric {
   const proto::Suspicions& get_suspicions(size_t node) const;
   proto::EndpointStatistics get_statistics(size_t node) const;
   proto::LoadReport get_load_report(size_t node) const;
+  const ActivityMeter& get_activity(size_t node) const;
   static Address get_address(size_t node) { return Address::from_parts(0x7f000001, node + 1); }
   void resume_egress();
   // Stands in for a failover of the receiver: its next epoch starts on `node` at offset zero.
@@ -55,6 +56,7 @@ class TestFabric {
 
   proto::Placement placement;
   Duration packet_interval = 50us;
+  size_t packets_per_interval = 1;
   Duration step_timeout = 5s;
   size_t packet_size = 200;
   // The packets' numbers, and so their flows, repeat with this period.

@@ -78,5 +78,21 @@ TEST(HedgedLog, BothBackupsGetEveryRecordAtOnceDuringAMove) {
   EXPECT_GE(std::min(counts[2], counts[3]), 9ms / fabric.packet_interval);
 }
 
+TEST(BulkTraffic, MakesTheLogLessUrgentForBackups) {
+  TestFabric fabric;
+  fabric.packet_size = 64;
+  for (const bool is_bulk : {false, true, false}) {
+    fabric.packets_per_interval = is_bulk ? 125 : 1;
+    fabric.run_for(35ms);
+    for (const size_t node : {0U, 1U}) {
+      EXPECT_EQ(fabric.get_activity(node).is_bulk(), is_bulk) << "node " << node;
+      EXPECT_TRUE(fabric.get_activity(node).is_urgent()) << "node " << node;
+    }
+    for (const size_t node : {2U, 3U}) {
+      EXPECT_EQ(fabric.get_activity(node).is_urgent(), !is_bulk) << "node " << node;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace zinnia

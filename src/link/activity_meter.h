@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace zinnia {
+
+// Classifies a switch's recent work, from which its host decides how to wait for more. See
+// journal/cpu-per-packet.md.
+class ActivityMeter {
+ public:
+  // Tenant packets that a primary or an attachment has handled.
+  void add_packets(uint64_t count) {
+    packet_count_ += static_cast<int64_t>(count);
+    has_urgent_work_ |= count > 0;
+  }
+
+  // Other work whose delay adds to that of packets.
+  void add_urgent_work() { has_urgent_work_ = true; }
+
+  // Called after each poll.
+  void update_window(Time now) {
+    if (const Duration elapsed = now - window_start_; elapsed >= kWindow) {
+      is_bulk_ = packet_count_ * kMaxBulkPacketInterval >= elapsed;
+      had_urgent_work_ = has_urgent_work_;
+      has_urgent_work_ = false;
+      packet_count_ = 0;
+      window_start_ = now;
+    }
+  }
+
+  // True from 2M packets/s. Batches are then long, so that a wake-up adds little to their delay.
+  bool is_bulk() const { return is_bulk_; }
+
+  // False if the last window had only work that does not justify spinning, such as the log of a
+  // primary with bulk traffic.
+  bool is_urgent() const { return has_urgent_work_ || had_urgent_work_; }
+
+ private:
+  static constexpr Duration kMaxBulkPacketInterval = 500ns;
+  static constexpr Duration kWindow = 10ms;
+
+  Time window_start_{};
+  int64_t packet_count_ = 0;
+  bool is_bulk_ = false;
+  bool has_urgent_work_ = false;
+  bool had_urgent_work_ = false;
+};
+
+}  // namespace zinnia
