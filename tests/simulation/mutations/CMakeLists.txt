@@ -1,6 +1,6 @@
 # Each NAME.mutation gives a variant of the simulator with one deliberate fault. The mutated copy of
 # the source file precedes the production archives on the link line, so it replaces the original.
-# The test runs seeds until one fails, and passes if that violation is the expected one.
+# The test runs seeds until one fails with the expected violation. A fault can also cause others.
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 file(GLOB mutations CONFIGURE_DEPENDS *.mutation)
@@ -24,7 +24,9 @@ foreach(mutation IN LISTS mutations)
   target_link_libraries(${name} PRIVATE zinnia_simulation_main)
   add_dependencies(mutated_simulators ${name})
 
-  add_test(NAME simulation.Mutation.${name} COMMAND ${name} --seeds 5000)
+  add_test(NAME simulation.Mutation.${name}
+           COMMAND bash -c [[grep -m 1 -E "$1" <("$0" --seeds 5000 --keep-going); kill $!]]
+                   $<TARGET_FILE:${name}> "failed: ${expected}")
   set_tests_properties(simulation.Mutation.${name} PROPERTIES LABELS unit TIMEOUT 900
                        PASS_REGULAR_EXPRESSION "failed: ${expected}")
 endforeach()
