@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "function/prefetch_trigger.h"
 #include "function/protocol_names.h"
 #include "function/verdict.h"
 #include "packet/ip_address.h"
@@ -64,7 +65,7 @@ size_t BalancedFlows<kAddressSize>::process_packets(PacketBatch& batch, std::spa
   }
   lookups.probe_entries();
   const size_t count = lookups.get_count();
-  size_t slow_count = 0;
+  PrefetchTrigger trigger;
   for (size_t index = 0; index < count; ++index) {
     Packet& packet = *members[index];
     const Reference entry = lookups.find_entry(index, context_.now);
@@ -79,8 +80,7 @@ size_t BalancedFlows<kAddressSize>::process_packets(PacketBatch& batch, std::spa
         translate_packet(batch, packet, view, entry->value);
         return;
       }
-      // A single slow packet has no other with which its cache misses could overlap.
-      if (++slow_count == 2) {
+      if (trigger.count_slow_packet(index)) {
         prefetch_partners(lookups, members.data(), index);
       }
       process_known_packet(batch, packet, entry, backend);

@@ -147,7 +147,8 @@ proto::DropReason Firewall::update_flow(PacketBatch& batch, const Packet& packet
   if (!view.has_valid_transport_checksum()) {
     return proto::DROP_REASON_BAD_CHECKSUM;
   }
-  lookup.write_entry(next, deadlines.get_latest());
+  lookup.write_entry(next, next.state == current.state ? deadlines.get_staggered(lookup.get_slot())
+                                                       : deadlines.get_latest());
   return kForward;
 }
 

@@ -34,6 +34,7 @@ class FlowTable {
     Side get_side() const { return side_; }
     bool has_entry() const { return static_cast<bool>(entry_); }
     const Value& get_value() const { return entry_->value; }
+    Slot get_slot() const { return entry_.slot; }
     Tick get_deadline() const { return entry_->deadline; }
 
     // Creates or updates the entry. Returns false, and evicts nothing, if a limit refuses a new

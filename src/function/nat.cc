@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "function/connection.h"
+#include "function/prefetch_trigger.h"
 #include "function/protocol_names.h"
 #include "function/verdict.h"
 #include "packet/rewrite.h"
@@ -161,7 +162,7 @@ void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
   const size_t count = lookups.get_count();
   const Tick now = get_tick(clock_);
   const bool has_static_mappings = !settings_.static_mappings.is_empty();
-  size_t slow_count = 0;
+  PrefetchTrigger trigger;
   for (size_t index = 0; index < count; ++index) {
     Packet& packet = *members[index];
     const Reference session = lookups.find_entry(index, now);
@@ -171,8 +172,7 @@ void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
            is_current(kSide, *session.entry))) [[likely]] {
         rewrite_packet(view, kSide, session->value);
       } else {
-        // A single slow packet has no other with which its cache misses could overlap.
-        if (++slow_count == 2) {
+        if (trigger.count_slow_packet(index)) {
           prefetch_slow_path(kSide, lookups, members.data(), index);
         }
         process_packet(batch, packet);
@@ -319,8 +319,11 @@ proto::DropReason Nat::track_packet(const PacketView& view, Side side, Reference
   if (!view.has_valid_transport_checksum()) {
     return proto::DROP_REASON_BAD_CHECKSUM;
   }
+  const DeadlineRange& deadlines = get_deadlines(view.get_protocol(), connection.state);
   sessions_.update_session(side, session, connection,
-                           get_deadlines(view.get_protocol(), connection.state).get_latest());
+                           connection.state == session->value.tcp_state
+                               ? deadlines.get_staggered(session.slot)
+                               : deadlines.get_latest());
   return kForward;
 }
 

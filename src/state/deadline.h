@@ -31,14 +31,22 @@ class DeadlineRange {
   DeadlineRange() = default;
   DeadlineRange(Time clock, Duration timeout)
       : earliest_(get_tick(clock + timeout) + 1),
-        width_(get_tick(clock + timeout + timeout / 32) + 1 - earliest_) {}
+        width_(get_tick(clock + timeout + timeout / 32) + 1 - earliest_),
+        period_(std::min(get_tick(timeout / 32), width_) + 1) {}
 
   bool contains(Tick deadline) const { return deadline - earliest_ <= width_; }
   Tick get_latest() const { return earliest_ + width_; }
+  // A deadline in the range, for an extension. Entries that were written together would otherwise
+  // fall due together again and again. Each `phase`, such as a slot, has its own instants instead.
+  Tick get_staggered(uint32_t phase) const {
+    return get_latest() - (uint64_t{get_latest()} + phase) % period_;
+  }
 
  private:
   Tick earliest_ = 0;
   Tick width_ = 0;
+  // Unlike width_, it does not depend on the rounding of the clock.
+  Tick period_ = 1;
 };
 
 }  // namespace zinnia

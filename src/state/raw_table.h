@@ -143,12 +143,9 @@ class RawTable {
 
   uint32_t hash_entry(const uint8_t* entry) const { return hasher_.compute_hash(entry, key_size_); }
 
-  // The group is usually not in the cache, so write_changes() removes the duplicates later.
-  void mark_dirty(Slot slot) {
-    SlotGroup* group = &storage_->slots.get_group(slot);
-    __builtin_prefetch(group);
-    dirty_slots_.emplace_back(group, slot);
-  }
+  // The group is usually not in the cache, and even a prefetch would wait for the TLB. In
+  // write_changes(), which removes the duplicates, these misses overlap.
+  void mark_dirty(Slot slot) { dirty_slots_.emplace_back(&storage_->slots.get_group(slot), slot); }
 
   void record_deadline(Slot slot, Tick deadline) {
     Tick& group_deadline = storage_->slots.get_group(slot).earliest_deadline;
