@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/capacity_probe.h"
 #include "link/congestion_control.h"
 
 namespace zinnia {
@@ -8,7 +9,7 @@ namespace zinnia {
 // journal/copying-over-a-congested-link.md.
 class BackgroundControl final : public CongestionControl {
  public:
-  using CongestionControl::CongestionControl;
+  explicit BackgroundControl(Duration initial_rtt);
 
   void handle_rtt_sample(Duration rtt) override;
   void handle_delivery(const Delivery& delivery, Time now) override;
@@ -31,12 +32,16 @@ class BackgroundControl final : public CongestionControl {
 
   uint64_t get_growth_per_rtt() const;
   void reduce_window(double factor);
+  bool is_probing() const;
 
   uint64_t window_ = kInitialWindow;
   // Of the latest sample.
   Duration queueing_delay_{};
   Duration min_rtt_ = Duration::max();
+  Duration last_delivery_rtt_ = Duration::max();
   Time last_reduction_ = Time::min();
+  // Sets the growth of the window until the path is first found full.
+  std::optional<CapacityProbe> probe_;
 };
 
 }  // namespace zinnia

@@ -12,15 +12,16 @@
 namespace zinnia {
 namespace {
 
-constexpr double kLinkBytesPerSecond = 300e6 / 8;
 constexpr uint64_t kSegmentSize = 1400;
 constexpr Duration kStep = 50us;
 constexpr Duration kCopyDuration = 5s;
+constexpr uint64_t kSmallCopySize = 20'000'000;
 
 struct Path {
   Duration rtt;
   // The other traffic's share of the link.
   double utilization;
+  double bytes_per_s = 300e6 / 8;
 };
 
 struct CopyResult {
@@ -28,6 +29,8 @@ struct CopyResult {
   Duration worst_p99{};
   // Of the capacity that the other traffic leaves.
   double used_share = 0;
+  // Until the copy has delivered kSmallCopySize.
+  Duration small_copy_duration = kCopyDuration;
 };
 
 CopyResult simulate_copy(const Path& path) {
@@ -39,7 +42,7 @@ CopyResult simulate_copy(const Path& path) {
   };
   BackgroundControl control(path.rtt);
   std::mt19937 random(1);
-  std::poisson_distribution<uint64_t> draw_segment_count(path.utilization * kLinkBytesPerSecond *
+  std::poisson_distribution<uint64_t> draw_segment_count(path.utilization * path.bytes_per_s *
                                                          (kStep / 1.0s) / kSegmentSize);
   std::deque<Transmission> transmissions;
   std::vector<Duration> delays;
@@ -51,7 +54,7 @@ CopyResult simulate_copy(const Path& path) {
   for (Time now{}; now < kCopyDuration; now += kStep) {
     const auto enqueue_bytes = [&](uint64_t size) {
       return idle_time = std::max(idle_time, now) +
-                         std::chrono::duration_cast<Duration>(size * 1.0s / kLinkBytesPerSecond);
+                         std::chrono::duration_cast<Duration>(size * 1.0s / path.bytes_per_s);
     };
     for (; !transmissions.empty() && transmissions[0].ack_time <= now; transmissions.pop_front()) {
       if (transmissions[0].is_timed) {
@@ -63,6 +66,9 @@ CopyResult simulate_copy(const Path& path) {
                               now);
       bytes_in_flight -= transmissions[0].size;
       delivered_bytes += transmissions[0].size;
+    }
+    if (delivered_bytes >= kSmallCopySize) {
+      result.small_copy_duration = std::min(result.small_copy_duration, now);
     }
     if (now >= control.get_next_send_time()) {
       uint64_t size = 0;
@@ -84,7 +90,7 @@ CopyResult simulate_copy(const Path& path) {
     }
   }
   result.used_share = static_cast<double>(delivered_bytes) /
-                      ((1 - path.utilization) * kLinkBytesPerSecond * (kCopyDuration / 1.0s));
+                      ((1 - path.utilization) * path.bytes_per_s * (kCopyDuration / 1.0s));
   return result;
 }
 
@@ -96,6 +102,18 @@ TEST(BackgroundCopyTest, AddsUnderTwoMillisecondsAtABottleneck) {
       EXPECT_LT(result.worst_p99 / 1us, 2000);
       // The window of the longest path is still growing at the end.
       EXPECT_GT(result.used_share, rtt < 60ms ? 0.75 : 0.15);
+    }
+  }
+}
+
+// Growth by a share of the window alone needs 64 round trips.
+TEST(BackgroundCopyTest, ReachesTheRateOfAFastLinkInFewRoundTrips) {
+  for (const Duration rtt : {10ms, 20ms, 60ms}) {
+    for (const double utilization : {0.1, 0.5}) {
+      const CopyResult result = simulate_copy({rtt, utilization, 2e9 / 8});
+      SCOPED_TRACE(testing::Message() << "RTT " << rtt / 1ms << " ms, utilization " << utilization);
+      EXPECT_LT(result.worst_p99 / 1us, 2000);
+      EXPECT_LT(result.small_copy_duration / rtt, 32);
     }
   }
 }

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace zinnia {
+
+// Estimates how many bytes a path's bottleneck sends in `interval`. About once per round trip, the
+// sender transmits an unpaced burst, whose last byte is delayed by the burst's serialization. Other
+// traffic and jitter only lower the estimate.
+class CapacityProbe {
+ public:
+  explicit CapacityProbe(Duration interval) : interval_(interval) {}
+
+  // Both count every byte once, so the estimate is invalid after a retransmission.
+  void handle_transmission(uint64_t byte_count, Time now);
+  void handle_delivery(uint64_t byte_count, Duration min_rtt, Time now);
+
+  // True if the next transmission is the burst.
+  bool is_due() const { return sent_at_ == kNever; }
+  uint64_t get_burst_size() const;
+  uint64_t get_bytes_per_interval() const { return bytes_per_interval_; }
+
+ private:
+  Duration interval_;
+  uint64_t bytes_per_interval_ = 0;
+  uint64_t bytes_in_flight_ = 0;
+  // Of the burst in flight.
+  Time sent_at_ = kNever;
+  uint64_t burst_size_ = 0;
+  // The undelivered bytes up to its end.
+  uint64_t remaining_bytes_ = 0;
+};
+
+}  // namespace zinnia
