@@ -70,7 +70,7 @@ void InteractiveControl::finish_round(Time now) {
     }
     set_window(
         std::clamp(target_window, window * kLossReductionFactor, window * kDelayReductionFactor));
-  } else if (round.was_blocked) {
+  } else if (round.was_blocked && loss_ratio_ < kMaxLossRatio) {
     set_window(std::max(window + kIncrement, std::min(target_window, 2 * window)));
   }
   validated_window_ =
