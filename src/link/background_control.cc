@@ -8,9 +8,12 @@ namespace {
 constexpr double kReductionFactor = 0.75;
 constexpr Duration kPacingInterval = 250us;
 constexpr Duration kMaxQueueingDelay = 500us;
+// A long path's sample is the minimum of several, which is less than the mean delay.
+constexpr Duration kMaxLongPathQueueingDelay = 250us;
 constexpr Duration kQueueingDelayPerRtt = 400us;
 // On a shorter path the window grows quickly enough without bursts.
-constexpr Duration kMinProbedRtt = 4ms;
+constexpr Duration kMinLongRtt = 4ms;
+constexpr int kIntervalsPerRtt = 16;
 
 }  // namespace
 
@@ -18,29 +21,35 @@ BackgroundControl::BackgroundControl(Duration initial_rtt)
     : CongestionControl(initial_rtt), probe_(kQueueingDelayPerRtt) {}
 
 void BackgroundControl::handle_rtt_sample(Duration rtt) {
-  if (is_probing()) {
-    // The sample may include the delay of the burst itself.
-    rtt = std::min(rtt, last_delivery_rtt_);
-  }
   CongestionControl::handle_rtt_sample(rtt);
+  if (is_long_path()) {
+    // A queue delays every segment. Jitter and the probe's burst delay only some.
+    rtt = std::min(rtt, std::ranges::min(recent_rtts_));
+  }
   min_rtt_ = std::min(min_rtt_, rtt);
   // One late sample may be a stall of either host.
-  if (std::min(queueing_delay_, rtt - min_rtt_) > kMaxQueueingDelay) {
+  if (std::min(queueing_delay_, rtt - min_rtt_) > get_max_queueing_delay()) {
     probe_.reset();
   }
   queueing_delay_ = rtt - min_rtt_;
-  if (queueing_delay_ > kMaxQueueingDelay) {
+  if (queueing_delay_ > get_max_queueing_delay()) {
     // Removes twice the queue, because the other traffic's share of it does not yield.
     reduce_window(std::max(kReductionFactor, 1 - 2.0 * queueing_delay_ / rtt));
   }
 }
 
 void BackgroundControl::handle_delivery(const Delivery& delivery, Time now) {
-  last_delivery_rtt_ = delivery.rtt.value_or(last_delivery_rtt_);
+  if (delivery.rtt.has_value()) {
+    if (now >= next_interval_time_) {
+      next_interval_time_ = now + get_smoothed_rtt() / kIntervalsPerRtt;
+      recent_rtts_ = {*delivery.rtt, recent_rtts_.front()};
+    }
+    recent_rtts_.front() = std::min(recent_rtts_.front(), *delivery.rtt);
+  }
   if (probe_.has_value()) {
     probe_->handle_delivery(delivery.byte_count, has_rtt_sample() ? min_rtt_ : Duration{}, now);
   }
-  if (delivery.was_limited && queueing_delay_ <= kMaxQueueingDelay) {
+  if (delivery.was_limited && queueing_delay_ <= get_max_queueing_delay()) {
     window_ = std::min(window_ + get_growth_per_rtt() * delivery.byte_count / window_, kMaxWindow);
   }
 }
@@ -54,7 +63,7 @@ uint64_t BackgroundControl::get_growth_per_rtt() const {
       is_probing() ? std::min(probe_->get_bytes_per_interval(), window_ / 2) : 0;
   return std::max(
              {kMinIncrement, probed_growth, window_ * kQueueingDelayPerRtt.count() / rtt.count()}) *
-         (kMaxQueueingDelay - queueing_delay_).count() / kMaxQueueingDelay.count();
+         (get_max_queueing_delay() - queueing_delay_).count() / get_max_queueing_delay().count();
 }
 
 void BackgroundControl::handle_loss(uint64_t /*byte_count*/, Time sent_at, Time now) {
@@ -69,8 +78,14 @@ void BackgroundControl::reduce_window(double factor) {
   window_ = std::max(static_cast<uint64_t>(static_cast<double>(window_) * factor), kMinWindow);
 }
 
+bool BackgroundControl::is_long_path() const { return min_rtt_ >= kMinLongRtt; }
+
+Duration BackgroundControl::get_max_queueing_delay() const {
+  return is_long_path() ? kMaxLongPathQueueingDelay : kMaxQueueingDelay;
+}
+
 bool BackgroundControl::is_probing() const {
-  return probe_.has_value() && has_rtt_sample() && min_rtt_ >= kMinProbedRtt &&
+  return probe_.has_value() && has_rtt_sample() && is_long_path() &&
          get_scheduling_delay() == Duration{};
 }
 

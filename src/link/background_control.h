@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "link/capacity_probe.h"
 #include "link/congestion_control.h"
 
@@ -32,13 +34,17 @@ class BackgroundControl final : public CongestionControl {
 
   uint64_t get_growth_per_rtt() const;
   void reduce_window(double factor);
+  bool is_long_path() const;
+  Duration get_max_queueing_delay() const;
   bool is_probing() const;
 
   uint64_t window_ = kInitialWindow;
   // Of the latest sample.
   Duration queueing_delay_{};
   Duration min_rtt_ = Duration::max();
-  Duration last_delivery_rtt_ = Duration::max();
+  // The least RTT of the deliveries in the current interval, and in the previous one.
+  std::array<Duration, 2> recent_rtts_{Duration::max(), Duration::max()};
+  Time next_interval_time_ = Time::min();
   Time last_reduction_ = Time::min();
   // Sets the growth of the window until the path is first found full.
   std::optional<CapacityProbe> probe_;

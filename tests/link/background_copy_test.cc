@@ -14,6 +14,7 @@ namespace {
 
 constexpr uint64_t kSegmentSize = 1400;
 constexpr Duration kStep = 50us;
+constexpr Duration kMaxStall = 4ms;
 constexpr Duration kCopyDuration = 5s;
 constexpr uint64_t kSmallCopySize = 20'000'000;
 
@@ -22,6 +23,8 @@ struct Path {
   // The other traffic's share of the link.
   double utilization;
   double bytes_per_s = 300e6 / 8;
+  // Of the receiver, for up to kMaxStall each.
+  double stalls_per_s = 0;
 };
 
 struct CopyResult {
@@ -50,13 +53,19 @@ CopyResult simulate_copy(const Path& path) {
   uint64_t delivered_bytes = 0;
   bool is_timing = false;
   Time idle_time{};
+  std::mt19937 stall_random(2);
+  Time stall_end{};
   CopyResult result;
   for (Time now{}; now < kCopyDuration; now += kStep) {
     const auto enqueue_bytes = [&](uint64_t size) {
       return idle_time = std::max(idle_time, now) +
                          std::chrono::duration_cast<Duration>(size * 1.0s / path.bytes_per_s);
     };
-    for (; !transmissions.empty() && transmissions[0].ack_time <= now; transmissions.pop_front()) {
+    if (std::bernoulli_distribution(path.stalls_per_s * (kStep / 1.0s))(stall_random)) {
+      stall_end = now + Duration(stall_random() % kMaxStall.count());
+    }
+    for (; now >= stall_end && !transmissions.empty() && transmissions[0].ack_time <= now;
+         transmissions.pop_front()) {
       if (transmissions[0].is_timed) {
         control.handle_rtt_sample(now - transmissions[0].send_time);
         is_timing = false;
@@ -104,6 +113,13 @@ TEST(BackgroundCopyTest, AddsUnderTwoMillisecondsAtABottleneck) {
       EXPECT_GT(result.used_share, rtt < 60ms ? 0.75 : 0.15);
     }
   }
+}
+
+// If each late sample counted as a queue, the copy would use half of the free capacity.
+TEST(BackgroundCopyTest, StallsOfTheReceiverDoNotCountAsAQueue) {
+  const CopyResult result = simulate_copy({.rtt = 20ms, .utilization = 0.5, .stalls_per_s = 80});
+  EXPECT_LT(result.worst_p99 / 1us, 2000);
+  EXPECT_GT(result.used_share, 0.75);
 }
 
 // Growth by a share of the window alone needs 64 round trips.
