@@ -67,7 +67,6 @@ class Firewall final : public Function {
   const DeadlineRange& get_deadlines(const PacketView& view, ConnectionState state) const;
 
   FlowTable<TrackedConnection> flows_;
-  Classifier classifier_;
   RuleCounters rule_counters_;
   Time next_counter_update_{};
   // Limits the answers of reject rules, RSTs included.
@@ -81,6 +80,8 @@ class Firewall final : public Function {
   DeadlineRange other_deadlines_;
   // Counts this replica's time as primary only.
   uint64_t created_flow_count_ = 0;
+  // Last, because it is large and only new flows read it.
+  Classifier classifier_;
 };
 
 }  // namespace zinnia

@@ -162,4 +162,10 @@ void FunctionChain::run_reversed_batches() {
   reversed_batches_.clear();
 }
 
+void FunctionChain::list_hot_memory(WorkingSet& set) const {
+  set.add_storage(functions_);
+  set.add_storage(batch_.packets_);
+  set.add_storage(outputs_);
+}
+
 }  // namespace zinnia

@@ -34,6 +34,8 @@ class FunctionChain {
                                                  std::span<const MutableBytes> frames, Time clock);
   std::span<const PipelineOutput> run_timers(Time clock);
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   // Packets that a function originated against the direction of its batch.
   struct ReversedBatch {

@@ -24,6 +24,9 @@ constexpr int kMaxFunctionCount = 255;
 
 constexpr Duration kPreparationStepInterval = 100us;
 
+// A Function object has the members that each batch reads within about this size.
+constexpr size_t kHotFunctionBytes = 768;
+
 std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, StateStore& store) {
   switch (spec.kind_case()) {
     case proto::FunctionSpec::kFirewall:
@@ -219,6 +222,14 @@ void Pipeline::read_statistics(
     entry.set_name(stage.name);
     stage.function->read_statistics(entry);
     entry.set_state_bytes(store_.get_memory_bytes(stage.id));
+  }
+}
+
+void Pipeline::list_hot_memory(WorkingSet& set) const {
+  set.add_owned(chain_);
+  set.add_storage(stages_);
+  for (const Stage& stage : stages_) {
+    set.add_range(stage.function.get(), kHotFunctionBytes);
   }
 }
 

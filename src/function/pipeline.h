@@ -75,6 +75,8 @@ class Pipeline {
   absl::Status trace_frame(const proto::VSwitchConfig& config, const proto::TraceQuery& query,
                            Time clock, proto::TraceHop& hop) const;
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   struct Stage {
     uint64_t id;

@@ -5,7 +5,7 @@
 namespace zinnia {
 
 ByteQueue::ByteQueue(PageAllocator& allocator, uint64_t begin)
-    : allocator_(allocator), begin_(begin), end_(begin) {}
+    : allocator_(allocator), origin_(begin), begin_(begin), end_(begin) {}
 
 ByteQueue::~ByteQueue() { trim(end_); }
 
@@ -19,13 +19,13 @@ void ByteQueue::write(uint64_t offset, Bytes bytes) {
     if (page == nullptr) {
       page = allocator_.allocate_page();
     }
-    const size_t size = std::min(bytes.size(), kPageSize - offset % kPageSize);
-    std::memcpy(page + offset % kPageSize, bytes.data(), size);
+    const size_t size = std::min(bytes.size(), kPageSize - get_page_offset(offset));
+    std::memcpy(page + get_page_offset(offset), bytes.data(), size);
     bytes = bytes.subspan(size);
     offset += size;
     if (offset > end_) {
       end_ = offset;
-      tail_page_ = offset % kPageSize == 0 ? nullptr : page;
+      tail_page_ = get_page_offset(offset) == 0 ? nullptr : page;
     }
   }
 }
@@ -53,17 +53,18 @@ uint64_t ByteQueue::read_record_size(uint64_t offset) const {
 }
 
 MutableBytes ByteQueue::get_contiguous(uint64_t offset, uint64_t limit) const {
-  return {pages_[get_page_index(offset)] + offset % kPageSize,
-          std::min(limit - offset, kPageSize - offset % kPageSize)};
+  return {pages_[get_page_index(offset)] + get_page_offset(offset),
+          std::min(limit - offset, kPageSize - get_page_offset(offset))};
 }
 
 void ByteQueue::trim(uint64_t offset) {
   offset = std::max(offset, begin_);
   size_t page_count = get_page_index(offset);
+  origin_ += page_count * kPageSize;
   if (offset >= end_) {
     page_count = pages_.size();
     tail_page_ = nullptr;
-    end_ = offset;
+    origin_ = end_ = offset;
   }
   for (; page_count > 0; --page_count) {
     free_page(pages_.front());

@@ -1,16 +1,16 @@
 #pragma once
 
-#include <deque>
-
 #include "base/bytes.h"
+#include "base/inline_queue.h"
 #include "base/page_allocator.h"
 #include "base/protocol.h"
+#include "base/working_set.h"
 
 namespace zinnia {
 
 // The part of a byte stream between two offsets, stored in pages. It holds pages only for bytes
-// that were written, so an idle channel costs none and a busy one reuses pages that are still in
-// cache.
+// that were written, so an idle channel costs none. An empty queue starts again at the first byte
+// of a page, which the page's previous user has left in the cache.
 class ByteQueue {
  public:
   ByteQueue(PageAllocator& allocator, uint64_t begin);
@@ -28,11 +28,11 @@ class ByteQueue {
 
   void append_record(Bytes body) {
     const size_t size = kRecordHeaderSize + body.size();
-    if (tail_page_ == nullptr || end_ % kPageSize + size >= kPageSize) {
+    if (tail_page_ == nullptr || get_page_offset(end_) + size >= kPageSize) {
       append_split_record(body);
       return;
     }
-    uint8_t* destination = tail_page_ + end_ % kPageSize;
+    uint8_t* destination = tail_page_ + get_page_offset(end_);
     store_be32(destination, static_cast<uint32_t>(body.size()));
     std::memcpy(destination + kRecordHeaderSize, body.data(), body.size());
     end_ += size;
@@ -53,15 +53,18 @@ class ByteQueue {
   void truncate(uint64_t offset);
 
  private:
-  size_t get_page_index(uint64_t offset) const { return offset / kPageSize - begin_ / kPageSize; }
+  size_t get_page_index(uint64_t offset) const { return (offset - origin_) / kPageSize; }
+  size_t get_page_offset(uint64_t offset) const { return (offset - origin_) % kPageSize; }
   void append_split_record(Bytes body);
   void free_page(uint8_t* page);
 
   PageAllocator& allocator_;
   // Starts with the page of begin_. A page that lies in a gap is null.
-  std::deque<uint8_t*> pages_;
+  InlineQueue<uint8_t*, 2> pages_;
   // The page of end_, or null if it has not been looked up.
   uint8_t* tail_page_ = nullptr;
+  // The stream offset of the first page's first byte.
+  uint64_t origin_;
   uint64_t begin_;
   uint64_t end_;
 };

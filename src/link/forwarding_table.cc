@@ -5,6 +5,7 @@ namespace zinnia {
 void ForwardingTable::update_location(EndpointId endpoint_id, const Location& location) {
   if (location.epoch > get_location(endpoint_id).epoch) {
     locations_[endpoint_id] = location;
+    ++version_;
     listener_(endpoint_id);
   }
 }

@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "base/protocol.h"
+#include "base/working_set.h"
 
 namespace zinnia {
 
@@ -27,11 +28,17 @@ class ForwardingTable {
 
   void update_location(EndpointId endpoint_id, const Location& location);
 
+  // Rises with each change.
+  uint64_t get_version() const { return version_; }
+
   // `listener` is called after each change. It must only schedule work.
   void set_listener(std::function<void(EndpointId)> listener) { listener_ = std::move(listener); }
 
+  void list_hot_memory(WorkingSet& set) const { set.add_entries(locations_); }
+
  private:
   absl::flat_hash_map<EndpointId, Location> locations_;
+  uint64_t version_ = 0;
   std::function<void(EndpointId)> listener_ = [](EndpointId) {};
 };
 

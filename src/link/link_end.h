@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
 
 #include "link/slice_context.h"
 
@@ -52,7 +51,11 @@ class CommitCursor {
     }
   }
 
+  void discard_staged() { staged_.clear(); }
+
   uint64_t get_committed() const { return committed_; }
+
+  void list_hot_memory(WorkingSet& set) const { set.add_storage(staged_); }
 
  private:
   struct Step {
@@ -60,7 +63,7 @@ class CommitCursor {
     uint64_t log_position;
   };
 
-  std::deque<Step> staged_;
+  InlineQueue<Step, 2> staged_;
   uint64_t committed_;
 };
 

@@ -60,6 +60,10 @@ void LinkPort::set_epoch(Epoch epoch, uint32_t generation) {
 }
 
 bool LinkPort::follow_peer_generation() {
+  const uint64_t version = slice_.forwarding.get_version();
+  if (std::exchange(forwarding_version_, version) == version) {
+    return false;
+  }
   LinkEnd end = get_end();
   const uint32_t generation = slice_.forwarding.get_location(end.peer_id).generation;
   if (generation <= end.peer_generation) {
@@ -126,6 +130,11 @@ Time LinkPort::transmit_coalesced(Time now) {
     coalesced_time_ = now;
   }
   return transmit(now);
+}
+
+void LinkPort::list_hot_memory(WorkingSet& set) const {
+  set.add_owned(sender_);
+  set.add_owned(receiver_);
 }
 
 }  // namespace zinnia

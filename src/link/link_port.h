@@ -69,6 +69,8 @@ class LinkPort {
   // Leaves the port unusable.
   std::unique_ptr<LinkSender> take_sender() { return std::move(sender_); }
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   void set_end(const LinkEnd& end, bool is_reset);
 
@@ -80,6 +82,8 @@ class LinkPort {
   // The sender's cursor and the time when transmit_coalesced() last let new packets go.
   uint64_t coalesced_cursor_ = 0;
   Time coalesced_time_ = Time::min();
+  // Of the forwarding table, when follow_peer_generation() last read it.
+  uint64_t forwarding_version_ = 0;
 };
 
 }  // namespace zinnia

@@ -146,4 +146,9 @@ void LinkReceiver::hand_off(EndpointId vswitch_id) {
   slice_.send_redirect(peer.address, vswitch_id);
 }
 
+void LinkReceiver::list_hot_memory(WorkingSet& set) const {
+  stream_.list_hot_memory(set);
+  consumed_.list_hot_memory(set);
+}
+
 }  // namespace zinnia

@@ -38,6 +38,8 @@ class LinkReceiver {
   // Relays the unread bytes to the new primary of `vswitch_id` and redirects the senders to it.
   void hand_off(EndpointId vswitch_id);
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   bool advance_skip_timer(Duration wait, Time now);
   void restart_skip_wait();

@@ -50,7 +50,7 @@ void LinkSender::discard_uncommitted() {
   while (!count_marks_.empty() && count_marks_.back().first > queue_.get_end()) {
     count_marks_.pop_back();
   }
-  released_ = CommitCursor(released_.get_committed());
+  released_.discard_staged();
 }
 
 uint64_t LinkSender::count_records(uint64_t begin, uint64_t end) const {
@@ -104,6 +104,9 @@ void LinkSender::handle_ack(const LinkHeader& header, const Ack& ack, Time now) 
 }
 
 Time LinkSender::transmit(Time now) {
+  if (peer_consumed_ >= floor_ && stream_.is_idle(released_.get_committed())) {
+    return kNever;
+  }
   follow_peer(slice_.forwarding.get_location(end_.peer_id));
   if (peer_.epoch == 0 || peer_.generation != end_.peer_generation) {
     return kNever;
@@ -146,6 +149,11 @@ Time LinkSender::send_skip(const LinkHeader& header, Address destination, Time n
         now + std::min(interval * (1 + unanswered_skip_count_++ / 4), kMaxSkipInterval);
   }
   return next_skip_time_;
+}
+
+void LinkSender::list_hot_memory(WorkingSet& set) const {
+  stream_.list_hot_memory(set);
+  released_.list_hot_memory(set);
 }
 
 }  // namespace zinnia

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "link/link_end.h"
 #include "link/stream_sender.h"
 
@@ -64,6 +66,8 @@ class LinkSender {
   bool is_drained() const { return queue_.get_size() == 0; }
   // The packets that the receiver has not committed.
   const ByteQueue& get_queue() const { return queue_; }
+
+  void list_hot_memory(WorkingSet& set) const;
 
  private:
   uint64_t count_records(uint64_t begin, uint64_t end) const;

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/working_set.h"
+
 namespace zinnia {
 
 // Remembers the nonces received from one sender. The sender's counter is shared by all its peers
@@ -31,6 +33,13 @@ class ReplayWindow {
       ranges_.erase(ranges_.begin(), ranges_.begin() + kMinRangeCount);
     }
     return true;
+  }
+
+  void list_hot_memory(WorkingSet& set) const {
+    // The newest range, and those that will follow before the list is renewed.
+    if (!ranges_.empty()) {
+      set.add_range(&ranges_.back(), 20 * sizeof(Range));
+    }
   }
 
  private:

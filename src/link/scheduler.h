@@ -1,13 +1,13 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <array>
 #include <functional>
 #include <vector>
 
-#include "base/time.h"
+#include "link/timer_heap.h"
 
 namespace zinnia {
 
@@ -66,8 +66,7 @@ class Task {
   Priority priority_;
   std::function<Time(Time)> callback_;
   TaskGroup* group_;
-  // Orders tasks that have the same deadline, so that a simulation is repeatable.
-  uint64_t id_;
+  TimerHeap::TimerId timer_id_;
   Time deadline_ = kNever;
   bool is_ready_ = false;
 };
@@ -79,6 +78,10 @@ class Scheduler {
   // call.
   void run_tasks(Priority priority, Time now);
 
+  // Calls `action`, and then runs the tasks that it woke ahead of the other ready ones, while their
+  // memory is in the cache. Background tasks wait for run_tasks().
+  void run_woken_tasks(absl::FunctionRef<void()> action, Time now);
+
   // Returns `now` if a task is ready, or else the earliest deadline.
   Time get_next_deadline(Time now) const;
 
@@ -88,15 +91,16 @@ class Scheduler {
  private:
   friend class Task;
 
-  bool run_round(std::vector<Task*>& ready, Time now);
+  bool run_round(std::vector<Task*>& ready, size_t first_index, Time now);
   std::vector<Task*>& get_ready_tasks(Priority priority) {
     return ready_tasks_[static_cast<size_t>(priority)];
   }
 
   // A destroyed task leaves a null entry.
   std::array<std::vector<Task*>, kPriorities.size()> ready_tasks_;
-  absl::btree_map<std::pair<Time, uint64_t>, Task*> timers_;
-  uint64_t next_task_id_ = 0;
+  TimerHeap timers_;
+  // Indexed by timer ID.
+  std::vector<Task*> tasks_;
   uint64_t round_ = 0;
   Duration scheduling_delay_{};
 };

@@ -75,6 +75,8 @@ void seal_frame(const SendKey& key, Address destination, const DatagramHeader& d
 }
 
 struct SliceCipher::SenderKey {
+  void list_hot_memory(WorkingSet& set) const { replay_window.list_hot_memory(set); }
+
   alignas(64) gcm_key_data gcm;
   ReplayWindow replay_window;
 };
@@ -99,7 +101,7 @@ void SliceCipher::update_keys(const proto::SliceKeys& keys) {
   keys_ = keys;
   send_key_ = std::make_shared<SendKey>(slice_id_, keys.send_key_id(),
                                         derive_key(keys.send_key_id(), incarnation_)->gcm);
-  std::erase_if(receive_keys_, [&](const auto& entry) { return !has_key(entry.first.first); });
+  absl::erase_if(receive_keys_, [&](const auto& entry) { return !has_key(entry.first.first); });
 }
 
 std::unique_ptr<SliceCipher::SenderKey> SliceCipher::derive_key(
@@ -135,6 +137,11 @@ proto::DropReason SliceCipher::open_frame(Address destination, const DatagramHea
   }
   return key->replay_window.accept_nonce(frame.nonce) ? proto::DROP_REASON_UNSPECIFIED
                                                       : proto::DROP_REASON_TUNNEL_REPLAYED;
+}
+
+void SliceCipher::list_hot_memory(WorkingSet& set) const {
+  set.add_range(send_key_.get(), sizeof(SendKey));
+  set.add_owned_values(receive_keys_);
 }
 
 }  // namespace zinnia

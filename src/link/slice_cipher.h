@@ -1,9 +1,11 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/working_set.h"
 #include "link/wire.h"
 #include "zinnia/control.pb.h"
 
@@ -46,6 +48,8 @@ class SliceCipher {
   proto::DropReason open_frame(Address destination, const DatagramHeader& datagram,
                                const FrameHeader& frame, MutableBytes body);
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   struct SenderKey;
 
@@ -57,7 +61,7 @@ class SliceCipher {
   proto::SliceKeys keys_;
   std::shared_ptr<const SendKey> send_key_;
   // Only senders that have authenticated a frame.
-  std::map<std::pair<uint32_t, Incarnation>, std::unique_ptr<SenderKey>> receive_keys_;
+  absl::flat_hash_map<std::pair<uint32_t, Incarnation>, std::unique_ptr<SenderKey>> receive_keys_;
 };
 
 }  // namespace zinnia

@@ -74,6 +74,8 @@ class StreamReceiver {
   uint64_t get_position() const { return position_; }
   uint64_t get_received() const { return received_; }
 
+  void list_hot_memory(WorkingSet& set) const { set.add_storage(senders_); }
+
  private:
   struct Range {
     uint64_t begin;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 
 #include "link/byte_queue.h"
@@ -43,6 +42,9 @@ class StreamSender {
   // When transmit() has work, given the same `limit`.
   Time get_deadline(uint64_t limit, Time now) const;
 
+  // True if transmit() would do nothing and get_deadline() return kNever, so both can be skipped.
+  bool is_idle(uint64_t limit) const { return consumed_ >= limit && segments_.empty(); }
+
   void set_max_probe_interval(Duration interval) { max_probe_interval_ = interval; }
 
   uint64_t get_consumed() const { return consumed_; }
@@ -52,7 +54,15 @@ class StreamSender {
   void set_scheduling_delay(Duration delay) { congestion_control_->set_scheduling_delay(delay); }
   const CongestionControl& get_congestion_control() const { return *congestion_control_; }
 
+  void list_hot_memory(WorkingSet& set) const {
+    set.add_storage(segments_);
+    set.add_range(congestion_control_.get(), kHotControlBytes);
+  }
+
  private:
+  // About the size of a CongestionControl.
+  static constexpr size_t kHotControlBytes = 192;
+
   struct SentSegment {
     uint64_t begin;
     uint64_t end;
@@ -78,7 +88,7 @@ class StreamSender {
   TrafficClass traffic_class_;
   std::unique_ptr<CongestionControl> congestion_control_;
   // In stream order, from the first that the receiver lacks up to next_offset_.
-  std::deque<SentSegment> segments_;
+  InlineQueue<SentSegment, 2> segments_;
   uint64_t consumed_;
   uint64_t next_offset_;
   // The first record boundary at or above next_offset_.

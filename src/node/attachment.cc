@@ -267,4 +267,9 @@ proto::AttachmentStatus Attachment::build_status() const {
   return status;
 }
 
+void Attachment::list_hot_memory(WorkingSet& set) const {
+  set.add_range(&counters_, offsetof(EndpointCounters, drops));
+  set.add_owned(link_);
+}
+
 }  // namespace zinnia

@@ -32,6 +32,8 @@ class Attachment {
   proto::AttachmentStatus build_status() const;
   const LinkPort& get_link() const { return *link_; }
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   void close_port();
   Time open_port(Time now);

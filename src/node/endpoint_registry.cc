@@ -11,8 +11,8 @@ HostedSlice* EndpointRegistry::find_slice(SliceId id) const {
 }
 
 HostedSlice* EndpointRegistry::find_slice_of(EndpointId id) const {
-  const auto record = records_.find(id);
-  return record == records_.end() ? nullptr : find_slice(record->second.slice_id);
+  const auto entry = slices_by_endpoint_.find(id);
+  return entry == slices_by_endpoint_.end() ? nullptr : entry->second;
 }
 
 const HostedVSwitch* EndpointRegistry::find_vswitch(EndpointId id) const {
@@ -63,16 +63,18 @@ HostedSlice* EndpointRegistry::open_slice(SliceId id, const Update& update) {
   return slice.get();
 }
 
-EndpointCounters& EndpointRegistry::open_counters(EndpointId id, SliceId slice_id) {
+EndpointCounters& EndpointRegistry::register_endpoint(EndpointId id, SliceId slice_id) {
   std::erase(former_ids_, id);
+  slices_by_endpoint_[id] = find_slice(slice_id);
   return records_.try_emplace(id, CounterRecord{slice_id}).first->second.counters;
 }
 
 void EndpointRegistry::remove_endpoint(EndpointId id, bool is_deleted) {
   if (HostedSlice* slice = find_slice_of(id)) {
-    if (slice->get_vswitches().erase(id) + slice->get_attachments().erase(id) > 0) {
-      former_ids_.push_back(id);
-    }
+    slice->get_vswitches().erase(id);
+    slice->get_attachments().erase(id);
+    slices_by_endpoint_.erase(id);
+    former_ids_.push_back(id);
     if (slice->is_empty()) {
       context_.outbox.flush();
       slices_.erase(records_.at(id).slice_id);
@@ -104,7 +106,7 @@ void EndpointRegistry::apply_update(const proto::VSwitchUpdate& update, Time now
   } else if (HostedSlice* slice = open_slice(slice_id, update)) {
     if (slice->find_vswitch(id) == nullptr) {
       slice->get_vswitches()[id] = std::make_unique<HostedVSwitch>(
-          slice->get_context(), id, open_counters(id, slice_id), reclaimer_, report_);
+          slice->get_context(), id, register_endpoint(id, slice_id), reclaimer_, report_);
     }
     slice->find_vswitch(id)->apply_update(update, now);
   }
@@ -127,7 +129,7 @@ void EndpointRegistry::apply_update(const proto::AttachmentUpdate& update) {
   } else if (HostedSlice* slice = open_slice(slice_id, update)) {
     if (slice->find_attachment(id) == nullptr) {
       slice->get_attachments()[id] = std::make_unique<Attachment>(
-          slice->get_context(), id, open_counters(id, slice_id), host_, report_);
+          slice->get_context(), id, register_endpoint(id, slice_id), host_, report_);
     }
     slice->find_attachment(id)->apply_update(update);
   }

@@ -30,6 +30,7 @@ class EndpointRegistry {
 
   // These return null if the switch does not hold the object.
   HostedSlice* find_slice(SliceId id) const;
+  HostedSlice* find_slice_of(EndpointId id) const;
   const HostedVSwitch* find_vswitch(EndpointId id) const;
   Attachment* find_attachment(EndpointId id) const;
 
@@ -38,10 +39,9 @@ class EndpointRegistry {
 
  private:
   bool accept_version(EndpointId id, SliceId slice_id, uint64_t version, bool is_deleted);
-  HostedSlice* find_slice_of(EndpointId id) const;
   template <typename Update>
   HostedSlice* open_slice(SliceId id, const Update& update);
-  EndpointCounters& open_counters(EndpointId id, SliceId slice_id);
+  EndpointCounters& register_endpoint(EndpointId id, SliceId slice_id);
   void remove_endpoint(EndpointId id, bool is_deleted);
 
   SwitchContext& context_;
@@ -54,6 +54,8 @@ class EndpointRegistry {
   // The keys of `records_` that are not hosted, oldest first.
   std::deque<EndpointId> former_ids_;
   absl::flat_hash_map<SliceId, std::unique_ptr<HostedSlice>> slices_;
+  // Has an entry for every hosted endpoint.
+  absl::flat_hash_map<EndpointId, HostedSlice*> slices_by_endpoint_;
 };
 
 }  // namespace zinnia

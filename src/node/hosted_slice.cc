@@ -118,4 +118,11 @@ bool HostedSlice::handle_link_message(MessageType type, Bytes body, Address send
   return true;
 }
 
+void HostedSlice::list_hot_memory(WorkingSet& set) const {
+  context_.forwarding.list_hot_memory(set);
+  set.add_owned_values(vswitches_);
+  set.add_owned_values(attachments_);
+  context_.cipher.list_hot_memory(set);
+}
+
 }  // namespace zinnia

@@ -7,6 +7,19 @@
 
 namespace zinnia {
 
+// What FrameDispatcher keeps for each slice.
+struct SliceCacheState {
+  // Of the latest prefetch: its number among those of all slices, and the end of its effect.
+  uint64_t prefetch_serial = 0;
+  Time expiry = Time::min();
+  // Until this poll, frames do not wait, because most acknowledge packets that were just processed.
+  uint64_t turn_end = 0;
+  // Each is a DatagramHeader and an encrypted frame. Empty while the slice counts as cached.
+  ByteVector waiting_frames;
+  WorkingSet working_set;
+  uint32_t prefetch_count = 0;
+};
+
 // The endpoints of one slice on one switch. A message is dispatched only within the slice whose key
 // authenticated it, so no message can reach another tenant's endpoint.
 class HostedSlice {
@@ -17,6 +30,7 @@ class HostedSlice {
   HostedSlice(SwitchContext& switch_context, SliceId id);
 
   SliceContext& get_context() { return context_; }
+  SliceCacheState& get_cache_state() { return cache_state_; }
   VSwitches& get_vswitches() { return vswitches_; }
   Attachments& get_attachments() { return attachments_; }
   HostedVSwitch* find_vswitch(EndpointId id) const;
@@ -30,10 +44,13 @@ class HostedSlice {
   // malformed one.
   bool handle_messages(Bytes messages, Address sender, Time now);
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   bool handle_message(MessageType type, Bytes body, Address sender, Time now);
   bool handle_link_message(MessageType type, Bytes body, Address sender, Time now);
 
+  alignas(64) SliceCacheState cache_state_;
   SliceContext context_;
   VSwitches vswitches_;
   Attachments attachments_;

@@ -321,4 +321,9 @@ void HostedVSwitch::update_watches() {
   }
 }
 
+void HostedVSwitch::list_hot_memory(WorkingSet& set) const {
+  set.add_range(&context_.counters, offsetof(EndpointCounters, drops));
+  set.add_owned(replica_);
+}
+
 }  // namespace zinnia

@@ -30,6 +30,8 @@ class HostedVSwitch {
   proto::VSwitchStatus build_status() const;
   void add_statistics(proto::EndpointStatistics& statistics) const;
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   // The fields of the status that change without an update from the controller.
   struct StatusSummary {

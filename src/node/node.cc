@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "node/endpoint_queries.h"
+#include "node/frame_dispatcher.h"
 
 namespace zinnia {
 
@@ -26,7 +27,8 @@ class Node::Implementation {
                  outbox_,
                  monitor_,
                  options.max_copied_bytes_per_s},
-        endpoints_(context_, host, report_) {
+        endpoints_(context_, host, report_),
+        dispatcher_(context_, endpoints_, drops_) {
     SliceCipher::initialize_libraries();
   }
 
@@ -50,29 +52,16 @@ class Node::Implementation {
   }
 
   void handle_datagram(MutableBytes datagram, Time now) {
-    ByteReader reader(datagram);
-    const auto header = reader.read_object<DatagramHeader>();
-    if (reader.get_remaining().size() < sizeof(FrameHeader)) {
-      drops_.count_drop(proto::DROP_REASON_TUNNEL_MALFORMED);
-      return;
-    }
-    if (header.version != kTunnelVersion) {
-      drops_.count_drop(proto::DROP_REASON_TUNNEL_VERSION);
-      return;
-    }
-    // Padding reads as a frame of slice zero.
-    auto frame = reader.read_object<FrameHeader>();
-    do {
-      const MutableBytes remainder = datagram.last(reader.get_remaining().size());
-      const size_t size = reader.read_bytes(frame.size + kTagSize).size();
-      const proto::DropReason reason =
-          reader.has_failed() ? proto::DROP_REASON_TUNNEL_MALFORMED
-                              : handle_frame(header, frame, remainder.first(size), now);
-      if (reason != proto::DROP_REASON_UNSPECIFIED) {
-        drops_.count_drop(reason);
+    dispatcher_.handle_datagram(datagram, now);
+  }
+
+  void handle_ingress(EndpointId id, Bytes records, Time now) {
+    if (HostedSlice* slice = endpoints_.find_slice_of(id)) {
+      dispatcher_.prefetch_slice(*slice, now);
+      if (Attachment* attachment = slice->find_attachment(id)) {
+        attachment->handle_ingress(records, now);
       }
-      frame = reader.read_object<FrameHeader>();
-    } while (frame.slice_id != 0);
+    }
   }
 
   EndpointRegistry& get_endpoints() { return endpoints_; }
@@ -82,6 +71,9 @@ class Node::Implementation {
     deliver_local_datagrams(now);
     for (const Priority priority : kPriorities) {
       scheduler_.run_tasks(priority, now);
+      if (priority == Priority::kForeground) {
+        dispatcher_.admit_waiting_slices(now);
+      }
       outbox_.flush();
     }
     context_.activity.update_window(now);
@@ -96,7 +88,9 @@ class Node::Implementation {
       report_.set_time_ns(now.count());
       host_.send_report(std::exchange(report_, {}));
     }
-    return local_datagrams_.empty() ? scheduler_.get_next_deadline(now) : now;
+    return local_datagrams_.empty() && !dispatcher_.has_waiting_slices()
+               ? scheduler_.get_next_deadline(now)
+               : now;
   }
 
   proto::SwitchMessage build_full_report() const {
@@ -117,23 +111,6 @@ class Node::Implementation {
   }
 
  private:
-  proto::DropReason handle_frame(const DatagramHeader& datagram, const FrameHeader& frame,
-                                 MutableBytes body, Time now) {
-    HostedSlice* slice = endpoints_.find_slice(frame.slice_id);
-    if (slice == nullptr) {
-      return proto::DROP_REASON_TUNNEL_UNKNOWN_KEY;
-    }
-    const proto::DropReason reason =
-        slice->get_context().cipher.open_frame(context_.address, datagram, frame, body);
-    if (reason != proto::DROP_REASON_UNSPECIFIED) {
-      return reason;
-    }
-    return slice->handle_messages(body.first(frame.size),
-                                  Address::from_parts(datagram.ip, datagram.port), now)
-               ? proto::DROP_REASON_UNSPECIFIED
-               : proto::DROP_REASON_TUNNEL_MALFORMED;
-  }
-
   void send_datagrams(Address destination, Bytes datagrams) {
     if (destination != context_.address) {
       host_.send_datagrams(destination, datagrams, datagram_size_);
@@ -172,6 +149,7 @@ class Node::Implementation {
   ByteVector local_datagrams_;
   ByteVector delivered_datagrams_;
   EndpointRegistry endpoints_;
+  FrameDispatcher dispatcher_;
 };
 
 Node::Node(const NodeOptions& options, Host& host, PageAllocator& allocator)
@@ -188,9 +166,7 @@ void Node::handle_datagram(MutableBytes datagram, Time now) {
 }
 
 void Node::handle_ingress(EndpointId id, Bytes records, Time now) {
-  if (Attachment* attachment = implementation_->get_endpoints().find_attachment(id)) {
-    attachment->handle_ingress(records, now);
-  }
+  implementation_->handle_ingress(id, records, now);
 }
 
 void Node::count_ingress_drop(EndpointId id, proto::DropReason reason) {

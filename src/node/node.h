@@ -28,7 +28,7 @@ struct NodeOptions {
 // The data plane of one switch, without I/O or threads.
 //
 // The caller passes in whatever has arrived, then calls poll(), and calls it again no later than
-// the time that it returns. The handle_*() methods only queue work, so everything passed in between
+// the time that it returns. The handle_*() methods only queue work, so what is passed in between
 // two polls is processed and sent as one batch. Pass in pending input before polling after a long
 // delay: poll() interprets silence as loss.
 class Node {

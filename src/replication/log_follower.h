@@ -32,6 +32,8 @@ class LogFollower {
   // True after a malformed record. The replica then acknowledges nothing and counts for nothing.
   bool has_failed() const { return has_failed_; }
 
+  void list_hot_memory(WorkingSet& set) const { stream_.list_hot_memory(set); }
+
  private:
   const VSwitchContext& context_;
   ReplicaId replica_id_;

@@ -107,6 +107,9 @@ Time LogShipper::transmit(Time now) {
   Time deadline = kNever;
   for (const auto& follower : followers_) {
     deadline = std::min(deadline, advance_limit(*follower, now));
+    if (follower->stream.is_idle(follower->limit)) {
+      continue;
+    }
     const LogHeader header{context_.id, follower->id, epoch_,
                            follower->is_backup ? backup_start : follower->start, log_.get_begin()};
     if (follower->stream.transmit({context_.slice.get_writer(follower->address),
@@ -167,6 +170,14 @@ uint64_t LogShipper::get_backup_lag() const {
     lag = std::max(lag, follower->is_backup ? log_.get_end() - get_position(*follower) : 0);
   }
   return lag;
+}
+
+void LogShipper::list_hot_memory(WorkingSet& set) const {
+  set.add_storage(followers_);
+  for (const auto& follower : followers_) {
+    set.add_range(follower.get(), sizeof(Follower));
+    follower->stream.list_hot_memory(set);
+  }
 }
 
 }  // namespace zinnia

@@ -51,6 +51,8 @@ class LogShipper {
   // Followers that need a part of the log which is no longer held.
   const std::vector<ReplicaId>& get_lagging_ids() const { return lagging_ids_; }
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   struct Follower {
     ReplicaId id;

@@ -84,4 +84,11 @@ ByteVector OutputCopies::take_records(LinkId link_id) {
   return entry == links_.end() ? ByteVector() : std::exchange(entry->second.records, {});
 }
 
+void OutputCopies::list_hot_memory(WorkingSet& set) const {
+  set.add_entries(links_);
+  for (const auto& [link_id, link] : links_) {
+    set.add_storage(link.records);
+  }
+}
+
 }  // namespace zinnia

@@ -33,6 +33,8 @@ class OutputCopies {
   // Returns whole records that end at the link's output cursor.
   ByteVector take_records(LinkId link_id);
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   static constexpr uint32_t kNotCopied = UINT32_MAX;
 

@@ -94,6 +94,7 @@ const std::vector<ReplicaState::Link>& Primary::collect_links() {
 }
 
 void Primary::append_checkpoint(Time now) {
+  input_deadline_ = Time::min();
   state_.append_checkpoint(log_, collect_links(), now);
   stage_record(now);
 }
@@ -115,6 +116,9 @@ void Primary::stage_record(Time now) {
 }
 
 void Primary::handle_message(const LinkMessage& message, Time now) {
+  if (message.type != MessageType::kLinkAck) {
+    input_deadline_ = Time::min();
+  }
   for (const auto& port : ports_) {
     if (port->get_end().link_id == message.header.link_id) {
       port->handle_message(message, now);
@@ -152,7 +156,8 @@ Time Primary::process_input(Duration commit_rtt, Time now) {
     append_batch(now);
   }
   const Time next_timer = has_more_input ? clock : pipeline.get_next_timer(clock);
-  return next_timer == kNever ? kNever : now + (next_timer - clock);
+  input_deadline_ = next_timer == kNever ? kNever : now + (next_timer - clock);
+  return input_deadline_;
 }
 
 bool Primary::process_port(uint32_t port_index, Time clock) {
@@ -230,6 +235,17 @@ std::unique_ptr<RetiredPrimary> Primary::convert_to_retired() {
   }
   return std::make_unique<RetiredPrimary>(context_, started_epochs_, generation_,
                                           std::move(senders));
+}
+
+void Primary::list_hot_memory(WorkingSet& set) const {
+  set.add_storage(ports_);
+  set.add_storage(links_);
+  set.add_storage(outputs_);
+  set.add_storage(uncommitted_);
+  for (const auto& port : ports_) {
+    set.add_owned(port);
+  }
+  state_.get_pipeline().list_hot_memory(set);
 }
 
 }  // namespace zinnia

@@ -31,6 +31,9 @@ class Primary {
   // Processes a bounded amount of input and timers into one record. Returns the next deadline.
   Time process_input(Duration commit_rtt, Time now);
 
+  // Before this time process_input() has no work. Acknowledgements leave it unchanged.
+  Time get_input_deadline() const { return input_deadline_; }
+
   void commit(uint64_t log_position);
 
   // Sends released outputs and acknowledgements. Returns the next deadline.
@@ -42,6 +45,8 @@ class Primary {
 
   // Hands the unread input to the successor in the forwarding table. Leaves this object unusable.
   std::unique_ptr<RetiredPrimary> convert_to_retired();
+
+  void list_hot_memory(WorkingSet& set) const;
 
  private:
   struct UncommittedRecord {
@@ -66,7 +71,8 @@ class Primary {
   std::vector<std::unique_ptr<LinkPort>> ports_;
   std::vector<ReplicaState::Link> links_;
   std::vector<const ByteQueue*> outputs_;
-  std::deque<UncommittedRecord> uncommitted_;
+  InlineQueue<UncommittedRecord, 2> uncommitted_;
+  Time input_deadline_ = Time::min();
   // Sends what a commit has released before the switch processes more input.
   Task release_task_;
 };

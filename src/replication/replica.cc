@@ -363,8 +363,11 @@ Time Replica::run_primary(Time now) {
     return primary_->transmit(now);
   }
   primary_->follow_peer_generations(now);
-  const std::optional<Duration> commit_rtt = shipper_->get_commit_rtt();
-  const Time input_deadline = commit_rtt ? primary_->process_input(*commit_rtt, now) : kNever;
+  Time input_deadline = primary_->get_input_deadline();
+  if (input_deadline <= now) {
+    const std::optional<Duration> commit_rtt = shipper_->get_commit_rtt();
+    input_deadline = commit_rtt ? primary_->process_input(*commit_rtt, now) : kNever;
+  }
   const Time gate_deadline = run_handoff_gate(now);
   const Time log_deadline = shipper_->transmit(now);
   return std::min({input_deadline, gate_deadline, log_deadline,
@@ -386,6 +389,13 @@ Time Replica::run_handoff_gate(Time now) {
       break;
   }
   return gate_->get_deadline();
+}
+
+void Replica::list_hot_memory(WorkingSet& set) const {
+  set.add_owned(follower_);
+  set.add_owned(shipper_);
+  state_.list_hot_memory(set);
+  set.add_owned(primary_);
 }
 
 }  // namespace zinnia

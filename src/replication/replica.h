@@ -68,6 +68,8 @@ class Replica {
   // flight is taken as half of the round trip to the source.
   Duration get_handoff_pause() const { return handoff_pause_; }
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   bool is_primary_of(const proto::ReplicaSet& replica_set) const;
   void seal(Epoch epoch, Time now);

@@ -188,4 +188,14 @@ bool ReplicaState::apply_batch(ByteReader reader, uint32_t link_count) {
   return reader.is_empty() || store_->apply_changes(reader.get_remaining());
 }
 
+void ReplicaState::list_hot_memory(WorkingSet& set) const {
+  set.add_owned(store_);
+  set.add_storage(links_);
+  output_copies_.list_hot_memory(set);
+  set.add_range(config_.ports().data(), config_.ports().size() * sizeof(proto::Port*));
+  for (const proto::Port& port : config_.ports()) {
+    set.add_range(&port, sizeof(port));
+  }
+}
+
 }  // namespace zinnia

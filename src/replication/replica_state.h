@@ -74,6 +74,8 @@ class ReplicaState {
   // Follower side. `end` is the record's end position. Returns false if it is malformed.
   bool apply_record(Bytes record, uint64_t end, Time now);
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   LinkId get_link_id(size_t port) const { return config_.ports(static_cast<int>(port)).link_id(); }
   void prune_output_copies();

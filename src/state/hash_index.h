@@ -119,6 +119,11 @@ class HashIndex {
   // if no page was left.
   bool free_last_page() { return buckets_.free_last_page() || overflow_.free_last_page(); }
 
+  void list_hot_memory(WorkingSet& set) const {
+    buckets_.list_hot_memory(set);
+    overflow_.list_hot_memory(set);
+  }
+
  private:
   static constexpr uint32_t kMeanBucketLoad = 3;
   // One empty bucket, which is never written.

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/page_allocator.h"
+#include "base/working_set.h"
 
 namespace zinnia {
 
@@ -47,6 +48,8 @@ class PagedArray {
     length_ = pages_.size() * kPageLength;
     return true;
   }
+
+  void list_hot_memory(WorkingSet& set) const { set.add_storage(pages_); }
 
  private:
   static constexpr uint32_t kPageLength = kPageSize / sizeof(T);

@@ -317,4 +317,9 @@ std::unique_ptr<TableStorage> RawTable::detach_storage() {
   return std::exchange(storage_, std::make_unique<TableStorage>(allocator_, entry_size_));
 }
 
+void RawTable::list_hot_memory(WorkingSet& set) const {
+  set.add_owned(storage_);
+  set.add_storage(dirty_slots_);
+}
+
 }  // namespace zinnia

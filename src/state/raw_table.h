@@ -21,6 +21,10 @@ struct TableStorage {
       : slots(allocator, entry_size), index(allocator) {}
 
   size_t get_memory_bytes() const { return slots.get_memory_bytes() + index.get_memory_bytes(); }
+  void list_hot_memory(WorkingSet& set) const {
+    slots.list_hot_memory(set);
+    index.list_hot_memory(set);
+  }
 
   SlotArray slots;
   HashIndex index;
@@ -118,6 +122,8 @@ class RawTable {
 
   // Empties the table and returns the memory that it had.
   std::unique_ptr<TableStorage> detach_storage();
+
+  void list_hot_memory(WorkingSet& set) const;
 
  private:
   struct DirtySlot {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/page_allocator.h"
+#include "base/working_set.h"
 #include "state/deadline.h"
 #include "state/slot.h"
 
@@ -113,6 +114,8 @@ class SlotArray {
   // Frees one page, after which only this function and the destructor may be called. Returns false
   // if no page was left.
   bool free_last_page();
+
+  void list_hot_memory(WorkingSet& set) const { set.add_storage(pages_); }
 
  private:
   // The metadata is on the heap: at a fixed offset in 64 KiB pages it would share a few cache sets,

@@ -234,4 +234,6 @@ uint64_t StateStore::compute_digest() const {
   return digest;
 }
 
+void StateStore::list_hot_memory(WorkingSet& set) const { set.add_owned_values(tables_); }
+
 }  // namespace zinnia

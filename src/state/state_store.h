@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/page_allocator.h"
 #include "base/time.h"
+#include "base/working_set.h"
 #include "state/table_id.h"
 
 namespace zinnia {
@@ -85,6 +86,8 @@ class StateStore {
   size_t get_memory_bytes(uint64_t function_id) const;
   // Equal for equal entries in equal slots. Scans everything, so it is for tests only.
   uint64_t compute_digest() const;
+
+  void list_hot_memory(WorkingSet& set) const;
 
  private:
   bool validate_sections(Bytes sections, bool is_snapshot) const;

@@ -15,11 +15,14 @@ namespace {
 constexpr Duration kFixedBatchCost = 50us;
 constexpr Duration kTickInterval = 1s;
 constexpr size_t kMaxTasksPerBatch = 16;
-constexpr size_t kMaxAggregatesPerBatch = 32;
+constexpr size_t kAggregatesPerRead = 32;
+// A batch reads on until it has this much. A limit on the count alone would leave a standing queue
+// in the socket when peers send small datagrams more often than this thread polls.
+constexpr size_t kBytesPerBatch = 256 * 1024;
 // The node interprets silence as loss, so once the socket has not been empty for kStallThreshold a
 // batch reads far enough to reach the newest acknowledgements.
 constexpr Duration kStallThreshold = 5ms;
-constexpr size_t kMaxAggregatesAfterStall = 4096;
+constexpr size_t kMaxAggregatesPerBatch = 4096;
 // A shorter sleep costs more CPU time than it saves.
 constexpr Duration kMinPacingSleep = 20us;
 
@@ -72,13 +75,25 @@ void PacketLoop::run() {
   }
 }
 
-Time PacketLoop::process_batch() {
-  const size_t limit =
-      now_ - drain_time_ > kStallThreshold ? kMaxAggregatesAfterStall : kMaxAggregatesPerBatch;
-  if (tunnel_.receive_datagrams(
-          limit, [this](MutableBytes datagram) { node_.handle_datagram(datagram, now_); })) {
-    drain_time_ = now_;
+void PacketLoop::read_tunnel() {
+  const bool is_stalled = now_ - drain_time_ > kStallThreshold;
+  size_t byte_count = 0;
+  const auto handle_datagram = [&](MutableBytes datagram) {
+    byte_count += datagram.size();
+    node_.handle_datagram(datagram, now_);
+  };
+  for (size_t count = 0;
+       count < kMaxAggregatesPerBatch && (is_stalled || byte_count < kBytesPerBatch);
+       count += kAggregatesPerRead) {
+    if (tunnel_.receive_datagrams(kAggregatesPerRead, handle_datagram)) {
+      drain_time_ = now_;
+      return;
+    }
   }
+}
+
+Time PacketLoop::process_batch() {
+  read_tunnel();
   poller_.dispatch_events();
   const bool has_tasks = tasks_.run_tasks(kMaxTasksPerBatch);
   const Time deadline = node_.poll(now_);

@@ -43,6 +43,7 @@ class PacketLoop final : private Host {
   void complete_load_report(proto::LoadReport& report) const;
 
  private:
+  void read_tunnel();
   // Processes one batch of input. Returns the next deadline.
   Time process_batch();
   // Sleeps for the rest of the batch interval under bulk traffic. Returns the time afterwards.

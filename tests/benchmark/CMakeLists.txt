@@ -1,5 +1,5 @@
 find_package(benchmark REQUIRED)
-foreach(name IN ITEMS function planner)
+foreach(name IN ITEMS function planner node)
   add_executable(${name}_benchmark ${name}_benchmark.cc)
   set_target_properties(${name}_benchmark PROPERTIES
                         RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
@@ -8,6 +8,7 @@ foreach(name IN ITEMS function planner)
   target_link_libraries(${name}_benchmark PRIVATE zinnia_${name} benchmark::benchmark_main)
 endforeach()
 target_sources(function_benchmark PRIVATE routing_benchmark.cc)
+target_sources(node_benchmark PRIVATE ../node/wide_fabric.cc)
 
 add_executable(move_cost_benchmark move_cost_benchmark.cc ../reconciler/fake_cluster.cc
                ../reconciler/fake_switch.cc)

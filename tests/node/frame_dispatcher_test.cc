@@ -1,0 +1,87 @@
+#include "node/frame_dispatcher.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "node/wide_fabric.h"
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kSliceCount = 200;
+
+class FrameDispatcherTest : public testing::Test {
+ protected:
+  // Ends when the primary has polled once with a frame of every slice.
+  void send_packet_in_every_slice() {
+    for (size_t slice = 0; slice < kSliceCount; ++slice) {
+      fabric_.send_packet(WideFabric::kInside, slice, 0);
+    }
+    fabric_.run_turn();
+    fabric_.run_turn();
+  }
+
+  proto::LoadReport get_report(size_t node) const {
+    return fabric_.machines[node].node.build_load_report(0);
+  }
+
+  size_t count_served_slices() const {
+    return std::ranges::count(get_report(WideFabric::kPrimary).endpoints(), 1,
+                              &proto::EndpointStatistics::packets_in);
+  }
+
+  HeapPageAllocator allocator_;
+  WideFabric fabric_{kSliceCount, allocator_};
+};
+
+TEST_F(FrameDispatcherTest, ServesABurstOfSlicesInGroupsWithoutSleeping) {
+  send_packet_in_every_slice();
+  EXPECT_GE(count_served_slices(), FrameDispatcher::kSlicesPerPoll);
+  EXPECT_LT(count_served_slices(), kSliceCount / 2);
+  for (size_t poll_count = 1; count_served_slices() < kSliceCount; ++poll_count) {
+    ASSERT_LT(poll_count, kSliceCount / FrameDispatcher::kSlicesPerPoll);
+    ASSERT_LE(fabric_.machines[WideFabric::kPrimary].deadline, fabric_.primary_turns.back().now);
+    fabric_.run_turn();
+  }
+}
+
+TEST_F(FrameDispatcherTest, DiscardsTheWaitingFramesOfADeletedSliceOnly) {
+  send_packet_in_every_slice();
+  constexpr size_t kDeletedSlice = kSliceCount - 10;
+  fabric_.delete_vswitch(WideFabric::kPrimary, kDeletedSlice);
+  fabric_.run_until_idle();
+  for (size_t slice = 0; slice < kSliceCount; ++slice) {
+    EXPECT_EQ(fabric_.has_delivered_all(slice), slice != kDeletedSlice) << "slice " << slice;
+  }
+}
+
+TEST_F(FrameDispatcherTest, DeliversThinAndHeavySlicesWithoutDropsOrRetransmissions) {
+  std::mt19937 random(1);
+  for (int turn = 0; turn < 200; ++turn) {
+    for (int index = 0; index < 100; ++index) {
+      const size_t slice = random() % kSliceCount;
+      fabric_.send_packet(random() % 2, slice, 0, 4 + random() % 1400);
+    }
+    // More than may wait.
+    const size_t heavy_slice = random() % kSliceCount;
+    for (int index = 0; index < 20; ++index) {
+      fabric_.send_packet(WideFabric::kInside, heavy_slice, 0, 1400);
+    }
+    fabric_.run_turn();
+  }
+  fabric_.run_until_idle();
+  for (size_t slice = 0; slice < kSliceCount; ++slice) {
+    EXPECT_TRUE(fabric_.has_delivered_all(slice)) << "slice " << slice;
+  }
+  for (size_t node = 0; node < WideFabric::kNodeCount; ++node) {
+    const proto::LoadReport report = get_report(node);
+    EXPECT_TRUE(report.drops().empty()) << "node " << node;
+    for (const proto::EndpointStatistics& endpoint : report.endpoints()) {
+      EXPECT_EQ(endpoint.retransmitted_bytes(), 0) << "endpoint " << endpoint.endpoint_id();
+    }
+  }
+}
+
+}  // namespace
+}  // namespace zinnia

@@ -1,0 +1,187 @@
+#include "node/wide_fabric.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "attachment/records.h"
+#include "packet/frame_builder.h"
+
+namespace zinnia {
+namespace {
+
+// A slice's IDs are consecutive: its own, two attachments, the vswitch, two links, three replicas.
+constexpr uint64_t kIdsPerSlice = 16;
+
+SliceId get_slice_id(size_t slice) { return (slice + 1) * kIdsPerSlice; }
+// `node` is a gateway or the primary.
+EndpointId get_endpoint_id(size_t slice, size_t node) { return get_slice_id(slice) + 1 + node; }
+LinkId get_link_id(size_t slice, size_t side) { return get_slice_id(slice) + 4 + side; }
+Address get_address(size_t node) { return Address::from_parts(0x7f000001, node + 1); }
+std::string get_incarnation(size_t node) {
+  return static_cast<char>(node + 1) + std::string(15, '\0');
+}
+
+// Adds what attachments and vswitches have in common.
+template <typename Update>
+void add_keys_and_neighbors(size_t slice, Update& update) {
+  proto::SliceKeys& keys = *update.mutable_keys();
+  keys.set_version(1);
+  keys.set_send_key_id(1);
+  keys.add_keys()->set_id(1);
+  keys.mutable_keys(0)->set_secret(fmt::format("{:032}", slice));
+  for (size_t node = 0; node <= WideFabric::kPrimary; ++node) {
+    proto::ForwardingEntry& entry = *update.add_neighbors();
+    entry.set_slice_id(get_slice_id(slice));
+    entry.set_endpoint_id(get_endpoint_id(slice, node));
+    entry.set_epoch(1);
+    entry.set_generation(1);
+    entry.set_address(get_address(node).value);
+  }
+}
+
+proto::ControllerMessage create_attachment_message(size_t slice, size_t side) {
+  proto::ControllerMessage message;
+  proto::AttachmentUpdate& update = *message.add_attachments();
+  add_keys_and_neighbors(slice, update);
+  update.set_version(1);
+  update.set_generation(1);
+  update.set_epoch(1);
+  update.set_slice_id(get_slice_id(slice));
+  update.set_attachment_id(get_endpoint_id(slice, side));
+  update.set_incarnation(get_incarnation(side));
+  update.mutable_port()->set_link_id(get_link_id(slice, side));
+  update.mutable_port()->set_peer_id(get_endpoint_id(slice, WideFabric::kPrimary));
+  return message;
+}
+
+proto::ControllerMessage create_vswitch_message(size_t slice) {
+  proto::ControllerMessage message;
+  proto::VSwitchUpdate& update = *message.add_vswitches();
+  add_keys_and_neighbors(slice, update);
+  proto::Placement& placement = *update.mutable_placement();
+  placement.set_version(1);
+  placement.set_generation(1);
+  placement.set_slice_id(get_slice_id(slice));
+  placement.set_vswitch_id(get_endpoint_id(slice, WideFabric::kPrimary));
+  placement.mutable_current()->set_epoch(1);
+  for (size_t node = WideFabric::kPrimary; node < WideFabric::kNodeCount; ++node) {
+    proto::Member& member = *placement.mutable_current()->add_members();
+    member.set_replica_id(get_slice_id(slice) + 4 + node);
+    member.set_incarnation(get_incarnation(node));
+    member.set_address(get_address(node).value);
+  }
+  proto::VSwitchConfig& config = *update.mutable_config();
+  config.set_version(1);
+  proto::FunctionSpec& function = *config.add_functions();
+  function.set_id(1);
+  function.mutable_firewall()->add_rules()->set_action(proto::FirewallRule::ACTION_ALLOW);
+  for (const size_t side : {WideFabric::kInside, WideFabric::kOutside}) {
+    proto::Port& port = *config.add_ports();
+    port.set_name(side == WideFabric::kInside ? "inside" : "outside");
+    port.set_link_id(get_link_id(slice, side));
+    port.set_peer_id(get_endpoint_id(slice, side));
+  }
+  return message;
+}
+
+}  // namespace
+
+WideFabric::Machine::Machine(size_t index, size_t slice_count, PageAllocator& allocator)
+    : node({.address = get_address(index), .incarnation = {static_cast<uint8_t>(index + 1)}}, *this,
+           allocator),
+      delivered(slice_count) {
+  for (size_t slice = 0; slice < slice_count; ++slice) {
+    node.handle_control(
+        index < kPrimary ? create_attachment_message(slice, index) : create_vswitch_message(slice),
+        1s);
+  }
+}
+
+void WideFabric::Machine::send_datagrams(Address destination, Bytes datagrams,
+                                         size_t datagram_size) {
+  while (!is_output_discarded && !datagrams.empty()) {
+    const Bytes datagram = datagrams.first(std::min(datagram_size, datagrams.size()));
+    outputs.at(destination.get_port() - 1).emplace_back(datagram.begin(), datagram.end());
+    datagrams = datagrams.subspan(datagram.size());
+  }
+}
+
+EgressResult WideFabric::Machine::write_egress(EndpointId id, Bytes records) {
+  while (!records.empty()) {
+    delivered.at(id / kIdsPerSlice - 1).push_back(load_be32(take_record(records).last(4).data()));
+  }
+  return EgressResult::kWritten;
+}
+
+WideFabric::WideFabric(size_t slice_count, PageAllocator& allocator) {
+  sent_counts_.fill(std::vector<uint32_t>(slice_count));
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    machines.emplace_back(index, slice_count, allocator);
+  }
+  run_until_idle();
+}
+
+void WideFabric::send_packet(size_t side, size_t slice, uint32_t flow, size_t payload_size) {
+  const std::array<std::string, 2> hosts{fmt::format("10.0.{}.{}", flow / 256, flow % 256),
+                                         "192.0.2.1"};
+  const std::array<uint16_t, 2> ports{4096, 53};
+  ByteVector frame = build_frame({.source = hosts[side],
+                                  .destination = hosts[1 - side],
+                                  .source_port = ports[side],
+                                  .destination_port = ports[1 - side],
+                                  .payload_size = payload_size});
+  // The number replaces the end of the payload, so the UDP checksum is left out.
+  store_be32(&frame[frame.size() - 4], sent_counts_[side][slice]++);
+  store_be16(&frame[40], 0);
+  ByteVector record;
+  append_record(record, frame);
+  machines[side].node.handle_ingress(get_endpoint_id(slice, side), record, now_);
+}
+
+bool WideFabric::run_turn() {
+  std::array<std::vector<ByteVector>, kNodeCount> inputs;
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    for (Machine& sender : machines) {
+      std::ranges::move(sender.outputs[index], std::back_inserter(inputs[index]));
+      sender.outputs[index].clear();
+    }
+  }
+  primary_turns.push_back({now_, inputs[kPrimary]});
+  bool has_work = false;
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    Machine& machine = machines[index];
+    for (ByteVector& datagram : inputs[index]) {
+      machine.node.handle_datagram(datagram, now_);
+    }
+    machine.deadline = machine.node.poll(now_);
+    has_work |= machine.deadline <= now_ ||
+                !std::ranges::all_of(machine.outputs, &std::vector<ByteVector>::empty);
+  }
+  now_ += kTurnDuration;
+  return has_work;
+}
+
+void WideFabric::run_until_idle() {
+  for (Time last_work_time = now_; now_ - last_work_time < 5ms;) {
+    if (run_turn()) {
+      last_work_time = now_;
+    }
+  }
+}
+
+void WideFabric::delete_vswitch(size_t node, size_t slice) {
+  proto::ControllerMessage message = create_vswitch_message(slice);
+  message.mutable_vswitches(0)->mutable_placement()->set_deleted(true);
+  machines[node].node.handle_control(message, now_);
+}
+
+bool WideFabric::has_delivered_all(size_t slice) const {
+  return std::ranges::all_of(std::array{kInside, kOutside}, [&](size_t side) {
+    std::vector<uint32_t> expected(sent_counts_[side][slice]);
+    std::iota(expected.begin(), expected.end(), 0);
+    return machines[1 - side].delivered[slice] == expected;
+  });
+}
+
+}  // namespace zinnia

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "node/node.h"
+
+namespace zinnia {
+
+// Many slices on the same five nodes, in virtual time. Each slice is an attachment on each gateway
+// and a firewall between them. In one turn, every node reads its input and polls once.
+class WideFabric {
+ public:
+  // The first two are also the sides of a slice.
+  enum NodeIndex : size_t { kInside, kOutside, kPrimary, kBackup, kSecondBackup, kNodeCount };
+  static constexpr Duration kTurnDuration = 40us;
+
+  // A node whose output stays in these members.
+  struct Machine final : Host {
+    Machine(size_t index, size_t slice_count, PageAllocator& allocator);
+
+    void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
+    absl::Status open_attachment(EndpointId, const proto::AttachmentSpec&) override { return {}; }
+    void close_attachment(EndpointId) override {}
+    EgressResult write_egress(EndpointId id, Bytes records) override;
+    void send_report(proto::SwitchMessage) override {}
+
+    Node node;
+    bool is_output_discarded = false;
+    std::array<std::vector<ByteVector>, kNodeCount> outputs;
+    // For each slice, the numbers of the packets that left its attachment.
+    std::vector<std::vector<uint32_t>> delivered;
+    Time deadline{};
+  };
+
+  // What one node read in one turn.
+  struct Turn {
+    Time now;
+    std::vector<ByteVector> datagrams;
+  };
+
+  WideFabric(size_t slice_count, PageAllocator& allocator);
+
+  // Passes the next numbered packet of this side and slice to the gateway.
+  void send_packet(size_t side, size_t slice, uint32_t flow, size_t payload_size = 22);
+  // Returns true if a node has input or work left.
+  bool run_turn();
+  void run_until_idle();
+  void delete_vswitch(size_t node, size_t slice);
+
+  // True if every packet of `slice` has left the opposite gateway once and in order.
+  bool has_delivered_all(size_t slice) const;
+
+  std::deque<Machine> machines;
+  std::vector<Turn> primary_turns;
+
+ private:
+  Time now_ = 1s;
+  std::array<std::vector<uint32_t>, 2> sent_counts_;
+};
+
+}  // namespace zinnia
