@@ -61,8 +61,12 @@ def measure_stream(session: Session, name: str, rate: float, seed: int) -> float
     """Returns the packets or new flows per second of the CPU time of all switches and gateways."""
     scenario = run.load_scenario(name, run.Overrides(hold_s=STREAM_HOLD_S, rate=rate))
     report = session.run_scenario(name, scenario, seed)
-    if not session.summary.accept_report(f"{name} at {rate:,.0f}/s", report):
+    group = f"{name} at {rate / 1e6:.2f}M/s"
+    if not session.summary.accept_report(group, report):
         return None
+    for label, field in [("median", "one_way_p50_us"), ("p99", "one_way_p99_us")]:
+        session.summary.add_value(group, Figure(f"One-way {label}, ms"),
+                                  report["steady"][field] / 1e3)
     packet_rate = float(report["steady"]["packets_per_total_core_s"])
     # A flow of flow-setup.yaml has three packets.
     return packet_rate / 3 if name == "flow-setup" else packet_rate

@@ -24,8 +24,8 @@ EVENT_SCENARIOS = lab_sections.MOVE_SCENARIOS | lab_sections.FAILOVER_SCENARIOS
 def make_report(p99_us=1000, delivered=100, violations=(), **packets):
     return {"valid": True, "violations": list(violations),
             "packets": {"sent": 100, "delivered": delivered, **packets},
-            "steady": {"one_way_p99_us": p99_us, "bytes_per_firewall_entry": 57,
-                       "packets_per_total_core_s": 1.8e6}}
+            "steady": {"one_way_p99_us": p99_us, "one_way_p50_us": 100,
+                       "bytes_per_firewall_entry": 57, "packets_per_total_core_s": 1.8e6}}
 
 
 def make_session(run_scenario, **options):
