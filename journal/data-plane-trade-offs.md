@@ -1,7 +1,7 @@
 # Data plane trade-offs, and the targets that are still missed
 
 Measured on an idle 32-core AMD EPYC virtual machine with shortened scenarios, variants alternating.
-Each number in a list is one run. The patches are in [alternatives/](alternatives/); none was adopted.
+Each number in a list is one run. The patches are in [alternatives/](alternatives/); none was adopted at the time.
 
 ## Backups, hedging, polling and commit
 
@@ -13,7 +13,7 @@ the first and third rows the generator fell under 99% of its schedule.
 |---|---|---|---|---|
 | Two backups, log sent to both at once, polling | 118, 116, 122 | 286, 249, 237 | 0.20M | 3.3, 3.6, 3.5 |
 | One backup | 108, 104, 96 | 233, 221, 184 | 0.25M | 3.7, 3.9, 3.3 |
-| `hedged-log.patch` | 106, 106, 102 | 233, 192, 212 | 0.25M | 3.7, 3.1, 3.6 |
+| Hedged log | 106, 106, 102 | 233, 192, 212 | 0.25M | 3.7, 3.1, 3.6 |
 | Sleeping (`--poll-us 0`) | 217, 229, 237 | 401, 409, 417 | 0.30M | |
 | `release-without-commit.patch` (unsafe) | 116, 110, 114 | 200, 204, 237 | 0.20M | |
 
@@ -21,10 +21,11 @@ the first and third rows the generator fell under 99% of its schedule.
 - Hedging defers the log to the slower backup until a commit is 150 us late, 48 KiB are pending or 1 ms has
   passed. It recovers nearly all of that cost. At 100,000 packets/s it also saves 27% of the CPU time, but the
   median rises from 270, 278, 278 us to 303, 303, 311. It has not been through the simulator or the fault
-  scenarios, so it stays a patch.
+  scenarios, so it stayed a patch until [later](cpu-per-packet.md).
 - Polling halves the delay and takes 50% more CPU time.
 - Commit adds 2 to 8 us when the primary is busy. The patch still sends the log, so this is the wait alone.
-  At 100,000 packets/s, releasing early was slower (294, 294, 311 us), which is unexplained.
+  At 100,000 packets/s, releasing early was slower (294, 294, 311 us), which is unexplained. That patch was wrong: it
+  still released only when some acknowledgement arrived. [The corrected figure](cpu-per-packet.md#the-delay-of-a-commit) is 40 us.
 
 ## Which replica scans
 

@@ -100,7 +100,7 @@ Not built:
 
 - **Our own AES-GCM with 256-bit VAES**, which might save 30 ns on Zen 3. That does not justify unreviewed cryptography.
 - **Encrypting the log once for both backups.** It would save 5% in `flow-setup`, and needs a frame with two receivers.
-- **Hedging the log** ([patch](alternatives/hedged-log.patch)). Waking both backups costs the primary 12 ns per packet, so it could
+- **Hedging the log** ([adopted later](cpu-per-packet.md)). Waking both backups costs the primary 12 ns per packet, so it could
   save 6. It would also leave released state on two machines instead of three for up to 1 ms.
 
 ## Many thinly loaded slices

@@ -25,7 +25,7 @@ struct SwitchOptions {
   size_t mtu = 1400;
   uint32_t failure_timeout_ms = 30;
   uint32_t poll_us = 250;
-  uint32_t batch_interval_us = 200;
+  uint32_t batch_interval_us = 300;
   // Keeps the switch's other threads from preempting the packet thread, which otherwise stalls for
   // 1 to 4 ms at a time. Unset by default, because only the operator knows which CPU is free. Set
   // it wherever a switch can have a core. See journal/packet-thread-stalls.md.
