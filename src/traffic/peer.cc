@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <span>
 #include <utility>
 
 namespace zinnia::traffic {
@@ -133,9 +134,17 @@ FlowState* Peer::find_flow(uint32_t flow) {
 }
 
 uint32_t Peer::draw_persistent_flow() {
-  const uint32_t flow = flow_sampler_.draw_flow(random_);
-  prefetch_flow(flow);
-  return std::exchange(drawn_flows_[drawn_index_++ % kPrefetchDistance], flow);
+  const uint32_t flow = std::exchange(drawn_flows_[drawn_index_++ % kPrefetchDistance],
+                                      flow_sampler_.draw_flow(random_));
+  // A prefetch waits for its TLB miss, and only those of adjacent instructions overlap.
+  constexpr size_t kGroupSize = kPrefetchDistance / 2;
+  if (drawn_index_ % kGroupSize == 0) {
+    const size_t first_index = (drawn_index_ - kGroupSize) % kPrefetchDistance;
+    for (const uint32_t drawn : std::span(drawn_flows_).subspan(first_index, kGroupSize)) {
+      prefetch_flow(drawn);
+    }
+  }
+  return flow;
 }
 
 bool Peer::send_if_established(uint32_t flow, PacketKind kind, uint32_t size, Time time) {

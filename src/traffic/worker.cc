@@ -209,6 +209,8 @@ void Worker::receive_packets(Port& port) {
       parsed.status = parse_frame(frames_[begin + index], parsed.packet);
       parsed.peer = port.peers_by_path[parsed.packet.tag.flow % path_count];
       parsed.flow = parsed.packet.tag.flow / path_count;
+    }
+    for (const ParsedFrame& parsed : std::span(group).first(count)) {
       parsed.peer->prefetch_flow(parsed.flow);
     }
     for (const ParsedFrame& parsed : std::span(group).first(count)) {
