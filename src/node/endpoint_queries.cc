@@ -106,9 +106,15 @@ void add_endpoint_statuses(const EndpointRegistry& endpoints, proto::SwitchMessa
   }
 }
 
-void add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId slice_id,
-                             proto::LoadReport& report) {
-  for (const auto& [id, record] : endpoints.get_counter_records()) {
+EndpointId add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId slice_id,
+                                   EndpointId first_id, size_t max_count,
+                                   proto::LoadReport& report) {
+  const auto& records = endpoints.get_counter_records();
+  for (auto entry = records.lower_bound(first_id); entry != records.end(); ++entry) {
+    const auto& [id, record] = *entry;
+    if (max_count-- == 0) {
+      return id;
+    }
     if (slice_id != 0 && record.slice_id != slice_id) {
       continue;
     }
@@ -126,6 +132,7 @@ void add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId slice_id
       *report.add_endpoints() = std::move(statistics);
     }
   }
+  return 0;
 }
 
 }  // namespace zinnia

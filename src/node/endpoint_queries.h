@@ -14,7 +14,9 @@ proto::QueryReply answer_endpoint_query(const EndpointRegistry& endpoints,
 void add_endpoint_statuses(const EndpointRegistry& endpoints, proto::SwitchMessage& report);
 
 // Adds the endpoints of `slice_id`, or of all slices if it is zero, in the order of their IDs.
-void add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId slice_id,
-                             proto::LoadReport& report);
+// Reads at most `max_count` endpoints from `first_id` on. Returns the next ID, or zero at the end.
+EndpointId add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId slice_id,
+                                   EndpointId first_id, size_t max_count,
+                                   proto::LoadReport& report);
 
 }  // namespace zinnia

@@ -4,6 +4,12 @@
 #include "node/frame_dispatcher.h"
 
 namespace zinnia {
+namespace {
+
+// An endpoint that is not in the cache takes about 5 us.
+constexpr size_t kEndpointsPerReportStep = 16;
+
+}  // namespace
 
 class Node::Implementation {
  public:
@@ -74,7 +80,10 @@ class Node::Implementation {
       if (priority == Priority::kForeground) {
         dispatcher_.admit_waiting_slices(now);
       }
-      outbox_.flush();
+      // With a backlog, a separate send for the released packets delays more than it saves.
+      if (priority != Priority::kRelease || !dispatcher_.has_waiting_slices()) {
+        outbox_.flush();
+      }
     }
     context_.activity.update_window(now);
     if (monitor_.take_suspects_change()) {
@@ -100,14 +109,17 @@ class Node::Implementation {
     return report;
   }
 
-  proto::LoadReport build_load_report(SliceId slice_id) const {
-    proto::LoadReport report;
+  EndpointId extend_load_report(SliceId slice_id, EndpointId first_id, size_t max_count,
+                                proto::LoadReport& report) const {
+    if (const EndpointId next_id =
+            add_endpoint_statistics(endpoints_, slice_id, first_id, max_count, report)) {
+      return next_id;
+    }
     drops_.add_to(*report.mutable_drops());
     for (const auto& [address, rtt] : monitor_.list_rtts()) {
       (*report.mutable_peer_rtts_ns())[address.value] = rtt.count();
     }
-    add_endpoint_statistics(endpoints_, slice_id, report);
-    return report;
+    return 0;
   }
 
  private:
@@ -205,7 +217,13 @@ proto::SwitchMessage Node::build_full_report() const {
 }
 
 proto::LoadReport Node::build_load_report(SliceId slice_id) const {
-  return implementation_->build_load_report(slice_id);
+  proto::LoadReport report;
+  implementation_->extend_load_report(slice_id, 0, SIZE_MAX, report);
+  return report;
+}
+
+EndpointId Node::extend_load_report(EndpointId first_id, proto::LoadReport& report) const {
+  return implementation_->extend_load_report(0, first_id, kEndpointsPerReportStep, report);
 }
 
 const HostedVSwitch* Node::find_vswitch(EndpointId id) const {

@@ -72,6 +72,10 @@ class Node {
   // Returns `endpoints` and `drops` of one slice, or of all if `slice_id` is zero.
   proto::LoadReport build_load_report(SliceId slice_id) const;
 
+  // Builds the report of all slices in bounded steps. `first_id` is zero at first, and then the
+  // previous result. Returns zero once `report` is complete.
+  EndpointId extend_load_report(EndpointId first_id, proto::LoadReport& report) const;
+
   // Read-only access for the simulator's checkers. Null if the switch does not hold the endpoint.
   const HostedVSwitch* find_vswitch(EndpointId id) const;
   const Attachment* find_attachment(EndpointId id) const;

@@ -14,6 +14,7 @@ namespace {
 // capacity and shrink as batches grow, so they are not load. See journal/cpu-load-measure.md.
 constexpr Duration kFixedBatchCost = 50us;
 constexpr Duration kTickInterval = 1s;
+constexpr Duration kTickStepInterval = 1ms;
 constexpr size_t kMaxTasksPerBatch = 16;
 constexpr size_t kAggregatesPerRead = 32;
 // A batch reads on until it has this much. A limit on the count alone would leave a standing queue
@@ -98,8 +99,7 @@ Time PacketLoop::process_batch() {
   const bool has_tasks = tasks_.run_tasks(kMaxTasksPerBatch);
   const Time deadline = node_.poll(now_);
   if (now_ >= next_tick_time_) {
-    next_tick_time_ = now_ + kTickInterval;
-    handlers_.on_tick();
+    next_tick_time_ = now_ + (handlers_.on_tick() ? kTickInterval : kTickStepInterval);
   }
   return has_tasks ? now_ : std::min(deadline, next_tick_time_);
 }

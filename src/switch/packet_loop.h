@@ -20,8 +20,8 @@ class PacketLoop final : private Host {
   // They run on the packet thread and must not block.
   struct Handlers {
     std::function<void(proto::SwitchMessage)> on_report;
-    // Runs once a second.
-    std::function<void()> on_tick;
+    // Runs once a second, and then once a millisecond until it returns true.
+    std::function<bool()> on_tick;
   };
 
   PacketLoop(const SwitchOptions& options, const NodeOptions& node_options, TunnelSocket tunnel,

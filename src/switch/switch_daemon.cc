@@ -92,7 +92,7 @@ class SwitchDaemon {
         options, node_options, std::move(tunnel), pool_,
         PacketLoop::Handlers{
             .on_report = [this](proto::SwitchMessage report) { post_report(std::move(report)); },
-            .on_tick = [this] { handle_tick(); },
+            .on_tick = [this] { return handle_tick(); },
         });
     for (const HostPort& address : options.controllers) {
       const size_t index = sessions_.size();
@@ -132,17 +132,15 @@ class SwitchDaemon {
  private:
   // These run on the packet thread.
 
-  proto::LoadReport build_load_report() {
-    proto::LoadReport report = packet_loop_->get_node().build_load_report(0);
-    packet_loop_->complete_load_report(report);
-    return report;
-  }
-
   void post_hello(size_t session_index, ConnectionId id) {
     proto::SwitchMessage report = packet_loop_->get_node().build_full_report();
     report.mutable_hello()->MergeFrom(hello_);
     // The controller's metrics count from this report on.
-    *report.mutable_load() = build_load_report();
+    *report.mutable_load() = packet_loop_->get_node().build_load_report(0);
+    packet_loop_->complete_load_report(*report.mutable_load());
+    // The older counters of a partial report must not follow these.
+    partial_load_.Clear();
+    next_load_id_ = 0;
     control_loop_.post_task([this, session_index, id, hello = wrap_report(std::move(report))] {
       sessions_[session_index]->send_hello(id, hello);
     });
@@ -179,9 +177,14 @@ class SwitchDaemon {
     }
   }
 
-  void handle_tick() {
+  bool handle_tick() {
+    next_load_id_ = packet_loop_->get_node().extend_load_report(next_load_id_, partial_load_);
+    if (next_load_id_ != 0) {
+      return false;
+    }
+    packet_loop_->complete_load_report(partial_load_);
     proto::SwitchMessage report;
-    *report.mutable_load() = build_load_report();
+    *report.mutable_load() = std::exchange(partial_load_, {});
     post_report(std::move(report));
     const TunnelSocket& tunnel = packet_loop_->get_tunnel();
     control_loop_.post_task(
@@ -193,6 +196,7 @@ class SwitchDaemon {
           arena_.return_pages(surplus);
           release_memory();
         });
+    return true;
   }
 
   // These run on the control thread.
@@ -229,6 +233,9 @@ class SwitchDaemon {
   uint64_t logged_send_failure_count_ = 0;
   // State of the packet thread.
   PagePool pool_;
+  // The periodic load report so far, and the endpoint at which it continues.
+  proto::LoadReport partial_load_;
+  EndpointId next_load_id_ = 0;
   std::optional<PacketLoop> packet_loop_;
 };
 
