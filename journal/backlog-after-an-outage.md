@@ -50,12 +50,16 @@ a tail in which one direction has finished.
 | Idle machines, four hosts; not the same machines before and after | 1.06, 1.32, 0.91 s | 0.83 to 1.27 s in 10 runs, median 0.97 |
 | Machines under the audit's load, four hosts | | 1.28, 1.62, 1.39 s |
 | The same, with four links of the chain through one host | | 1.47 to 2.16 s in 7 runs |
+| That placement with `--mtu 1500` | | 1.58 to 2.36 s in 8 runs |
+| That placement with backups in other sites | | 1.92, 2.28 s |
+| Plain TCP, relayed over the same four hops | 1.74 to 2.06 s in 6 runs | |
 
 The machines lose almost no datagrams at random, and show no clear gain.
 
-**The limit of 2 s has no margin in the last placement.** It sends 156 MB through one host in each direction, and the host's tunnel passes 75 to
+**The limit of 2 s has no margin with four links through one host, for plain TCP too.** That is 156 MB in each direction, and the host's tunnel passes 75 to
 90 MB/s. One audit met that placement and failed with 3.2 s. A seal took 0.4 s of it. For another 1.6 s the chain ran at half of that rate, while a
-vswitch's backups were being replaced across the WAN. The cause is not established: backups at that distance cost nothing in simulation.
+vswitch's backups were being replaced across the WAN. The cause is not established. Backups at that distance cost nothing in simulation, and about 0.4 s on the machines.
+One trace there showed windows of 0.2 to 0.6 MiB at 5 to 10 ms above the base RTT, so the target delay may be too close to a loaded host's jitter.
 
 On loopback, `throughput` at 4 million packets/s had a p99 of 21, 235 and 71 ms before, and 3, 7 and 17 ms after. That rate was near saturation.
 
@@ -64,8 +68,9 @@ On loopback, `throughput` at 4 million packets/s had a p99 of 21, 235 and 71 ms 
 - **Discounting the longest gap between acknowledgements** was meant to tell a stalled host from a queue. Senders that share a queue take turns, so each saw
   gaps, and the RTT rose by 40 ms. The window now gets an allowance for the most bytes that were acknowledged at one instant.
 - **Resuming with 512 KiB** cost 0.02 to 0.1 s. Faster growth, a larger additive increase and gentler reductions changed the simulation by under 5%.
-- **A larger target delay.** 12 ms gained up to 4% and doubled the drops. With tunnels frozen for 45% of the time, that and reducing only after 60 ms of
-  delay gained 10 to 15%.
+- **A larger target delay.** On the machines, 20 ms was 3 to 6% faster in each of three placements, within the noise. In simulation, 12 ms gained 0 to 10% and
+  multiplied the drops at a queue of 10 ms by five, and 16 ms let a deep queue exceed the failure timeout. With tunnels frozen for 45% of the time, reducing
+  only after 60 ms of delay gained up to 16%.
 - **Not counting a receiver's unread bytes against the window, and not holding input for a late commit,** gained nothing in simulation.
 - **A scheduler quantum that grows with the poll interval.** The guess was that a slice gets only 600 packets per poll of a loaded host. On the machines, this
   and its combinations with the last two items took 1.70 to 2.26 s in 15 runs, against 1.47 to 2.16 s in 3 without them. The traces showed a saturated tunnel in each.
