@@ -16,14 +16,13 @@ class ApiChecker:
         self._calls = sorted(calls, key=lambda call: call["end"])
         self._faults = faults
         self._reads = [call for call in self._calls if "slices" in call["reply"]]
-        self._read_ends = [call["end"] for call in self._reads]
         # By operation ID: the first call that returned it, and the first that showed its end.
         self._first_calls: dict[str, dict] = {}
         self._final_calls: dict[str, dict] = {}
 
     def check_calls(self, other_calls: list[dict]) -> None:
         """`other_calls` are those of other clients, whose drains also move this one's vswitches."""
-        self._check_locations()
+        self._check_locations(other_calls)
         self._check_minorities()
         self._check_operations()
         outcomes = OutcomeChecker(self._layout, self._calls, other_calls, self._faults)
@@ -35,16 +34,22 @@ class ApiChecker:
                                     if view["health"] == "HEALTH_PROTECTED"}:
             self.verdict.add_violation("not_protected", f"{name} in the last answer")
 
-    def _check_locations(self) -> None:
+    def _check_locations(self, other_calls: list[dict]) -> None:
         report = self.verdict.add_violation
+        # Another client's clock may differ from this one's.
+        reads = sorted(self._reads + [
+            {**call, "start": call["start"] - TIME_TOLERANCE_S,
+             "end": call["end"] + TIME_TOLERANCE_S}
+            for call in other_calls if "slices" in call["reply"]], key=lambda call: call["end"])
+        read_ends = [call["end"] for call in reads]
         replica_sets: dict[tuple, tuple] = {}
         versions: dict[tuple, tuple] = {}
         # For each read in order of completion, the highest epochs that any read had returned.
         highest_epochs: list[dict] = [{}]
-        for index, call in enumerate(self._reads):
+        for index, call in enumerate(reads):
             vswitches = list_vswitches(call)
             origin = f"from {call['controller']} at {call['end']:.3f}"
-            preceding = highest_epochs[bisect.bisect_left(self._read_ends, call["start"], hi=index)]
+            preceding = highest_epochs[bisect.bisect_left(read_ends, call["start"], hi=index)]
             for key, epoch in preceding.items():
                 if key not in vswitches or int(vswitches[key]["epoch"]) < epoch:
                     report("stale_read", f"{key} {origin} is below epoch {epoch}")

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from api_checker import ApiChecker
 from fault_history import Fault, TenantFaults, count_faults, remove_implied_silences
+from injections import Injection, list_unobserved_injections, select_injected_faults
 from layout import Layout, Tenant, load_layout
 from packet_checker import PacketChecker
 from records import read_events, read_json_lines
@@ -20,26 +21,34 @@ def check_tenant(checker: PacketChecker, tenant: Tenant, directory: Path) -> Ver
     return checker.verdict
 
 
-def get_queue_drop_count(tenant: Tenant, calls: list[dict]) -> int:
-    return max((int(call["reply"].get("drops", {}).get("queue_full", 0)) for call in calls
-                if call["path"] == f"/slices/{tenant.name}/statistics"), default=0)
-
-
 def read_faults(log_directory: Path) -> list[Fault]:
     return remove_implied_silences([Fault(**entry) for path in log_directory.rglob("*.faults.jsonl")
                                     for entry in read_json_lines(path)])
 
 
-def check_records(layout: Layout, record_directory: Path, log_directory: Path) -> Verdict:
+def check_faults(observed: list[Fault], injections: list[Injection]) -> Verdict:
+    verdict = Verdict(count_faults(select_injected_faults(observed, injections)))
+    for fault in observed:
+        if fault.kind == "exit":
+            verdict.add_violation("program_exited", str(fault))
+        elif not any(injection.explains(fault) for injection in injections):
+            verdict.counts[f"uninjected {fault.kind}"] += 1
+    for injection in list_unobserved_injections(observed, injections):
+        verdict.add_violation("injection_unobserved", str(injection))
+    return verdict
+
+
+def check_records(layout: Layout, record_directory: Path, log_directory: Path,
+                  injections: list[Injection]) -> Verdict:
     calls_by_client = {client.name: read_json_lines(record_directory / client.name / "api.jsonl")
                        for client in layout.select_machines("client")}
     all_calls = [call for calls in calls_by_client.values() for call in calls]
-    faults = read_faults(log_directory)
-    verdict = Verdict(count_faults(faults))
+    observed = read_faults(log_directory)
+    faults = select_injected_faults(observed, injections)
+    verdict = check_faults(observed, injections)
     with ProcessPoolExecutor(len(layout.tenants)) as pool:
         tasks = [pool.submit(check_tenant,
-                             PacketChecker(tenant, TenantFaults(layout, tenant, faults, all_calls),
-                                           get_queue_drop_count(tenant, all_calls)),
+                             PacketChecker(tenant, TenantFaults(layout, tenant, faults, all_calls)),
                              tenant, record_directory / tenant.client)
                  for tenant in layout.tenants]
         for client, calls in calls_by_client.items():
@@ -57,9 +66,11 @@ def main() -> None:
     parser.add_argument("layout", type=Path)
     parser.add_argument("record_directory", type=Path, help="holds one directory for each client")
     parser.add_argument("log_directory", type=Path, help="holds every machine's fault log")
+    parser.add_argument("injections", type=Path, help="the injector's record, as JSON lines")
     arguments = parser.parse_args()
     verdict = check_records(load_layout(arguments.layout), arguments.record_directory,
-                            arguments.log_directory)
+                            arguments.log_directory,
+                            [Injection(**entry) for entry in read_json_lines(arguments.injections)])
     print("counts:", json.dumps(verdict.counts, sort_keys=True))
     print("violations:", json.dumps(verdict.violations, sort_keys=True))
     print(*verdict.examples, sep="\n")

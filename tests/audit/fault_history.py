@@ -17,7 +17,10 @@ SILENCE_TOLERANCE_S = 0.5
 
 @dataclass(frozen=True)
 class Fault:
-    """`kind` is crash, pause or silence. In a silence, `machine` hears nothing from `peer`."""
+    """`kind` is crash, pause, silence or exit.
+
+    In a silence, `machine` hears nothing from `peer`. In an exit, its program ends by itself.
+    """
     kind: str
     machine: str
     start: float
@@ -128,9 +131,6 @@ class TenantFaults:
     def find_gateway_crashes(self) -> list[Fault]:
         return [fault for fault in self._faults
                 if fault.kind == "crash" and fault.machine in self._tenant.gateways]
-
-    def is_disturbed(self, time: float) -> bool:
-        return any(fault.overlaps(time, time) for fault in self._faults)
 
     def measure_undisturbed_time(self, start: float, end: float) -> float:
         """The longest part of the interval without a fault on the data path.

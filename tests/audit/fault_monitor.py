@@ -5,6 +5,7 @@ The monitor runs beside the machine's programs, so it is killed, paused and cut 
 import select
 import socket
 import struct
+import subprocess
 import time
 from pathlib import Path
 
@@ -18,7 +19,8 @@ HEARTBEAT_INTERVAL_S = 0.05
 MIN_SILENCE_S = 0.3
 
 
-def monitor_faults(layout: Layout, name: str, log_directory: Path, note: str) -> None:
+def monitor_faults(layout: Layout, name: str, log_directory: Path, note: str,
+                   program: subprocess.Popen | None) -> None:
     """Never returns. `log_directory` must keep unsynchronized writes across a crash."""
     log = JsonLog(log_directory / f"{name}.faults.jsonl")
     tick_path = log_directory / f"{name}.tick"
@@ -43,6 +45,10 @@ def monitor_faults(layout: Layout, name: str, log_directory: Path, note: str) ->
         if now - previous_tick > MIN_PAUSE_S:
             log.append(kind="pause", machine=name, start=previous_tick, end=now)
         previous_tick = now
+        if program and program.poll() is not None:
+            log.append(kind="exit", machine=name, start=now, end=now,
+                       note=f"status {program.returncode}")
+            program = None
         if now >= next_heartbeat:
             next_heartbeat = now + HEARTBEAT_INTERVAL_S
             for address in addresses.values():

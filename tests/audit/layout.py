@@ -34,7 +34,7 @@ class Tenant:
     client: str
     gateways: list[str]
     ports: list[int]
-    # The switches to which the client moves the tenant's vswitches.
+    # The switches to which the client moves the tenant's vswitches, or none for no moves.
     targets: list[str]
     site_diversity: bool = False
 
@@ -61,15 +61,16 @@ def load_layout(path: Path) -> Layout:
 
 def build_slice_spec(layout: Layout, tenant: Tenant) -> dict:
     """Every tenant gets the same chain and the same addresses."""
-    timeouts = {"udp_s": IDLE_TIMEOUT_S}
-    service = {"protocol": "udp", "address": SERVICE[0], "port": SERVICE[1],
-               "backends": [{"address": address, "port": port} for address, port in BACKENDS]}
+    timeouts = dict.fromkeys(["udp_s", "tcp_opening_s", "tcp_established_s"], IDLE_TIMEOUT_S)
+    services = [{"name": protocol, "protocol": protocol, "address": SERVICE[0], "port": SERVICE[1],
+                 "backends": [{"address": address, "port": port} for address, port in BACKENDS]}
+                for protocol in ("udp", "tcp")]
     functions = [
         {"firewall": {"rules": [{"action": "ACTION_ALLOW", "from": "inside"}],
                       "timeouts": {**timeouts, "udp_stream_s": IDLE_TIMEOUT_S}}},
         {"meter": {"idle_timeout_s": IDLE_TIMEOUT_S}},
         {"nat": {"pool": NAT_POOL, "timeouts": timeouts}},
-        {"load_balancer": {"backend_port": "outside", "services": [service], "timeouts": timeouts}},
+        {"load_balancer": {"backend_port": "outside", "services": services, "timeouts": timeouts}},
     ]
     ends = ["clients", *(f"{name}.{port}" for name in VSWITCHES for port in ("inside", "outside")),
             "servers"]

@@ -35,7 +35,7 @@ def run_operation(api: ApiClient, request: dict, cancel_after_s: float | None = 
 def run_moves(api: ApiClient, tenant: Tenant, stop: threading.Event) -> None:
     generator = random.Random(tenant.number)
     paths = []
-    while not stop.is_set():
+    while tenant.targets and not stop.is_set():
         # An empty name moves the whole slice.
         move = {"slice": tenant.name, "vswitch": generator.choice([*VSWITCHES, ""]),
                 "to": generator.choice(tenant.targets)}

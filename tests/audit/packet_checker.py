@@ -5,31 +5,35 @@ from collections import Counter
 from typing import Iterable
 
 from fault_history import TenantFaults
+from frames import TCP, UDP, get_protocol
 from layout import BACKENDS, NAT_POOL, SERVICE, Tenant
 from records import (CONNECTED, INSIDE, RECEIVED, RECEIVED_CORRUPT, SENT, SENT_UNSOLICITED, Event,
                      encode_endpoint)
+from tcp_endpoint import ACK
 from verdict import Verdict
 
 MAX_UNDISTURBED_DELAY_S = 2.0
 BACKEND_ENDPOINTS = {encode_endpoint(*backend) for backend in BACKENDS}
 POOL_ADDRESSES = {encode_endpoint(address, 0) >> 16 for address in NAT_POOL}
 SERVICE_ENDPOINT = encode_endpoint(*SERVICE)
+PROTOCOLS = {"tcp": TCP, "udp": UDP}
 
 
 class PacketChecker:
-    def __init__(self, tenant: Tenant, faults: TenantFaults, queue_drop_count: int):
-        """`queue_drop_count` is the slice's final `queue_full` counter."""
+    def __init__(self, tenant: Tenant, faults: TenantFaults):
         self.verdict = Verdict()
         self._tenant = tenant
         self._faults = faults
-        self._queue_drop_count = queue_drop_count
         self._sent: dict[int, Event] = {}
         self._delivered: set[int] = set()
         self._last_sequence: dict[tuple[int, int], int] = {}
         # By flow: its inside endpoint, and the (outside endpoint, backend) first seen.
         self._clients: dict[int, int] = {}
         self._translations: dict[int, tuple[int, int]] = {}
-        self._outside_endpoints: set[int] = set()
+        # By (protocol, outside endpoint).
+        self._outside_flows: dict[tuple[int, int], int] = {}
+        # The TCP flows whose handshake has passed every vswitch.
+        self._connected_flows: set[int] = set()
         # By sending side: (sequence, time) of each arrival that raised the highest sequence.
         self._arrivals: tuple[list, list] = ([], [])
         self._connection_times: list[float] = []
@@ -52,6 +56,7 @@ class PacketChecker:
         self._check_losses()
         self.verdict.counts.update(
             packets_delivered=len(self._delivered), flows=len(self._translations),
+            tcp_connections=len(self._connected_flows),
             unsolicited_packets=sum(sent.kind != SENT for sent in self._sent.values()),
             packets_sent=sum(sent.kind == SENT for sent in self._sent.values()))
         if not self._delivered:
@@ -61,14 +66,16 @@ class PacketChecker:
         sent = self._sent.get(event.sequence)
         if event.tenant != self._tenant.number:
             return self._report("cross_tenant", str(event))
-        if not sent or (sent.flow, sent.length, 1 - sent.side) != (event.flow, event.length,
-                                                                   event.side):
+        if not sent or (sent.flow, sent.length, 1 - sent.side, sent.get_segment()) != (
+                event.flow, event.length, event.side, event.get_segment()):
             return self._report("corrupt", f"{event} does not match {sent}")
         if sent.kind == SENT_UNSOLICITED:
             return self._report("firewall_bypassed", str(event))
         if event.sequence in self._delivered:
             return self._report("duplicate", str(event))
         self._delivered.add(event.sequence)
+        if event.tcp_flags == ACK:
+            self._connected_flows.add(event.flow)
         previous = self._last_sequence.get((event.flow, event.side), 0)
         if event.sequence < previous:
             self._report("reordered", f"{event} follows sequence {previous}")
@@ -96,9 +103,9 @@ class PacketChecker:
             expected = self._translations[event.flow] = actual
             if event.source >> 16 not in POOL_ADDRESSES or actual[1] not in BACKEND_ENDPOINTS:
                 self._report("untranslated", str(event))
-            if event.source in self._outside_endpoints:
+            mapping = (get_protocol(event), event.source)
+            if self._outside_flows.setdefault(mapping, event.flow) != event.flow:
                 self._report("port_shared", str(event))
-            self._outside_endpoints.add(event.source)
         if actual != expected:
             self._report("translation_changed", f"{event}: expected {expected}")
 
@@ -113,14 +120,13 @@ class PacketChecker:
             arrivals = self._arrivals[sent.side]
             index = bisect.bisect_right(arrivals, (sent.sequence, math.inf))
             overtaken_at = arrivals[index][1] if index < len(arrivals) else math.inf
-            if any(start <= overtaken_at and sent.time <= end for start, end in outages):
+            if crash_times := [start for start, end in outages
+                               if start <= overtaken_at and sent.time <= end]:
                 self.verdict.counts["packets_lost_in_gateway_crash"] += 1
+                self._check_delay(sent, min(crash_times))
             elif cause := self._faults.find_loss_cause(sent.side, sent.time, overtaken_at):
                 self.verdict.counts[f"packets_lost_in_{cause.kind}"] += 1
                 self._check_delay(sent, cause.start)
-            elif (self.verdict.counts["packets_lost_in_full_queue"] < self._queue_drop_count
-                  and self._faults.is_disturbed(sent.time)):
-                self.verdict.counts["packets_lost_in_full_queue"] += 1
             else:
                 self._report("lost", f"{sent}, overtaken at {overtaken_at:.3f}")
 
@@ -128,19 +134,19 @@ class PacketChecker:
         """Compares the final answer of `GET flows` with the frames. Call after check_events."""
         tables: dict[str, dict[int, dict]] = {}
         client_flows = {client: flow for flow, client in self._clients.items()}
-        outside_flows = {outside: flow for flow, (outside, _) in self._translations.items()}
         for entry in flows:
             endpoints = {encode_endpoint(entry[end], entry[f"{end}_port"])
                          for end in ("source", "destination") if entry[end]}
-            known = outside_flows if entry["vswitch"] == "balancer" else client_flows
             # The meter also counts the unsolicited packets, as flows of their own.
             if entry["vswitch"] == "meter" and SERVICE_ENDPOINT not in endpoints:
                 continue
-            for endpoint in endpoints & known.keys():
+            for flow in {self._outside_flows.get((PROTOCOLS[entry["protocol"]], endpoint))
+                         if entry["vswitch"] == "balancer" else client_flows.get(endpoint)
+                         for endpoint in endpoints} - {None}:
                 table = tables.setdefault(entry["vswitch"], {})
-                if known[endpoint] in table:
+                if flow in table:
                     self._report("flow_listed_twice", str(entry))
-                table[known[endpoint]] = entry
+                table[flow] = entry
         totals: dict[str, Counter] = {name: Counter() for name in ("sent", "delivered")}
         for sent in self._sent.values():
             if sent.kind == SENT:
@@ -152,6 +158,8 @@ class PacketChecker:
             if len(entries) < 4:
                 self._report("entry_missing", f"flow {flow} is only in {sorted(entries)}")
                 continue
+            if flow in self._connected_flows and entries["firewall"]["state"] != "established":
+                self._report("tcp_state", f"flow {flow} is listed as {entries['firewall']}")
             address, _, port = entries["balancer"]["backend"].partition(":")
             nat = entries["nat"]
             if translation != (encode_endpoint(nat["outside_address"], nat["outside_port"]),

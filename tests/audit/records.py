@@ -8,11 +8,21 @@ from typing import Iterator, NamedTuple
 
 SENT, SENT_UNSOLICITED, RECEIVED, RECEIVED_CORRUPT, CONNECTED = range(5)
 INSIDE, OUTSIDE = range(2)
-EVENT_FORMAT = struct.Struct("<BBdHIIQQH")
+EVENT_FORMAT = struct.Struct("<BBdHIIQQHBII")
+
+
+class Segment(NamedTuple):
+    """The fields of a TCP header."""
+    flags: int
+    sequence: int
+    acknowledgment: int
 
 
 class Event(NamedTuple):
-    """`side` is the attachment. `tenant`, `flow` and `sequence` are those of the payload."""
+    """`side` is the attachment. `tenant`, `flow` and `sequence` are those of the payload.
+
+    `tcp_flags` is 0 in a UDP frame.
+    """
     kind: int
     side: int
     time: float
@@ -22,6 +32,12 @@ class Event(NamedTuple):
     source: int = 0
     destination: int = 0
     length: int = 0
+    tcp_flags: int = 0
+    tcp_sequence: int = 0
+    tcp_acknowledgment: int = 0
+
+    def get_segment(self) -> Segment:
+        return Segment(self.tcp_flags, self.tcp_sequence, self.tcp_acknowledgment)
 
 
 def encode_endpoint(address: str, port: int) -> int:

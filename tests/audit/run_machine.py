@@ -1,5 +1,6 @@
 """Runs one machine of an audit: its Zinnia program, if it has one, and its fault monitor."""
 import argparse
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -26,6 +27,27 @@ def build_command(layout: Layout, machine: Machine, data_directory: Path) -> lis
             *(["--gateway"] if machine.role == "gateway" else []), *layout.switch_arguments]
 
 
+def prepare_disk(disk: str, data_directory: Path, saved_directory: Path) -> str:
+    """Makes the disk current, empty, or old: as the last crash before this one left it.
+
+    Returns the resulting kind, which is empty if no old disk was saved.
+    """
+    previous_directory = saved_directory.with_suffix(".previous")
+    shutil.rmtree(previous_directory, ignore_errors=True)
+    if saved_directory.exists():
+        saved_directory.rename(previous_directory)
+    if data_directory.exists():
+        shutil.copytree(data_directory, saved_directory)
+    if disk == "current":
+        return disk
+    shutil.rmtree(data_directory)
+    if disk == "old" and previous_directory.exists():
+        shutil.copytree(previous_directory, data_directory)
+    # Without this, the next power loss truncates the restored files.
+    subprocess.run(["sync", "-f", data_directory.parent], check=True)
+    return disk if data_directory.exists() else "empty"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      epilog="Other arguments go to the program.")
@@ -33,15 +55,23 @@ def main() -> None:
     parser.add_argument("name", help="the machine in the layout")
     parser.add_argument("data_directory", type=Path)
     parser.add_argument("log_directory", type=Path)
-    parser.add_argument("--note", default="", help="logged with the crash that preceded this start")
+    parser.add_argument("--disk", choices=["current", "old", "empty"], default="current",
+                        help="the state in which a controller finds its data directory")
+    parser.add_argument("--saved-disks", type=Path, required=True,
+                        help="a directory for old disks that keeps unsynchronized writes")
     arguments, program_arguments = parser.parse_known_args()
     layout = load_layout(arguments.layout)
     machine = layout.machines[arguments.name]
+    note, program = machine.role, None
+    if machine.role == "controller":
+        disk = prepare_disk(arguments.disk, arguments.data_directory,
+                            arguments.saved_disks / machine.name)
+        note += f" with {disk} disk"
     if machine.role != "client":
         command = build_command(layout, machine, arguments.data_directory) + program_arguments
         with (arguments.log_directory / f"{machine.name}.log").open("a") as log:
-            subprocess.Popen(command, stdout=log, stderr=log)
-    monitor_faults(layout, machine.name, arguments.log_directory, arguments.note)
+            program = subprocess.Popen(command, stdout=log, stderr=log)
+    monitor_faults(layout, machine.name, arguments.log_directory, note, program)
 
 
 if __name__ == "__main__":

@@ -7,15 +7,18 @@ from collections import deque
 from multiprocessing.synchronize import Event as Flag
 from pathlib import Path
 
-from datagrams import build_frame, parse_frame
+from frames import PAYLOAD_OFFSETS, TCP, build_frame, parse_frame
 from layout import SERVICE, Layout, Tenant
 from records import (CONNECTED, EVENT_FORMAT, INSIDE, OUTSIDE, RECEIVED, SENT, SENT_UNSOLICITED,
                      Event, encode_endpoint)
+from tcp_endpoint import TcpEndpoint
 
 TICK_S = 0.01
 FINAL_TIMEOUT_S = 90
 FRAME_LENGTHS = [64, 64, 64, 65, 96, 128, 128, 201, 577, 1514]
 HOT_FLOW_COUNT = 4
+# One flow in this many is a TCP connection.
+TCP_FLOW_INTERVAL = 4
 # Frames that are verified between two polls of the sockets.
 FRAMES_PER_POLL = 32
 FIRST_CLIENT = encode_endpoint("10.1.0.1", 2000)
@@ -42,6 +45,8 @@ class TenantTraffic:
         # The first frame of each flow that reached the outside, which replies are addressed by.
         self._established: list[Event] = []
         self._established_flows: set[int] = set()
+        # By (flow, side).
+        self._tcp_endpoints: dict[tuple[int, int], TcpEndpoint] = {}
         # By the side that sent the frame.
         self._last_sent = [0, 0]
         self._last_received = [0, 0]
@@ -95,12 +100,21 @@ class TenantTraffic:
 
     def _send(self, kind: int, side: int, flow: int, source: int, destination: int) -> None:
         self._sequence += 1
+        length = self._random.choice(FRAME_LENGTHS)
+        is_tcp = kind == SENT and flow % TCP_FLOW_INTERVAL == TCP_FLOW_INTERVAL - 1
+        segment = (self._get_tcp_endpoint(flow, side).build_segment(length - PAYLOAD_OFFSETS[TCP])
+                   if is_tcp else ())
         event = Event(kind, side, time.time(), self._tenant.number, flow, self._sequence, source,
-                      destination, self._random.choice(FRAME_LENGTHS))
+                      destination, length, *segment)
         self._record(event)
         self._output[side] += event.length.to_bytes(4, "big") + build_frame(event)
         if kind == SENT:
             self._last_sent[side] = self._sequence
+
+    def _get_tcp_endpoint(self, flow: int, side: int) -> TcpEndpoint:
+        if (flow, side) not in self._tcp_endpoints:
+            self._tcp_endpoints[flow, side] = TcpEndpoint(hash((flow, side)) % 2 ** 31)
+        return self._tcp_endpoints[flow, side]
 
     def _record(self, event: Event) -> None:
         self._file.write(EVENT_FORMAT.pack(*event))
@@ -164,6 +178,9 @@ class TenantTraffic:
             if event.kind != RECEIVED:
                 continue
             self._last_received[1 - side] = event.sequence
+            if event.tcp_flags:
+                self._get_tcp_endpoint(event.flow, side).handle_segment(
+                    event.get_segment(), event.length - PAYLOAD_OFFSETS[TCP])
             if side == OUTSIDE and event.flow not in self._established_flows:
                 self._established_flows.add(event.flow)
                 self._established.append(event)

@@ -1,128 +1,85 @@
-"""A short audit of real processes on one machine: moves and drains, then crashes as well."""
-import json
-import os
-import random
-import signal
-import socket
-import subprocess
-import sys
+"""Short audits of real processes on one machine."""
 import time
-from pathlib import Path
 
 import pytest
 
-from api_client import ApiClient
-from check_audit import check_records
-from layout import load_layout
+from local_audit import CONTROLLERS, TIMEOUT_S, LocalAudit
 
 HOSTS = [f"host{index}" for index in range(5)]
-CONTROLLERS = [f"controller{index}" for index in range(3)]
-PORT_NAMES = ["monitor", "tunnel", "api", "switch", "peer", "supervisor", "store"]
-TIMEOUT_S = 200
-
-
-def find_unused_address() -> str:
-    """A loopback address of this test's own makes fixed ports safe."""
-    while True:
-        address = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
-        with socket.socket() as probe:
-            if probe.connect_ex((address, 7000)):
-                return address
-
-
-def run_pki(*arguments: str | Path) -> None:
-    subprocess.run([Path(os.environ["ZINNIA_BINARY_DIRECTORY"]) / "zinnia", "pki", *arguments],
-                   check=True)
-
-
-class LocalAudit:
-    def __init__(self, directory: Path):
-        self.directory = directory
-        self._processes: dict[str, subprocess.Popen] = {}
-        roles = {"client": "client", "gateway0": "gateway", "gateway1": "gateway",
-                 **dict.fromkeys(CONTROLLERS, "controller"), **dict.fromkeys(HOSTS, "host")}
-        address = find_unused_address()
-        (directory / "layout.json").write_text(json.dumps({
-            "machines": [
-                {"name": name, "address": address, "site": "local", "role": role,
-                 "ports": {port_name: 7100 + 10 * index + offset
-                           for offset, port_name in enumerate(PORT_NAMES)}}
-                for index, (name, role) in enumerate(roles.items())],
-            "tenants": [
-                {"name": f"tenant{number}", "number": number, "client": "client", "targets": HOSTS,
-                 "gateways": ["gateway0", "gateway1"], "ports": [7000 + number, 7010 + number]}
-                for number in range(2)],
-            "packets_per_s": 1000, "drains": {"client": HOSTS},
-            # The scheduler can stall one process and not its monitor, which would hide the fault.
-            "switch_arguments": ["--failure-timeout-ms", "20000", "--poll-us", "0"]}))
-        self.layout = load_layout(directory / "layout.json")
-        run_pki("init", directory / "ca")
-        for name, role in roles.items():
-            arguments = {"client": ["operator"], "controller": ["controller", "--host", address]}
-            run_pki("issue", *arguments.get(role, ["switch"]), name, directory / "tls" / name,
-                    "--ca", directory / "ca")
-        self.api = ApiClient(self.layout, None, directory / "tls" / "client")
-
-    def start_script(self, key: str, script: str, *arguments: str | Path) -> subprocess.Popen:
-        search_path = os.environ["ZINNIA_BINARY_DIRECTORY"] + os.pathsep + os.environ["PATH"]
-        self._processes[key] = subprocess.Popen(
-            [sys.executable, "-B", Path(__file__).with_name(script),
-             self.directory / "layout.json", *arguments],
-            env={**os.environ, "PATH": search_path}, start_new_session=True)
-        return self._processes[key]
-
-    def start_machine(self, name: str) -> None:
-        self.start_script(name, "run_machine.py", name, self.directory / name, self.directory,
-                          "--tls-directory", self.directory / "tls" / name)
-
-    def kill_process_group(self, key: str) -> None:
-        process = self._processes.pop(key)
-        if process.poll() is None:
-            os.killpg(process.pid, signal.SIGKILL)
-            process.wait()
-
-    def kill_all(self) -> None:
-        for key in list(self._processes):
-            self.kill_process_group(key)
-
-    def wait_for_operations(self, count: int) -> None:
-        """Returns when `count` further operations exist and every slice is protected."""
-        def list_ids() -> set[str]:
-            return {view["id"] for view in self.api.call_any("GET", "/operations")[1]["operations"]}
-
-        initial_ids, deadline = list_ids(), time.monotonic() + TIMEOUT_S
-        while len(list_ids() - initial_ids) < count:
-            assert time.monotonic() < deadline, f"under {count} operations in {TIMEOUT_S} s"
-            time.sleep(0.2)
-        assert self.api.wait_until_protected({tenant.name for tenant in self.layout.tenants},
-                                             TIMEOUT_S)
+# Exceeds the controller's timeouts for a handoff and for its abort, and its waits after a seal.
+LONG_PAUSE_S = 15
+COPY_BYTES_PER_S = 10_000
 
 
 @pytest.fixture
-def audit(tmp_path):
-    local_audit = LocalAudit(tmp_path)
-    yield local_audit
-    local_audit.kill_all()
+def start_audit(tmp_path, request):
+    def start(hosts: list[str], targets: list[str]) -> LocalAudit:
+        audit = LocalAudit(tmp_path, hosts, targets)
+        request.addfinalizer(audit.kill_all)
+        audit.start()
+        return audit
+
+    return start
 
 
-def test_moves_and_crashes_keep_every_promise(audit):
-    for name in audit.layout.machines:
-        audit.start_machine(name)
-    client = audit.start_script("run_client", "run_client.py", "client", audit.directory / "record",
-                                "--tls-directory", audit.directory / "tls" / "client")
+def wait_for_move(audit: LocalAudit, path: str, is_reached) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not is_reached(move := audit.api.call_any("GET", path)[1]["moves"][0]):
+        assert not move["finished_at_s"] and time.monotonic() < deadline, move
+        time.sleep(0.02)
+
+
+def test_moves_and_crashes_keep_every_promise(start_audit):
+    audit = start_audit(HOSTS, HOSTS)
     audit.wait_for_operations(100)
     for name in [HOSTS[0], CONTROLLERS[0], HOSTS[1], "gateway1", HOSTS[2]]:
-        audit.kill_process_group(name)
-        audit.start_machine(name)
+        audit.restart_machine(name)
         audit.wait_for_operations(30)
-    client.terminate()
-    assert client.wait(TIMEOUT_S) == 0
-    audit.kill_all()
 
-    verdict = check_records(audit.layout, audit.directory / "record", audit.directory)
-    print(verdict.counts)
-    # A delay is a matter of speed, which a shared machine cannot promise.
-    del verdict.violations["delayed"]
+    verdict = audit.finish()
     assert not verdict.violations, "\n".join(verdict.examples)
     assert verdict.counts["moves_committed"] >= 50
-    assert verdict.counts["crashes"] == 5
+    assert sum(count for name, count in verdict.counts.items() if name.startswith("crashes")) == 5
+    assert verdict.counts["tcp_connections"] > 0
+
+
+def test_commits_after_an_unrecorded_handoff_survive_a_pause_of_the_new_replicas(start_audit):
+    hosts = [f"host{index}" for index in range(9)]
+    old_set, new_set, other_set = hosts[:3], hosts[3:6], hosts[6:]
+    audit = start_audit(hosts, [])
+    audit.wait_for_operations(0)
+
+    def request_move(vswitch: str, replica_set: list[str], **options) -> str:
+        move = {"slice": "tenant0", "vswitch": vswitch, "to": replica_set[0],
+                "backups": replica_set[1:]}
+        status, view = audit.api.call_any("POST", "/operations", {"move": move, **options})
+        assert status < 300, view
+        return f"/operations/{view['id']}"
+
+    for vswitch, replica_set in [("", other_set), ("meter", old_set)]:
+        path = request_move(vswitch, replica_set)
+        view = audit.api.call_any("GET", path + "?wait_s=60")[1]
+        assert view["state"] == "STATE_SUCCEEDED", view
+    # The table must span several snapshot chunks, or the copy is not paced.
+    while len(audit.api.call_any("GET", "/slices/tenant0/flows?vswitch=meter")[1]["flows"]) < 600:
+        time.sleep(0.5)
+    # The slow copy comes from a backup, so the move is armed while its source is paused.
+    path = request_move("meter", new_set, copy_bytes_per_s=COPY_BYTES_PER_S)
+    wait_for_move(audit, path, lambda move: int(move["entries_copied"]) > 0)
+    audit.pause_machine(old_set[0])
+    wait_for_move(audit, path, lambda move: move["state"] == "STATE_ARMED")
+    # The target takes over and commits with one backup. The record waits for the other.
+    audit.pause_machine(new_set[2])
+    audit.resume_machine(old_set[0])
+    time.sleep(1)
+    for name in new_set[:2]:
+        audit.pause_machine(name)
+    time.sleep(LONG_PAUSE_S)
+    for name in new_set:
+        audit.resume_machine(name)
+    view = audit.api.call_any("GET", path + "?wait_s=60")[1]
+
+    verdict = audit.finish()
+    assert not verdict.violations, "\n".join(verdict.examples)
+    assert view["state"] == "STATE_SUCCEEDED"
+    assert verdict.counts["packets_delivered"] == verdict.counts["packets_sent"]

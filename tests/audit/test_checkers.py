@@ -2,12 +2,16 @@
 import pytest
 
 from api_checker import ApiChecker
-from datagrams import build_frame, parse_frame
+from check_audit import check_faults
 from fault_history import Fault, TenantFaults, count_faults, remove_implied_silences
+from frames import build_frame, parse_frame
+from injections import Injection, select_injected_faults
 from layout import BACKENDS, NAT_POOL, SERVICE, VSWITCHES, Layout, Machine, Tenant
 from packet_checker import PacketChecker
 from records import (INSIDE, OUTSIDE, RECEIVED, RECEIVED_CORRUPT, SENT, SENT_UNSOLICITED, Event,
                      encode_endpoint)
+from run_machine import prepare_disk
+from tcp_endpoint import ACK
 
 ROLES = {"client": "client", "gw": "gateway", **dict.fromkeys(["c1", "c2", "c3"], "controller"),
          **dict.fromkeys(["s1", "s2", "s3", "s4"], "host")}
@@ -61,19 +65,18 @@ def make_events():
 
 
 def make_flows(**changes):
-    entry = {"source": "10.1.0.1", "source_port": 2000, "destination": SERVICE[0],
-             "destination_port": SERVICE[1], "packets": "5", "bytes": "500",
-             "outside_address": NAT_POOL[0], "outside_port": 40000,
+    entry = {"protocol": "udp", "source": "10.1.0.1", "source_port": 2000,
+             "destination": SERVICE[0], "destination_port": SERVICE[1], "packets": "5",
+             "bytes": "500", "outside_address": NAT_POOL[0], "outside_port": 40000,
              "backend": "%s:%d" % BACKENDS[0], **changes}
     return [{**entry, "vswitch": name} for name in VSWITCHES[:3]] + [
         {**entry, "vswitch": "balancer", "source": NAT_POOL[0], "source_port": 40000}]
 
 
-def find_packet_violations(events, flows=None, faults=(), calls=None, queue_drop_count=0):
+def find_packet_violations(events, flows=None, faults=(), calls=None):
     """By default the API shows a failover from s1 to s2 between times 10 and 16."""
     calls = calls or [make_read(10), make_read(16, primary="s2", backups=["s3"])]
-    checker = PacketChecker(TENANT, TenantFaults(LAYOUT, TENANT, list(faults), calls),
-                            queue_drop_count)
+    checker = PacketChecker(TENANT, TenantFaults(LAYOUT, TENANT, list(faults), calls))
     checker.check_events(events)
     checker.check_flows(make_flows() if flows is None else flows)
     return set(checker.verdict.violations)
@@ -97,8 +100,9 @@ def test_correct_records_pass():
     assert not find_api_violations([make_operation(2), make_operation(3), make_read(4)])
 
 
-def test_any_changed_byte_of_a_frame_is_detected():
-    event = make_events()[1]
+@pytest.mark.parametrize("tcp_flags", [0, ACK])
+def test_any_changed_byte_of_a_frame_is_detected(tcp_flags):
+    event = make_events()[1]._replace(tcp_flags=tcp_flags)
     frame = build_frame(event)
     assert parse_frame(frame, event.side, event.time) == event
     for index in range(len(frame)):
@@ -111,6 +115,7 @@ def test_any_changed_byte_of_a_frame_is_detected():
     ("corrupt", 3, {"kind": RECEIVED_CORRUPT}),
     ("corrupt", 3, {"length": 99}),
     ("corrupt", 3, {"side": INSIDE}),
+    ("corrupt", 3, {"tcp_sequence": 1}),
     ("duplicate", 3, {"sequence": 1}),
     ("delayed", 9, {"time": 18}),
     ("firewall_bypassed", 8, {"kind": SENT_UNSOLICITED}),
@@ -196,16 +201,44 @@ def test_a_fault_exempts_only_the_part_of_a_delay_that_it_covers(faults, violati
 def test_a_later_crash_does_not_exempt_a_stalled_link():
     events = make_events()[:-1]
     assert not find_packet_violations(events, faults=[Fault("crash", "s2", 16, 17)])
-    assert find_packet_violations(events, faults=[Fault("crash", "s2", 18, 19)]) == {"delayed"}
+    for machine in ("s2", "gw"):
+        crash = Fault("crash", machine, 18, 19)
+        assert find_packet_violations(events, faults=[crash]) == {"delayed"}
 
 
-def test_a_full_queue_exempts_only_counted_drops_during_a_fault():
-    faults = [Fault("silence", "gw", 11, 14, "s1")]
-    assert not find_loss_violations(faults, queue_drop_count=1)
-    assert find_loss_violations([], queue_drop_count=1) == {"lost"}
-    events = make_events()
-    del events[5], events[3]
-    assert find_packet_violations(events, faults=faults, queue_drop_count=1) == {"lost"}
+@pytest.mark.parametrize("fault, injection, is_cause", [
+    (Fault("silence", "gw", 12.0, 13, "s1"), Injection("partition", ["s1"], 12, 13), True),
+    (Fault("silence", "gw", 12.0, 13, "s1"), Injection("partition", ["s2"], 12, 13), False),
+    (Fault("silence", "gw", 12.0, 13, "s1"), Injection("partition", ["s1", "gw"], 12, 13), False),
+    (Fault("silence", "gw", 12.0, 13, "s1"), Injection("partition", ["s1"], 9, 11.9), False),
+    (Fault("silence", "gw", 12.0, 13, "s1"), Injection("pause", ["s1"], 12, 13), False),
+    (Fault("silence", "gw", 12.0, 13, "s1"),
+     Injection("partition", ["s1"], 12, 13, "outgoing"), True),
+    (Fault("silence", "gw", 12.0, 13, "s1"),
+     Injection("partition", ["s1"], 12, 13, "incoming"), False),
+    (Fault("silence", "gw", 12.0, 16, "s1"), Injection("partition", ["s1"], 15, 16), False),
+    (Fault("pause", "s1", 12.0, 13), Injection("pause", ["s1"], 12, 13), True),
+    (Fault("pause", "s1", 12.0, 13), Injection("pause", ["s2"], 12, 13), False),
+])
+def test_only_an_injected_fault_exempts_a_loss(fault, injection, is_cause):
+    assert not find_loss_violations([fault])
+    assert find_loss_violations(select_injected_faults([fault], [injection])) == (
+        set() if is_cause else {"lost"})
+
+
+def test_an_exit_and_an_injection_without_effect_are_rejected():
+    pause, injection = Fault("pause", "s1", 1, 2), Injection("pause", ["s1"], 1, 2)
+    assert not check_faults([pause], [injection]).violations
+    assert check_faults([pause], []).counts == {"uninjected pause": 1}
+    assert check_faults([], [injection]).violations == {"injection_unobserved": 1}
+    assert check_faults([Fault("exit", "s1", 1, 1)], []).violations == {"program_exited": 1}
+
+
+@pytest.mark.parametrize("state, violations", [
+    ("established", set()), ("syn_received", {"tcp_state"})])
+def test_a_delivered_ack_requires_an_established_connection(state, violations):
+    events = [event._replace(tcp_flags=ACK) for event in make_events()]
+    assert find_packet_violations(events, make_flows(protocol="tcp", state=state)) == violations
 
 
 @pytest.mark.parametrize("rule, flows", [
@@ -242,6 +275,15 @@ def test_a_modified_flow_table_is_rejected(rule, flows):
 ])
 def test_a_modified_answer_is_rejected(rule, calls):
     assert find_api_violations(calls) == {rule}
+
+
+@pytest.mark.parametrize("other_call, violations", [
+    (make_read(2, epoch="1"), {"stale_read"}),
+    (make_read(1.15, epoch="1"), set()),
+    (make_read(0, primary="s4"), {"replica_sets_differ"}),
+])
+def test_the_reads_of_all_clients_must_agree(other_call, violations):
+    assert find_api_violations([], other_calls=[other_call]) == violations
 
 
 @pytest.mark.parametrize("other_call, is_cause", [
@@ -290,3 +332,15 @@ def test_the_silence_of_a_crashed_machine_is_no_partition():
     faults = [Fault("crash", "s1", 1, 3), Fault("silence", "s2", 0.95, 3.05, "s1"),
               Fault("silence", "s2", 5, 7, "s1"), Fault("silence", "s3", 5.02, 7, "s1")]
     assert count_faults(remove_implied_silences(faults)) == {"crashes": 1, "partitions": 1}
+
+
+def test_an_old_disk_is_that_of_the_previous_crash(tmp_path):
+    data_directory, saved_directory = tmp_path / "data", tmp_path / "saved"
+    data_directory.mkdir()
+    (data_directory / "log").write_text("first")
+    assert prepare_disk("current", data_directory, saved_directory) == "current"
+    (data_directory / "log").write_text("second")
+    assert prepare_disk("old", data_directory, saved_directory) == "old"
+    assert (data_directory / "log").read_text() == "first"
+    assert prepare_disk("empty", data_directory, saved_directory) == "empty"
+    assert not data_directory.exists()
