@@ -15,7 +15,7 @@ Spec = dict[str, Any]
 
 MAX_LOSSLESS_P99_US = 5000
 LOSSLESS_HOLD_S = 30
-# A quick search holds each rate for a short time, and then lowers its result until it lasts.
+# A quick search holds each rate for a short time, and then corrects its result with long trials.
 QUICK_SEARCH_HOLD_S = 3
 RATE_STEP = 0.9
 MAX_HOLD_TRIAL_COUNT = 4
@@ -68,7 +68,7 @@ MOVE_SCENARIOS = {
         ReportFigure(Figure("Steady one-way p99, ms", 1), "steady.one_way_p99_us"),
         ReportFigure(Figure("Steady one-way median, ms"), "steady.one_way_p50_us"),
         ReportFigure(Figure("Duration of a move, s", 2), "moves.median_duration_s", scale=1),
-    ], 3, 5),
+    ], 3, 20),
     "move-10k": EventScenario(list_move_figures(1), 3, 5),
     "move-10m": EventScenario(list_move_figures(1), 1, 4),
     "wan-move": EventScenario([
@@ -147,13 +147,25 @@ def has_violation_besides_loss(report: Spec) -> bool:
 
 
 def find_lasting_rate(rate: float, run_trial: Callable[[float], Spec]) -> tuple[float, Spec]:
-    """Lowers `rate` until a trial is lossless. Returns the last trial's rate and report."""
-    for index in range(MAX_HOLD_TRIAL_COUNT):
-        trial_rate = round(rate * RATE_STEP ** index)
-        report = run_trial(trial_rate)
-        if is_lossless(report) or has_violation_besides_loss(report):
+    """Steps up or down from `rate` until one trial was lossless and one was not.
+
+    Returns the rate and the report of the highest lossless trial. If there is none, or a trial
+    broke a promise, it returns that trial's.
+    """
+    lossless_trial, failed_trial = None, None
+    for _ in range(MAX_HOLD_TRIAL_COUNT):
+        report = run_trial(rate)
+        if has_violation_besides_loss(report):
+            return rate, report
+        if is_lossless(report):
+            lossless_trial, rate = (rate, report), round(rate / RATE_STEP)
+        else:
+            failed_trial, rate = (rate, report), round(rate * RATE_STEP)
+        if lossless_trial and failed_trial:
             break
-    return trial_rate, report
+    result = lossless_trial or failed_trial
+    assert result is not None
+    return result
 
 
 def search_lossless_rate(session: Session, name: str, seed: int) -> tuple[float, Spec]:
@@ -162,8 +174,9 @@ def search_lossless_rate(session: Session, name: str, seed: int) -> tuple[float,
 
     report = run_trial(run.Overrides(
         hold_s=LOSSLESS_HOLD_S if session.options.full else QUICK_SEARCH_HOLD_S))
-    rate = report.get("search", {}).get("highest_lossless_rate", 0)
-    if session.options.full or not is_lossless(report):
+    search = report.get("search", {})
+    rate = search.get("highest_lossless_rate") or search.get("lowest_failing_rate", 0)
+    if session.options.full or not rate or has_violation_besides_loss(report):
         return rate, report
     return find_lasting_rate(rate, lambda trial_rate: run_trial(
         run.Overrides(hold_s=LOSSLESS_HOLD_S, rate=trial_rate)))
@@ -183,8 +196,9 @@ def measure_lossless_rates(session: Session) -> None:
             summary.add_value(name, figure, rate / 1e6)
             summary.add_value(name, Figure("Its one-way p99, ms"),
                               report["steady"]["one_way_p99_us"] / 1e3)
-            summary.add_value(name, Figure("Bytes per firewall entry", 96),
-                              report["steady"]["bytes_per_firewall_entry"])
+            if name == "throughput":
+                summary.add_value(name, Figure("Bytes per firewall entry", 96),
+                                  report["steady"]["bytes_per_firewall_entry"])
 
 
 def measure_functions(session: Session) -> None:

@@ -112,6 +112,13 @@ def test_a_quick_search_reports_only_a_rate_that_lasted_30_s(overload):
     assert not session.summary.failures
 
 
+def test_a_quick_search_raises_a_rate_that_lasted():
+    session, trials = measure_lossless_rates(
+        lambda rate: make_report(p99_us=9000 if rate > 4.5e6 else 1000))
+    assert trials == [(3, None), (30, 4e6), (30, 4_444_444), (30, 4_938_271)]
+    assert session.lossless_rates["throughput"] == 4_444_444
+
+
 def test_a_full_search_holds_every_trial_for_30_s():
     session, trials = measure_lossless_rates(None, full=True)
     assert trials == [(30, None)]
