@@ -17,6 +17,10 @@ sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1] / "scripts"))
 import namespace_lab as lab  # noqa: E402
 
 FIREWALL = {"firewall": {"rules": [{"action": "allow", "from": "inside"}]}}
+# With three CPUs of its own, a switch gets a --packet-cpu and a --send-cpu from the lab.
+PINNED_SWITCHES = {"cpus": "0-14", "cpus_per_switch": 3}
+PINNED_GATEWAYS = {"cpus": "15-20", "cpus_per_switch": 3}
+PINNED_CPU_COUNT = 21
 # Each send is 64 datagrams (UDP_SEGMENT), which the sender's kernel splits into 64-byte frames.
 SENDER = """
 import socket, sys, time
@@ -60,7 +64,7 @@ def measure_overload(client: lab.Host, server: lab.Host, neighbor: lab.Host,
 def measure_kind(cluster: lab.Cluster, directory: pathlib.Path, kind: str, has_offloads: bool,
                  options: argparse.Namespace) -> dict[str, list[float]]:
     """Returns each figure's values."""
-    cpus = sorted(os.sched_getaffinity(0))
+    cpus = sorted(os.sched_getaffinity(0))[PINNED_CPU_COUNT if options.send_cpus else 0:]
     client, server = lab.Host(kind, cpus), lab.Host(kind, cpus)
     name = f"{kind}-offloads-{'on' if has_offloads else 'off'}"
     lab.create_path(cluster, name, client, server, [FIREWALL], has_offloads,
@@ -95,12 +99,17 @@ def main() -> None:
     parser.add_argument("--duration-s", type=int, default=2)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--json", action="store_true", help="print the runs' values as JSON")
+    parser.add_argument("--send-cpus", action="store_true",
+                        help="give each switch a --packet-cpu and a --send-cpu")
     options = parser.parse_args()
+    if options.send_cpus and len(os.sched_getaffinity(0)) <= PINNED_CPU_COUNT:
+        parser.error(f"--send-cpus needs more than {PINNED_CPU_COUNT} CPUs")
+    settings = (PINNED_SWITCHES, PINNED_GATEWAYS) if options.send_cpus else ({}, {})
     lab.enter_sandbox()
     figures: dict[str, list[float]] = {}
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as name:
         directory = pathlib.Path(name)
-        cluster = lab.Cluster(options.binary_directory.resolve(), directory, {}, {},
+        cluster = lab.Cluster(options.binary_directory.resolve(), directory, *settings,
                               failure_timeout_ms=2000, mtu=options.mtu)
         for kind in options.kinds:
             for offloads in options.offloads:

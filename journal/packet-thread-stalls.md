@@ -65,6 +65,7 @@ core's other hardware thread work; that cannot be seen from inside. A slowdown o
 
 The final runs had a p99 of 1.5, 1.1 and 2.0, so the 0.95 was optimistic. Both targets of 1 ms are still missed.
 The next step would be a receive thread, or a NIC queue without system calls. The first two rows of the profile are two thirds of the time.
+[send-coalescing.md](send-coalescing.md) continues from here, and meets both targets without either.
 
 ## Copy thread against a scan on the packet thread
 

@@ -8,7 +8,7 @@ constexpr Duration kMaxCoalescingDelay = 100us;
 constexpr uint64_t kMaxCoalescedBytes = uint64_t{32} * 1024;
 // New packets wait until they are this fraction of the retained bytes, which gives about this many
 // sends per round trip.
-constexpr uint64_t kSendsPerRoundTrip = 4;
+constexpr uint64_t kSendsPerRoundTrip = 3;
 
 }  // namespace
 

@@ -67,7 +67,7 @@ void define_options(CLI::App& app, SwitchOptions& options) {
   app.add_option("--packet-cpu", options.packet_cpu,
                  "Run the packet thread on this CPU, and the other threads on the remaining ones");
   app.add_option("--send-cpu", options.send_cpu,
-                 "Make large tunnel sends from another thread, which runs alone on this CPU");
+                 "Encrypt and send datagrams on another thread, which runs alone on this CPU");
   add_integer_option(app, "--capacity-flows", options.capacity_flows, 1, kMaxCapacity,
                      "Table entries that the controller may place here, backups included");
   add_integer_option(app, "--capacity-packets-per-s", options.capacity_packets_per_s, 1,

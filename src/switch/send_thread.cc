@@ -8,9 +8,11 @@
 namespace zinnia {
 namespace {
 
-// Smaller sends stay on the calling thread. Their fixed cost makes its batches grow to this size,
-// and so limits the number of system calls that this thread must keep up with.
-constexpr size_t kMinQueuedSize = 8 * 1024;
+// A send of this size wakes the thread, and is queued however long the queue is.
+constexpr size_t kMinLargeSendSize = 8 * 1024;
+// A smaller send stays on the calling thread once this many are queued. Its fixed cost makes that
+// thread's batches grow, and so limits the number of system calls that this one must keep up with.
+constexpr uint64_t kMaxQueueLengthForSmallSend = 2;
 constexpr Duration kSpinDuration = 2ms;
 
 // Leaves the core to its other hardware thread for about a microsecond.
@@ -45,9 +47,10 @@ bool SendThread::defer_datagrams(const UnsealedDatagrams& datagrams) {
     must_queue |=
         slots_[index % slots_.size()].datagrams.get_destination() == datagrams.destination;
   }
-  const bool is_large = datagrams.bytes.size() >= kMinQueuedSize;
+  const bool is_large = datagrams.bytes.size() >= kMinLargeSendSize;
+  const bool has_short_queue = queued_count - sent_count_ < kMaxQueueLengthForSmallSend;
   // A sleeping thread would add its wake-up to the delay.
-  const bool is_deferred = must_queue || (is_large && is_awake_);
+  const bool is_deferred = must_queue || ((is_large || has_short_queue) && is_awake_);
   if (is_deferred) {
     while (queued_count - sent_count_ == slots_.size()) {
       std::this_thread::yield();

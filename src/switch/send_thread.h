@@ -10,7 +10,7 @@
 
 namespace zinnia {
 
-// Takes large sends off the packet thread, which then copies the datagrams instead of encrypting
+// Takes sends off the packet thread, which then copies the datagrams instead of encrypting
 // them and waiting for the kernel. One thread calls defer_datagrams().
 class SendThread {
  public:

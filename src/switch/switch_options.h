@@ -30,9 +30,9 @@ struct SwitchOptions {
   // 1 to 4 ms at a time. Unset by default, because only the operator knows which CPU is free. Set
   // it wherever a switch can have a core. See journal/packet-thread-stalls.md.
   std::optional<int> packet_cpu;
-  // Nearly halves the p99 delay of a packet thread that carries several Gbit/s. Unset by default,
-  // because it costs a second polling core. Set it where that thread is over half busy with large
-  // packets. See journal/packet-thread-stalls.md.
+  // Keeps the p99 delay of 3.5 Gbit/s under 0.5 ms, and makes one TCP connection a quarter faster.
+  // Unset by default, because it costs a second polling core. Set it where the packet thread is
+  // over half busy with large packets. See journal/send-coalescing.md.
   std::optional<int> send_cpu;
   uint64_t capacity_flows = 20'000'000;
   uint64_t capacity_packets_per_s = 4'000'000;
