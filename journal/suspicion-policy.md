@@ -45,3 +45,4 @@ them. So the controller starts a move to a backup, which copies nothing, and arm
 target suspects no sender after 1.5 s. Each such move strictly improves the paths.
 
 [failure-policy-under-load.md](failure-policy-under-load.md) records later changes to this policy.
+[evidence-for-a-failover.md](evidence-for-a-failover.md) replaces the 3 ms wait for the primary.

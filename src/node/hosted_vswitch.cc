@@ -249,6 +249,7 @@ proto::VSwitchStatus HostedVSwitch::build_status() const {
   status.set_config_version(summary.config_version);
   status.set_committed(summary.has_committed);
   status.set_holds_outputs(summary.holds_outputs);
+  status.set_probes_primaries(true);
   status.mutable_unresponsive_replica_ids()->Add(summary.unresponsive_ids.begin(),
                                                  summary.unresponsive_ids.end());
   if (summary.role == proto::VSwitchStatus::ROLE_PRIMARY || summary.holds_outputs) {

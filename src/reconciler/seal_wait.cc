@@ -10,13 +10,39 @@ namespace zinnia::reconciler {
 namespace {
 
 // A suspicion may be stale, or its reporter may be the one that is cut off, so it is no evidence.
+// It stands in only for a backup of release 0.1.0.
 bool is_unresponsive_to_all_backups(const VSwitchStep& vswitch) {
-  const proto::ReplicaSet& serving = vswitch.state.get_serving_set(vswitch.placement);
+  const ClusterState& state = vswitch.state;
+  const proto::ReplicaSet& serving = state.get_serving_set(vswitch.placement);
+  const proto::Member& primary = get_primary(serving);
   return std::ranges::all_of(list_backups(serving), [&](const proto::Member* backup) {
-    return std::ranges::count(vswitch.state.get_replica_status(vswitch.placement, *backup)
-                                  .unresponsive_replica_ids(),
-                              get_primary(serving).replica_id()) > 0;
+    const proto::VSwitchStatus& status = state.get_replica_status(vswitch.placement, *backup);
+    return status.probes_primaries()
+               ? std::ranges::count(status.unresponsive_replica_ids(), primary.replica_id()) > 0
+               : !state.observations.get_suspecting_switches(primary.address()).empty();
   });
+}
+
+// Whether `primary` answers neither this controller nor one of its senders.
+bool is_cut_off(const VSwitchStep& vswitch, const proto::Member& primary) {
+  const ClusterState& state = vswitch.state;
+  return (!state.is_reachable(primary) ||
+          state.observations.find_session(primary.incarnation())->unanswered_probe_time) &&
+         std::ranges::any_of(state.list_senders(vswitch.record), [&](const proto::Member& sender) {
+           return state.get_suspected_since(sender, primary) != kNever;
+         });
+}
+
+Duration get_primary_timeout(const VSwitchStep& vswitch, const proto::ReplicaSet& serving) {
+  const proto::Member& primary = get_primary(serving);
+  if (!is_unresponsive_to_all_backups(vswitch) || !is_process_silent(vswitch, primary)) {
+    return is_cut_off(vswitch, primary) ? kCutOffPrimaryTimeout : kPrimaryAnswerTimeout;
+  }
+  const bool have_backups_probed =
+      std::ranges::all_of(list_backups(serving), [&](const proto::Member* backup) {
+        return vswitch.state.get_replica_status(vswitch.placement, *backup).probes_primaries();
+      });
+  return have_backups_probed ? Duration{} : kSuspectAnswerTimeout;
 }
 
 Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& member,
@@ -43,9 +69,7 @@ Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& mem
   }
   Duration timeout = kSuspectAnswerTimeout;
   if (is_primary) {
-    const bool is_lost =
-        is_unresponsive_to_all_backups(vswitch) && is_process_silent(vswitch, member);
-    timeout = is_lost ? Duration{} : kPrimaryAnswerTimeout;
+    timeout = get_primary_timeout(vswitch, serving);
   } else if (state.is_reachable(member) && !state.is_suspected_dead(member)) {
     timeout = is_stall_likely(vswitch, serving) ? kStallTimeout : kMemberAnswerTimeout;
   }

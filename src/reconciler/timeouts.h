@@ -38,6 +38,10 @@ inline constexpr Duration kAbortTimeout = 5s;
 // Once a seal has its quorum, the further wait for a primary that shows any sign of life. It
 // exceeds the time in which the replicas' own vote resumes that primary.
 inline constexpr Duration kPrimaryAnswerTimeout = 1s;
+// The same for a primary that only its backups hear. It must end before that vote, which would
+// resume a primary without traffic, and after a healed partition's senders have withdrawn their
+// suspicions.
+inline constexpr Duration kCutOffPrimaryTimeout = 200ms;
 // The same for another member that is suspected, and for one that is not.
 inline constexpr Duration kSuspectAnswerTimeout = 3ms;
 inline constexpr Duration kMemberAnswerTimeout = 100ms;

@@ -30,6 +30,7 @@ struct FakeSwitch {
   bool receives_handoff = true;
   bool confirms_abort = true;
   bool applies_forwarding = true;
+  bool probes_primaries = true;
   // Its control thread answers probes even while `is_running` is false.
   bool runs_control_thread = false;
   // How long its reports appear to have been under way.

@@ -144,6 +144,7 @@ void FakeCluster::follow_placement(FakeSwitch& fake, const Placement& placement)
   const bool is_source = member == &get_primary(placement.current()) &&
                          status.log_epoch() < placement.pending().epoch();
   status.clear_unresponsive_replica_ids();
+  status.set_probes_primaries(fake.probes_primaries);
   if (placement.phase() == Placement::PHASE_SEALING) {
     status.set_sealed_epoch(placement.seal_epoch());
     for (const proto::ReplicaSet* set : {&placement.current(), &placement.pending()}) {

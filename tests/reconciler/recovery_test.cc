@@ -169,6 +169,8 @@ TEST_F(RecoveryTest, SuspicionInALateReportCountsOnlyIfItLasts) {
 }
 
 TEST_F(RecoveryTest, BriefSuspicionOfAPrimaryThatAnswersProbesCausesNoSeal) {
+  // A report of the new primary would refute the suspicion without any probe.
+  run_for(100ms);
   const uint64_t version = read_placement().version();
   switches["gw1"].suspects.insert("s1");
   run_for(400ms);
@@ -193,7 +195,9 @@ TEST_F(RecoveryTest, StaleSuspicionsDoNotDeposeAPrimaryWhoseAnswerIsLate) {
     switches[name].suspects = switches[name].stale_suspects = {"s1"};
   }
   switches["s1"].is_running = false;
-  run_for(900ms);
+  run_for(190ms);
+  switches["gw1"].suspects.clear();
+  run_for(700ms);
   switches["s1"].is_running = true;
   ASSERT_TRUE(wait_for_recovery());
   EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
@@ -201,7 +205,7 @@ TEST_F(RecoveryTest, StaleSuspicionsDoNotDeposeAPrimaryWhoseAnswerIsLate) {
 
 TEST_F(RecoveryTest, PrimaryThatOneBackupHearsStaysWithoutAControlConnection) {
   disconnect_switch("s1");
-  switches["gw1"].suspects = switches["s2"].suspects = {"s1"};
+  switches["s2"].suspects = {"s1"};
   run_for(900ms);
   connect_switch("s1");
   ASSERT_TRUE(wait_for_recovery());
@@ -228,10 +232,18 @@ TEST_F(RecoveryTest, PrimaryIsDeposedAsSoonAsItsLastBackupFindsItUnresponsive) {
   EXPECT_TRUE(run_until([&] { return read_placement().has_proposal(); }, 3ms));
 }
 
-TEST_F(RecoveryTest, PrimaryThatAnswersOnlyItsBackupsProbesIsReplacedAfterASecond) {
+// The replicas' vote would resume that primary 500 ms after the seal.
+TEST_F(RecoveryTest, PrimaryThatOnlyItsBackupsHearIsReplacedBeforeTheVote) {
   switches["s1"].is_running = false;
   switches["gw1"].suspects.insert("s1");
-  EXPECT_TRUE(run_until([&] { return read_members()[0] == "s2"; }, 1010ms));
+  EXPECT_TRUE(run_until([&] { return read_members()[0] == "s2"; }, 220ms));
+}
+
+TEST_F(RecoveryTest, BackupsOfTheFirstReleaseTakeOverOnASuspicion) {
+  switches["s2"].probes_primaries = switches["s3"].probes_primaries = false;
+  switches["s1"].is_running = false;
+  switches["gw1"].suspects.insert("s1");
+  EXPECT_TRUE(run_until([&] { return read_members()[0] == "s2"; }, 20ms));
 }
 
 TEST_F(RecoveryTest, OneBackupOfTwoIsNoQuorum) {

@@ -30,6 +30,11 @@ class Network {
     return faults.cut_count + faults.datagram_cut_count + faults.loss_burst_count > 0;
   }
 
+  bool is_delaying_control_messages(const Process& from, const Process& to) {
+    const Path& path = get_path(from, to);
+    return path.faults.cut_count + path.faults.control_delay_count > 0 || path.backoff > 0ns;
+  }
+
   // Returns how many copies of a datagram arrive.
   int draw_copy_count(const Process& from, const Process& to);
   Duration draw_datagram_delay(const Process& from, const Process& to);

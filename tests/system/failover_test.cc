@@ -82,6 +82,14 @@ TEST_F(FailoverTest, PrimaryThatCannotReachAGatewayMovesWithoutLoss) {
   EXPECT_EQ(check_traffic(), 0);
 }
 
+TEST_F(FailoverTest, PrimaryThatReachesOnlyItsBackupsIsReplaced) {
+  ASSERT_OK(start_traffic());
+  get_cluster().get_network().partition_nodes({"s1"}, {"gw1", "gw2", "c1", "c2", "c3"});
+  ASSERT_OK(wait_for_vswitch([](const auto& view) { return view.primary() != "s1"; }));
+  ASSERT_OK(wait_for_traffic());
+  check_traffic();
+}
+
 TEST_F(FailoverTest, LossOfTwoMachinesWaitsUntilAnOperatorAcceptsStateLoss) {
   ASSERT_OK(start_traffic());
   EXPECT_EQ(run_cli({"recover", "acme", "--accept-state-loss"}).exit_code, 4);

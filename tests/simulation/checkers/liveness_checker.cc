@@ -6,6 +6,7 @@ namespace zinnia::simulation {
 namespace {
 
 constexpr Duration kMinPrimaryWait = 990ms;
+constexpr Duration kMinCutOffPrimaryWait = 195ms;
 // After an impairment, a probe needs a round trip of up to 64 ms, and the next tick 10 ms.
 constexpr Duration kRecoveryTime = 100ms;
 // At a higher rate, a lone backup loses six probes in a row every few thousand seals.
@@ -15,6 +16,11 @@ constexpr double kMaxLossProbability = 0.02;
 
 void LivenessChecker::handle_tick() {
   for (const auto& from : cluster_.switches) {
+    for (const auto& controller : cluster_.controllers) {
+      if (cluster_.network.is_delaying_control_messages(*from, *controller)) {
+        report_delay_times_[from->index] = cluster_.environment.get_time();
+      }
+    }
     for (const auto& to : cluster_.switches) {
       if (!from->is_running() || cluster_.network.is_dropping_datagrams(*from, *to)) {
         impairment_times_[{from->index, to->index}] = impairment_times_[{to->index, from->index}] =
@@ -44,6 +50,16 @@ bool LivenessChecker::is_primary_healthy(EndpointId id, const proto::ReplicaSet&
          });
 }
 
+bool LivenessChecker::may_suspicion_persist(const SimulatedSwitch& primary, Time since) const {
+  return std::ranges::any_of(cluster_.switches, [&](const auto& other) {
+    const auto impairment = impairment_times_.find({primary.index, other->index});
+    const auto delay = report_delay_times_.find(other->index);
+    return other.get() != &primary &&
+           ((impairment != impairment_times_.end() && impairment->second >= since) ||
+            (delay != report_delay_times_.end() && delay->second >= since));
+  });
+}
+
 void LivenessChecker::handle_transaction(const std::vector<RecordWrite>& writes) {
   Environment& environment = cluster_.environment;
   for (const RecordWrite& write : writes) {
@@ -67,7 +83,11 @@ void LivenessChecker::handle_transaction(const std::vector<RecordWrite>& writes)
         continue;
       }
       ++environment.counters["healthy_primaries.deposed"];
-      if (first_violation_.empty() && environment.get_time() - seal_times_[id] < kMinPrimaryWait &&
+      const Duration min_wait =
+          may_suspicion_persist(cluster_.get_switch(set->members(0)), seal_times_[id])
+              ? kMinCutOffPrimaryWait
+              : kMinPrimaryWait;
+      if (first_violation_.empty() && environment.get_time() - seal_times_[id] < min_wait &&
           environment.profile.loss_probability <= kMaxLossProbability) {
         first_violation_ = fmt::format("{} deposed the healthy primary {} of vswitch {} at {} us",
                                        successor.switch_name(), set->members(0).switch_name(), id,
