@@ -10,11 +10,14 @@ from fault_history import Fault, TenantFaults, count_faults, remove_implied_sile
 from injections import Injection, list_unobserved_injections, select_injected_faults
 from layout import Layout, Tenant, load_layout
 from packet_checker import PacketChecker
+from placement_history import PlacementHistory
 from records import read_events, read_json_lines
 from verdict import Verdict
 
 
-def check_tenant(checker: PacketChecker, tenant: Tenant, directory: Path) -> Verdict:
+def check_tenant(layout: Layout, tenant: Tenant, faults: list[Fault], placements: PlacementHistory,
+                 directory: Path) -> Verdict:
+    checker = PacketChecker(tenant, TenantFaults(layout, tenant, faults, placements))
     checker.check_events(read_events(directory / f"{tenant.name}.packets"))
     flows_path = directory / f"{tenant.name}.flows.json"
     checker.check_flows(json.loads(flows_path.read_text()) if flows_path.exists() else [])
@@ -47,9 +50,8 @@ def check_records(layout: Layout, record_directory: Path, log_directory: Path,
     faults = select_injected_faults(observed, injections)
     verdict = check_faults(observed, injections)
     with ProcessPoolExecutor(len(layout.tenants)) as pool:
-        tasks = [pool.submit(check_tenant,
-                             PacketChecker(tenant, TenantFaults(layout, tenant, faults, all_calls)),
-                             tenant, record_directory / tenant.client)
+        tasks = [pool.submit(check_tenant, layout, tenant, faults,
+                             PlacementHistory(tenant, all_calls), record_directory / tenant.client)
                  for tenant in layout.tenants]
         for client, calls in calls_by_client.items():
             checker = ApiChecker(layout, client, calls, faults)

@@ -90,9 +90,10 @@ def find_last_contact(silences: list[Fault], switches: set[str], source: str, de
 class TenantFaults:
     """The faults, related to where the API showed one tenant's vswitches at the time."""
 
-    def __init__(self, layout: Layout, tenant: Tenant, faults: list[Fault], calls: list[dict]):
+    def __init__(self, layout: Layout, tenant: Tenant, faults: list[Fault],
+                 placements: PlacementHistory):
         self._tenant = tenant
-        self._placements = PlacementHistory(tenant, calls)
+        self._placements = placements
         self._switches = {machine.name for machine in layout.machines.values()
                           if machine.role in ("host", "gateway")}
         self._faults = [

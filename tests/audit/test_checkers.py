@@ -8,6 +8,7 @@ from frames import build_frame, parse_frame
 from injections import Injection, select_injected_faults
 from layout import BACKENDS, NAT_POOL, SERVICE, VSWITCHES, Layout, Machine, Tenant
 from packet_checker import PacketChecker
+from placement_history import PlacementHistory
 from records import (INSIDE, OUTSIDE, RECEIVED, RECEIVED_CORRUPT, SENT, SENT_UNSOLICITED, Event,
                      encode_endpoint)
 from run_machine import prepare_disk
@@ -76,7 +77,8 @@ def make_flows(**changes):
 def find_packet_violations(events, flows=None, faults=(), calls=None):
     """By default the API shows a failover from s1 to s2 between times 10 and 16."""
     calls = calls or [make_read(10), make_read(16, primary="s2", backups=["s3"])]
-    checker = PacketChecker(TENANT, TenantFaults(LAYOUT, TENANT, list(faults), calls))
+    checker = PacketChecker(TENANT, TenantFaults(LAYOUT, TENANT, list(faults),
+                                                 PlacementHistory(TENANT, calls)))
     checker.check_events(events)
     checker.check_flows(make_flows() if flows is None else flows)
     return set(checker.verdict.violations)
