@@ -19,6 +19,10 @@ class ApiChecker:
         # By operation ID: the first call that returned it, and the first that showed its end.
         self._first_calls: dict[str, dict] = {}
         self._final_calls: dict[str, dict] = {}
+        # By idempotency key: the start of its first request, which may have got no answer.
+        self._request_times = {call["body"]["idempotency_key"]: call["start"]
+                               for call in reversed(self._calls)
+                               if "idempotency_key" in (call["body"] or {})}
 
     def check_calls(self, other_calls: list[dict]) -> None:
         """`other_calls` are those of other clients, whose drains also move this one's vswitches."""
@@ -27,7 +31,9 @@ class ApiChecker:
         self._check_operations()
         outcomes = OutcomeChecker(self._layout, self._calls, other_calls, self._faults)
         for operation_id, call in self._final_calls.items():
-            outcomes.check_operation(self._first_calls[operation_id]["start"], call)
+            key = call["reply"]["request"].get("idempotency_key")
+            outcomes.check_operation(
+                self._request_times.get(key, self._first_calls[operation_id]["start"]), call)
         self.verdict.merge(outcomes.verdict)
         final_views = self._reads[-1]["reply"]["slices"] if self._reads else []
         for name in self._slices - {view["name"] for view in final_views

@@ -33,14 +33,14 @@ class OutcomeChecker:
                 self._committed_moves[move["slice"], move["vswitch"]].append(move)
 
     def check_operation(self, start: float, final_call: dict) -> None:
-        """`start` is that of the first call that returned the operation."""
+        """`start` is that of the first request for the operation."""
         view = final_call["reply"]
         for move in view["moves"]:
             name = "moves" if move["source"] != move["target"] else "moves_keeping_primary"
             self.verdict.counts[f"{name}_{move['state'][6:].lower()}"] += 1
             if move["state"] not in ENDED_MOVE_STATES:
                 self.verdict.add_violation("move_outlives_operation", str(view)[:900])
-            # A retried request may have started its operation before the call that returned it.
+            # The controller's clock may be behind the client's.
             start = min(start, move["started_at_s"] or start)
         index = bisect.bisect_right(self._read_starts, final_call["end"])
         if index == len(self._reads):

@@ -301,6 +301,17 @@ def test_only_a_later_commit_to_the_observed_switch_exempts_another_location(oth
         set() if is_cause else {"wrong_location"})
 
 
+@pytest.mark.parametrize("key, other_time, is_cause", [
+    ("key", 11, True), ("key", 9, False), ("other", 11, False)])
+def test_an_operation_starts_with_the_first_request_for_its_key(key, other_time, is_cause):
+    """The request at time 10 gets no answer. Its move never starts, and fails."""
+    failure = make_operation(20, "FAILED", request={"idempotency_key": "key", "move": {"to": "s2"}},
+                             moves=[make_move(12, "ABORTED", "s2", started_at_s=0)])
+    calls = [make_call(10, {}, 0, {"idempotency_key": key}), failure, make_read(21)]
+    assert find_api_violations(calls, other_calls=[make_operation(other_time, id="8")]) == (
+        set() if is_cause else {"wrong_location"})
+
+
 @pytest.mark.parametrize("fault, is_cause", [
     (Fault("crash", "s4", 19.8, 21), True),
     (Fault("silence", "s3", 20, 21, "s4"), True),
