@@ -28,6 +28,8 @@ After each power loss, the next fault waited for protection or for the restarted
 | Rehearsal | 9710d77 | 73 | 4,823 | 5,433,574 | 9,811 `delayed` |
 | 6 | ff942eb | 253 | 9,617 | 13,428,655 | 3 `wrong_location`; 1,070 lost packets that the checker exempted; the end was invalid |
 | 7 | 45546aa | the same plans, 252 | 9,085 | 9,593,256 | 1 `wrong_location` |
+| 8 | 0aa5636 | 227, new plans | 12,386 | 11,524,748 | none; 1 needless failover that hit no rule |
+| 9 | 3a27556 | the same 227 | 9,750 | 10,633,527 | 124,142 `delayed`; 1 `wrong_location`, an error of the checker |
 
 Run 2 had the edge site cut off for 265 s, and six power losses of four controllers at once. No run had
 a duplicate, a reordering, a cross-tenant packet or lost state.
@@ -124,6 +126,57 @@ directory was valid, and the store waited for it. Traffic continued for the five
 killed. That left 6 `operation_unfinished`, 453 `lost` packets in flight, and no flow listing (543,547
 `entry_missing`). Run 7 adds the `sync`, a change that was reviewed separately, and passed the same step.
 
+## From run 8
+
+The scripts were lost again, and were rebuilt from this file. The layout and the faults are now in
+`tests/audit`. This file did not record the machines' sites, the tenants' targets or the 25 kinds of fault, so
+they were chosen anew to match the counts above. Every run uses the same 227 faults, and ran once. The edge
+partition lasts about 260 s, because the restarts within it wait for recovery. The injector's record was
+transcribed from its step times; the rule `injection_unobserved` checks it against the monitors.
+
+| Gap in the checker | Now |
+|---|---|
+| A silence or stall that a monitor logged exempted a loss, a delay or a location. | Only the part that an injected fault explains. Run 8 had a silence of 0.55 s that nobody injected. |
+| UDP only | One flow in four is TCP, at the same packet rate, with a window of 8 KiB so that stale firewall state drops packets. |
+| The `queue_full` counter exempted losses. | No exemption: the queues hold 30 minutes of this traffic. |
+| A gateway's crash exempted a packet that had been stalled long before. | Its wait until the crash counts as a delay. |
+| Each client's reads were compared only with each other. | With every client's, so both sides of a partition must agree. |
+| A program that crashed by itself went unnoticed. | `program_exited` |
+| No fault fell between a handoff and its record for long enough. | A second local audit pauses the new replicas there. |
+
+| Run | Backlog | Its last packet in each direction | Seals that kept a healthy primary | Needless failovers | Lost in gateway restarts | Otherwise lost |
+|---|---|---|---|---|---|---|
+| 8 | 243,454 | 1.54, 1.74 s | 175 | 1 | 12,658 | 18 |
+| 9 | 246,469 | 3.07, 3.22 s | 138 | 0 | 12,645 | 30 |
+
+**Run 8** had the product of run 7, and passed by chance: a backup replaced a primary that had restarted 1.5 s
+earlier and was healthy, at a moment when no operation's outcome was being read. A first analysis counted ten more
+such failovers; they were needless seals of armed moves, which then committed.
+
+**The other losses** were on light links, whose outputs normally have copies.
+
+- 14 packets in run 8 and 30 in run 9 were held by primaries outside the edge site as its partition began. The hosts
+  there then crashed in turn, and a new replica has no copies from before it joined.
+- 4 packets in run 8 were lost with an isolated primary. The source suggested that a replica that joins an idle
+  link makes no copies while moves follow within a second; 52f7b37 fixes that.
+
+**Run 9's backlog** crossed the WAN four times, with three vswitches on one host, which thus received and sent
+140 MB. Traffic stood for 0.45 s while a seal from the start of the partition completed, and then a drain put one
+vswitch's backups across the WAN. The same backlog was then timed without the long partition, on 51b1606 and
+under the audit's other load:
+
+| Placement | Time to deliver it |
+|---|---|
+| Four crossings, four hosts | 1.28 to 1.62 s |
+| Two crossings, one host | 1.47 to 2.18 s |
+| As in run 9 | 1.74 to 2.12 s |
+| The same with `--mtu 1500` | 1.58 to 2.36 s |
+| The same with backups across the WAN, over six variants of the sender | 1.88 to 2.72 s |
+| Plain TCP, relayed over the hops of run 9 | 1.74 to 2.06 s |
+
+One virtual machine's network saturates at 80 to 90 MB/s in each direction. For such a placement the limit of 2 s is
+therefore also the network's.
+
 ## Errors of the checker
 
 Each was corrected with a test that the rule still fails without the cause, and the same record was
@@ -134,8 +187,9 @@ checked again.
 | Run 1: a vswitch was not on its move's target. | The other client's drain had moved it on. | The checker reads the other clients' drains. |
 | Run 2: the same, twice. | The target could receive but not send, and failed over. Only the receiving side of a partition was matched. | Both sides are matched. |
 | Run 2: a drained machine was still named as a backup. | It had restarted, so the replica was gone; the record was replaced 0.4 s later. | A replica that crashed after its epoch was seen does not count. |
+| Run 9: a vswitch was not on the source of a move that never started. | The controller stored the request and lost power. A drain moved the vswitch 0.2 s later, and the retry returned the operation after 6 s. | An operation begins with the first request for its key. This was reviewed separately before it was applied. |
 
-### Review of the corrections
+### Review of the first three corrections
 
 Each has a valid cause, and none changes the rules for duplicates, reordering, isolation or state. Each
 exempts more than its cause requires, as a modified record showed. The checker was tightened after run 5.
@@ -244,3 +298,22 @@ in 12 namespaces, backups 20 ms from their primaries, 12 silent crashes and 12 p
 
 The early release showed as a stalled link, not as changed state. The last fault needs the loss of the
 source between the handoff and its record; the simulator and the model cover it.
+
+With the checker of run 8, on e9b551c and one machine, each fault was run once under the scenario that can expose it.
+The unchanged build had no finding in any of these scenarios.
+
+| Fault | Scenario | Findings |
+|---|---|---|
+| A snapshot omits slot 200. | Moves and crashes | 166 `lost`, 165 `translation_changed`, 54 `meter`, 28 `entry_missing`, 8 `corrupt` |
+| A snapshot chunk overwrites a newer log record. | The same | 12 `meter` |
+| The firewall does not log the advance of a TCP window. | The same | 736 `lost` |
+| A recovery ignores the pending set. | The new replicas pause after a handoff. | 14,145 `lost`, 454 `meter`, 26 `entry_missing` |
+| Packets are released before their commit. | A primary is cut off from its backups for 50 ms, and crashes. | 4,292 `lost`, 3 `translation_changed`, 1 `meter` |
+| An armed move aborts without the source's answer. | A move is cancelled after its handoff, while no report reaches a controller. | 1,160 `lost`, 228 `meter`, 10 `entry_missing` |
+
+The first two scenarios are `test_audit.py`. The other two add `ip rule ... blackhole` in a network namespace; the
+second scenario missed the early abort. In a first attempt, the ignored pending set failed an assertion about the move before
+the checker ran, so the test now checks the record first.
+
+The audit with moves and crashes also passed with 0aa5636 on half of the switches and controllers, and 852fa6e on the
+others, as in a rolling upgrade.
