@@ -72,3 +72,13 @@ The margin to 1 ms is 0.1 to 0.4 ms, and one noisy host can still use it up: a c
   reading the bytes from another core's cache. It needs receive keys on two threads. A stall of that thread would also look like a silent
   peer, because the packet loop relies on having read everything that arrived before its clock reading.
 - **Handing the outbox's page to the send thread** instead of copying it. The copy is 0.3 to 5% of the packet thread, and the cache lines would change cores anyway.
+
+## Failures
+
+- **A lost wake-up.** Change 3 first woke the thread only for large sends, so a small one that was queued as the thread fell asleep waited for
+  the next send to that peer. Review found it. A test that sweeps the end of the spin hung in three of three runs without the fix.
+- **Two runs of ten moves on Zen 5 at a load average of 26 to 67 lost packets.** Other programs shared the pinned cores, and even the control
+  windows had delays of 66 and 116 ms. In the first, a backlog of 1.5 s exceeded the ingress burst: 61,886 packets were dropped as `rate_limit`, and 253
+  more by the firewall. In the second, a bystander's firewall dropped one packet as `no_state`. Opening the flows took 30 s instead of 8, which is that
+  firewall's UDP and ICMP timeout, so its entry had probably expired. The drop counters matched the losses in both. Neither run was compared with the earlier code,
+  and a send thread without a core of its own now delays small sends too.

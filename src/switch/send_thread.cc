@@ -58,7 +58,8 @@ bool SendThread::defer_datagrams(const UnsealedDatagrams& datagrams) {
     slots_[queued_count % slots_.size()].datagrams.copy_datagrams(datagrams);
     queued_count_ = queued_count + 1;
   }
-  if ((must_queue || is_large) && !is_awake_) {
+  // The thread may have fallen asleep since `is_awake_` was read above.
+  if ((is_deferred || is_large) && !is_awake_) {
     wake_thread();
   }
   return is_deferred;

@@ -57,6 +57,21 @@ TEST_F(SendThreadTest, SmallSendsDoNotOvertakeLargeOnes) {
   }
 }
 
+TEST_F(SendThreadTest, SendsWhatIsQueuedAsItsSpinEnds) {
+  // The delays sweep the 2 ms after which the thread sleeps.
+  for (Duration delay = 1950us; delay < 2020us; delay += 100ns) {
+    // The first wakes the thread, and the second starts its spin.
+    for (int index = 0; index < 2; ++index) {
+      send_sequence(10);
+      expect_whole_sequence();
+    }
+    for (const Time end = read_clock() + delay; read_clock() < end;) {
+    }
+    send_sequence(8);
+    ASSERT_NO_FATAL_FAILURE(expect_whole_sequence());
+  }
+}
+
 TEST_F(SendThreadTest, SendsWhatIsQueuedBeforeItStops) {
   for (int index = 0; index < 8; ++index) {
     send_sequence(10);
