@@ -61,6 +61,8 @@ firewall. Delays are in milliseconds.
 Changes 1 and 2 were not measured apart. In the middle column's busiest second, only 2,000 to 5,000 of the primary's 40,000 to 49,000 sends reached the send
 thread, so the second matters only in slow periods and the first is probably most of the gain. The last column's gain in the median move is within the spread.
 
+One run of ten moves on 12 reserved cores of Zen 5, without bystanders or the trace, had a median move of 0.62, a control of 0.41 and a p99 of 0.20.
+
 ## What a move adds
 
 In the middle column, whose controls are steady, a move adds 0.15 to 0.23 ms to the control's worst delay. The rest is there without a move.
