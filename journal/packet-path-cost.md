@@ -62,7 +62,7 @@ profile is flat: its largest entry, 9%, is encryption, mostly of the mapping's 2
 Held for 30 s on Zen 3, 2.5M packets/s had a p99 of 2.2 ms, 3M of 23 ms and 3.5M of 738 ms, one trial each, although short overloads
 delivered 3.9 to 4.5M. Waves of deadline extensions and slow periods of the host are both candidates; neither was traced.
 The earlier figure of 2 to 3M was held for only 5 s, so no gain in the lossless rate is shown. Spreading the extensions with a
-per-flow offset is the next thing to try.
+per-flow offset is the next thing to try. [lossless-rate.md](lossless-rate.md) has the trace.
 
 ## What failed
 
