@@ -12,7 +12,7 @@ class TokenBucket {
   TokenBucket(double tokens_per_s, double burst)
       : tokens_per_ns_(tokens_per_s / 1e9), burst_(burst), tokens_(burst) {}
 
-  void refill(Time now) {
+  void refill_tokens(Time now) {
     if (last_refill_ < now) {
       tokens_ = std::min(
           burst_, tokens_ + tokens_per_ns_ * static_cast<double>((now - last_refill_).count()));
@@ -20,7 +20,7 @@ class TokenBucket {
     last_refill_ = now;
   }
   bool has_tokens() const { return tokens_ > 0; }
-  void consume(double tokens) { tokens_ -= tokens; }
+  void consume_tokens(double tokens) { tokens_ -= tokens; }
 
   // The time after the last refill at which has_tokens() becomes true.
   Time get_ready_time() const {

@@ -103,13 +103,13 @@ absl::Status ClientLimiter::admit_request(const Principal& principal, Time now) 
   const double rate = get_client_limits(principal.role).requests_per_s;
   const std::scoped_lock lock(mutex_);
   TokenBucket& bucket = buckets_.try_emplace(principal, rate, 2 * rate).first->second;
-  bucket.refill(now);
+  bucket.refill_tokens(now);
   if (!bucket.has_tokens()) {
     return absl::ResourceExhaustedError(
         fmt::format("{} {} exceeds the limit of {} requests per second",
                     get_role_name(principal.role), principal.name, rate));
   }
-  bucket.consume(1);
+  bucket.consume_tokens(1);
   return absl::OkStatus();
 }
 

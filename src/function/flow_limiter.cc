@@ -25,11 +25,11 @@ proto::DropReason FlowLimiter::admit_flow(size_t flow_count, Time clock) {
     return proto::DROP_REASON_MEMORY_LIMIT;
   }
   if (new_flow_tokens_) {
-    new_flow_tokens_->refill(clock);
+    new_flow_tokens_->refill_tokens(clock);
     if (!new_flow_tokens_->has_tokens()) {
       return proto::DROP_REASON_NEW_FLOW_RATE;
     }
-    new_flow_tokens_->consume(1);
+    new_flow_tokens_->consume_tokens(1);
   }
   return proto::DROP_REASON_UNSPECIFIED;
 }

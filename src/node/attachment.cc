@@ -103,7 +103,7 @@ void Attachment::handle_ingress(Bytes records, Time now) {
   captures_.record_frames(records, false, now);
   for (std::optional<TokenBucket>* limit : {&packet_limit_, &byte_limit_}) {
     if (limit->has_value()) {
-      (*limit)->refill(now);
+      (*limit)->refill_tokens(now);
     }
   }
   LinkSender& sender = link_->get_sender();
@@ -119,10 +119,10 @@ void Attachment::handle_ingress(Bytes records, Time now) {
       counters_.drops.count_drop(proto::DROP_REASON_RATE_LIMIT);
     } else {
       if (packet_limit_) {
-        packet_limit_->consume(1);
+        packet_limit_->consume_tokens(1);
       }
       if (byte_limit_) {
-        byte_limit_->consume(static_cast<double>(frame.size()));
+        byte_limit_->consume_tokens(static_cast<double>(frame.size()));
       }
       if (!interface_.has_value() || interface_->filter_ingress(frame, now)) {
         sender.queue_packet(frame);

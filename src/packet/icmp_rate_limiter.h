@@ -19,12 +19,12 @@ class IcmpRateLimiter {
     if (!can_answer_with_error(cause)) {
       return false;
     }
-    bucket_.refill(clock);
+    bucket_.refill_tokens(clock);
     if (!bucket_.has_tokens()) {
       ++suppressed_count_;
       return false;
     }
-    bucket_.consume(1);
+    bucket_.consume_tokens(1);
     return true;
   }
 

@@ -53,7 +53,7 @@ Time SnapshotServer::scan_tables(Time now) {
       return kNever;
     }
     if (rate_limit_.has_value()) {
-      rate_limit_->refill(now);
+      rate_limit_->refill_tokens(now);
       if (!rate_limit_->has_tokens()) {
         return rate_limit_->get_ready_time();
       }
@@ -65,7 +65,7 @@ Time SnapshotServer::scan_tables(Time now) {
       queue_.append_record(record);
     }
     if (rate_limit_.has_value()) {
-      rate_limit_->consume(static_cast<double>(record.size()));
+      rate_limit_->consume_tokens(static_cast<double>(record.size()));
     }
   }
   return now;
