@@ -4,8 +4,7 @@
 
 namespace zinnia {
 
-void ByteQuota::apply_config(const proto::FunctionSpec& /*spec*/,
-                             const proto::VSwitchConfig& config) {
+void ByteQuota::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchConfig& config) {
   limiter_.set_limits(config.limits());
 }
 

@@ -12,7 +12,7 @@ class ByteQuota final : public Function {
  public:
   ByteQuota(StateStore& store, uint64_t id) : hosts_(store, {id, 0}), limiter_(store) {}
 
-  void apply_config(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void process_batch(PacketBatch& batch) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;

@@ -10,8 +10,8 @@ namespace {
 
 struct Replica {
   Replica() {
-    quota.apply_config({}, {});
-    chain.set_functions({&quota}, 0, 1);
+    quota.configure({}, {});
+    chain.configure({&quota}, 0, 1);
   }
 
   // Sends a frame of 1,000 bytes from the inside, and returns whether it was forwarded.

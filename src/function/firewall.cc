@@ -16,7 +16,7 @@ static_assert(sizeof(TableEntry<FlowKey<4>, TrackedConnection>) == 32);
 
 }  // namespace
 
-void Firewall::apply_config(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
+void Firewall::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   flows_.set_limits(config.limits());
   std::vector<Rule> rules;
   parse_rules(spec.firewall(), &rules);

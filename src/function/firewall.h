@@ -17,7 +17,7 @@ class Firewall final : public Function {
  public:
   Firewall(StateStore& store, uint64_t id) : flows_(store, id), rule_counters_(store, id) {}
 
-  void apply_config(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool is_prepared() const override { return classifier_.is_built(); }
   void run_preparation_step() override { classifier_.run_build_step(); }
   void process_batch(PacketBatch& batch) override;

@@ -13,16 +13,15 @@ class Function {
 
   // Runs on every replica, with a valid `spec`, before the first batch and after each change of the
   // vswitch's configuration. It must not write entries.
-  virtual void apply_config(const proto::FunctionSpec& spec,
-                            const proto::VSwitchConfig& config) = 0;
+  virtual void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) = 0;
 
-  // Work that follows from apply_config() and is too long for one call. It runs in bounded steps on
+  // Work that follows from configure() and is too long for one call. It runs in bounded steps on
   // every replica, must not write entries, and must not affect what happens to packets.
   virtual bool is_prepared() const { return true; }
   virtual void run_preparation_step() {}
 
   // For a trace: takes from `original`, which has the same type and configuration, whatever affects
-  // packets but is neither in the tables nor ready after apply_config().
+  // packets but is neither in the tables nor ready after configure().
   virtual void copy_derived_state(const Function& /*original*/) {}
 
   // Forwards every packet that it does not drop or consume.

@@ -14,8 +14,8 @@ constexpr int kMaxReversalCount = 4;
 
 }  // namespace
 
-void FunctionChain::set_functions(std::vector<Function*> functions, uint32_t inside_port,
-                                  uint32_t outside_port) {
+void FunctionChain::configure(std::vector<Function*> functions, uint32_t inside_port,
+                              uint32_t outside_port) {
   functions_ = std::move(functions);
   side_ports_ = {inside_port, outside_port};
 }

@@ -27,7 +27,7 @@ class FunctionChain {
   void set_step_observer(StepObserver observer) { step_observer_ = std::move(observer); }
 
   // A side without a port has kNoPort.
-  void set_functions(std::vector<Function*> functions, uint32_t inside_port, uint32_t outside_port);
+  void configure(std::vector<Function*> functions, uint32_t inside_port, uint32_t outside_port);
 
   // The results are valid until the next call of either function.
   std::span<const PipelineOutput> process_frames(uint32_t port,

@@ -14,8 +14,7 @@ constexpr Duration kSweepStepInterval = 250us;
 
 }  // namespace
 
-void LoadBalancer::apply_config(const proto::FunctionSpec& spec,
-                                const proto::VSwitchConfig& config) {
+void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   const proto::LoadBalancerSpec& settings = spec.load_balancer();
   context_.limiter.set_limits(config.limits());
   context_.affinity.set_max_client_count(config.limits().flows());

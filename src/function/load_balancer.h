@@ -18,7 +18,7 @@ class LoadBalancer final : public Function {
         ipv4_flows_(context_, store, {id, 0}),
         ipv6_flows_(context_, store, {id, 1}) {}
 
-  void apply_config(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void copy_derived_state(const Function& original) override {
     context_.pool.copy_maglev_tables(dynamic_cast<const LoadBalancer&>(original).context_.pool);
   }

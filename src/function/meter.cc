@@ -4,7 +4,7 @@
 
 namespace zinnia {
 
-void Meter::apply_config(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
+void Meter::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   idle_timeout_ = get_timeout(spec.meter().idle_timeout_s(), 600s);
   flows_.set_limits(config.limits());
 }

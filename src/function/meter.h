@@ -10,7 +10,7 @@ class Meter final : public Function {
  public:
   Meter(StateStore& store, uint64_t id) : flows_(store, id) {}
 
-  void apply_config(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void process_batch(PacketBatch& batch) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;

@@ -77,7 +77,7 @@ Nat::Nat(StateStore& store, uint64_t id)
   });
 }
 
-void Nat::apply_config(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
+void Nat::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   limiter_.set_limits(config.limits());
   std::string serialized_spec = spec.nat().SerializeAsString();
   if (serialized_spec == serialized_spec_) {

@@ -19,7 +19,7 @@ class Nat final : public Function {
  public:
   Nat(StateStore& store, uint64_t id);
 
-  void apply_config(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
   Time get_next_timer() const override { return due_errors_.empty() ? kNever : Time::min(); }

@@ -121,7 +121,7 @@ absl::Status Pipeline::apply_config(const proto::VSwitchConfig& config) {
     if (function == nullptr) {
       function = create_function(config.functions(index), store_);
     }
-    function->apply_config(config.functions(index), config);
+    function->configure(config.functions(index), config);
     functions.push_back(function.get());
   }
   std::array<uint32_t, 2> side_ports = {kNoPort, kNoPort};
@@ -132,7 +132,7 @@ absl::Status Pipeline::apply_config(const proto::VSwitchConfig& config) {
   }
   next_preparation_ = std::ranges::all_of(functions, &Function::is_prepared) ? kNever : Time{};
   chain_->get_reassembler().set_limits(config.limits());
-  chain_->set_functions(std::move(functions), side_ports[0], side_ports[1]);
+  chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
   return absl::OkStatus();
 }
 

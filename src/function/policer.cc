@@ -60,7 +60,7 @@ std::optional<FunctionError> validate_policer(const proto::PolicerSpec& spec) {
   return error;
 }
 
-void Policer::apply_config(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
+void Policer::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   limiter_.set_limits(config.limits());
   is_per_subscriber_ = spec.policer().per_subscriber();
   const auto make_limit = [](uint64_t rate, uint64_t burst) {

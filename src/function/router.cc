@@ -33,7 +33,7 @@ void add_error_sources(const proto::RouterPort& port, std::array<ByteVector, 2>&
 
 }  // namespace
 
-void Router::apply_config(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
+void Router::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   const proto::RouterSpec& router = spec.router();
   ipv4_ranges_.load_ranges(config.route_table().ipv4());
   ipv6_ranges_.load_ranges(config.route_table().ipv6());

@@ -13,7 +13,7 @@ namespace zinnia {
 // of the configuration.
 class Router final : public Function {
  public:
-  void apply_config(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void process_batch(PacketBatch& batch) override;
   bool describe_entry(uint8_t /*table_index*/, const uint8_t* /*entry*/,
                       proto::Flow& /*flow*/) const override {

@@ -17,7 +17,7 @@ ByteVector make_frame(char label) {
 }
 
 struct ScriptedFunction final : Function {
-  void apply_config(const proto::FunctionSpec&, const proto::VSwitchConfig&) override {}
+  void configure(const proto::FunctionSpec&, const proto::VSwitchConfig&) override {}
   void process_batch(PacketBatch& batch) override {
     for (Packet& packet : batch.get_packets()) {
       packet.view.get_frame()[1] |= mark;
@@ -43,7 +43,7 @@ class FunctionChainTest : public testing::Test {
     for (size_t index = 0; index < functions.size(); ++index) {
       functions[index].mark = 1 << index;
     }
-    chain.set_functions({&functions[0], &functions[1], &functions[2]}, 0, 1);
+    chain.configure({&functions[0], &functions[1], &functions[2]}, 0, 1);
   }
 
   // Each string is the label, the marks, ">" and the port.
@@ -90,7 +90,7 @@ TEST_F(FunctionChainTest, TimersOriginateInBothDirections) {
 }
 
 TEST_F(FunctionChainTest, LoopsAndUnlinkedPortsAreCountedDrops) {
-  chain.set_functions({&functions[0], &functions[1]}, 0, kNoPort);
+  chain.configure({&functions[0], &functions[1]}, 0, kNoPort);
   EXPECT_TRUE(send_frames("a").empty());
   functions[0].handle_packet =
       functions[1].handle_packet = [&](PacketBatch& batch, Packet& packet, char label) {
