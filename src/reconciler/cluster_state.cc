@@ -58,6 +58,12 @@ Time ClusterState::get_unreachable_since(const proto::Member& member) const {
   return session->reachable ? kNever : session->last_heard;
 }
 
+Time ClusterState::get_unanswered_since(const proto::Member& member) const {
+  return is_reachable(member) ? observations.find_session(member.incarnation())
+                                    ->unanswered_probe_time.value_or(kNever)
+                              : get_unreachable_since(member);
+}
+
 Time ClusterState::get_suspected_since(const proto::Member& reporter,
                                        const proto::Member& suspect) const {
   const Session* session = observations.find_session(reporter.incarnation());

@@ -24,6 +24,8 @@ struct ClusterState {
   bool is_reachable(const proto::Member& member) const;
   // The functions that return a start time return kNever if the condition does not hold.
   Time get_unreachable_since(const proto::Member& member) const;
+  // Since when the process has been unreachable, or has left a probe of this replica unanswered.
+  Time get_unanswered_since(const proto::Member& member) const;
   Time get_suspected_since(const proto::Member& reporter, const proto::Member& suspect) const;
   // Whether either switch suspects the other.
   bool is_path_broken(const proto::Member& first, const proto::Member& second) const;

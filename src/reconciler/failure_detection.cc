@@ -17,6 +17,37 @@ std::vector<proto::Member> list_peers(const VSwitchStep& vswitch, const proto::R
   return peers;
 }
 
+bool is_suspected_by_all_backups(const ClusterState& state, const proto::ReplicaSet& set) {
+  return std::ranges::all_of(list_backups(set), [&](const proto::Member* backup) {
+    return state.get_suspected_since(*backup, get_primary(set)) != kNever;
+  });
+}
+
+// Whether the suspicion of `reporter` is one that a seal could resolve.
+bool is_suspicion_relevant(const VSwitchStep& vswitch, const proto::ReplicaSet& set,
+                           const proto::Member& reporter) {
+  const ClusterState& state = vswitch.state;
+  const proto::Member& primary = get_primary(set);
+  const Time since = state.get_suspected_since(reporter, primary);
+  // A seal would abort the move that restores the path to a sender.
+  const proto::MoveRecord* move = vswitch.find_first_move();
+  if (since == kNever || (move != nullptr && move->probes_senders() &&
+                          find_member(set, reporter.incarnation()) == nullptr)) {
+    return false;
+  }
+  // If the primary suspects the reporter too, the reporter may be the isolated one, unless the
+  // primary does not hear this controller either.
+  if (state.get_suspected_since(primary, reporter) != kNever &&
+      !vswitch.step.has_elapsed(state.get_unanswered_since(primary), kCutOffPrimaryTimeout)) {
+    return false;
+  }
+  // A suspicion that the last seal refuted counts again only if the primary goes silent. Another
+  // replica may still hear it, so such seals are spaced.
+  return since > vswitch.timers.recovered_at ||
+         (vswitch.step.has_elapsed(state.get_unanswered_since(primary), kMemberFailureTimeout) &&
+          vswitch.step.has_elapsed(vswitch.timers.recovered_at, kSilenceTimeout));
+}
+
 // A suspicion may be stale, as after a partition, so it needs confirmation: by the backups, which
 // notice the loss of a busy primary just as early, or by an unanswered probe.
 bool is_suspicion_confirmed(const VSwitchStep& vswitch, const proto::ReplicaSet& set,
@@ -30,10 +61,7 @@ bool is_suspicion_confirmed(const VSwitchStep& vswitch, const proto::ReplicaSet&
       !vswitch.step.has_elapsed(since, kStallTimeout)) {
     return false;
   }
-  const auto suspects_primary = [&](const proto::Member* backup) {
-    return state.get_suspected_since(*backup, primary) != kNever;
-  };
-  if (!state.is_reachable(primary) || std::ranges::all_of(list_backups(set), suspects_primary)) {
+  if (!state.is_reachable(primary) || is_suspected_by_all_backups(state, set)) {
     return true;
   }
   // When a partition heals, the primary's withdrawal of a mutual suspicion may arrive first.
@@ -57,13 +85,7 @@ std::string find_primary_failure(const VSwitchStep& vswitch, const proto::Replic
     return "";
   }
   for (const proto::Member& reporter : list_peers(vswitch, set)) {
-    const Time since = state.get_suspected_since(reporter, primary);
-    // If the primary suspects the reporter too, both are running and the reporter may be the
-    // isolated one. A suspicion that the last seal refuted counts again only if the primary goes
-    // silent.
-    if (since != kNever && state.get_suspected_since(primary, reporter) == kNever &&
-        (since > vswitch.timers.recovered_at ||
-         vswitch.step.has_elapsed(state.get_unreachable_since(primary), kMemberFailureTimeout)) &&
+    if (is_suspicion_relevant(vswitch, set, reporter) &&
         is_suspicion_confirmed(vswitch, set, reporter)) {
       return fmt::format("switch {} suspects primary {}", reporter.switch_name(),
                          primary.switch_name());
@@ -97,6 +119,11 @@ bool is_stall_likely(const VSwitchStep& vswitch, const proto::ReplicaSet& set) {
     }
   }
   return stalled_addresses.contains(get_primary(set).address()) || stalled_addresses.size() >= 2;
+}
+
+bool is_primary_unheard(const VSwitchStep& vswitch, const proto::ReplicaSet& set) {
+  return is_suspected_by_all_backups(vswitch.state, set) && set.members_size() > 1 &&
+         vswitch.state.observations.get_suspecting_switches(get_primary(set).address()).size() >= 2;
 }
 
 bool is_primary_isolated(const VSwitchStep& vswitch, const proto::ReplicaSet& set) {

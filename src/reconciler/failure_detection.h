@@ -10,6 +10,10 @@ namespace zinnia::reconciler {
 // primary rather than at them. Such a primary is replaced even if it answers the controllers.
 bool is_primary_isolated(const VSwitchStep& vswitch, const proto::ReplicaSet& set);
 
+// Whether every backup of `set` and at least two switches in all suspect its primary. It may not
+// suspect them yet, since it may still receive their frames.
+bool is_primary_unheard(const VSwitchStep& vswitch, const proto::ReplicaSet& set);
+
 // Whether the primary of `set`, or two other switches that it exchanges data with, stalled
 // recently. Silence is then more likely another stall than a failure.
 bool is_stall_likely(const VSwitchStep& vswitch, const proto::ReplicaSet& set);

@@ -95,6 +95,7 @@ std::optional<ConnectionId> Observations::open_session(ConnectionId connection,
     session.placements[placement.vswitch_id()] = placement;
   }
   session.connection = connection;
+  session.unanswered_probe_time.reset();
   session.vswitches.clear();
   session.attachments.clear();
   session.reported_suspicions.Clear();
@@ -127,6 +128,7 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     record_load(session, message.load());
   }
   for (const proto::VSwitchStatus& status : message.vswitches()) {
+    session.answers_probes |= status.probes_primaries();
     record_status(session, session.vswitches, status.vswitch_id(), status);
   }
   for (const proto::AttachmentStatus& status : message.attachments()) {
@@ -229,8 +231,11 @@ void Observations::expire_silent_sessions(Time now) {
 void Observations::build_probes(Time now, std::vector<OutgoingMessage>& messages) {
   for (const uint64_t address : std::exchange(newly_suspected_addresses_, {})) {
     for (const ConnectionId connection : connections_by_address_.get_values(address)) {
-      std::optional<Time>& first_time = connections_.at(connection)->unanswered_probe_time;
-      first_time = first_time.value_or(now);
+      Session& session = *connections_.at(connection);
+      if (!session.answers_probes) {
+        continue;
+      }
+      session.unanswered_probe_time = session.unanswered_probe_time.value_or(now);
       messages.emplace_back(OutgoingMessage{.connection = connection})
           .message.set_probe_time_ns(now.count());
     }

@@ -26,6 +26,8 @@ struct Session {
   // Connected, and heard from within kSilenceTimeout.
   bool reachable = false;
   Time last_heard{};
+  // False for a switch of release 0.1.0, and until the switch reports a vswitch.
+  bool answers_probes = false;
   // When this replica sent the latest probe that the process has answered.
   Time answered_probe_time = Time::min();
   // The first probe since the last answer.

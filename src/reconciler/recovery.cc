@@ -215,7 +215,7 @@ void complete_recovery(const VSwitchStep& vswitch) {
     }
     return;
   }
-  if (ignore_isolated_primary(vswitch, replicas) && should_await_isolated_primary(vswitch)) {
+  if (!resolve_isolated_primary(vswitch, replicas)) {
     return;
   }
   const proto::ReplicaSet set = choose_replica_set(vswitch, replicas);

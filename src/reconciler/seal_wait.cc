@@ -26,8 +26,7 @@ bool is_unresponsive_to_all_backups(const VSwitchStep& vswitch) {
 // Whether `primary` answers neither this controller nor one of its senders.
 bool is_cut_off(const VSwitchStep& vswitch, const proto::Member& primary) {
   const ClusterState& state = vswitch.state;
-  return (!state.is_reachable(primary) ||
-          state.observations.find_session(primary.incarnation())->unanswered_probe_time) &&
+  return state.get_unanswered_since(primary) != kNever &&
          std::ranges::any_of(state.list_senders(vswitch.record), [&](const proto::Member& sender) {
            return state.get_suspected_since(sender, primary) != kNever;
          });
@@ -81,9 +80,36 @@ Duration get_answer_timeout(const VSwitchStep& vswitch, const proto::Member& mem
 
 }  // namespace
 
-bool should_await_isolated_primary(const VSwitchStep& vswitch) {
-  return !is_unresponsive_to_all_backups(vswitch) &&
-         !vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kPrimaryAnswerTimeout);
+bool resolve_isolated_primary(const VSwitchStep& vswitch, SealedReplicas& replicas) {
+  const ClusterState& state = vswitch.state;
+  const proto::ReplicaSet& serving = state.get_serving_set(vswitch.placement);
+  SealedReplicas others = replicas;
+  if (std::erase_if(others, [&](const SealedReplica& replica) {
+        return replica.member->replica_id() == get_primary(serving).replica_id();
+      }) == 0) {
+    return true;
+  }
+  Time& answered_at = vswitch.timers.primary_answer_seen_at;
+  answered_at = std::min(answered_at, vswitch.step.now);
+  const bool is_isolated = is_primary_isolated(vswitch, serving);
+  if (!is_isolated && !is_primary_unheard(vswitch, serving)) {
+    return true;
+  }
+  const bool has_timed_out = vswitch.step.has_elapsed(answered_at, kPrimaryAnswerTimeout);
+  if (!hold_all_commits(others, vswitch.placement)) {
+    // Keeping the primary records its log as the base, which its backups might never reach.
+    return has_timed_out || std::ranges::any_of(list_backups(serving), [&](const auto* backup) {
+             return state.get_unanswered_since(*backup) != kNever;
+           });
+  }
+  // The backups of a primary that has only stalled hear it again just after its answer.
+  const bool is_confirmed =
+      is_unresponsive_to_all_backups(vswitch) &&
+      (is_isolated || vswitch.step.has_elapsed(answered_at, kCutOffPrimaryTimeout));
+  if (is_confirmed || (is_isolated && has_timed_out)) {
+    replicas = std::move(others);
+  }
+  return is_confirmed || has_timed_out;
 }
 
 bool should_await_members(const VSwitchStep& vswitch, const MemberList& awaited,

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "reconciler/failure_detection.h"
-
 namespace zinnia::reconciler {
 namespace {
 
@@ -97,22 +95,6 @@ bool hold_all_commits(const SealedReplicas& replicas, const Placement& placement
     return false;
   }
   return replicas.front().status->log_position() >= placement.base_position();
-}
-
-bool ignore_isolated_primary(const VSwitchStep& vswitch, SealedReplicas& replicas) {
-  const proto::ReplicaSet& serving = vswitch.state.get_serving_set(vswitch.placement);
-  if (!is_primary_isolated(vswitch, serving)) {
-    return false;
-  }
-  SealedReplicas others = replicas;
-  std::erase_if(others, [&](const SealedReplica& replica) {
-    return replica.member->replica_id() == get_primary(serving).replica_id();
-  });
-  if (others.size() == replicas.size() || !hold_all_commits(others, vswitch.placement)) {
-    return false;
-  }
-  replicas = std::move(others);
-  return true;
 }
 
 proto::ReplicaSet choose_replica_set(const VSwitchStep& vswitch, SealedReplicas replicas) {

@@ -24,10 +24,6 @@ MemberList list_awaited_members(const ClusterState& state, const proto::Placemen
 // Whether the first of `replicas` holds every committed record, and no further one can commit.
 bool hold_all_commits(const SealedReplicas& replicas, const proto::Placement& placement);
 
-// Ignoring an answer is the same as losing it, so it is safe whenever the rest suffice. Returns
-// whether it removed the primary from `replicas`.
-bool ignore_isolated_primary(const VSwitchStep& vswitch, SealedReplicas& replicas);
-
 // The base, then backups on distinct machines. Their logs are prefixes of the base's log.
 proto::ReplicaSet choose_replica_set(const VSwitchStep& vswitch, SealedReplicas replicas);
 

@@ -51,6 +51,7 @@ VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitch
     timers.progress_seen_at = step.now;
     timers.handoff_seen_at = kNever;
     timers.quorum_seen_at = kNever;
+    timers.primary_answer_seen_at = kNever;
     timers.forced_at = kNever;
     timers.proposal_seen_at = kNever;
   }

@@ -13,6 +13,7 @@ struct VSwitchTimers {
   Time phase_started_at = kNever;
   Time handoff_seen_at = kNever;
   Time quorum_seen_at = kNever;
+  Time primary_answer_seen_at = kNever;
   Time forced_at = kNever;
   Time proposal_seen_at = kNever;
   Time progress_seen_at = kNever;

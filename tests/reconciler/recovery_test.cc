@@ -239,6 +239,32 @@ TEST_F(RecoveryTest, PrimaryThatOnlyItsBackupsHearIsReplacedBeforeTheVote) {
   EXPECT_TRUE(run_until([&] { return read_members()[0] == "s2"; }, 220ms));
 }
 
+TEST_F(RecoveryTest, PrimaryThatNoSwitchHearsIsReplacedAlthoughItAnswersFirst) {
+  get_status("s1").set_log_position(900);
+  for (const char* name : {"gw1", "s2", "s3"}) {
+    switches[name].suspects.insert("s1");
+  }
+  run_for(1ms);
+  switches["s2"].is_running = switches["s3"].is_running = false;
+  run_for(20ms);
+  switches["s2"].is_running = switches["s3"].is_running = true;
+  EXPECT_TRUE(run_until([&] { return read_members()[0] == "s2"; }, 700ms));
+}
+
+TEST_F(RecoveryTest, SuspicionByAPrimaryThatAnswersNoProbeDoesNotPreventItsFailover) {
+  switches["s1"].suspects.insert("gw1");
+  run_for(100ms);
+  switches["s1"].is_running = false;
+  switches["gw1"].suspects.insert("s1");
+  EXPECT_TRUE(run_until([&] { return read_members()[0] == "s2"; }, 420ms));
+}
+
+TEST_F(RecoveryTest, ControllerThatAloneLosesAPrimaryDoesNotPreventItsMoveToASender) {
+  replicas[0].core->handle_disconnect(switches["s1"].connections.extract(0).mapped(), now);
+  cut_path("s1", "gw1");
+  EXPECT_TRUE(run_until([&] { return read_members()[0] != "s1"; }, 5s));
+}
+
 TEST_F(RecoveryTest, BackupsOfTheFirstReleaseTakeOverOnASuspicion) {
   switches["s2"].probes_primaries = switches["s3"].probes_primaries = false;
   switches["s1"].is_running = false;
