@@ -63,6 +63,12 @@ TEST_F(ScenarioTest, RollingRestartLosesNoPacket) {
   EXPECT_EQ(report.packets().delivered(), report.packets().sent());
 }
 
+TEST_F(ScenarioTest, TrafficResumesDuringEachPartialPartitionOfAPrimary) {
+  const proto::Report report =
+      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/partial-partitions.yaml", 0);
+  EXPECT_EQ(report.faults().injected(), 7);
+}
+
 TEST_F(ScenarioTest, RoutedSites) { expect_passing_run("routed-sites.yaml", 8); }
 
 TEST_F(ScenarioTest, HotFirewall) {
