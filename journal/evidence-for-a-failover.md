@@ -65,7 +65,11 @@ The review ran 24 partial and one-way partitions of 7 s, and three kinds never r
 | It receives nothing from senders and controllers. | It suspected the sender first, and a mutual suspicion caused no seal. | That holds only while it answers probes. | 0.8 s |
 | It loses one sender and one controller. | That controller sealed again and again, which aborted the move to a backup. | No such seal during that move, or within 3.5 s of the last. | 3.7 s |
 
-All 24 now recover without loss. A primary that is cut off from the other hosts alone takes 2 to 4 s, as before.
+All 24 then recovered without loss in one run. A primary that is cut off from the other hosts alone takes 2 to 4 s, as before.
+In the review's reruns, that case stayed down for the whole partition once in six, and so did one with 80% loss. The
+likely cause is a seal that keeps the primary before all backups suspect it. With one backup, a primary that receives nothing from
+senders and controllers is never replaced, because the vote ends the 2 s wait. These remain open.
+
 `ci/partial-partitions.yaml` keeps seven cases. Its first version ran at 2,000 packets/s and lost 170 to 1,502 packets in three
 runs of three, when the primary could receive from the gateways but not send to them. It kept committing for about 0.75 s, probably
 beyond the 256 KiB that backups copy, and was then skipped as lost. That loss is not fixed: the scenario now runs at 400 packets/s.
