@@ -109,4 +109,4 @@ With 200 slices at 5,000 packets/s each, the primary was fully busy at 1M packet
 with two cores for the generator). The profile is flat: no function has more than 8%. Each visit to a slice misses the
 cache on its keys, queues, timers and tables, and batches grow until the visits fit. The gateways are as busy, with two
 system calls per attachment. At 500 packets/s per slice on Zen 3, the p99 was still 7.5 to 11.8 ms; that run was not profiled.
-This is the worst remaining gap, and nothing was changed for it.
+[thin-slices.md](thin-slices.md) has the later profile and changes.
