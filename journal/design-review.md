@@ -142,3 +142,56 @@ No source file has more than 460 lines.
   status 500.
 - Structure: items 3 and 4 were fixed, and most names of item 6. Items 1, 2 and 5 followed later: the supervisors use the
   transport's acceptor and `src/http`, and `base/clock.h` reads both clocks.
+
+## Third review
+
+An independent reading of the changes from 0aa5636, release 0.1.0, to fa620b7: the evidence for a failover,
+the hedged log, congestion control, the send thread, pacing, the frame dispatcher and its queues, the
+functions' fast paths, the tables, and the changes to existing tests. The Python benchmarks were not read.
+
+The lab then ran both builds through about 40 partitions, impairments and crashes of one vswitch, at
+2,000 packets/s on a loaded machine, so the times are rough. A rolling upgrade from the release passed.
+So did four CI scenarios with the odd-numbered switches and controllers on the release, before the fixes below.
+
+### Defects
+
+All but 4 were reproduced. "Never" means not before the partition healed.
+
+| | Sequence | Outage: release, as reviewed, after the fix | What was done |
+|---|---|---|---|
+| 1 | New controllers, and backups of the release, which do not probe their primary. The primary is lost. | 56 ms, 1,058 ms, 45 ms | A status says whether a backup probes. If not, a suspicion stands in. |
+| 2 | The primary reaches its backups, but no sender or controller. The replicas' vote resumes it after 0.5 s, before the controller's wait of 1 s ends. A test claimed a failover, but its fake switches never vote. | 71 ms, never, 0.26 s | Such a primary gets 200 ms. |
+| 3 | The primary cannot send to its backups, and answers the seal first. It stays, with its longer log as the base, which they never reach. | 0.1 s or never, mostly never, 0.35 s | The recovery waits for the backups if all suspect it. Partly open. |
+| 4 | A small send is queued just as the send thread falls asleep. Nothing wakes it until the next send to that peer. | | Every queued send wakes it. |
+| 5 | The primary sends, but hears no sender or controller. Its own suspicion of the sender prevents the seal. | 0.12 s, never, 0.74 s | That suspicion counts only while it answers probes. Partly open. |
+| 6 | One gateway and one controller lose the primary. That controller seals every 15 ms, which aborts the move that would repair the path. | 3.2 s, never, 3.6 s | Such seals are spaced, and spare that move. |
+
+Two cases remain, both as in the release and both in [guarantees.md](../docs/guarantees.md). Defect 3 recurred in one of six runs
+in which the primary was cut off from all other hosts, and at 80% loss. With a single backup, defect 5 still
+never fails over. The simulator bounds needless failovers, but it found none of these missing ones;
+`scenarios/ci/partial-partitions.yaml` now covers seven such partitions.
+
+No run lost, duplicated or reordered a packet. No sequence was found that repeats a nonce, uses a freed key,
+dereferences a prefetch list, or makes a fast path decide differently from the general one.
+
+### Changes to tests
+
+| Change | Verdict |
+|---|---|
+| A mutation test runs until its expected violation appears, and no longer stops at the first failing seed. | Justified: a mutant can cause several violations, and their order depends on the trajectory. It accepts more runs, but still fails unless the named checker detects the mutant. |
+| The simulator draws two more faults and a backoff, and a loss of the majority also delays the suspect's reports. | Stricter. Every seed gives another run; none is pinned to a defect. |
+| With defect 2, the new liveness checker allows a deposition after 195 ms, not 990 ms, if any other switch was cut off from the primary or had late reports. | Weaker than before, and than needed: the product does so only for a sender's suspicion. |
+| With defect 2, two new recovery tests withdraw or omit the gateway's suspicion. | Weaker, and needed: their former input cannot be told from defect 2. A sender's stale suspicion can again depose a primary that the controller does not hear for 200 ms. |
+| The fake switches answer probes and report an unresponsive primary at once. | The assertions are unchanged. The backups' second timeout below about 1,000 packets/s is outside these tests' bounds. |
+| The audit exempts only injected faults, no longer exempts a full queue, compares all clients' reads, and adds TCP. | Stricter. The local audit waits for a recovery after each restart, which its next step already did. |
+| The audit dates an operation from the first request with its key. | The checker was wrong: an unanswered request can take effect. An earlier commit or another key is still rejected. |
+| The copy's model gains stalls and a rate, and the node fabric a bottleneck. Other tests follow new interfaces. | As strict: the defaults and the former limits are unchanged. |
+
+No existing scenario changed.
+
+### Structure
+
+- `list_hot_memory` is in 42 files, with two guessed object sizes. A wrong list costs only time, so no test notices one.
+- `WorkingSet::get_line_count` has no caller, and a comment in `router_settings.h` names `Pipeline::configure`, now `apply_config`.
+- The wait for a primary has five timeouts in `seal_wait.cc` that race with the vote's 0.5 s in `seal_vote.cc`. Only comments relate them.
+- No core gained I/O, and no changed source file has more than 450 lines.
