@@ -166,8 +166,8 @@ All but 4 were reproduced. "Never" means not before the partition healed.
 | 5 | The primary sends, but hears no sender or controller. Its own suspicion of the sender prevents the seal. | 0.12 s, never, 0.74 s | That suspicion counts only while it answers probes. Partly open. |
 | 6 | One gateway and one controller lose the primary. That controller seals every 15 ms, which aborts the move that would repair the path. | 3.2 s, never, 3.6 s | Such seals are spaced, and spare that move. |
 
-Two cases remain, both as in the release and both in [guarantees.md](../docs/guarantees.md). Defect 3 recurred in one of six runs
-in which the primary was cut off from all other hosts, and at 80% loss. With a single backup, defect 5 still
+Two cases remain, both as in the release and both in [guarantees.md](../docs/guarantees.md). Traffic still waited in one of six runs
+in which the primary was cut off from all other hosts, and at 80% loss, probably by defect 3. With a single backup, defect 5 still
 never fails over. The simulator bounds needless failovers, but it found none of these missing ones;
 `scenarios/ci/partial-partitions.yaml` now covers seven such partitions.
 
