@@ -72,8 +72,12 @@ senders and controllers is never replaced, because the vote ends the 2 s wait. T
 
 `ci/partial-partitions.yaml` keeps seven cases. Its first version ran at 2,000 packets/s and lost 170 to 1,502 packets in three
 runs of three, when the primary could receive from the gateways but not send to them. It kept committing for about 0.75 s, probably
-beyond the 256 KiB that backups copy, and was then skipped as lost. That loss is not fixed: the scenario now runs at 400 packets/s.
-With the default failure timeout and no earlier fault, the same partition lost nothing at 20,000 packets/s.
+beyond the 256 KiB that backups copy, and was then skipped as lost. The scenario was then lowered to 400 packets/s, which hid the loss. It is back at 2,000.
+
+The deposed primary still held those packets and reached its successor, but nothing told it to step down, and the receiver waited only
+1.5 ms. A new primary whose predecessor has just answered a probe now sends it redirects and announces the 2 s wait; the existing detour does the rest.
+Before, one more run lost 755 packets outside the fault windows. After, 27 runs at 2,000 packets/s and 4 at 20,000 lost none there. Inside them, the
+latter lost 11 to 16. Copying more than 256 KiB was rejected: it covers only light links, and released backups refuse such a record.
 
 ## Costs
 

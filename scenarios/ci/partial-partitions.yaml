@@ -18,8 +18,7 @@ tenants:
             - firewall:
                 rules: [{action: allow, from: inside}]
                 timeouts: {udp_s: 3600, udp_stream_s: 3600, icmp_s: 3600}
-    # The backups copy up to 256 KiB of a link's undelivered packets, which covers these outages.
-    traffic: {packets_per_s: 400, persistent_flows: 500}
+    traffic: {packets_per_s: 2000, persistent_flows: 500}
 events:
   - repeat: 7
     when_protected: true

@@ -62,6 +62,7 @@ struct PeerMonitor::Peer {
   uint32_t silent_probe_count = 0;
   Time first_probe_time{};
   Time last_frame_time{};
+  Time last_pong_time = Time::min();
   uint32_t steady_batch_count = 0;
   Time next_idle_probe{};
   Task task;
@@ -155,6 +156,7 @@ void PeerMonitor::handle_pong(Address address, const PeerProbe& probe, Time now)
     return;
   }
   Peer& peer = *entry->second;
+  peer.last_pong_time = now;
   const Duration rtt = now - Time(probe.sent_at_ns);
   // The replies to probes that queued during a stall arrive together; only the last has a true RTT.
   if (peer.is_waiting) {
@@ -172,6 +174,11 @@ void PeerMonitor::handle_pong(Address address, const PeerProbe& probe, Time now)
 bool PeerMonitor::is_unresponsive(Address address) const {
   const auto entry = peers_.find(address);
   return entry != peers_.end() && entry->second->is_unresponsive;
+}
+
+bool PeerMonitor::is_answering_probes(Address address, Time now) const {
+  const auto entry = peers_.find(address);
+  return entry != peers_.end() && entry->second->last_pong_time > now - failure_timeout_ / 2;
 }
 
 std::optional<Duration> PeerMonitor::get_rtt(Address address) const {

@@ -42,6 +42,8 @@ class PeerMonitor {
   // Whether the peer has failed the probes of the failure timeout that ends now. A suspicion may be
   // older, because probes back off and only a reply withdraws it.
   bool is_unresponsive(Address address) const;
+  // Whether the peer has answered a probe within half of the failure timeout.
+  bool is_answering_probes(Address address, Time now) const;
   std::optional<Duration> get_rtt(Address address) const;
   // The peers that have answered a probe, in no particular order.
   std::vector<std::pair<Address, Duration>> list_rtts() const;

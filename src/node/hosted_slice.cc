@@ -62,6 +62,10 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
       context_.forwarding.update_location(
           redirect.endpoint_id,
           {redirect.epoch, static_cast<uint32_t>(redirect.generation), redirect.address});
+      if (HostedVSwitch* vswitch = find_vswitch(redirect.endpoint_id);
+          vswitch != nullptr && redirect.address == sender && !reader.has_failed()) {
+        vswitch->handle_successor(redirect.epoch);
+      }
       return !reader.has_failed();
     }
     case MessageType::kLinkAck:

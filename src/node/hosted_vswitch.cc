@@ -90,6 +90,13 @@ void HostedVSwitch::handle_forwarding_change(EndpointId endpoint_id) {
   }
 }
 
+void HostedVSwitch::handle_successor(Epoch epoch) {
+  if (replica_ != nullptr) {
+    replica_->handle_successor(epoch);
+    task_.wake();
+  }
+}
+
 void HostedVSwitch::handle_link_message(const LinkMessage& message, Time now) {
   task_.wake();
   const LinkHeader& header = message.header;

@@ -19,6 +19,8 @@ class HostedVSwitch {
   void apply_update(const proto::VSwitchUpdate& update, Time now);
   void handle_forwarding_change(EndpointId endpoint_id);
 
+  // Another switch has announced that it is the primary in `epoch`.
+  void handle_successor(Epoch epoch);
   void handle_link_message(const LinkMessage& message, Time now);
 
   // Takes a log, commit, seal or snapshot message. Returns false if it is malformed.

@@ -137,6 +137,12 @@ void Replica::start_recovered_epoch(const proto::ReplicaSet& replica_set, uint32
   start_epoch(now);
 }
 
+void Replica::handle_successor(Epoch epoch) {
+  if (epoch > state_.get_epoch()) {
+    step_down();
+  }
+}
+
 void Replica::step_down() {
   if (primary_ != nullptr) {
     shipper_.reset();
@@ -149,14 +155,15 @@ void Replica::become_primary(Time now) {
   follower_.reset();
   // After a handoff, the log already names this replica.
   const proto::ReplicaSet& logged = state_.get_replica_set();
-  deposed_id_ =
-      logged.members().empty() || is_primary_of(logged) ? 0 : logged.members(0).replica_id();
+  deposed_ = logged.members().empty() || is_primary_of(logged)
+                 ? DeposedPrimary()
+                 : DeposedPrimary(context_, logged.members(0), now);
   primary_ = std::make_unique<Primary>(context_, state_, log_);
 }
 
 void Replica::update_skip_wait() {
-  primary_->set_skip_wait(choose_skip_wait(desired_.placement, state_.get_replica_set(),
-                                           deposed_id_, !retired_.empty(),
+  primary_->set_skip_wait(choose_skip_wait(desired_.placement, state_.get_replica_set(), deposed_,
+                                           !retired_.empty(),
                                            context_.slice.local.failure_timeout));
 }
 
@@ -370,7 +377,7 @@ Time Replica::run_primary(Time now) {
   }
   const Time gate_deadline = run_handoff_gate(now);
   const Time log_deadline = shipper_->transmit(now);
-  return std::min({input_deadline, gate_deadline, log_deadline,
+  return std::min({input_deadline, gate_deadline, log_deadline, deposed_.transmit(context_, now),
                    primary_ != nullptr ? primary_->transmit(now) : kNever});
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/deposed_primary.h"
 #include "replication/handoff_gate.h"
 #include "replication/log_follower.h"
 #include "replication/primary.h"
@@ -40,6 +41,8 @@ class Replica {
   }
 
   // A follower keeps input that is addressed to a later epoch, in case it is that epoch's primary.
+  // Retires this primary if `epoch`, which another one has started, is newer.
+  void handle_successor(Epoch epoch);
   void handle_link_message(const LinkMessage& message, Time now);
 
   // Returns nullopt unless this is the primary of a later epoch that has committed.
@@ -101,8 +104,7 @@ class Replica {
   SnapshotExchange snapshots_;
   Epoch sealed_epoch_ = 0;
   Epoch refused_epoch_ = 0;
-  // The primary that this one replaced in a recovery, or zero.
-  ReplicaId deposed_id_ = 0;
+  DeposedPrimary deposed_;
   Time handoff_time_ = kNever;
   Duration handoff_pause_{};
   std::vector<ReplicaId> lagging_ids_at_seal_;

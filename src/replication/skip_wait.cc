@@ -5,19 +5,19 @@ namespace {
 
 // A lost primary has already been silent for the failure timeout.
 constexpr Duration kLostPrimaryWait = 1500us;
-// A stall of any other must cost time and not packets.
-constexpr Duration kLivePrimaryWait = 2s;
 
 }  // namespace
 
 Duration choose_skip_wait(const proto::Placement& placement, const proto::ReplicaSet& replica_set,
-                          ReplicaId deposed_id, bool has_local_outputs, Duration failure_timeout) {
+                          const DeposedPrimary& deposed, bool has_local_outputs,
+                          Duration failure_timeout) {
   const auto is_presumed_live = [&](const proto::Member& former) {
     const ReplicaId id = former.replica_id();
     if (std::ranges::count(replica_set.members(), id, &proto::Member::replica_id) > 0) {
       return id != replica_set.members(0).replica_id();
     }
-    return id != deposed_id && std::ranges::count(placement.lost_replica_ids(), id) == 0;
+    return id == deposed.get_id() ? deposed.is_responsive()
+                                  : std::ranges::count(placement.lost_replica_ids(), id) == 0;
   };
   const proto::ReplicaSet& recorded = placement.current();
   // A placement that does not even announce the epoch may lack its source as well.
