@@ -145,7 +145,7 @@ No source file has more than 460 lines.
 
 ## Third review
 
-An independent reading of the changes from 0aa5636, release 0.1.0, to fa620b7: the evidence for a failover,
+An independent reading of the changes from 0aa5636, release 0.1.0, to 7cc79f0: the evidence for a failover,
 the hedged log, congestion control, the send thread, pacing, the frame dispatcher and its queues, the
 functions' fast paths, the tables, and the changes to existing tests. The Python benchmarks were not read.
 
@@ -171,7 +171,7 @@ in which the primary was cut off from all other hosts, and at 80% loss, probably
 never fails over. The simulator bounds needless failovers, but it found none of these missing ones;
 `scenarios/ci/partial-partitions.yaml` now covers seven such partitions.
 
-No run lost, duplicated or reordered a packet. No sequence was found that repeats a nonce, uses a freed key,
+No run of this review lost, duplicated or reordered a packet. No sequence was found that repeats a nonce, uses a freed key,
 dereferences a prefetch list, or makes a fast path decide differently from the general one.
 
 ### Changes to tests
@@ -185,6 +185,7 @@ dereferences a prefetch list, or makes a fast path decide differently from the g
 | The fake switches answer probes and report an unresponsive primary at once. | The assertions are unchanged. The backups' second timeout below about 1,000 packets/s is outside these tests' bounds. |
 | The audit exempts only injected faults, no longer exempts a full queue, compares all clients' reads, and adds TCP. | Stricter. The local audit waits for a recovery after each restart, which its next step already did. |
 | The audit dates an operation from the first request with its key. | The checker was wrong: an unanswered request can take effect. An earlier commit or another key is still rejected. |
+| The new `ci/partial-partitions.yaml` was lowered from 2,000 to 400 packets/s after it lost packets. | Weaker: it hid a real loss, and this review did not notice. 7cc79f0 fixes the loss and restores the rate; four runs then lost nothing. The fix has no unit test. |
 | The copy's model gains stalls and a rate, and the node fabric a bottleneck. Other tests follow new interfaces. | As strict: the defaults and the former limits are unchanged. |
 
 No existing scenario changed.
@@ -193,5 +194,6 @@ No existing scenario changed.
 
 - `list_hot_memory` is in 42 files, with two guessed object sizes. A wrong list costs only time, so no test notices one.
 - `WorkingSet::get_line_count` has no caller, and a comment in `router_settings.h` names `Pipeline::configure`, now `apply_config`.
+  In `replica.h`, the comment of `handle_link_message` stands above `handle_successor`.
 - The wait for a primary has five timeouts in `seal_wait.cc` that race with the vote's 0.5 s in `seal_vote.cc`. Only comments relate them.
 - No core gained I/O, and no changed source file has more than 450 lines.
