@@ -12,6 +12,9 @@ constexpr Duration kMinSchedulingDelay = 1ms;
 // Covers a delayed acknowledgement and ordinary scheduling jitter.
 constexpr Duration kMinProbeMargin = 2ms;
 constexpr Duration kMinReorderingMargin = 100us;
+// An RTT that includes a stall of the peer must not postpone the transmission that would correct
+// it.
+constexpr Duration kMaxPacingDelay = 100ms;
 
 }  // namespace
 
@@ -35,7 +38,8 @@ void CongestionControl::set_scheduling_delay(Duration delay) {
 }
 
 void CongestionControl::delay_next_send(Duration duration, Duration max_credit, Time now) {
-  next_send_time_ = std::max(next_send_time_, now - max_credit - 4 * scheduling_delay_) + duration;
+  next_send_time_ = std::max(next_send_time_, now - max_credit - 4 * scheduling_delay_) +
+                    std::min(duration, kMaxPacingDelay);
 }
 
 Duration CongestionControl::get_probe_timeout() const {

@@ -120,6 +120,10 @@ void PeerMonitor::handle_frame(Address address, Time now) {
                                 ? std::min(peer.steady_batch_count + 1, kSteadyBatchCount)
                                 : 0;
   peer.silent_probe_count = 0;
+  if (gap >= kCongestedPeerTimeout) {
+    // The peer has returned or restarted, and the probes of its absence are no evidence against it.
+    peer.first_probe_time = now;
+  }
   if (!peer.is_waiting) {
     schedule_first_probe(peer);
   } else if (now < peer.first_probe_time + kCongestedPeerTimeout) {

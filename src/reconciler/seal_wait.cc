@@ -23,12 +23,14 @@ bool is_unresponsive_to_all_backups(const VSwitchStep& vswitch) {
   });
 }
 
-// Whether `primary` answers neither this controller nor one of its senders.
+// Whether `primary` does not answer this controller, and one of its senders has suspected it for
+// kCutOffPrimaryTimeout.
 bool is_cut_off(const VSwitchStep& vswitch, const proto::Member& primary) {
   const ClusterState& state = vswitch.state;
   return state.get_unanswered_since(primary) != kNever &&
          std::ranges::any_of(state.list_senders(vswitch.record), [&](const proto::Member& sender) {
-           return state.get_suspected_since(sender, primary) != kNever;
+           return vswitch.step.has_elapsed(state.get_suspected_since(sender, primary),
+                                           kCutOffPrimaryTimeout);
          });
 }
 

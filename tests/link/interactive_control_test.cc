@@ -31,6 +31,12 @@ TEST_F(InteractiveControlTest, OnlyHeavyLossReducesTheWindow) {
   EXPECT_LT(control.get_window(), kMebibyte);
 }
 
+TEST_F(InteractiveControlTest, AnRttThatIncludesAStallDoesNotStopTransmission) {
+  InteractiveControl misled(1h);
+  misled.handle_transmission(misled.get_burst_size(), now);
+  EXPECT_LE(misled.get_next_send_time(), now + 100ms);
+}
+
 TEST_F(InteractiveControlTest, LossOfLightTrafficLeavesTheWindow) {
   for (; now < 10s; now += 20ms) {
     control.handle_loss(1000, now - 20ms, now);
