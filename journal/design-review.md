@@ -193,7 +193,6 @@ No existing scenario changed.
 ### Structure
 
 - `list_hot_memory` is in 42 files, with two guessed object sizes. A wrong list costs only time, so no test notices one.
-- `WorkingSet::get_line_count` has no caller, and a comment in `router_settings.h` names `Pipeline::configure`, now `apply_config`.
-  In `replica.h`, the comment of `handle_link_message` stands above `handle_successor`.
+- One unused function and two wrong comments were found and fixed.
 - The wait for a primary has five timeouts in `seal_wait.cc` that race with the vote's 0.5 s in `seal_vote.cc`. Only comments relate them.
 - No core gained I/O, and no changed source file has more than 450 lines.

@@ -96,3 +96,15 @@ The runs with fewer than 10,000 seeds were stopped when the code changed. A stop
 simulator had passed 2,960 seeds. Its full run took about 140 s on 200 cores, and that of c468afa took
 11 minutes with 14 processes. Each of the last three defects appeared in one or two of several thousand
 seeds, so a run without a violation does not exclude rarer ones.
+
+## After the new congestion control and failover rules
+
+Their own checks had passed on 1,640 seeds, of which 160 ran on the final source. The next 4,960 seeds had four failures.
+
+| Seeds | Violation | Cause | Fix |
+|---|---|---|---|
+| 497 | A link stalled. | After a stall of 66 s, a restarted gateway took its first RTT from the reply to an old probe. Pacing then put the next send 171 s ahead, and only that send could have corrected the RTT. | A pacing delay is at most 100 ms. |
+| 383 | A healthy primary was deposed. | The 200 ms ran from the seal, so a sender's suspicion counted when it was 1 ms old. | The suspicion itself must last 200 ms. |
+| 1149, 2073 | The same, just after the primary's switch had restarted. | The backup's unanswered probes of the dead process counted against its successor, whose log was already arriving. | A frame after 300 ms of silence restarts that timer. |
+
+The first guess for the last row was that a new primary lacks the slice's key. Exempting a backup with an empty log changed nothing, and was removed.

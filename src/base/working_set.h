@@ -22,7 +22,6 @@ class WorkingSet {
     ranges_.clear();
     line_count_ = 0;
   }
-  size_t get_line_count() const { return line_count_; }
 
   void add_range(const void* begin, size_t size) {
     add_addresses(reinterpret_cast<uintptr_t>(begin), size);

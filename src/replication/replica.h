@@ -40,9 +40,9 @@ class Replica {
     return snapshots_.handle_message(type, body, now);
   }
 
-  // A follower keeps input that is addressed to a later epoch, in case it is that epoch's primary.
   // Retires this primary if `epoch`, which another one has started, is newer.
   void handle_successor(Epoch epoch);
+  // A follower keeps input that is addressed to a later epoch, in case it is that epoch's primary.
   void handle_link_message(const LinkMessage& message, Time now);
 
   // Returns nullopt unless this is the primary of a later epoch that has committed.
