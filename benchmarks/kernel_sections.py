@@ -33,12 +33,15 @@ def run_program(session: Session, name: str, *arguments: str) -> Spec | None:
 
 
 def measure_attachments(session: Session) -> None:
-    results = run_program(session, "attachments.py", "--json", "--offloads", "on",
-                          *["off"] * session.options.full, f"--runs={len(session.list_seeds(3))}")
-    for label, values in (results or {}).items():
-        figure = Figure(label, at_least=5 if label == "tap-offloads-on TCP Gbit/s" else None)
-        for value in values:
-            session.summary.add_value("attachments", figure, value)
+    for uses_send_cpus in (False, True):
+        arguments = ["--send-cpus"] * uses_send_cpus
+        results = run_program(
+            session, "attachments.py", "--json", *arguments, f"--runs={len(session.list_seeds(3))}",
+            "--offloads", "on", *["off"] * session.options.full)
+        for label, values in (results or {}).items():
+            figure = Figure(label, at_least=5 if label == "tap-offloads-on TCP Gbit/s" else None)
+            for value in values:
+                session.summary.add_value(" ".join(["attachments", *arguments]), figure, value)
 
 
 def measure_kernel_path(session: Session, firewall: str, attachment: str,
