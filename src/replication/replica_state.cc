@@ -192,7 +192,8 @@ void ReplicaState::list_hot_memory(WorkingSet& set) const {
   set.add_owned(store_);
   set.add_storage(links_);
   output_copies_.list_hot_memory(set);
-  set.add_range(config_.ports().data(), config_.ports().size() * sizeof(proto::Port*));
+  set.add_range(static_cast<const void*>(config_.ports().data()),
+                config_.ports().size() * sizeof(proto::Port*));
   for (const proto::Port& port : config_.ports()) {
     set.add_range(&port, sizeof(port));
   }
