@@ -3,7 +3,7 @@
 On one machine, the 2,000 switches of `nightly` saturate 32 cores, so its 77 s consolidation said more
 about that machine than about Zinnia. The CLI had not been timed at that size.
 [docs/performance.md](../docs/performance.md#separate-machines) has
-the current figures and the hardware.
+the current figures and the hardware. They are from the [second series](#second-series); the sections before it describe the first.
 
 ## How a scenario is divided
 
@@ -12,7 +12,7 @@ the current figures and the hardware.
 | One `zinnia-lab run` with remote daemons and one generator | Not built. It would keep the events and the whole report, but all traffic would cross one host's network of under 1 Gbit/s, and faults would need an agent on every host. |
 | Each host computes its share from the same arguments, and follows its clock | Chosen. The hosts exchange only their results. Operations and faults are the user's own commands. |
 
-The price is that events are not run: the late switch of `nightly` was left out, and the store's leader was
+The price is that events are not run: the first series left out the late switch of `nightly`, and the store's leader was
 killed by a separate script that polled the operation. `check` compares no drop counter.
 
 Each generator reads every tenant and skips the addresses of other hosts. With only its own tenants, each
@@ -24,6 +24,15 @@ would have run up to 64 times too fast. The results of one nightly run are 454 M
 A rehearsal at one eighth of the size on 8 hosts passed, and so did both full runs. The expectation was that
 a real network would make moves slower. They were four times faster (22 and 17 s against 77 s), since
 hosts were about half idle and the run had no late switch.
+
+| | First run | Second run |
+|---|---|---|
+| Packets, none lost | 122 million | 116 million |
+| Time to open the flows | 73 s | 60 s |
+| The first 300 moves that copy a primary's state | 2.9 s | 3.3 s |
+| All 1,878 moves; none aborted | 22 s | 17 s |
+| A move's pause: median, p99 and maximum | 3.7, 14 and 20 ms | 4.3, 16 and 56 ms |
+| Longest time without a finished move, at the leader's death | 0.6 s | 0.5 s |
 
 Between the two runs, the log began to carry the packets of light links. Means over the 64 hosts, on
 different virtual machines:
@@ -40,6 +49,15 @@ are not published.
 
 ## Throughput
 
+None of 26 trials lost any of their 2.8 billion packets. With `iperf3`, a host received 0.15 to 1.8 Gbit/s of UDP, with a median of 0.8.
+
+| Hosts | Sustained packets/s | p99 in ms at 300,000 packets/s per host, three trials | At 350,000 | At 390,000 | At 500,000 |
+|---|---|---|---|---|---|
+| 8 | 3.1M | 17, 19, 18 | 19 | 21 | 277 |
+| 16 | 6.2M | 25, 30, 29 | 39 | 59 | 1,611 |
+| 32 | 12.5M | 19, 26, 20 | 24 | 53 | 520 |
+| 64 | 19.2M in 2 of 3 trials; 12.8M in one trial (p99 24 ms) | 25, 80, 436 | 2,282 | 621 | 3,892 |
+
 Loss is no criterion here: at 500,000 packets/s per host every packet still arrived, up to several seconds
 late. The bound of 100 ms on the p99 was set after a first series on 8 hosts, where the p99 was 15 to 25 ms up to
 300,000 packets/s, 210 ms at 400,000 and 2.7 s at 600,000. The lab's 5 ms is below this network's median.
@@ -54,7 +72,8 @@ Not measured: a faster network, on which the switch would be the limit.
 
 ## What users wait for
 
-Every read took under 0.5 s. Two things were worse.
+Every read took under 0.5 s. Medians in ms: `status` 85, `get switches` 221, `get slices` 208, `get moves` 201, `get operations` 192,
+`describe slice` 84, `describe switch` 64, `flows` 69, `top` 364, `consolidate --dry-run` 287 and a scrape 381. Two things were worse.
 
 **`zinnia apply` of 400 slices.** It makes three requests per slice, and each had a TLS handshake of its own.
 The client now reuses a connection that has been idle for under a second. Three alternating runs on 2,000 idle switches:
@@ -96,3 +115,43 @@ No run broke a promise. These went wrong:
 | The script's test hung once. | A generator that failed at once connected to the collecting host before that listened. | The sender retries. The test now forces this order. |
 | The same test hung after another test in one process. | It inherited the other cluster's `ZINNIA_TLS_DIRECTORY`. | It drops such variables. |
 | At the second run's start, the controllers logged 592 TLS handshakes that a switch had abandoned. | Not investigated. All 2,000 switches were connected after 20 s. | None. |
+
+## Second series
+
+Congestion control, log shipping and failure detection were rewritten after the first series, so it was repeated on c43483d, on
+69 new virtual machines of the same size. It was not repeated after 7cc79f0 and c4f5db0, which change failovers and bound the
+pacing delay. A TCP relay on the host of `cs1` delayed the controllers' messages to it by 10 s, for 60 s from just before the consolidation.
+
+**Nightly, first run: three controllers killed by mistake.** The script that kills the store's leader ran on every
+controller's host, and its guard against a second kill did not work. It killed three successive leaders within 4 s. The store lost its quorum after
+1,216 commits, with 43 moves active, and the two remaining controllers refused changes. Traffic ran for
+another 100 s: all 119 million packets arrived and all 40.0 million flows passed the probe. The controllers were not restarted, so this
+run says nothing about resuming the operation.
+
+**Nightly, second run.** Only the controller that led before the consolidation could be killed. To save time, the setup was shortened from 130 to 100 s
+and the traffic from 150 to 110 s. The leader died after 1,003 moves. The first plan took 19 s, as in the first series. The other
+22 s were four further plans for the two moves whose target was the late switch. Each attempt aborted after 3 s, and the planner
+chose `cs1` again: one vswitch needed five attempts, and its last took 11 s. The controllers logged no commit for
+0.7 s after the kill; by the moves' own `finished_at_s`, the gap was 0.2 s. The vswitches' epochs rose by 1,889 in total, one per move, so none failed over.
+
+| Median host | |
+|---|---|
+| Sent under the steady traffic, while the flows open, and during the moves, Mbit/s | 35, 161, 72 |
+| Cores for switches, and for gateways, steady | 0.68, 0.25 |
+| Cores for a controller, and for its etcd, during the moves | 0.76, 0.71 |
+
+**Throughput.** The smaller fleets were the first 8, 16 and 32 hosts, without selection. Time allowed only one trial
+for most rates, and two on 64 hosts at 300,000 and 390,000 packets/s per host. The rise from 19.2M to 25.0M packets/s is not
+evidence of a faster product: the smaller fleets sustain the same rates as before, a packet costs the same bytes, and the
+slowest host carried 400 Mbit/s with `iperf3` instead of 150. The trials do not separate the two limits at 500,000, where the network
+is near its capacity and the median host has 0.4 idle cores instead of 1.4. At 390,000 the switch and the gateway use
+0.4 to 0.5 cores each. In the trial with a p99 of 386 ms, one host lost 0.7 cores to other virtual machines, but the same host
+lost 0.8 and 0.5 in the trials before and after it, which passed; the cause is not established.
+
+**CLI and API.** No median changed by more than 30 ms, except that of the dry run's request, from 200 to 168 ms. The waits of the event loop were not measured again.
+
+**Observed and not fixed.**
+
+- During the election after the leader's death, each surviving controller logged "no quorum", with the advice about
+  `--store-force-rebuild`, and voted again within 40 ms.
+- The switches' `tunnel_unknown_key` counters rose from 572 to 11,942 in total between the start of the traffic and the end of the run. No tenant packet was lost. Not investigated.
