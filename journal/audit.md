@@ -30,6 +30,7 @@ After each power loss, the next fault waited for protection or for the restarted
 | 7 | 45546aa | the same plans, 252 | 9,085 | 9,593,256 | 1 `wrong_location` |
 | 8 | 0aa5636 | 227, new plans | 12,386 | 11,524,748 | none; 1 needless failover that hit no rule |
 | 9 | 3a27556 | the same 227 | 9,750 | 10,633,527 | 124,142 `delayed`; 1 `wrong_location`, an error of the checker |
+| 10 | cbb08b3 | the same 227 | 12,747 | 11,710,344 | none |
 
 Run 2 had the edge site cut off for 265 s, and six power losses of four controllers at once. No run had
 a duplicate, a reordering, a cross-tenant packet or lost state.
@@ -108,8 +109,8 @@ direction slowed to a third for a second, with no move or seal.
 | Run | Finding | Cause | State |
 |---|---|---|---|
 | 6 | 3 vswitches were not rolled back after a cancelled whole-slice move. The single-machine audit found the same on 5d00f89. | A drain's move of the same vswitch suppressed the rollback ([planned-operations.md](planned-operations.md)). | Fixed in 45546aa; none in run 7. |
-| 6 | 1,070 packets of the backlog were lost. | 0.13 s after the heal, a switch suspected the primary that was receiving the backlog, and a backup took over. A busy link has no output copies. The burst probably delayed the probes. | **Open.** |
-| 7 | A vswitch was not on its source after an aborted move. | The target had heard nothing for 1 s. 0.14 s after that, its suspicion of the source caused a seal, and 60 ms later a backup replaced the source, which had no fault. Why the source's answer did not count is not established. Nothing was lost. | **Open.** |
+| 6 | 1,070 packets of the backlog were lost. | 0.13 s after the heal, a switch suspected the primary that was receiving the backlog, and a backup took over. A busy link has no output copies. The burst probably delayed the probes. | None in runs 8 to 10. |
+| 7 | A vswitch was not on its source after an aborted move. | The target had heard nothing for 1 s. 0.14 s after that, its suspicion of the source caused a seal, and 60 ms later a backup replaced the source, which had no fault. Why the source's answer did not count is not established. Nothing was lost. | [Fixed](evidence-for-a-failover.md); none in runs 9 and 10. |
 
 The checker exempted the 1,070 packets: a monitor logged a silence of 0.4 s between the gateway and the
 new primary, which nobody had injected. A monitor cannot tell a partition from congestion that the product
@@ -148,6 +149,7 @@ transcribed from its step times; the rule `injection_unobserved` checks it again
 |---|---|---|---|---|---|---|
 | 8 | 243,454 | 1.54, 1.74 s | 175 | 1 | 12,658 | 18 |
 | 9 | 246,469 | 3.07, 3.22 s | 138 | 0 | 12,645 | 30 |
+| 10 | 246,868 | 1.21, 1.73 s | 72 | 0 | 12,914 | 32 |
 
 **Run 8** had the product of run 7, and passed by chance: a backup replaced a primary that had restarted 1.5 s
 earlier and was healthy, at a moment when no operation's outcome was being read. A first analysis counted ten more
@@ -155,8 +157,9 @@ such failovers; they were needless seals of armed moves, which then committed.
 
 **The other losses** were on light links, whose outputs normally have copies.
 
-- 14 packets in run 8 and 30 in run 9 were held by primaries outside the edge site as its partition began. The hosts
-  there then crashed in turn, and a new replica has no copies from before it joined.
+- 14 packets in run 8, 30 in run 9 and 32 in run 10 were sent within 60 ms of the start of the edge partition, by the
+  tenant that crosses it. Its primaries outside the edge site could not deliver them. Their hosts then crashed in turn, and
+  a new replica has no copies from before it joined. This follows from the placements; the packets were not traced.
 - 4 packets in run 8 were lost with an isolated primary. The source suggested that a replica that joins an idle
   link makes no copies while moves follow within a second; 52f7b37 fixes that.
 
@@ -176,6 +179,14 @@ under the audit's other load:
 
 One virtual machine's network saturates at 80 to 90 MB/s in each direction. For such a placement the limit of 2 s is
 therefore also the network's.
+
+**Open.** Run 10 does not show that this is fixed. Its backlog also crossed the WAN four times, but no host carried more
+than two vswitches, and delivery never paused for its pending seal. A rule that discounts the time of a fast drain was
+proposed and rejected as weaker, so the limit and the workload are unchanged, and run 9's placement would probably fail again.
+
+The two open findings of runs 6 and 7 did not recur after the changes in
+[evidence-for-a-failover.md](evidence-for-a-failover.md). In run 10, each tenant's losses in a gateway restart were sent
+within 0.25 to 0.67 s, starting at the power loss.
 
 ## Errors of the checker
 
