@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the data plane's benchmarks on this machine and prints each figure beside its target.
 
-Needs 32 idle cores, and root for the sections `attachments` and `peer`. All sections take about 25
+Needs 32 idle cores, and root for the sections `attachments` and `peer`. All sections take under 30
 minutes. Exits with 1 if a run was invalid or broke a promise; a missed target is only reported.
 """
 

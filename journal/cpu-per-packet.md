@@ -81,3 +81,12 @@ only read when some acknowledgement arrived. The corrected patch releases in the
 | 100,000 | 204, 217, 212 | 196, 196, 200 |
 | 1M | 143, 139, 139 | 100, 102, 96 |
 | 3M, with an interval of 200 us | 516, 540, 589 | 557, 573, 540 |
+
+## The result, and the peer's measurement
+
+At its lossless rate, Zinnia reached 3.5 times the peer on Zen 3 (2.7M packets/s; 3.8 at 3M) and 6.8 to 8.3 times on Zen 5. The primary's core is a fixed cost, so
+Zen 3 misses the target because its lossless rate is low. The peer itself was slower on Zen 5 (0.23 to 0.30M packets/s against 0.35 to 0.39M), which is unexplained.
+
+`benchmarks/kernel_path.py` alternated on Zen 3 with an independent, open-loop measurement of the peer: 0.385, 0.352, 0.363M packets/s per core against 0.360, 0.363, 0.377M.
+For new flows the two differ: 87,000 to 95,000 per second here, for flows of three packets, against 132,000 to 136,000 there. The published 44,000 also counts both daemons, which
+use a second core; the earlier comparison did not. Against 135,000, the ratio for new flows would be 2.9 instead of 8.7.
