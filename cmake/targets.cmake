@@ -15,9 +15,10 @@ function(zinnia_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# zinnia_add_library(NAME dependency...): every source except main.cc, as target zinnia_NAME.
+# zinnia_add_library(NAME dependency...): every source except main.cc, subdirectories included, as
+# target zinnia_NAME.
 function(zinnia_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(zinnia_${name} STATIC ${sources})
   target_include_directories(zinnia_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)

@@ -10,7 +10,7 @@
 #include "base/clock.h"
 #include "config/scalar_text.h"
 #include "reconciler/interface.h"
-#include "reconciler/records.h"
+#include "reconciler/state/records.h"
 
 namespace zinnia {
 namespace {

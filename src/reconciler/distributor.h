@@ -2,7 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "reconciler/cluster_state.h"
+#include "reconciler/state/cluster_state.h"
 
 namespace zinnia::reconciler {
 

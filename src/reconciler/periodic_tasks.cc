@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "reconciler/fleet_policy.h"
-#include "reconciler/operations.h"
-#include "reconciler/planning.h"
+#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/planning.h"
+#include "reconciler/requests/operations.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {

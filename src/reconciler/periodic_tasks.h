@@ -3,7 +3,7 @@
 // Work that starts by itself: the daily consolidation, continuous rebalancing and the checkpoint of
 // peak loads.
 
-#include "reconciler/step.h"
+#include "reconciler/state/step.h"
 
 namespace zinnia::reconciler {
 

@@ -5,13 +5,13 @@
 #include <algorithm>
 
 #include "reconciler/distributor.h"
-#include "reconciler/fleet_policy.h"
-#include "reconciler/key_rotation.h"
-#include "reconciler/registration.h"
-#include "reconciler/request_queue.h"
+#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/registration.h"
+#include "reconciler/requests/request_queue.h"
+#include "reconciler/requests/views.h"
 #include "reconciler/scheduler.h"
-#include "reconciler/slices.h"
-#include "reconciler/views.h"
+#include "reconciler/slices/key_rotation.h"
+#include "reconciler/slices/slices.h"
 
 namespace zinnia {
 

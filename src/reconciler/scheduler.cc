@@ -1,12 +1,12 @@
 #include "reconciler/scheduler.h"
-#include "reconciler/adoption.h"
+#include "reconciler/membership/adoption.h"
 
 #include <algorithm>
 
-#include "reconciler/key_rotation.h"
-#include "reconciler/operations.h"
-#include "reconciler/registration.h"
-#include "reconciler/slices.h"
+#include "reconciler/fleet/registration.h"
+#include "reconciler/requests/operations.h"
+#include "reconciler/slices/key_rotation.h"
+#include "reconciler/slices/slices.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {

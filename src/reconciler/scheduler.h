@@ -2,10 +2,10 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "reconciler/committer.h"
-#include "reconciler/executor.h"
+#include "reconciler/fleet/executor.h"
+#include "reconciler/membership/vswitch_step.h"
 #include "reconciler/periodic_tasks.h"
-#include "reconciler/vswitch_step.h"
+#include "reconciler/state/committer.h"
 
 namespace zinnia::reconciler {
 

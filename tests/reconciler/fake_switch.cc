@@ -3,7 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "reconciler/fake_cluster.h"
-#include "reconciler/records.h"
+#include "reconciler/state/records.h"
 
 namespace zinnia::testing {
 namespace {

@@ -1,7 +1,7 @@
 // Stalls must not cost copies or primaries, and real failures must still be handled.
 
 #include "reconciler/fake_cluster.h"
-#include "reconciler/observations.h"
+#include "reconciler/state/observations.h"
 
 namespace zinnia::testing {
 namespace {

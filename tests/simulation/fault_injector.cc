@@ -1,6 +1,6 @@
 #include "simulation/fault_injector.h"
 
-#include "reconciler/records.h"
+#include "reconciler/state/records.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::simulation {

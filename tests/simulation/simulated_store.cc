@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
-#include "reconciler/records.h"
+#include "reconciler/state/records.h"
 #include "simulation/cluster.h"
 
 namespace zinnia::simulation {

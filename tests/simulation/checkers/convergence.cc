@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "node/attachment.h"
-#include "reconciler/records.h"
+#include "reconciler/state/records.h"
 
 namespace zinnia::simulation {
 namespace {

@@ -1,7 +1,7 @@
 #include "simulation/checkers/delivery_checker.h"
 
 #include "node/attachment.h"
-#include "reconciler/records.h"
+#include "reconciler/state/records.h"
 #include "simulation/slice_specs.h"
 
 namespace zinnia::simulation {

@@ -1,6 +1,6 @@
 #include "simulation/checkers/isolation_checker.h"
 
-#include "reconciler/records.h"
+#include "reconciler/state/records.h"
 #include "simulation/tenant_frame.h"
 
 namespace zinnia::simulation {

@@ -1,6 +1,6 @@
 #include "simulation/checkers/move_checker.h"
 
-#include "reconciler/records.h"
+#include "reconciler/state/records.h"
 
 namespace zinnia::simulation {
 

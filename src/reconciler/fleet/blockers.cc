@@ -1,0 +1,86 @@
+#include "reconciler/fleet/blockers.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace zinnia::reconciler {
+namespace {
+
+constexpr size_t kMaxListedBlockers = 1000;
+
+std::string describe_use(const ClusterState& state, const proto::VSwitchRecord& vswitch,
+                         const proto::Member& process) {
+  const proto::Placement& placement = vswitch.placement();
+  const std::string name = state.store.get_full_name(vswitch);
+  if (const proto::Member* member = find_member(placement.current(), process.incarnation())) {
+    return fmt::format("is {} of {}",
+                       member == &get_primary(placement.current()) ? "the primary" : "a backup",
+                       name);
+  }
+  if (find_member(placement.pending(), process.incarnation()) != nullptr) {
+    return "is copying the state of " + name;
+  }
+  if (state.get_switch_status(placement, process).holds_outputs()) {
+    return "holds unacknowledged outputs of " + name;
+  }
+  return fmt::format("relays for {} until every sender uses the new primary", name);
+}
+
+// A rollback ignores cordons, so its destination is in use until the operation ends.
+void add_rollback_blockers(const StoreCache& store, const std::string& name,
+                           std::vector<std::string>& blockers) {
+  for (const uint64_t operation_id : store.get_indexes().reversible_operation_ids) {
+    for (const uint64_t move_id : store.find_operation(operation_id)->move_ids()) {
+      const proto::MoveRecord* move = store.find_move(move_id);
+      if (move != nullptr && !move->rollback() && move->attempt_count() > 0 &&
+          move->view().source() == name) {
+        blockers.push_back(fmt::format("switch {} gets {}/{} back unless operation {} succeeds",
+                                       name, move->view().slice(), move->view().vswitch(),
+                                       operation_id));
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void add_blockers(const ClusterState& state, const std::string& name,
+                  std::vector<std::string>& blockers) {
+  const StoreIndexes& indexes = state.store.get_indexes();
+  const proto::Member process = state.make_member(name);
+  const std::set<EndpointId>& ids =
+      indexes.vswitches_by_incarnation.get_values(process.incarnation());
+  for (const EndpointId id : ids) {
+    blockers.push_back(fmt::format("switch {} {}", name,
+                                   describe_use(state, *state.store.find_vswitch(id), process)));
+  }
+  add_rollback_blockers(state.store, name, blockers);
+  for (const EndpointId id : indexes.attachments_by_gateway.get_values(name)) {
+    const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
+    blockers.push_back(fmt::format("gateway {} terminates attachment {}/{}, which cannot move",
+                                   name, attachment.slice_name(),
+                                   attachment.update().spec().name()));
+  }
+  if (state.is_reachable(process)) {
+    for (const auto& [id, status] :
+         state.observations.find_session(process.incarnation())->vswitches) {
+      if (!ids.contains(id)) {
+        const proto::VSwitchRecord* vswitch = state.store.find_vswitch(id);
+        blockers.push_back(fmt::format(
+            "switch {} has not yet released {}", name,
+            vswitch != nullptr ? state.store.get_full_name(*vswitch) : "a deleted vswitch"));
+      }
+    }
+  }
+}
+
+void set_blockers(proto::OperationView& view, std::span<const std::string> blockers) {
+  const auto listed = blockers.first(std::min(blockers.size(), kMaxListedBlockers));
+  view.mutable_blockers()->Assign(listed.begin(), listed.end());
+  if (listed.size() < blockers.size()) {
+    view.add_blockers(fmt::format("and {} more", blockers.size() - listed.size()));
+  }
+}
+
+}  // namespace zinnia::reconciler

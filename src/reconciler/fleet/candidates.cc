@@ -1,0 +1,208 @@
+#include "reconciler/fleet/candidates.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/sort_by_key.h"
+#include "reconciler/fleet/fleet_policy.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+// Other sites are searched until they have supplied this many machines, which keeps the cost of a
+// move independent of the number of sites.
+constexpr size_t kRemoteMachineLimit = 16;
+
+void add_load(Candidate& candidate, const Resources& demand, bool is_primary) {
+  candidate.usage += is_primary ? demand : get_backup_demand(demand);
+  candidate.primary_count += is_primary ? 1 : 0;
+  ++candidate.replica_count;
+}
+
+absl::Status check_in_service(const ClusterState& state, const std::string& name) {
+  const proto::Hello& identity = state.get_identity(name);
+  return is_in_service(state.store, identity)
+             ? absl::OkStatus()
+             : absl::FailedPreconditionError(
+                   fmt::format("switch {} is {}; `zinnia uncordon` returns it to service", name,
+                               is_cordoned(state.store, identity) ? "cordoned" : "on standby"));
+}
+
+// Sites at equal or unknown distance follow `origin` cyclically, which spreads remote backups.
+std::vector<std::pair<double, const std::string*>> list_sites_by_distance(
+    const ClusterState& state, const std::string& origin) {
+  std::vector<std::pair<double, const std::string*>> sites;
+  for (const auto& [site, names] : state.store.get_indexes().switches_by_site.get_entries()) {
+    sites.emplace_back(state.load_history.get_site_rtt_ms(state.store, origin, site), &site);
+  }
+  sort_by_key(sites,
+              [&](const auto& site) { return std::pair(site.first, *site.second < origin); });
+  return sites;
+}
+
+}  // namespace
+
+absl::Status check_host_switch(const ClusterState& state, const std::string& name) {
+  const proto::SwitchRecord* record = state.store.find_switch(name);
+  if (record == nullptr) {
+    return absl::NotFoundError(fmt::format("unknown switch \"{}\"", name));
+  }
+  if (record->identity().gateway()) {
+    return absl::FailedPreconditionError(
+        fmt::format("switch {} is a gateway and cannot host a vswitch", name));
+  }
+  if (!state.is_reachable(state.make_member(name))) {
+    return absl::FailedPreconditionError(fmt::format("switch {} is not connected", name));
+  }
+  return absl::OkStatus();
+}
+
+Candidate ReplicaSelector::make_candidate(const proto::Placement& placement,
+                                          const std::string& name) const {
+  const proto::Hello& identity = state_.get_identity(name);
+  const IncarnationId& incarnation = identity.incarnation();
+  const Candidate* reservation = find_value(reservations_, name);
+  Candidate candidate = reservation != nullptr ? *reservation : Candidate{};
+  candidate.name = name;
+  candidate.site = identity.site();
+  candidate.machine = identity.machine();
+  candidate.capacity = {identity.capacity().flows(), identity.capacity().packets_per_s(),
+                        identity.capacity().memory_bytes()};
+  candidate.holds_replica = find_member(placement.current(), incarnation) != nullptr;
+  candidate.is_primary = get_primary(placement.current()).incarnation() == incarnation;
+  for (const EndpointId id :
+       state_.store.get_indexes().vswitches_by_incarnation.get_values(incarnation)) {
+    const proto::Placement& other = state_.store.find_vswitch(id)->placement();
+    if (id != placement.vswitch_id() && (find_member(other.current(), incarnation) != nullptr ||
+                                         find_member(other.pending(), incarnation) != nullptr)) {
+      add_load(candidate, state_.get_demand(other),
+               get_primary(other.current()).incarnation() == incarnation ||
+                   get_primary(other.pending()).incarnation() == incarnation);
+    }
+  }
+  return candidate;
+}
+
+bool ReplicaSelector::is_selectable(const proto::VSwitchRecord& vswitch,
+                                    const PlacementRequest& request,
+                                    const std::string& name) const {
+  const proto::Placement& placement = vswitch.placement();
+  const proto::Member process = state_.make_member(name);
+  if (!state_.is_reachable(process) || excluded_switches_.contains(name)) {
+    return false;
+  }
+  if (const proto::Member* member = find_member(placement.current(), process.incarnation())) {
+    return !state_.is_lagging(placement, *member) &&
+           state_.get_suspected_since(get_primary(placement.current()), *member) == kNever;
+  }
+  if (!is_in_service(state_.store, state_.get_identity(name))) {
+    return false;
+  }
+  // A deposed primary that died silently still counts as reachable for some seconds.
+  if (find_named_member(placement, process.incarnation()) != nullptr &&
+      state_.get_switch_status(placement, process).placement_version() <
+          vswitch.current_since_version() &&
+      placement.origin() == proto::Placement::ORIGIN_RECOVERY) {
+    return false;
+  }
+  // A restarted switch lacks the keys to answer probes that are meant for its predecessor. Those
+  // suspicions end only when a repair, which may need this switch, has removed the predecessor.
+  const StoreIndexes& indexes = state_.store.get_indexes();
+  if (!std::ranges::includes(indexes.vswitches_by_incarnation.get_values(process.incarnation()),
+                             indexes.vswitches_by_address.get_values(process.address()))) {
+    return true;
+  }
+  return !state_.is_suspected_dead(process) &&
+         !state_.is_path_broken(state_.make_member(request.primary), process);
+}
+
+std::vector<Candidate> ReplicaSelector::collect_candidates(const proto::VSwitchRecord& vswitch,
+                                                           const PlacementRequest& request) const {
+  std::set<std::string> names(request.required_backups.begin(), request.required_backups.end());
+  std::set<std::string> remote_machines;
+  const auto add_if_selectable = [&](const std::string& name) {
+    const bool selectable = is_selectable(vswitch, request, name);
+    if (selectable) {
+      names.insert(name);
+    }
+    return selectable;
+  };
+  std::string site = request.site;
+  if (!request.primary.empty()) {
+    names.insert(request.primary);
+    site = state_.get_identity(request.primary).site();
+  }
+  for (const proto::Member& member : vswitch.placement().current().members()) {
+    if (!state_.is_gone(member)) {
+      add_if_selectable(member.switch_name());
+    }
+  }
+  if (request.primary.empty() || request.required_backups.size() < request.backup_count) {
+    for (const auto& [rtt_ms, other_site] : list_sites_by_distance(state_, site)) {
+      for (const std::string& name :
+           state_.store.get_indexes().switches_by_site.get_values(*other_site)) {
+        if (!site.empty() && remote_machines.size() >= kRemoteMachineLimit) {
+          break;
+        }
+        if (add_if_selectable(name) && *other_site != site) {
+          remote_machines.insert(state_.get_identity(name).machine());
+        }
+      }
+    }
+  }
+  std::vector<Candidate> candidates;
+  candidates.reserve(names.size());
+  for (const std::string& name : names) {
+    Candidate& candidate = candidates.emplace_back(make_candidate(vswitch.placement(), name));
+    candidate.rtt_ms = state_.load_history.get_site_rtt_ms(state_.store, site, candidate.site);
+  }
+  return candidates;
+}
+
+absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_replicas(
+    const proto::VSwitchRecord& vswitch, PlacementRequest request) {
+  absl::Status status;
+  if (!request.primary.empty()) {
+    status.Update(check_host_switch(state_, request.primary));
+  }
+  const proto::ReplicaSet& current = vswitch.placement().current();
+  if (!request.primary.empty() && request.primary != get_primary(current).switch_name() &&
+      request.primary != exempt_switch_) {
+    status.Update(check_in_service(state_, request.primary));
+  }
+  for (const std::string& name : request.required_backups) {
+    status.Update(check_host_switch(state_, name));
+    if (find_member(current, state_.get_identity(name).incarnation()) == nullptr) {
+      status.Update(check_in_service(state_, name));
+    }
+  }
+  if (!status.ok()) {
+    return status;
+  }
+  request.demand = state_.get_demand(vswitch.placement());
+  auto names = plan_placement(request, collect_candidates(vswitch, request));
+  if (names.ok()) {
+    for (const std::string& name : *names) {
+      add_load(reservations_[name], request.demand, name == names->front());
+    }
+  } else if (absl::IsResourceExhausted(names.status()) &&
+             !state_.store.get_fleet().standby().empty()) {
+    return absl::ResourceExhaustedError(
+        fmt::format("{}; `zinnia uncordon --standby` returns the switches on standby to service",
+                    std::string(names.status().message())));
+  }
+  return names;
+}
+
+absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_move_replicas(
+    const proto::VSwitchRecord& vswitch, const std::string& target,
+    const google::protobuf::RepeatedPtrField<std::string>& backups) {
+  const proto::SliceSpec& spec = state_.store.get_slice_of(vswitch).spec();
+  return select_replicas(vswitch, {.primary = target,
+                                   .required_backups = {backups.begin(), backups.end()},
+                                   .backup_count = spec.backups(),
+                                   .site_diversity = spec.site_diversity()});
+}
+
+}  // namespace zinnia::reconciler

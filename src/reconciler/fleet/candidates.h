@@ -1,0 +1,44 @@
+#pragma once
+
+#include "planner/placement.h"
+#include "reconciler/state/cluster_state.h"
+
+namespace zinnia::reconciler {
+
+// Checks that a switch is registered, connected and not a gateway.
+absl::Status check_host_switch(const ClusterState& state, const std::string& name);
+
+// Collects the planner's input from the cluster state. Each result counts as load in later calls,
+// so that the vswitches of one request are planned against each other.
+class ReplicaSelector {
+ public:
+  // `excluded_switches` are used only where a request names them.
+  explicit ReplicaSelector(const ClusterState& state, std::set<std::string> excluded_switches = {})
+      : state_(state), excluded_switches_(std::move(excluded_switches)) {}
+
+  // Accepts `name` as a requested primary although it is cordoned or on standby.
+  void exempt_from_cordon(std::string name) { exempt_switch_ = std::move(name); }
+
+  // Returns the primary's name, then the backups'. `vswitch` is empty for a new vswitch.
+  absl::StatusOr<std::vector<std::string>> select_replicas(const proto::VSwitchRecord& vswitch,
+                                                           PlacementRequest request);
+  // The same, for a move to `target`. If `backups` is empty the planner chooses them.
+  absl::StatusOr<std::vector<std::string>> select_move_replicas(
+      const proto::VSwitchRecord& vswitch, const std::string& target,
+      const google::protobuf::RepeatedPtrField<std::string>& backups);
+
+ private:
+  Candidate make_candidate(const proto::Placement& placement, const std::string& name) const;
+  bool is_selectable(const proto::VSwitchRecord& vswitch, const PlacementRequest& request,
+                     const std::string& name) const;
+  std::vector<Candidate> collect_candidates(const proto::VSwitchRecord& vswitch,
+                                            const PlacementRequest& request) const;
+
+  const ClusterState& state_;
+  std::set<std::string> excluded_switches_;
+  std::string exempt_switch_;
+  // Only the usage and the counts are set.
+  std::map<std::string, Candidate> reservations_;
+};
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,236 @@
+#include "reconciler/fleet/executor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/sort_by_key.h"
+#include "reconciler/fleet/blockers.h"
+#include "reconciler/fleet/fleet_operations.h"
+#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/requests/dispatch.h"
+#include "reconciler/timeouts.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using proto::OperationView;
+
+constexpr Duration kPollInterval = 20ms;
+// Moves that cannot start for this long, with no other running, are planned again.
+constexpr Duration kBlockedPlanTimeout = 1s;
+constexpr Duration kReplanDelay = 200ms;
+constexpr Duration kReplanInterval = 1s;
+// A drain fails if some vswitch has no valid placement for this long.
+constexpr Duration kUnplaceableTimeout = 5s;
+// Outlasts the cleanup of a former primary whose sender is unreachable.
+constexpr Duration kVacateTimeout = kCleanupTimeout + 30s;
+constexpr uint32_t kMaxReplanCount = 10;
+
+// One evaluation of a running operation.
+class OperationStep {
+ public:
+  OperationStep(Step& step, const proto::OperationRecord& operation,
+                ExecutorTimers::Operation& timers)
+      : step_(step), operation_(operation), request_(operation.view().request()), timers_(timers) {
+    if (timers.replan_count != operation.replan_count()) {
+      timers = {.replan_count = operation.replan_count()};
+    }
+  }
+
+  // Returns whether the operation has moves that wait for a limit. With `is_preempted`, it starts
+  // none.
+  bool advance_operation(bool is_preempted) {
+    const bool has_pending_moves =
+        !operation_.cancel_requested() && count_pending_moves(step_.store, operation_) > 0;
+    const bool is_limited =
+        has_pending_moves && (is_preempted || dispatch_moves(step_, operation_));
+    if (step_.has_writes() || is_limited ||
+        !step_.store.get_indexes().active_moves_by_operation.get_values(get_id()).empty()) {
+      timers_.idle_since = kNever;
+      step_.schedule_retry(kReplanDelay);
+      return is_limited;
+    }
+    timers_.idle_since = std::min(timers_.idle_since, step_.now);
+    step_.schedule_retry(kPollInterval);
+    if (operation_.cancel_requested()) {
+      finish_operation(OperationView::STATE_CANCELLED, "cancelled by request");
+    } else if (!has_pending_moves || step_.has_elapsed(timers_.idle_since, kBlockedPlanTimeout)) {
+      request_.has_rebalance() ? conclude_rebalance() : conclude_evacuation();
+    }
+    return false;
+  }
+
+ private:
+  uint64_t get_id() const { return operation_.view().id(); }
+
+  proto::OperationRecord& edit_operation() {
+    proto::ExecutorRecord::Cursor cursor;
+    cursor.set_operation_id(get_id());
+    set_cursor(step_, cursor);
+    return step_.edit_operation(operation_);
+  }
+
+  OperationView& finish_operation(OperationView::State state, const std::string& detail) {
+    proto::OperationRecord& edited = edit_operation();
+    if (request_.has_consolidate() && state != OperationView::STATE_SUCCEEDED) {
+      install_plan(step_, edited, {});
+    }
+    edited.clear_plan();
+    edited.clear_vacated_switches();
+    OperationView& view = *edited.mutable_view();
+    view.set_state(state);
+    view.set_detail(detail);
+    step_.events.push_back(fmt::format("operation {} finished: {}", get_id(), detail));
+    return view;
+  }
+
+  // Returns whether there is a new plan.
+  bool replan_operation() {
+    if (operation_.replan_count() >= kMaxReplanCount ||
+        !step_.has_elapsed(timers_.idle_since, kReplanDelay) ||
+        !step_.has_elapsed(timers_.planned_at, kReplanInterval)) {
+      return false;
+    }
+    OperationPlan plan = plan_operation(step_, operation_);
+    if (plan.moves.empty() && !request_.has_consolidate()) {
+      timers_.planned_at = step_.now;
+      timers_.planner_blockers = std::move(plan.blockers);
+      return false;
+    }
+    proto::OperationRecord& edited = edit_operation();
+    edited.set_replan_count(operation_.replan_count() + 1);
+    set_blockers(*edited.mutable_view(), plan.blockers);
+    install_plan(step_, edited, std::move(plan));
+    return true;
+  }
+
+  // A vswitch that has just been rebalanced is pinned, so a new plan chooses other vswitches.
+  void conclude_rebalance() {
+    const bool is_complete =
+        std::ranges::all_of(operation_.plan(), [&](const proto::PlannedMove& move) {
+          const proto::VSwitchRecord* vswitch = step_.store.find_vswitch(move.vswitch_id());
+          return vswitch == nullptr ||
+                 std::ranges::equal(vswitch->placement().current().members(), move.switches(), {},
+                                    &proto::Member::switch_name);
+        });
+    // The load reports must first show the effect of the moves that committed.
+    if (!is_complete &&
+        (!step_.has_elapsed(timers_.idle_since, kSilenceTimeout) || replan_operation())) {
+      return;
+    }
+    std::vector<std::string> blockers = timers_.planner_blockers;
+    if (is_complete) {
+      blockers.assign(operation_.view().blockers().begin(), operation_.view().blockers().end());
+    } else if (operation_.replan_count() >= kMaxReplanCount) {
+      blockers.push_back(fmt::format("moves still fail after {} plans", kMaxReplanCount + 1));
+    }
+    set_blockers(
+        blockers.empty()
+            ? finish_operation(OperationView::STATE_SUCCEEDED, "no hotspot is left")
+            : finish_operation(OperationView::STATE_FAILED, "some hotspots cannot be relieved"),
+        blockers);
+  }
+
+  bool holds_current_replica(const std::string& name) const {
+    const IncarnationId& incarnation = step_.state.get_identity(name).incarnation();
+    return std::ranges::any_of(
+        step_.store.get_indexes().vswitches_by_incarnation.get_values(incarnation),
+        [&](EndpointId id) {
+          return find_member(step_.store.find_vswitch(id)->placement().current(), incarnation) !=
+                 nullptr;
+        });
+  }
+
+  // For a drain or a consolidation.
+  void conclude_evacuation() {
+    // A placement that preceded the cordon is in the cache once the watch has passed the cordon.
+    if (step_.store.get_watch_revision() < step_.store.get_mod_revision(kFleetKey)) {
+      return;
+    }
+    const auto& names = operation_.vacated_switches();
+    const bool has_replicas = std::ranges::any_of(
+        names, [&](const std::string& name) { return holds_current_replica(name); });
+    if (has_replicas && replan_operation()) {
+      return;
+    }
+    std::vector<std::string> blockers;
+    std::vector<std::string> empty_switches;
+    std::vector<std::string> blocked_switches;
+    bool has_attachments = false;
+    for (const std::string& name : names) {
+      const size_t blocker_count = blockers.size();
+      add_blockers(step_.state, name, blockers);
+      // A consolidation has lost its hold on a switch that restarted.
+      const bool is_empty = blockers.size() == blocker_count &&
+                            !is_in_service(step_.store, step_.state.get_identity(name));
+      (is_empty ? empty_switches : blocked_switches).push_back(name);
+      has_attachments |= !is_empty && step_.state.get_identity(name).gateway();
+    }
+    const bool is_permanent = has_replicas ? !timers_.planner_blockers.empty() ||
+                                                 operation_.replan_count() >= kMaxReplanCount
+                                           : has_attachments;
+    if (!blockers.empty() &&
+        !step_.has_elapsed(timers_.idle_since,
+                           is_permanent ? kUnplaceableTimeout : kVacateTimeout)) {
+      return;
+    }
+    step_.require_unchanged(kFleetKey);
+    if (!blockers.empty() && request_.has_drain()) {
+      blockers.insert(blockers.begin(), timers_.planner_blockers.begin(),
+                      timers_.planner_blockers.end());
+      set_blockers(finish_operation(OperationView::STATE_FAILED, "not safe to stop"), blockers);
+      return;
+    }
+    if (request_.has_consolidate() && !blocked_switches.empty()) {
+      update_standby(step_, blocked_switches, {});
+    }
+    OperationView& view = finish_operation(
+        OperationView::STATE_SUCCEEDED,
+        request_.has_drain() ? "safe to stop"
+                             : fmt::format("switches put on standby: {}", empty_switches.size()));
+    set_blockers(view, blockers);
+    view.mutable_safe_to_stop()->Assign(empty_switches.begin(), empty_switches.end());
+  }
+
+  Step& step_;
+  const proto::OperationRecord& operation_;
+  const proto::OperationRequest& request_;
+  ExecutorTimers::Operation& timers_;
+};
+
+}  // namespace
+
+void run_executor(Step& step, ExecutorTimers& timers) {
+  const std::set<uint64_t>& ids = step.store.get_indexes().running_planned_operation_ids;
+  // A replica that starts during an operation must first hear from the switches.
+  if (timers.ready_at == kNever) {
+    timers.ready_at = step.now + (ids.empty() ? Duration{} : kSilenceTimeout);
+  }
+  if (!step.has_elapsed(timers.ready_at, {})) {
+    return;
+  }
+  std::erase_if(timers.operations, [&](const auto& entry) { return !ids.contains(entry.first); });
+  std::vector<const proto::OperationRecord*> operations;
+  operations.reserve(ids.size());
+  for (const uint64_t id : ids) {
+    operations.push_back(step.store.find_operation(id));
+  }
+  // The field numbers of the request kinds are in order of priority: drain, rebalance, consolidate.
+  sort_by_key(operations, [](const proto::OperationRecord* operation) {
+    return std::pair(operation->view().request().kind_case(), operation->created_at_s());
+  });
+  auto waiting_kind = proto::OperationRequest::kConfigure;
+  for (const proto::OperationRecord* operation : operations) {
+    const auto kind = operation->view().request().kind_case();
+    if (OperationStep(step, *operation, timers.operations[operation->view().id()])
+            .advance_operation(waiting_kind < kind)) {
+      waiting_kind = std::min(waiting_kind, kind);
+    }
+    if (step.has_writes()) {
+      return;
+    }
+  }
+}
+
+}  // namespace zinnia::reconciler

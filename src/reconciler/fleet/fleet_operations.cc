@@ -1,0 +1,153 @@
+#include "reconciler/fleet/fleet_operations.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "reconciler/fleet/blockers.h"
+#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/requests/dispatch.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using proto::OperationRequest;
+using proto::OperationView;
+
+// The store transactions and round trips of a move that copies nothing.
+constexpr double kMoveOverheadS = 0.05;
+// Keeps the plan within the store's transaction size. The rest is planned in the next round.
+constexpr int kMaxPlanSize = 20'000;
+
+// The duration is that of the tightest limit: one move, one switch or the whole cluster.
+void estimate_cost(const ClusterState& state, proto::OperationRecord& operation) {
+  const proto::PlannerSettings settings = get_settings(state.store);
+  std::map<std::string, double> durations_by_switch_s;
+  uint64_t byte_count = 0;
+  double total_s = 0;
+  double duration_s = 0;
+  for (const proto::PlannedMove& move : operation.plan()) {
+    const proto::Placement& placement = state.store.find_vswitch(move.vswitch_id())->placement();
+    const MoveCost cost = compute_move_cost(state, settings, operation, move);
+    const uint64_t state_bytes = cost.copy_count > 0 ? state.get_demand(placement).memory_bytes : 0;
+    const double move_s = kMoveOverheadS + static_cast<double>(state_bytes) /
+                                               static_cast<double>(cost.copy_bytes_per_s);
+    byte_count += state_bytes * cost.copy_count;
+    total_s += move_s;
+    for (const std::string& name : cost.switches) {
+      durations_by_switch_s[name] += move_s / settings.max_moves_per_switch();
+      duration_s = std::max({duration_s, move_s, durations_by_switch_s[name]});
+    }
+  }
+  operation.mutable_view()->set_estimated_bytes(byte_count);
+  operation.mutable_view()->set_estimated_duration_s(
+      std::max(duration_s, total_s / settings.max_concurrent_moves()));
+}
+
+// Two operations that optimize the same switches would undo each other's moves.
+absl::Status check_optimization(const Step& step, const OperationRequest& request) {
+  const std::string& site =
+      request.has_rebalance() ? request.rebalance().site() : request.consolidate().site();
+  if (!site.empty() && step.store.get_indexes().switches_by_site.get_values(site).empty()) {
+    return absl::NotFoundError(fmt::format("no switch is in site \"{}\"", site));
+  }
+  for (const uint64_t id : step.store.get_indexes().running_planned_operation_ids) {
+    if (!request.dry_run() && !step.store.find_operation(id)->view().request().has_drain()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "operation {} is already rebalancing or consolidating; wait for it or cancel it", id));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status start_planned_operation(Step& step, proto::OperationRecord& operation) {
+  OperationView& view = *operation.mutable_view();
+  const OperationRequest& request = view.request();
+  std::vector<std::string> blockers;
+  if (request.has_drain()) {
+    const auto names = cordon_switches(step, request.drain().of());
+    if (!names.ok()) {
+      return names.status();
+    }
+    operation.mutable_vacated_switches()->Assign(names->begin(), names->end());
+    for (const std::string& name : *names) {
+      if (step.state.get_identity(name).gateway()) {
+        add_blockers(step.state, name, blockers);
+      }
+    }
+  } else if (absl::Status status = check_optimization(step, request); !status.ok()) {
+    return status;
+  }
+  // The write makes concurrent requests conflict, so that each sees the others.
+  step.edit_record(kFleetKey).mutable_fleet();
+  OperationPlan plan = plan_operation(step, operation);
+  std::ranges::move(plan.blockers, std::back_inserter(blockers));
+  set_blockers(view, blockers);
+  install_plan(step, operation, std::move(plan));
+  estimate_cost(step.state, operation);
+  if (request.dry_run() && blockers.empty()) {
+    *view.mutable_safe_to_stop() = operation.vacated_switches();
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status start_fleet_operation(Step& step, proto::OperationRecord& operation) {
+  OperationView& view = *operation.mutable_view();
+  const OperationRequest& request = view.request();
+  if (is_planned(operation)) {
+    return start_planned_operation(step, operation);
+  }
+  view.set_state(OperationView::STATE_SUCCEEDED);
+  if (request.has_configure()) {
+    return update_settings(step, request.configure());
+  }
+  const auto names = request.has_cordon() ? cordon_switches(step, request.cordon())
+                                          : uncordon_switches(step, request.uncordon());
+  if (names.ok()) {
+    view.set_detail(fmt::format("switches {}: {}", request.has_cordon() ? "cordoned" : "uncordoned",
+                                names->size()));
+  }
+  return names.status();
+}
+
+void install_plan(Step& step, proto::OperationRecord& operation, OperationPlan plan) {
+  if (operation.view().request().has_consolidate()) {
+    const std::vector<std::string> former(operation.vacated_switches().begin(),
+                                          operation.vacated_switches().end());
+    update_standby(step, former, plan.vacated_switches);
+  }
+  if (plan.moves.size() > kMaxPlanSize) {
+    plan.moves.DeleteSubrange(kMaxPlanSize, plan.moves.size() - kMaxPlanSize);
+  }
+  *operation.mutable_plan() = std::move(plan.moves);
+  operation.mutable_vacated_switches()->Assign(plan.vacated_switches.begin(),
+                                               plan.vacated_switches.end());
+  step.events.push_back(
+      fmt::format("operation {} plans {} moves", operation.view().id(), operation.plan_size()));
+}
+
+void add_planned_moves(const ClusterState& state, const proto::OperationRecord& operation,
+                       proto::OperationView& view) {
+  for (const proto::PlannedMove& planned : operation.plan()) {
+    const proto::VSwitchRecord& vswitch = *state.store.find_vswitch(planned.vswitch_id());
+    const proto::ReplicaSet& current = vswitch.placement().current();
+    proto::MoveView& move = *view.add_moves();
+    move.set_slice(vswitch.slice_name());
+    move.set_vswitch(state.store.get_config(vswitch).name());
+    move.set_source(get_primary(current).switch_name());
+    move.set_target(planned.switches(0));
+    move.mutable_backups()->Assign(planned.switches().begin() + 1, planned.switches().end());
+    for (const proto::Member* backup : list_backups(current)) {
+      move.add_former_backups(backup->switch_name());
+    }
+    move.set_state(proto::MoveView::STATE_QUEUED);
+    move.set_reason(planned.reason());
+    if (count_copies(state, planned) > 0) {
+      move.set_entries_total(state.get_demand(vswitch.placement()).flows);
+    }
+  }
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,34 @@
+#pragma once
+
+// Cordons, standby and the planner's settings, all of which the fleet record holds.
+
+#include "reconciler/state/step.h"
+
+namespace zinnia::reconciler {
+
+// With defaults applied.
+proto::PlannerSettings get_settings(const StoreCache& store);
+// Merges `changes` into the stored settings, unless the result is invalid.
+absl::Status update_settings(Step& step, const proto::PlannerSettings& changes);
+// Seconds since midnight of HH:MM, or nullopt for any other text.
+std::optional<int> parse_time_of_day(const std::string& text);
+
+bool is_cordoned(const StoreCache& store, const proto::Hello& identity);
+bool is_on_standby(const StoreCache& store, const proto::Hello& identity);
+// Whether the switch is neither cordoned nor on standby.
+bool is_in_service(const StoreCache& store, const proto::Hello& identity);
+
+// The sorted names of the registered switches that `selector` selects, gateways included.
+absl::StatusOr<std::vector<std::string>> select_switches(const StoreCache& store,
+                                                         const proto::SwitchSelector& selector);
+// Each returns the selected switches.
+absl::StatusOr<std::vector<std::string>> cordon_switches(Step& step,
+                                                         const proto::SwitchSelector& selector);
+// Also ends their standby.
+absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
+                                                           const proto::SwitchSelector& selector);
+// Takes the switches `removed` off standby, then puts `added` on standby.
+void update_standby(Step& step, std::span<const std::string> removed,
+                    std::span<const std::string> added);
+
+}  // namespace zinnia::reconciler

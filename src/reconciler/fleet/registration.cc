@@ -1,0 +1,71 @@
+#include "reconciler/fleet/registration.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/address.h"
+#include "reconciler/membership/adoption.h"
+#include "spec/slice_validation.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+constexpr int kFormerIncarnationLimit = 16;
+
+}  // namespace
+
+absl::Status check_hello(const StoreCache& store, const proto::Hello& hello) {
+  if (hello.protocol_version() != kControlProtocolVersion) {
+    return absl::InvalidArgumentError(
+        fmt::format("the switch speaks control protocol version {}; the controller requires {}",
+                    hello.protocol_version(), kControlProtocolVersion));
+  }
+  if (const absl::Status status = validate_name(hello.name()); !status.ok()) {
+    return absl::InvalidArgumentError("invalid switch name: " + std::string(status.message()));
+  }
+  if (hello.incarnation().size() != sizeof(Incarnation) || hello.address() == 0) {
+    return absl::InvalidArgumentError("a Hello needs a 16-byte incarnation and an address");
+  }
+  const proto::SwitchRecord* record = store.find_switch(hello.name());
+  if (record != nullptr &&
+      std::ranges::count(record->former_incarnations(), hello.incarnation()) != 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("a later process at {} has registered as switch {}",
+                    format_address({record->identity().address()}), hello.name()));
+  }
+  return absl::OkStatus();
+}
+
+void register_switch(Step& step, const std::string& name) {
+  const IncarnationId& registered = step.state.get_identity(name).incarnation();
+  for (const IncarnationId& incarnation : step.state.observations.get_incarnations(name)) {
+    const Session& session = *step.state.observations.find_session(incarnation);
+    // Placements from an earlier generation are adopted. Others come from a store that was lost,
+    // whose IDs this one reuses. Leaving the process unregistered keeps its state and its traffic.
+    const bool is_from_lost_store = std::ranges::any_of(session.placements, [&](const auto& entry) {
+      return is_confirmed(step.store, entry.second);
+    });
+    if (incarnation == registered || !session.reachable || is_from_lost_store ||
+        !check_hello(step.store, session.identity).ok()) {
+      continue;
+    }
+    if (!registered.empty() && !session.predecessors.contains(registered)) {
+      continue;
+    }
+    proto::SwitchRecord& record =
+        *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record();
+    auto& former = *record.mutable_former_incarnations();
+    if (!registered.empty()) {
+      *former.Add() = registered;
+    }
+    former.DeleteSubrange(0, std::max(0, former.size() - kFormerIncarnationLimit));
+    *record.mutable_identity() = session.identity;
+    step.events.push_back(fmt::format("switch {} {} at {}", name,
+                                      registered.empty() ? "registered" : "restarted",
+                                      format_address({session.identity.address()})));
+    return;
+  }
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,453 @@
+#include "reconciler/membership/move_machine.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "reconciler/fleet/candidates.h"
+#include "reconciler/membership/recovery.h"
+#include "reconciler/membership/sender_repair.h"
+#include "reconciler/timeouts.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using proto::MoveView;
+using proto::Placement;
+
+constexpr uint32_t kMaxMoveAttempts = 3;
+
+struct StopRequest {
+  MoveView::State state;
+  std::string detail;
+};
+
+struct MemberFailure {
+  const proto::Member* member;
+  std::string detail;
+};
+
+// The present on the wall clock of the replica that started `move`, which may differ from this one.
+double estimate_move_time_s(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
+  const MoveView& view = move.view();
+  const VSwitchTimers& timers = vswitch.timers;
+  double time_s = vswitch.step.unix_time_s;
+  if (timers.started_move_id == view.id()) {
+    using Seconds = std::chrono::duration<double>;
+    const double earliest_s =
+        view.started_at_s() + Seconds(vswitch.step.now - timers.move_seen_at).count();
+    if (time_s < earliest_s ||
+        (timers.saw_move_start && time_s > earliest_s + Seconds(kMaxWatchDelay).count())) {
+      time_s = earliest_s;
+    }
+  }
+  return time_s;
+}
+
+// The moves that must copy before `move` is armed, and whose failure stops it.
+std::vector<const proto::MoveRecord*> list_siblings(const StoreCache& store,
+                                                    const proto::MoveRecord& move) {
+  std::vector<const proto::MoveRecord*> siblings;
+  const proto::OperationRecord* operation = store.find_operation(move.view().operation_id());
+  if (operation != nullptr && operation->atomic() && !move.rollback()) {
+    for (const uint64_t id : operation->move_ids()) {
+      const proto::MoveRecord* sibling = store.find_move(id);
+      if (sibling != nullptr && id != move.view().id()) {
+        siblings.push_back(sibling);
+      }
+    }
+  }
+  return siblings;
+}
+
+std::optional<StopRequest> find_stop_request(const StoreCache& store,
+                                             const proto::MoveRecord& move) {
+  const proto::OperationRecord* operation = store.find_operation(move.view().operation_id());
+  if (operation != nullptr && operation->cancel_requested() && !move.rollback()) {
+    return StopRequest{MoveView::STATE_CANCELLED, "cancelled by request"};
+  }
+  for (const proto::MoveRecord* sibling : list_siblings(store, move)) {
+    if (sibling->view().state() == MoveView::STATE_ABORTED) {
+      return StopRequest{MoveView::STATE_ABORTED,
+                         fmt::format("the move of vswitch {} aborted", sibling->view().vswitch())};
+    }
+  }
+  return std::nullopt;
+}
+
+// Prefers a copy in the learner's site, so that state crosses the WAN once, and then a backup,
+// which spares the loaded primary.
+const proto::Member& choose_snapshot_source(const VSwitchStep& vswitch,
+                                            const Placement& edited_placement,
+                                            const proto::Member& learner) {
+  const ClusterState& state = vswitch.state;
+  const proto::Member& primary = get_primary(vswitch.placement.current());
+  MemberList sources = list_backups(vswitch.placement.current());
+  std::erase_if(sources, [&](const proto::Member* backup) {
+    return !state.is_backup_healthy(vswitch.placement, *backup) ||
+           state.is_path_broken(*backup, learner);
+  });
+  sources.push_back(&primary);
+  for (const proto::Learner& earlier : edited_placement.learners()) {
+    sources.push_back(&earlier.member());
+  }
+  const std::string& site = state.get_identity(learner.switch_name()).site();
+  const auto local = std::ranges::find_if(sources, [&](const proto::Member* source) {
+    return state.get_identity(source->switch_name()).site() == site;
+  });
+  return local != sources.end() ? **local : *sources.front();
+}
+
+bool is_copy_complete(const ClusterState& state, const Placement& placement) {
+  return std::ranges::all_of(placement.learners(), [&](const proto::Learner& learner) {
+    return state.has_complete_replica(placement, learner.member());
+  });
+}
+
+// Checks the pending members, and the snapshot sources that are still in use.
+std::optional<MemberFailure> find_member_failure(const VSwitchStep& vswitch) {
+  const ClusterState& state = vswitch.state;
+  const Placement& placement = vswitch.placement;
+  const proto::Member& primary = get_primary(placement.current());
+  MemberList members;
+  for (const proto::Member& member : placement.pending().members()) {
+    members.push_back(&member);
+  }
+  for (const proto::Learner& learner : placement.learners()) {
+    if (!state.has_complete_replica(placement, learner.member())) {
+      members.push_back(&learner.snapshot_source());
+    }
+  }
+  for (const proto::Member* member : members) {
+    const char* cause = nullptr;
+    if (state.is_gone(*member)) {
+      cause = "restarted";
+    } else if (state.is_lagging(placement, *member)) {
+      cause = "fell behind the primary's log";
+    } else if (vswitch.step.has_elapsed(std::max(state.get_suspected_since(primary, *member),
+                                                 vswitch.timers.phase_started_at),
+                                        kMemberFailureTimeout)) {
+      cause = "does not answer the primary";
+    } else if (vswitch.step.has_elapsed(
+                   std::max(state.get_unreachable_since(*member), vswitch.timers.phase_started_at),
+                   kUnreachableLearnerTimeout)) {
+      cause = "is not connected";
+    }
+    if (cause != nullptr) {
+      vswitch.timers.failed_learners[member->switch_name()] = vswitch.step.now;
+      return MemberFailure{member, fmt::format("switch {} {}", member->switch_name(), cause)};
+    }
+  }
+  return std::nullopt;
+}
+
+// Whether no member sees a fault. The missing reports of a handoff are then probably only late, and
+// a seal would stop traffic that is flowing.
+bool may_reports_be_late(const VSwitchStep& vswitch) {
+  const ClusterState& state = vswitch.state;
+  const proto::Member& source = get_primary(vswitch.placement.current());
+  const proto::Member& target = get_primary(vswitch.placement.pending());
+  return std::ranges::none_of(vswitch.placement.pending().members(), [&](const auto& member) {
+    return state.is_gone(member) || state.is_lagging(vswitch.placement, member) ||
+           state.is_path_broken(source, member) || state.is_path_broken(target, member);
+  });
+}
+
+// Whether the rest of the operation allows `move` to be armed.
+bool are_siblings_ready(const ClusterState& state, const proto::MoveRecord& move) {
+  return std::ranges::all_of(list_siblings(state.store, move), [&](const proto::MoveRecord* other) {
+    const MoveView::State other_state = other->view().state();
+    if (std::ranges::count(move.predecessor_ids(), other->view().id()) != 0) {
+      return other_state == MoveView::STATE_COMMITTED;
+    }
+    const proto::VSwitchRecord* vswitch = state.store.find_vswitch(other->vswitch_id());
+    return other_state == MoveView::STATE_ARMED || other_state == MoveView::STATE_COMMITTED ||
+           (other_state == MoveView::STATE_COPYING && vswitch != nullptr &&
+            is_copy_complete(state, vswitch->placement()));
+  });
+}
+
+void advance_queued(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
+  const std::string& target = move.view().target();
+  if (is_at_destination(vswitch.state, vswitch.record, target, move.backups())) {
+    finish_move(vswitch, move, MoveView::STATE_COMMITTED, "already on switch " + target);
+    return;
+  }
+  ReplicaSelector selector(vswitch.state, vswitch.list_failed_learners());
+  if (move.rollback()) {
+    // No drain has reported the source as safe to stop: see add_blockers().
+    selector.exempt_from_cordon(target);
+  }
+  // A rollback prefers its recorded backups, but does not depend on them.
+  auto names = selector.select_move_replicas(vswitch.record, target, move.backups());
+  if (!names.ok() && move.rollback()) {
+    names = selector.select_move_replicas(vswitch.record, target, {});
+  }
+  if (names.ok()) {
+    start_move(vswitch, vswitch.step.edit_move(move.view().id()), *names);
+  } else if (vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kStartTimeout)) {
+    finish_move(vswitch, move, MoveView::STATE_ABORTED, std::string(names.status().message()));
+  } else {
+    vswitch.step.schedule_retry(kStartTimeout / 10);
+  }
+}
+
+void arm_move(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
+  if (const auto* operation = vswitch.state.store.find_operation(move.view().operation_id())) {
+    // A cancellation that commits first must prevent the handoff.
+    vswitch.step.require_unchanged(get_operation_key(*operation));
+  }
+  vswitch.edit_placement().set_phase(Placement::PHASE_ARMED);
+  MoveView& view = *vswitch.step.edit_move(move.view().id()).mutable_view();
+  view.set_state(MoveView::STATE_ARMED);
+  view.set_armed_at_s(estimate_move_time_s(vswitch, move));
+  view.set_entries_copied(vswitch.state.count_copied_entries(vswitch.placement, false));
+  view.set_entries_total(view.entries_copied());
+  vswitch.log_event(fmt::format("move {} is armed", view.id()));
+}
+
+void advance_copying(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
+  const ClusterState& state = vswitch.state;
+  const Placement& placement = vswitch.placement;
+  if (const auto stop = find_stop_request(state.store, move)) {
+    vswitch.drop_pending_set();
+    finish_move(vswitch, move, stop->state, stop->detail);
+    return;
+  }
+  if (const auto failure = find_member_failure(vswitch)) {
+    vswitch.drop_pending_set();
+    if (failure->member->switch_name() == move.view().target()) {
+      finish_move(vswitch, move, MoveView::STATE_ABORTED, failure->detail);
+    } else {
+      interrupt_move(vswitch, move, failure->detail);
+    }
+    return;
+  }
+  if (!is_copy_complete(state, placement)) {
+    const uint64_t entry_count = state.count_copied_entries(placement, true);
+    if (std::exchange(vswitch.timers.copied_entry_count, entry_count) != entry_count) {
+      vswitch.timers.progress_seen_at = vswitch.step.now;
+    }
+    if (vswitch.step.has_elapsed(vswitch.timers.progress_seen_at, kCopyProgressTimeout)) {
+      vswitch.drop_pending_set();
+      finish_move(vswitch, move, MoveView::STATE_ABORTED, "the copy stopped making progress");
+    }
+    return;
+  }
+  if (move.probes_senders() && !check_sender_probes(vswitch, move)) {
+    return;
+  }
+  if (!are_siblings_ready(state, move)) {
+    vswitch.step.schedule_retry(kSiblingPollInterval);
+  } else if (std::ranges::none_of(placement.pending().members(), [&](const proto::Member& member) {
+               return state.get_suspected_since(get_primary(placement.current()), member) != kNever;
+             })) {
+    arm_move(vswitch, move);
+  }
+}
+
+void advance_armed(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
+  std::string reason;
+  if (const auto stop = find_stop_request(vswitch.state.store, move)) {
+    reason = stop->detail;
+  } else if (const auto failure = find_member_failure(vswitch)) {
+    reason = failure->detail;
+  } else if (vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kArmedTimeout)) {
+    reason = "the source did not hand off in time";
+  } else {
+    return;
+  }
+  vswitch.edit_placement().set_phase(Placement::PHASE_ABORTING);
+  MoveView& view = *vswitch.step.edit_move(move.view().id()).mutable_view();
+  view.set_state(MoveView::STATE_ABORTING);
+  view.set_detail(reason);
+  vswitch.log_event(fmt::format("move {} is aborting: {}", view.id(), reason));
+}
+
+// Only the source knows that it has not appended the handoff, so nothing else ends the move.
+void advance_aborting(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
+  const Placement& placement = vswitch.placement;
+  if (vswitch.state.get_replica_status(placement, get_primary(placement.current()))
+          .refused_epoch() >= placement.pending().epoch()) {
+    vswitch.drop_pending_set();
+    interrupt_move(vswitch, move, move.view().detail());
+  } else if (vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kAbortTimeout)) {
+    seal_replicas(vswitch, "the source did not confirm the abort of a move");
+  }
+}
+
+}  // namespace
+
+bool is_at_destination(const ClusterState& state, const proto::VSwitchRecord& vswitch,
+                       const std::string& target,
+                       const google::protobuf::RepeatedPtrField<std::string>& backups) {
+  const proto::ReplicaSet& current = vswitch.placement().current();
+  return get_primary(current).switch_name() == target &&
+         std::ranges::all_of(backups, [&](const std::string& name) {
+           return name != target &&
+                  find_member(current, state.get_identity(name).incarnation()) != nullptr;
+         });
+}
+
+proto::MoveRecord& enqueue_move(Step& step, const proto::VSwitchRecord& vswitch,
+                                uint64_t operation_id, const std::string& target) {
+  const uint64_t id = step.allocate_id();
+  const Placement& placement = vswitch.placement();
+  step.edit_vswitch(placement.vswitch_id()).add_move_ids(id);
+  proto::MoveRecord& move = step.edit_move(id);
+  move.set_vswitch_id(placement.vswitch_id());
+  move.set_created_at_s(step.unix_time_s);
+  MoveView& view = *move.mutable_view();
+  view.set_id(id);
+  view.set_operation_id(operation_id);
+  view.set_slice(vswitch.slice_name());
+  view.set_vswitch(step.store.get_config(vswitch).name());
+  view.set_source(get_primary(placement.current()).switch_name());
+  view.set_target(target);
+  view.set_state(MoveView::STATE_QUEUED);
+  view.set_entries_total(step.state.get_demand(placement).flows);
+  return move;
+}
+
+void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
+                const std::vector<std::string>& switch_names) {
+  const proto::ReplicaSet& current = vswitch.placement.current();
+  // A cordon that commits first must prevent the move.
+  vswitch.step.require_unchanged(kFleetKey);
+  Placement& edited = vswitch.edit_placement();
+  edited.set_phase(Placement::PHASE_COPYING);
+  edited.set_copy_bytes_per_s(move.copy_bytes_per_s());
+  edited.mutable_pending()->set_epoch(vswitch.allocate_epoch());
+  for (const std::string& name : switch_names) {
+    const proto::Member* kept =
+        find_member(current, vswitch.state.get_identity(name).incarnation());
+    proto::Member& member = *edited.mutable_pending()->add_members();
+    member = kept != nullptr ? *kept : allocate_member(vswitch.state, vswitch.edit_record(), name);
+    if (kept == nullptr) {
+      proto::Learner learner;
+      *learner.mutable_member() = member;
+      *learner.mutable_snapshot_source() = choose_snapshot_source(vswitch, edited, member);
+      *edited.add_learners() = std::move(learner);
+    }
+    if (kept == nullptr || (name == switch_names.front() && kept != &get_primary(current))) {
+      // Concurrent reservations on one switch conflict, and the loser plans again.
+      vswitch.step.edit_record(make_key(kSwitchPrefix, name));
+    }
+  }
+  MoveView& view = *move.mutable_view();
+  if (move.attempt_count() == 0) {
+    view.set_source(get_primary(current).switch_name());
+    view.set_started_at_s(vswitch.step.unix_time_s);
+    for (const proto::Member* backup : list_backups(current)) {
+      move.add_original_backups(backup->switch_name());
+    }
+    *view.mutable_former_backups() = move.original_backups();
+  }
+  view.mutable_backups()->Assign(switch_names.begin() + 1, switch_names.end());
+  move.set_attempt_count(move.attempt_count() + 1);
+  view.set_state(MoveView::STATE_COPYING);
+  view.clear_detail();
+  vswitch.log_event(fmt::format("move {} is copying: from {} to replica set {}", view.id(),
+                                view.source(), fmt::join(switch_names, ", ")));
+}
+
+void set_final_state(Step& step, uint64_t move_id, MoveView::State state, const std::string& detail,
+                     std::optional<double> time_s) {
+  MoveView& view = *step.edit_move(move_id).mutable_view();
+  view.set_state(state);
+  view.set_detail(detail);
+  view.set_finished_at_s(
+      std::max({time_s.value_or(step.unix_time_s), view.started_at_s(), view.armed_at_s()}));
+  step.events.push_back(fmt::format("{}/{}: move {} {}{}", view.slice(), view.vswitch(), move_id,
+                                    state == MoveView::STATE_COMMITTED ? "committed" : "stopped",
+                                    detail.empty() ? "" : ": " + detail));
+}
+
+void finish_move(const VSwitchStep& vswitch, const proto::MoveRecord& move, MoveView::State state,
+                 const std::string& detail) {
+  set_final_state(vswitch.step, move.view().id(), state, detail,
+                  estimate_move_time_s(vswitch, move));
+  auto& ids = *vswitch.edit_record().mutable_move_ids();
+  ids.erase(std::find(ids.begin(), ids.end(), move.view().id()));
+}
+
+void interrupt_move(const VSwitchStep& vswitch, const proto::MoveRecord& move,
+                    const std::string& reason) {
+  if (const auto stop = find_stop_request(vswitch.state.store, move)) {
+    finish_move(vswitch, move, stop->state, stop->detail);
+  } else if (move.view().operation_id() == 0 || !move.view().reason().empty() ||
+             move.attempt_count() >= kMaxMoveAttempts ||
+             vswitch.list_failed_learners().contains(move.view().target())) {
+    finish_move(vswitch, move, MoveView::STATE_ABORTED, reason);
+  } else {
+    MoveView& view = *vswitch.step.edit_move(move.view().id()).mutable_view();
+    view.set_state(MoveView::STATE_QUEUED);
+    view.set_detail("restarting: " + reason);
+    view.clear_armed_at_s();
+    view.clear_entries_copied();
+    vswitch.log_event(fmt::format("move {} restarts: {}", view.id(), reason));
+  }
+}
+
+void commit_handoff(const VSwitchStep& vswitch) {
+  const Placement& placement = vswitch.placement;
+  const proto::MoveRecord* move = vswitch.find_first_move();
+  if (move == nullptr || !is_handoff_possible(placement) ||
+      placement.phase() == Placement::PHASE_SEALING) {
+    return;
+  }
+  const proto::ReplicaSet& pending = placement.pending();
+  for (const proto::Member& member : pending.members()) {
+    if (vswitch.state.get_replica_status(placement, member).log_epoch() != pending.epoch() ||
+        !vswitch.state.has_complete_replica(placement, member)) {
+      return;
+    }
+  }
+  const proto::VSwitchStatus& target =
+      vswitch.state.get_replica_status(placement, get_primary(pending));
+  if (!target.committed()) {
+    return;
+  }
+  vswitch.install_replica_set(pending, Placement::ORIGIN_HANDOFF, target.log_epoch_position());
+  vswitch.step.edit_move(move->view().id())
+      .mutable_view()
+      ->set_pause_s(static_cast<double>(target.handoff_pause_ns()) / 1e9);
+  finish_move(vswitch, *move, MoveView::STATE_COMMITTED, "");
+}
+
+void advance_move(const VSwitchStep& vswitch) {
+  const proto::MoveRecord* move = vswitch.find_first_move();
+  const Placement::Phase phase = vswitch.placement.phase();
+  if (move == nullptr || phase == Placement::PHASE_SEALING) {
+    return;
+  }
+  if (vswitch.state.is_handoff_observed(vswitch.placement)) {
+    Time& seen_at = vswitch.timers.handoff_seen_at;
+    seen_at = std::min(seen_at, vswitch.step.now);
+    if (vswitch.step.has_elapsed(
+            seen_at, may_reports_be_late(vswitch) ? kUnreachableLearnerTimeout : kHandoffTimeout)) {
+      seal_replicas(vswitch, "the handoff did not reach every member of the pending set");
+    }
+  } else if (phase == Placement::PHASE_COPYING) {
+    advance_copying(vswitch, *move);
+  } else if (phase == Placement::PHASE_ARMED) {
+    advance_armed(vswitch, *move);
+  } else if (phase == Placement::PHASE_ABORTING) {
+    advance_aborting(vswitch, *move);
+  } else if (!find_stop_request(vswitch.state.store, *move)) {
+    advance_queued(vswitch, *move);
+  }
+}
+
+void stop_queued_moves(const VSwitchStep& vswitch) {
+  for (const uint64_t id : vswitch.record.move_ids()) {
+    const proto::MoveRecord* move = vswitch.state.store.find_move(id);
+    if (move != nullptr && move->view().state() == MoveView::STATE_QUEUED) {
+      if (const auto stop = find_stop_request(vswitch.state.store, *move)) {
+        finish_move(vswitch, *move, stop->state, stop->detail);
+      }
+    }
+  }
+}
+
+}  // namespace zinnia::reconciler

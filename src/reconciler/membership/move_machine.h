@@ -1,0 +1,39 @@
+#pragma once
+
+// The state machine of one move: queued, copying, armed, and then committed or aborted.
+
+#include "reconciler/membership/vswitch_step.h"
+
+namespace zinnia::reconciler {
+
+// Appends a move to the queue of `vswitch`. An `operation_id` of zero marks a repair.
+proto::MoveRecord& enqueue_move(Step& step, const proto::VSwitchRecord& vswitch,
+                                uint64_t operation_id, const std::string& target);
+// Starts copying to `switch_names`: the pending primary, then its backups.
+void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
+                const std::vector<std::string>& switch_names);
+// Records the final state of a move, at `time_s` or else the step's time, but not before its
+// earlier steps. The caller updates the vswitch.
+void set_final_state(Step& step, uint64_t move_id, proto::MoveView::State state,
+                     const std::string& detail, std::optional<double> time_s = std::nullopt);
+// Records the final state of a move and removes it from the queue.
+void finish_move(const VSwitchStep& vswitch, const proto::MoveRecord& move,
+                 proto::MoveView::State state, const std::string& detail);
+// For a move whose pending set is being dropped: queues it again, or ends it if it has been
+// cancelled, is a repair, is the planner's or has no attempt left.
+void interrupt_move(const VSwitchStep& vswitch, const proto::MoveRecord& move,
+                    const std::string& reason);
+
+// Whether `vswitch` has `target` as primary and every switch of `backups` as a backup.
+bool is_at_destination(const ClusterState& state, const proto::VSwitchRecord& vswitch,
+                       const std::string& target,
+                       const google::protobuf::RepeatedPtrField<std::string>& backups);
+
+// Commits the first move if every pending member holds the handoff.
+void commit_handoff(const VSwitchStep& vswitch);
+// Takes any other step of the first move.
+void advance_move(const VSwitchStep& vswitch);
+// Ends the moves that have not started and whose operation was cancelled or has failed.
+void stop_queued_moves(const VSwitchStep& vswitch);
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,180 @@
+#include "reconciler/requests/dispatch.h"
+
+#include <algorithm>
+
+#include "reconciler/fleet/candidates.h"
+#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/membership/move_machine.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using Cursor = proto::ExecutorRecord::Cursor;
+
+// How many waiting moves later ones may overtake. It bounds the work of one dispatch.
+constexpr int kMaxDeferredMoves = 256;
+// Keeps a transaction within the store's operation limit and the block of reserved IDs.
+constexpr size_t kMaxMovesPerTransaction = 128;
+
+class Dispatcher {
+ public:
+  enum class Outcome { kStarted, kObsolete, kLimited, kBlocked };
+
+  Dispatcher(Step& step, const proto::OperationRecord& operation)
+      : step_(step),
+        operation_(operation),
+        settings_(get_settings(step.store)),
+        selector_(step.state) {
+    const std::set<EndpointId>& ids = step.store.get_indexes().moving_vswitch_ids;
+    free_slot_count_ = std::min(kMaxMovesPerTransaction,
+                                settings_.max_concurrent_moves() -
+                                    std::min<size_t>(settings_.max_concurrent_moves(), ids.size()));
+    for (auto id = ids.begin(); free_slot_count_ > 0 && id != ids.end(); ++id) {
+      for (const proto::Member* member : list_replicas(step.store.find_vswitch(*id)->placement())) {
+        ++move_counts_[member->switch_name()];
+      }
+    }
+  }
+
+  bool has_free_slot() const { return free_slot_count_ > 0; }
+
+  Outcome dispatch_move(const proto::PlannedMove& planned) {
+    if (!has_free_slot()) {
+      return Outcome::kLimited;
+    }
+    const proto::VSwitchRecord* vswitch = step_.store.find_vswitch(planned.vswitch_id());
+    if (vswitch == nullptr || vswitch->placement().current().epoch() != planned.epoch()) {
+      return Outcome::kObsolete;
+    }
+    const MoveCost cost = compute_move_cost(step_.state, settings_, operation_, planned);
+    if (std::ranges::any_of(cost.switches, [&](const std::string& name) {
+          return move_counts_[name] >= settings_.max_moves_per_switch();
+        })) {
+      return Outcome::kLimited;
+    }
+    // The selector counts both replica sets of every unfinished move against the capacities.
+    const std::vector<std::string> names(planned.switches().begin(), planned.switches().end());
+    if (!is_idle(*vswitch) ||
+        !selector_
+             .select_replicas(*vswitch, {.primary = names.front(),
+                                         .required_backups = {names.begin() + 1, names.end()},
+                                         .backup_count = names.size() - 1})
+             .ok()) {
+      return Outcome::kBlocked;
+    }
+    proto::MoveRecord& move = enqueue_move(step_, *vswitch, operation_.view().id(), names.front());
+    move.mutable_view()->set_reason(planned.reason());
+    move.set_copy_bytes_per_s(cost.copy_bytes_per_s);
+    VSwitchTimers timers;
+    const VSwitchStep vswitch_step(step_, *vswitch, timers);
+    start_move(vswitch_step, move, names);
+    if (operation_.view().request().has_rebalance()) {
+      vswitch_step.edit_record().set_rebalanced_at_s(step_.unix_time_s);
+    }
+    for (const std::string& name : cost.switches) {
+      ++move_counts_[name];
+    }
+    --free_slot_count_;
+    return Outcome::kStarted;
+  }
+
+ private:
+  Step& step_;
+  const proto::OperationRecord& operation_;
+  const proto::PlannerSettings settings_;
+  ReplicaSelector selector_;
+  size_t free_slot_count_ = 0;
+  std::map<std::string, size_t> move_counts_;
+};
+
+}  // namespace
+
+size_t count_copies(const ClusterState& state, const proto::PlannedMove& move) {
+  const auto& members =
+      state.store.find_vswitch(move.vswitch_id())->placement().current().members();
+  return std::ranges::count_if(move.switches(), [&](const std::string& name) {
+    return std::ranges::count(members, name, &proto::Member::switch_name) == 0;
+  });
+}
+
+MoveCost compute_move_cost(const ClusterState& state, const proto::PlannerSettings& settings,
+                           const proto::OperationRecord& operation,
+                           const proto::PlannedMove& move) {
+  MoveCost cost{.switches = {move.switches().begin(), move.switches().end()},
+                .copy_count = count_copies(state, move)};
+  for (const proto::Member& member :
+       state.store.find_vswitch(move.vswitch_id())->placement().current().members()) {
+    cost.switches.insert(member.switch_name());
+  }
+  // One switch may serve every snapshot of each of its moves.
+  cost.copy_bytes_per_s = settings.switch_copy_bytes_per_s() / settings.max_moves_per_switch() /
+                          std::max<size_t>(cost.copy_count, 1);
+  if (const uint64_t requested = operation.view().request().copy_bytes_per_s(); requested != 0) {
+    cost.copy_bytes_per_s = std::min(cost.copy_bytes_per_s, requested);
+  }
+  return cost;
+}
+
+Cursor get_cursor(const StoreCache& store, uint64_t operation_id) {
+  if (const RecordPointer record = store.find_record(kExecutorKey)) {
+    const auto& cursors = record->executor().cursors();
+    const auto found = std::ranges::find(cursors, operation_id, &Cursor::operation_id);
+    if (found != cursors.end()) {
+      return *found;
+    }
+  }
+  Cursor cursor;
+  cursor.set_operation_id(operation_id);
+  return cursor;
+}
+
+void set_cursor(Step& step, const Cursor& cursor) {
+  auto& cursors = *step.edit_record(kExecutorKey).mutable_executor()->mutable_cursors();
+  const auto found = std::ranges::find(cursors, cursor.operation_id(), &Cursor::operation_id);
+  if (found != cursors.end()) {
+    cursors.erase(found);
+  }
+  if (cursor.next_index() != 0) {
+    *cursors.Add() = cursor;
+  }
+}
+
+size_t count_pending_moves(const StoreCache& store, const proto::OperationRecord& operation) {
+  const Cursor cursor = get_cursor(store, operation.view().id());
+  return operation.plan_size() - cursor.next_index() + cursor.deferred_indexes_size();
+}
+
+bool dispatch_moves(Step& step, const proto::OperationRecord& operation) {
+  Dispatcher dispatcher(step, operation);
+  const Cursor before = get_cursor(step.store, operation.view().id());
+  Cursor cursor = before;
+  cursor.clear_deferred_indexes();
+  bool has_progress = false;
+  bool is_limited = false;
+  const auto examine_move = [&](uint32_t index) {
+    const auto outcome = dispatcher.dispatch_move(operation.plan(static_cast<int>(index)));
+    is_limited |= outcome == Dispatcher::Outcome::kLimited;
+    if (outcome == Dispatcher::Outcome::kLimited || outcome == Dispatcher::Outcome::kBlocked) {
+      cursor.add_deferred_indexes(index);
+    } else {
+      has_progress = true;
+    }
+  };
+  std::ranges::for_each(before.deferred_indexes(), examine_move);
+  const auto has_unexamined_move = [&] {
+    return std::cmp_less(cursor.next_index(), operation.plan_size());
+  };
+  while (has_unexamined_move() && dispatcher.has_free_slot() &&
+         cursor.deferred_indexes_size() < kMaxDeferredMoves) {
+    examine_move(cursor.next_index());
+    cursor.set_next_index(cursor.next_index() + 1);
+  }
+  if (has_progress) {
+    // A cancellation that commits first must prevent the start.
+    step.require_unchanged(get_operation_key(operation));
+    set_cursor(step, cursor);
+  }
+  return is_limited || (has_unexamined_move() && !dispatcher.has_free_slot());
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,31 @@
+#pragma once
+
+// Starts planned moves within the limits on concurrency, bandwidth and transient capacity.
+
+#include "reconciler/state/step.h"
+
+namespace zinnia::reconciler {
+
+struct MoveCost {
+  // The switches of the present and the planned replica set.
+  std::set<std::string> switches;
+  size_t copy_count = 0;
+  // Cap on each snapshot.
+  uint64_t copy_bytes_per_s = 0;
+};
+
+// The vswitch of `move` must exist.
+size_t count_copies(const ClusterState& state, const proto::PlannedMove& move);
+MoveCost compute_move_cost(const ClusterState& state, const proto::PlannerSettings& settings,
+                           const proto::OperationRecord& operation, const proto::PlannedMove& move);
+
+proto::ExecutorRecord::Cursor get_cursor(const StoreCache& store, uint64_t operation_id);
+// A cursor at the start of the plan is not stored.
+void set_cursor(Step& step, const proto::ExecutorRecord::Cursor& cursor);
+size_t count_pending_moves(const StoreCache& store, const proto::OperationRecord& operation);
+
+// Starts as many moves of the plan as the limits allow, in one transaction, and skips the obsolete
+// ones. Moves of any origin count against the limits. Returns whether a limit held a move back.
+bool dispatch_moves(Step& step, const proto::OperationRecord& operation);
+
+}  // namespace zinnia::reconciler

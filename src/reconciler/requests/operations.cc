@@ -1,0 +1,267 @@
+#include "reconciler/requests/operations.h"
+
+#include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+
+#include "reconciler/fleet/candidates.h"
+#include "reconciler/fleet/fleet_operations.h"
+#include "reconciler/membership/move_machine.h"
+#include "reconciler/slices/slices.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using proto::MoveView;
+using proto::OperationView;
+
+// Keeps the deletion of the largest slice within the store's 2,047 writes per transaction.
+constexpr int kMaxQueuedMoves = 24;
+constexpr size_t kMaxDeletionsPerTransaction = 512;
+// A consolidation has thousands of moves, so their number has a limit of its own.
+constexpr size_t kMovesPerHistoryEntry = 10;
+
+absl::StatusOr<std::vector<const proto::VSwitchRecord*>> select_vswitches(
+    const StoreCache& store, const proto::MoveRequest& request) {
+  const auto slice = get_slice_record(store, request.slice());
+  if (!slice.ok()) {
+    return slice.status();
+  }
+  if (static_cast<uint32_t>(request.backups_size()) > (*slice)->spec().backups()) {
+    return absl::InvalidArgumentError(
+        fmt::format("the request names {} backups, but slice {} has {} per vswitch",
+                    request.backups_size(), request.slice(), (*slice)->spec().backups()));
+  }
+  std::vector<const proto::VSwitchRecord*> vswitches;
+  for (const proto::SliceRecord::VSwitch& entry : (*slice)->vswitches()) {
+    if (request.vswitch().empty() || request.vswitch() == entry.config().name()) {
+      vswitches.push_back(store.find_vswitch(entry.id()));
+    }
+  }
+  if (vswitches.empty()) {
+    return absl::NotFoundError(
+        fmt::format("slice {} has no vswitch \"{}\"", request.slice(), request.vswitch()));
+  }
+  return vswitches;
+}
+
+absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operation) {
+  const proto::MoveRequest& request = operation.view().request().move();
+  const auto vswitches = select_vswitches(step.store, request);
+  if (!vswitches.ok()) {
+    return vswitches.status();
+  }
+  ReplicaSelector selector(step.state);
+  std::map<EndpointId, uint64_t> move_ids;
+  for (const proto::VSwitchRecord* vswitch : *vswitches) {
+    const EndpointId vswitch_id = vswitch->placement().vswitch_id();
+    if (vswitch->move_ids().empty() &&
+        is_at_destination(step.state, *vswitch, request.to(), request.backups())) {
+      step.require_unchanged(make_key(kVSwitchPrefix, vswitch_id));
+      continue;
+    }
+    if (vswitch->move_ids_size() >= kMaxQueuedMoves) {
+      return absl::ResourceExhaustedError(fmt::format("vswitch {} already has {} unfinished moves",
+                                                      step.store.get_full_name(*vswitch),
+                                                      vswitch->move_ids_size()));
+    }
+    if (const auto names = selector.select_move_replicas(*vswitch, request.to(), request.backups());
+        !names.ok()) {
+      return names.status();
+    }
+    proto::MoveRecord& move = enqueue_move(step, *vswitch, operation.view().id(), request.to());
+    *move.mutable_backups() = request.backups();
+    move.set_copy_bytes_per_s(operation.view().request().copy_bytes_per_s());
+    for (const proto::Port& port : step.store.get_config(*vswitch).ports()) {
+      if (const uint64_t* neighbor_move_id = find_value(move_ids, port.peer_id())) {
+        move.add_predecessor_ids(*neighbor_move_id);
+      }
+    }
+    move_ids[vswitch_id] = move.view().id();
+    operation.add_move_ids(move.view().id());
+  }
+  return absl::OkStatus();
+}
+
+// A finished move is never written again, so revisions order the ends without any clock.
+bool has_finished_before(const StoreCache& store, const MoveView& first, const MoveView& second) {
+  return store.get_mod_revision(make_key(kMovePrefix, first.id())) <
+         store.get_mod_revision(make_key(kMovePrefix, second.id()));
+}
+
+// Whether a client named the move's target. A repair or a planned operation may only replace a
+// backup, and leaves the choice of the switch to the controller.
+bool is_requested_move(const StoreCache& store, const MoveView& view) {
+  const proto::OperationRecord* operation = store.find_operation(view.operation_id());
+  return operation != nullptr && !is_planned(*operation);
+}
+
+// Scans every move in the store, so it is for rare cases only.
+bool has_later_requested_commit(const StoreCache& store, const proto::MoveRecord& move) {
+  return std::ranges::any_of(
+      store.list_records(kMovePrefix), [&](const proto::StoreRecord* record) {
+        const MoveView& view = record->move().view();
+        return record->move().vswitch_id() == move.vswitch_id() && is_requested_move(store, view) &&
+               view.state() == MoveView::STATE_COMMITTED &&
+               has_finished_before(store, move.view(), view);
+      });
+}
+
+// A vswitch that a later request has moved, or is about to move, stays where that request puts it.
+void enqueue_rollback(Step& step, const proto::OperationRecord& operation,
+                      const proto::MoveRecord& move) {
+  const proto::VSwitchRecord* vswitch = step.store.find_vswitch(move.vswitch_id());
+  const auto is_requested = [&](uint64_t move_id) {
+    return is_requested_move(step.store, step.store.find_move(move_id)->view());
+  };
+  if (vswitch == nullptr || move.attempt_count() == 0 ||
+      std::ranges::any_of(vswitch->move_ids(), is_requested)) {
+    return;
+  }
+  // A failover also takes a vswitch off its target, and is no request.
+  if (get_primary(vswitch->placement().current()).switch_name() != move.view().target() &&
+      has_later_requested_commit(step.store, move)) {
+    return;
+  }
+  proto::MoveRecord& rollback =
+      enqueue_move(step, *vswitch, operation.view().id(), move.view().source());
+  rollback.set_rollback(true);
+  rollback.set_copy_bytes_per_s(move.copy_bytes_per_s());
+  *rollback.mutable_backups() = move.original_backups();
+  proto::OperationRecord& edited = step.edit_operation(operation);
+  edited.set_rolling_back(true);
+  edited.add_move_ids(rollback.view().id());
+}
+
+}  // namespace
+
+absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequest& request) {
+  const std::string key = make_key(kOperationPrefix, request.idempotency_key());
+  if (const RecordPointer existing = step.store.find_record(key)) {
+    const OperationView& view = existing->operation().view();
+    if (!google::protobuf::util::MessageDifferencer::Equals(view.request(), request)) {
+      return absl::InvalidArgumentError(fmt::format(
+          "the idempotency key belongs to operation {}, whose request differs", view.id()));
+    }
+    return view.id();
+  }
+  if (request.kind_case() == proto::OperationRequest::KIND_NOT_SET) {
+    return absl::InvalidArgumentError(
+        "an operation needs one of move, cordon, uncordon, drain, rebalance, consolidate and "
+        "configure");
+  }
+  if (request.has_move() && (request.move().slice().empty() || request.move().to().empty())) {
+    return absl::InvalidArgumentError("an operation needs move.slice and move.to");
+  }
+  proto::OperationRecord& operation = *step.edit_record(key).mutable_operation();
+  operation.set_atomic(request.has_move());
+  operation.set_created_at_s(step.unix_time_s);
+  OperationView& view = *operation.mutable_view();
+  view.set_id(step.allocate_id());
+  view.set_state(OperationView::STATE_RUNNING);
+  *view.mutable_request() = request;
+  if (!request.has_move()) {
+    const absl::Status status = start_fleet_operation(step, operation);
+    return status.ok() ? absl::StatusOr<uint64_t>(view.id()) : status;
+  }
+  if (absl::Status status = enqueue_requested_moves(step, operation); !status.ok()) {
+    return status;
+  }
+  if (operation.move_ids().empty()) {
+    view.set_state(OperationView::STATE_SUCCEEDED);
+    view.set_detail("nothing to do: already on switch " + request.move().to());
+  }
+  return view.id();
+}
+
+absl::StatusOr<uint64_t> cancel_operation(Step& step, uint64_t id) {
+  const proto::MoveRecord* move = step.store.find_move(id);
+  if (move != nullptr && move->view().operation_id() == 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("move {} is an automatic repair of backups and cannot be cancelled", id));
+  }
+  const proto::OperationRecord* operation =
+      step.store.find_operation(move != nullptr ? move->view().operation_id() : id);
+  if (operation == nullptr) {
+    return absl::NotFoundError(fmt::format("unknown operation or move {}", id));
+  }
+  if (!is_finished(*operation) && !operation->cancel_requested()) {
+    step.edit_operation(*operation).set_cancel_requested(true);
+  }
+  return operation->view().id();
+}
+
+void reconcile_operation(Step& step, const proto::OperationRecord& operation) {
+  if (is_finished(operation) || is_planned(operation)) {
+    return;
+  }
+  std::vector<const proto::MoveRecord*> committed;
+  const MoveView* first_failure = nullptr;
+  std::string rollback_failures;
+  for (const uint64_t id : operation.move_ids()) {
+    const proto::MoveRecord* move = step.store.find_move(id);
+    if (move == nullptr || !is_finished(*move)) {
+      return;
+    }
+    const MoveView& view = move->view();
+    if (view.state() == MoveView::STATE_COMMITTED) {
+      committed.push_back(move);
+    } else if (move->rollback()) {
+      rollback_failures +=
+          fmt::format("; {} could not move back: {}", view.vswitch(), view.detail());
+    } else if (first_failure == nullptr || has_finished_before(step.store, view, *first_failure)) {
+      first_failure = &view;
+    }
+  }
+  if (first_failure != nullptr && operation.atomic() && !operation.rolling_back()) {
+    for (const proto::MoveRecord* move : committed) {
+      enqueue_rollback(step, operation, *move);
+    }
+    if (step.has_writes()) {
+      return;
+    }
+  }
+  OperationView& view = *step.edit_operation(operation).mutable_view();
+  if (first_failure == nullptr) {
+    view.set_state(OperationView::STATE_SUCCEEDED);
+    view.set_detail(operation.cancel_requested() ? "the handoff preceded the cancellation" : "");
+  } else {
+    view.set_state(first_failure->state() == MoveView::STATE_CANCELLED
+                       ? OperationView::STATE_CANCELLED
+                       : OperationView::STATE_FAILED);
+    view.set_detail(fmt::format("{}/{}: {}{}", first_failure->slice(), first_failure->vswitch(),
+                                first_failure->detail(), rollback_failures));
+  }
+}
+
+size_t count_excess_history(const StoreCache& store, size_t history_limit) {
+  const StoreIndexes& indexes = store.get_indexes();
+  // The slack lets one transaction serve many operations.
+  if (indexes.history.size() > history_limit + history_limit / 64) {
+    return indexes.history.size() - history_limit;
+  }
+  return indexes.move_count > history_limit * kMovesPerHistoryEntry && indexes.history.size() > 1
+             ? 1
+             : 0;
+}
+
+void trim_history(Step& step, size_t history_limit) {
+  auto entry = step.store.get_indexes().history.begin();
+  for (size_t count = count_excess_history(step.store, history_limit); count > 0;
+       --count, ++entry) {
+    const RecordPointer record = step.store.find_record(entry->second);
+    for (const uint64_t move_id : step.store.list_move_ids(record->operation())) {
+      if (step.writes.size() >= kMaxDeletionsPerTransaction) {
+        return;
+      }
+      step.erase_record(make_key(kMovePrefix, move_id));
+    }
+    step.erase_record(entry->second);
+    if (step.writes.size() >= kMaxDeletionsPerTransaction) {
+      return;
+    }
+  }
+}
+
+}  // namespace zinnia::reconciler

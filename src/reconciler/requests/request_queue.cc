@@ -1,0 +1,219 @@
+#include "reconciler/requests/request_queue.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include "reconciler/fleet/fleet_operations.h"
+#include "reconciler/membership/adoption.h"
+#include "reconciler/membership/recovery.h"
+#include "reconciler/requests/operations.h"
+#include "reconciler/requests/views.h"
+#include "reconciler/slices/key_rotation.h"
+#include "reconciler/slices/slices.h"
+#include "reconciler/slices/tenant_policy.h"
+#include "spec/slice_defaults.h"
+#include "spec/slice_validation.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+constexpr size_t kMaxIdempotencyKeyLength = 256;
+
+// Checks what needs no cluster state, and fills in defaults.
+absl::Status normalize_request(ApiRequest& body, const ReconcilerOptions& options) {
+  if (auto* apply = std::get_if<ApplySliceRequest>(&body)) {
+    if (absl::Status status = validate_slice(apply->spec); !status.ok()) {
+      return status;
+    }
+    apply_defaults(apply->spec);
+  } else if (auto* operation = std::get_if<proto::OperationRequest>(&body)) {
+    if (operation->idempotency_key().size() > kMaxIdempotencyKeyLength) {
+      return absl::InvalidArgumentError(
+          fmt::format("idempotency_key is longer than {} bytes", kMaxIdempotencyKeyLength));
+    }
+    if (operation->idempotency_key().empty() || operation->dry_run()) {
+      operation->set_idempotency_key(absl::BytesToHexString(options.generate_random_bytes(16)));
+    }
+  }
+  return absl::OkStatus();
+}
+
+bool is_dry_run(const ApiRequest& body) {
+  const auto* apply = std::get_if<ApplySliceRequest>(&body);
+  const auto* operation = std::get_if<proto::OperationRequest>(&body);
+  return (apply != nullptr && apply->dry_run) || (operation != nullptr && operation->dry_run());
+}
+
+const proto::StoreRecord* find_write(const Step* step, const std::string& key) {
+  const auto* write = step != nullptr ? find_value(step->writes, key) : nullptr;
+  return write != nullptr ? write->get() : nullptr;
+}
+
+proto::SliceView build_applied_view(const ClusterState& state, const proto::SliceSpec& spec,
+                                    const Step* planned) {
+  const proto::StoreRecord* write = find_write(planned, make_key(kSlicePrefix, spec.name()));
+  const proto::SliceRecord* slice =
+      write != nullptr ? &write->slice() : state.store.find_slice(spec.name());
+  proto::SliceView view;
+  if (slice == nullptr) {
+    // A later request has already deleted it.
+    view.set_name(spec.name());
+    return view;
+  }
+  view = build_slice_view(state, *slice);
+  *view.mutable_spec() = slice->spec();
+  for (int index = 0; index < slice->vswitches_size(); ++index) {
+    const proto::SliceRecord::VSwitch& entry = slice->vswitches(index);
+    if (const auto* vswitch = find_write(planned, make_key(kVSwitchPrefix, entry.id()))) {
+      *view.mutable_vswitches(index) = build_vswitch_view(state, vswitch->vswitch());
+      view.mutable_vswitches(index)->set_name(entry.config().name());
+    }
+  }
+  return view;
+}
+
+proto::OperationView build_planned_view(const Step& planned, const std::string& idempotency_key) {
+  const proto::OperationRecord& operation =
+      find_write(&planned, make_key(kOperationPrefix, idempotency_key))->operation();
+  proto::OperationView view = operation.view();
+  view.clear_id();
+  view.mutable_request()->clear_idempotency_key();
+  view.set_state(proto::OperationView::STATE_PLANNED);
+  for (const uint64_t id : operation.move_ids()) {
+    proto::MoveView& move = *view.add_moves();
+    move = find_write(&planned, make_key(kMovePrefix, id))->move().view();
+    move.clear_id();
+    move.clear_operation_id();
+  }
+  add_planned_moves(planned.state, operation, view);
+  return view;
+}
+
+}  // namespace
+
+void RequestQueue::add_request(RequestId id, ApiRequest request, Time now) {
+  if (absl::Status status = normalize_request(request, options_); !status.ok()) {
+    responses_.push_back({.request_id = id, .status = std::move(status)});
+    return;
+  }
+  requests_[id] = {.body = std::move(request),
+                   .deadline = now + options_.request_timeout,
+                   .barrier = committer_.request_barrier()};
+}
+
+// After an uncertain transaction, finding the work already done counts as having done it.
+absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const {
+  if (const auto* apply = std::get_if<ApplySliceRequest>(&request.body)) {
+    if (absl::Status status =
+            apply->is_by_tenant ? check_tenant_change(step.store, apply->spec) : absl::OkStatus();
+        !status.ok()) {
+      return status;
+    }
+    const auto outcome = apply_slice(step, apply->spec, options_);
+    if (outcome.ok() && (step.has_writes() || request.uncertain_count == 0)) {
+      request.outcome = *outcome;
+    }
+    return outcome.status();
+  }
+  if (const auto* deletion = std::get_if<DeleteSliceRequest>(&request.body)) {
+    const absl::Status status = delete_slice(step, deletion->name);
+    return absl::IsNotFound(status) && request.uncertain_count != 0 ? absl::OkStatus() : status;
+  }
+  if (const auto* recovery = std::get_if<proto::RecoverRequest>(&request.body)) {
+    const absl::Status status = force_recovery(step, *recovery);
+    return absl::IsFailedPrecondition(status) && request.uncertain_count != 0 ? absl::OkStatus()
+                                                                              : status;
+  }
+  if (const auto* rotation = std::get_if<RotateKeyRequest>(&request.body)) {
+    return start_key_rotation(step, rotation->slice_name, options_);
+  }
+  absl::StatusOr<uint64_t> operation_id = 0;
+  if (const auto* operation = std::get_if<proto::OperationRequest>(&request.body)) {
+    operation_id = create_operation(step, *operation);
+  } else if (const auto* cancel = std::get_if<CancelRequest>(&request.body)) {
+    operation_id = cancel_operation(step, cancel->id);
+  }
+  request.operation_id = operation_id.value_or(0);
+  return operation_id.status();
+}
+
+void RequestQueue::complete_request(RequestId id, const absl::Status& status, const Step* planned) {
+  const auto node = requests_.extract(id);
+  const Request& request = node.mapped();
+  ApiResponse& response = responses_.emplace_back(ApiResponse{.request_id = id, .status = status});
+  if (!status.ok()) {
+    return;
+  }
+  if (const auto* apply = std::get_if<ApplySliceRequest>(&request.body)) {
+    proto::ApplyReply& reply = response.body.emplace<proto::ApplyReply>();
+    reply.set_outcome(request.outcome);
+    *reply.mutable_slice() = build_applied_view(state_, apply->spec, planned);
+  } else if (planned != nullptr) {
+    response.body = build_planned_view(
+        *planned, std::get<proto::OperationRequest>(request.body).idempotency_key());
+  } else if (const auto* operation = state_.store.find_operation(request.operation_id)) {
+    response.body = build_operation_view(state_, *operation);
+  } else if (request.operation_id != 0) {
+    response.status =
+        absl::NotFoundError(fmt::format("operation {} has left the history", request.operation_id));
+  }
+}
+
+void RequestQueue::handle_result(RequestId id, TransactionOutcome outcome) {
+  Request* request = find_value(requests_, id);
+  if (request == nullptr) {
+    return;
+  }
+  if (outcome == TransactionOutcome::kSuccess) {
+    complete_request(id, absl::OkStatus());
+  } else if (outcome == TransactionOutcome::kConflict) {
+    --request->uncertain_count;
+  } else {
+    request->barrier = committer_.request_barrier();
+  }
+}
+
+void RequestQueue::run_request(RequestId id, Request& request, Step step) {
+  absl::Status status = evaluate_request(step, request);
+  status.Update(check_placement_writes(step));
+  if (!status.ok() || !step.has_writes() || is_dry_run(request.body)) {
+    complete_request(id, status, step.has_writes() ? &step : nullptr);
+    return;
+  }
+  request.is_waiting = true;
+  const auto resume = [this, id] {
+    if (Request* waiting = find_value(requests_, id)) {
+      waiting->is_waiting = false;
+    }
+  };
+  const auto on_result = [this, id](TransactionOutcome outcome) { handle_result(id, outcome); };
+  request.uncertain_count += committer_.submit_step(step, {on_result, resume}) ? 1 : 0;
+}
+
+void RequestQueue::run_requests(Time now, double unix_time_s) {
+  for (auto entry = requests_.begin(); entry != requests_.end();) {
+    auto& [id, request] = *entry++;
+    if (!request.is_waiting && request.barrier <= committer_.get_completed_barrier()) {
+      run_request(id, request, committer_.create_step(now, unix_time_s));
+    }
+  }
+}
+
+void RequestQueue::flush_output(Time now, ReconcilerOutput& output) {
+  for (auto entry = requests_.begin(); entry != requests_.end();) {
+    const auto& [id, request] = *entry++;
+    if (request.deadline > now) {
+      output.deadline = std::min(output.deadline, request.deadline);
+      continue;
+    }
+    complete_request(id, absl::UnavailableError(fmt::format(
+                             "controller {} has no quorum: a majority of the controllers did not "
+                             "confirm the request within {} ms; {}",
+                             options_.replica_name, options_.request_timeout / 1ms,
+                             request.uncertain_count == 0 ? "nothing was changed"
+                                                          : "it may still take effect")));
+  }
+  output.responses = std::exchange(responses_, {});
+}
+
+}  // namespace zinnia::reconciler

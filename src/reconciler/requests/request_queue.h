@@ -1,0 +1,45 @@
+#pragma once
+
+#include "reconciler/state/committer.h"
+
+namespace zinnia::reconciler {
+
+// Runs API requests. Each waits for a barrier, so that a refusal never rests on a stale cache and a
+// replica without a quorum changes nothing. It is then evaluated until its transaction commits.
+class RequestQueue {
+ public:
+  RequestQueue(const ClusterState& state, const ReconcilerOptions& options, Committer& committer)
+      : state_(state), options_(options), committer_(committer) {}
+
+  void add_request(RequestId id, ApiRequest request, Time now);
+  void run_requests(Time now, double unix_time_s);
+  // Fails the requests whose timeout has expired, and moves all responses to `output`.
+  void flush_output(Time now, ReconcilerOutput& output);
+
+ private:
+  struct Request {
+    ApiRequest body;
+    Time deadline = kNever;
+    uint64_t barrier = 0;
+    // Its transaction is unresolved, or waits for another one.
+    bool is_waiting = false;
+    // Transactions of this request that may have committed.
+    int uncertain_count = 0;
+    proto::ApplyReply::Outcome outcome = proto::ApplyReply::OUTCOME_UNSPECIFIED;
+    uint64_t operation_id = 0;
+  };
+
+  absl::Status evaluate_request(Step& step, Request& request) const;
+  void run_request(RequestId id, Request& request, Step step);
+  void handle_result(RequestId id, TransactionOutcome outcome);
+  // `planned` holds the writes of a dry run.
+  void complete_request(RequestId id, const absl::Status& status, const Step* planned = nullptr);
+
+  const ClusterState& state_;
+  const ReconcilerOptions& options_;
+  Committer& committer_;
+  std::map<RequestId, Request> requests_;
+  std::vector<ApiResponse> responses_;
+};
+
+}  // namespace zinnia::reconciler

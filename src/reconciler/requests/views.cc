@@ -1,0 +1,344 @@
+#include "reconciler/requests/views.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/address.h"
+#include "reconciler/fleet/blockers.h"
+#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/membership/adoption.h"
+#include "reconciler/membership/sealed_replicas.h"
+#include "reconciler/requests/dispatch.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using proto::Health;
+using proto::Placement;
+
+constexpr int kMaxListedProblems = 100;
+
+struct Diagnosis {
+  Health health;
+  std::string detail;
+};
+
+int get_severity(Health health) {
+  constexpr std::array kOrder{proto::HEALTH_PROTECTED, proto::HEALTH_DEGRADED,
+                              proto::HEALTH_STARTING, proto::HEALTH_UNAVAILABLE};
+  return static_cast<int>(std::ranges::find(kOrder, health) - kOrder.begin());
+}
+
+std::string describe_recovery(const ClusterState& state, const Placement& placement) {
+  std::vector<std::string> names;
+  for (const proto::Member* member : list_awaited_members(state, placement)) {
+    names.push_back(state.describe_switch(member->switch_name()));
+  }
+  return names.empty() ? "recovering"
+                       : fmt::format("recovering; waiting for {}", fmt::join(names, ", "));
+}
+
+Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
+  const Placement& placement = vswitch.placement();
+  if (!is_confirmed(state.store, placement)) {
+    return {proto::HEALTH_UNAVAILABLE, describe_adoption(state, placement)};
+  }
+  if (placement.phase() == Placement::PHASE_SEALING) {
+    return {proto::HEALTH_UNAVAILABLE, describe_recovery(state, placement)};
+  }
+  const proto::ReplicaSet& set = state.get_serving_set(placement);
+  const proto::Member& primary = get_primary(set);
+  if (!state.is_reachable(primary)) {
+    return {proto::HEALTH_UNAVAILABLE, fmt::format("primary {} is not connected",
+                                                   state.describe_switch(primary.switch_name()))};
+  }
+  const proto::VSwitchStatus& status = state.get_replica_status(placement, primary);
+  const bool commits = status.role() == proto::VSwitchStatus::ROLE_PRIMARY && status.committed() &&
+                       status.log_epoch() == set.epoch() && status.sealed_epoch() <= set.epoch();
+  std::vector<std::string> unhealthy;
+  uint32_t healthy_count = 0;
+  for (const proto::Member* backup : list_backups(set)) {
+    if (state.is_backup_healthy(placement, *backup)) {
+      ++healthy_count;
+    } else {
+      unhealthy.push_back(state.describe_switch(backup->switch_name()));
+    }
+  }
+  const uint32_t expected_count = state.store.get_slice_of(vswitch).spec().backups();
+  const std::string backup_detail = fmt::format(
+      "{} of {} backups are healthy; {}", healthy_count, expected_count,
+      unhealthy.empty() ? "a further one needs a switch on another machine"
+                        : fmt::format("unresponsive or behind: {}", fmt::join(unhealthy, ", ")));
+  if (!commits && placement.origin() == Placement::ORIGIN_CREATION && !placement.has_pending()) {
+    return {proto::HEALTH_STARTING, "waiting for the first commit"};
+  }
+  if (healthy_count == 0) {
+    return {proto::HEALTH_UNAVAILABLE, backup_detail};
+  }
+  if (!commits) {
+    return {proto::HEALTH_DEGRADED,
+            fmt::format("waiting for the first commit in epoch {}", set.epoch())};
+  }
+  if (healthy_count < expected_count) {
+    return {proto::HEALTH_DEGRADED, backup_detail};
+  }
+  // The view still lists the former set. Without a new primary, that set may be the one in repair.
+  if (&set != &placement.current() &&
+      (primary.replica_id() == get_primary(placement.current()).replica_id() ||
+       set.members_size() > placement.current().members_size())) {
+    return {proto::HEALTH_DEGRADED, fmt::format("waiting for the record of epoch {}", set.epoch())};
+  }
+  if (status.config_version() > state.store.get_config(vswitch).version()) {
+    return {proto::HEALTH_DEGRADED,
+            "it runs a newer configuration than the store holds; apply the slice again"};
+  }
+  if (const uint64_t version = state.store.get_config(vswitch).version();
+      status.config_version() < version) {
+    return {proto::HEALTH_STARTING, fmt::format("waiting for configuration version {}", version)};
+  }
+  return {proto::HEALTH_PROTECTED, ""};
+}
+
+// Empty if the attachment is ready.
+std::string find_attachment_problem(const ClusterState& state,
+                                    const proto::AttachmentRecord* attachment) {
+  if (attachment == nullptr) {
+    return "not created yet";
+  }
+  const std::string& gateway = attachment->update().spec().gateway();
+  if (!state.is_reachable(make_gateway_member(*attachment))) {
+    return fmt::format("gateway {} is not connected", gateway);
+  }
+  const proto::AttachmentStatus& status = state.get_attachment_status(*attachment);
+  return status.version() < attachment->update().version()
+             ? fmt::format("waiting for gateway {}", gateway)
+             : status.error();
+}
+
+void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) {
+  for (const proto::StoreRecord* record : state.store.list_records(kSwitchPrefix)) {
+    const std::string& name = record->switch_record().identity().name();
+    status.set_switch_count(status.switch_count() + 1);
+    if (state.is_reachable(state.make_member(name))) {
+      status.set_connected_switch_count(status.connected_switch_count() + 1);
+    } else if (const proto::Hello& identity = record->switch_record().identity();
+               is_in_service(state.store, identity) ||
+               !state.store.get_indexes()
+                    .vswitches_by_incarnation.get_values(identity.incarnation())
+                    .empty()) {
+      status.add_problems(fmt::format("switch {} is not connected", name));
+    }
+  }
+  for (const auto& [incarnation, session] : state.observations.get_sessions()) {
+    const auto unknown_count = std::ranges::count_if(session.vswitches, [&](const auto& entry) {
+      return entry.first >> 32 < state.store.get_generation() &&
+             state.store.find_vswitch(entry.first) == nullptr;
+    });
+    if (session.reachable && unknown_count != 0) {
+      status.add_problems(fmt::format(
+          "switch {} runs {} vswitches that the restored store lacks; they have no failover, and "
+          "end when the switch restarts",
+          session.identity.name(), unknown_count));
+    } else if (session.reachable && !session.placements.empty() &&
+               state.get_identity(session.identity.name()).incarnation() != incarnation) {
+      status.add_problems(fmt::format(
+          "switch {} holds vswitches of another store; restore that store or restart the switch",
+          session.identity.name()));
+    }
+  }
+}
+
+}  // namespace
+
+proto::VSwitchView build_vswitch_view(const ClusterState& state,
+                                      const proto::VSwitchRecord& vswitch) {
+  const Placement& placement = vswitch.placement();
+  // Replicas observe a handoff at different times, so only the recorded set is the same on all.
+  const proto::ReplicaSet& set = placement.current();
+  proto::VSwitchView view;
+  view.set_name(state.store.get_config(vswitch).name());
+  view.set_id(placement.vswitch_id());
+  view.set_primary(get_primary(set).switch_name());
+  for (const proto::Member* backup : list_backups(set)) {
+    view.add_backups(backup->switch_name());
+  }
+  view.set_epoch(set.epoch());
+  view.set_config_version(
+      state.get_replica_status(placement, get_primary(state.get_serving_set(placement)))
+          .config_version());
+  Diagnosis diagnosis = diagnose_vswitch(state, vswitch);
+  view.set_health(diagnosis.health);
+  view.set_detail(std::move(diagnosis.detail));
+  const Resources demand = state.get_demand(placement);
+  view.set_flow_count(demand.flows);
+  view.set_state_bytes(demand.memory_bytes);
+  view.set_packets_per_s(static_cast<double>(demand.packets_per_s));
+  view.set_state_lost_at_s(vswitch.state_lost_at_s());
+  view.set_active_move_id(vswitch.move_ids().empty() ? 0 : vswitch.move_ids(0));
+  return view;
+}
+
+proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceRecord& slice) {
+  proto::SliceView view;
+  view.set_name(slice.spec().name());
+  view.set_id(slice.id());
+  view.set_generation(slice.generation());
+  view.set_health(proto::HEALTH_PROTECTED);
+  const auto include_health = [&](Health health) {
+    view.set_health(std::ranges::max(view.health(), health, {}, get_severity));
+  };
+  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
+    proto::VSwitchView& vswitch_view = *view.add_vswitches();
+    vswitch_view.set_health(proto::HEALTH_STARTING);
+    if (const proto::VSwitchRecord* vswitch = state.store.find_vswitch(entry.id())) {
+      vswitch_view = build_vswitch_view(state, *vswitch);
+    }
+    vswitch_view.set_name(entry.config().name());
+    include_health(vswitch_view.health());
+  }
+  for (int index = 0; index < slice.attachment_ids_size(); ++index) {
+    proto::AttachmentView& attachment = *view.add_attachments();
+    attachment.set_id(slice.attachment_ids(index));
+    attachment.set_name(slice.spec().attachments(index).name());
+    attachment.set_gateway(slice.spec().attachments(index).gateway());
+    attachment.set_detail(
+        find_attachment_problem(state, state.store.find_attachment(attachment.id())));
+    attachment.set_ready(attachment.detail().empty());
+    include_health(attachment.ready() ? proto::HEALTH_PROTECTED : proto::HEALTH_STARTING);
+  }
+  return view;
+}
+
+proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hello& identity) {
+  proto::SwitchView view;
+  view.set_name(identity.name());
+  view.set_site(identity.site());
+  view.set_machine(identity.machine());
+  view.set_address(format_address({identity.address()}));
+  view.set_gateway(identity.gateway());
+  *view.mutable_capacity() = identity.capacity();
+  view.set_cordoned(is_cordoned(state.store, identity));
+  view.set_standby(is_on_standby(state.store, identity));
+  const Session* session = state.observations.find_session(identity.incarnation());
+  if (session != nullptr && session->reachable) {
+    Resources total;
+    for (const auto& [id, load] : session->loads) {
+      total += load.resources;
+    }
+    view.set_connected(true);
+    view.set_flow_count(total.flows);
+    view.set_packets_per_s(static_cast<double>(total.packets_per_s));
+    view.set_cpu_utilization(session->cpu_utilization);
+    view.set_memory_bytes(session->memory_bytes);
+    *view.mutable_drops() = session->drops;
+  }
+  for (const EndpointId id :
+       state.store.get_indexes().vswitches_by_incarnation.get_values(identity.incarnation())) {
+    const proto::VSwitchRecord& vswitch = *state.store.find_vswitch(id);
+    const proto::ReplicaSet& current = vswitch.placement().current();
+    if (const proto::Member* member = find_member(current, identity.incarnation())) {
+      *(member == &get_primary(current) ? view.add_primaries() : view.add_backups()) =
+          state.store.get_full_name(vswitch);
+    }
+  }
+  return view;
+}
+
+proto::MoveView build_move_view(const ClusterState& state, const proto::MoveRecord& move) {
+  proto::MoveView view = move.view();
+  const proto::VSwitchRecord* vswitch = state.store.find_vswitch(move.vswitch_id());
+  if (vswitch == nullptr || vswitch->move_ids().empty()) {
+    return view;
+  }
+  if (view.state() == proto::MoveView::STATE_COPYING) {
+    view.set_entries_copied(state.count_copied_entries(vswitch->placement(), false));
+    view.set_entries_total(
+        std::max(view.entries_copied(), state.get_demand(vswitch->placement()).flows));
+  } else if (view.state() == proto::MoveView::STATE_QUEUED && vswitch->move_ids(0) != view.id()) {
+    view.set_detail(fmt::format("waiting for move {}", vswitch->move_ids(0)));
+  }
+  if (!is_finished(move) && vswitch->placement().phase() == Placement::PHASE_SEALING) {
+    view.set_detail(describe_recovery(state, vswitch->placement()));
+  }
+  return view;
+}
+
+proto::OperationView build_operation_view(const ClusterState& state,
+                                          const proto::OperationRecord& operation) {
+  proto::OperationView view = operation.view();
+  for (const uint64_t id : state.store.list_move_ids(operation)) {
+    *view.add_moves() = build_move_view(state, *state.store.find_move(id));
+  }
+  view.set_pending_move_count(count_pending_moves(state.store, operation));
+  if (view.request().has_drain() && !is_finished(operation)) {
+    std::vector<std::string> blockers;
+    for (const std::string& name : operation.vacated_switches()) {
+      add_blockers(state, name, blockers);
+    }
+    set_blockers(view, blockers);
+  }
+  return view;
+}
+
+proto::ClusterStatus build_cluster_status(const ClusterState& state) {
+  proto::ClusterStatus status;
+  status.set_slice_count(state.store.list_records(kSlicePrefix).size());
+  for (const proto::StoreRecord* record : state.store.list_records(kVSwitchPrefix)) {
+    const proto::VSwitchRecord& vswitch = record->vswitch();
+    status.set_vswitch_count(status.vswitch_count() + 1);
+    status.set_active_move_count(status.active_move_count() + vswitch.move_ids_size());
+    const Diagnosis diagnosis = diagnose_vswitch(state, vswitch);
+    if (diagnosis.health == proto::HEALTH_PROTECTED) {
+      status.set_protected_vswitch_count(status.protected_vswitch_count() + 1);
+    } else {
+      status.add_problems(
+          fmt::format("vswitch {}: {}", state.store.get_full_name(vswitch), diagnosis.detail));
+    }
+    if (vswitch.state_lost_at_s() != 0) {
+      status.add_problems(fmt::format("StateLost: vswitch {} lost state at Unix time {:.0f}",
+                                      state.store.get_full_name(vswitch),
+                                      vswitch.state_lost_at_s()));
+    }
+  }
+  for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
+    const proto::AttachmentRecord& attachment = record->attachment();
+    if (const std::string problem = find_attachment_problem(state, &attachment); !problem.empty()) {
+      status.add_problems(fmt::format("attachment {}/{}: {}", attachment.slice_name(),
+                                      attachment.update().spec().name(), problem));
+    }
+  }
+  add_switch_status(state, status);
+  if (const int excess = status.problems_size() - kMaxListedProblems; excess > 0) {
+    status.mutable_problems()->DeleteSubrange(kMaxListedProblems, excess);
+    status.add_problems(fmt::format("and {} more", excess));
+  }
+  return status;
+}
+
+std::vector<EndpointLocation> list_endpoint_locations(const ClusterState& state,
+                                                      const proto::SliceRecord& slice) {
+  std::vector<EndpointLocation> locations;
+  const auto add_location = [&](const std::string& name, EndpointId id, bool is_vswitch,
+                                const proto::Member& host) {
+    const Session* session = state.observations.find_session(host.incarnation());
+    locations.push_back({.name = name,
+                         .slice_id = slice.id(),
+                         .endpoint_id = id,
+                         .is_vswitch = is_vswitch,
+                         .switch_name = host.switch_name(),
+                         .connection = session != nullptr ? session->connection : std::nullopt});
+  };
+  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
+    const Placement& placement = state.store.find_vswitch(entry.id())->placement();
+    add_location(entry.config().name(), entry.id(), true,
+                 get_primary(state.get_serving_set(placement)));
+  }
+  for (const EndpointId id : slice.attachment_ids()) {
+    const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
+    add_location(attachment.update().spec().name(), id, false, make_gateway_member(attachment));
+  }
+  return locations;
+}
+
+}  // namespace zinnia::reconciler

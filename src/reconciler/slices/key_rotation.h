@@ -1,0 +1,24 @@
+#pragma once
+
+// A rotation has three states of SliceKeys: both keys accepted and the old one sent, both accepted
+// and the new one sent, and the new one alone. Each begins once every switch of the slice has
+// confirmed the previous one, so no switch ever receives a frame under a key that it lacks.
+
+#include "reconciler/state/step.h"
+#include "zinnia/keys.pb.h"
+
+namespace zinnia::reconciler {
+
+// Adds a random key. The first key of a slice is also its send key.
+void add_slice_key(const StoreCache& store, const ReconcilerOptions& options,
+                   proto::SliceKeys& keys);
+
+// Does nothing while a rotation runs.
+absl::Status start_key_rotation(Step& step, const std::string& slice_name,
+                                const ReconcilerOptions& options);
+
+void reconcile_keys(Step& step, const proto::SliceRecord& slice);
+
+proto::KeyStatus build_key_status(const ClusterState& state, const proto::SliceRecord& slice);
+
+}  // namespace zinnia::reconciler

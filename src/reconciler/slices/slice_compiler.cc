@@ -1,0 +1,138 @@
+#include "reconciler/slices/slice_compiler.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+
+#include "function/router_settings.h"
+#include "spec/link_end.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using VSwitchEntry = proto::SliceRecord::VSwitch;
+
+// An endpoint's ID and port name.
+using ResolvedEnd = std::pair<EndpointId, std::string>;
+using EndPair = std::pair<ResolvedEnd, ResolvedEnd>;
+
+const VSwitchEntry& find_vswitch_entry(const proto::SliceRecord& slice, const std::string& name) {
+  for (const VSwitchEntry& entry : slice.vswitches()) {
+    if (entry.config().name() == name) {
+      return entry;
+    }
+  }
+  return VSwitchEntry::default_instance();
+}
+
+EndpointId find_attachment_id(const proto::SliceRecord& slice, const std::string& name) {
+  for (int index = 0; index < slice.attachment_ids_size(); ++index) {
+    if (slice.spec().attachments(index).name() == name) {
+      return slice.attachment_ids(index);
+    }
+  }
+  return 0;
+}
+
+ResolvedEnd resolve_end(const proto::SliceRecord& slice, const std::string& text) {
+  const LinkEnd end = parse_link_end(text).value_or(LinkEnd{});
+  return {end.is_attachment() ? find_attachment_id(slice, end.endpoint)
+                              : find_vswitch_entry(slice, end.endpoint).id(),
+          end.port};
+}
+
+// The direction in which a link is written has no meaning.
+EndPair resolve_link(const proto::SliceRecord& slice, const proto::LinkSpec& link) {
+  EndPair ends{resolve_end(slice, link.from()), resolve_end(slice, link.to())};
+  if (ends.second < ends.first) {
+    std::swap(ends.first, ends.second);
+  }
+  return ends;
+}
+
+// Assigns the link IDs of `slice`, and returns the port at each linked end.
+std::map<ResolvedEnd, proto::Port> compile_links(Step& step, proto::SliceRecord& slice,
+                                                 const proto::SliceRecord& previous) {
+  std::map<EndPair, LinkId> previous_ids;
+  for (int index = 0; index < previous.link_ids_size(); ++index) {
+    previous_ids[resolve_link(previous, previous.spec().links(index))] = previous.link_ids(index);
+  }
+  std::map<ResolvedEnd, proto::Port> ports;
+  for (const proto::LinkSpec& link : slice.spec().links()) {
+    const EndPair ends = resolve_link(slice, link);
+    const LinkId* previous_id = find_value(previous_ids, ends);
+    const LinkId link_id = previous_id != nullptr ? *previous_id : step.allocate_id();
+    slice.add_link_ids(link_id);
+    for (const auto& [local, remote] : {ends, EndPair{ends.second, ends.first}}) {
+      proto::Port& port = ports[local];
+      port.set_name(local.second);
+      port.set_link_id(link_id);
+      port.set_peer_id(remote.first);
+    }
+  }
+  return ports;
+}
+
+void compile_functions(const StoreCache& store, const proto::VSwitchSpec& spec,
+                       const VSwitchEntry& previous, VSwitchEntry& entry) {
+  entry.set_last_function_id(previous.last_function_id());
+  const auto& previous_functions = previous.config().functions();
+  for (const proto::FunctionSpec& function : spec.functions()) {
+    const auto kept = std::ranges::find_if(previous_functions, [&](const auto& other) {
+      return other.name() == function.name() && other.kind_case() == function.kind_case();
+    });
+    if (kept == previous_functions.end()) {
+      entry.set_last_function_id(store.get_successor(entry.last_function_id()));
+    }
+    proto::FunctionSpec& compiled = *entry.mutable_config()->add_functions();
+    compiled = function;
+    compiled.set_id(kept == previous_functions.end() ? entry.last_function_id() : kept->id());
+  }
+}
+
+}  // namespace
+
+CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
+                            const proto::SliceRecord& previous) {
+  const auto keep_or_allocate = [&](uint64_t id) { return id != 0 ? id : step.allocate_id(); };
+  CompiledSlice compiled;
+  proto::SliceRecord& slice = compiled.record;
+  slice.set_id(keep_or_allocate(previous.id()));
+  slice.set_generation(previous.generation() + 1);
+  *slice.mutable_spec() = spec;
+  *slice.mutable_keys() = previous.keys();
+  slice.set_keys_changed_at_s(previous.keys_changed_at_s());
+  for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
+    VSwitchEntry& entry = *slice.add_vswitches();
+    entry.set_id(keep_or_allocate(find_vswitch_entry(previous, vswitch.name()).id()));
+    entry.mutable_config()->set_name(vswitch.name());
+  }
+  for (const proto::AttachmentSpec& attachment : spec.attachments()) {
+    slice.add_attachment_ids(keep_or_allocate(find_attachment_id(previous, attachment.name())));
+  }
+  std::map<ResolvedEnd, proto::Port> ports = compile_links(step, slice, previous);
+  for (const EndpointId id : slice.attachment_ids()) {
+    compiled.attachment_ports.push_back(ports[{id, ""}]);
+  }
+  for (int index = 0; index < spec.vswitches_size(); ++index) {
+    const proto::VSwitchSpec& vswitch = spec.vswitches(index);
+    const VSwitchEntry& previous_entry = find_vswitch_entry(previous, vswitch.name());
+    VSwitchEntry& entry = *slice.mutable_vswitches(index);
+    compile_functions(step.store, vswitch, previous_entry, entry);
+    proto::VSwitchConfig& config = *entry.mutable_config();
+    *config.mutable_limits() = spec.limits();
+    for (const std::string& port_name : get_port_names(vswitch)) {
+      if (const proto::Port* port = find_value(ports, ResolvedEnd{entry.id(), port_name})) {
+        *config.add_ports() = *port;
+      }
+    }
+    compile_routes(config);
+    config.set_version(previous_entry.config().version());
+    if (!google::protobuf::util::MessageDifferencer::Equals(config, previous_entry.config())) {
+      config.set_version(step.store.get_successor(config.version()));
+    }
+  }
+  return compiled;
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "reconciler/state/step.h"
+
+namespace zinnia::reconciler {
+
+// A slice with its names resolved to IDs.
+struct CompiledSlice {
+  proto::SliceRecord record;
+  // In the order of spec.attachments.
+  std::vector<proto::Port> attachment_ports;
+};
+
+// Compiles a valid `spec` with defaults applied. Endpoints and functions keep the IDs that they
+// have in `previous` under the same name, and a link keeps its ID while both its ends stay the
+// same. A configuration's version rises only if the configuration changes. `previous` is empty for
+// a new slice.
+CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
+                            const proto::SliceRecord& previous);
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,249 @@
+#include "reconciler/slices/slices.h"
+
+#include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+
+#include "reconciler/fleet/candidates.h"
+#include "reconciler/membership/move_machine.h"
+#include "reconciler/slices/key_rotation.h"
+#include "reconciler/slices/slice_compiler.h"
+#include "spec/attachment_spec.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using google::protobuf::util::MessageDifferencer;
+
+absl::Status add_field_path(const absl::Status& status, const std::string& path) {
+  // An unknown name in a specification is a bad request, not a missing resource.
+  return {absl::IsNotFound(status) ? absl::StatusCode::kInvalidArgument : status.code(),
+          fmt::format("{}: {}", path, std::string(status.message()))};
+}
+
+absl::Status check_attachment(const StoreCache& store, const proto::SliceSpec& spec, int index) {
+  const proto::AttachmentSpec& attachment = spec.attachments(index);
+  const proto::SwitchRecord* gateway = store.find_switch(attachment.gateway());
+  if (gateway == nullptr) {
+    return absl::InvalidArgumentError(
+        fmt::format("attachments[{}].gateway: unknown switch \"{}\"", index, attachment.gateway()));
+  }
+  if (!gateway->identity().gateway()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "attachments[{}].gateway: switch {} is not a gateway", index, attachment.gateway()));
+  }
+  GatewayClaims claims;
+  for (const EndpointId id :
+       store.get_indexes().attachments_by_gateway.get_values(attachment.gateway())) {
+    const proto::AttachmentRecord& other = *store.find_attachment(id);
+    const auto claim = parse_claim(other.update().spec());
+    if (other.slice_name() != spec.name() && claim.ok()) {
+      claims.add_granted_claim(*claim, fmt::format("attachment {}/{}", other.slice_name(),
+                                                   other.update().spec().name()));
+    }
+  }
+  const auto claim = parse_claim(attachment);
+  if (const auto conflict = claim.ok() ? claims.add_claim(*claim, "") : std::nullopt) {
+    return absl::FailedPreconditionError(
+        fmt::format("attachments[{}].{} at gateway {}", index, *conflict, attachment.gateway()));
+  }
+  return absl::OkStatus();
+}
+
+// Starts a new epoch and generation on the registered process of the gateway.
+void bind_attachment(Step& step, proto::AttachmentRecord& attachment) {
+  const ClusterState& state = step.state;
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  // The gateway opens the link in the peer's cached generation. If that were stale, the link would
+  // be reset later and drop the packets admitted until then.
+  for (const std::string_view prefix : {kVSwitchPrefix, kAttachmentPrefix}) {
+    if (const std::string key = make_key(prefix, update.port().peer_id());
+        state.store.find_record(key) != nullptr) {
+      step.require_unchanged(key);
+    }
+  }
+  const proto::Hello& gateway = state.get_identity(update.spec().gateway());
+  update.set_incarnation(gateway.incarnation());
+  update.set_epoch(state.store.get_successor(update.epoch()));
+  update.set_generation(state.store.get_next_link_generation(update.generation()));
+  attachment.set_address(gateway.address());
+}
+
+void write_attachment(Step& step, const CompiledSlice& slice, int index) {
+  const EndpointId id = slice.record.attachment_ids(index);
+  const proto::SliceSpec& spec = slice.record.spec();
+  const proto::AttachmentRecord* previous = step.store.find_attachment(id);
+  if (previous != nullptr &&
+      MessageDifferencer::Equals(previous->update().spec(), spec.attachments(index)) &&
+      MessageDifferencer::Equals(previous->update().limits(), spec.limits()) &&
+      MessageDifferencer::Equals(previous->update().port(), slice.attachment_ports[index])) {
+    return;
+  }
+  if (previous == nullptr ||
+      !MessageDifferencer::Equals(previous->update().spec(), spec.attachments(index))) {
+    // Rewriting the gateway's record makes concurrent claims on that gateway conflict.
+    step.edit_record(make_key(kSwitchPrefix, spec.attachments(index).gateway()));
+  }
+  proto::AttachmentRecord& attachment = step.edit_attachment(id);
+  attachment.set_slice_name(spec.name());
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  update.set_slice_id(slice.record.id());
+  update.set_attachment_id(id);
+  *update.mutable_spec() = spec.attachments(index);
+  *update.mutable_limits() = spec.limits();
+  *update.mutable_port() = slice.attachment_ports[index];
+  if (update.incarnation() != step.state.get_identity(update.spec().gateway()).incarnation()) {
+    bind_attachment(step, attachment);
+  }
+}
+
+absl::Status create_vswitch(Step& step, ReplicaSelector& selector, const proto::SliceRecord& slice,
+                            int index) {
+  const proto::VSwitchSpec& spec = slice.spec().vswitches(index);
+  const std::string path = fmt::format("vswitches[{}]", index);
+  absl::Status status;
+  if (!spec.initial_switch().empty()) {
+    status = check_host_switch(step.state, spec.initial_switch());
+    const std::string& site = step.state.get_identity(spec.initial_switch()).site();
+    if (status.ok() && !spec.site().empty() && site != spec.site()) {
+      status = absl::InvalidArgumentError(fmt::format("switch {} is in site {}, not in site {}",
+                                                      spec.initial_switch(), site, spec.site()));
+    }
+    if (!status.ok()) {
+      return add_field_path(status, path + ".initial_switch");
+    }
+  }
+  for (int backup = 0; backup < spec.initial_backups_size(); ++backup) {
+    if (status = check_host_switch(step.state, spec.initial_backups(backup)); !status.ok()) {
+      return add_field_path(status, fmt::format("{}.initial_backups[{}]", path, backup));
+    }
+  }
+  PlacementRequest request{
+      .primary = spec.initial_switch(),
+      .site = spec.site(),
+      .required_backups = {spec.initial_backups().begin(), spec.initial_backups().end()},
+      .backup_count = slice.spec().backups(),
+      .site_diversity = slice.spec().site_diversity()};
+  if (spec.site().empty() && !slice.spec().attachments().empty()) {
+    // The first gateway's site adds no WAN hop to the slice's path.
+    request.site = step.state.get_identity(slice.spec().attachments(0).gateway()).site();
+  }
+  auto names = selector.select_replicas({}, request);
+  if (!names.ok() && request.site != spec.site()) {
+    request.site = spec.site();
+    names = selector.select_replicas({}, request);
+  }
+  if (!names.ok()) {
+    return add_field_path(names.status(), path);
+  }
+  // A cordon that commits first must prevent the placement.
+  step.require_unchanged(kFleetKey);
+  proto::VSwitchRecord& record = step.edit_vswitch(slice.vswitches(index).id());
+  proto::Placement& placement = *record.mutable_placement();
+  record.set_slice_name(slice.spec().name());
+  record.set_last_epoch(step.store.get_successor(0));
+  record.set_current_since_version(placement.version());
+  placement.set_slice_id(slice.id());
+  placement.set_vswitch_id(slice.vswitches(index).id());
+  placement.set_generation(1);
+  placement.mutable_current()->set_epoch(record.last_epoch());
+  for (const std::string& name : *names) {
+    *placement.mutable_current()->add_members() = allocate_member(step.state, record, name);
+  }
+  return absl::OkStatus();
+}
+
+// Deletes the endpoints of `previous` that `slice` lacks.
+void erase_endpoints(Step& step, const proto::SliceRecord& previous,
+                     const proto::SliceRecord& slice) {
+  for (const proto::SliceRecord::VSwitch& entry : previous.vswitches()) {
+    const proto::VSwitchRecord* vswitch = step.store.find_vswitch(entry.id());
+    if (vswitch != nullptr &&
+        std::ranges::count(slice.vswitches(), entry.id(), &proto::SliceRecord::VSwitch::id) == 0) {
+      for (const uint64_t move_id : vswitch->move_ids()) {
+        set_final_state(step, move_id, proto::MoveView::STATE_ABORTED, "the vswitch was deleted");
+      }
+      step.erase_record(make_key(kVSwitchPrefix, entry.id()));
+    }
+  }
+  for (const EndpointId id : previous.attachment_ids()) {
+    if (std::ranges::count(slice.attachment_ids(), id) == 0) {
+      step.erase_record(make_key(kAttachmentPrefix, id));
+    }
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<const proto::SliceRecord*> get_slice_record(const StoreCache& store,
+                                                           const std::string& name) {
+  if (const proto::SliceRecord* slice = store.find_slice(name)) {
+    return slice;
+  }
+  return absl::NotFoundError(fmt::format("unknown slice \"{}\"", name));
+}
+
+absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::SliceSpec& spec,
+                                                       const ReconcilerOptions& options) {
+  const proto::SliceRecord* existing = step.store.find_slice(spec.name());
+  const proto::SliceRecord& previous =
+      existing != nullptr ? *existing : proto::SliceRecord::default_instance();
+  if (MessageDifferencer::Equals(previous.spec(), spec)) {
+    return proto::ApplyReply::OUTCOME_UNCHANGED;
+  }
+  CompiledSlice compiled = compile_slice(step, spec, previous);
+  proto::SliceRecord& slice = compiled.record;
+  for (int index = 0; index < spec.attachments_size(); ++index) {
+    if (absl::Status status = check_attachment(step.store, spec, index); !status.ok()) {
+      return status;
+    }
+    write_attachment(step, compiled, index);
+  }
+  ReplicaSelector selector(step.state);
+  for (int index = 0; index < spec.vswitches_size(); ++index) {
+    const proto::SliceRecord::VSwitch& entry = slice.vswitches(index);
+    const proto::VSwitchRecord* vswitch = step.store.find_vswitch(entry.id());
+    if (vswitch == nullptr) {
+      if (absl::Status status = create_vswitch(step, selector, slice, index); !status.ok()) {
+        return status;
+      }
+    } else if (step.store.get_config(*vswitch).version() != entry.config().version()) {
+      // A placement version thereby implies a configuration, whichever replica sends it.
+      step.edit_vswitch(entry.id());
+    }
+  }
+  erase_endpoints(step, previous, slice);
+  if (existing == nullptr) {
+    add_slice_key(step.store, options, *slice.mutable_keys());
+  }
+  step.events.push_back(
+      fmt::format("slice {} is at generation {}", spec.name(), slice.generation()));
+  *step.edit_record(make_key(kSlicePrefix, spec.name())).mutable_slice() = std::move(slice);
+  return existing == nullptr ? proto::ApplyReply::OUTCOME_CREATED
+                             : proto::ApplyReply::OUTCOME_UPDATED;
+}
+
+absl::Status delete_slice(Step& step, const std::string& name) {
+  const auto slice = get_slice_record(step.store, name);
+  if (slice.ok()) {
+    erase_endpoints(step, **slice, {});
+    step.erase_record(make_key(kSlicePrefix, name));
+    step.events.push_back(fmt::format("slice {} is deleted", name));
+  }
+  return slice.status();
+}
+
+void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  const proto::Hello& gateway = step.state.get_identity(update.spec().gateway());
+  if (gateway.gateway() && gateway.incarnation() != update.incarnation()) {
+    step.require_unchanged(make_key(kSwitchPrefix, gateway.name()));
+    bind_attachment(step, step.edit_attachment(update.attachment_id()));
+    step.events.push_back(fmt::format("attachment {}/{} restarts with gateway {}",
+                                      attachment.slice_name(), update.spec().name(),
+                                      gateway.name()));
+  }
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,64 @@
+#include "reconciler/slices/tenant_policy.h"
+
+#include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
+
+namespace zinnia::reconciler {
+namespace {
+
+using google::protobuf::util::MessageDifferencer;
+
+// Clears the fields that a tenant may change. Any other field is the operator's, also a new one.
+proto::SliceSpec extract_operator_fields(proto::SliceSpec spec) {
+  spec.clear_description();
+  spec.clear_links();
+  for (proto::AttachmentSpec& attachment : *spec.mutable_attachments()) {
+    // The addresses only affect frames on the attachment's own segment.
+    attachment.clear_addresses();
+    attachment.clear_next_hops();
+    attachment.clear_proxy_prefixes();
+  }
+  for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+    vswitch.clear_functions();
+  }
+  return spec;
+}
+
+int count_functions(const proto::SliceSpec& spec) {
+  int count = 0;
+  for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
+    count += vswitch.functions_size();
+  }
+  return count;
+}
+
+}  // namespace
+
+absl::Status check_tenant_change(const StoreCache& store, const proto::SliceSpec& spec) {
+  const proto::SliceRecord* slice = store.find_slice(spec.name());
+  if (slice == nullptr) {
+    return absl::PermissionDeniedError(
+        fmt::format("only an operator may create slice {}", spec.name()));
+  }
+  const proto::SliceSpec granted = extract_operator_fields(slice->spec());
+  const proto::SliceSpec requested = extract_operator_fields(spec);
+  const google::protobuf::Descriptor& descriptor = *proto::SliceSpec::descriptor();
+  for (int index = 0; index < descriptor.field_count(); ++index) {
+    const google::protobuf::FieldDescriptor* field = descriptor.field(index);
+    if (!MessageDifferencer().CompareWithFields(granted, requested, {field}, {field})) {
+      return absl::PermissionDeniedError(fmt::format(
+          "{}: only an operator may make this change; a tenant may change the description, links, "
+          "functions, and the addresses, next_hops and proxy_prefixes of attachments",
+          field->name()));
+    }
+  }
+  // The limits apply to each function.
+  if (count_functions(spec) > count_functions(slice->spec())) {
+    return absl::PermissionDeniedError(
+        fmt::format("vswitches: only an operator may raise the number of functions above {}",
+                    count_functions(slice->spec())));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,183 @@
+#include "reconciler/state/committer.h"
+
+#include <algorithm>
+
+namespace zinnia::reconciler {
+namespace {
+
+constexpr Duration kStoreRetryDelay = 100ms;
+constexpr uint64_t kIdBlockSize = 10'000;
+// More than the largest slice needs.
+constexpr uint64_t kMinReservedIds = 1'000;
+
+}  // namespace
+
+Step Committer::create_step(Time now, double unix_time_s) const {
+  return {state_, now, unix_time_s, next_id_};
+}
+
+bool Committer::submit_step(Step& step, Callbacks callbacks) {
+  if (step.next_id > end_id_) {
+    steps_without_ids_.push_back(std::move(callbacks.on_retry));
+    return false;
+  }
+  for (const auto& [key, revision] : step.comparisons) {
+    if (const uint64_t* writer = find_value(writers_, key)) {
+      pending_.at(*writer).blocked_steps.push_back(std::move(callbacks.on_retry));
+      return false;
+    }
+  }
+  next_id_ = step.next_id;
+  StateTransaction& transaction = output_.transactions.emplace_back();
+  transaction.id = ++last_transaction_id_;
+  for (const auto& [key, revision] : step.comparisons) {
+    transaction.comparisons.push_back({make_key(kStateKeyPrefix, key), revision});
+  }
+  for (const auto& [key, record] : step.writes) {
+    transaction.writes.push_back(
+        {make_key(kStateKeyPrefix, key),
+         record ? std::optional(record->SerializeAsString()) : std::nullopt});
+    writers_[key] = transaction.id;
+  }
+  pending_[transaction.id] = {.comparisons = std::move(step.comparisons),
+                              .writes = std::move(step.writes),
+                              .events = std::move(step.events),
+                              .callbacks = std::move(callbacks)};
+  return true;
+}
+
+void Committer::handle_result(uint64_t transaction_id, TransactionOutcome outcome, int64_t revision,
+                              Time now) {
+  if (const auto barrier = barriers_by_transaction_.extract(transaction_id)) {
+    if (outcome == TransactionOutcome::kSuccess) {
+      barrier_revisions_[barrier.mapped()] = revision;
+    } else {
+      barrier_retry_at_ = std::min(barrier_retry_at_, now + kStoreRetryDelay);
+    }
+    return;
+  }
+  Pending* pending = find_value(pending_, transaction_id);
+  if (pending == nullptr || failed_ids_.contains(transaction_id)) {
+    return;
+  }
+  if (outcome != TransactionOutcome::kSuccess) {
+    // Evaluating the step again before the cache changes would give the same transaction.
+    pending->retry_at = now + kStoreRetryDelay;
+    failed_ids_.insert(transaction_id);
+    pending->callbacks.on_result(outcome);
+    return;
+  }
+  std::vector<RecordChange> changes;
+  for (const auto& [key, record] : pending->writes) {
+    RecordPointer before = state_.store.find_record(key);
+    if (state_.store.update_record(key, record, revision)) {
+      changes.push_back({key, std::move(before), record});
+    }
+  }
+  handle_changes_(changes);
+  std::ranges::move(pending->events, std::back_inserter(output_.events));
+  pending->callbacks.on_result(outcome);
+  release_transaction(transaction_id);
+}
+
+void Committer::release_transaction(uint64_t transaction_id) {
+  const auto node = pending_.extract(transaction_id);
+  for (const auto& [key, record] : node.mapped().writes) {
+    writers_.erase(key);
+  }
+  if (failed_ids_.erase(transaction_id) != 0) {
+    node.mapped().callbacks.on_retry();
+  }
+  for (const auto& retry_step : node.mapped().blocked_steps) {
+    retry_step();
+  }
+}
+
+void Committer::abandon_transactions(Time now) {
+  for (const auto& [transaction_id, pending] : pending_) {
+    handle_result(transaction_id, TransactionOutcome::kUnknown, 0, now);
+  }
+  barriers_by_transaction_.clear();
+  barrier_revisions_.clear();
+  barrier_retry_at_ = now;
+  if (next_id_ >> 32 != state_.store.get_generation()) {
+    next_id_ = end_id_;
+  }
+}
+
+void Committer::release_transactions(Time now) {
+  for (auto id = failed_ids_.begin(); id != failed_ids_.end();) {
+    const uint64_t transaction_id = *id++;
+    const Pending& pending = pending_.at(transaction_id);
+    if (pending.retry_at <= now || std::ranges::any_of(pending.comparisons, [&](const auto& entry) {
+          return state_.store.get_mod_revision(entry.first) != entry.second;
+        })) {
+      release_transaction(transaction_id);
+    }
+  }
+  std::erase_if(barrier_revisions_, [&](const auto& entry) {
+    if (entry.second <= state_.store.get_watch_revision()) {
+      completed_barrier_ = std::max(completed_barrier_, entry.first);
+    }
+    return entry.first <= completed_barrier_;
+  });
+}
+
+uint64_t Committer::request_barrier() {
+  requested_barrier_ = get_next_barrier();
+  return requested_barrier_;
+}
+
+// The barrier is a write because the watch reports revisions only for writes under its prefix.
+void Committer::start_barrier(Time now) {
+  if (barrier_retry_at_ <= now) {
+    barrier_retry_at_ = kNever;
+    if (completed_barrier_ < requested_barrier_) {
+      request_barrier();
+    }
+  }
+  if (requested_barrier_ <= started_barrier_) {
+    return;
+  }
+  proto::StoreRecord record;
+  record.set_format_version(kStoreFormatVersion);
+  const std::string key = make_key(kBarrierPrefix, options_.replica_name);
+  output_.transactions.push_back(
+      {.id = ++last_transaction_id_,
+       .writes = {{make_key(kStateKeyPrefix, key), record.SerializeAsString()}}});
+  barriers_by_transaction_[last_transaction_id_] = ++started_barrier_;
+}
+
+void Committer::reserve_ids(Time now) {
+  if (end_id_ - next_id_ >= kMinReservedIds || writers_.contains(kMetaKey)) {
+    return;
+  }
+  Step step = create_step(now, 0);
+  proto::MetaRecord& meta = *step.edit_record(kMetaKey).mutable_meta();
+  const uint64_t first_id = std::max(meta.next_id(), state_.store.get_successor(0));
+  meta.set_next_id(first_id + kIdBlockSize);
+  submit_step(step, {.on_result =
+                         [this, first_id](TransactionOutcome outcome) {
+                           if (outcome == TransactionOutcome::kSuccess) {
+                             next_id_ = first_id;
+                             end_id_ = first_id + kIdBlockSize;
+                             for (const auto& retry_step : std::exchange(steps_without_ids_, {})) {
+                               retry_step();
+                             }
+                           }
+                         },
+                     .on_retry = [] {}});
+}
+
+void Committer::flush_output(Time now, ReconcilerOutput& output) {
+  reserve_ids(now);
+  start_barrier(now);
+  output.transactions = std::exchange(output_.transactions, {});
+  output.events = std::exchange(output_.events, {});
+  output.deadline = std::min(output.deadline, barrier_retry_at_);
+  for (const uint64_t transaction_id : failed_ids_) {
+    output.deadline = std::min(output.deadline, pending_.at(transaction_id).retry_at);
+  }
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <optional>
+
+#include "planner/placement.h"
+#include "reconciler/interface.h"
+#include "reconciler/state/store_cache.h"
+
+namespace zinnia::reconciler {
+
+struct EndpointLoad {
+  Resources resources;
+  uint64_t packets_in = 0;
+  uint64_t entries_copied = 0;
+};
+
+// What one switch process has told this replica. It outlives the process's connections.
+struct Session {
+  // Without placements. Empty until the process first connects.
+  proto::Hello identity;
+  // As listed in the last Hello.
+  std::map<EndpointId, proto::Placement> placements;
+  std::optional<ConnectionId> connection;
+  // The registered processes of the same name that this one is known to have outlived.
+  std::set<IncarnationId> predecessors;
+  // Connected, and heard from within kSilenceTimeout.
+  bool reachable = false;
+  Time last_heard{};
+  // False for a switch of release 0.1.0, and until the switch reports a vswitch.
+  bool answers_probes = false;
+  // When this replica sent the latest probe that the process has answered.
+  Time answered_probe_time = Time::min();
+  // The first probe since the last answer.
+  std::optional<Time> unanswered_probe_time;
+  // This replica's clock minus the switch's, as shown by the fastest recent report.
+  std::optional<Duration> clock_offset;
+  // When the last report arrived that was late or of unknown age.
+  Time late_report_at = Time::min();
+  std::map<EndpointId, proto::VSwitchStatus> vswitches;
+  std::map<EndpointId, proto::AttachmentStatus> attachments;
+  // When each suspected address was first reported. Empty while the switch is unreachable.
+  std::map<uint64_t, Time> suspicions;
+  // The last list reported, which becomes valid again when a silent switch resumes.
+  proto::Suspicions reported_suspicions;
+  // When it last reported that a suspect has answered.
+  Time refuted_at = Time::min();
+
+  std::map<EndpointId, EndpointLoad> loads;
+  uint64_t report_time_ns = 0;
+  uint64_t busy_ns = 0;
+  google::protobuf::Map<std::string, uint64_t> drops;
+  uint64_t memory_bytes = 0;
+  double cpu_utilization = 0;
+  // An exponential average over a few reports.
+  double average_cpu_utilization = 0;
+};
+
+// The switches whose reachability or suspicions changed, and the addresses that this concerns.
+struct LivenessChanges {
+  std::set<IncarnationId> incarnations;
+  std::set<uint64_t> addresses;
+};
+
+// The observed state of all switches. None of it is stored.
+class Observations {
+ public:
+  // Starts the silence timer of a process that is known from the store alone.
+  void expect_session(const IncarnationId& incarnation, Time now);
+  // Binds `connection` to the process, and returns the connection that it replaces.
+  std::optional<ConnectionId> open_session(ConnectionId connection, const proto::Hello& hello,
+                                           Time now);
+  // `connection` must be open.
+  void record_message(ConnectionId connection, const proto::SwitchMessage& message, Time now);
+  void close_connection(ConnectionId connection, Time now);
+  // Forgets a process. Its connection must be closed.
+  void erase_session(const IncarnationId& incarnation);
+  void expire_silent_sessions(Time now);
+  LivenessChanges take_liveness_changes() { return std::exchange(changes_, {}); }
+  // Appends a probe for each connected switch that has gained a suspicion since the last call.
+  void build_probes(Time now, std::vector<OutgoingMessage>& messages);
+
+  const Session* find_session(const IncarnationId& incarnation) const;
+  const Session* find_connection(ConnectionId connection) const;
+  // The processes that have connected under a switch name.
+  const std::set<IncarnationId>& get_incarnations(const std::string& name) const;
+  const std::set<IncarnationId>& get_suspecting_switches(uint64_t address) const;
+  // Whether the switch at `address` refuted a suspicion quickly, within the last kStallHistory.
+  bool has_stalled_recently(uint64_t address, Time now) const;
+  const auto& get_sessions() const { return sessions_.get_entries(); }
+
+ private:
+  struct StallRecord {
+    Time suspected_at = Time::min();
+    uint64_t reporter_address = 0;
+    Time stalled_at = Time::min();
+  };
+
+  void record_stalls(const Session& session, const proto::SwitchMessage& message, Time now);
+  void set_reachable(Session& session, bool reachable, Time now);
+  void update_suspicions(Session& session, Time now);
+
+  HashedOrderedMap<Session> sessions_;
+  absl::flat_hash_map<ConnectionId, Session*> connections_;
+  Index<std::string, IncarnationId> incarnations_by_name_;
+  Index<uint64_t, IncarnationId> suspecting_by_address_;
+  Index<uint64_t, ConnectionId> connections_by_address_;
+  std::set<uint64_t> newly_suspected_addresses_;
+  std::map<uint64_t, StallRecord> stalls_by_address_;
+  // last_heard of each reachable session.
+  std::set<std::pair<Time, IncarnationId>> silence_queue_;
+  LivenessChanges changes_;
+};
+
+}  // namespace zinnia::reconciler

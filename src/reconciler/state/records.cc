@@ -1,0 +1,93 @@
+#include "reconciler/state/records.h"
+
+#include <fmt/format.h>
+
+namespace zinnia::reconciler {
+
+std::string make_key(std::string_view prefix, std::string_view name) {
+  return fmt::format("{}{}", prefix, name);
+}
+
+std::string make_key(std::string_view prefix, uint64_t id) {
+  return fmt::format("{}{}", prefix, id);
+}
+
+const proto::Member& get_primary(const proto::ReplicaSet& set) {
+  return set.members().empty() ? proto::Member::default_instance() : set.members(0);
+}
+
+MemberList list_backups(const proto::ReplicaSet& set) {
+  MemberList backups;
+  for (int index = 1; index < set.members_size(); ++index) {
+    backups.push_back(&set.members(index));
+  }
+  return backups;
+}
+
+const proto::Member* find_member(const proto::ReplicaSet& set, const IncarnationId& incarnation) {
+  for (const proto::Member& member : set.members()) {
+    if (member.incarnation() == incarnation) {
+      return &member;
+    }
+  }
+  return nullptr;
+}
+
+MemberList list_replicas(const proto::Placement& placement) {
+  MemberList members;
+  for (const proto::Member& member : placement.current().members()) {
+    members.push_back(&member);
+  }
+  for (const proto::Learner& learner : placement.learners()) {
+    members.push_back(&learner.member());
+  }
+  return members;
+}
+
+MemberList list_named_members(const proto::Placement& placement) {
+  MemberList members = list_replicas(placement);
+  for (const proto::Member& member : placement.retiring()) {
+    members.push_back(&member);
+  }
+  return members;
+}
+
+const proto::Member* find_named_member(const proto::Placement& placement,
+                                       const IncarnationId& incarnation) {
+  for (const proto::Member* member : list_named_members(placement)) {
+    if (member->incarnation() == incarnation) {
+      return member;
+    }
+  }
+  return nullptr;
+}
+
+const proto::ReplicaSet& get_announced_set(const proto::Placement& placement) {
+  return placement.has_proposal() ? placement.proposal().replica_set() : placement.current();
+}
+
+bool is_handoff_possible(const proto::Placement& placement) {
+  return placement.has_pending() && placement.phase() != proto::Placement::PHASE_COPYING;
+}
+
+bool is_finished(const proto::MoveRecord& move) {
+  const auto state = move.view().state();
+  return state == proto::MoveView::STATE_COMMITTED || state == proto::MoveView::STATE_ABORTED ||
+         state == proto::MoveView::STATE_CANCELLED;
+}
+
+bool is_finished(const proto::OperationRecord& operation) {
+  return operation.view().state() != proto::OperationView::STATE_RUNNING;
+}
+
+bool is_planned(const proto::OperationRecord& operation) {
+  const proto::OperationRequest& request = operation.view().request();
+  return request.has_drain() || request.has_rebalance() || request.has_consolidate();
+}
+
+bool is_idle(const proto::VSwitchRecord& vswitch) {
+  return vswitch.move_ids().empty() &&
+         vswitch.placement().phase() == proto::Placement::PHASE_STABLE;
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "reconciler/state/cluster_state.h"
+
+namespace zinnia::reconciler {
+
+// One evaluation of a record or an API request. It reads the cluster state and collects at most one
+// transaction, which is conditional on the cached revision of every key that it writes or requires.
+// Evaluation has no other effect, so the caller may discard a step.
+class Step {
+ public:
+  Step(const ClusterState& state, Time now, double unix_time_s, uint64_t next_id)
+      : state(state), store(state.store), now(now), unix_time_s(unix_time_s), next_id(next_id) {}
+
+  // Returns whether `timeout` has passed since `since`, which may be kNever. If it has yet to pass,
+  // the record is evaluated again at that time.
+  bool has_elapsed(Time since, Duration timeout);
+  void schedule_retry(Duration delay) { wakeup = std::min(wakeup, now + delay); }
+  uint64_t allocate_id() { return next_id++; }
+
+  // Each returns the value to be written: at first, a copy of the cached record or an empty one.
+  proto::StoreRecord& edit_record(const std::string& key);
+  // Raises the placement's version.
+  proto::VSwitchRecord& edit_vswitch(EndpointId id);
+  // Raises the update's version.
+  proto::AttachmentRecord& edit_attachment(EndpointId id);
+  proto::MoveRecord& edit_move(uint64_t id);
+  proto::OperationRecord& edit_operation(const proto::OperationRecord& operation);
+  void erase_record(const std::string& key);
+  void require_unchanged(const std::string& key);
+  bool has_writes() const { return !writes.empty(); }
+
+  const ClusterState& state;
+  const StoreCache& store;
+  const Time now;
+  const double unix_time_s;
+  uint64_t next_id;
+  Time wakeup = kNever;
+  // Traffic is stopped until this step commits.
+  bool is_failover = false;
+  std::map<std::string, int64_t> comparisons;
+  // Null deletes the key.
+  std::map<std::string, std::shared_ptr<proto::StoreRecord>> writes;
+  // Logged if the transaction commits.
+  std::vector<std::string> events;
+};
+
+std::string get_operation_key(const proto::OperationRecord& operation);
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,186 @@
+#include "reconciler/state/store_cache.h"
+
+#include <algorithm>
+
+namespace zinnia::reconciler {
+
+bool StoreCache::update_record(const std::string& key, RecordPointer record, int64_t revision) {
+  if (revision <= watch_revision_) {
+    return false;
+  }
+  Entry& entry = entries_.find_or_insert(key);
+  if (revision <= entry.revision) {
+    return false;
+  }
+  if (entry.record) {
+    update_indexes(key, *entry.record, false);
+  }
+  entry = {std::move(record), revision};
+  if (entry.record) {
+    update_indexes(key, *entry.record, true);
+  } else {
+    tombstones_.emplace(revision, key);
+  }
+  return true;
+}
+
+void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord& record,
+                                bool present) {
+  const auto update_set = [&](auto& values, const auto& value) {
+    if (present) {
+      values.insert(value);
+    } else {
+      values.erase(value);
+    }
+  };
+  const auto update_history = [&](double created_at_s) {
+    update_set(indexes_.history, std::pair(created_at_s, key));
+  };
+  if (record.has_vswitch()) {
+    const proto::Placement& placement = record.vswitch().placement();
+    for (const proto::Member* member : list_named_members(placement)) {
+      indexes_.vswitches_by_incarnation.update(member->incarnation(), placement.vswitch_id(),
+                                               present);
+      indexes_.vswitches_by_address.update(member->address(), placement.vswitch_id(), present);
+    }
+    if (placement.has_pending()) {
+      update_set(indexes_.moving_vswitch_ids, placement.vswitch_id());
+    }
+  } else if (record.has_attachment()) {
+    const proto::AttachmentUpdate& update = record.attachment().update();
+    indexes_.attachments_by_gateway.update(update.spec().gateway(), update.attachment_id(),
+                                           present);
+  } else if (record.has_switch_record()) {
+    const proto::Hello& identity = record.switch_record().identity();
+    indexes_.sites_by_address.update(identity.address(), {identity.site(), identity.name()},
+                                     present);
+    if (!identity.gateway()) {
+      indexes_.switches_by_site.update(identity.site(), identity.name(), present);
+    }
+  } else if (record.has_operation()) {
+    indexes_.operation_keys_by_id.update(record.operation().view().id(), key, present);
+    if (is_finished(record.operation())) {
+      update_history(record.operation().created_at_s());
+    } else if (is_planned(record.operation())) {
+      update_set(indexes_.running_planned_operation_ids, record.operation().view().id());
+    } else if (record.operation().atomic() && record.operation().move_ids_size() > 1) {
+      update_set(indexes_.reversible_operation_ids, record.operation().view().id());
+    }
+  } else if (record.has_move()) {
+    const proto::MoveRecord& move = record.move();
+    const uint64_t operation_id = move.view().operation_id();
+    indexes_.move_count = present ? indexes_.move_count + 1 : indexes_.move_count - 1;
+    indexes_.moves_by_operation.update(operation_id, {move.created_at_s(), move.view().id()},
+                                       present);
+    if (!is_finished(move)) {
+      indexes_.active_moves_by_operation.update(operation_id, move.view().id(), present);
+    } else if (operation_id == 0) {
+      update_history(move.created_at_s());
+    }
+  }
+}
+
+void StoreCache::set_watch_revision(int64_t revision) {
+  watch_revision_ = std::max(watch_revision_, revision);
+  while (!tombstones_.empty() && tombstones_.begin()->first <= watch_revision_) {
+    const auto tombstone = tombstones_.extract(tombstones_.begin());
+    const Entry* entry = entries_.find_value(tombstone.mapped());
+    if (entry != nullptr && entry->revision == tombstone.key()) {
+      entries_.erase_value(tombstone.mapped());
+    }
+  }
+}
+
+uint64_t StoreCache::get_successor(uint64_t value) const {
+  return std::max(value, uint64_t{generation_} << 32) + 1;
+}
+
+int64_t StoreCache::get_mod_revision(const std::string& key) const {
+  const Entry* entry = entries_.find_value(key);
+  return entry != nullptr && entry->record ? entry->revision : 0;
+}
+
+RecordPointer StoreCache::find_record(const std::string& key) const {
+  const Entry* entry = entries_.find_value(key);
+  return entry != nullptr ? entry->record : nullptr;
+}
+
+std::vector<const proto::StoreRecord*> StoreCache::list_records(std::string_view prefix) const {
+  std::vector<const proto::StoreRecord*> records;
+  const auto& entries = entries_.get_entries();
+  for (auto entry = entries.lower_bound(prefix);
+       entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
+    if (entry->second.record) {
+      records.push_back(entry->second.record.get());
+    }
+  }
+  return records;
+}
+
+const proto::SwitchRecord* StoreCache::find_switch(const std::string& name) const {
+  const RecordPointer record = find_record(make_key(kSwitchPrefix, name));
+  return record ? &record->switch_record() : nullptr;
+}
+
+const proto::SliceRecord* StoreCache::find_slice(const std::string& name) const {
+  const RecordPointer record = find_record(make_key(kSlicePrefix, name));
+  return record ? &record->slice() : nullptr;
+}
+
+const proto::VSwitchRecord* StoreCache::find_vswitch(EndpointId id) const {
+  const RecordPointer record = find_record(make_key(kVSwitchPrefix, id));
+  return record ? &record->vswitch() : nullptr;
+}
+
+const proto::AttachmentRecord* StoreCache::find_attachment(EndpointId id) const {
+  const RecordPointer record = find_record(make_key(kAttachmentPrefix, id));
+  return record ? &record->attachment() : nullptr;
+}
+
+const proto::OperationRecord* StoreCache::find_operation(uint64_t id) const {
+  const std::set<std::string>& keys = indexes_.operation_keys_by_id.get_values(id);
+  return keys.empty() ? nullptr : &find_record(*keys.begin())->operation();
+}
+
+const proto::MoveRecord* StoreCache::find_move(uint64_t id) const {
+  const RecordPointer record = find_record(make_key(kMovePrefix, id));
+  return record ? &record->move() : nullptr;
+}
+
+const proto::FleetRecord& StoreCache::get_fleet() const {
+  const RecordPointer record = find_record(kFleetKey);
+  return record ? record->fleet() : proto::FleetRecord::default_instance();
+}
+
+std::vector<uint64_t> StoreCache::list_move_ids(const proto::OperationRecord& operation) const {
+  std::vector<uint64_t> ids;
+  if (is_planned(operation)) {
+    for (const auto& [created_at_s, id] :
+         indexes_.moves_by_operation.get_values(operation.view().id())) {
+      ids.push_back(id);
+    }
+  }
+  std::ranges::copy_if(operation.move_ids(), std::back_inserter(ids),
+                       [&](uint64_t id) { return find_move(id) != nullptr; });
+  return ids;
+}
+
+const proto::SliceRecord& StoreCache::get_slice_of(const proto::VSwitchRecord& vswitch) const {
+  const proto::SliceRecord* slice = find_slice(vswitch.slice_name());
+  return slice != nullptr ? *slice : proto::SliceRecord::default_instance();
+}
+
+const proto::VSwitchConfig& StoreCache::get_config(const proto::VSwitchRecord& vswitch) const {
+  for (const proto::SliceRecord::VSwitch& entry : get_slice_of(vswitch).vswitches()) {
+    if (entry.id() == vswitch.placement().vswitch_id()) {
+      return entry.config();
+    }
+  }
+  return proto::VSwitchConfig::default_instance();
+}
+
+std::string StoreCache::get_full_name(const proto::VSwitchRecord& vswitch) const {
+  return vswitch.slice_name() + "/" + get_config(vswitch).name();
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "reconciler/state/hashed_ordered_map.h"
+#include "reconciler/state/records.h"
+
+namespace zinnia::reconciler {
+
+// Null stands for an absent record.
+using RecordPointer = std::shared_ptr<const proto::StoreRecord>;
+
+struct RecordChange {
+  std::string key;
+  RecordPointer before;
+  RecordPointer after;
+};
+
+// A multimap from `Key` to a sorted set. Ordered containers keep the core deterministic.
+template <typename Key, typename Value>
+class Index {
+ public:
+  void update(const Key& key, const Value& value, bool present) {
+    std::set<Value>& values = entries_[key];
+    if (present) {
+      values.insert(value);
+    } else if (values.erase(value); values.empty()) {
+      entries_.erase(key);
+    }
+  }
+  const std::set<Value>& get_values(const Key& key) const {
+    static const std::set<Value> empty;
+    const std::set<Value>* values = find_value(entries_, key);
+    return values != nullptr ? *values : empty;
+  }
+  const std::map<Key, std::set<Value>>& get_entries() const { return entries_; }
+
+ private:
+  std::map<Key, std::set<Value>> entries_;
+};
+
+struct StoreIndexes {
+  // Every member that a placement names.
+  Index<IncarnationId, EndpointId> vswitches_by_incarnation;
+  Index<uint64_t, EndpointId> vswitches_by_address;
+  Index<std::string, EndpointId> attachments_by_gateway;
+  // Without gateways.
+  Index<std::string, std::string> switches_by_site;
+  // The site and name of each switch, gateways included.
+  Index<uint64_t, std::pair<std::string, std::string>> sites_by_address;
+  Index<uint64_t, std::string> operation_keys_by_id;
+  std::set<uint64_t> running_planned_operation_ids;
+  // The unfinished operations whose committed moves may still be reversed.
+  std::set<uint64_t> reversible_operation_ids;
+  // Creation time and ID of each move, and the IDs of the unfinished ones.
+  Index<uint64_t, std::pair<double, uint64_t>> moves_by_operation;
+  Index<uint64_t, uint64_t> active_moves_by_operation;
+  size_t move_count = 0;
+  // The vswitches that have a pending replica set.
+  std::set<EndpointId> moving_vswitch_ids;
+  // Creation time and key of each finished operation and finished automatic move.
+  std::set<std::pair<double, std::string>> history;
+};
+
+// This replica's copy of the store. It runs ahead of the watch by the replica's own transactions.
+class StoreCache {
+ public:
+  explicit StoreCache(uint32_t generation = 0) : generation_(generation) {}
+
+  // Stores `record` unless the cache holds `key` at `revision` or later. Returns whether it did.
+  bool update_record(const std::string& key, RecordPointer record, int64_t revision);
+  // Declares that the watch has delivered everything up to `revision`.
+  void set_watch_revision(int64_t revision);
+  int64_t get_watch_revision() const { return watch_revision_; }
+  uint32_t get_generation() const { return generation_; }
+  // Returns the next ID, epoch or version after `value`, prefixed with the store's generation.
+  uint64_t get_successor(uint64_t value) const;
+
+  // Returns the next link generation. A restored `value` may be below one that switches have used.
+  uint32_t get_next_link_generation(uint32_t value) const {
+    return std::max(value, generation_) + 1;
+  }
+
+  // Zero if `key` is absent.
+  int64_t get_mod_revision(const std::string& key) const;
+  RecordPointer find_record(const std::string& key) const;
+  std::vector<const proto::StoreRecord*> list_records(std::string_view prefix) const;
+  const StoreIndexes& get_indexes() const { return indexes_; }
+
+  // Each returns null if the record is absent. Pointers are valid until the next update.
+  const proto::SwitchRecord* find_switch(const std::string& name) const;
+  const proto::SliceRecord* find_slice(const std::string& name) const;
+  const proto::VSwitchRecord* find_vswitch(EndpointId id) const;
+  const proto::AttachmentRecord* find_attachment(EndpointId id) const;
+  const proto::OperationRecord* find_operation(uint64_t id) const;
+  const proto::MoveRecord* find_move(uint64_t id) const;
+
+  // Empty if absent.
+  const proto::FleetRecord& get_fleet() const;
+  // The moves that the store holds of `operation`, oldest first.
+  std::vector<uint64_t> list_move_ids(const proto::OperationRecord& operation) const;
+
+  // A slice and its vswitches are written together, so these always exist.
+  const proto::SliceRecord& get_slice_of(const proto::VSwitchRecord& vswitch) const;
+  const proto::VSwitchConfig& get_config(const proto::VSwitchRecord& vswitch) const;
+  // Returns SLICE/VSWITCH.
+  std::string get_full_name(const proto::VSwitchRecord& vswitch) const;
+
+ private:
+  struct Entry {
+    RecordPointer record;
+    int64_t revision = 0;
+  };
+
+  void update_indexes(const std::string& key, const proto::StoreRecord& record, bool present);
+
+  uint32_t generation_;
+  int64_t watch_revision_ = 0;
+  HashedOrderedMap<Entry> entries_;
+  // A deleted key keeps its entry until the watch passes the deletion, so that an earlier event
+  // cannot bring the record back.
+  std::multimap<int64_t, std::string> tombstones_;
+  StoreIndexes indexes_;
+};
+
+}  // namespace zinnia::reconciler
