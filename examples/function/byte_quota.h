@@ -1,6 +1,6 @@
 #pragma once
 
-#include "function/flow_limiter.h"
+#include "function/common/flow_limiter.h"
 #include "function/function.h"
 #include "state/table.h"
 

@@ -8,7 +8,7 @@
 #include "base/suggestion.h"
 #include "controller/loop_call.h"
 #include "controller/switch_queries.h"
-#include "function/protocol_names.h"
+#include "function/common/protocol_names.h"
 #include "packet/ip_address.h"
 #include "packet/packet_view.h"
 #include "spec/link_end.h"

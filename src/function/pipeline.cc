@@ -7,14 +7,14 @@
 #include <set>
 #include <utility>
 
-#include "function/firewall.h"
+#include "function/firewall/firewall.h"
 #include "function/function_chain.h"
-#include "function/load_balancer.h"
-#include "function/meter.h"
-#include "function/nat.h"
-#include "function/policer.h"
-#include "function/router.h"
-#include "function/router_settings.h"
+#include "function/load_balancer/load_balancer.h"
+#include "function/meter/meter.h"
+#include "function/nat/nat.h"
+#include "function/policer/policer.h"
+#include "function/router/router.h"
+#include "function/router/router_settings.h"
 
 namespace zinnia {
 namespace {

@@ -4,12 +4,12 @@
 
 #include <vector>
 
-#include "function/load_balancer_settings.h"
-#include "function/nat_settings.h"
-#include "function/policer.h"
-#include "function/router_settings.h"
-#include "function/rule.h"
-#include "function/timeout.h"
+#include "function/common/timeout.h"
+#include "function/firewall/rule.h"
+#include "function/load_balancer/load_balancer_settings.h"
+#include "function/nat/nat_settings.h"
+#include "function/policer/policer.h"
+#include "function/router/router_settings.h"
 
 namespace zinnia {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "function/nat_log.h"
+#include "function/nat/nat_log.h"
 
 namespace zinnia {
 namespace {

@@ -8,7 +8,7 @@
 
 #include <algorithm>
 
-#include "function/router_settings.h"
+#include "function/router/router_settings.h"
 #include "packet/packet_view.h"
 
 namespace zinnia {

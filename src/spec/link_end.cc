@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "function/router_settings.h"
+#include "function/router/router_settings.h"
 
 namespace zinnia {
 

@@ -9,7 +9,7 @@
 
 #include "base/protocol.h"
 #include "base/suggestion.h"
-#include "function/router_settings.h"
+#include "function/router/router_settings.h"
 #include "function/validation.h"
 #include "spec/attachment_spec.h"
 #include "spec/link_end.h"

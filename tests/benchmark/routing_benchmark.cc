@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "benchmark/benchmark_support.h"
-#include "function/router_settings.h"
+#include "function/router/router_settings.h"
 #include "packet/frame_builder.h"
 #include "packet/ip_address.h"
 #include "packet/rewrite.h"

@@ -1,4 +1,4 @@
-#include "function/classifier.h"
+#include "function/firewall/classifier.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "function/connection.h"
+#include "function/common/connection.h"
 
 #include <gtest/gtest.h>
 

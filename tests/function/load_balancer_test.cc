@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "function/backend_pool.h"
 #include "function/forwarding_fixture.h"
+#include "function/load_balancer/backend_pool.h"
 #include "function/validation.h"
 #include "packet/ip_address.h"
 

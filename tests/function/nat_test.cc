@@ -5,8 +5,8 @@
 #include <random>
 #include <set>
 
-#include "function/nat_log.h"
-#include "function/nat_tcp.h"
+#include "function/nat/nat_log.h"
+#include "function/nat/nat_tcp.h"
 #include "function/pipeline_fixture.h"
 #include "function/validation.h"
 #include "packet/ip_address.h"

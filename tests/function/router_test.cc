@@ -3,8 +3,8 @@
 #include <random>
 
 #include "function/forwarding_fixture.h"
-#include "function/route_table.h"
-#include "function/router_settings.h"
+#include "function/router/route_table.h"
+#include "function/router/router_settings.h"
 
 namespace zinnia {
 namespace {

@@ -1,7 +1,7 @@
 #include "fuzz/pipelines.h"
 
 #include "base/protocol.h"
-#include "function/router_settings.h"
+#include "function/router/router_settings.h"
 #include "packet/fragment.h"
 #include "packet/frame_builder.h"
 #include "packet/reply.h"

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "function/router_settings.h"
+#include "function/router/router_settings.h"
 #include "spec/link_end.h"
 
 namespace zinnia::reconciler {

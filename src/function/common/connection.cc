@@ -1,0 +1,191 @@
+#include "function/common/connection.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "function/verdict.h"
+#include "packet/ip_options.h"
+#include "packet/reply.h"
+
+namespace zinnia {
+namespace {
+
+constexpr uint8_t kMaxScale = 14;
+
+bool has_flag(const PacketView& view, uint8_t flag) { return (view.get_tcp_flags() & flag) != 0; }
+
+uint8_t read_window_scale(const PacketView& syn) {
+  constexpr uint8_t kWindowScaleOption = 3;
+  const MutableBytes segment = syn.get_transport_bytes();
+  uint8_t scale = ReceiveWindow::kNoScale;
+  visit_options(segment.first(size_t{4} * (segment[12] >> 4)).subspan(20), [&](Bytes option) {
+    if (option[0] == kWindowScaleOption && option.size() == 3) {
+      scale = std::min(option[2], kMaxScale);
+    }
+  });
+  return scale;
+}
+
+// Records the acknowledgment and the window of an admitted segment without SYN.
+void advance_window(ReceiveWindow& window, const PacketView& view) {
+  const uint32_t acknowledgement = get_tcp_acknowledgement(view);
+  const uint32_t distance = acknowledgement - window.base;
+  if (distance >= window.get_size() && distance <= 2 * window.get_size()) {
+    window.base = acknowledgement;
+  }
+  const uint32_t offered = uint32_t{load_be16(&view.get_transport_bytes()[14])} << window.scale;
+  window.extra_size_bits =
+      std::max<int>(window.extra_size_bits,
+                    static_cast<int>(std::bit_width(offered)) - ReceiveWindow::kMinSizeBits);
+}
+
+// Applies the responder's SYN. Scaling is in effect only if both sides offer it (RFC 7323).
+void accept_responder_syn(TrackedConnection& connection, const PacketView& view, Side side) {
+  ReceiveWindow& own = connection.get_window(side);
+  ReceiveWindow& peer = connection.get_window(connection.originator);
+  peer.base = get_tcp_sequence(view) + 1;
+  own.scale = read_window_scale(view);
+  if (own.scale == ReceiveWindow::kNoScale || peer.scale == ReceiveWindow::kNoScale) {
+    own.scale = 0;
+    peer.scale = 0;
+  }
+  connection.state = ConnectionState::kSynReceived;
+}
+
+// Only the originator has sent a SYN, so only its sequence numbers are known.
+proto::DropReason track_unanswered(TrackedConnection& connection, const PacketView& view,
+                                   Side side) {
+  if (side == connection.originator) {
+    if (!has_flag(view, kTcpRst)) {
+      return proto::DROP_REASON_INVALID_TCP;
+    }
+    connection.state = ConnectionState::kReset;
+    return kForward;
+  }
+  if (!has_flag(view, kTcpSyn | kTcpRst)) {
+    // A responder that still has an earlier connection answers with a bare ACK, to which the
+    // originator replies with RST (RFC 9293, section 3.5.1).
+    return has_flag(view, kTcpFin) ? proto::DROP_REASON_INVALID_TCP : kForward;
+  }
+  // The responder's SYN has no ACK in a simultaneous open.
+  if (has_flag(view, kTcpAck) ? !connection.get_window(side).contains(get_tcp_acknowledgement(view))
+                              : has_flag(view, kTcpRst)) {
+    return proto::DROP_REASON_OUT_OF_WINDOW;
+  }
+  if (has_flag(view, kTcpRst)) {
+    connection.state = ConnectionState::kReset;
+  } else {
+    accept_responder_syn(connection, view, side);
+  }
+  return kForward;
+}
+
+proto::DropReason track_originator_syn(TrackedConnection& connection, const PacketView& view) {
+  if (connection.was_established != 0) {
+    // The SYN may be forged or old, so the responder's answer decides.
+    connection.has_pending_syn = 1;
+  } else if (connection.state == ConnectionState::kSynSent ||
+             connection.get_window(get_opposite_side(connection.originator)).base !=
+                 get_tcp_sequence(view) + 1) {
+    connection = start_tcp_connection(view, connection.originator);
+  }
+  return kForward;
+}
+
+// Both sides have sent a SYN, and the segment fits the windows.
+void track_synchronized(TrackedConnection& connection, const PacketView& view, Side side) {
+  if (has_flag(view, kTcpRst)) {
+    connection.state = ConnectionState::kReset;
+    return;
+  }
+  if (!has_flag(view, kTcpAck)) {
+    return;
+  }
+  if (!has_flag(view, kTcpSyn)) {
+    advance_window(connection.get_window(side), view);
+  }
+  if (has_flag(view, kTcpFin)) {
+    connection.fin_sides |= 1 << static_cast<int>(side);
+  }
+  if (side == connection.originator) {
+    connection.was_established = 1;
+  }
+  // This also undoes an RST. An endpoint accepts one only at its exact sequence number and answers
+  // others with an ACK (RFC 5961), while an endpoint that has closed answers the ACK with an RST.
+  if (connection.fin_sides != 0) {
+    connection.state =
+        connection.fin_sides == 3 ? ConnectionState::kTimeWait : ConnectionState::kClosing;
+  } else if (connection.was_established != 0) {
+    connection.state = ConnectionState::kEstablished;
+  }
+}
+
+}  // namespace
+
+std::string_view get_state_name(ConnectionState state) {
+  constexpr std::array<std::string_view, 8> kNames = {"syn_sent",  "syn_received", "established",
+                                                      "closing",   "time_wait",    "reset",
+                                                      "unreplied", "replied"};
+  const auto index = static_cast<size_t>(state);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+TrackedConnection start_tcp_connection(const PacketView& view, Side side) {
+  TrackedConnection connection{.state = ConnectionState::kSynSent, .originator = side};
+  ReceiveWindow& own = connection.get_window(side);
+  ReceiveWindow& peer = connection.get_window(get_opposite_side(side));
+  if (has_flag(view, kTcpSyn)) {
+    peer.base = get_tcp_sequence(view) + 1;
+    own.scale = read_window_scale(view);
+  } else {
+    // The scales are unknown, so the windows are the largest that TCP allows.
+    own = {get_tcp_acknowledgement(view), kMaxScale, kMaxScale};
+    peer = {get_tcp_sequence(view), kMaxScale, kMaxScale};
+    connection.state = ConnectionState::kEstablished;
+    connection.was_established = 1;
+  }
+  return connection;
+}
+
+proto::DropReason track_tcp_segment(TrackedConnection& connection, const PacketView& view,
+                                    Side side) {
+  const bool is_from_originator = side == connection.originator;
+  if (is_from_originator && is_initial_syn(view.get_tcp_flags())) {
+    return track_originator_syn(connection, view);
+  }
+  if (connection.state == ConnectionState::kSynSent) {
+    return track_unanswered(connection, view, side);
+  }
+  if (connection.state == ConnectionState::kReset && connection.was_established == 0) {
+    return has_flag(view, kTcpRst) ? kForward : proto::DROP_REASON_INVALID_TCP;
+  }
+  // The acknowledgment field of an RST is arbitrary on some systems.
+  const bool is_ack_valid = !has_flag(view, kTcpAck) ||
+                            connection.get_window(side).contains(get_tcp_acknowledgement(view));
+  const bool is_sequence_valid =
+      connection.get_window(get_opposite_side(side)).contains(get_tcp_sequence(view));
+  const bool answers_syn =
+      !is_from_originator && has_flag(view, kTcpAck) && has_flag(view, kTcpSyn | kTcpRst);
+  if (answers_syn && connection.has_pending_syn != 0) {
+    // The responder has no connection either. The scale in the originator's SYN was not kept.
+    connection = TrackedConnection{.state = ConnectionState::kSynSent,
+                                   .originator = get_opposite_side(side)};
+    connection.get_window(side).base = get_tcp_acknowledgement(view);
+    connection.get_window(connection.originator).scale = kMaxScale;
+  }
+  // With SYN cookies, each answer to a repeated SYN has another sequence number.
+  if (answers_syn && connection.was_established == 0) {
+    return track_unanswered(connection, view, side);
+  }
+  if (!is_sequence_valid || !(is_ack_valid || has_flag(view, kTcpRst))) {
+    return proto::DROP_REASON_OUT_OF_WINDOW;
+  }
+  const TrackedConnection previous = connection;
+  track_synchronized(connection, view, side);
+  if (connection != previous) {
+    connection.has_pending_syn = 0;
+  }
+  return kForward;
+}
+
+}  // namespace zinnia

@@ -1,0 +1,60 @@
+#include "function/firewall/rule_counters.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace zinnia {
+namespace {
+
+// Each entry may cost a scan of the rules.
+constexpr size_t kMaxUpdatesPerStep = 8;
+
+}  // namespace
+
+void RuleCounters::write_counts(std::span<const Rule> rules) {
+  for (const Count& count : pending_counts_) {
+    const uint64_t key = rules[count.rule_index].identity;
+    const uint32_t hash = table_.compute_hash(key);
+    if (const auto entry = table_.find_entry(key, hash, 0)) {
+      table_.update_entry(entry, {entry->value.packet_count + count.packet_count, count.rule_index},
+                          kNoDeadline);
+    } else {
+      table_.insert_entry(key, hash, count, kNoDeadline);
+    }
+  }
+  pending_counts_.clear();
+}
+
+void RuleCounters::read_counts(std::span<const Rule> rules,
+                               proto::FunctionStatistics& statistics) const {
+  for (Slot cursor = 0; cursor != kNoSlot;) {
+    cursor = table_.scan_entries(cursor, rules.size() + 1, [&](const auto& entry) {
+      const uint32_t index = entry.value.rule_index;
+      if (index < rules.size() && rules[index].identity == entry.key) {
+        const std::string& name = rules[index].name;
+        (*statistics.mutable_counters())[name.empty() ? fmt::format("rules[{}]", index)
+                                                      : fmt::format("rule:{}", name)] =
+            entry.value.packet_count;
+      }
+    });
+  }
+}
+
+void RuleCounters::update_entries(std::span<const Rule> rules) {
+  std::vector<uint64_t> keys;
+  update_cursor_ = table_.scan_entries(update_cursor_, kMaxUpdatesPerStep,
+                                       [&](const auto& entry) { keys.push_back(entry.key); });
+  for (const uint64_t key : keys) {
+    const auto entry = table_.find_entry(key, table_.compute_hash(key), 0);
+    const auto index =
+        static_cast<uint32_t>(std::ranges::find(rules, key, &Rule::identity) - rules.begin());
+    if (entry && index == rules.size()) {
+      table_.erase_entry(entry);
+    } else if (entry && index != entry->value.rule_index) {
+      table_.update_entry(entry, {entry->value.packet_count, index}, kNoDeadline);
+    }
+  }
+}
+
+}  // namespace zinnia

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "function/firewall/rule.h"
+#include "state/table.h"
+
+namespace zinnia {
+
+// Replicated counts of the packets that each rule decided. A count follows its rule's name, or the
+// content of a rule without one, through changes of the configuration.
+class RuleCounters {
+ public:
+  RuleCounters(StateStore& store, uint64_t function_id)
+      : table_(store, {function_id, kFirstAuxiliaryTableIndex}) {}
+
+  // Counts reach the table in write_counts(), which follows each batch.
+  void add_packet(uint32_t rule_index) {
+    if (pending_counts_.empty() || pending_counts_.back().rule_index != rule_index) {
+      pending_counts_.push_back({0, rule_index});
+    }
+    ++pending_counts_.back().packet_count;
+  }
+  void write_counts(std::span<const Rule> rules);
+  void read_counts(std::span<const Rule> rules, proto::FunctionStatistics& statistics) const;
+
+  // After a change of rules, the primary calls update_entries() until is_current().
+  void invalidate_entries() { update_cursor_ = 0; }
+  bool is_current() const { return update_cursor_ == kNoSlot || table_.get_entry_count() == 0; }
+  // Erases the counts of removed rules and renumbers the others, in a bounded step.
+  void update_entries(std::span<const Rule> rules);
+
+ private:
+  struct [[gnu::packed]] Count {
+    uint64_t packet_count;
+    uint32_t rule_index;
+  };
+
+  // The key is Rule::identity.
+  Table<uint64_t, Count> table_;
+  std::vector<Count> pending_counts_;
+  Slot update_cursor_ = kNoSlot;
+};
+
+}  // namespace zinnia

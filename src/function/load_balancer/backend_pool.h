@@ -1,0 +1,130 @@
+#pragma once
+
+#include <vector>
+
+#include "function/load_balancer/load_balancer_settings.h"
+#include "function/load_balancer/maglev_table.h"
+#include "function/packet_batch.h"
+#include "state/table.h"
+
+namespace zinnia {
+
+// The values are part of the state format.
+enum class BackendHealth : uint8_t { kUnknown, kHealthy, kUnhealthy };
+
+// The replicated state of one backend of one service. It outlives the backend's removal from the
+// configuration by the drain timeout.
+struct BackendRecord {
+  // Aligned to 4 bytes, so that the deadline follows without padding.
+  [[gnu::packed, gnu::aligned(4)]] uint64_t packet_count = 0;
+  [[gnu::packed, gnu::aligned(4)]] uint64_t byte_count = 0;
+  [[gnu::packed, gnu::aligned(4)]] uint64_t service_id = 0;
+  SocketAddress address;
+  // Kept here because the service may leave the configuration.
+  Tick drain_timeout = 0;
+  Tick drain_deadline = kNoDeadline;
+  // The number of the health check interval in which the last check was sent.
+  uint32_t check_round = 0;
+  BackendHealth health = BackendHealth::kUnknown;
+  // Consecutive check results that contradict `health`.
+  uint8_t streak = 0;
+  uint8_t is_check_pending : 1 = 0;
+  uint8_t has_failed_last_check : 1 = 0;
+  // The backend's flows have ended, because it is down or its drain deadline has passed.
+  uint8_t has_ended_flows : 1 = 0;
+  // The idle flows of an ended backend remain to be found and reset.
+  uint8_t needs_sweep : 1 = 0;
+  uint8_t is_removed : 1 = 0;
+  uint8_t reserved : 3 = 0;
+  uint8_t padding = 0;
+};
+
+// The services of a load balancer with their backends' health, drain state and counters, and the
+// choice of a backend for a new flow. The tables are bounded by the number of backends.
+class BackendPool {
+ public:
+  using Records = Table<uint64_t, BackendRecord>;
+
+  struct Service {
+    ServiceSettings settings;
+    MaglevTable maglev;
+  };
+
+  // Uses the first two auxiliary table indexes of `function_id`.
+  BackendPool(StateStore& store, uint64_t function_id);
+
+  void set_services(std::vector<ServiceSettings> services, Side backend_side);
+  // `original` has the same configuration.
+  void copy_maglev_tables(const BackendPool& original);
+  // Creates and retires records after set_services(). Call it before any other use of the records.
+  void synchronize_records(Time clock) {
+    if (needs_synchronization_) {
+      update_records(clock);
+    }
+  }
+
+  // Returns the service with this address and protocol, or null.
+  Service* find_service(const SocketAddress& address, uint8_t protocol);
+  bool is_service_address(Bytes address) const;
+  // Returns null if the service refuses new flows.
+  const BackendSettings* select_backend(Service& service, uint32_t flow_hash, Tick now);
+
+  Records::Reference find_record(uint64_t backend_id, Tick now) {
+    return records_.find_entry(backend_id, records_.compute_hash(backend_id), now);
+  }
+  void count_packet(Records::Reference record, size_t byte_count) {
+    BackendRecord value = record->value;
+    value.packet_count += 1;
+    value.byte_count += byte_count;
+    records_.update_entry(record, value, record->deadline);
+  }
+  // Adds `change` to the number of open flows of a backend that expire by `deadline`. The count
+  // expires by itself, so the deletion of an idle flow needs no call.
+  void count_flows(uint64_t backend_id, Tick deadline, int change, Tick now);
+
+  // Consumes `packet` and returns true if it answers a health check. It came from the backends.
+  bool handle_check_reply(PacketBatch& batch, Packet& packet);
+
+  // Runs a bounded step of health checks, drain deadlines and Maglev table construction.
+  void run_timer(PacketBatch& batch);
+  Time get_next_timer() const;
+
+  // The backends with needs_sweep.
+  const std::vector<uint64_t>& get_backends_to_sweep() const { return backends_to_sweep_; }
+  void finish_sweep(std::span<const uint64_t> backend_ids, Time clock);
+
+  void read_statistics(proto::FunctionStatistics& statistics) const;
+
+ private:
+  struct FlowCountKey {
+    uint64_t backend_id;
+    uint64_t deadline;
+  };
+
+  void repair_records();
+  void update_records(Time clock);
+  void write_record(Records::Reference record, const BackendRecord& value);
+  std::vector<uint64_t> find_records(bool (*matches)(const BackendRecord&)) const;
+  const BackendSettings* select_by_health(Service& service, uint32_t flow_hash,
+                                          BackendHealth health, Tick now);
+  void run_checks(PacketBatch& batch, const ServiceSettings& service);
+  // Sets has_ended_flows for the backends of `service`, or for those that are removed.
+  void update_ended_flows(const ServiceSettings& service, Tick now);
+  void update_removed_backends(Tick now);
+  void set_ended_flows(Records::Reference record, bool is_down, Tick now);
+
+  Records records_;
+  Table<FlowCountKey, uint32_t> flow_counts_;
+  std::vector<Service> services_;
+  Side backend_side_ = Side::kInside;
+
+  // The remaining members are derived from the configuration and the records. On a replica that
+  // becomes primary again, old values only make the timer run early.
+  bool needs_synchronization_ = false;
+  bool needs_build_step_ = false;
+  Time next_check_ = kNever;
+  Tick next_drain_deadline_ = kNoDeadline;
+  std::vector<uint64_t> backends_to_sweep_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,155 @@
+#pragma once
+
+#include <array>
+
+#include "function/common/connection.h"
+#include "function/common/flow_key.h"
+#include "function/common/flow_limiter.h"
+#include "function/common/icmp_sender.h"
+#include "function/common/identification_allocator.h"
+#include "function/load_balancer/backend_pool.h"
+#include "function/load_balancer/client_affinity.h"
+#include "state/batch_lookup.h"
+
+namespace zinnia {
+
+// What the IPv4 and the IPv6 flows of a load balancer share.
+struct BalancerContext {
+  enum TimeoutKind : uint8_t { kTcpOpening, kTcpEstablished, kTcpClosing, kUdp, kTimeoutKindCount };
+
+  BalancerContext(StateStore& store, uint64_t function_id)
+      : pool(store, function_id),
+        affinity(store, {function_id, kFirstAuxiliaryTableIndex + 2}),
+        identifications(store, {function_id, kFirstAuxiliaryTableIndex + 3}),
+        limiter(store) {}
+
+  void set_clock(Time clock) {
+    now = get_tick(clock);
+    for (size_t kind = 0; kind < kTimeoutKindCount; ++kind) {
+      deadlines[kind] = DeadlineRange(clock, timeouts[kind]);
+    }
+  }
+
+  BackendPool pool;
+  ClientAffinity affinity;
+  IdentificationAllocator identifications;
+  FlowLimiter limiter;
+  IcmpSender icmp_sender;
+  Side backend_side = Side::kInside;
+  std::array<Duration, kTimeoutKindCount> timeouts{};
+  // For the current batch's clock.
+  Tick now = 0;
+  std::array<DeadlineRange, kTimeoutKindCount> deadlines;
+  // These count this replica's time as primary only.
+  uint64_t created_flow_count = 0;
+  uint64_t ended_flow_count = 0;
+};
+
+// The flows of one IP version. A flow has one entry per direction, with equal state and deadline,
+// so that a packet needs one lookup. Each entry holds the key of the other, and a packet is
+// translated to the reverse of that key.
+template <size_t kAddressSize>
+class BalancedFlows {
+ public:
+  BalancedFlows(BalancerContext& context, StateStore& store, TableId id)
+      : context_(context), table_(store, id) {}
+
+  size_t get_flow_count() const { return table_.get_entry_count() / 2; }
+
+  // Processes those of at most kMaxProbeCount `packets` that have this IP version, and returns
+  // their number. `other_flow_count` is the flow count of the other version.
+  [[gnu::flatten]] size_t process_packets(PacketBatch& batch, std::span<Packet> packets,
+                                          size_t other_flow_count);
+
+  // Ends the flows of ended backends among a bounded number of entries from `cursor` on. Returns
+  // the next cursor, or kNoSlot at the end.
+  Slot sweep_flows(PacketBatch& batch, Slot cursor);
+
+  // Returns false for the backend's entry of a flow.
+  static bool describe_entry(const uint8_t* bytes, proto::Flow& flow);
+
+ private:
+  using IpAddress = std::array<uint8_t, kAddressSize>;
+
+  // A packet's headers as they arrive, and the side from which they come.
+  struct Key {
+    IpAddress source;
+    IpAddress destination;
+    // One word, for the reason given in FlowKey.
+    uint64_t transport;
+
+    uint16_t get_source_port() const { return transport >> 16; }
+    uint16_t get_destination_port() const { return transport; }
+    uint8_t get_protocol() const { return transport >> 32; }
+    Side get_side() const { return (transport >> 40 & 1) == 0 ? Side::kInside : Side::kOutside; }
+    uint16_t get_vlan_id() const { return transport >> 48; }
+    // Keeps the protocol and the VLAN.
+    void set_ports(uint16_t source_port, uint16_t destination_port, Side side) {
+      transport = (transport & 0xffff00ff00000000) | uint64_t{static_cast<uint8_t>(side)} << 40 |
+                  uint32_t{source_port} << 16 | destination_port;
+    }
+    bool operator==(const Key&) const = default;
+  };
+
+  // Aligned to 4 bytes, so that the deadline follows without padding and an IPv4 entry has 64.
+  struct Value {
+    std::array<uint8_t, sizeof(Key)> partner_bytes;
+    [[gnu::packed, gnu::aligned(4)]] uint64_t backend_id;
+    // The deadline under which BackendPool counts this flow, or zero if it is not open.
+    Tick count_deadline;
+    // The client counts as Side::kOutside and the backend as Side::kInside, wherever they are.
+    TrackedConnection connection;
+    uint8_t is_from_client;
+    // The load balancer ended the flow, and answers its packets with resets.
+    uint8_t has_ended;
+    std::array<uint8_t, 2> reserved;
+
+    Key get_partner() const { return load<Key>(partner_bytes.data()); }
+    void set_partner(const Key& key) { store(partner_bytes.data(), key); }
+  };
+
+  using Flows = Table<Key, Value>;
+  using Entry = typename Flows::Entry;
+  using Reference = typename Flows::Reference;
+  using Lookups = BatchLookup<Key, Value>;
+
+  static Key make_key(const PacketView& view, Side side);
+  Reference find_flow(const Key& key) {
+    return table_.find_entry(key, table_.compute_hash(key), context_.now);
+  }
+
+  static bool has_ended(const Value& value, BackendPool::Records::Reference backend) {
+    return value.has_ended != 0 || !backend || backend->value.has_ended_flows != 0;
+  }
+  // True if the packet changes nothing in `entry`.
+  bool is_steady(const PacketView& view, const Entry& entry) const;
+  // Starts loading the partners that the packets from `first_index` on will write.
+  [[gnu::noinline]] void prefetch_partners(const Lookups& lookups, Packet* const* packets,
+                                           size_t first_index);
+
+  [[gnu::noinline]] void process_known_packet(PacketBatch& batch, Packet& packet, Reference entry,
+                                              BackendPool::Records::Reference backend);
+  [[gnu::noinline]] void process_unknown_packet(PacketBatch& batch, Packet& packet, const Key& key);
+  // Returns false if the packet has been dropped.
+  bool update_flow(PacketBatch& batch, Packet& packet, Reference entry);
+  void handle_ended_flow(PacketBatch& batch, Packet& packet, Reference entry);
+  void open_flow(PacketBatch& batch, Packet& packet, const Key& key, BackendPool::Service& service);
+  // Returns the key of the backend's replies, or nullopt if no source port is free.
+  std::optional<Key> allocate_partner(const Key& key, const BackendSettings& backend,
+                                      uint32_t hash);
+  // `view` is that of `packet`, or its specialization.
+  void translate_packet(PacketBatch& batch, Packet& packet, const PacketView& view,
+                        const Value& value);
+  bool translate_error(PacketBatch& batch, Packet& packet);
+
+  // Writes both entries of a flow. `value` is that of `entry`.
+  void write_flow(Reference entry, Value value);
+  void end_flow(Reference entry);
+  void erase_flow(Reference entry);
+
+  BalancerContext& context_;
+  Flows table_;
+  size_t other_flow_count_ = 0;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,44 @@
+#include "function/load_balancer/client_affinity.h"
+
+#include <algorithm>
+
+namespace zinnia {
+
+ClientAffinity::Key ClientAffinity::make_key(const ServiceSettings& service, Bytes client) {
+  Key key{service.id, {}};
+  std::ranges::copy(client, key.client.begin());
+  return key;
+}
+
+const BackendSettings* ClientAffinity::find_backend(const ServiceSettings& service, Bytes client,
+                                                    BackendPool& pool, Tick now) {
+  if (service.affinity_timeout == Duration::zero()) {
+    return nullptr;
+  }
+  const Key key = make_key(service, client);
+  const auto entry = backend_ids_.find_entry(key, backend_ids_.compute_hash(key), now);
+  if (!entry) {
+    return nullptr;
+  }
+  const uint64_t backend_id = entry->value.backend_id;
+  const auto backend = std::ranges::find(service.backends, backend_id, &BackendSettings::id);
+  const auto record = pool.find_record(backend_id, now);
+  const bool is_usable = backend != service.backends.end() && !backend->is_draining && record &&
+                         record->value.has_ended_flows == 0;
+  return is_usable ? &*backend : nullptr;
+}
+
+void ClientAffinity::record_backend(const ServiceSettings& service, Bytes client,
+                                    uint64_t backend_id, Time clock) {
+  if (service.affinity_timeout == Duration::zero()) {
+    return;
+  }
+  const Key key = make_key(service, client);
+  const auto entry = backend_ids_.find_stored_entry(key);
+  if (entry || max_client_count_ == 0 || backend_ids_.get_entry_count() < max_client_count_) {
+    backend_ids_.write_entry(entry, key, {backend_id, 0},
+                             get_tick(clock + service.affinity_timeout) + 1);
+  }
+}
+
+}  // namespace zinnia

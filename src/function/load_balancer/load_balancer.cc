@@ -1,0 +1,87 @@
+#include "function/load_balancer/load_balancer.h"
+
+#include <utility>
+
+#include "function/common/timeout.h"
+#include "function/firewall/rule.h"
+#include "state/batch_lookup.h"
+
+namespace zinnia {
+namespace {
+
+// With the step size of BalancedFlows, a sweep covers about 500,000 flows per second.
+constexpr Duration kSweepStepInterval = 250us;
+
+}  // namespace
+
+void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
+  const proto::LoadBalancerSpec& settings = spec.load_balancer();
+  context_.limiter.set_limits(config.limits());
+  context_.affinity.set_max_client_count(config.limits().flows());
+  context_.backend_side = parse_side(settings.backend_port()).value_or(Side::kInside);
+  const proto::LoadBalancerTimeouts& timeouts = settings.timeouts();
+  context_.timeouts = {
+      get_timeout(timeouts.tcp_opening_s(), 60s), get_timeout(timeouts.tcp_established_s(), 900s),
+      get_timeout(timeouts.tcp_closing_s(), 120s), get_timeout(timeouts.udp_s(), 120s)};
+  std::vector<ServiceSettings> services;
+  parse_services(settings, services);
+  context_.pool.set_services(std::move(services), context_.backend_side);
+}
+
+void LoadBalancer::process_batch(PacketBatch& batch) {
+  context_.pool.synchronize_records(batch.get_clock());
+  context_.set_clock(batch.get_clock());
+  batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
+    if (ipv4_flows_.process_packets(batch, packets, ipv6_flows_.get_flow_count()) <
+        packets.size()) {
+      ipv6_flows_.process_packets(batch, packets, ipv4_flows_.get_flow_count());
+    }
+  });
+}
+
+void LoadBalancer::run_timer(PacketBatch& batch) {
+  if (context_.pool.get_next_timer() <= batch.get_clock()) {
+    context_.pool.run_timer(batch);
+  } else {
+    run_sweep_step(batch);
+  }
+}
+
+void LoadBalancer::run_sweep_step(PacketBatch& batch) {
+  const Time clock = batch.get_clock();
+  context_.set_clock(clock);
+  next_sweep_step_ = clock + kSweepStepInterval;
+  if (swept_backends_.empty()) {
+    swept_backends_ = context_.pool.get_backends_to_sweep();
+    sweep_cursors_ = {};
+  }
+  if (sweep_cursors_[0] != kNoSlot) {
+    sweep_cursors_[0] = ipv4_flows_.sweep_flows(batch, sweep_cursors_[0]);
+  } else if (sweep_cursors_[1] != kNoSlot) {
+    sweep_cursors_[1] = ipv6_flows_.sweep_flows(batch, sweep_cursors_[1]);
+  } else {
+    context_.pool.finish_sweep(std::exchange(swept_backends_, {}), clock);
+  }
+}
+
+Time LoadBalancer::get_next_timer() const {
+  const bool is_sweeping =
+      !swept_backends_.empty() || !context_.pool.get_backends_to_sweep().empty();
+  return std::min(context_.pool.get_next_timer(), is_sweeping ? next_sweep_step_ : kNever);
+}
+
+bool LoadBalancer::describe_entry(uint8_t table_index, const uint8_t* entry,
+                                  proto::Flow& flow) const {
+  return table_index == 0 ? BalancedFlows<4>::describe_entry(entry, flow)
+                          : table_index == 1 && BalancedFlows<16>::describe_entry(entry, flow);
+}
+
+void LoadBalancer::read_statistics(proto::FunctionStatistics& statistics) const {
+  statistics.set_flow_count(ipv4_flows_.get_flow_count() + ipv6_flows_.get_flow_count());
+  auto& counters = *statistics.mutable_counters();
+  counters["flows_created"] = context_.created_flow_count;
+  counters["flows_ended"] = context_.ended_flow_count;
+  context_.pool.read_statistics(statistics);
+}
+
+}  // namespace zinnia

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "function/function.h"
+#include "function/load_balancer/backend_pool.h"
+#include "function/load_balancer/balanced_flows.h"
+
+namespace zinnia {
+
+// An L4 load balancer. It translates the destination of each flow for a service to a backend, and
+// the source of the replies back to the service. Other packets pass unchanged.
+class LoadBalancer final : public Function {
+ public:
+  LoadBalancer(StateStore& store, uint64_t id)
+      : context_(store, id),
+        ipv4_flows_(context_, store, {id, 0}),
+        ipv6_flows_(context_, store, {id, 1}) {}
+
+  void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void copy_derived_state(const Function& original) override {
+    context_.pool.copy_maglev_tables(dynamic_cast<const LoadBalancer&>(original).context_.pool);
+  }
+  void process_batch(PacketBatch& batch) override;
+  void run_timer(PacketBatch& batch) override;
+  Time get_next_timer() const override;
+  bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
+  void read_statistics(proto::FunctionStatistics& statistics) const override;
+
+ private:
+  void run_sweep_step(PacketBatch& batch);
+
+  BalancerContext context_;
+  BalancedFlows<4> ipv4_flows_;
+  BalancedFlows<16> ipv6_flows_;
+
+  // The scan for the flows of ended backends. The backends' records say that it is due, so a new
+  // primary repeats it from the start.
+  std::vector<uint64_t> swept_backends_;
+  std::array<Slot, 2> sweep_cursors_{};
+  Time next_sweep_step_{};
+};
+
+}  // namespace zinnia

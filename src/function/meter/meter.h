@@ -1,0 +1,33 @@
+#pragma once
+
+#include "function/common/flow_table.h"
+#include "function/function.h"
+
+namespace zinnia {
+
+// Counts the packets and bytes of each IP flow exactly. It drops a packet that it cannot count.
+class Meter final : public Function {
+ public:
+  Meter(StateStore& store, uint64_t id) : flows_(store, id) {}
+
+  void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void process_batch(PacketBatch& batch) override;
+  bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
+  void read_statistics(proto::FunctionStatistics& statistics) const override;
+
+ private:
+  // Packed, so that the deadline follows without padding.
+  struct [[gnu::packed]] Counters {
+    uint64_t packet_count = 0;
+    uint64_t byte_count = 0;
+    Side originator = Side::kInside;
+    std::array<uint8_t, 3> reserved{};
+  };
+
+  FlowTable<Counters> flows_;
+  Duration idle_timeout_{};
+  // Counts this replica's time as primary only.
+  uint64_t created_flow_count_ = 0;
+};
+
+}  // namespace zinnia

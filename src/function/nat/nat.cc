@@ -1,0 +1,448 @@
+#include "function/nat/nat.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "function/common/connection.h"
+#include "function/common/prefetch_trigger.h"
+#include "function/common/protocol_names.h"
+#include "function/verdict.h"
+#include "packet/rewrite.h"
+
+namespace zinnia {
+namespace {
+
+// Further unsolicited SYNs are dropped without an answer.
+constexpr size_t kMaxPendingErrorCount = 1024;
+
+// The end of a packet from `side` that the NAT rewrites.
+PacketEnd get_local_end(Side side) {
+  return side == Side::kInside ? PacketEnd::kSource : PacketEnd::kDestination;
+}
+
+// The identifier of an ICMP echo is the port of its local end.
+[[gnu::always_inline]] inline NatSessionKey read_endpoints(const PacketView& view, Side side) {
+  // Each has the local end in its high half.
+  uint64_t addresses = __builtin_bswap64(load<uint64_t>(view.get_network_header() + 12));
+  addresses = side == Side::kInside ? addresses : std::rotl(addresses, 32);
+  uint32_t ports = 0;
+  if (view.has_ports()) {
+    ports = load_be32(view.get_transport_bytes().data());
+    ports = side == Side::kInside ? ports : std::rotl(ports, 16);
+  } else if (view.is_icmp()) {
+    ports = uint32_t{view.get_icmp_identifier()} << 16;
+  }
+  return {NatEndpoint(addresses >> 32, ports >> 16, view.get_protocol()),
+          NatEndpoint(addresses, ports, view.get_protocol())};
+}
+
+// Echo requests leave and echo replies return. A source route would reveal inside addresses
+// (RFC 5508, section 7.3).
+[[gnu::always_inline]] inline bool can_have_session(const PacketView& view, Side side) {
+  return !view.is_source_routed() &&
+         (view.has_ports() ||
+          (view.is_icmp() &&
+           view.get_icmp_kind() == (side == Side::kInside ? IcmpKind::kQuery : IcmpKind::kReply)));
+}
+
+bool is_icmp_error(const PacketView& view) {
+  return view.is_icmp() && view.get_icmp_kind() == IcmpKind::kError;
+}
+
+[[gnu::always_inline]] inline void rewrite_packet(const PacketView& view, Side side,
+                                                  const NatSession& session) {
+  const uint32_t address = __builtin_bswap32(session.address);
+  rewrite_endpoint(view, get_local_end(side), view_object(address), session.port);
+}
+
+bool is_resource_refusal(proto::DropReason reason) {
+  return reason == proto::DROP_REASON_NAT_QUOTA ||
+         reason == proto::DROP_REASON_NAT_PORTS_EXHAUSTED ||
+         reason == proto::DROP_REASON_TABLE_FULL || reason == proto::DROP_REASON_MEMORY_LIMIT;
+}
+
+}  // namespace
+
+Nat::Nat(StateStore& store, uint64_t id)
+    : mappings_(store, id, settings_),
+      sessions_(store, id, mappings_),
+      pending_errors_(store, {id, kNatPendingErrors}),
+      identifications_(store, {id, kNatIdentifications}),
+      limiter_(store) {
+  pending_errors_.set_expiry_handler([this](const auto& entry, Tick) {
+    const auto& frame = entry.value.frame;
+    due_errors_.emplace_back(frame.begin(),
+                             frame.begin() + std::min<size_t>(entry.value.size, frame.size()));
+  });
+}
+
+void Nat::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
+  limiter_.set_limits(config.limits());
+  std::string serialized_spec = spec.nat().SerializeAsString();
+  if (serialized_spec == serialized_spec_) {
+    return;
+  }
+  serialized_spec_ = std::move(serialized_spec);
+  settings_ = {};
+  parse_nat_settings(spec.nat(), settings_);
+  remote_masks_[0] = NatEndpoint(
+      settings_.filtering == proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT ? 0 : ~uint32_t{0},
+      settings_.filtering == proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT ? 0xffff : 0,
+      0xff);
+  remote_masks_[1] = NatEndpoint(~uint32_t{0}, 0xffff, 0xff);
+}
+
+[[gnu::always_inline]] inline NatSessionKey Nat::make_key(const PacketView& view, Side side) const {
+  const NatSessionKey key = read_endpoints(view, side);
+  return {key.local, key.remote.apply_mask(remote_masks_[view.get_tcp_mask() & 1])};
+}
+
+inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState state) const {
+  if (protocol == kProtocolTcp) {
+    return tcp_deadlines_[static_cast<size_t>(state.get_phase())];
+  }
+  return protocol == kProtocolUdp ? steady_deadlines_[0] : icmp_deadlines_;
+}
+
+[[gnu::always_inline]] inline bool Nat::is_steady(const PacketView& view, Side side,
+                                                  const NatSessions::Entry& entry) const {
+  const uint32_t tcp_mask = view.get_tcp_mask();
+  const uint32_t tcp_changes =
+      get_unusual_tcp_flags(view) | entry.value.tcp_state.get_unestablished_bits() |
+      (get_tcp_sequence(view) - entry.value.tcp_sequence) / NatTcpConnection::kSequenceStep;
+  const DeadlineRange& deadlines =
+      view.has_ports() ? steady_deadlines_[tcp_mask & 1] : icmp_deadlines_;
+  // Inbound UDP and ICMP do not refresh, so a remote host cannot keep a mapping alive.
+  const uint32_t refresh_mask = side == Side::kInside ? 1 : tcp_mask;
+  return ((tcp_changes & tcp_mask) |
+          (static_cast<uint32_t>(!deadlines.contains(entry.deadline)) & refresh_mask)) == 0;
+}
+
+[[gnu::noinline]] bool Nat::is_current(Side side, const NatSessions::Entry& entry) const {
+  return mappings_.is_current(NatSessions::get_mapping(side, entry));
+}
+
+void Nat::process_batch(PacketBatch& batch) {
+  clock_ = batch.get_clock();
+  mappings_.start_batch();
+  tcp_deadlines_ = {DeadlineRange(clock_, settings_.tcp_opening_timeout),
+                    DeadlineRange(clock_, settings_.tcp_established_timeout),
+                    DeadlineRange(clock_, settings_.tcp_closing_timeout)};
+  steady_deadlines_ = {DeadlineRange(clock_, settings_.udp_timeout),
+                       tcp_deadlines_[static_cast<size_t>(NatTcpState::Phase::kEstablished)]};
+  icmp_deadlines_ = DeadlineRange(clock_, settings_.icmp_timeout);
+  batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
+    if (batch.get_side() == Side::kInside) {
+      process_packets<Side::kInside>(batch, packets);
+    } else {
+      process_packets<Side::kOutside>(batch, packets);
+    }
+  });
+}
+
+template <Side kSide>
+void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
+  BatchLookup lookups(sessions_.get_table(kSide));
+  std::array<Packet*, kMaxProbeCount> members;
+  const bool has_exemptions = !settings_.exemptions.empty();
+  for (Packet& packet : packets) {
+    if (has_exemptions && packet.view.get_network_protocol() == NetworkProtocol::kIpv4 &&
+        is_exempt(packet.view, kSide)) [[unlikely]] {
+      continue;
+    }
+    packet.view.visit_specialized([&](const PacketView& view) {
+      if (view.get_network_protocol() == NetworkProtocol::kIpv4) {
+        members[lookups.get_count()] = &packet;
+        lookups.add_key(make_key(view, kSide));
+      }
+    });
+  }
+  lookups.probe_entries();
+  const size_t count = lookups.get_count();
+  const Tick now = get_tick(clock_);
+  const bool has_static_mappings = !settings_.static_mappings.is_empty();
+  PrefetchTrigger trigger;
+  for (size_t index = 0; index < count; ++index) {
+    Packet& packet = *members[index];
+    const Reference session = lookups.find_entry(index, now);
+    packet.view.visit_specialized([&](const PacketView& view) {
+      if (session && can_have_session(view, kSide) && is_steady(view, kSide, *session.entry) &&
+          ((!has_static_mappings && session->value.is_static == 0) ||
+           is_current(kSide, *session.entry))) [[likely]] {
+        rewrite_packet(view, kSide, session->value);
+      } else {
+        if (trigger.count_slow_packet(index)) {
+          prefetch_slow_path(kSide, lookups, members.data(), index);
+        }
+        process_packet(batch, packet);
+        if (packet.is_removed) {
+          return;
+        }
+      }
+      if (kSide == Side::kInside) {
+        identifications_.update_packet(packet, clock_);
+        if (settings_.own_addresses.contains_address(load_be32(view.get_network_header() + 16))) {
+          hairpin_packet(batch, packet);
+        }
+      }
+    });
+  }
+}
+
+[[gnu::noinline]] void Nat::prefetch_slow_path(Side side, const NatSessions::Lookups& lookups,
+                                               Packet* const* packets, size_t first_index) {
+  BatchLookup opposite_lookups(sessions_.get_table(get_opposite_side(side)));
+  std::array<NatEndpoint, kMaxProbeCount> new_endpoints;
+  std::array<NatEndpoint, kMaxProbeCount> remote_endpoints;
+  size_t new_count = 0;
+  for (size_t index = first_index; index < lookups.get_count(); ++index) {
+    const PacketView& view = packets[index]->view;
+    const NatSessions::Entry* entry = lookups.peek_entry(index);
+    if (entry == nullptr && side == Side::kInside) {
+      new_endpoints[new_count] = lookups.get_key(index).local;
+      remote_endpoints[new_count++] = lookups.get_key(index).remote;
+    } else if (entry != nullptr && can_have_session(view, side) && !is_steady(view, side, *entry)) {
+      opposite_lookups.add_key(NatSessions::make_opposite_key(*entry));
+    }
+  }
+  mappings_.prefetch_mappings(std::span(new_endpoints).first(new_count));
+  for (size_t index = 0; index < new_count; ++index) {
+    opposite_lookups.add_key({new_endpoints[index], remote_endpoints[index]});
+  }
+  opposite_lookups.probe_entries();
+}
+
+[[gnu::noinline]] bool Nat::is_exempt(const PacketView& view, Side side) const {
+  // A packet to an outside address is always translated, whatever its source port is.
+  if (settings_.own_addresses.contains_address(load_be32(view.get_destination_address()))) {
+    return false;
+  }
+  PacketView quoted;
+  if (is_icmp_error(view) && quoted.parse_quoted_packet(view) == ParseResult::kOk) {
+    return settings_.is_exempt(read_endpoints(quoted, get_opposite_side(side)).remote);
+  }
+  return settings_.is_exempt(read_endpoints(view, side).remote);
+}
+
+[[gnu::noinline]] void Nat::process_packet(PacketBatch& batch, Packet& packet) {
+  if (batch.get_side() == Side::kOutside && is_own_echo_request(packet.view)) {
+    batch.answer_packet(packet, make_echo_reply(packet.view));
+    return;
+  }
+  const proto::DropReason reason = translate_packet(packet.view, batch.get_side());
+  if (reason == kForward) {
+    return;
+  }
+  if (batch.get_side() == Side::kInside && is_resource_refusal(reason)) {
+    // Host unreachable (RFC 6888 REQ-11) is a soft error, so a TCP sender tries again.
+    const NatEndpoint source(settings_.pool.get_address(0), 0, 0);
+    icmp_sender_.send_error(batch, packet, IcmpError::kHostUnreachable, source.get_address_bytes());
+  }
+  batch.drop_packet(packet, reason);
+}
+
+[[gnu::noinline]] void Nat::hairpin_packet(PacketBatch& batch, Packet& packet) {
+  PacketView inbound = packet.view;
+  ByteVector reply;
+  if (is_own_echo_request(packet.view)) {
+    reply = make_echo_reply(packet.view);
+    inbound.parse_frame(reply);
+  }
+  if (const proto::DropReason reason = translate_packet(inbound, Side::kOutside)) {
+    batch.drop_packet(packet, reason);
+  } else if (reply.empty()) {
+    batch.reverse_packet(packet);
+  } else {
+    batch.answer_packet(packet, std::move(reply));
+  }
+}
+
+bool Nat::is_own_echo_request(const PacketView& view) const {
+  return view.is_icmp() && view.get_icmp_kind() == IcmpKind::kQuery &&
+         settings_.own_addresses.contains_address(load_be32(view.get_destination_address())) &&
+         can_answer_with_error(view) && view.has_valid_transport_checksum();
+}
+
+Nat::Reference Nat::find_session(Side side, const NatSessionKey& key) {
+  NatSessions::SessionTable& table = sessions_.get_table(side);
+  const Reference session = table.find_entry(key, table.compute_hash(key), get_tick(clock_));
+  if (session && !is_current(side, *session.entry)) {
+    sessions_.erase_session(side, session, clock_);
+    return {};
+  }
+  return session;
+}
+
+proto::DropReason Nat::translate_packet(const PacketView& view, Side side) {
+  if (view.is_source_routed()) {
+    return proto::DROP_REASON_UNSUPPORTED_HEADER;
+  }
+  if (is_icmp_error(view)) {
+    return translate_error(view, side);
+  }
+  if (!can_have_session(view, side)) {
+    return can_have_session(view, get_opposite_side(side))
+               ? proto::DROP_REASON_NAT_NO_MAPPING
+               : proto::DROP_REASON_NAT_UNSUPPORTED_PROTOCOL;
+  }
+  if (view.get_protocol() == kProtocolTcp && !are_tcp_flags_valid(view.get_tcp_flags())) {
+    return proto::DROP_REASON_INVALID_TCP;
+  }
+  const NatSessionKey key = make_key(view, side);
+  Reference session = find_session(side, key);
+  const proto::DropReason reason =
+      session ? track_packet(view, side, session) : open_session(view, side, key, session);
+  if (reason == kForward) {
+    rewrite_packet(view, side, session->value);
+  }
+  return reason;
+}
+
+proto::DropReason Nat::track_packet(const PacketView& view, Side side, Reference session) {
+  if (is_steady(view, side, *session.entry)) {
+    return kForward;
+  }
+  NatTcpConnection connection;
+  if (view.get_protocol() == kProtocolTcp) {
+    const NatTcpConnection previous = sessions_.read_connection(side, *session.entry);
+    connection = previous;
+    // The receiver validates a segment that does not seem to belong to the connection. A repeated
+    // RST does not refresh the session (RFC 7857, section 7.1).
+    if (!connection.track_segment(view, side) ||
+        (connection == previous &&
+         ((view.get_tcp_flags() & kTcpRst) != 0 ||
+          get_deadlines(kProtocolTcp, previous.state).contains(session->deadline)))) {
+      return kForward;
+    }
+  }
+  if (!view.has_valid_transport_checksum()) {
+    return proto::DROP_REASON_BAD_CHECKSUM;
+  }
+  const DeadlineRange& deadlines = get_deadlines(view.get_protocol(), connection.state);
+  sessions_.update_session(side, session, connection,
+                           connection.state == session->value.tcp_state
+                               ? deadlines.get_staggered(session.slot)
+                               : deadlines.get_latest());
+  return kForward;
+}
+
+proto::DropReason Nat::open_session(const PacketView& view, Side side, const NatSessionKey& key,
+                                    Reference& session) {
+  const bool is_tcp = view.get_protocol() == kProtocolTcp;
+  if (is_tcp && !is_initial_syn(view.get_tcp_flags())) {
+    return proto::DROP_REASON_NO_STATE;
+  }
+  if (!view.has_valid_transport_checksum()) {
+    return proto::DROP_REASON_BAD_CHECKSUM;
+  }
+  NatEndpoint inside = key.local;
+  if (side == Side::kOutside) {
+    const std::optional<NatMapping> mapping = mappings_.find_mapping(side, key.local);
+    if (!mapping || (!mapping->is_static &&
+                     settings_.filtering != proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT)) {
+      if (is_tcp) {
+        defer_error(view, key);
+      }
+      return mapping ? proto::DROP_REASON_NAT_FILTERED : proto::DROP_REASON_NAT_NO_MAPPING;
+    }
+    inside = mapping->inside;
+  }
+  if (const proto::DropReason reason = limiter_.admit_flow(sessions_.get_session_count(), clock_)) {
+    return reason;
+  }
+  NatMapping mapping;
+  if (const proto::DropReason reason = mappings_.acquire_mapping(inside, clock_, mapping)) {
+    return reason;
+  }
+  NatTcpConnection connection;
+  if (is_tcp) {
+    connection.track_segment(view, side);
+    if (const auto error = pending_errors_.find_stored_entry({mapping.outside, key.remote})) {
+      pending_errors_.erase_entry(error);
+    }
+  }
+  const Tick deadline = get_deadlines(view.get_protocol(), connection.state).get_latest();
+  session = sessions_.insert_session(side, mapping, key.remote, connection, deadline, clock_);
+  created_session_count_ += session ? 1 : 0;
+  return session ? kForward : proto::DROP_REASON_TABLE_FULL;
+}
+
+proto::DropReason Nat::translate_error(const PacketView& view, Side side) {
+  if (!view.has_valid_transport_checksum()) {
+    return proto::DROP_REASON_BAD_CHECKSUM;
+  }
+  PacketView quoted;
+  if (const ParseResult result = quoted.parse_quoted_packet(view); result != ParseResult::kOk) {
+    return result == ParseResult::kBadHeaderChecksum ? proto::DROP_REASON_BAD_CHECKSUM
+                                                     : proto::DROP_REASON_MALFORMED;
+  }
+  // The quoted packet came from the other side, and the NAT translated it for `side`.
+  const Side quoted_side = get_opposite_side(side);
+  const Reference session = can_have_session(quoted, quoted_side)
+                                ? find_session(side, make_key(quoted, quoted_side))
+                                : Reference();
+  if (!session) {
+    return proto::DROP_REASON_NAT_NO_MAPPING;
+  }
+  rewrite_packet(quoted, quoted_side, session->value);
+  rewrite_packet(view, side, session->value);
+  recompute_transport_checksum(view);
+  return kForward;
+}
+
+// RFC 5382 REQ-4: an immediate answer would abort a simultaneous open.
+void Nat::defer_error(const PacketView& syn, const NatSessionKey& key) {
+  if (!settings_.own_addresses.contains_address(key.local.get_address()) ||
+      settings_.own_addresses.contains_address(key.remote.get_address()) ||
+      pending_errors_.get_entry_count() >= kMaxPendingErrorCount ||
+      pending_errors_.find_stored_entry(key) || !can_answer_with_error(syn)) {
+    return;
+  }
+  const ByteVector frame = make_icmp_error(syn, IcmpError::kPortUnreachable);
+  PendingError error{static_cast<uint32_t>(frame.size()), {}};
+  if (frame.size() <= error.frame.size()) {
+    std::ranges::copy(frame, error.frame.begin());
+    pending_errors_.write_entry({}, key, error,
+                                get_tick(clock_ + settings_.unsolicited_syn_timeout) + 1);
+  }
+}
+
+void Nat::run_timer(PacketBatch& batch) {
+  for (ByteVector& frame : std::exchange(due_errors_, {})) {
+    batch.originate_packet(std::move(frame), Side::kInside);
+  }
+}
+
+bool Nat::describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const {
+  if (table_index != kNatInsideSessions) {
+    return false;
+  }
+  const auto session = load<NatSessions::Entry>(entry);
+  const NatMapping mapping = NatSessions::get_mapping(Side::kInside, session);
+  const NatEndpoint remote = session.key.remote;
+  flow.set_protocol(get_protocol_name(mapping.inside.get_protocol()));
+  flow.set_source(format_ip_address(mapping.inside.get_address_bytes()));
+  flow.set_source_port(mapping.inside.get_port());
+  flow.set_destination(format_ip_address(remote.get_address_bytes()));
+  flow.set_destination_port(remote.get_port());
+  flow.set_outside_address(format_ip_address(mapping.outside.get_address_bytes()));
+  flow.set_outside_port(mapping.outside.get_port());
+  constexpr std::array kPhaseNames = {"opening", "established", "closing"};
+  flow.set_state(mapping.inside.get_protocol() == kProtocolTcp
+                     ? kPhaseNames[static_cast<size_t>(session.value.tcp_state.get_phase())]
+                     : "mapped");
+  return mappings_.is_current(mapping);
+}
+
+void Nat::read_statistics(proto::FunctionStatistics& statistics) const {
+  statistics.set_flow_count(sessions_.get_session_count());
+  auto& counters = *statistics.mutable_counters();
+  counters["flows_created"] = created_session_count_;
+  counters["icmp_errors_suppressed"] = icmp_sender_.get_suppressed_count();
+  counters["pool_ports"] = uint64_t{settings_.pool.get_address_count()} *
+                           (settings_.ports.last - settings_.ports.first + 1);
+  mappings_.read_counters(counters);
+}
+
+}  // namespace zinnia

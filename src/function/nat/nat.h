@@ -1,0 +1,96 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "function/common/flow_limiter.h"
+#include "function/common/icmp_sender.h"
+#include "function/common/identification_allocator.h"
+#include "function/function.h"
+#include "function/nat/nat_sessions.h"
+
+namespace zinnia {
+
+// Carrier NAT44 (RFC 4787, 5382, 5508, 6888 and 7857). A packet of an established session costs one
+// prefetched lookup and an incremental checksum update.
+class Nat final : public Function {
+ public:
+  Nat(StateStore& store, uint64_t id);
+
+  void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void process_batch(PacketBatch& batch) override;
+  void run_timer(PacketBatch& batch) override;
+  Time get_next_timer() const override { return due_errors_.empty() ? kNever : Time::min(); }
+  bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
+  void read_statistics(proto::FunctionStatistics& statistics) const override;
+
+  const NatLog& get_log() const { return mappings_.get_log(); }
+
+ private:
+  using Reference = NatSessions::Reference;
+
+  // The ICMP error that answers an unsolicited SYN when its entry expires.
+  struct PendingError {
+    uint32_t size;
+    std::array<uint8_t, 168> frame;
+  };
+
+  // `view` came from `side`, or is a quoted packet that went to the side opposite to `side`.
+  NatSessionKey make_key(const PacketView& view, Side side) const;
+  const DeadlineRange& get_deadlines(uint8_t protocol, NatTcpState state) const;
+  // True if the packet needs no check beyond these, and changes nothing.
+  bool is_steady(const PacketView& view, Side side, const NatSessions::Entry& entry) const;
+  // False if a change of the static mappings made the session obsolete.
+  bool is_current(Side side, const NatSessions::Entry& entry) const;
+
+  template <Side kSide>
+  [[gnu::noinline, gnu::flatten]] void process_packets(PacketBatch& batch,
+                                                       std::span<Packet> packets);
+  // Starts loading the entries that the slow path will need for the packets from `first_index` on.
+  void prefetch_slow_path(Side side, const NatSessions::Lookups& lookups, Packet* const* packets,
+                          size_t first_index);
+  // The slow path, which handles every IPv4 packet.
+  void process_packet(PacketBatch& batch, Packet& packet);
+  void hairpin_packet(PacketBatch& batch, Packet& packet);
+  // True if `view` is a valid echo request to an outside address, which the NAT answers itself.
+  bool is_own_echo_request(const PacketView& view) const;
+  bool is_exempt(const PacketView& view, Side side) const;
+
+  // Each of these returns DROP_REASON_UNSPECIFIED to forward the packet.
+  proto::DropReason translate_packet(const PacketView& view, Side side);
+  proto::DropReason translate_error(const PacketView& view, Side side);
+  proto::DropReason open_session(const PacketView& view, Side side, const NatSessionKey& key,
+                                 Reference& session);
+  proto::DropReason track_packet(const PacketView& view, Side side, Reference session);
+
+  // Erases a session that is expired, or that a change of the static mappings made obsolete.
+  Reference find_session(Side side, const NatSessionKey& key);
+  void defer_error(const PacketView& syn, const NatSessionKey& key);
+
+  // The serialized NatSpec, to skip parsing when it is unchanged.
+  std::string serialized_spec_;
+  NatSettings settings_;
+  // The parts of a remote endpoint that belong to the session's key: for UDP and ICMP, and for TCP.
+  std::array<NatEndpoint, 2> remote_masks_{};
+  NatMappings mappings_;
+  NatSessions sessions_;
+  Table<NatSessionKey, PendingError> pending_errors_;
+  // Filled by the expiry sweep and emptied by run_timer(), which follows it immediately.
+  std::vector<ByteVector> due_errors_;
+  IdentificationAllocator identifications_;
+  FlowLimiter limiter_;
+  IcmpSender icmp_sender_;
+
+  // For the current batch.
+  Time clock_{};
+  std::array<DeadlineRange, 3> tcp_deadlines_;
+  // For UDP, and for established TCP.
+  std::array<DeadlineRange, 2> steady_deadlines_;
+  DeadlineRange icmp_deadlines_;
+  // Counts this replica's time as primary only.
+  uint64_t created_session_count_ = 0;
+};
+
+}  // namespace zinnia

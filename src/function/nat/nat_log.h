@@ -1,0 +1,52 @@
+#pragma once
+
+#include "function/nat/nat_endpoint.h"
+#include "state/table.h"
+#include "zinnia/function.pb.h"
+
+namespace zinnia {
+
+// The most recent starts and ends of dynamic mappings, without destinations (RFC 6888 REQ-12). The
+// records are replicated entries, so each is committed together with its mapping and moves with it.
+class NatLog {
+ public:
+  enum class Event : uint32_t { kCreated, kReleased };
+
+  NatLog(StateStore& store, uint64_t function_id)
+      : range_(store, {function_id, kNatLogRange}), pages_(store, {function_id, kNatLogRecords}) {}
+
+  // Discards the oldest records if more than `capacity` remain without them.
+  void append_record(Event event, NatEndpoint inside, NatEndpoint outside, Time clock,
+                     uint32_t capacity);
+
+  // Fills `page` with at most `limit` records from `first_sequence` on, or from the oldest one.
+  void read_records(uint64_t first_sequence, size_t limit, Time clock,
+                    proto::MappingLogPage& page) const;
+
+ private:
+  // Several records share an entry, so that most appends change no index.
+  static constexpr uint64_t kRecordsPerPage = 8;
+
+  struct [[gnu::packed]] Record {
+    uint64_t inside_bits;
+    uint64_t outside_bits;
+    int64_t clock_ns;
+    Event event;
+  };
+  struct Page {
+    std::array<Record, kRecordsPerPage> records;
+    uint32_t reserved;
+  };
+  // Positions count records from 0; a record's sequence number is its position plus 1.
+  struct [[gnu::packed]] Range {
+    uint64_t first_page;
+    uint64_t end_position;
+    uint32_t reserved;
+  };
+
+  // One entry, with key 0.
+  Table<uint64_t, Range> range_;
+  Table<uint64_t, Page> pages_;
+};
+
+}  // namespace zinnia

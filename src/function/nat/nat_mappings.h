@@ -1,0 +1,89 @@
+#pragma once
+
+#include <optional>
+
+#include "function/nat/nat_log.h"
+#include "function/nat/nat_port_allocator.h"
+
+namespace zinnia {
+
+struct NatMapping {
+  NatEndpoint inside;
+  NatEndpoint outside;
+  bool is_static;
+};
+
+// Mappings, subscriber quotas, address pairing and port holds. A dynamic mapping has no timer: it
+// counts its sessions and ends with the last one, in the same change set.
+class NatMappings {
+ public:
+  NatMappings(StateStore& store, uint64_t function_id, const NatSettings& settings);
+
+  // Returns the mapping that has `endpoint` on `side`. Static mappings take precedence.
+  std::optional<NatMapping> find_mapping(Side side, NatEndpoint endpoint) const;
+
+  // False if the static mappings changed so that `mapping` must no longer be used.
+  bool is_current(const NatMapping& mapping) const {
+    const StaticMappings& statics = settings_.static_mappings;
+    if (statics.is_empty()) {
+      return !mapping.is_static;
+    }
+    if (mapping.is_static) {
+      return statics.find_translation(Side::kInside, mapping.inside) == mapping.outside;
+    }
+    return !(statics.uses_port(mapping.inside.get_port()) &&
+             statics.find_translation(Side::kInside, mapping.inside)) &&
+           !(statics.uses_port(mapping.outside.get_port()) &&
+             statics.find_translation(Side::kOutside, mapping.outside));
+  }
+
+  void start_batch() { allocator_.start_batch(); }
+  // Starts loading what acquire_mapping() reads for at most kMaxProbeCount inside `endpoints`, and
+  // replaces each with the outside endpoint that it will probably get.
+  void prefetch_mappings(std::span<NatEndpoint> endpoints);
+  // Counts a new session of `inside`, and stores its mapping, which it creates if necessary, in
+  // `mapping`. Returns the reason for a refusal, which changes nothing.
+  proto::DropReason acquire_mapping(NatEndpoint inside, Time clock, NatMapping& mapping);
+  // Reverts acquire_mapping(). The last session starts the port's hold.
+  void release_mapping(const NatMapping& mapping, Time clock);
+
+  const NatLog& get_log() const { return log_; }
+  void read_counters(google::protobuf::Map<std::string, uint64_t>& counters) const;
+
+ private:
+  // The owner of an outside port. Without sessions, the port is held until the entry's deadline.
+  struct [[gnu::packed]] Port {
+    uint64_t inside_bits;
+    uint32_t session_count;
+  };
+  struct OutsideEndpoint {
+    uint32_t address;
+    uint32_t port;
+    uint32_t reserved;
+  };
+  struct Subscriber {
+    // The paired address. It applies while the subscriber has a port.
+    uint32_t outside_address;
+    uint32_t session_count;
+    // TCP, UDP and ICMP.
+    std::array<uint32_t, 3> port_counts;
+  };
+
+  static uint32_t& get_port_count(Subscriber& subscriber, uint8_t protocol);
+  size_t get_held_port_count() const {
+    return ports_.get_entry_count() - outside_endpoints_.get_entry_count();
+  }
+  NatPortAllocator::Request make_request(NatEndpoint inside, const Subscriber& subscriber) const;
+  proto::DropReason create_mapping(NatEndpoint inside, Subscriber& subscriber, Time clock,
+                                   NatMapping& mapping);
+
+  const NatSettings& settings_;
+  Table<NatEndpoint, OutsideEndpoint> outside_endpoints_;
+  Table<NatEndpoint, Port> ports_;
+  // The key is the inside address.
+  Table<uint64_t, Subscriber> subscribers_;
+  NatPortAllocator allocator_;
+  NatLog log_;
+};
+
+}  // namespace zinnia

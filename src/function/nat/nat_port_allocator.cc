@@ -1,0 +1,160 @@
+#include "function/nat/nat_port_allocator.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "state/batch_lookup.h"
+
+namespace zinnia {
+namespace {
+
+constexpr uint32_t kMaxAddressAttemptCount = 8;
+
+// The bits of the 64 ports from `first_port` that are not above `last_port`.
+uint64_t make_mask_up_to(int first_port, int last_port) {
+  const int bit_count = std::clamp(last_port - first_port + 1, 0, 64);
+  return bit_count == 64 ? ~uint64_t{0} : (uint64_t{1} << bit_count) - 1;
+}
+
+// The position of the set bit of `words` that has `rank` set bits before it.
+uint32_t select_bit(std::span<const uint64_t> words, int rank) {
+  size_t index = 0;
+  for (; std::popcount(words[index]) <= rank; ++index) {
+    rank -= std::popcount(words[index]);
+  }
+  uint32_t position = 0;
+  for (int width = 32; width > 0; width /= 2) {
+    const int low_count = std::popcount(words[index] >> position << (64 - width));
+    const bool is_in_high_half = low_count <= rank;
+    rank -= is_in_high_half ? low_count : 0;
+    position += is_in_high_half ? width : 0;
+  }
+  return index * 64 + position;
+}
+
+}  // namespace
+
+NatPortAllocator::NatPortAllocator(StateStore& store, uint64_t function_id,
+                                   const NatSettings& settings)
+    : settings_(settings),
+      blocks_(store, {function_id, kNatPortBlocks}),
+      // No block has protocol 0, so the index never exposes the hashes of these keys.
+      random_hasher_(function_id ^ uint64_t{blocks_.compute_hash({0, 0, 0})} << 32 ^
+                     blocks_.compute_hash({1, 0, 0})) {}
+
+uint32_t NatPortAllocator::draw_below(uint32_t bound, Bytes nonce) const {
+  return uint64_t{random_hasher_.compute_hash(nonce.data(), nonce.size())} * bound >> 32;
+}
+
+NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t address_offset) const {
+  const auto draw_for_request = [&](uint64_t purpose, uint32_t bound) {
+    const std::array<uint64_t, 3> words = {std::bit_cast<uint64_t>(request.inside), batch_count_,
+                                           purpose};
+    return draw_below(bound, view_object(words));
+  };
+  const PortRange ports = settings_.ports;
+  const uint32_t address_count = settings_.pool.get_address_count();
+  const uint32_t address =
+      request.address ? *request.address
+                      : settings_.pool.get_address(
+                            (draw_for_request(0, address_count) + address_offset) % address_count);
+  return {address,
+          static_cast<uint16_t>(ports.first + draw_for_request(1, ports.last - ports.first + 1)),
+          request.inside.get_protocol()};
+}
+
+void NatPortAllocator::prefetch_blocks(std::span<const NatEndpoint> candidates) {
+  BatchLookup lookups(blocks_);
+  for (const NatEndpoint candidate : candidates) {
+    lookups.add_key(get_block_key(candidate));
+  }
+  lookups.probe_entries();
+}
+
+std::optional<NatEndpoint> NatPortAllocator::allocate_port(const Request& request) {
+  const uint32_t attempt_count =
+      request.address ? 1 : std::min(settings_.pool.get_address_count(), kMaxAddressAttemptCount);
+  for (uint32_t offset = 0; offset < attempt_count; ++offset) {
+    if (const auto outside = allocate_from_candidate(get_candidate(request, offset))) {
+      return outside;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<NatEndpoint> NatPortAllocator::allocate_from_candidate(NatEndpoint candidate) {
+  if (take_port(candidate)) {
+    return candidate;
+  }
+  const uint32_t first_block = settings_.ports.first / kPortsPerBlock;
+  const uint32_t last_block = settings_.ports.last / kPortsPerBlock;
+  uint32_t block = candidate.get_port() / kPortsPerBlock;
+  for (uint32_t attempt = first_block; attempt <= last_block; ++attempt) {
+    if (const auto outside = allocate_in_block(NatEndpoint(
+            candidate.get_address(), block * kPortsPerBlock, candidate.get_protocol()))) {
+      return outside;
+    }
+    block = block == last_block ? first_block : block + 1;
+  }
+  return std::nullopt;
+}
+
+bool NatPortAllocator::take_port(NatEndpoint outside) {
+  const uint32_t position = outside.get_port() % kPortsPerBlock;
+  const uint64_t bit = uint64_t{1} << (position % 64);
+  const auto entry = blocks_.find_stored_entry(get_block_key(outside));
+  const Block block = entry ? entry->value : Block{};
+  auto used_bits = block.used_bits;
+  if ((used_bits[position / 64] & bit) != 0 ||
+      settings_.static_mappings.find_translation(Side::kOutside, outside)) {
+    return false;
+  }
+  used_bits[position / 64] |= bit;
+  return static_cast<bool>(blocks_.write_entry(entry, get_block_key(outside),
+                                               {used_bits, block.used_count + 1}, kNoDeadline));
+}
+
+std::optional<NatEndpoint> NatPortAllocator::allocate_in_block(NatEndpoint first) {
+  const auto entry = blocks_.find_stored_entry(first);
+  if (entry && entry->value.used_count == kPortsPerBlock) {
+    return std::nullopt;
+  }
+  const auto used_bits = (entry ? entry->value : Block{}).used_bits;
+  std::array<uint64_t, kWordsPerBlock> free_bits;
+  int free_count = 0;
+  for (int word = 0; word < int{kWordsPerBlock}; ++word) {
+    const int port = first.get_port() + word * 64;
+    free_bits[word] = ~used_bits[word] & make_mask_up_to(port, settings_.ports.last) &
+                      ~make_mask_up_to(port, settings_.ports.first - 1);
+    free_count += std::popcount(free_bits[word]);
+  }
+  for (; free_count > 0; --free_count) {
+    const uint32_t position =
+        select_bit(free_bits, static_cast<int>(draw_below(free_count, view_object(++draw_count_))));
+    const uint64_t bit = uint64_t{1} << (position % 64);
+    const NatEndpoint outside(first.get_address(), first.get_port() + position,
+                              first.get_protocol());
+    if (take_port(outside)) {
+      return outside;
+    }
+    free_bits[position / 64] &= ~bit;
+  }
+  return std::nullopt;
+}
+
+void NatPortAllocator::free_port(NatEndpoint outside) {
+  const uint32_t position = outside.get_port() % kPortsPerBlock;
+  const auto entry = blocks_.find_stored_entry(get_block_key(outside));
+  if (!entry) {
+    return;
+  }
+  if (entry->value.used_count == 1) {
+    blocks_.erase_entry(entry);
+    return;
+  }
+  auto used_bits = entry->value.used_bits;
+  used_bits[position / 64] &= ~(uint64_t{1} << (position % 64));
+  blocks_.update_entry(entry, {used_bits, entry->value.used_count - 1}, kNoDeadline);
+}
+
+}  // namespace zinnia

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "function/nat/nat_settings.h"
+#include "state/table.h"
+
+namespace zinnia {
+
+// Replicated bitmaps of the outside ports that are mapped or held. A search reads at most 128
+// bitmaps per address, however full the address is.
+class NatPortAllocator {
+ public:
+  NatPortAllocator(StateStore& store, uint64_t function_id, const NatSettings& settings);
+
+  struct Request {
+    NatEndpoint inside;
+    // Without it, the port is of one of a few consecutive addresses from a random one in the pool.
+    std::optional<uint32_t> address;
+  };
+
+  // Changes every candidate. The clock cannot serve for that, because a trace repeats its inputs at
+  // a later time and needs the same ports.
+  void start_batch() { ++batch_count_; }
+  // Takes a random free port that no static mapping reserves.
+  std::optional<NatEndpoint> allocate_port(const Request& request);
+  // The endpoint that allocate_port() takes if it is free. It is a keyed hash of `request`, so that
+  // the entries of a batch's new mappings can be loaded ahead.
+  NatEndpoint get_candidate(const Request& request, uint32_t address_offset = 0) const;
+  // Starts loading the bitmaps of at most kMaxProbeCount `candidates`.
+  void prefetch_blocks(std::span<const NatEndpoint> candidates);
+  void free_port(NatEndpoint outside);
+
+ private:
+  static constexpr uint32_t kPortsPerBlock = 512;
+  static constexpr uint32_t kWordsPerBlock = kPortsPerBlock / 64;
+
+  // A block without used ports has no entry.
+  struct [[gnu::packed]] Block {
+    std::array<uint64_t, kWordsPerBlock> used_bits;
+    uint32_t used_count;
+  };
+
+  static NatEndpoint get_block_key(NatEndpoint outside) {
+    return {outside.get_address(), static_cast<uint16_t>(outside.get_port() & -kPortsPerBlock),
+            outside.get_protocol()};
+  }
+  std::optional<NatEndpoint> allocate_from_candidate(NatEndpoint candidate);
+  std::optional<NatEndpoint> allocate_in_block(NatEndpoint first);
+  // Returns false if `outside` is used or reserved, or if the table is full.
+  bool take_port(NatEndpoint outside);
+  // A keyed hash of `nonce`, whose size is a multiple of 8, scaled to [0, bound).
+  uint32_t draw_below(uint32_t bound, Bytes nonce) const;
+
+  const NatSettings& settings_;
+  // The key is the block's first endpoint.
+  Table<NatEndpoint, Block> blocks_;
+  // Each replica has its own secret, since only the chosen port affects later packets.
+  KeyHasher random_hasher_;
+  uint64_t draw_count_ = 0;
+  uint64_t batch_count_ = 0;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,92 @@
+#include "function/nat/nat_sessions.h"
+
+namespace zinnia {
+namespace {
+
+constexpr std::array kSides = {Side::kInside, Side::kOutside};
+
+NatSession apply_connection(NatSession session, const NatTcpConnection& connection, Side side) {
+  session.tcp_state = connection.state;
+  session.tcp_sequence = connection.sequences[static_cast<size_t>(side)];
+  return session;
+}
+
+}  // namespace
+
+NatSessions::NatSessions(StateStore& store, uint64_t function_id, NatMappings& mappings)
+    : mappings_(mappings),
+      tables_{SessionTable(store, {function_id, kNatInsideSessions}),
+              SessionTable(store, {function_id, kNatOutsideSessions})} {
+  for (const Side side : kSides) {
+    get_table(side).set_expiry_handler([this, side](const Entry& entry, Tick now) {
+      release_session(side, entry, get_tick_time(now));
+    });
+  }
+}
+
+NatSessions::Reference NatSessions::find_opposite_entry(Side side, const Entry& entry) {
+  return get_table(get_opposite_side(side)).find_stored_entry(make_opposite_key(entry));
+}
+
+NatTcpConnection NatSessions::read_connection(Side side, const Entry& entry) {
+  NatTcpConnection connection{entry.value.tcp_state};
+  const auto index = static_cast<size_t>(side);
+  connection.sequences[index] = entry.value.tcp_sequence;
+  if (const Reference opposite = find_opposite_entry(side, entry)) {
+    connection.sequences[1 - index] = opposite->value.tcp_sequence;
+  }
+  return connection;
+}
+
+void NatSessions::update_session(Side side, Reference session, const NatTcpConnection& connection,
+                                 Tick deadline) {
+  const Side opposite_side = get_opposite_side(side);
+  const Reference opposite = find_opposite_entry(side, *session.entry);
+  get_table(side).update_entry(session, apply_connection(session->value, connection, side),
+                               deadline);
+  if (opposite) {
+    get_table(opposite_side)
+        .update_entry(opposite, apply_connection(opposite->value, connection, opposite_side),
+                      deadline);
+  }
+}
+
+void NatSessions::release_session(Side side, const Entry& entry, Time clock) {
+  if (const Reference opposite = find_opposite_entry(side, entry)) {
+    get_table(get_opposite_side(side)).erase_entry(opposite);
+  }
+  mappings_.release_mapping(get_mapping(side, entry), clock);
+}
+
+void NatSessions::erase_session(Side side, Reference session, Time clock) {
+  release_session(side, *session.entry, clock);
+  get_table(side).erase_entry(session);
+}
+
+NatSessions::Reference NatSessions::insert_session(Side side, const NatMapping& mapping,
+                                                   NatEndpoint remote,
+                                                   const NatTcpConnection& connection,
+                                                   Tick deadline, Time clock) {
+  const std::array endpoints = {mapping.inside, mapping.outside};
+  for (size_t index = 0; index < kSides.size(); ++index) {
+    if (const Reference obsolete = tables_[index].find_stored_entry({endpoints[index], remote})) {
+      erase_session(kSides[index], obsolete, clock);
+    }
+  }
+  std::array<Reference, 2> entries;
+  for (size_t index = 0; index < kSides.size(); ++index) {
+    const NatEndpoint translation = endpoints[1 - index];
+    const NatSession session{translation.get_address(), translation.get_port(),
+                             static_cast<uint8_t>(mapping.is_static)};
+    entries[index] =
+        tables_[index].write_entry({}, {endpoints[index], remote},
+                                   apply_connection(session, connection, kSides[index]), deadline);
+  }
+  // The tables have equal sizes, so they are full together.
+  if (!entries[0]) {
+    mappings_.release_mapping(mapping, clock);
+  }
+  return entries[static_cast<size_t>(side)];
+}
+
+}  // namespace zinnia

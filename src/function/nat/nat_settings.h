@@ -1,0 +1,98 @@
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "function/firewall/rule.h"
+#include "function/nat/nat_endpoint.h"
+#include "function/validation.h"
+
+namespace zinnia {
+
+// The outside addresses of dynamic mappings. They need not be contiguous.
+class AddressPool {
+ public:
+  static constexpr uint32_t kMaxAddressCount = 65536;
+
+  // Returns false, and adds nothing, if the range overlaps the pool.
+  bool add_range(uint32_t first, uint32_t last);
+
+  uint32_t get_address_count() const { return address_count_; }
+  // `index` is below get_address_count().
+  uint32_t get_address(uint32_t index) const;
+  bool contains_address(uint32_t address) const {
+    // The bounds decide for nearly every destination, without a search.
+    return !ranges_.empty() && ranges_.front().first <= address && address <= ranges_.back().last &&
+           search_ranges(address);
+  }
+
+ private:
+  struct Range {
+    uint32_t first;
+    uint32_t last;
+    // The number of addresses in earlier ranges.
+    uint32_t first_index;
+  };
+
+  bool search_ranges(uint32_t address) const;
+
+  // Ascending.
+  std::vector<Range> ranges_;
+  uint32_t address_count_ = 0;
+};
+
+class StaticMappings {
+ public:
+  // Returns false, and adds nothing, if either endpoint is mapped already.
+  bool add_mapping(NatEndpoint inside, NatEndpoint outside);
+
+  // Returns the endpoint on the other side of `endpoint`, which is on `side`.
+  std::optional<NatEndpoint> find_translation(Side side, NatEndpoint endpoint) const;
+  bool is_empty() const { return translations_[0].empty(); }
+  // False if no mapping has `port` on either side.
+  bool uses_port(uint16_t port) const { return ports_[port]; }
+
+ private:
+  // Indexed by Side.
+  std::array<std::map<NatEndpoint, NatEndpoint>, 2> translations_;
+  std::bitset<65536> ports_;
+};
+
+// A parsed NatSpec.
+struct NatSettings {
+  struct Exemption {
+    uint32_t first_address = 0;
+    uint32_t last_address = ~uint32_t{0};
+    std::optional<PortRange> ports;
+  };
+
+  bool is_exempt(NatEndpoint remote) const;
+
+  AddressPool pool;
+  // The pool and the outside addresses of static mappings.
+  AddressPool own_addresses;
+  PortRange ports{1024, 65535};
+  proto::NatSpec::Filtering filtering = proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT;
+  uint32_t ports_per_subscriber = ~uint32_t{0};
+  uint32_t sessions_per_subscriber = ~uint32_t{0};
+  uint32_t max_held_port_count = ~uint32_t{0};
+  StaticMappings static_mappings;
+  std::vector<Exemption> exemptions;
+  uint32_t log_record_count = 262144;
+  Duration tcp_opening_timeout{};
+  Duration tcp_established_timeout{};
+  Duration tcp_closing_timeout{};
+  Duration udp_timeout{};
+  Duration icmp_timeout{};
+  Duration port_hold{};
+  Duration unsolicited_syn_timeout{};
+};
+
+// Fills default-constructed `settings`, or returns the first error. The timeouts of `spec` must be
+// valid.
+std::optional<FunctionError> parse_nat_settings(const proto::NatSpec& spec, NatSettings& settings);
+
+}  // namespace zinnia

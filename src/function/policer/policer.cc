@@ -1,0 +1,157 @@
+#include "function/policer/policer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace zinnia {
+namespace {
+
+constexpr uint64_t kUnitsPerToken = 1'000'000'000;
+// These keep every sum of units within 64 bits.
+constexpr uint64_t kMaxBurst = 1'000'000'000;
+constexpr uint64_t kMaxRate = 1'000'000'000'000;
+
+std::optional<FunctionError> validate_limit(const proto::PolicerLimit& limit,
+                                            std::string_view path) {
+  struct Setting {
+    std::string_view name;
+    uint64_t value;
+    uint64_t max_value;
+  };
+  for (const auto& [rate, burst] :
+       {std::pair<Setting, Setting>({"packets_per_s", limit.packets_per_s(), kMaxRate},
+                                    {"burst_packets", limit.burst_packets(), kMaxBurst}),
+        {{"bits_per_s", limit.bits_per_s(), kMaxRate},
+         {"burst_bytes", limit.burst_bytes(), kMaxBurst}}}) {
+    for (const Setting& setting : {rate, burst}) {
+      if (setting.value > setting.max_value) {
+        return FunctionError{fmt::format("{}.{}", path, setting.name),
+                             fmt::format("{} is {}, but the limit is {}", setting.name,
+                                         setting.value, setting.max_value)};
+      }
+    }
+    if (rate.value == 0 && burst.value != 0) {
+      return FunctionError{fmt::format("{}.{}", path, burst.name),
+                           fmt::format("{} has no effect without {}", burst.name, rate.name)};
+    }
+  }
+  return std::nullopt;
+}
+
+uint64_t drain_units(uint64_t units, uint64_t rate, Duration elapsed) {
+  const __uint128_t drained =
+      static_cast<__uint128_t>(rate) * std::max<int64_t>(elapsed.count(), 0);
+  return rate == 0 || drained >= units ? 0 : units - static_cast<uint64_t>(drained);
+}
+
+}  // namespace
+
+std::optional<FunctionError> validate_policer(const proto::PolicerSpec& spec) {
+  std::optional<FunctionError> error = validate_limit(spec.from_inside(), "policer.from_inside");
+  if (!error) {
+    error = validate_limit(spec.from_outside(), "policer.from_outside");
+  }
+  if (!error && spec.from_inside().ByteSizeLong() + spec.from_outside().ByteSizeLong() == 0) {
+    error = {"policer",
+             "the policer has no rate: set packets_per_s or bits_per_s in from_inside "
+             "or from_outside"};
+  }
+  return error;
+}
+
+void Policer::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
+  limiter_.set_limits(config.limits());
+  is_per_subscriber_ = spec.policer().per_subscriber();
+  const auto make_limit = [](uint64_t rate, uint64_t burst) {
+    return Limit{rate, (burst == 0 ? std::min(rate / 10, kMaxBurst * 8) : burst) * kUnitsPerToken};
+  };
+  for (size_t index = 0; index < 2; ++index) {
+    const proto::PolicerLimit& limit =
+        index == 0 ? spec.policer().from_inside() : spec.policer().from_outside();
+    packet_limits_[index] = make_limit(limit.packets_per_s(), limit.burst_packets());
+    bit_limits_[index] = make_limit(limit.bits_per_s(), limit.burst_bytes() * 8);
+  }
+}
+
+void Policer::process_batch(PacketBatch& batch) {
+  const auto index = static_cast<size_t>(batch.get_side());
+  if (packet_limits_[index].rate == 0 && bit_limits_[index].rate == 0) {
+    return;
+  }
+  batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
+    BatchLookup lookups(buckets_);
+    for (const Packet& packet : packets) {
+      lookups.add_key(make_key(packet.view, batch.get_side()));
+    }
+    lookups.probe_entries();
+    for (size_t position = 0; position < packets.size(); ++position) {
+      // An expired bucket has drained, so it is reused and not erased.
+      if (const auto reason =
+              police_packet(packets[position].view, batch.get_side(), batch.get_clock(),
+                            lookups.get_key(position), lookups.find_entry(position, 0))) {
+        batch.drop_packet(packets[position], reason);
+      }
+    }
+  });
+}
+
+Policer::Key Policer::make_key(const PacketView& view, Side side) const {
+  const NetworkProtocol protocol = view.get_network_protocol();
+  if (!is_per_subscriber_ || protocol == NetworkProtocol::kOther) {
+    return {0, static_cast<uint64_t>(side)};
+  }
+  const uint8_t* address =
+      side == Side::kInside ? view.get_source_address() : view.get_destination_address();
+  return {protocol == NetworkProtocol::kIpv4 ? load<uint32_t>(address) : load<uint64_t>(address),
+          static_cast<uint64_t>(side) | static_cast<uint64_t>(protocol) << 8};
+}
+
+proto::DropReason Policer::police_packet(const PacketView& view, Side side, Time clock,
+                                         const Key& key, Table<Key, Bucket>::Reference entry) {
+  const Bucket previous = entry ? entry->value : Bucket{};
+  const Duration elapsed = clock - Time(int64_t{previous.updated_ns});
+  Duration drain_time{};
+  // An unused bucket admits any one packet, so a burst below the packet size blocks nothing.
+  const auto charge_tokens = [&](uint64_t used_units, const Limit& limit,
+                                 uint64_t token_count) -> std::optional<uint64_t> {
+    if (limit.rate == 0) {
+      return 0;
+    }
+    const uint64_t remaining = drain_units(used_units, limit.rate, elapsed);
+    const uint64_t total = remaining + token_count * kUnitsPerToken;
+    if (remaining != 0 && total > limit.burst_units) {
+      return std::nullopt;
+    }
+    drain_time = std::max(drain_time, Duration(total / limit.rate));
+    return total;
+  };
+  const auto index = static_cast<size_t>(side);
+  const auto packet_units = charge_tokens(previous.packet_units, packet_limits_[index], 1);
+  const auto bit_units =
+      charge_tokens(previous.bit_units, bit_limits_[index], view.get_frame().size() * 8);
+  if (!packet_units || !bit_units) {
+    return proto::DROP_REASON_POLICER;
+  }
+  if (!entry && is_per_subscriber_) {
+    if (const proto::DropReason reason = limiter_.admit_flow(buckets_.get_entry_count(), clock)) {
+      return reason;
+    }
+  }
+  // The extra second keeps the entry of a steady sender, instead of deleting and creating it.
+  const Tick deadline = get_tick(clock + drain_time + 1s);
+  return buckets_.write_entry(entry, key, {clock.count(), *packet_units, *bit_units, 0}, deadline)
+             ? proto::DROP_REASON_UNSPECIFIED
+             : proto::DROP_REASON_TABLE_FULL;
+}
+
+bool Policer::describe_entry(uint8_t /*table_index*/, const uint8_t* /*entry*/,
+                             proto::Flow& /*flow*/) const {
+  return false;
+}
+
+void Policer::read_statistics(proto::FunctionStatistics& statistics) const {
+  (*statistics.mutable_counters())["buckets"] = buckets_.get_entry_count();
+}
+
+}  // namespace zinnia

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "function/common/flow_limiter.h"
+#include "function/function.h"
+#include "function/validation.h"
+#include "state/batch_lookup.h"
+
+namespace zinnia {
+
+std::optional<FunctionError> validate_policer(const proto::PolicerSpec& spec);
+
+// Drops the packets that exceed a packet rate or a bit rate. The buckets are replicated, so a move
+// or a failover grants no extra burst.
+class Policer final : public Function {
+ public:
+  Policer(StateStore& store, uint64_t id) : buckets_(store, {id, 0}), limiter_(store) {}
+
+  void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void process_batch(PacketBatch& batch) override;
+  bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
+  void read_statistics(proto::FunctionStatistics& statistics) const override;
+
+ private:
+  // Usage is counted in billionths of a packet or a bit, so a rate per second drains a whole number
+  // of units per nanosecond.
+  struct Limit {
+    uint64_t rate = 0;
+    uint64_t burst_units = 0;
+  };
+  struct Key {
+    // An IPv4 address or the first half of an IPv6 address, or zero for all traffic together.
+    uint64_t subscriber;
+    // The side and the subscriber's network protocol.
+    uint64_t scope;
+  };
+  // A full bucket needs no entry, so an entry expires once its usage has drained.
+  struct [[gnu::packed]] Bucket {
+    int64_t updated_ns;
+    uint64_t packet_units;
+    uint64_t bit_units;
+    uint32_t reserved;
+  };
+
+  Key make_key(const PacketView& view, Side side) const;
+  // `entry` is the result of a lookup of `key`.
+  proto::DropReason police_packet(const PacketView& view, Side side, Time clock, const Key& key,
+                                  Table<Key, Bucket>::Reference entry);
+
+  Table<Key, Bucket> buckets_;
+  FlowLimiter limiter_;
+  // Indexed by Side.
+  std::array<Limit, 2> packet_limits_;
+  std::array<Limit, 2> bit_limits_;
+  bool is_per_subscriber_ = false;
+};
+
+}  // namespace zinnia
