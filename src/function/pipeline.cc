@@ -131,6 +131,7 @@ absl::Status Pipeline::apply_config(const proto::VSwitchConfig& config) {
     }
   }
   next_preparation_ = std::ranges::all_of(functions, &Function::is_prepared) ? kNever : Time{};
+  edits_frames_ = std::ranges::any_of(functions, &Function::edits_frames);
   chain_->get_reassembler().set_limits(config.limits());
   chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
   return absl::OkStatus();

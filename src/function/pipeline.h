@@ -51,6 +51,9 @@ class Pipeline {
   std::span<const Output> process_frames(uint32_t port, std::span<const MutableBytes> frames,
                                          Time clock);
 
+  // False if process_frames() leaves every frame that it forwards as it was.
+  bool edits_frames() const { return edits_frames_; }
+
   // Runs a step of Function::run_preparation_step() if one is due. A follower calls it when
   // convenient, so that it is prepared when it becomes the primary. run_timers() includes it.
   void prepare_functions(Time clock);
@@ -89,6 +92,7 @@ class Pipeline {
   std::vector<Stage> stages_;
   std::unique_ptr<FunctionChain> chain_;
   Time next_preparation_ = kNever;
+  bool edits_frames_ = false;
 };
 
 }  // namespace zinnia

@@ -66,7 +66,7 @@ void ByteQueue::trim(uint64_t offset) {
     tail_page_ = nullptr;
     origin_ = end_ = offset;
   }
-  for (; page_count > 0; --page_count) {
+  for (; page_count > 0 && !pages_.empty(); --page_count) {
     free_page(pages_.front());
     pages_.pop_front();
   }

@@ -52,6 +52,18 @@ class ByteQueue {
   // Discards everything from `offset` on.
   void truncate(uint64_t offset);
 
+  // Appends a gap up to `offset`, which is above get_end().
+  void extend(uint64_t offset) {
+    end_ = offset;
+    tail_page_ = nullptr;
+  }
+
+  // Discards everything, and continues at `offset`.
+  void reset(uint64_t offset) {
+    trim(end_);
+    origin_ = begin_ = end_ = offset;
+  }
+
  private:
   size_t get_page_index(uint64_t offset) const { return (offset - origin_) / kPageSize; }
   size_t get_page_offset(uint64_t offset) const { return (offset - origin_) % kPageSize; }

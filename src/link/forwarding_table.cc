@@ -2,11 +2,47 @@
 
 namespace zinnia {
 
+Redirect ForwardingTable::build_redirect(EndpointId endpoint_id) const {
+  const Location location = get_location(endpoint_id);
+  return {endpoint_id, location.view, location.address, location.generation};
+}
+
+Fence ForwardingTable::get_fence(EndpointId endpoint_id) const {
+  const auto entry = memberships_.find(endpoint_id);
+  return entry == memberships_.end() ? Fence{} : entry->second.fence;
+}
+
+std::vector<Address> ForwardingTable::list_members(EndpointId endpoint_id) const {
+  const auto entry = memberships_.find(endpoint_id);
+  return entry == memberships_.end() ? std::vector<Address>() : entry->second.addresses;
+}
+
 void ForwardingTable::update_location(EndpointId endpoint_id, const Location& location) {
-  if (location.epoch > get_location(endpoint_id).epoch) {
+  if (location.view > get_location(endpoint_id).view) {
     locations_[endpoint_id] = location;
-    ++version_;
     listener_(endpoint_id);
+  }
+}
+
+void ForwardingTable::apply_redirect(const Redirect& redirect) {
+  update_location(redirect.endpoint_id,
+                  {redirect.view, static_cast<uint32_t>(redirect.generation), redirect.address});
+}
+
+void ForwardingTable::apply_entry(const proto::ForwardingEntry& entry) {
+  update_location(entry.endpoint_id(),
+                  {{entry.epoch(), entry.term()}, entry.generation(), Address{entry.address()}});
+  if (entry.version() <= get_fence(entry.endpoint_id()).version) {
+    return;
+  }
+  Membership& membership = memberships_[entry.endpoint_id()];
+  membership.addresses.clear();
+  for (const uint64_t address : entry.member_addresses()) {
+    membership.addresses.push_back({address});
+  }
+  membership.fence.version = entry.version();
+  if (std::exchange(membership.fence.epoch, entry.fence_epoch()) != entry.fence_epoch()) {
+    listener_(entry.endpoint_id());
   }
 }
 

@@ -4,41 +4,55 @@
 
 #include <functional>
 
-#include "base/address.h"
-#include "base/protocol.h"
 #include "base/working_set.h"
+#include "link/wire.h"
+#include "zinnia/control.pb.h"
 
 namespace zinnia {
 
 struct Location {
-  // Zero while the endpoint's location is unknown.
-  Epoch epoch = 0;
+  // The epoch is zero while the endpoint's location is unknown.
+  View view;
   uint32_t generation = 0;
   Address address;
 };
 
+// Placement.fence_epoch, as of placement `version`.
+struct Fence {
+  uint64_t version = 0;
+  Epoch epoch = 0;
+};
+
 // The locations of one slice's endpoints. Entries come from the controller, from redirects and from
-// the headers of link messages; the highest epoch wins whatever the order of arrival.
+// the headers of link messages; the highest view wins whatever the order of arrival.
 class ForwardingTable {
  public:
   Location get_location(EndpointId endpoint_id) const {
     const auto entry = locations_.find(endpoint_id);
     return entry == locations_.end() ? Location{} : entry->second;
   }
+  Redirect build_redirect(EndpointId endpoint_id) const;
+  Fence get_fence(EndpointId endpoint_id) const;
+  // The switches that may become the endpoint's primary.
+  std::vector<Address> list_members(EndpointId endpoint_id) const;
 
   void update_location(EndpointId endpoint_id, const Location& location);
+  void apply_redirect(const Redirect& redirect);
+  void apply_entry(const proto::ForwardingEntry& entry);
 
-  // Rises with each change.
-  uint64_t get_version() const { return version_; }
-
-  // `listener` is called after each change. It must only schedule work.
+  // `listener` is called after each change of a location or a fence. It must only schedule work.
   void set_listener(std::function<void(EndpointId)> listener) { listener_ = std::move(listener); }
 
   void list_hot_memory(WorkingSet& set) const { set.add_entries(locations_); }
 
  private:
+  struct Membership {
+    Fence fence;
+    std::vector<Address> addresses;
+  };
+
   absl::flat_hash_map<EndpointId, Location> locations_;
-  uint64_t version_ = 0;
+  absl::flat_hash_map<EndpointId, Membership> memberships_;
   std::function<void(EndpointId)> listener_ = [](EndpointId) {};
 };
 

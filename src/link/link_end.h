@@ -10,14 +10,24 @@ namespace zinnia {
 // the link starts again from offset zero.
 struct LinkEnd {
   LinkId link_id = 0;
+  EndpointId id = 0;
   EndpointId peer_id = 0;
   // Zero until the peer's location is known.
   uint32_t peer_generation = 0;
   uint32_t generation = 0;
-  Epoch epoch = 0;
+  View view;
 
-  LinkHeader build_header(Epoch peer_epoch, Address origin) const {
-    return {peer_id, link_id, peer_epoch, epoch, origin, peer_generation, generation};
+  LinkHeader build_header(const View& peer_view, const SwitchContext& local) const {
+    return {peer_id,       link_id,          peer_view,       view,
+            local.address, local.machine_id, peer_generation, generation};
+  }
+
+  LinkStreamId get_output_id() const { return {id, link_id, generation, peer_generation}; }
+  LinkStreamId get_input_id() const { return {peer_id, link_id, peer_generation, generation}; }
+
+  // Whether a peer of generation `latest` has lost the state of this link.
+  bool is_reset_by(uint32_t latest) const {
+    return peer_generation != 0 && latest > peer_generation;
   }
 
   bool accepts(const LinkHeader& header) const {
@@ -28,7 +38,8 @@ struct LinkEnd {
 
 inline constexpr uint64_t kMinRetention = uint64_t{4} << 20;
 
-// The bytes that one direction of a link may retain: half a second at the contracted rate.
+// The bytes that may wait at an ingress or at a router's port: half a second at the contracted
+// rate.
 inline uint64_t get_retention_limit(const proto::SliceLimits& limits) {
   return std::clamp<uint64_t>(limits.bits_per_s() / 8 / 2, kMinRetention, uint64_t{1} << 30);
 }
@@ -50,8 +61,6 @@ class CommitCursor {
       committed_ = staged_.front().offset;
     }
   }
-
-  void discard_staged() { staged_.clear(); }
 
   uint64_t get_committed() const { return committed_; }
 

@@ -11,45 +11,50 @@ namespace zinnia {
 struct LinkMessage {
   LinkHeader header;
   std::variant<Segment, Ack, Skip> content;
-  MessageType type;
   // The encoded message, from the header on.
   Bytes body;
 };
 
 std::optional<LinkMessage> parse_link_message(MessageType type, Bytes body);
 
-// Sends `message` on, with `header` in place of its own.
-void forward_link_message(const MessageWriter& writer, const LinkHeader& header,
-                          const LinkMessage& message);
+// What one end of a link knows about its peer's primaries. A recovery of the peer without a
+// majority depends on it.
+struct PeerAdmission {
+  // Messages of lower epochs are ignored.
+  Fence fence;
+  // Of the latest message that was not ignored.
+  View accepted_view;
 
-// How far each direction of a link has progressed. Replicated in the log.
-struct LinkCursors {
-  uint64_t input = 0;
-  uint64_t output = 0;
-
-  bool operator==(const LinkCursors&) const = default;
+  void follow_fence(const ForwardingTable& forwarding, EndpointId peer_id) {
+    if (const Fence latest = forwarding.get_fence(peer_id); latest.version > fence.version) {
+      fence = latest;
+    }
+  }
 };
 
-// Both directions of a virtual link at one endpoint.
+proto::LinkStatus build_link_status(const ForwardingTable& forwarding, const LinkEnd& end,
+                                    const PeerAdmission& admission);
+
+// Both directions of a virtual link at one endpoint, between two resets.
 class LinkPort {
  public:
   LinkPort(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
-           LinkCursors cursors);
+           const PeerAdmission& admission, uint64_t input_cursor,
+           std::shared_ptr<SparseQueue> outputs);
 
-  const LinkEnd& get_end() const { return sender_->get_end(); }
-  LinkSender& get_sender() { return *sender_; }
-  const LinkSender& get_sender() const { return *sender_; }
-  LinkReceiver& get_receiver() { return *receiver_; }
-  LinkCursors get_cursors() const { return {receiver_->get_cursor(), sender_->get_cursor()}; }
+  const LinkEnd& get_end() const { return sender_.get_end(); }
+  const PeerAdmission& get_admission() const { return admission_; }
+  LinkSender& get_sender() { return sender_; }
+  const LinkSender& get_sender() const { return sender_; }
+  LinkReceiver& get_receiver() { return receiver_; }
 
   void set_limits(const proto::SliceLimits& limits);
 
-  // A new `generation` resets the link.
-  void set_epoch(Epoch epoch, uint32_t generation);
+  // `end` may have a later view, and a peer generation if there was none.
+  void set_end(const LinkEnd& end);
 
-  // Adopts the peer's generation from the forwarding table, and resets the link if the peer has
-  // lost its state. Returns true if the generation changed.
-  bool follow_peer_generation();
+  // Adopts the peer's fence from the forwarding table if that is newer.
+  void follow_fence();
 
   // Also learns the peer's location from the header.
   void handle_message(const LinkMessage& message, Time now);
@@ -66,24 +71,16 @@ class LinkPort {
   // has no delay. See journal/send-coalescing.md.
   Time transmit_coalesced(Time now);
 
-  // Leaves the port unusable.
-  std::unique_ptr<LinkSender> take_sender() { return std::move(sender_); }
-
   void list_hot_memory(WorkingSet& set) const;
 
  private:
-  void set_end(const LinkEnd& end, bool is_reset);
-
   SliceContext& slice_;
-  EndpointCounters& counters_;
-  std::unique_ptr<LinkSender> sender_;
-  std::unique_ptr<LinkReceiver> receiver_;
-  uint64_t retention_limit_ = 0;
+  PeerAdmission admission_;
+  LinkSender sender_;
+  LinkReceiver receiver_;
   // The sender's cursor and the time when transmit_coalesced() last let new packets go.
   uint64_t coalesced_cursor_ = 0;
   Time coalesced_time_ = Time::min();
-  // Of the forwarding table, when follow_peer_generation() last read it.
-  uint64_t forwarding_version_ = 0;
 };
 
 }  // namespace zinnia

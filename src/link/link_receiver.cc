@@ -5,14 +5,8 @@ namespace {
 
 // A commit normally follows within this time, and one acknowledgement then reports both.
 constexpr Duration kAckDelay = 500us;
-constexpr uint32_t kMinSkipCount = 3;
-// A shorter interval between two Skip messages always counts in full.
-constexpr Duration kMinSkipPause = 2ms;
-// A failover's own wait is shorter than a probe interval. These protect a deposed primary that is
-// reachable: the first until it is heard after a Skip, the second from then on. The first is less
-// than the default failure timeout, so it does not prolong the outage after a real loss.
-constexpr Duration kMinFormerSenderSilence = 25ms;
-constexpr Duration kLiveFormerSenderWait = 400ms;
+// The freed offset only returns memory, so it waits this long for an acknowledgement to carry it.
+constexpr Duration kFreeAckDelay = 20ms;
 // The senders retransmit whatever a handoff does not relay.
 constexpr uint64_t kMaxRelayBytes = 1 << 20;
 
@@ -29,74 +23,30 @@ LinkReceiver::LinkReceiver(SliceContext& slice, EndpointCounters& counters, cons
 }
 
 void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segment, Time now) {
-  StreamReceiver::Sender& sender = stream_.get_sender(header.from_epoch, header.origin);
-  sender.detour = header.detour;
-  const uint64_t received = stream_.get_received();
-  stream_.handle_segment(sender, segment, kAckDelay, now);
-  // A sender that hears no acknowledgement repeats old bytes for ever, which must not stall the
-  // link.
-  if (sender.floor <= received && segment.get_end() > received) {
-    reset_skip_timer();
+  if (header.from_view > sender_.from_view) {
+    former_sender_view_ = std::exchange(sender_, header).from_view;
+    ++sender_count_;
+    unprotected_end_ = queue_.get_end();
+    skip_limit_ = 0;
   }
-  if (stream_.get_received() > received) {
-    last_progress_time_ = now;
-    has_live_former_sender_ |= header.from_epoch < skip_epoch_;
-  }
-}
-
-void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip, Time now) {
-  StreamReceiver::Sender& sender = stream_.get_sender(header.from_epoch, header.origin);
-  sender.detour = header.detour;
-  sender.floor = skip.floor;
-  sender.ack_deadline = now;
-  if (skip.floor <= stream_.get_received()) {
-    return;
-  }
-  // A new primary may have a live predecessor that an earlier, abandoned wait knew nothing of.
-  if (header.from_epoch > skip_epoch_) {
-    skip_epoch_ = header.from_epoch;
-    has_live_former_sender_ = false;
-    restart_skip_wait();
-  }
-  // Unread packets may have closed a former sender's window, so its silence proves nothing.
-  if (stream_.get_received() - get_cursor() > kRecordHeaderSize + kMaxPacketSize) {
-    restart_skip_wait();
-    return;
-  }
-  if (!advance_skip_timer(Duration(skip.wait_ns), now)) {
-    return;
-  }
-  // A former sender above the gap may still hold its own range.
-  skip_limit_ = skip.floor;
-  for (const StreamReceiver::Sender& other : stream_.get_senders()) {
-    if (other.floor > stream_.get_received()) {
-      skip_limit_ = std::min(skip_limit_, other.floor);
+  if (header.from_view != sender_.from_view && header.from_view != former_sender_view_) {
+    if (former_sender_view_.epoch != 0) {
+      return;
     }
+    former_sender_view_ = header.from_view;
   }
-}
-
-// Returns true if the former senders have been silent for long enough.
-bool LinkReceiver::advance_skip_timer(Duration wait, Time now) {
-  // A former sender may need the new one to confirm its commit, so a pause of the new sender must
-  // not use up the wait.
-  if (skip_count_++ > 0) {
-    skip_timer_ += std::min(now - last_skip_time_, std::max(wait / 4, kMinSkipPause));
+  if (header.origin_machine_id == slice_.local.machine_id ||
+      header.from_view != sender_.from_view) {
+    unprotected_end_ = std::max(unprotected_end_, segment.get_end());
   }
-  last_skip_time_ = now;
-  const Duration min_silence = std::min(slice_.local.failure_timeout, kMinFormerSenderSilence);
-  return skip_count_ >= kMinSkipCount && skip_timer_ >= wait &&
-         (!has_live_former_sender_ || skip_timer_ >= kLiveFormerSenderWait) &&
-         last_progress_time_ <= now - min_silence - wait;
+  const uint64_t key = sender_count_ - (header.from_view == sender_.from_view ? 0 : 1);
+  stream_.handle_segment(stream_.get_sender(key, header.origin), segment, kAckDelay, now);
 }
 
-void LinkReceiver::restart_skip_wait() {
-  skip_timer_ = {};
-  skip_count_ = 0;
-}
-
-void LinkReceiver::reset_skip_timer() {
-  restart_skip_wait();
-  skip_limit_ = 0;
+void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip) {
+  if (header.to_view == end_.view && header.from_view == sender_.from_view) {
+    skip_limit_ = std::max(skip_limit_, skip.floor);
+  }
 }
 
 bool LinkReceiver::peek_packets(size_t max_count, RecordBatch& batch) {
@@ -109,7 +59,6 @@ bool LinkReceiver::peek_packets(size_t max_count, RecordBatch& batch) {
     ++counters_.skipped_gaps;
     counters_.skipped_bytes += get_cursor() - gap_begin;
     queue_.trim(get_cursor());
-    restart_skip_wait();
   }
   return true;
 }
@@ -120,30 +69,38 @@ void LinkReceiver::consume_batch(const RecordBatch& batch) {
 }
 
 Time LinkReceiver::send_acks(Time now) {
+  const uint64_t freed = std::max(acked_freed_, std::min(consumed_.get_committed(), free_limit_));
+  if (freed > acked_freed_ && sender_.from_view.epoch != 0) {
+    Time& deadline = stream_.get_sender(sender_count_, sender_.origin).ack_deadline;
+    deadline = std::min(deadline, now + kFreeAckDelay);
+  }
   return stream_.send_acks(
       consumed_.get_committed(), now, [&](const StreamReceiver::Sender& sender, Bytes ack) {
-        LinkHeader header = end_.build_header(sender.epoch, slice_.local.address);
-        Address destination = sender.address;
-        if (sender.detour != Address{}) {
-          header.detour = std::exchange(destination, sender.detour);
+        if (sender.epoch + 1 < sender_count_) {
+          return;
         }
-        slice_.get_writer(destination)
+        const bool is_latest = sender.epoch == sender_count_;
+        acked_freed_ = is_latest ? freed : acked_freed_;
+        const LinkAckHeader header{
+            end_.build_header(is_latest ? sender_.from_view : former_sender_view_, slice_.local),
+            freed};
+        slice_.get_writer(sender.address)
             .send_message(MessageType::kLinkAck, view_object(header), ack);
       });
 }
 
-void LinkReceiver::hand_off(EndpointId vswitch_id) {
-  const Location successor = slice_.forwarding.get_location(vswitch_id);
-  const Location peer = slice_.forwarding.get_location(end_.peer_id);
-  if (peer.epoch == 0 || peer.generation != end_.peer_generation) {
-    return;
+void LinkReceiver::hand_off() {
+  const Location successor = slice_.forwarding.get_location(end_.id);
+  if (sender_.from_view.epoch != 0) {
+    LinkHeader header = sender_;
+    header.to_view = successor.view;
+    stream_.forward_unread(
+        {slice_.get_writer(successor.address), MessageType::kLinkData, view_object(header)},
+        kMaxRelayBytes);
   }
-  const LinkHeader header{vswitch_id,   end_.link_id,    successor.epoch,     peer.epoch,
-                          peer.address, end_.generation, end_.peer_generation};
-  stream_.forward_unread(
-      {slice_.get_writer(successor.address), MessageType::kLinkData, view_object(header)},
-      kMaxRelayBytes);
-  slice_.send_redirect(peer.address, vswitch_id);
+  if (const Location peer = slice_.forwarding.get_location(end_.peer_id); peer.view.epoch != 0) {
+    slice_.send_redirect(peer.address, end_.id);
+  }
 }
 
 void LinkReceiver::list_hot_memory(WorkingSet& set) const {

@@ -14,20 +14,25 @@ class LinkReceiver {
                uint64_t cursor);
 
   void set_end(const LinkEnd& end) { end_ = end; }
-
-  // A sender and its predecessor may each retain a full limit.
   void set_retention_limit(uint64_t byte_count) { stream_.set_window(2 * byte_count); }
 
   void handle_segment(const LinkHeader& header, const Segment& segment, Time now);
-  void handle_skip(const LinkHeader& header, const Skip& skip, Time now);
+  void handle_skip(const LinkHeader& header, const Skip& skip);
 
-  // Fills `batch` with up to `max_count` packets; false if there is none. Passes over a gap that no
-  // sender can fill, which advances the cursor even when it returns false.
+  // Fills `batch` with up to `max_count` packets; false if there is none. Passes over a gap that
+  // the sender has abandoned, which advances the cursor even when it returns false.
   bool peek_packets(size_t max_count, RecordBatch& batch);
   void consume_batch(const RecordBatch& batch);
 
   // The end of the consumed packets.
   uint64_t get_cursor() const { return stream_.get_position(); }
+
+  // Whether a successor might not get the unread packets again: their sender has been replaced, or
+  // is on this machine.
+  bool is_input_unprotected() const { return get_cursor() < unprotected_end_; }
+
+  // The sender must retain the committed packets from `offset` on. There is no limit at first.
+  void set_free_limit(uint64_t offset) { free_limit_ = offset; }
 
   void stage_cursor(uint64_t log_position) { consumed_.stage_offset(get_cursor(), log_position); }
   void commit(uint64_t log_position) { consumed_.commit(log_position); }
@@ -35,34 +40,26 @@ class LinkReceiver {
   // Returns the next deadline.
   Time send_acks(Time now);
 
-  // Relays the unread bytes to the new primary of `vswitch_id` and redirects the senders to it.
-  void hand_off(EndpointId vswitch_id);
+  // Relays the unread bytes to this endpoint's new primary and redirects the sender to it.
+  void hand_off();
 
   void list_hot_memory(WorkingSet& set) const;
 
  private:
-  bool advance_skip_timer(Duration wait, Time now);
-  void restart_skip_wait();
-  // Also withdraws a skip that has not been carried out.
-  void reset_skip_timer();
-
   SliceContext& slice_;
   EndpointCounters& counters_;
   LinkEnd end_;
   ByteQueue queue_;
   StreamReceiver stream_;
   CommitCursor consumed_{0};
-
-  // The skip timer advances only on Skip messages, so a stall of this process cannot expire it.
-  Duration skip_timer_{};
-  Time last_skip_time_ = kNever;
-  uint32_t skip_count_ = 0;
-  // The highest epoch that has asked to skip a gap.
-  Epoch skip_epoch_ = 0;
-  // When a segment last advanced the stream, and whether one of a lower epoch than `skip_epoch_`
-  // has done so since that epoch's first Skip.
-  Time last_progress_time_ = Time::min();
-  bool has_live_former_sender_ = false;
+  // The latest sender has the key `sender_count_` in `stream_`. Its predecessor may still repair
+  // losses after a handoff, and has the key before that.
+  LinkHeader sender_{};
+  View former_sender_view_;
+  uint64_t sender_count_ = 1;
+  uint64_t unprotected_end_ = 0;
+  uint64_t free_limit_ = UINT64_MAX;
+  uint64_t acked_freed_ = 0;
   // Gaps below this offset are abandoned.
   uint64_t skip_limit_ = 0;
 };

@@ -3,155 +3,199 @@
 namespace zinnia {
 namespace {
 
-constexpr Duration kMinSkipInterval = 500us;
-constexpr Duration kMaxSkipInterval = 100ms;
-constexpr Duration kFullQueueSkipWait = 10ms;
+// How much is sent above a hole that the receiver lacks. Older bytes go first, so it is little
+// unless the hole is already on its way.
+constexpr uint64_t kMaxBytesAboveHole = uint64_t{32} << 10;
+constexpr uint64_t kMaxBytesAboveHoleInFlight = kMinRetention;
+
+// From this many unanswered probes on, each one also asks the receiver's other replicas.
+constexpr uint32_t kMinQueryProbeCount = 2;
 
 }  // namespace
 
 LinkSender::LinkSender(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
-                       uint64_t floor)
+                       std::shared_ptr<SparseQueue> queue)
     : slice_(slice),
       counters_(counters),
       end_(end),
-      queue_(slice.local.allocator, floor),
-      stream_(queue_, floor, TrafficClass::kInteractive, {}),
-      released_(floor),
-      floor_(floor) {}
+      queue_(std::move(queue)),
+      stream_(queue_->get_bytes(), queue_->get_end(), TrafficClass::kInteractive, {}),
+      released_(queue_->get_begin()),
+      peer_committed_(queue_->get_begin()),
+      peer_received_(peer_committed_),
+      inherited_end_(queue_->get_end()),
+      range_{inherited_end_, UINT64_MAX} {}
 
-void LinkSender::queue_records(Bytes records, size_t record_count) {
-  if (queue_.get_size() + records.size() <= allowed_size_) {
-    queue_.append(records);
-    queued_count_ += record_count;
-    return;
+void LinkSender::set_end(const LinkEnd& end) {
+  if (end.peer_generation != end_.peer_generation) {
+    end_log_position_.reset();
+    is_end_committed_ = false;
   }
-  for (ByteReader reader(records); !reader.is_empty();) {
-    queue_packet(reader.read_bytes(load_be32(reader.read_bytes(kRecordHeaderSize).data())));
-  }
+  end_ = end;
 }
 
 void LinkSender::stage_cursor(uint64_t log_position) {
-  floor_log_position_ = floor_log_position_.value_or(log_position);
-  released_.stage_offset(queue_.get_end(), log_position);
-  const uint64_t last_mark = count_marks_.empty() ? queue_.get_begin() : count_marks_.back().first;
-  if (queue_.get_end() - last_mark >= kPageSize) {
-    count_marks_.emplace_back(queue_.get_end(), queued_count_);
+  end_log_position_ = end_log_position_.value_or(log_position);
+  released_.stage_offset(get_cursor(), log_position);
+  const uint64_t last_mark = count_marks_.empty() ? peer_committed_ : count_marks_.back().first;
+  if (get_cursor() >= last_mark + kPageSize) {
+    count_marks_.push_back({get_cursor(), queued_count_});
   }
   allowed_size_ = slice_.local.allocator.is_over_capacity() ? kMinRetention : retention_limit_;
 }
 
 void LinkSender::commit(uint64_t log_position) {
-  is_floor_committed_ |= floor_log_position_.has_value() && *floor_log_position_ <= log_position;
+  is_end_committed_ |= end_log_position_.has_value() && *end_log_position_ <= log_position;
   released_.commit(log_position);
-}
-
-void LinkSender::discard_uncommitted() {
-  queue_.truncate(released_.get_committed());
-  while (!count_marks_.empty() && count_marks_.back().first > queue_.get_end()) {
-    count_marks_.pop_back();
-  }
-  released_.discard_staged();
 }
 
 uint64_t LinkSender::count_records(uint64_t begin, uint64_t end) const {
   uint64_t count = 0;
-  for (; begin < end; begin += queue_.read_record_size(begin)) {
-    ++count;
+  for (; (begin = queue_->find_known_range(begin).begin) < end; ++count) {
+    begin += queue_->get_bytes().read_record_size(begin);
   }
   return count;
 }
 
 void LinkSender::count_reset_drops() {
   const uint64_t count = count_marks_.empty()
-                             ? count_records(queue_.get_begin(), queue_.get_end())
-                             : count_records(queue_.get_begin(), count_marks_.front().first) +
+                             ? count_records(peer_committed_, get_cursor())
+                             : count_records(peer_committed_, count_marks_.front().first) +
                                    (count_marks_.back().second - count_marks_.front().second) +
-                                   count_records(count_marks_.back().first, queue_.get_end());
+                                   count_records(count_marks_.back().first, get_cursor());
   counters_.drops.count_drop(proto::DROP_REASON_LINK_RESET, count);
 }
 
-void LinkSender::set_successor(EndpointId successor_id) {
-  successor_id_ = successor_id;
-  stream_.set_max_probe_interval(slice_.local.failure_timeout / 4);
+void LinkSender::restart_stream(uint64_t offset) {
+  stream_.restart(offset, slice_.estimate_rtt(peer_.address));
+  range_.begin = offset;
 }
 
-void LinkSender::follow_peer(const Location& peer) {
-  if (peer.epoch > peer_.epoch) {
+void LinkSender::follow_peer() {
+  if (const Location peer = slice_.forwarding.get_location(end_.peer_id); peer.view > peer_.view) {
     // What the former receiver held without committing it may be gone.
     peer_ = peer;
-    stream_.restart(stream_.get_consumed(), slice_.estimate_rtt(peer.address));
-    peer_received_ = peer_consumed_;
-    next_skip_time_ = Time::min();
-    unanswered_skip_count_ = 0;
-    is_detouring_ = false;
+    peer_received_ = peer_committed_;
+    has_peer_answered_ = false;
+    probe_timer_ = {};
+    unanswered_probe_count_ = 0;
+    range_.begin = UINT64_MAX;
   }
+  align_stream();
 }
 
-void LinkSender::handle_ack(const LinkHeader& header, const Ack& ack, Time now) {
-  follow_peer(slice_.forwarding.get_location(end_.peer_id));
-  peer_consumed_ = std::max(peer_consumed_, ack.header.consumed);
-  if (header.from_epoch == peer_.epoch && header.to_epoch == end_.epoch) {
-    stream_.handle_ack(ack, now);
+void LinkSender::align_stream() {
+  // After a handoff, the replica that shares the queue trims it too.
+  peer_committed_ = std::max(peer_committed_, queue_->get_begin());
+  peer_received_ = std::max(peer_received_, peer_committed_);
+  uint64_t offset = peer_committed_;
+  for (const ByteRange& hole : queue_->get_holes()) {
+    if (hole.end > peer_received_) {
+      break;
+    }
+    offset = std::max(offset, hole.end);
+  }
+  const ByteRange known = queue_->find_known_range(offset);
+  if (known.begin < range_.begin || known.begin > stream_.get_consumed()) {
+    restart_stream(known.begin);
+  }
+  range_.end = known.end == get_cursor() ? UINT64_MAX : known.end;
+}
+
+void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
+  follow_peer();
+  // A successor may have reused the offsets of packets that this sender has not released.
+  if (const uint64_t committed = std::min(ack.header.consumed, released_.get_committed());
+      committed > peer_committed_) {
+    peer_committed_ = committed;
+    waiting_since_ = kNever;
+    is_stalled_ = false;
+  }
+  if (header.link.from_view == peer_.view && header.link.to_view == end_.view) {
     peer_received_ = std::max(peer_received_, ack.header.received);
-    unanswered_skip_count_ = 0;
+    has_peer_answered_ = true;
+    unanswered_probe_count_ = 0;
+    if (ack.header.received > range_.end) {
+      ack.header.received = range_.end;
+      ack.ranges = {};
+    }
+    stream_.handle_ack(ack, now);
   } else {
     stream_.handle_consumed(ack.header.consumed);
   }
-  queue_.trim(stream_.get_consumed());
-  while (!count_marks_.empty() && count_marks_.front().first < queue_.get_begin()) {
+  queue_->trim(std::min(header.freed, peer_committed_));
+  while (!count_marks_.empty() && count_marks_.front().first < peer_committed_) {
     count_marks_.pop_front();
   }
 }
 
+uint64_t LinkSender::get_send_limit() const {
+  const uint64_t limit = std::min(released_.get_committed(), range_.end);
+  if (!is_behind_hole()) {
+    return limit;
+  }
+  return std::min(limit,
+                  range_.begin + (hole_state_ == HoleState::kInFlight ? kMaxBytesAboveHoleInFlight
+                                                                      : kMaxBytesAboveHole));
+}
+
 Time LinkSender::transmit(Time now) {
-  if (peer_consumed_ >= floor_ && stream_.is_idle(released_.get_committed())) {
+  const bool has_inherited_bytes = queue_->get_begin() < inherited_end_;
+  if (is_drained()) {
+    if (!has_inherited_bytes && stream_.is_idle(0)) {
+      return kNever;
+    }
+  } else {
+    waiting_since_ = std::min(waiting_since_, now);
+    is_stalled_ = now - waiting_since_ >= kLinkStallTimeout;
+  }
+  follow_peer();
+  if (!is_end_committed_ || peer_.view.epoch == 0 || peer_.generation != end_.peer_generation) {
     return kNever;
   }
-  follow_peer(slice_.forwarding.get_location(end_.peer_id));
-  if (peer_.epoch == 0 || peer_.generation != end_.peer_generation) {
-    return kNever;
-  }
-  const uint32_t probe_count = stream_.get_unanswered_probe_count();
-  if (probe_count >= 2) {
-    is_detouring_ = successor_id_ != 0 && probe_count % 2 == 0;
-  }
-  const Address destination =
-      is_detouring_ ? slice_.forwarding.get_location(successor_id_).address : peer_.address;
-  LinkHeader header = end_.build_header(peer_.epoch, slice_.local.address);
-  header.detour = is_detouring_ ? destination : Address{};
-  const Time skip_deadline = send_skip(header, destination, now);
-  const uint64_t limit = released_.get_committed();
+  const LinkHeader header = end_.build_header(peer_.view, slice_.local);
+  const StreamRoute route{slice_.get_writer(peer_.address), MessageType::kLinkData,
+                          view_object(header)};
+  const Time probe_deadline = has_inherited_bytes ? probe_inherited_bytes(route, now) : kNever;
+  const uint64_t limit = std::max(get_send_limit(), range_.begin);
   stream_.set_scheduling_delay(slice_.local.scheduler.get_scheduling_delay());
-  if (stream_.transmit(
-          {slice_.get_writer(destination), MessageType::kLinkData, view_object(header)}, limit,
-          now)) {
+  if (stream_.transmit(route, limit, now)) {
     slice_.local.monitor.expect_reply(peer_.address, now);
     counters_.retransmitted_bytes += stream_.take_retransmitted_bytes();
   }
-  return std::min(skip_deadline, stream_.get_deadline(limit, now));
+  query_location(std::max(unanswered_probe_count_, stream_.get_unanswered_probe_count()));
+  return std::min(probe_deadline, stream_.get_deadline(limit, now));
 }
 
-Time LinkSender::send_skip(const LinkHeader& header, Address destination, Time now) {
-  if (!is_floor_committed_ || peer_received_ >= floor_) {
-    return kNever;
-  }
-  const bool is_nearly_full = queue_.get_size() > allowed_size_ / 4 * 3;
-  const Duration skip_wait = is_nearly_full ? std::min(skip_wait_, kFullQueueSkipWait) : skip_wait_;
-  if (now >= next_skip_time_ || skip_wait < announced_skip_wait_) {
-    announced_skip_wait_ = skip_wait;
-    const Duration wait = skip_wait + slice_.estimate_rtt(peer_.address);
-    slice_.get_writer(destination)
-        .send_message(MessageType::kLinkSkip, view_object(header),
-                      view_object(Skip{floor_, wait.count()}));
+// The stream asks only about bytes that it has sent itself.
+Time LinkSender::probe_inherited_bytes(const StreamRoute& route, Time now) {
+  if (probe_timer_.is_due(now)) {
+    if (hole_state_ == HoleState::kAbandoned && has_peer_answered_ && is_behind_hole()) {
+      route.writer.send_message(MessageType::kLinkSkip, route.header,
+                                view_object(Skip{range_.begin}));
+    }
+    append_segment(route, inherited_end_, 0, 0, UINT64_MAX);
+    ++unanswered_probe_count_;
     slice_.local.monitor.expect_reply(peer_.address, now);
-    const Duration interval = std::max(wait / 8, kMinSkipInterval);
-    next_skip_time_ =
-        now + std::min(interval * (1 + unanswered_skip_count_++ / 4), kMaxSkipInterval);
+    probe_timer_.record_attempt(now, slice_.estimate_rtt(peer_.address));
   }
-  return next_skip_time_;
+  return probe_timer_.get_deadline();
+}
+
+void LinkSender::query_location(uint32_t unanswered_count) {
+  if (std::exchange(queried_probe_count_, unanswered_count) >= unanswered_count ||
+      unanswered_count < kMinQueryProbeCount) {
+    return;
+  }
+  const LocationQuery query{
+      end_.peer_id, peer_.view, {end_.id, end_.view, slice_.local.address, end_.generation}};
+  for (const Address member : slice_.forwarding.list_members(end_.peer_id)) {
+    slice_.get_writer(member).send_message(MessageType::kLocationQuery, view_object(query));
+  }
 }
 
 void LinkSender::list_hot_memory(WorkingSet& set) const {
+  set.add_range(queue_.get(), sizeof(SparseQueue));
   stream_.list_hot_memory(set);
   released_.list_hot_memory(set);
 }

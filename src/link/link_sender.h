@@ -1,108 +1,149 @@
 #pragma once
 
-#include <deque>
-
 #include "link/link_end.h"
-#include "link/stream_sender.h"
+#include "link/range_transfer.h"
 
 namespace zinnia {
 
+// A link is reported as stalled when its receiver has taken no waiting packet for this long.
+inline constexpr Duration kLinkStallTimeout = 2s;
+
+// What a new primary expects of the holes in its output.
+enum class HoleState : uint8_t {
+  // The predecessor has transmitted them, so new packets need not wait.
+  kInFlight,
+  kOpen,
+  // Their input is gone, and only another replica can supply them.
+  kUnrebuildable,
+  // The receiver is told to skip what it lacks of them.
+  kAbandoned,
+};
+
 // The sending half of a virtual link. Packets are queued, staged under a log position, released
-// when that position commits, and retained until the receiver has committed them, wherever it
-// moves.
+// when that position commits, and retained until the receiver has freed them, wherever it moves.
+//
+// The queue may start with a predecessor's packets, and with holes that its owner fills. The sender
+// always transmits from the lowest offset that it holds and the receiver lacks.
 class LinkSender {
  public:
-  // The stream continues at `floor`.
-  LinkSender(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end, uint64_t floor);
-
-  // While the receiver lacks bytes below the floor, the sender tells it to skip them once former
-  // senders have been silent for `wait` and a round trip. It stops waiting when its own queue is
-  // nearly full, because an overflow would lose more packets than the gap has.
-  void set_skip_wait(Duration wait) { skip_wait_ = wait; }
+  LinkSender(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
+             std::shared_ptr<SparseQueue> queue);
 
   const LinkEnd& get_end() const { return end_; }
-  void set_end(const LinkEnd& end) { end_ = end; }
+  void set_end(const LinkEnd& end);
   void set_retention_limit(uint64_t byte_count) { retention_limit_ = allowed_size_ = byte_count; }
 
+  void set_hole_state(HoleState state) { hole_state_ = state; }
+  HoleState get_hole_state() const { return hole_state_; }
+
   // Drops and counts the packet if the retention limit is reached.
-  void queue_packet(Bytes packet) {
-    if (queue_.get_size() + packet.size() > allowed_size_) {
+  void offer_packet(Bytes packet) {
+    if (can_retain(packet.size())) [[likely]] {
+      queue_packet(packet);
+    } else {
       counters_.drops.count_drop(proto::DROP_REASON_QUEUE_FULL);
-      return;
     }
-    queue_.append_record(packet);
-    ++queued_count_;
   }
 
-  // The same for whole records, with one copy unless they exceed the retention limit.
-  void queue_records(Bytes records, size_t record_count);
+  // Committed packets that the receiver has not freed count only against a wider limit.
+  bool can_retain(size_t byte_count) const {
+    return get_cursor() + byte_count <= peer_committed_ + allowed_size_ &&
+           get_cursor() - queue_->get_begin() <= 4 * allowed_size_;
+  }
 
-  // Queues a former sender's records, which start at the floor, whatever the retention limit.
-  void restore_records(Bytes records) { queue_.append(records); }
+  // These ignore the retention limit.
+  void queue_packet(Bytes packet) {
+    queue_->append_record(packet);
+    ++queued_count_;
+  }
+  void queue_records(Bytes records, size_t record_count) {
+    queue_->append_records(records);
+    queued_count_ += record_count;
+  }
+
+  // False while the path or the receiver holds back more released packets than a turn produces.
+  bool has_room() const { return !has_unsent_bytes(kMaxUnsentBytes); }
+  // More released packets wait than one send takes.
+  bool has_backlog() const { return has_unsent_bytes(kPageSize); }
 
   // The end of the queued packets.
-  uint64_t get_cursor() const { return queue_.get_end(); }
+  uint64_t get_cursor() const { return queue_->get_end(); }
+  uint64_t get_peer_committed() const { return peer_committed_; }
+  const SparseQueue& get_queue() const { return *queue_; }
+  RangeSource get_range_source() const { return {queue_, released_.get_committed()}; }
+  bool is_stalled() const { return is_stalled_; }
+  // Returns true once after each change of is_stalled().
+  bool take_stall_change() { return std::exchange(was_stalled_, is_stalled_) != is_stalled_; }
+  // The receiver has committed every released packet.
+  bool is_drained() const {
+    return std::max(peer_committed_, queue_->get_begin()) >= released_.get_committed();
+  }
 
   // Holds the packets queued so far until `log_position` commits. An attachment has no log and
   // passes zero to both methods.
   void stage_cursor(uint64_t log_position);
   void commit(uint64_t log_position);
 
-  // Discards the packets that are not committed, because they never will be.
-  void discard_uncommitted();
-
-  // Discards and counts every retained packet, because the peer has lost its state.
+  // Counts the packets that the receiver has not committed, because it has lost its state.
   void count_reset_drops();
 
-  // Marks this as the sender of a former primary. It probes often enough that the receiver does not
-  // skip its packets, and also through the vswitch `successor_id` in case the direct path is cut.
-  void set_successor(EndpointId successor_id);
-
-  void handle_ack(const LinkHeader& header, const Ack& ack, Time now);
+  void handle_ack(const LinkAckHeader& header, Ack ack, Time now);
 
   // Sends what is due and returns the next deadline.
   Time transmit(Time now);
 
-  bool is_drained() const { return queue_.get_size() == 0; }
-  // The packets that the receiver has not committed.
-  const ByteQueue& get_queue() const { return queue_; }
-
   void list_hot_memory(WorkingSet& set) const;
 
  private:
+  static constexpr uint64_t kMaxUnsentBytes = uint64_t{256} << 10;
+
+  bool has_unsent_bytes(uint64_t byte_count) const {
+    return released_.get_committed() > stream_.get_next_offset() + byte_count;
+  }
   uint64_t count_records(uint64_t begin, uint64_t end) const;
-  void follow_peer(const Location& peer);
-  Time send_skip(const LinkHeader& header, Address destination, Time now);
+  void follow_peer();
+  void restart_stream(uint64_t offset);
+  // Moves `stream_` to the first range that the receiver lacks and this sender holds.
+  void align_stream();
+  uint64_t get_send_limit() const;
+  bool is_behind_hole() const { return peer_received_ < range_.begin; }
+  Time probe_inherited_bytes(const StreamRoute& route, Time now);
+  void query_location(uint32_t unanswered_count);
 
   SliceContext& slice_;
   EndpointCounters& counters_;
   LinkEnd end_;
-  ByteQueue queue_;
+  std::shared_ptr<SparseQueue> queue_;
   StreamSender stream_;
   CommitCursor released_;
   uint64_t retention_limit_ = 0;
   // The retention limit, or kMinRetention while the switch is out of memory.
   uint64_t allowed_size_ = 0;
-  // About one for each retained page: a record boundary and the number of packets queued below it.
-  // They let count_reset_drops() read little of a long queue.
-  std::deque<std::pair<uint64_t, uint64_t>> count_marks_;
   uint64_t queued_count_ = 0;
   Location peer_;
-  EndpointId successor_id_ = 0;
-  bool is_detouring_ = false;
-
-  uint64_t floor_;
-  Duration skip_wait_{};
-  // The wait in the last Skip message, without the round trip.
-  Duration announced_skip_wait_{};
-  // The first record that this sender staged. Until it commits, `floor_` could still be rolled
-  // back.
-  std::optional<uint64_t> floor_log_position_;
-  bool is_floor_committed_ = false;
-  uint64_t peer_consumed_ = 0;
-  uint64_t peer_received_ = 0;
-  Time next_skip_time_ = Time::min();
-  uint32_t unanswered_skip_count_ = 0;
+  uint64_t peer_committed_;
+  // As the receiver in `peer_` has reported.
+  uint64_t peer_received_;
+  // The end of the predecessor's packets.
+  uint64_t inherited_end_;
+  // What `stream_` may read. It ends at UINT64_MAX unless a hole follows.
+  ByteRange range_;
+  // The first record since `end_` changed. A successor must know to which generation packets went,
+  // so none is sent until it commits.
+  std::optional<uint64_t> end_log_position_;
+  bool is_end_committed_ = false;
+  bool has_peer_answered_ = false;
+  HoleState hole_state_ = HoleState::kOpen;
+  bool is_stalled_ = false;
+  bool was_stalled_ = false;
+  uint32_t unanswered_probe_count_ = 0;
+  uint32_t queried_probe_count_ = 0;
+  // Since when released packets have waited without progress.
+  Time waiting_since_ = kNever;
+  RetryTimer probe_timer_;
+  // About one for each retained page: a record boundary and the number of packets queued below it.
+  // They let count_reset_drops() read little of a long queue.
+  InlineQueue<std::pair<uint64_t, uint64_t>, 1> count_marks_;
 };
 
 }  // namespace zinnia

@@ -18,11 +18,13 @@ struct SwitchContext {
   Outbox& outbox;
   PeerMonitor& monitor;
   // See NodeOptions.
-  uint64_t max_copied_bytes_per_s = 0;
+  uint64_t machine_id = 0;
+  size_t max_literal_batch_bytes = 0;
   ActivityMeter activity;
   // Scratch space for the running task.
   RecordBatch batch;
   ByteVector record;
+  ByteVector recipes;
 };
 
 // What the endpoints of one slice on a switch share. An endpoint can reach no other slice's key or
@@ -45,11 +47,8 @@ struct SliceContext {
   }
 
   void send_redirect(Address destination, EndpointId endpoint_id) const {
-    const Location location = forwarding.get_location(endpoint_id);
     get_writer(destination)
-        .send_message(MessageType::kRedirect,
-                      view_object(Redirect{endpoint_id, location.epoch, location.address,
-                                           location.generation}));
+        .send_message(MessageType::kRedirect, view_object(forwarding.build_redirect(endpoint_id)));
   }
 
   SwitchContext& local;

@@ -3,9 +3,6 @@
 namespace zinnia {
 namespace {
 
-// Keeps sums of offsets and sizes from overflowing.
-constexpr uint64_t kMaxOffset = uint64_t{1} << 62;
-
 // A shorter remainder of a datagram is not worth another message header.
 constexpr uint64_t kMinSplitSize = 64;
 
@@ -14,7 +11,7 @@ constexpr uint64_t kMinSplitSize = 64;
 std::optional<Segment> parse_segment(ByteReader reader) {
   const auto header = reader.read_object<SegmentHeader>();
   const Bytes bytes = reader.get_remaining();
-  if (reader.has_failed() || header.offset > kMaxOffset ||
+  if (reader.has_failed() || header.offset > kMaxStreamOffset ||
       (header.first_record != SegmentHeader::kNoRecord && header.first_record >= bytes.size())) {
     return std::nullopt;
   }
@@ -23,8 +20,8 @@ std::optional<Segment> parse_segment(ByteReader reader) {
 
 std::optional<Ack> parse_ack(ByteReader reader) {
   const auto header = reader.read_object<AckHeader>();
-  if (reader.has_failed() || header.received > kMaxOffset || header.consumed > header.received ||
-      reader.get_remaining().size() % sizeof(AckRange) != 0) {
+  if (reader.has_failed() || header.received > kMaxStreamOffset ||
+      header.consumed > header.received || reader.get_remaining().size() % sizeof(AckRange) != 0) {
     return std::nullopt;
   }
   return Ack{header, reader.get_remaining()};
@@ -32,7 +29,7 @@ std::optional<Ack> parse_ack(ByteReader reader) {
 
 std::optional<Skip> parse_skip(ByteReader reader) {
   const auto skip = reader.read_object<Skip>();
-  if (reader.has_failed() || skip.floor > kMaxOffset) {
+  if (reader.has_failed() || skip.floor > kMaxStreamOffset) {
     return std::nullopt;
   }
   return skip;

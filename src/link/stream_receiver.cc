@@ -108,13 +108,6 @@ void StreamReceiver::skip_gap(uint64_t limit) {
   merge_ranges();
 }
 
-void StreamReceiver::discard_unread() {
-  queue_.truncate(position_);
-  received_ = position_;
-  ranges_.clear();
-  senders_.clear();
-}
-
 void StreamReceiver::forward_unread(const StreamRoute& route, uint64_t max_bytes) const {
   const auto forward_range = [&](const Range& range) {
     const uint64_t end = std::min(range.end, position_ + max_bytes);

@@ -61,8 +61,7 @@ class StreamReceiver {
   // or at `limit`, whichever is lower. Every whole record must have been consumed.
   void skip_gap(uint64_t limit);
 
-  // Discards everything above the read position.
-  void discard_unread();
+  void forget_senders() { senders_.clear(); }
 
   // Sends up to `max_bytes` of the unread bytes as segments.
   void forward_unread(const StreamRoute& route, uint64_t max_bytes) const;

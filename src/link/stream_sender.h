@@ -48,6 +48,8 @@ class StreamSender {
   void set_max_probe_interval(Duration interval) { max_probe_interval_ = interval; }
 
   uint64_t get_consumed() const { return consumed_; }
+  // The first byte that was neither transmitted nor acknowledged.
+  uint64_t get_next_offset() const { return next_offset_; }
   // The number of probes sent since the last acknowledgement.
   uint32_t get_unanswered_probe_count() const { return unanswered_probe_count_; }
   uint64_t take_retransmitted_bytes() { return std::exchange(retransmitted_bytes_, 0); }

@@ -9,7 +9,7 @@
 #include <cstdint>
 
 #include "base/address.h"
-#include "base/protocol.h"
+#include "base/view.h"
 
 namespace zinnia {
 
@@ -36,17 +36,22 @@ enum class MessageType : uint16_t {
   kPing = 1,         // PeerProbe
   kPong,             // PeerProbe
   kLinkData,         // LinkHeader, SegmentHeader, bytes
-  kLinkAck,          // LinkHeader, AckHeader, AckRange...
+  kLinkAck,          // LinkAckHeader, AckHeader, AckRange...
   kLinkSkip,         // LinkHeader, Skip
   kRedirect,         // Redirect
-  kLogData,          // LogHeader, SegmentHeader, bytes
+  kLocationQuery,    // LocationQuery
+  kRangeRequest,     // RangeHeader, LogPrefix
+  kRangeData,        // RangeHeader, SegmentHeader, bytes
+  kRangeAck,         // RangeHeader, AckHeader, AckRange...
+  kLogStart,         // LogDataHeader, LogStart, ViewStart...
+  kLogData,          // LogDataHeader, SegmentHeader, bytes
   kLogAck,           // LogAckHeader, AckHeader, AckRange...
-  kCommitQuery,      // CommitNotice
-  kCommitReply,      // CommitNotice
+  kVote,             // ReplicaHeader, Vote
+  kSurveyRequest,    // ReplicaHeader, SurveyHeader, Address...
+  kSurveyReply,      // ReplicaHeader, SurveyHeader, SurveyResult...
   kSnapshotRequest,  // SnapshotHeader, SnapshotRequest
   kSnapshotData,     // SnapshotHeader, SegmentHeader, bytes
   kSnapshotAck,      // SnapshotHeader, AckHeader, AckRange...
-  kSealNotice,       // SealHeader, proto::SealNotice
 };
 
 struct MessageHeader {
@@ -58,6 +63,9 @@ struct PeerProbe {
   // The prober's clock, which the reply repeats.
   int64_t sent_at_ns;
 };
+
+// Keeps sums of offsets and sizes from overflowing.
+inline constexpr uint64_t kMaxStreamOffset = uint64_t{1} << 62;
 
 // A range of a byte stream. Without bytes it asks for an acknowledgement, and `offset` is the end
 // of what the sender has transmitted.
@@ -73,7 +81,7 @@ struct SegmentHeader {
 };
 
 struct AckHeader {
-  // The sender may free the stream below this record boundary. True in every later epoch.
+  // No receiver will ask again for the stream below this record boundary.
   uint64_t consumed;
   // The end of the contiguous bytes that this receiver holds. Advisory, like the ranges.
   uint64_t received;
@@ -95,70 +103,159 @@ struct AckRange {
 struct LinkHeader {
   EndpointId to_endpoint;
   LinkId link_id;
-  Epoch to_epoch;
-  Epoch from_epoch;
+  View to_view;
+  View from_view;
   // The switch of the sending endpoint, which differs from the datagram's sender after a relay.
   Address origin;
+  uint64_t origin_machine_id;
   uint32_t to_generation;
   uint32_t from_generation;
-  // Normally zero. In data: the switch through which the origin sent it, and through which
-  // acknowledgements must return. In such an acknowledgement: its final destination.
-  Address detour;
 };
 
-// The sender cannot supply the stream below `floor`, a committed record boundary.
+// AckHeader::consumed is what the receiver has committed.
+struct LinkAckHeader {
+  LinkHeader link;
+  // No successor of the receiver needs the stream below this offset to rebuild its outputs.
+  uint64_t freed;
+};
+
+// After a double fault, nobody can supply what the receiver lacks below the record boundary
+// `floor`.
 struct Skip {
   uint64_t floor;
-  // How long a former sender must be silent before the receiver gives up on the gap.
-  int64_t wait_ns;
 };
 
 struct Redirect {
   EndpointId endpoint_id;
-  Epoch epoch;
+  View view;
   Address address;
   uint64_t generation;
 };
 
-struct LogHeader {
-  static constexpr uint64_t kNoStart = UINT64_MAX;
-  // The same from a primary with bulk traffic, for whose records a backup need not spin. A switch
-  // that does not know this value treats it like kNoStart, as it is above every position.
-  static constexpr uint64_t kNoStartBulk = UINT64_MAX - 1;
+// The primary of `endpoint_id` in `view` does not answer the endpoint in `origin`.
+struct LocationQuery {
+  EndpointId endpoint_id;
+  View view;
+  Redirect origin;
+};
 
+// One direction of a link between two resets.
+struct LinkStreamId {
+  EndpointId from_endpoint;
+  LinkId link_id;
+  uint32_t from_generation;
+  uint32_t to_generation;
+
+  auto operator<=>(const LinkStreamId&) const = default;
+};
+
+struct ByteRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+
+  bool is_empty() const { return begin >= end; }
+  bool operator==(const ByteRange&) const = default;
+};
+
+struct RangeHeader {
+  LinkStreamId stream;
+  uint64_t request_id;
+  // Record boundaries. In a request, what is needed; in data, the first part that the holder has.
+  ByteRange range;
+};
+
+// A log up to `position`, whose last record is of `view`. The order is that of recency.
+struct LogPrefix {
+  View view;
+  uint64_t position = 0;
+
+  auto operator<=>(const LogPrefix&) const = default;
+};
+
+struct ReplicaHeader {
   EndpointId vswitch_id;
   ReplicaId to_replica;
-  Epoch epoch;
-  // Where the log of a learner starts.
-  uint64_t start;
-  // Every follower holds the log below this position.
+  ReplicaId from_replica;
+  View view;
+};
+
+struct LogProgress {
+  // A record boundary.
+  uint64_t commit_position;
+  // No successor needs the log below this record boundary.
   uint64_t tail;
+  // Non-zero from a primary with bulk traffic, for whose records a backup need not spin.
+  uint64_t is_bulk;
+};
+
+struct LogDataHeader {
+  ReplicaHeader replica;
+  LogProgress progress;
+};
+
+struct LogStart {
+  static constexpr uint64_t kNone = UINT64_MAX;
+
+  // For a voter: the end of the term's first record. Once the voter holds the log up to there,
+  // everything that it holds is committed.
+  uint64_t sync_position;
+  // For a learner: where a checkpoint with the configuration begins.
+  uint64_t learner_position;
+};
+
+// Where the records of `view` begin in a log.
+struct ViewStart {
+  View view;
+  uint64_t position = 0;
+};
+
+struct FollowerStatus {
+  enum class State : uint32_t {
+    kLearning,
+    kComplete,
+    // It needs a kLogStart before it accepts bytes.
+    kUnsynchronized,
+    // The sender's log cannot bring it up to date.
+    kLagging,
+    // It has the handoff that the sender is passing on.
+    kPastHandoff,
+  };
+
+  State state;
+  // Rises whenever the follower may have discarded bytes that it had acknowledged as received.
+  uint32_t session;
 };
 
 struct LogAckHeader {
-  EndpointId vswitch_id;
-  ReplicaId from_replica;
-  Epoch epoch;
-  // Non-zero once the follower's snapshot is complete.
-  uint64_t is_complete;
+  ReplicaHeader replica;
+  FollowerStatus status;
 };
 
-// A former primary asks how much of its log survived, and the current primary answers.
-struct CommitNotice {
-  EndpointId vswitch_id;
-  // The former primary's last epoch and its generation.
-  Epoch epoch;
-  uint64_t generation;
-  // An epoch that it started. It asks about earlier ones while the position in the reply is zero.
-  Epoch queried_epoch;
-  // In a reply: the end of `queried_epoch` in the current log, or zero if the log lacks that epoch.
-  // Records that end at or below it are committed; later ones never will be.
-  uint64_t position;
+struct Vote {
+  enum class Kind : uint64_t {
+    // Whether the receiver would vote in the term after the header's. Neither changes any state.
+    kPreRequest,
+    kPreGrant,
+    kRequest,
+    kGrant,
+    // Also answers any message of a past view.
+    kRefusal,
+  };
+
+  Kind kind;
+  // The sender's whole log.
+  LogPrefix log;
 };
 
-struct SealHeader {
-  EndpointId vswitch_id;
-  ReplicaId to_replica;
+struct SurveyHeader {
+  // A proof counts only if it is newer than the first request of its series.
+  uint64_t series;
+};
+
+struct SurveyResult {
+  Address address;
+  // A PathState, which is kUnknown for a path that answers but has no proof yet.
+  uint64_t state;
 };
 
 struct SnapshotHeader {

@@ -1,1 +1,1 @@
-zinnia_add_core(node zinnia_attachment zinnia_replication)
+zinnia_add_core(node zinnia_attachment zinnia_failover)

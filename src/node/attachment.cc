@@ -56,25 +56,42 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
     spec_ = update.spec();
     update_routing();
   }
-  if (link_ == nullptr || link_->get_end().link_id != update.port().link_id()) {
-    const LinkEnd end{update.port().link_id(), update.port().peer_id(), 0, update.generation(),
-                      update.epoch()};
-    if (link_ != nullptr) {
-      link_->get_sender().count_reset_drops();
-    }
-    link_ = std::make_unique<LinkPort>(slice_, counters_, end, LinkCursors{});
-    is_report_due_ = true;
-  }
-  link_->set_limits(update.limits());
-  link_->set_epoch(update.epoch(), update.generation());
-  link_->follow_peer_generation();
   if (update.limits().SerializeAsString() != limits_.SerializeAsString()) {
     limits_ = update.limits();
     packet_limit_ = create_limit(static_cast<double>(limits_.packets_per_s()), kMinBurstPackets);
     byte_limit_ = create_limit(static_cast<double>(limits_.bits_per_s()) / 8,
                                kMinBurstPackets * kMaxPacketSize);
   }
+  update_link({update.port().link_id(),
+               id_,
+               update.port().peer_id(),
+               0,
+               update.generation(),
+               {update.epoch(), 0}});
   task_.wake();
+}
+
+void Attachment::update_link(LinkEnd end) {
+  has_peer_change_ = false;
+  is_report_due_ = true;
+  end.peer_generation = slice_.forwarding.get_location(end.peer_id).generation;
+  if (link_ == nullptr || link_->get_end().link_id != end.link_id ||
+      link_->get_end().generation != end.generation ||
+      link_->get_end().is_reset_by(end.peer_generation)) {
+    if (link_ != nullptr) {
+      link_->get_sender().count_reset_drops();
+    }
+    link_ = std::make_unique<LinkPort>(slice_, counters_, end, PeerAdmission{}, 0,
+                                       std::make_shared<SparseQueue>(slice_.local.allocator, 0));
+  }
+  link_->set_end(end);
+  link_->set_limits(limits_);
+  link_->follow_fence();
+}
+
+RangeSource Attachment::find_outputs(const LinkStreamId& stream) const {
+  return link_->get_end().get_output_id() == stream ? link_->get_sender().get_range_source()
+                                                    : RangeSource{};
 }
 
 void Attachment::update_routing() {
@@ -94,7 +111,7 @@ void Attachment::update_routing() {
 
 void Attachment::handle_forwarding_change(EndpointId endpoint_id) {
   if (link_ != nullptr && endpoint_id == link_->get_end().peer_id) {
-    is_report_due_ = true;
+    has_peer_change_ = true;
     task_.wake();
   }
 }
@@ -237,7 +254,9 @@ bool Attachment::write_egress(Time now) {
 
 Time Attachment::run(Time now) {
   const Time open_deadline = open_port(now);
-  link_->follow_peer_generation();
+  if (has_peer_change_) {
+    update_link(link_->get_end());
+  }
   if (interface_.has_value()) {
     interface_->run_timers(now);
   }
@@ -246,12 +265,13 @@ Time Attachment::run(Time now) {
   link_->stage_cursors(0);
   link_->commit(0);
   const Time link_deadline = link_->transmit_coalesced(now);
+  is_report_due_ |= link_->get_sender().take_stall_change();
   const uint64_t keys_version = slice_.cipher.get_keys_version();
   is_report_due_ |= std::exchange(reported_keys_version_, keys_version) != keys_version;
   if (std::exchange(is_report_due_, false)) {
     *report_.add_attachments() = build_status();
     const Location peer = slice_.forwarding.get_location(link_->get_end().peer_id);
-    watch_ = peer.epoch != 0 ? slice_.watch_peer(peer.address) : nullptr;
+    watch_ = peer.view.epoch != 0 ? slice_.watch_peer(peer.address) : nullptr;
   }
   return has_more_egress ? now : std::min({open_deadline, link_deadline, neighbor_deadline});
 }
@@ -261,7 +281,9 @@ proto::AttachmentStatus Attachment::build_status() const {
   status.set_attachment_id(id_);
   status.set_slice_id(slice_.cipher.get_slice_id());
   status.set_version(version_);
-  status.set_neighbor_epoch(slice_.forwarding.get_location(link_->get_end().peer_id).epoch);
+  *status.mutable_link() =
+      build_link_status(slice_.forwarding, link_->get_end(), link_->get_admission());
+  status.mutable_link()->set_is_stalled(link_->get_sender().is_stalled());
   status.set_keys_version(slice_.cipher.get_keys_version());
   status.set_error(open_error_);
   return status;

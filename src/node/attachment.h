@@ -30,11 +30,14 @@ class Attachment {
 
   PacketCaptures& get_captures() { return captures_; }
   proto::AttachmentStatus build_status() const;
-  const LinkPort& get_link() const { return *link_; }
+  // The tenant's packets that the vswitch may fetch again.
+  RangeSource find_outputs(const LinkStreamId& stream) const;
 
   void list_hot_memory(WorkingSet& set) const;
 
  private:
+  // Starts the link again unless `end` continues it.
+  void update_link(LinkEnd end);
   void close_port();
   Time open_port(Time now);
   void update_routing();
@@ -56,6 +59,7 @@ class Attachment {
   std::optional<TokenBucket> packet_limit_;
   std::optional<TokenBucket> byte_limit_;
   PeerMonitor::Watch watch_;
+  bool has_peer_change_ = false;
   bool needs_close_ = false;
   bool is_open_ = false;
   bool is_egress_blocked_ = false;

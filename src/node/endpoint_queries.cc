@@ -28,12 +28,12 @@ const Replica* find_replica(const EndpointRegistry& endpoints, EndpointId id) {
 void read_flows(const EndpointRegistry& endpoints, const proto::Query::Flows& query, Time now,
                 proto::QueryReply& reply) {
   const Replica* replica = find_replica(endpoints, query.vswitch_id());
-  if (replica == nullptr || replica->get_role() == proto::VSwitchStatus::ROLE_LEARNER) {
+  if (replica == nullptr || replica->get_role() == proto::ReplicaStatus::ROLE_LEARNER) {
     reply.set_error(
         fmt::format("the switch holds no complete replica of vswitch {}", query.vswitch_id()));
     return;
   }
-  const ReplicaState& state = replica->get_state();
+  const ReplicaState& state = replica->get_log().get_state();
   reply.set_next_cursor(
       state.get_pipeline().read_flows(query.cursor(), std::min(query.limit(), kMaxFlowsPerQuery),
                                       state.get_clock(now), *reply.mutable_flows()));
@@ -42,14 +42,15 @@ void read_flows(const EndpointRegistry& endpoints, const proto::Query::Flows& qu
 void read_mapping_log(const EndpointRegistry& endpoints, const proto::Query::MappingLog& query,
                       Time now, proto::QueryReply& reply) {
   const Replica* replica = find_replica(endpoints, query.vswitch_id());
-  if (replica == nullptr || replica->get_shipper() == nullptr) {
+  if (replica == nullptr || replica->get_term() == nullptr) {
     reply.set_error(fmt::format("the switch is not the primary of vswitch {}", query.vswitch_id()));
     return;
   }
-  const ReplicaState& state = replica->get_state();
-  reply.set_epoch(replica->get_shipper()->get_epoch());
-  reply.set_log_position(state.get_position());
-  reply.set_commit_position(replica->get_shipper()->get_commit_position());
+  const ReplicaState& state = replica->get_log().get_state();
+  reply.set_epoch(replica->get_log().get_view().epoch);
+  reply.set_term(replica->get_log().get_view().term);
+  reply.set_log_position(replica->get_log().get_position());
+  reply.set_commit_position(replica->get_term()->get_shipper().get_commit_position());
   if (const NatLog* log = state.get_pipeline().find_mapping_log(query.function())) {
     log->read_records(query.first_sequence(), std::min(query.limit(), kMaxFlowsPerQuery),
                       state.get_clock(now), *reply.mutable_mapping_log());
@@ -59,11 +60,11 @@ void read_mapping_log(const EndpointRegistry& endpoints, const proto::Query::Map
 absl::Status trace_frame(const EndpointRegistry& endpoints, const proto::TraceQuery& query,
                          Time now, proto::TraceHop& hop) {
   const Replica* replica = find_replica(endpoints, query.vswitch_id());
-  if (replica == nullptr || replica->get_primary() == nullptr) {
+  if (replica == nullptr || replica->get_term() == nullptr) {
     return absl::UnavailableError(
         fmt::format("the switch is not the primary of vswitch {}", query.vswitch_id()));
   }
-  const ReplicaState& state = replica->get_state();
+  const ReplicaState& state = replica->get_log().get_state();
   return state.get_pipeline().trace_frame(state.get_config(), query, state.get_clock(now), hop);
 }
 
@@ -98,7 +99,7 @@ proto::QueryReply answer_endpoint_query(const EndpointRegistry& endpoints,
 void add_endpoint_statuses(const EndpointRegistry& endpoints, proto::SwitchMessage& report) {
   for (const auto& [id, record] : endpoints.get_counter_records()) {
     if (const HostedVSwitch* vswitch = endpoints.find_vswitch(id)) {
-      *report.add_vswitches() = vswitch->build_status();
+      *report.add_vswitches() = vswitch->get_status();
       *report.mutable_hello()->add_placements() = vswitch->get_placement();
     } else if (const Attachment* attachment = endpoints.find_attachment(id)) {
       *report.add_attachments() = attachment->build_status();

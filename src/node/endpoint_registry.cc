@@ -105,8 +105,9 @@ void EndpointRegistry::apply_update(const proto::VSwitchUpdate& update, Time now
     status.set_removed(true);
   } else if (HostedSlice* slice = open_slice(slice_id, update)) {
     if (slice->find_vswitch(id) == nullptr) {
-      slice->get_vswitches()[id] = std::make_unique<HostedVSwitch>(
-          slice->get_context(), id, register_endpoint(id, slice_id), reclaimer_, report_);
+      slice->get_vswitches()[id] =
+          std::make_unique<HostedVSwitch>(slice->get_context(), slice->get_transfers(), id,
+                                          register_endpoint(id, slice_id), reclaimer_, report_);
     }
     slice->find_vswitch(id)->apply_update(update, now);
   }

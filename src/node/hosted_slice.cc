@@ -30,8 +30,7 @@ void HostedSlice::update_keys(const proto::SliceKeys& keys) {
 }
 
 void HostedSlice::update_forwarding(const proto::ForwardingEntry& entry) {
-  context_.forwarding.update_location(
-      entry.endpoint_id(), {entry.epoch(), entry.generation(), Address{entry.address()}});
+  context_.forwarding.apply_entry(entry);
 }
 
 bool HostedSlice::handle_messages(Bytes messages, Address sender, Time now) {
@@ -57,69 +56,94 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
     case MessageType::kPong:
       monitor.handle_pong(sender, reader.read_object<PeerProbe>(), now);
       return !reader.has_failed();
-    case MessageType::kRedirect: {
-      const auto redirect = reader.read_object<Redirect>();
-      context_.forwarding.update_location(
-          redirect.endpoint_id,
-          {redirect.epoch, static_cast<uint32_t>(redirect.generation), redirect.address});
-      if (HostedVSwitch* vswitch = find_vswitch(redirect.endpoint_id);
-          vswitch != nullptr && redirect.address == sender && !reader.has_failed()) {
-        vswitch->handle_successor(redirect.epoch);
-      }
+    case MessageType::kRedirect:
+      context_.forwarding.apply_redirect(reader.read_object<Redirect>());
       return !reader.has_failed();
-    }
+    case MessageType::kLocationQuery:
+      return handle_location_query(reader, now);
     case MessageType::kLinkAck:
       monitor.handle_reply(sender);
       [[fallthrough]];
     case MessageType::kLinkData:
     case MessageType::kLinkSkip:
-      return handle_link_message(type, body, sender, now);
+      return handle_link_message(type, body, now);
+    case MessageType::kRangeRequest:
+    case MessageType::kRangeData:
+    case MessageType::kRangeAck:
+      return handle_range_message(type, reader, sender, now);
     case MessageType::kLogAck:
       monitor.handle_reply(sender);
       [[fallthrough]];
+    case MessageType::kLogStart:
     case MessageType::kLogData:
-    case MessageType::kCommitQuery:
-    case MessageType::kCommitReply:
-    case MessageType::kSealNotice:
+    case MessageType::kVote:
+    case MessageType::kSurveyRequest:
+    case MessageType::kSurveyReply: {
+      HostedVSwitch* vswitch = find_vswitch(reader.read_object<EndpointId>());
+      return vswitch == nullptr ? !reader.has_failed()
+                                : vswitch->handle_replica_message(type, body, sender, now);
+    }
     case MessageType::kSnapshotRequest:
     case MessageType::kSnapshotData:
     case MessageType::kSnapshotAck: {
       HostedVSwitch* vswitch = find_vswitch(reader.read_object<EndpointId>());
-      return !reader.has_failed() &&
-             (vswitch == nullptr || vswitch->handle_replication_message(type, body, sender, now));
+      return vswitch == nullptr ? !reader.has_failed()
+                                : vswitch->handle_snapshot_message(type, body, now);
     }
   }
   return false;
 }
 
-bool HostedSlice::handle_link_message(MessageType type, Bytes body, Address sender, Time now) {
+bool HostedSlice::handle_link_message(MessageType type, Bytes body, Time now) {
   const std::optional<LinkMessage> message = parse_link_message(type, body);
   if (!message.has_value()) {
     return false;
   }
-  const LinkHeader& header = message->header;
-  const Location location = context_.forwarding.get_location(header.to_endpoint);
-  if (type == MessageType::kLinkAck && header.detour != Address{}) {
-    LinkHeader final_header = header;
-    forward_link_message(context_.get_writer(std::exchange(final_header.detour, {})), final_header,
-                         *message);
-  } else if (Attachment* attachment = find_attachment(header.to_endpoint)) {
+  if (Attachment* attachment = find_attachment(message->header.to_endpoint)) {
     attachment->handle_link_message(*message, now);
-  } else if (type != MessageType::kLinkAck && header.origin == sender &&
-             location.epoch == header.to_epoch && location.epoch != 0 &&
-             location.address != context_.local.address) {
-    // A former primary that cannot reach the receiver sends through its successor. Only a message
-    // that comes straight from its origin is passed on in the same epoch, so it cannot loop.
-    forward_link_message(context_.get_writer(location.address), header, *message);
-  } else if (HostedVSwitch* vswitch = find_vswitch(header.to_endpoint)) {
+  } else if (HostedVSwitch* vswitch = find_vswitch(message->header.to_endpoint)) {
     vswitch->handle_link_message(*message, now);
-  } else if (type != MessageType::kLinkAck && header.origin == sender &&
-             location.epoch > header.to_epoch) {
-    // The former primary has missed a failover of the receiver, which its successor knows of and is
-    // about to send a Skip to.
-    context_.send_redirect(sender, header.to_endpoint);
   }
   return true;
+}
+
+bool HostedSlice::handle_location_query(ByteReader reader, Time now) {
+  const auto query = reader.read_object<LocationQuery>();
+  context_.forwarding.apply_redirect(query.origin);
+  if (context_.forwarding.get_location(query.endpoint_id).view > query.view) {
+    context_.send_redirect(query.origin.address, query.endpoint_id);
+  } else if (HostedVSwitch* vswitch = find_vswitch(query.endpoint_id)) {
+    vswitch->check_primary(now);
+  }
+  return !reader.has_failed();
+}
+
+bool HostedSlice::handle_range_message(MessageType type, ByteReader reader, Address sender,
+                                       Time now) {
+  const auto header = reader.read_object<RangeHeader>();
+  if (type == MessageType::kRangeData) {
+    const std::optional<Segment> segment = parse_segment(reader);
+    if (segment.has_value()) {
+      transfers_.handle_segment(header, *segment, now);
+    }
+    return segment.has_value();
+  }
+  if (type == MessageType::kRangeAck) {
+    const std::optional<Ack> ack = parse_ack(reader);
+    if (ack.has_value()) {
+      transfers_.handle_ack(header, *ack, sender, now);
+    }
+    return ack.has_value();
+  }
+  const auto prefix = reader.read_object<LogPrefix>();
+  if (const Attachment* attachment = find_attachment(header.stream.from_endpoint)) {
+    transfers_.handle_request(header, attachment->find_outputs(header.stream), sender);
+  } else if (const HostedVSwitch* vswitch = find_vswitch(header.stream.from_endpoint)) {
+    if (const std::optional<RangeSource> source = vswitch->find_outputs(header, prefix)) {
+      transfers_.handle_request(header, *source, sender);
+    }
+  }
+  return !reader.has_failed();
 }
 
 void HostedSlice::list_hot_memory(WorkingSet& set) const {

@@ -30,6 +30,7 @@ class HostedSlice {
   HostedSlice(SwitchContext& switch_context, SliceId id);
 
   SliceContext& get_context() { return context_; }
+  RangeTransfers& get_transfers() { return transfers_; }
   SliceCacheState& get_cache_state() { return cache_state_; }
   VSwitches& get_vswitches() { return vswitches_; }
   Attachments& get_attachments() { return attachments_; }
@@ -48,10 +49,13 @@ class HostedSlice {
 
  private:
   bool handle_message(MessageType type, Bytes body, Address sender, Time now);
-  bool handle_link_message(MessageType type, Bytes body, Address sender, Time now);
+  bool handle_link_message(MessageType type, Bytes body, Time now);
+  bool handle_location_query(ByteReader reader, Time now);
+  bool handle_range_message(MessageType type, ByteReader reader, Address sender, Time now);
 
   alignas(64) SliceCacheState cache_state_;
   SliceContext context_;
+  RangeTransfers transfers_{context_};
   VSwitches vswitches_;
   Attachments attachments_;
 };

@@ -1,16 +1,18 @@
 #pragma once
 
-#include "replication/replica.h"
+#include "failover/replica.h"
 
 namespace zinnia {
 
-// Everything that one switch holds of one vswitch while a placement names the switch: at most one
-// replica, the outputs of former primaries, and the relay towards the current one.
+// Everything that one switch holds of one vswitch while a placement names the switch: its replicas,
+// and the relay towards the current primary. There are several replicas only if the vswitch returns
+// before an earlier one has been freed.
 class HostedVSwitch {
  public:
   // Changes of status are appended to `report`.
-  HostedVSwitch(SliceContext& slice, EndpointId id, EndpointCounters& counters,
-                StateReclaimer& reclaimer, proto::SwitchMessage& report);
+  HostedVSwitch(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
+                EndpointCounters& counters, StateReclaimer& reclaimer,
+                proto::SwitchMessage& report);
 
   // True if `placement` gives this process any role.
   static bool is_named(const proto::Placement& placement, const Incarnation& incarnation);
@@ -19,57 +21,47 @@ class HostedVSwitch {
   void apply_update(const proto::VSwitchUpdate& update, Time now);
   void handle_forwarding_change(EndpointId endpoint_id);
 
-  // Another switch has announced that it is the primary in `epoch`.
-  void handle_successor(Epoch epoch);
   void handle_link_message(const LinkMessage& message, Time now);
 
-  // Takes a log, commit, seal or snapshot message. Returns false if it is malformed.
-  bool handle_replication_message(MessageType type, Bytes body, Address sender, Time now);
+  // These return false if the message is malformed.
+  bool handle_replica_message(MessageType type, Bytes body, Address sender, Time now);
+  bool handle_snapshot_message(MessageType type, Bytes body, Time now);
+
+  // A neighbor has no answer from the primary.
+  void check_primary(Time now);
+
+  // `prefix` is that of a RangeClient. Returns nullopt if a neighbor asks a switch without the
+  // primary, which therefore cannot say that nobody has the range.
+  std::optional<RangeSource> find_outputs(const RangeHeader& request,
+                                          const LogPrefix& prefix) const;
 
   const proto::Placement& get_placement() const { return desired_.placement; }
-  const Replica* get_replica() const { return replica_.get(); }
-  const Replica::RetiredPrimaries& get_retired_primaries() const { return retired_; }
-  proto::VSwitchStatus build_status() const;
+  // The newest replica, or null.
+  const Replica* get_replica() const {
+    return replicas_.empty() ? nullptr : replicas_.back().get();
+  }
+  // As last reported.
+  const proto::VSwitchStatus& get_status() const { return status_; }
   void add_statistics(proto::EndpointStatistics& statistics) const;
 
   void list_hot_memory(WorkingSet& set) const;
 
  private:
-  // The fields of the status that change without an update from the controller.
-  struct StatusSummary {
-    proto::VSwitchStatus::Role role = proto::VSwitchStatus::ROLE_NONE;
-    Epoch log_epoch = 0;
-    Epoch sealed_epoch = 0;
-    Epoch voted_epoch = 0;
-    uint64_t config_version = 0;
-    size_t lagging_count = 0;
-    std::vector<ReplicaId> unresponsive_ids;
-    bool has_committed = false;
-    bool holds_outputs = false;
-
-    bool operator==(const StatusSummary&) const = default;
-  };
-
-  void update_replica(Time now);
-  void relay_link_message(const LinkMessage& message, const Location& location, Time now);
-  bool handle_commit_message(MessageType type, Bytes body, Address sender);
-  Time run_replica(Time now);
+  void update_replicas(Time now);
+  void relay_segment(LinkHeader header, const Segment& segment, const Location& location, Time now);
   Time run(Time now);
-  std::vector<const proto::Member*> list_probed_primaries() const;
-  StatusSummary summarize_status() const;
-  void update_watches();
+  Time run_control(Time now);
 
   Task task_;
   VSwitchContext context_;
+  // Ascending by ID.
+  absl::InlinedVector<std::unique_ptr<Replica>, 1> replicas_;
+  Task control_task_;
   proto::SwitchMessage& report_;
   DesiredVSwitch desired_;
-  // Oldest first.
-  Replica::RetiredPrimaries retired_;
-  std::unique_ptr<Replica> replica_;
-  std::vector<PeerMonitor::Watch> watches_;
-  StatusSummary reported_summary_;
-  uint64_t reported_keys_version_ = 0;
-  bool is_report_due_ = false;
+  proto::VSwitchStatus status_;
+  // The encoding of those fields of `status_` whose change causes a report.
+  std::string status_key_;
   // One redirect answers a whole burst of misdirected messages.
   std::pair<Address, Time> last_redirect_;
 };

@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include <openssl/sha.h>
+
 #include "node/endpoint_queries.h"
 #include "node/frame_dispatcher.h"
 
@@ -8,6 +10,13 @@ namespace {
 
 // An endpoint that is not in the cache takes about 5 us.
 constexpr size_t kEndpointsPerReportStep = 16;
+
+// Two machines with the same ID cost only speed.
+uint64_t compute_machine_id(const std::string& machine) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(view_string(machine).data(), machine.size(), digest.data());
+  return load<uint64_t>(digest.data());
+}
 
 }  // namespace
 
@@ -32,7 +41,8 @@ class Node::Implementation {
                  scheduler_,
                  outbox_,
                  monitor_,
-                 options.max_copied_bytes_per_s},
+                 compute_machine_id(options.machine),
+                 options.max_literal_batch_bytes},
         endpoints_(context_, host, report_),
         dispatcher_(context_, endpoints_, drops_) {
     SliceCipher::initialize_libraries();

@@ -20,9 +20,11 @@ struct NodeOptions {
   size_t datagram_size = 1372;
   // A peer that answers no probe for this long, plus its round-trip time, is reported as suspected.
   Duration failure_timeout = 30ms;
-  // A link that sends at most this much has its packets replicated to the backups, so that a
-  // failover loses none. See journal/output-copies.md.
-  uint64_t max_copied_bytes_per_s = uint64_t{1} << 20;
+  // The failure domain. Input from a switch on the same machine is logged literally.
+  std::string machine;
+  // A batch of up to this size is logged literally, and a larger one as edits of its input. See
+  // journal/output-encodings.md.
+  size_t max_literal_batch_bytes = 128;
 };
 
 // The data plane of one switch, without I/O or threads.

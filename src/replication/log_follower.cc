@@ -4,49 +4,100 @@
 
 namespace zinnia {
 
-LogFollower::LogFollower(const VSwitchContext& context, ReplicaId replica_id, ByteQueue& log,
-                         ReplicaState& state)
-    : context_(context),
-      replica_id_(replica_id),
-      log_(log),
-      state_(state),
-      stream_(log, 2 * kMaxLogTail) {}
+LogFollower::LogFollower(const VSwitchContext& context, ReplicaId replica_id, ReplicaLog& log)
+    : context_(context), replica_id_(replica_id), log_(log) {}
 
-void LogFollower::handle_segment(const LogHeader& header, const Segment& segment, Address primary,
-                                 Time now) {
-  stream_.handle_segment(stream_.get_sender(header.epoch, primary), segment, Duration{}, now);
-  tail_ = std::max(tail_, header.tail);
-  if (header.start != LogHeader::kNoStartBulk) {
+bool LogFollower::handle_start(const View& view, const LogStart& start,
+                               std::span<const ViewStart> history) {
+  if (view == view_) {
+    return !has_failed_;
+  }
+  // Received bytes that the new sender has too are kept, which saves a handoff a round trip.
+  const std::optional<uint64_t> shared_end = ViewHistory::find_end(history, view_);
+  const bool is_empty = log_.get_view().epoch == 0;
+  if (is_empty || !shared_end.has_value() || *shared_end < log_.get_bytes().get_end()) {
+    stop_following();
+  }
+  if (is_empty && start.learner_position <= kMaxStreamOffset) {
+    log_.start_learning(start.learner_position);
+  } else if (has_failed_ || !log_.undo_conflicts(history)) {
+    return false;
+  }
+  if (stream_.has_value()) {
+    stream_->forget_senders();
+  } else {
+    stream_.emplace(log_.get_bytes(), 2 * kMaxLogTail);
+  }
+  view_ = view;
+  ++session_;
+  sync_position_ = start.sync_position;
+  commit_position_ = 0;
+  return true;
+}
+
+void LogFollower::handle_segment(const ReplicaHeader& header, const LogProgress& progress,
+                                 const Segment& segment, Address sender, Time now) {
+  stream_->handle_segment(stream_->get_sender(header.from_replica, sender), segment, {}, now);
+  commit_position_ = std::max(commit_position_, progress.commit_position);
+  tail_ = std::max(tail_, progress.tail);
+  if (progress.is_bulk == 0) {
     context_.slice.local.activity.add_urgent_work();
   }
 }
 
 bool LogFollower::apply_records(uint64_t max_bytes, Time now) {
-  const uint64_t budget_end = stream_.get_position() + max_bytes;
-  RecordBatch& batch = context_.slice.local.batch;
-  while (!has_failed_ && stream_.get_position() < budget_end && stream_.peek_records(1, batch)) {
-    stream_.consume_batch(batch);
-    has_failed_ = !state_.apply_record(batch.bodies.front(), stream_.get_position(), now);
+  if (!stream_.has_value()) {
+    return false;
   }
-  log_.trim(std::min(tail_, stream_.get_position()));
-  return !has_failed_ && stream_.get_position() >= budget_end;
+  // The primary and one voter are a majority.
+  const uint64_t limit = stream_->get_received() >= sync_position_ ? UINT64_MAX : commit_position_;
+  log_.commit(limit);
+  const uint64_t budget_end = log_.get_position() + max_bytes;
+  RecordBatch& batch = context_.slice.local.batch;
+  while (!has_failed_ && log_.get_position() < std::min(limit, budget_end) &&
+         stream_->peek_records(1, batch)) {
+    has_failed_ = !log_.apply_record(batch.bodies.front(), now);
+    stream_->consume_batch(batch);
+  }
+  log_.get_bytes().trim(std::min({tail_, log_.get_recipe_floor(), log_.get_commit_position()}));
+  return !has_failed_ && log_.get_position() >= budget_end;
 }
 
-void LogFollower::seal(Time now) {
-  apply_records(log_.get_size(), now);
-  stream_.discard_unread();
+void LogFollower::stop_following() {
+  stream_.reset();
+  view_ = {};
+  log_.get_bytes().truncate(log_.get_position());
+}
+
+void LogFollower::send_ack(const ReplicaHeader& header, FollowerStatus::State state, Bytes ack,
+                           Address destination) const {
+  const LogAckHeader ack_header{header, {state, session_}};
+  context_.slice.get_writer(destination)
+      .send_message(MessageType::kLogAck, view_object(ack_header), ack);
 }
 
 void LogFollower::send_acks(bool is_complete, Time now) {
-  if (has_failed_) {
+  if (!stream_.has_value()) {
     return;
   }
-  stream_.send_acks(
-      stream_.get_position(), now, [&](const StreamReceiver::Sender& sender, Bytes ack) {
-        const LogAckHeader header{context_.id, replica_id_, sender.epoch, is_complete ? 1U : 0U};
-        context_.slice.get_writer(sender.address)
-            .send_message(MessageType::kLogAck, view_object(header), ack);
+  using enum FollowerStatus::State;
+  const FollowerStatus::State state = has_failed_ ? kLagging : is_complete ? kComplete : kLearning;
+  stream_->send_acks(
+      log_.get_commit_position(), now, [&](const StreamReceiver::Sender& sender, Bytes ack) {
+        send_ack({context_.id, sender.epoch, replica_id_, view_}, state, ack, sender.address);
       });
+}
+
+void LogFollower::send_rejection(const ReplicaHeader& header, FollowerStatus::State state,
+                                 Address sender) const {
+  send_ack({context_.id, header.from_replica, replica_id_, header.view}, state,
+           view_object(AckHeader{}), sender);
+}
+
+void LogFollower::list_hot_memory(WorkingSet& set) const {
+  if (stream_.has_value()) {
+    stream_->list_hot_memory(set);
+  }
 }
 
 }  // namespace zinnia

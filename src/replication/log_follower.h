@@ -1,46 +1,57 @@
 #pragma once
 
-#include "replication/replica_state.h"
+#include "replication/replica_log.h"
 
 namespace zinnia {
 
-// Receives the log into `log`, applies it and acknowledges it. Around a handoff the former and the
-// new primary both send parts of the same log.
+// Receives the log from the senders of one view, applies what is committed, and acknowledges it. A
+// view has several senders only in term 0, where they pass on the end of the previous epoch.
 class LogFollower {
  public:
-  // Continues at the end of `log`.
-  LogFollower(const VSwitchContext& context, ReplicaId replica_id, ByteQueue& log,
-              ReplicaState& state);
+  LogFollower(const VSwitchContext& context, ReplicaId replica_id, ReplicaLog& log);
 
-  // The caller has checked that no seal excludes `header.epoch`.
-  void handle_segment(const LogHeader& header, const Segment& segment, Address primary, Time now);
+  // The view whose log is being received. Its epoch is zero if there is none.
+  const View& get_view() const { return view_; }
+
+  // Takes a kLogStart. Unless it is of get_view(), the caller has run apply_committed_records(),
+  // and conflicting records are undone. Returns false if this replica cannot follow that log.
+  bool handle_start(const View& view, const LogStart& start, std::span<const ViewStart> history);
+
+  // Takes any message of get_view(). A kLogStart has an empty segment.
+  void handle_segment(const ReplicaHeader& header, const LogProgress& progress,
+                      const Segment& segment, Address sender, Time now);
 
   // Applies records until they exceed `max_bytes`. Returns true if more may be ready.
   bool apply_records(uint64_t max_bytes, Time now);
+  void apply_committed_records(Time now) { apply_records(log_.get_bytes().get_size(), now); }
 
-  // Applies every whole record and discards the rest, which the next epoch may replace.
-  void seal(Time now);
-
-  // True if the primary of `epoch` or a later one has sent any of the log.
-  bool has_sender_since(Epoch epoch) const {
-    return std::ranges::any_of(stream_.get_senders(),
-                               [&](const auto& sender) { return sender.epoch >= epoch; });
-  }
+  // Leaves get_view(), and discards the bytes that were not applied. No primary has counted them.
+  void stop_following();
 
   void send_acks(bool is_complete, Time now);
+  // Answers a message that this replica could not use.
+  void send_rejection(const ReplicaHeader& header, FollowerStatus::State state,
+                      Address sender) const;
 
   // True after a malformed record. The replica then acknowledges nothing and counts for nothing.
   bool has_failed() const { return has_failed_; }
 
-  void list_hot_memory(WorkingSet& set) const { stream_.list_hot_memory(set); }
+  void list_hot_memory(WorkingSet& set) const;
 
  private:
+  void send_ack(const ReplicaHeader& header, FollowerStatus::State state, Bytes ack,
+                Address destination) const;
+
   const VSwitchContext& context_;
   ReplicaId replica_id_;
-  ByteQueue& log_;
-  ReplicaState& state_;
-  StreamReceiver stream_;
-  // The log is kept from here on, in case this replica becomes the primary of a slower one.
+  ReplicaLog& log_;
+  View view_;
+  // The keys of its senders are replica IDs.
+  std::optional<StreamReceiver> stream_;
+  uint32_t session_ = 0;
+  uint64_t sync_position_ = LogStart::kNone;
+  uint64_t commit_position_ = 0;
+  // The log is kept from here on, in case this replica becomes the primary.
   uint64_t tail_ = 0;
   bool has_failed_ = false;
 };

@@ -3,30 +3,24 @@
 namespace zinnia {
 namespace {
 
-// A deferred backup gets one send per interval, or one whenever this many bytes nearly fill it.
+// A deferred voter gets one send per interval, or one whenever this many bytes nearly fill it.
 constexpr Duration kDeferredSendInterval = 1ms;
 constexpr uint64_t kMaxDeferredBytes = 48 << 10;
 
 }  // namespace
 
-LogShipper::LogShipper(const VSwitchContext& context, ByteQueue& log,
-                       const proto::ReplicaSet& replica_set, uint64_t begin,
-                       uint64_t first_record_end)
-    : context_(context),
-      log_(log),
-      epoch_(replica_set.epoch()),
-      first_record_end_(first_record_end) {
-  for (int index = 1; index < replica_set.members().size(); ++index) {
-    add_follower(replica_set.members(index), true, begin);
-  }
-}
+LogShipper::LogShipper(const VSwitchContext& context, ReplicaId replica_id, ReplicaLog& log,
+                       const View& view)
+    : context_(context), replica_id_(replica_id), log_(log), view_(view) {}
 
-void LogShipper::add_follower(const proto::Member& member, bool is_backup, uint64_t start) {
+void LogShipper::add_follower(const proto::Member& member, uint64_t position,
+                              const LogStart& start) {
   const Address address{member.address()};
-  followers_.push_back(std::make_unique<Follower>(Follower{
-      member.replica_id(), address, is_backup, start,
-      StreamSender(log_, start, TrafficClass::kInteractive, context_.slice.estimate_rtt(address)),
-      !is_backup}));
+  followers_.emplace_back(
+      new Follower{member.replica_id(), address, start,
+                   StreamSender(log_.get_bytes(), position, TrafficClass::kInteractive,
+                                context_.slice.estimate_rtt(address)),
+                   Progress{log_.get_bytes().get_begin()}});
 }
 
 LogShipper::Follower* LogShipper::find_follower(ReplicaId replica_id) const {
@@ -34,50 +28,89 @@ LogShipper::Follower* LogShipper::find_follower(ReplicaId replica_id) const {
   return follower == followers_.end() ? nullptr : follower->get();
 }
 
-bool LogShipper::set_learners(const google::protobuf::RepeatedPtrField<proto::Learner>& learners) {
+bool LogShipper::has_follower(ReplicaId replica_id) const {
+  return find_follower(replica_id) != nullptr || std::ranges::count(lagging_ids_, replica_id) > 0;
+}
+
+void LogShipper::retain_followers(
+    const google::protobuf::RepeatedPtrField<proto::Member>& members) {
   std::erase_if(followers_, [&](const auto& follower) {
-    return !follower->is_backup && std::ranges::none_of(learners, [&](const auto& learner) {
-      return learner.member().replica_id() == follower->id;
-    });
+    return !follower->is_voter() &&
+           std::ranges::count(members, follower->id, &proto::Member::replica_id) == 0;
   });
-  const size_t follower_count = followers_.size();
-  for (const proto::Learner& learner : learners) {
-    const ReplicaId id = learner.member().replica_id();
-    if (find_follower(id) == nullptr && std::ranges::count(lagging_ids_, id) == 0) {
-      add_follower(learner.member(), false, log_.get_end());
+}
+
+void LogShipper::announce_view(ReplicaId replica_id) {
+  if (Follower* follower = find_follower(replica_id)) {
+    follower->needs_start = true;
+  }
+}
+
+void LogShipper::pass_on_handoff() {
+  view_ = log_.get_view();
+  is_hedging_ = false;
+  for (const proto::Member& member : log_.get_state().get_replica_set().members()) {
+    if (member.replica_id() != replica_id_ && !has_follower(member.replica_id())) {
+      add_follower(member, log_.get_position(), {});
     }
   }
-  return followers_.size() > follower_count;
+  for (const auto& follower : followers_) {
+    follower->start = {LogStart::kNone, LogStart::kNone};
+    follower->needs_start = true;
+    follower->start_timer = {};
+  }
 }
 
 void LogShipper::handle_ack(const LogAckHeader& header, const Ack& ack, Time now) {
-  Follower* follower = find_follower(header.from_replica);
-  if (follower == nullptr || header.epoch != epoch_) {
+  using enum FollowerStatus::State;
+  const auto [state, session] = header.status;
+  Follower* follower = find_follower(header.replica.from_replica);
+  if (follower == nullptr || header.replica.view != view_ || session < follower->session) {
     return;
   }
-  if (!std::exchange(follower->is_located, true) && ack.header.consumed < follower->start) {
-    if (ack.header.consumed < log_.get_begin()) {
-      drop_lagging_follower(follower->id);
-      return;
-    }
-    follower->stream.restart(ack.header.consumed, context_.slice.estimate_rtt(follower->address));
+  follower->needs_start = state == kUnsynchronized;
+  if (state == kUnsynchronized) {
+    return;
+  }
+  if (state == kPastHandoff) {
+    std::erase_if(followers_, [&](const auto& other) { return other.get() == follower; });
+    return;
+  }
+  const bool is_new_session = session > follower->session;
+  if (state == kLagging || (is_new_session && ack.header.consumed < log_.get_bytes().get_begin())) {
+    drop_lagging_follower(follower->id);
+    return;
+  }
+  if (is_new_session) {
+    locate_follower(*follower, session, ack);
   }
   follower->stream.handle_ack(ack, now);
-  follower->is_complete |= header.is_complete != 0;
-  const uint64_t position = std::min(ack.header.received, log_.get_end());
-  if (follower->is_backup && follower->is_complete && position >= first_record_end_ &&
+  Progress& progress = follower->progress;
+  progress.position = std::clamp(ack.header.consumed, progress.position, log_.get_position());
+  progress.is_complete |= state == kComplete;
+  const uint64_t position = std::min(ack.header.received, log_.get_position());
+  if (progress.is_complete && position >= follower->start.sync_position &&
       position > commit_position_) {
     commit_position_ = position;
-    fastest_backup_id_ = follower->id;
+    fastest_voter_id_ = follower->id;
+  }
+}
+
+// In its first session, a follower that is where the stream started has what is in flight.
+void LogShipper::locate_follower(Follower& follower, uint32_t session, const Ack& ack) {
+  if (std::exchange(follower.session, session) != 0 ||
+      ack.header.received < follower.stream.get_consumed()) {
+    follower.stream.restart(std::min(ack.header.consumed, log_.get_position()),
+                            context_.slice.estimate_rtt(follower.address));
   }
 }
 
 void LogShipper::update_commit_deadline(Time now) {
-  const Follower* fastest = find_follower(fastest_backup_id_);
+  const Follower* fastest = find_follower(fastest_voter_id_);
   if (fastest == nullptr) {
     commit_deadline_ = Time::min();
   } else if (commit_position_ >= timed_position_) {
-    timed_position_ = log_.get_end();
+    timed_position_ = log_.get_position();
     commit_deadline_ = timed_position_ > commit_position_
                            ? now + fastest->stream.get_congestion_control().get_loss_delay()
                            : kNever;
@@ -85,71 +118,100 @@ void LogShipper::update_commit_deadline(Time now) {
 }
 
 Time LogShipper::advance_limit(Follower& follower, Time now) {
-  const uint64_t byte_count = log_.get_end() - follower.limit;
+  const uint64_t byte_count = log_.get_position() - follower.limit;
   if (byte_count == 0) {
     return kNever;
   }
   const Time deadline = std::min(follower.limit_time + kDeferredSendInterval, commit_deadline_);
-  if (is_hedging_ && follower.is_backup && follower.id != fastest_backup_id_ &&
+  if (is_hedging_ && follower.is_voter() && follower.id != fastest_voter_id_ &&
       byte_count < kMaxDeferredBytes && now < deadline) {
     return deadline;
   }
-  follower.limit = log_.get_end();
+  follower.limit = log_.get_position();
   follower.limit_time = now;
   return kNever;
 }
 
-Time LogShipper::transmit(Time now) {
-  trim_log();
-  update_commit_deadline(now);
-  const uint64_t backup_start =
-      context_.slice.local.activity.is_bulk() ? LogHeader::kNoStartBulk : LogHeader::kNoStart;
-  Time deadline = kNever;
-  for (const auto& follower : followers_) {
-    deadline = std::min(deadline, advance_limit(*follower, now));
-    if (follower->stream.is_idle(follower->limit)) {
-      continue;
-    }
-    const LogHeader header{context_.id, follower->id, epoch_,
-                           follower->is_backup ? backup_start : follower->start, log_.get_begin()};
-    if (follower->stream.transmit({context_.slice.get_writer(follower->address),
-                                   MessageType::kLogData, view_object(header)},
-                                  follower->limit, now)) {
-      context_.slice.local.monitor.expect_reply(follower->address, now);
-      context_.counters.retransmitted_bytes += follower->stream.take_retransmitted_bytes();
-    }
-    deadline = std::min(deadline, follower->stream.get_deadline(follower->limit, now));
+void LogShipper::send_start(Follower& follower, const LogDataHeader& header, Time now) {
+  ByteVector body;
+  append_object(body, follower.start);
+  for (const ViewStart& start : log_.get_history().get_starts()) {
+    append_object(body, start);
   }
-  return deadline;
+  context_.slice.get_writer(follower.address)
+      .send_message(MessageType::kLogStart, view_object(header), body);
+  context_.slice.local.monitor.expect_reply(follower.address, now);
+  follower.announced_commit = header.progress.commit_position;
+  follower.start_timer.record_attempt(now, context_.slice.estimate_rtt(follower.address));
 }
 
-uint64_t LogShipper::get_position(const Follower& follower) const {
-  return follower.is_located ? follower.stream.get_consumed() : log_.get_begin();
+Time LogShipper::transmit_to(Follower& follower, Time now) {
+  Time deadline = advance_limit(follower, now);
+  const uint64_t commit_position = log_.get_commit_position();
+  const bool awaits_commit = !follower.is_voter() && follower.announced_commit < commit_position;
+  if (!follower.needs_start && !awaits_commit && follower.stream.is_idle(follower.limit)) {
+    return deadline;
+  }
+  const LogDataHeader header{{context_.id, follower.id, replica_id_, view_},
+                             {commit_position, log_.get_bytes().get_begin(),
+                              context_.slice.local.activity.is_bulk() ? 1U : 0U}};
+  if (follower.needs_start) {
+    if (follower.start_timer.is_due(now)) {
+      send_start(follower, header, now);
+    }
+    deadline = std::min(deadline, follower.start_timer.get_deadline());
+  }
+  const StreamRoute route{context_.slice.get_writer(follower.address), MessageType::kLogData,
+                          view_object(header)};
+  if (follower.stream.transmit(route, follower.limit, now)) {
+    context_.slice.local.monitor.expect_reply(follower.address, now);
+    context_.counters.retransmitted_bytes += follower.stream.take_retransmitted_bytes();
+  } else if (awaits_commit && follower.announced_commit < commit_position) {
+    append_segment(route, 0, 0, 0, UINT64_MAX);
+  }
+  follower.announced_commit = commit_position;
+  return std::min(deadline, follower.stream.get_deadline(follower.limit, now));
+}
+
+Time LogShipper::transmit(Time now) {
+  update_commit_deadline(now);
+  Time deadline = kNever;
+  for (size_t index = 0; index < followers_.size();) {
+    Follower& follower = *followers_[index];
+    // After a handoff, the replica's LogFollower trims the log.
+    if (follower.stream.get_consumed() < log_.get_bytes().get_begin()) {
+      follower.stream.restart(log_.get_bytes().get_begin(),
+                              context_.slice.estimate_rtt(follower.address));
+    }
+    if (log_.get_position() - follower.progress.position > kMaxLogTail) {
+      drop_lagging_follower(follower.id);
+    } else {
+      deadline = std::min(deadline, transmit_to(follower, now));
+      ++index;
+    }
+  }
+  return deadline;
 }
 
 void LogShipper::drop_lagging_follower(ReplicaId replica_id) {
   lagging_ids_.push_back(replica_id);
   std::erase_if(followers_, [&](const auto& follower) { return follower->id == replica_id; });
+  context_.control_task.wake();
 }
 
 void LogShipper::trim_log() {
-  uint64_t tail = log_.get_end();
-  for (size_t index = followers_.size(); index-- > 0;) {
-    const uint64_t position = get_position(*followers_[index]);
-    if (log_.get_end() - position > kMaxLogTail) {
-      drop_lagging_follower(followers_[index]->id);
-    } else {
-      tail = std::min(tail, position);
-    }
+  uint64_t tail = std::min(log_.get_recipe_floor(), log_.get_commit_position());
+  for (const auto& follower : followers_) {
+    tail = std::min(tail, follower->progress.position);
   }
-  log_.trim(tail);
+  log_.get_bytes().trim(tail);
 }
 
 std::optional<Duration> LogShipper::get_commit_rtt() const {
   // Ordered by silence first, so that a dead backup nearby does not set the pace of a distant one.
   std::optional<std::pair<bool, Duration>> best;
   for (const auto& follower : followers_) {
-    if (follower->is_backup) {
+    if (follower->is_voter()) {
       const std::pair candidate(follower->stream.get_unanswered_probe_count() >= 2,
                                 context_.slice.estimate_rtt(follower->address));
       best = std::min(best.value_or(candidate), candidate);
@@ -160,14 +222,15 @@ std::optional<Duration> LogShipper::get_commit_rtt() const {
 
 LogShipper::Progress LogShipper::get_progress(ReplicaId replica_id) const {
   const Follower* follower = find_follower(replica_id);
-  return follower == nullptr ? Progress{}
-                             : Progress{get_position(*follower), follower->is_complete};
+  return follower == nullptr || follower->session == 0 ? Progress{} : follower->progress;
 }
 
 uint64_t LogShipper::get_backup_lag() const {
   uint64_t lag = 0;
   for (const auto& follower : followers_) {
-    lag = std::max(lag, follower->is_backup ? log_.get_end() - get_position(*follower) : 0);
+    if (follower->is_voter()) {
+      lag = std::max(lag, log_.get_position() - follower->progress.position);
+    }
   }
   return lag;
 }

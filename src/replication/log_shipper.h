@@ -1,48 +1,59 @@
 #pragma once
 
 #include "link/stream_sender.h"
-#include "replication/replica_state.h"
+#include "replication/replica_log.h"
 
 namespace zinnia {
 
-// Sends one epoch's log to its backups and learners, and derives the commit position from their
-// acknowledgements. Positions continue across epochs, so a new primary also supplies whatever a
-// backup lacks of the previous epoch.
+// The longest log tail that a primary keeps for a slow follower.
+inline constexpr uint64_t kMaxLogTail = uint64_t{128} << 20;
+
+// Sends a replica's log to others in one view, and derives the commit position from the
+// acknowledgements of voters. Positions continue across views, so it also supplies whatever a
+// follower lacks of earlier ones.
 //
-// A commit needs one backup. With hedging, the fastest backup gets each record at once, and the
-// others get fewer and larger sends unless a commit is late. See journal/cpu-per-packet.md.
+// A commit needs one voter. With hedging, the fastest voter gets each record at once, and the other
+// gets fewer and larger sends unless a commit is late. See journal/cpu-per-packet.md.
 class LogShipper {
  public:
   struct Progress {
-    // The end of the records that the follower has applied.
+    // The end of the committed records that the follower has applied.
     uint64_t position = 0;
     bool is_complete = false;
   };
 
-  // The epoch's first record occupies `begin` to `first_record_end`. Nothing commits before it
-  // does.
-  LogShipper(const VSwitchContext& context, ByteQueue& log, const proto::ReplicaSet& replica_set,
-             uint64_t begin, uint64_t first_record_end);
+  LogShipper(const VSwitchContext& context, ReplicaId replica_id, ReplicaLog& log,
+             const View& view);
 
-  // Drops the learners that are not listed, and starts the log of new ones at the current end.
-  // Returns true if there are new ones; the caller then appends a checkpoint with the
-  // configuration.
-  bool set_learners(const google::protobuf::RepeatedPtrField<proto::Learner>& learners);
+  // Sends the log from `position`, or from where the follower turns out to be. Nothing commits
+  // below `start.sync_position`.
+  void add_follower(const proto::Member& member, uint64_t position, const LogStart& start);
+  // True also for one that was dropped as lagging.
+  bool has_follower(ReplicaId replica_id) const;
+  // Drops the followers that are neither voters nor in `members`.
+  void retain_followers(const google::protobuf::RepeatedPtrField<proto::Member>& members);
+
+  // Sends the kLogStart again, to a follower that does not know its primary.
+  void announce_view(ReplicaId replica_id);
+  // Continues in term 0 of the epoch that the committed handoff has started, also to its members.
+  void pass_on_handoff();
 
   // Off at first. A handoff needs it off, because it waits for particular followers.
   void set_hedging(bool is_hedging) { is_hedging_ = is_hedging; }
 
   void handle_ack(const LogAckHeader& header, const Ack& ack, Time now);
 
-  // Sends the log, trims what every follower has applied, and returns the next deadline.
+  // Sends the log and returns the next deadline.
   Time transmit(Time now);
+  // Frees the log that no follower and no recipe needs.
+  void trim_log();
 
-  Epoch get_epoch() const { return epoch_; }
+  const View& get_view() const { return view_; }
 
-  // Zero until the epoch's first record commits.
+  // Zero until the term's first record commits.
   uint64_t get_commit_position() const { return commit_position_; }
 
-  // The round-trip time of the nearest backup that answers, or nullopt if no backup can commit.
+  // The round-trip time of the nearest voter that answers, or nullopt if there is no voter.
   std::optional<Duration> get_commit_rtt() const;
 
   Progress get_progress(ReplicaId replica_id) const;
@@ -55,44 +66,46 @@ class LogShipper {
 
  private:
   struct Follower {
+    bool is_voter() const { return start.sync_position != LogStart::kNone; }
+
     ReplicaId id;
     Address address;
-    bool is_backup;
-    uint64_t start;
+    LogStart start;
     StreamSender stream;
-    // False until the first acknowledgement tells where a backup's log ends.
-    bool is_located;
-    bool is_complete = false;
+    // Until the first acknowledgement, the position is the beginning of the log.
+    Progress progress;
+    uint32_t session = 0;
+    bool needs_start = true;
+    RetryTimer start_timer{};
+    // The commit position in the last message.
+    uint64_t announced_commit = 0;
     // The record boundary up to which `stream` may send, and when it last advanced.
     uint64_t limit = 0;
     Time limit_time = Time::min();
   };
 
+  void locate_follower(Follower& follower, uint32_t session, const Ack& ack);
   void update_commit_deadline(Time now);
   // Advances `follower.limit` unless hedging defers it. Returns the end of the deferral, or kNever.
   Time advance_limit(Follower& follower, Time now);
-  void add_follower(const proto::Member& member, bool is_backup, uint64_t start);
+  void send_start(Follower& follower, const LogDataHeader& header, Time now);
+  Time transmit_to(Follower& follower, Time now);
   Follower* find_follower(ReplicaId replica_id) const;
-  uint64_t get_position(const Follower& follower) const;
   void drop_lagging_follower(ReplicaId replica_id);
-  void trim_log();
 
   const VSwitchContext& context_;
-  ByteQueue& log_;
-  Epoch epoch_;
-  uint64_t first_record_end_;
+  ReplicaId replica_id_;
+  ReplicaLog& log_;
+  View view_;
   std::vector<std::unique_ptr<Follower>> followers_;
   std::vector<ReplicaId> lagging_ids_;
   uint64_t commit_position_ = 0;
   bool is_hedging_ = false;
-  // The backup that last advanced commit_position_, or zero.
-  ReplicaId fastest_backup_id_ = 0;
+  // The voter that last advanced commit_position_, or zero.
+  ReplicaId fastest_voter_id_ = 0;
   // The commit is late if it has not reached timed_position_ at commit_deadline_.
   uint64_t timed_position_ = 0;
   Time commit_deadline_ = Time::min();
 };
-
-// The longest log tail that a primary keeps for a slow follower.
-inline constexpr uint64_t kMaxLogTail = uint64_t{128} << 20;
 
 }  // namespace zinnia

@@ -3,249 +3,276 @@
 namespace zinnia {
 namespace {
 
-// One turn's share of the packet thread, for each port.
-constexpr size_t kPacketsPerTurn = 4 * kMaxBatchSize;
-constexpr size_t kBytesPerTurn = 256 * 1024;
-
-// Input waits once a commit is this much later than two round trips. Processed packets are lost if
-// this primary is deposed, whereas waiting ones are retransmitted to its successor.
-constexpr Duration kCommitDelayMargin = 500us;
-
-// True if `frame` is the body of a whole record at `offset` in `records`.
-bool is_record_at(Bytes records, uintptr_t offset, Bytes frame) {
-  return offset < records.size() && kRecordHeaderSize + frame.size() <= records.size() - offset &&
-         frame.data() == &records[offset] + kRecordHeaderSize &&
-         load_be32(&records[offset]) == frame.size();
+void write_link(const ReplicaState::Link& link, proto::Checkpoint::Link& entry) {
+  entry.set_serial(link.serial);
+  entry.set_peer_generation(link.end.peer_generation);
+  entry.set_input_cursor(link.cursors.input);
+  entry.set_output_cursor(link.cursors.output);
+  entry.set_freed(link.outputs != nullptr ? link.outputs->get_begin() : 0);
+  entry.set_fence_version(link.admission.fence.version);
+  entry.set_fence_epoch(link.admission.fence.epoch);
+  entry.set_accepted_epoch(link.admission.accepted_view.epoch);
+  entry.set_accepted_term(link.admission.accepted_view.term);
 }
 
 }  // namespace
 
-Primary::Primary(const VSwitchContext& context, ReplicaState& state, ByteQueue& log)
+Primary::Primary(const VSwitchContext& context, ReplicaLog& log)
     : context_(context),
-      state_(state),
       log_(log),
-      epoch_(state.get_epoch()),
-      generation_(state.get_generation()),
+      retention_(log, ports_),
+      processor_(context, log, ports_, retention_),
       release_task_(context.slice.local.scheduler, Priority::kRelease, [this](Time now) {
-        transmit(now);
+        transmit_ports(now);
         return kNever;
-      }) {
-  for (const ReplicaState::Link& link : state.get_links()) {
-    ports_.push_back(create_port(state.get_config().ports(static_cast<int>(ports_.size())), link));
-  }
-}
+      }) {}
 
-std::unique_ptr<LinkPort> Primary::create_port(const proto::Port& port,
-                                               const ReplicaState::Link& link) {
-  const LinkEnd end{port.link_id(), port.peer_id(), link.peer_generation, generation_, epoch_};
-  // The predecessor may not have delivered these.
-  ByteVector copies = state_.get_output_copies().take_records(port.link_id());
-  if (link.peer_generation == 0) {
-    // The log does not say which generation of the peer got them, so they could be duplicates.
-    copies.clear();
+void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
+                         std::vector<Address> holders, Time now) {
+  view_ = {replica_set.epoch(), replica_set.term()};
+  const bool are_outputs_in_flight = log_.are_outputs_in_flight();
+  if (log_.get_undecided_handoff() != nullptr) {
+    log_.resume_handoff(view_);
+    update_ports(now);
+    stage_record();
+    return;
   }
-  auto created = std::make_unique<LinkPort>(
-      context_.slice, context_.counters, end,
-      LinkCursors{link.cursors.input, link.cursors.output - copies.size()});
-  created->get_sender().restore_records(copies);
-  return created;
-}
+  proto::Checkpoint checkpoint = build_checkpoint();
+  *checkpoint.mutable_replica_set() = replica_set;
+  checkpoint.set_generation(generation);
+  append_checkpoint(std::move(checkpoint), now);
 
-void Primary::update_ports() {
-  epoch_ = state_.get_epoch();
-  first_epoch_ = std::min(first_epoch_, epoch_);
-  if (started_epochs_.empty() || started_epochs_.back() != epoch_) {
-    started_epochs_.push_back(epoch_);
-    if (started_epochs_.size() > kEpochHistorySize) {
-      started_epochs_.erase(started_epochs_.begin());
+  // Outputs in flight are normally freed within two hops, and then nothing need be fetched.
+  Duration delay{};
+  for (const auto& port : ports_) {
+    port->get_sender().set_hole_state(are_outputs_in_flight ? HoleState::kInFlight
+                                                            : HoleState::kOpen);
+    const Location peer = context_.slice.forwarding.get_location(port->get_end().peer_id);
+    if (are_outputs_in_flight) {
+      delay = std::max(delay, 2 * (context_.slice.estimate_rtt(peer.address) + kMinRetryInterval));
     }
   }
-  generation_ = state_.get_generation();
-  std::vector<std::unique_ptr<LinkPort>> former_ports = std::exchange(ports_, {});
-  for (const proto::Port& port : state_.get_config().ports()) {
-    const auto former = std::ranges::find_if(former_ports, [&](const auto& candidate) {
-      return candidate != nullptr && candidate->get_end().link_id == port.link_id();
-    });
-    LinkPort& current = *ports_.emplace_back(former == former_ports.end() ? create_port(port, {})
-                                                                          : std::move(*former));
-    current.set_limits(state_.get_config().limits());
-    current.set_epoch(epoch_, generation_);
-    current.follow_peer_generation();
+  recovery_ = std::make_unique<OutputRecovery>(context_, log_, ports_, std::move(holders),
+                                               now + delay, now + 2 * delay);
+}
+
+proto::Checkpoint Primary::build_checkpoint() const {
+  const ReplicaState::Metadata& metadata = log_.get_state().get_metadata();
+  proto::Checkpoint checkpoint;
+  *checkpoint.mutable_replica_set() = metadata.replica_set;
+  checkpoint.set_generation(metadata.generation);
+  checkpoint.set_last_link_serial(metadata.last_link_serial);
+  checkpoint.set_refused_epoch(metadata.refused_epoch);
+  return checkpoint;
+}
+
+void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now) {
+  const ReplicaState& state = log_.get_state();
+  const ForwardingTable& forwarding = context_.slice.forwarding;
+  for (const auto& port :
+       (checkpoint.has_config() ? checkpoint.config() : state.get_config()).ports()) {
+    const uint32_t peer_generation = forwarding.get_location(port.peer_id()).generation;
+    ReplicaState::Link link;
+    for (size_t index = 0; index < state.get_links().size(); ++index) {
+      if (state.get_links()[index].end.link_id == port.link_id()) {
+        link = state.get_links()[index];
+        link.admission = index < ports_.size() ? ports_[index]->get_admission() : link.admission;
+      }
+    }
+    if (link.end.generation != checkpoint.generation() || link.serial == 0 ||
+        link.end.is_reset_by(peer_generation)) {
+      checkpoint.set_last_link_serial(checkpoint.last_link_serial() + 1);
+      link = {checkpoint.last_link_serial(), link.end, link.admission};
+    }
+    link.end.peer_generation = std::max(link.end.peer_generation, peer_generation);
+    link.admission.follow_fence(forwarding, port.peer_id());
+    write_link(link, *checkpoint.add_links());
+  }
+  const bool has_new_sender = !std::ranges::equal(
+      ports_, state.get_links(), [](const auto& port, const ReplicaState::Link& link) {
+        return port->get_admission().accepted_view == link.admission.accepted_view;
+      });
+  if (log_.append_checkpoint(std::move(checkpoint), now)) {
+    update_ports(now);
+    if (has_new_sender) {
+      retention_.unsettle_outputs(now);
+    }
+    stage_record();
+    input_deadline_ = Time::min();
+  }
+}
+
+void Primary::update_ports(Time now) {
+  LinkPorts former_ports = std::exchange(ports_, {});
+  const std::vector<uint32_t> former_serials = std::exchange(serials_, {});
+  for (const ReplicaState::Link& link : log_.get_state().get_links()) {
+    LinkEnd end = link.end;
+    end.view = view_;
+    const auto former = std::ranges::find(former_serials, link.serial);
+    serials_.push_back(link.serial);
+    LinkPort& port = *ports_.emplace_back(
+        former != former_serials.end()
+            ? std::move(former_ports[former - former_serials.begin()])
+            : std::make_unique<LinkPort>(context_.slice, context_.counters, end, link.admission,
+                                         link.cursors.input, link.outputs));
+    port.set_end(end);
+    port.set_limits(log_.get_state().get_config().limits());
+    port.follow_fence();
   }
   for (const auto& removed : former_ports) {
     if (removed != nullptr) {
       removed->get_sender().count_reset_drops();
     }
   }
-}
-
-void Primary::set_skip_wait(Duration wait) {
-  for (const auto& port : ports_) {
-    port->get_sender().set_skip_wait(wait);
+  if (serials_ != former_serials) {
+    retention_.reset_ports(now);
   }
 }
 
-const std::vector<ReplicaState::Link>& Primary::collect_links() {
-  links_.clear();
-  for (const auto& port : ports_) {
-    links_.push_back({port->get_end().peer_generation, port->get_cursors()});
-  }
-  return links_;
+void Primary::apply_config(const proto::VSwitchConfig& config, Time now) {
+  proto::Checkpoint checkpoint = build_checkpoint();
+  *checkpoint.mutable_config() = config;
+  append_checkpoint(std::move(checkpoint), now);
 }
 
-void Primary::append_checkpoint(Time now) {
-  input_deadline_ = Time::min();
-  state_.append_checkpoint(log_, collect_links(), now);
-  stage_record(now);
+void Primary::start_learner_log(Time now) {
+  apply_config(log_.get_state().get_config(), now);
+  retention_.forget_literals(now);
 }
 
-void Primary::append_batch(Time now) {
-  outputs_.clear();
-  for (const auto& port : ports_) {
-    outputs_.push_back(&port->get_sender().get_queue());
-  }
-  state_.append_batch(log_, collect_links(), outputs_, now);
-  stage_record(now);
+void Primary::refuse_epoch(Epoch epoch, Time now) {
+  proto::Checkpoint checkpoint = build_checkpoint();
+  checkpoint.set_refused_epoch(epoch);
+  append_checkpoint(std::move(checkpoint), now);
 }
 
-void Primary::stage_record(Time now) {
-  uncommitted_.push_back({log_.get_end(), now});
+void Primary::append_barrier(Time now) {
+  log_.append_batch({}, {}, {}, retention_.get_recipe_floor(), now);
+}
+
+void Primary::append_handoff(const proto::ReplicaSet& replica_set, Time now) {
+  proto::Handoff handoff;
+  *handoff.mutable_replica_set() = replica_set;
+  handoff.set_has_backlog(has_backlog());
+  log_.append_handoff(handoff, now);
+}
+
+bool Primary::has_backlog() const {
+  return std::ranges::any_of(ports_,
+                             [](const auto& port) { return port->get_sender().has_backlog(); });
+}
+
+void Primary::stage_record() {
   for (const auto& port : ports_) {
-    port->stage_cursors(log_.get_end());
+    port->stage_cursors(log_.get_position());
   }
+  retention_.stage_literals();
 }
 
 void Primary::handle_message(const LinkMessage& message, Time now) {
-  if (message.type != MessageType::kLinkAck) {
+  if (!std::holds_alternative<Ack>(message.content) || !retention_.is_settled()) {
     input_deadline_ = Time::min();
   }
   for (const auto& port : ports_) {
     if (port->get_end().link_id == message.header.link_id) {
+      has_peer_change_ |= message.header.from_view > port->get_admission().accepted_view;
       port->handle_message(message, now);
     }
   }
 }
 
-void Primary::follow_peer_generations(Time now) {
-  bool has_changed = false;
-  for (const auto& port : ports_) {
-    has_changed |= port->follow_peer_generation();
-  }
-  if (has_changed) {
-    append_checkpoint(now);
+void Primary::log_peer_changes(Time now) {
+  has_peer_change_ = false;
+  const bool is_logged = std::ranges::equal(
+      ports_, log_.get_state().get_links(), [&](const auto& port, const ReplicaState::Link& link) {
+        port->follow_fence();
+        return port->get_admission().accepted_view == link.admission.accepted_view &&
+               port->get_admission().fence.epoch == link.admission.fence.epoch &&
+               context_.slice.forwarding.get_location(link.end.peer_id).generation <=
+                   link.end.peer_generation;
+      });
+  if (!is_logged) {
+    append_checkpoint(build_checkpoint(), now);
   }
 }
 
-Time Primary::process_input(Duration commit_rtt, Time now) {
-  if (!uncommitted_.empty() &&
-      now - uncommitted_.front().appended_at > 2 * commit_rtt + kCommitDelayMargin) {
-    return kNever;
+void Primary::process_input(Time now) {
+  const uint64_t position = log_.get_position();
+  input_deadline_ = processor_.process_turn(now);
+  if (log_.get_position() != position) {
+    stage_record();
   }
-  const Time clock = state_.get_clock(now);
-  Pipeline& pipeline = state_.get_pipeline();
-  bool has_more_input = false;
-  for (uint32_t port_index = 0; port_index < ports_.size(); ++port_index) {
-    has_more_input |= process_port(port_index, clock);
-  }
-  if (pipeline.get_next_timer(clock) <= clock) {
-    queue_outputs(pipeline.run_timers(clock), {});
-  }
-  if (state_.get_store().has_changes() ||
-      !std::ranges::equal(collect_links(), state_.get_links(), {}, &ReplicaState::Link::cursors,
-                          &ReplicaState::Link::cursors)) {
-    append_batch(now);
-  }
-  const Time next_timer = has_more_input ? clock : pipeline.get_next_timer(clock);
-  input_deadline_ = next_timer == kNever ? kNever : now + (next_timer - clock);
-  return input_deadline_;
-}
-
-bool Primary::process_port(uint32_t port_index, Time clock) {
-  LinkReceiver& receiver = ports_[port_index]->get_receiver();
-  RecordBatch& batch = context_.slice.local.batch;
-  size_t packet_count = 0;
-  size_t byte_count = 0;
-  while (packet_count < kPacketsPerTurn && byte_count < kBytesPerTurn &&
-         receiver.peek_packets(kMaxBatchSize, batch)) {
-    queue_outputs(state_.get_pipeline().process_frames(port_index, batch.bodies, clock),
-                  batch.bytes);
-    packet_count += batch.bodies.size();
-    byte_count += batch.bytes.size();
-    receiver.consume_batch(batch);
-  }
-  context_.counters.packets_in += packet_count;
-  context_.counters.bytes_in += byte_count - packet_count * kRecordHeaderSize;
-  return packet_count >= kPacketsPerTurn || byte_count >= kBytesPerTurn;
-}
-
-// Most outputs are records of `input` that were edited in place, and a run of them takes one copy.
-void Primary::queue_outputs(std::span<const Pipeline::Output> outputs, Bytes input) {
-  size_t byte_count = 0;
-  for (size_t index = 0; index < outputs.size();) {
-    const auto& [first_frame, port] = outputs[index];
-    const uintptr_t begin = reinterpret_cast<uintptr_t>(first_frame.data()) -
-                            reinterpret_cast<uintptr_t>(input.data()) - kRecordHeaderSize;
-    const size_t first_index = index;
-    uintptr_t end = begin;
-    for (; index < outputs.size() && outputs[index].port == port &&
-           is_record_at(input, end, outputs[index].frame);
-         ++index) {
-      end += kRecordHeaderSize + outputs[index].frame.size();
-      byte_count += outputs[index].frame.size();
-    }
-    if (end != begin) {
-      ports_[port]->get_sender().queue_records(input.subspan(begin, end - begin),
-                                               index - first_index);
-    } else {
-      ports_[port]->get_sender().queue_packet(first_frame);
-      byte_count += first_frame.size();
-      ++index;
-    }
-  }
-  context_.counters.packets_out += outputs.size();
-  context_.counters.bytes_out += byte_count;
 }
 
 void Primary::commit(uint64_t log_position) {
-  if (uncommitted_.empty() || uncommitted_.front().end > log_position) {
-    return;
-  }
-  while (!uncommitted_.empty() && uncommitted_.front().end <= log_position) {
-    uncommitted_.pop_front();
-  }
   for (const auto& port : ports_) {
     port->commit(log_position);
   }
+  retention_.commit(log_position);
   release_task_.wake();
 }
 
-Time Primary::transmit(Time now) {
+Time Primary::transmit_ports(Time now) {
   Time deadline = kNever;
   for (const auto& port : ports_) {
-    deadline = std::min(deadline, port->transmit(now));
+    deadline =
+        std::min(deadline, is_receiving_ ? port->transmit(now) : port->get_sender().transmit(now));
+    if (port->get_sender().take_stall_change()) {
+      context_.control_task.wake();
+    }
   }
   return deadline;
 }
 
-std::unique_ptr<RetiredPrimary> Primary::convert_to_retired() {
-  std::vector<std::unique_ptr<LinkSender>> senders;
-  for (const auto& port : ports_) {
-    port->get_receiver().hand_off(context_.id);
-    senders.push_back(port->take_sender());
+Time Primary::transmit(Time now) {
+  if (!is_receiving_) {
+    return transmit_ports(now);
   }
-  return std::make_unique<RetiredPrimary>(context_, started_epochs_, generation_,
-                                          std::move(senders));
+  Time deadline = kNever;
+  if (recovery_ != nullptr) {
+    deadline = recovery_->run(now);
+    input_deadline_ = std::min(input_deadline_, deadline);
+    if (recovery_->is_finished()) {
+      if (recovery_->has_late_outputs()) {
+        retention_.forget_literals(now);
+      }
+      recovery_.reset();
+      context_.control_task.wake();
+      input_deadline_ = Time::min();
+    }
+  }
+  // A set of one decides alone. Nothing in it is on two machines, so its neighbors hear nothing.
+  const bool is_alone = log_.get_state().get_replica_set().members_size() == 1;
+  if (is_alone) {
+    retention_.commit(log_.get_commit_position());
+  }
+  const bool was_settled = retention_.is_settled();
+  retention_.release_pins(now);
+  if (retention_.is_settled() != was_settled) {
+    input_deadline_ = Time::min();
+    context_.control_task.wake();
+  }
+  return is_alone ? deadline : std::min(deadline, transmit_ports(now));
+}
+
+void Primary::redirect_senders() {
+  for (const auto& port : ports_) {
+    port->get_receiver().hand_off();
+  }
+}
+
+void Primary::stop_receiving() {
+  is_receiving_ = false;
+  recovery_.reset();
 }
 
 void Primary::list_hot_memory(WorkingSet& set) const {
   set.add_storage(ports_);
-  set.add_storage(links_);
-  set.add_storage(outputs_);
-  set.add_storage(uncommitted_);
   for (const auto& port : ports_) {
     set.add_owned(port);
   }
-  state_.get_pipeline().list_hot_memory(set);
+  retention_.list_hot_memory(set);
+  log_.get_state().get_pipeline().list_hot_memory(set);
 }
 
 }  // namespace zinnia

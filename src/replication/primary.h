@@ -1,78 +1,92 @@
 #pragma once
 
-#include "replication/log_shipper.h"
-#include "replication/retired_primary.h"
+#include "replication/batch_processor.h"
+#include "replication/output_recovery.h"
 
 namespace zinnia {
 
-// The packet path of a primary: reads the links, runs the pipeline and appends log records. Outputs
-// and acknowledgements of inputs are staged under the record and leave only when commit() reaches
-// it.
+// The links of a primary, and the records that change them. Outputs and acknowledgements of inputs
+// are staged under their record, and leave only when commit() reaches it.
 class Primary {
  public:
-  // Continues from the cursors in `state`. The caller then appends a checkpoint.
-  Primary(const VSwitchContext& context, ReplicaState& state, ByteQueue& log);
+  // The caller then calls start_term().
+  Primary(const VSwitchContext& context, ReplicaLog& log);
 
-  // Makes the ports match the configuration, epoch and generation in `state`. The caller then
-  // appends a checkpoint.
-  void update_ports();
+  // Appends the first record of the term in `replica_set`, whose first member this replica is,
+  // unless the log ends with a handoff. `holders` are the switches that may have outputs which it
+  // lacks. A new `generation` resets the links.
+  void start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
+                  std::vector<Address> holders, Time now);
 
-  // LinkSender explains `wait`.
-  void set_skip_wait(Duration wait);
-
-  void append_checkpoint(Time now);
-  void append_batch(Time now);
+  // Each of these appends one record. An invalid configuration is ignored.
+  void apply_config(const proto::VSwitchConfig& config, Time now);
+  void start_learner_log(Time now);
+  void refuse_epoch(Epoch epoch, Time now);
+  void append_barrier(Time now);
+  void append_handoff(const proto::ReplicaSet& replica_set, Time now);
 
   void handle_message(const LinkMessage& message, Time now);
+  void handle_forwarding_change() { has_peer_change_ = true; }
 
-  // Resets the links whose peer has lost its state.
-  void follow_peer_generations(Time now);
+  // Logs changes of the neighbors, and resets the links of those that have lost their state.
+  void follow_peers(Time now) {
+    if (has_peer_change_) {
+      log_peer_changes(now);
+    }
+  }
 
-  // Processes a bounded amount of input and timers into one record. Returns the next deadline.
-  Time process_input(Duration commit_rtt, Time now);
+  // Processes a bounded amount of input into one record.
+  void process_input(Time now);
 
-  // Before this time process_input() has no work. Acknowledgements leave it unchanged.
-  Time get_input_deadline() const { return input_deadline_; }
+  // Before this time process_input() has no work.
+  Time get_input_deadline() const {
+    return processor_.is_unblocked() ? Time::min() : input_deadline_;
+  }
 
   void commit(uint64_t log_position);
 
-  // Sends released outputs and acknowledgements. Returns the next deadline.
+  // Recovers inherited outputs, and sends released ones and acknowledgements. Returns the next
+  // deadline.
   Time transmit(Time now);
 
-  // The first epoch of this unbroken period as primary.
-  Epoch get_first_epoch() const { return first_epoch_; }
-  const std::vector<std::unique_ptr<LinkPort>>& get_ports() const { return ports_; }
+  // After a handoff: passes the unread input to the successor in the forwarding table.
+  void redirect_senders();
+  // Leaves only the transmission of released outputs running.
+  void stop_receiving();
 
-  // Hands the unread input to the successor in the forwarding table. Leaves this object unusable.
-  std::unique_ptr<RetiredPrimary> convert_to_retired();
+  const LinkPorts& get_ports() const { return ports_; }
+  // Every follower could supply every retained output that this replica has or can rebuild.
+  bool is_settled() const { return retention_.is_settled(); }
+  // A predecessor may have outputs that this replica lacks.
+  bool is_recovering() const { return recovery_ != nullptr; }
+  bool has_backlog() const;
 
   void list_hot_memory(WorkingSet& set) const;
 
  private:
-  struct UncommittedRecord {
-    uint64_t end;
-    Time appended_at;
-  };
-
-  std::unique_ptr<LinkPort> create_port(const proto::Port& port, const ReplicaState::Link& link);
-  bool process_port(uint32_t port_index, Time clock);
-  void queue_outputs(std::span<const Pipeline::Output> outputs, Bytes input);
-  const std::vector<ReplicaState::Link>& collect_links();
-  void stage_record(Time now);
+  // Returns the logged metadata, without configuration and links.
+  proto::Checkpoint build_checkpoint() const;
+  // Adds the links of `checkpoint`, or of the current configuration, and appends it.
+  void append_checkpoint(proto::Checkpoint checkpoint, Time now);
+  // Makes the ports match the logged links.
+  void update_ports(Time now);
+  void log_peer_changes(Time now);
+  void stage_record();
+  Time transmit_ports(Time now);
 
   const VSwitchContext& context_;
-  ReplicaState& state_;
-  ByteQueue& log_;
-  Epoch first_epoch_ = UINT64_MAX;
-  // The last kEpochHistorySize epochs that this primary started, ascending.
-  std::vector<Epoch> started_epochs_;
-  Epoch epoch_;
-  uint32_t generation_;
-  std::vector<std::unique_ptr<LinkPort>> ports_;
-  std::vector<ReplicaState::Link> links_;
-  std::vector<const ByteQueue*> outputs_;
-  InlineQueue<UncommittedRecord, 2> uncommitted_;
+  ReplicaLog& log_;
+  View view_;
+  LinkPorts ports_;
+  OutputRetention retention_;
+  BatchProcessor processor_;
   Time input_deadline_ = Time::min();
+  bool has_peer_change_ = false;
+  bool is_receiving_ = true;
+  // Null once no queue has a hole.
+  std::unique_ptr<OutputRecovery> recovery_;
+  // Of each port's link.
+  std::vector<uint32_t> serials_;
   // Sends what a commit has released before the switch processes more input.
   Task release_task_;
 };

@@ -2,33 +2,49 @@
 
 #include "function/pipeline.h"
 #include "link/link_port.h"
-#include "replication/output_copies.h"
-#include "replication/state_reclaimer.h"
+#include "replication/log_record.h"
+#include "replication/vswitch_context.h"
 #include "zinnia/log.pb.h"
 
 namespace zinnia {
 
-// What the parts of one vswitch on one switch share.
-struct VSwitchContext {
-  SliceContext& slice;
-  EndpointId id;
-  EndpointCounters& counters;
-  StateReclaimer& reclaimer;
-  // The vswitch's foreground task.
-  Task& task;
-};
+// Makes `primary_id` the first member.
+void set_primary(proto::ReplicaSet& replica_set, ReplicaId primary_id);
 
-// A former primary whose epochs are all older than that many discards its uncommitted outputs.
-inline constexpr int kEpochHistorySize = 16;
-
-// The replicated state machine of a vswitch: its tables, configuration, link cursors, replica set
-// and clock, and the encoding of the log records that change them. The primary changes the state
-// and then appends a record; a follower applies the record.
+// The replicated state of a vswitch: its tables, configuration, links, replica set and clock.
+// ReplicaLog decides when it changes.
 class ReplicaState {
  public:
   struct Link {
-    uint32_t peer_generation = 0;
+    uint32_t serial = 0;
+    // Without a view.
+    LinkEnd end;
+    PeerAdmission admission;
     LinkCursors cursors;
+    // The beginning of `outputs` in the latest record.
+    uint64_t logged_freed = 0;
+    // A backup has holes for the outputs that the log holds as recipes.
+    std::shared_ptr<SparseQueue> outputs;
+  };
+
+  // Everything except the tables and the clock.
+  struct Metadata {
+    std::shared_ptr<const proto::VSwitchConfig> config = std::make_shared<proto::VSwitchConfig>();
+    // Its first member wrote the last record, or after a handoff is the planned primary.
+    proto::ReplicaSet replica_set;
+    uint32_t generation = 0;
+    uint32_t last_link_serial = 0;
+    Epoch refused_epoch = 0;
+    // One for each port of the configuration.
+    std::vector<Link> links;
+  };
+
+  // The state before an uncommitted record.
+  struct RestorePoint {
+    UndoLog::Mark mark = 0;
+    absl::InlinedVector<LinkCursors, 2> cursors;
+    // Null for a batch.
+    std::shared_ptr<const Metadata> metadata;
   };
 
   ReplicaState(const VSwitchContext& context, Time now);
@@ -39,61 +55,39 @@ class ReplicaState {
   StateStore& get_store() const { return *store_; }
   Pipeline& get_pipeline() { return pipeline_; }
   const Pipeline& get_pipeline() const { return pipeline_; }
-  const proto::VSwitchConfig& get_config() const { return config_; }
-  const proto::ReplicaSet& get_replica_set() const { return replica_set_; }
-  Epoch get_epoch() const { return replica_set_.epoch(); }
-  uint32_t get_generation() const { return generation_; }
-  // One for each port of the configuration.
-  const std::vector<Link>& get_links() const { return links_; }
-
-  OutputCopies& get_output_copies() { return output_copies_; }
-
-  // The end of the last record, and of the record that started the epoch.
-  uint64_t get_position() const { return position_; }
-  uint64_t get_epoch_position() const { return epoch_position_; }
+  const Metadata& get_metadata() const { return metadata_; }
+  const proto::VSwitchConfig& get_config() const { return *metadata_.config; }
+  const proto::ReplicaSet& get_replica_set() const { return metadata_.replica_set; }
+  const std::vector<Link>& get_links() const { return metadata_.links; }
+  // Returns null if the link has been removed or reset.
+  const Link* find_link(uint32_t serial) const;
 
   // The vswitch's own clock continues from the last record, so it does not depend on the machine.
   Time get_clock(Time now) const { return now + clock_offset_; }
+  void set_clock(Time clock, Time now) { clock_offset_ = clock - now; }
 
-  // Whether `epoch` is one of the last kEpochHistorySize epochs that started in this log.
-  bool has_epoch(Epoch epoch) const;
-  // The start of the first epoch above `epoch`, or zero if this log does not go back that far.
-  uint64_t find_epoch_end(Epoch epoch) const;
+  void reclaim_dropped_tables() { context_.reclaimer.add_store(store_); }
 
-  // Primary side. After these three, the caller appends a checkpoint.
-  absl::Status set_config(const proto::VSwitchConfig& config);
-  void set_replica_set(const proto::ReplicaSet& replica_set, uint32_t generation);
-  void request_config_record() { is_config_logged_ = false; }
+  void set_replica_set(proto::ReplicaSet replica_set) {
+    metadata_.replica_set = std::move(replica_set);
+  }
 
-  // Both take one entry of `links`, and of the senders' queues `outputs`, for each port. A batch
-  // holds the changed cursors and entries, and the packets that OutputCopies selects.
-  void append_checkpoint(ByteQueue& log, const std::vector<Link>& links, Time now);
-  void append_batch(ByteQueue& log, const std::vector<Link>& links,
-                    std::span<const ByteQueue* const> outputs, Time now);
+  // These return false if their input is malformed. apply_checkpoint() then changes nothing.
+  bool apply_checkpoint(proto::Checkpoint checkpoint);
+  bool apply_link_update(const LinkUpdate& update);
+  bool apply_batch(const BatchRecord& batch);
 
-  // Follower side. `end` is the record's end position. Returns false if it is malformed.
-  bool apply_record(Bytes record, uint64_t end, Time now);
+  // `mark` precedes the record's changes of the tables.
+  RestorePoint create_restore_point(UndoLog::Mark mark, bool is_batch) const;
+  void restore(const RestorePoint& point);
 
   void list_hot_memory(WorkingSet& set) const;
 
  private:
-  LinkId get_link_id(size_t port) const { return config_.ports(static_cast<int>(port)).link_id(); }
-  void prune_output_copies();
-  bool apply_checkpoint(Bytes body, uint64_t end);
-  bool apply_batch(ByteReader reader, uint32_t link_count);
-
   const VSwitchContext& context_;
   std::shared_ptr<StateStore> store_;
   Pipeline pipeline_;
-  proto::VSwitchConfig config_;
-  bool is_config_logged_ = true;
-  proto::ReplicaSet replica_set_;
-  uint32_t generation_ = 0;
-  std::vector<Link> links_;
-  OutputCopies output_copies_;
-  google::protobuf::RepeatedPtrField<proto::Checkpoint::EpochStart> history_;
-  uint64_t position_ = 0;
-  uint64_t epoch_position_ = 0;
+  Metadata metadata_;
   Duration clock_offset_;
 };
 

@@ -3,15 +3,15 @@
 namespace zinnia {
 
 SnapshotExchange::SnapshotExchange(const VSwitchContext& context, ReplicaId replica_id,
-                                   ReplicaState& state, const proto::Placement& placement,
+                                   const ReplicaLog& log, const proto::Placement& placement,
                                    bool is_learner)
     : context_(context),
       replica_id_(replica_id),
-      state_(state),
+      log_(log),
       placement_(placement),
       is_complete_(!is_learner) {
   if (is_learner) {
-    state.get_store().begin_learning();
+    log.get_state().get_store().begin_learning();
   }
 }
 
@@ -24,15 +24,16 @@ const proto::Learner* SnapshotExchange::find_learner(ReplicaId replica_id) const
   return nullptr;
 }
 
-void SnapshotExchange::update_learning(uint64_t log_start) {
+void SnapshotExchange::update_learning() {
   // The first record creates the tables that the chunks go into.
-  if (is_complete_ || state_.get_epoch() == 0) {
+  if (is_complete_ || log_.get_view().epoch == 0) {
     return;
   }
   if (client_ != nullptr && client_->get_end_position().has_value()) {
-    if (state_.get_position() >= *client_->get_end_position()) {
-      state_.get_store().finish_learning();
+    if (log_.get_commit_position() >= *client_->get_end_position()) {
+      log_.get_state().get_store().finish_learning();
       is_complete_ = true;
+      context_.control_task.wake();
     }
     return;
   }
@@ -40,8 +41,9 @@ void SnapshotExchange::update_learning(uint64_t log_start) {
   if (learner != nullptr &&
       (client_ == nullptr || client_->get_source_id() != learner->snapshot_source().replica_id())) {
     client_ = std::make_unique<SnapshotClient>(
-        context_, state_.get_store(), SnapshotHeader{context_.id, replica_id_, ++attempt_},
-        SnapshotRequest{state_.get_epoch(), log_start}, learner->snapshot_source());
+        context_, log_.get_state().get_store(),
+        SnapshotHeader{context_.id, replica_id_, ++attempt_},
+        SnapshotRequest{log_.get_view().epoch, log_.get_position()}, learner->snapshot_source());
   }
 }
 
@@ -78,8 +80,9 @@ bool SnapshotExchange::handle_message(MessageType type, Bytes body, Time now) {
 void SnapshotExchange::handle_request(const SnapshotHeader& header,
                                       const SnapshotRequest& request) {
   const proto::Learner* learner = find_learner(header.learner_id);
-  if (learner == nullptr || !is_complete_ || state_.get_epoch() != request.epoch ||
-      state_.get_position() < request.min_position) {
+  if (learner == nullptr || learner->snapshot_source().replica_id() != replica_id_ ||
+      !is_complete_ || log_.get_view().epoch != request.epoch ||
+      log_.get_commit_position() < request.min_position) {
     return;
   }
   std::unique_ptr<SnapshotServer>& server = servers_[header.learner_id];

@@ -12,13 +12,20 @@ namespace zinnia {
 class SnapshotExchange {
  public:
   // `placement` is the switch's newest, and outlives this object.
-  SnapshotExchange(const VSwitchContext& context, ReplicaId replica_id, ReplicaState& state,
+  SnapshotExchange(const VSwitchContext& context, ReplicaId replica_id, const ReplicaLog& log,
                    const proto::Placement& placement, bool is_learner);
 
   bool is_complete() const { return is_complete_; }
 
-  // Starts, restarts or completes this learner's copy. `log_start` is its first log position.
-  void update_learning(uint64_t log_start);
+  // Starts, restarts or completes this learner's copy.
+  void update_learning();
+
+  // The log has committed or undone records.
+  void handle_log_change() {
+    for (const auto& [learner_id, server] : servers_) {
+      server->handle_log_change();
+    }
+  }
 
   // Ends the copies for learners that the placement no longer names.
   void drop_former_learners();
@@ -35,7 +42,7 @@ class SnapshotExchange {
 
   const VSwitchContext& context_;
   ReplicaId replica_id_;
-  ReplicaState& state_;
+  const ReplicaLog& log_;
   const proto::Placement& placement_;
   bool is_complete_;
   uint64_t attempt_ = 0;

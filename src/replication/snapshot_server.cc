@@ -11,10 +11,10 @@ constexpr Duration kUnmeasuredRtt = 50ms;
 
 }  // namespace
 
-SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaState& state,
+SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaLog& log,
                                const SnapshotHeader& header, Address learner, uint64_t bytes_per_s)
     : context_(context),
-      state_(state),
+      log_(log),
       header_(header),
       learner_(learner),
       queue_(context.slice.local.allocator, 0),
@@ -35,13 +35,28 @@ void SnapshotServer::handle_ack(const Ack& ack, Time now) {
   task_.wake();
 }
 
+void SnapshotServer::handle_log_change() {
+  for (; !uncommitted_.empty() && uncommitted_.back().log_position > log_.get_position();
+       uncommitted_.pop_back()) {
+    queue_.truncate(uncommitted_.back().offset);
+    cursor_ = uncommitted_.back().cursor;
+    is_scan_finished_ = false;
+    task_.wake();
+  }
+  for (; !uncommitted_.empty() && uncommitted_.front().log_position <= log_.get_commit_position();
+       uncommitted_.pop_front()) {
+    task_.wake();
+  }
+}
+
 Time SnapshotServer::run(Time now) {
   stream_.set_scheduling_delay(context_.slice.local.scheduler.get_scheduling_delay());
   const Time scan_deadline = scan_tables(now);
+  const uint64_t limit = uncommitted_.empty() ? queue_.get_end() : uncommitted_.front().offset;
   stream_.transmit(
       {context_.slice.get_writer(learner_), MessageType::kSnapshotData, view_object(header_)},
-      queue_.get_end(), now);
-  return std::min(scan_deadline, stream_.get_deadline(queue_.get_end(), now));
+      limit, now);
+  return std::min(scan_deadline, stream_.get_deadline(limit, now));
 }
 
 Time SnapshotServer::scan_tables(Time now) {
@@ -58,10 +73,13 @@ Time SnapshotServer::scan_tables(Time now) {
         return rate_limit_->get_ready_time();
       }
     }
+    if (log_.get_commit_position() < log_.get_position()) {
+      uncommitted_.push_back({log_.get_position(), queue_.get_end(), cursor_});
+    }
     record.resize(sizeof(SnapshotRecordHeader));
-    is_scan_finished_ = state_.get_store().read_snapshot(cursor_, kChunkSize, record);
+    is_scan_finished_ = log_.get_state().get_store().read_snapshot(cursor_, kChunkSize, record);
     if (is_scan_finished_ || record.size() > sizeof(SnapshotRecordHeader)) {
-      store(record.data(), SnapshotRecordHeader{is_scan_finished_ ? state_.get_position() : 0});
+      store(record.data(), SnapshotRecordHeader{is_scan_finished_ ? log_.get_position() : 0});
       queue_.append_record(record);
     }
     if (rate_limit_.has_value()) {

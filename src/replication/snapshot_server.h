@@ -2,7 +2,7 @@
 
 #include "base/token_bucket.h"
 #include "link/stream_sender.h"
-#include "replication/replica_state.h"
+#include "replication/replica_log.h"
 
 namespace zinnia {
 
@@ -13,28 +13,40 @@ struct SnapshotRecordHeader {
 };
 
 // Scans a complete replica's tables for one learner, in the background. The replica is normally a
-// backup, which keeps the copy off the loaded primary.
+// backup, which keeps the copy off the loaded primary. A learner cannot undo a chunk, so each is
+// sent only when the state that it shows is committed.
 class SnapshotServer {
  public:
   // A `bytes_per_s` of zero means no cap.
-  SnapshotServer(const VSwitchContext& context, const ReplicaState& state,
-                 const SnapshotHeader& header, Address learner, uint64_t bytes_per_s);
+  SnapshotServer(const VSwitchContext& context, const ReplicaLog& log, const SnapshotHeader& header,
+                 Address learner, uint64_t bytes_per_s);
 
   uint64_t get_attempt() const { return header_.attempt; }
   void handle_ack(const Ack& ack, Time now);
 
+  // The log has committed or undone records.
+  void handle_log_change();
+
  private:
+  struct UncommittedChunk {
+    uint64_t log_position = 0;
+    // The end of the queue, and the cursor, before the chunk.
+    uint64_t offset = 0;
+    SnapshotCursor cursor;
+  };
+
   Time run(Time now);
   Time scan_tables(Time now);
 
   const VSwitchContext& context_;
-  const ReplicaState& state_;
+  const ReplicaLog& log_;
   SnapshotHeader header_;
   Address learner_;
   ByteQueue queue_;
   StreamSender stream_;
   std::optional<TokenBucket> rate_limit_;
   SnapshotCursor cursor_;
+  InlineQueue<UncommittedChunk, 1> uncommitted_;
   bool is_scan_finished_ = false;
   Task task_;
 };

@@ -36,9 +36,10 @@ bool have_equal_keys(const uint8_t* left, const uint8_t* right, size_t key_size)
 
 }  // namespace
 
-RawTable::RawTable(PageAllocator& allocator, KeyHasher hasher, TableId id, size_t key_size,
-                   size_t entry_size)
+RawTable::RawTable(PageAllocator& allocator, UndoLog& undo_log, KeyHasher hasher, TableId id,
+                   size_t key_size, size_t entry_size)
     : allocator_(allocator),
+      undo_log_(undo_log),
       hasher_(hasher),
       id_(id),
       key_size_(key_size),
@@ -48,6 +49,7 @@ RawTable::RawTable(PageAllocator& allocator, KeyHasher hasher, TableId id, size_
 [[gnu::flatten]] Slot RawTable::insert_slot(uint32_t hash, Tick deadline) {
   const Slot slot = storage_->slots.allocate_slot();
   if (slot != kNoSlot) {
+    undo_log_.record_slot(*this, slot, {});
     record_deadline(slot, deadline);
     mark_dirty(slot);
     sweep_debt_ += kInsertionDebt;
@@ -57,6 +59,7 @@ RawTable::RawTable(PageAllocator& allocator, KeyHasher hasher, TableId id, size_
 }
 
 void RawTable::erase_slot(Slot slot, uint32_t hash) {
+  undo_log_.record_slot(*this, slot, {storage_->slots.get_entry(slot), entry_size_});
   storage_->index.erase_slot(hash, slot);
   storage_->slots.release_slot(slot);
   ++erase_count_;

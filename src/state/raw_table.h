@@ -12,6 +12,7 @@
 #include "state/key_hasher.h"
 #include "state/slot_array.h"
 #include "state/table_section.h"
+#include "state/undo_log.h"
 
 namespace zinnia {
 
@@ -34,8 +35,8 @@ struct TableStorage {
 // 8, ends with its deadline, and has between kMinEntrySize and kPageSize - 1 bytes.
 class RawTable {
  public:
-  RawTable(PageAllocator& allocator, KeyHasher hasher, TableId id, size_t key_size,
-           size_t entry_size);
+  RawTable(PageAllocator& allocator, UndoLog& undo_log, KeyHasher hasher, TableId id,
+           size_t key_size, size_t entry_size);
 
   TableId get_id() const { return id_; }
   size_t get_entry_size() const { return entry_size_; }
@@ -53,10 +54,12 @@ class RawTable {
   // Returns a slot for the caller to fill with an entry that has `deadline`, or kNoSlot if none is
   // left.
   Slot insert_slot(uint32_t hash, Tick deadline);
-  void mark_updated(Slot slot, Tick old_deadline, Tick deadline) {
+  // Precedes the change of `entry`, whose new deadline is `deadline`.
+  [[gnu::always_inline]] void prepare_update(Slot slot, Bytes entry, Tick deadline) {
+    undo_log_.record_slot(*this, slot, entry);
     mark_dirty(slot);
     // The lower bounds remain true if a deadline rises.
-    if (deadline < old_deadline) {
+    if (deadline < load<Tick>(entry.last(sizeof(Tick)).data())) {
       record_deadline(slot, deadline);
     }
   }
@@ -167,6 +170,7 @@ class RawTable {
   size_t collect_expired(Slot first_slot, Tick now, Slot* expired);
 
   PageAllocator& allocator_;
+  UndoLog& undo_log_;
   KeyHasher hasher_;
   TableId id_;
   uint32_t key_size_;

@@ -26,7 +26,8 @@ StateStore::~StateStore() = default;
 RawTable& StateStore::open_table(TableId id, size_t key_size, size_t entry_size) {
   std::unique_ptr<RawTable>& table = tables_[id];
   if (table == nullptr) {
-    table = std::make_unique<RawTable>(allocator_, KeyHasher(hash_seed_), id, key_size, entry_size);
+    table = std::make_unique<RawTable>(allocator_, undo_log_, KeyHasher(hash_seed_), id, key_size,
+                                       entry_size);
     if (base_ != nullptr && base_->tables_.contains(id)) {
       table->set_base(*base_->tables_.at(id));
     }
@@ -42,8 +43,25 @@ const RawTable* StateStore::find_next_table(TableId id) const {
 void StateStore::drop_tables(uint64_t function_id) {
   auto table = tables_.lower_bound({function_id, 0});
   while (table != tables_.end() && table->first.function_id == function_id) {
-    dropped_storage_.push_back(table->second->detach_storage());
+    if (undo_log_.is_recording()) {
+      undo_log_.record_drop(std::move(table->second));
+    } else {
+      dropped_storage_.push_back(table->second->detach_storage());
+    }
     table = tables_.erase(table);
+  }
+}
+
+void StateStore::commit_changes(UndoLog::Mark mark) {
+  for (const auto& table : undo_log_.commit(mark)) {
+    dropped_storage_.push_back(table->detach_storage());
+  }
+}
+
+void StateStore::undo_changes(UndoLog::Mark mark) {
+  for (auto& table : undo_log_.undo(mark)) {
+    const TableId id = table->get_id();
+    tables_[id] = std::move(table);
   }
 }
 

@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "base/working_set.h"
 #include "state/table_id.h"
+#include "state/undo_log.h"
 
 namespace zinnia {
 
@@ -48,6 +49,14 @@ class StateStore {
   void drop_all_tables();
   // Frees a bounded number of pages of dropped tables. Returns true if more remain.
   bool run_maintenance();
+
+  // While recording is on, writes through a Table and drop_tables() can be undone.
+  void set_undo_recording(bool is_recording) { undo_log_.set_recording(is_recording); }
+  UndoLog::Mark get_undo_mark() const { return undo_log_.get_mark(); }
+  // Makes the changes before `mark` final.
+  void commit_changes(UndoLog::Mark mark);
+  // Reverts the changes since `mark`, all of which write_changes() has taken.
+  void undo_changes(UndoLog::Mark mark);
 
   bool has_changes() const;
   // Appends each slot that was written or deleted since the last call, once.
@@ -97,6 +106,7 @@ class StateStore {
   const StateStore* base_ = nullptr;
   bool learning_ = false;
   Time next_expiry_step_ = Time::min();
+  UndoLog undo_log_;
   std::map<TableId, std::unique_ptr<RawTable>> tables_;
   std::vector<std::unique_ptr<TableStorage>> dropped_storage_;
 };

@@ -92,8 +92,9 @@ class Table {
 
   void update_entry(Reference reference, const Value& value, Tick deadline) {
     auto* entry = const_cast<Entry*>(reference.entry);
+    table_.prepare_update(reference.slot, view_object(*entry), deadline);
     entry->value = value;
-    table_.mark_updated(reference.slot, std::exchange(entry->deadline, deadline), deadline);
+    entry->deadline = deadline;
   }
 
   void erase_entry(Reference reference) {

@@ -20,6 +20,7 @@ class Firewall final : public Function {
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool is_prepared() const override { return classifier_.is_built(); }
   void run_preparation_step() override { classifier_.run_build_step(); }
+  bool edits_frames() const override { return false; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
   Time get_next_timer() const override {

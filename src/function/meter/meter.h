@@ -11,6 +11,7 @@ class Meter final : public Function {
   Meter(StateStore& store, uint64_t id) : flows_(store, id) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  bool edits_frames() const override { return false; }
   void process_batch(PacketBatch& batch) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;

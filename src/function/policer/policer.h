@@ -19,6 +19,7 @@ class Policer final : public Function {
   Policer(StateStore& store, uint64_t id) : buckets_(store, {id, 0}), limiter_(store) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  bool edits_frames() const override { return false; }
   void process_batch(PacketBatch& batch) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;

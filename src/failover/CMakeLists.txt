@@ -1,0 +1,1 @@
+zinnia_add_core(failover zinnia_replication)

@@ -1,0 +1,177 @@
+#include "failover/election.h"
+
+namespace zinnia {
+
+using enum Vote::Kind;
+
+View Election::get_view(Epoch epoch) const {
+  const auto ballot = ballots_.find(epoch);
+  return {epoch, ballot == ballots_.end() ? 0 : ballot->second.term};
+}
+
+bool Election::is_past(const View& view) const {
+  const Epoch epoch = log_.get_view().epoch;
+  // Term 0 carries only the committed end of the previous epoch.
+  return view.epoch < epoch ||
+         (view < get_view(view.epoch) && (view.term != 0 || view.epoch == epoch));
+}
+
+void Election::follow_log(Time now) {
+  const View view = log_.get_view();
+  ballots_.erase(ballots_.begin(), ballots_.lower_bound(view.epoch));
+  enter_view(view, now);
+}
+
+bool Election::enter_view(const View& view, Time now) {
+  const Ballot fresh{.term = view.term, .started_at = now};
+  Ballot& ballot = ballots_.try_emplace(view.epoch, fresh).first->second;
+  if (view.term <= ballot.term) {
+    return false;
+  }
+  ballot = fresh;
+  retry_ = {};
+  return true;
+}
+
+void Election::handle_primary(const ReplicaHeader& header) {
+  ballots_[header.view.epoch].primary_id = header.from_replica;
+}
+
+bool Election::claim_first_term(Time now) {
+  const View first_view{log_.get_view().epoch, 1};
+  if (log_.get_view().term != 0 || get_view() > first_view ||
+      log_.get_state().get_replica_set().planned_primary_id() != id_) {
+    return false;
+  }
+  enter_view(first_view, now);
+  return true;
+}
+
+const proto::Member* Election::find_primary() const {
+  const Ballot& ballot = get_ballot();
+  if (ballot.primary_id != 0 || ballot.is_vacant) {
+    return find_member(get_members(), ballot.primary_id);
+  }
+  const ReplicaId expected_id =
+      ballot.term <= 1 ? log_.get_state().get_replica_set().planned_primary_id() : ballot.voted_id;
+  return expected_id == id_ ? nullptr : find_member(get_members(), expected_id);
+}
+
+bool Election::has_usable_primary(Time now) const {
+  const proto::Member* primary = find_primary();
+  if (primary == nullptr || primary->replica_id() == id_) {
+    return primary != nullptr;
+  }
+  if (get_ballot().primary_id == 0 && now >= get_ballot().started_at + kSuccessorTimeout) {
+    return false;
+  }
+  const PathState state = get_path_state(context_.slice, *primary);
+  if (state == PathState::kDegraded) {
+    // If every path is bad, the cause is probably here.
+    return std::ranges::none_of(get_members(), [&](const proto::Member& member) {
+      return get_path_state(context_.slice, member) == PathState::kReachable;
+    });
+  }
+  return state != PathState::kUnreachable;
+}
+
+bool Election::grants_pre_vote(const ReplicaHeader& header, const Vote& vote, Time now) {
+  if (header.view.epoch > log_.get_view().epoch) {
+    return true;
+  }
+  if (const proto::Member* primary = find_primary()) {
+    if (primary->replica_id() == header.from_replica) {
+      vacate_term();
+    } else {
+      context_.slice.local.monitor.request_proof(Address{primary->address()}, now);
+    }
+  }
+  if (has_usable_primary(now)) {
+    return false;
+  }
+  if (std::pair(vote.log, id_) > std::pair(log_.get_prefix(), header.from_replica)) {
+    return true;
+  }
+  // The sender is ready to support this replica instead.
+  retry_ = {};
+  return false;
+}
+
+bool Election::grants_vote(const ReplicaHeader& header, const Vote& vote, Time now) {
+  Ballot& ballot = ballots_[header.view.epoch];
+  if (ballot.voted_id == 0 && vote.log >= log_.get_prefix()) {
+    ballot.voted_id = header.from_replica;
+    ballot.started_at = now;
+  }
+  return ballot.voted_id == header.from_replica;
+}
+
+bool Election::handle_vote(const ReplicaHeader& header, const Vote& vote, Address sender,
+                           Time now) {
+  if (vote.kind == kPreRequest) {
+    if (grants_pre_vote(header, vote, now)) {
+      send_vote(kPreGrant, header.view, header.from_replica, sender);
+    }
+    return false;
+  }
+  if (vote.kind == kRequest) {
+    send_vote(grants_vote(header, vote, now) ? kGrant : kRefusal, header.view, header.from_replica,
+              sender);
+    return false;
+  }
+  if (header.view != get_view() || find_member(get_members(), id_) == nullptr ||
+      has_usable_primary(now)) {
+    return false;
+  }
+  if (vote.kind == kPreGrant) {
+    enter_view({header.view.epoch, std::max<Term>(header.view.term, 1) + 1}, now);
+    get_ballot().voted_id = id_;
+  } else if (vote.kind == kRefusal) {
+    get_ballot().is_vacant = true;
+  }
+  // A transfer's vote was not requested, so the candidate checks the logs for the voter.
+  return vote.kind == kGrant && log_.get_view() < header.view && log_.get_prefix() >= vote.log &&
+         (get_ballot().voted_id == 0 || get_ballot().voted_id == id_);
+}
+
+void Election::send_vote(Vote::Kind kind, const View& view, ReplicaId to, Address address) const {
+  context_.slice.get_writer(address).send_message(
+      MessageType::kVote, view_object(ReplicaHeader{context_.id, to, id_, view}),
+      view_object(Vote{kind, log_.get_prefix()}));
+}
+
+void Election::send_refusal(const ReplicaHeader& header, Address sender) const {
+  if (header.view.epoch >= log_.get_view().epoch) {
+    send_vote(kRefusal, get_view(header.view.epoch), header.from_replica, sender);
+  }
+}
+
+void Election::vote_for_successor(ReplicaId successor_id, Time now) {
+  enter_view({get_view().epoch, get_view().term + 1}, now);
+  get_ballot().voted_id = successor_id;
+}
+
+Time Election::run(Time now) {
+  const Ballot& ballot = get_ballot();
+  const bool is_candidate = !has_usable_primary(now);
+  if (!is_candidate && (ballot.primary_id != 0 || ballot.voted_id == 0)) {
+    retry_ = {};
+    return ballot.primary_id != 0 ? kNever : ballot.started_at + kSuccessorTimeout;
+  }
+  if (retry_.is_due(now)) {
+    const Vote::Kind request = ballot.voted_id == id_ && !ballot.is_vacant ? kRequest : kPreRequest;
+    Duration rtt = kMaxRetryInterval;
+    for (const proto::Member& member : get_members()) {
+      if (is_candidate ? member.replica_id() != id_ : member.replica_id() == ballot.voted_id) {
+        const Address address{member.address()};
+        send_vote(is_candidate ? request : kGrant, get_view(), member.replica_id(), address);
+        context_.slice.local.monitor.request_proof(address, now);
+        rtt = std::min(rtt, context_.slice.estimate_rtt(address));
+      }
+    }
+    retry_.record_attempt(now, rtt);
+  }
+  return retry_.get_deadline();
+}
+
+}  // namespace zinnia

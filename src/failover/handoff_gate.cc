@@ -1,0 +1,85 @@
+#include "failover/handoff_gate.h"
+
+namespace zinnia {
+
+HandoffGate::HandoffGate(const VSwitchContext& context, const ReplicaHeader& header,
+                         uint64_t series, const ReplicaLog& log, proto::ReplicaSet pending,
+                         bool is_armed)
+    : context_(context),
+      source_id_(header.from_replica),
+      log_(log),
+      pending_(std::move(pending)),
+      is_armed_(is_armed),
+      armed_position_(log.get_position()),
+      survey_(context, header, series) {}
+
+Time HandoffGate::survey_paths(Time now) {
+  std::vector<Address> addresses =
+      list_neighbor_addresses(context_.slice, log_.get_state().get_config());
+  std::erase_if(addresses, [&](Address neighbor) {
+    return get_path_state(context_.slice, neighbor) == PathState::kUnreachable;
+  });
+  for (const proto::Member& member : pending_.members()) {
+    addresses.push_back({member.address()});
+  }
+  remove_duplicates(addresses);
+  are_paths_proven_ = true;
+  missing_paths_.clear();
+  for (const proto::Member& member : pending_.members()) {
+    const ReplicaId id = member.replica_id();
+    if (id == source_id_ || (id != pending_.planned_primary_id() &&
+                             find_member(log_.get_state().get_replica_set().members(), id))) {
+      continue;
+    }
+    for (const Address address : addresses) {
+      const PathState state = survey_.get_state(id, address);
+      are_paths_proven_ &= state <= PathState::kDegraded;
+      if (state == PathState::kUnreachable) {
+        missing_paths_.emplace_back(id, address);
+        // It may be gone for everyone.
+        context_.slice.local.monitor.request_proof(address, now);
+      }
+    }
+  }
+  return survey_.ask_members(pending_.members(), addresses, now);
+}
+
+bool HandoffGate::has_applied(const LogShipper& shipper, const proto::Member& member,
+                              uint64_t position) const {
+  const LogShipper::Progress progress = shipper.get_progress(member.replica_id());
+  return member.replica_id() == source_id_ ||
+         (progress.is_complete && progress.position >= position &&
+          get_path_state(context_.slice, member) != PathState::kUnreachable);
+}
+
+HandoffGate::Action HandoffGate::get_action(const LogShipper& shipper, Time now) {
+  const Members& members = pending_.members();
+  const proto::Member* target = find_member(members, pending_.planned_primary_id());
+  if (!is_armed_ || !are_paths_proven_ || target == nullptr ||
+      !std::ranges::all_of(members, [&](const auto& member) {
+        return has_applied(shipper, member, armed_position_);
+      })) {
+    barrier_time_ = kNever;
+    return Action::kWait;
+  }
+  if (barrier_time_ != kNever) {
+    const auto backup = std::ranges::find_if(members, [&](const proto::Member& member) {
+      return &member != target && has_applied(shipper, member, barrier_position_ + 1);
+    });
+    if (!has_applied(shipper, *target, barrier_position_ + 1) || backup == members.end()) {
+      return Action::kWait;
+    }
+    const Duration rtt = std::max(context_.slice.estimate_rtt(Address{target->address()}),
+                                  context_.slice.estimate_rtt(Address{backup->address()})) +
+                         shipper.get_commit_rtt().value_or(Duration{});
+    if (now - barrier_time_ <= rtt + allowed_lag_) {
+      return Action::kHandOff;
+    }
+    allowed_lag_ += std::max(allowed_lag_, rtt / 4) / 8;
+  }
+  barrier_position_ = log_.get_position();
+  barrier_time_ = now;
+  return Action::kAppendBarrier;
+}
+
+}  // namespace zinnia

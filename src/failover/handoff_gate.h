@@ -1,0 +1,57 @@
+#pragma once
+
+#include "failover/path_survey.h"
+#include "replication/log_shipper.h"
+
+namespace zinnia {
+
+// Decides when a primary appends the handoff of a move.
+//
+// Each new member must reach the new set and every neighbor that the primary reaches. The pause
+// lasts as long as the target needs to reach the handoff, so the gate then times a barrier record:
+// if the target and one of its backups apply it in little more than a round trip, they have no
+// backlog.
+class HandoffGate {
+ public:
+  enum class Action { kWait, kAppendBarrier, kHandOff };
+
+  // A gate that is not armed only surveys the paths.
+  HandoffGate(const VSwitchContext& context, const ReplicaHeader& header, uint64_t series,
+              const ReplicaLog& log, proto::ReplicaSet pending, bool is_armed);
+
+  // Returns the next deadline.
+  Time survey_paths(Time now);
+  void handle_survey_reply(ReplicaId replica_id, ByteReader reader) {
+    survey_.handle_reply(replica_id, reader);
+  }
+  // The required paths that a member has found unreachable.
+  const std::vector<std::pair<ReplicaId, Address>>& get_missing_paths() const {
+    return missing_paths_;
+  }
+
+  // After kAppendBarrier the caller appends a record at once.
+  Action get_action(const LogShipper& shipper, Time now);
+
+  const proto::ReplicaSet& get_pending() const { return pending_; }
+  bool is_armed() const { return is_armed_; }
+
+ private:
+  bool has_applied(const LogShipper& shipper, const proto::Member& member, uint64_t position) const;
+
+  const VSwitchContext& context_;
+  ReplicaId source_id_;
+  const ReplicaLog& log_;
+  proto::ReplicaSet pending_;
+  bool is_armed_;
+  uint64_t armed_position_;
+  PathSurvey survey_;
+  bool are_paths_proven_ = false;
+  std::vector<std::pair<ReplicaId, Address>> missing_paths_;
+  // The barrier is the record that starts here.
+  uint64_t barrier_position_ = 0;
+  Time barrier_time_ = kNever;
+  // Grows with each slow barrier, so that a move also completes on a loaded machine.
+  Duration allowed_lag_ = 250us;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,59 @@
+#include "failover/members.h"
+
+namespace zinnia {
+
+const proto::Member* find_member(const Members& members, ReplicaId replica_id) {
+  const auto member = std::ranges::find(members, replica_id, &proto::Member::replica_id);
+  return member == members.end() ? nullptr : &*member;
+}
+
+std::vector<const proto::Member*> list_named_members(const proto::Placement& placement) {
+  std::vector<const proto::Member*> named;
+  for (const Members* members :
+       {&placement.current().members(), &placement.pending().members(), &placement.retiring()}) {
+    named.insert(named.end(), members->pointer_begin(), members->pointer_end());
+  }
+  return named;
+}
+
+void remove_duplicates(std::vector<Address>& addresses) {
+  std::ranges::sort(addresses);
+  addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
+}
+
+std::vector<Address> list_neighbor_addresses(const SliceContext& slice,
+                                             const proto::VSwitchConfig& config) {
+  std::vector<Address> addresses;
+  for (const proto::Port& port : config.ports()) {
+    if (const Location peer = slice.forwarding.get_location(port.peer_id()); peer.view.epoch != 0) {
+      addresses.push_back(peer.address);
+    }
+  }
+  remove_duplicates(addresses);
+  return addresses;
+}
+
+PathState get_path_state(const SliceContext& slice, Address address) {
+  return address == slice.local.address ? PathState::kReachable
+                                        : slice.local.monitor.get_state(address);
+}
+
+PathState get_path_state(const SliceContext& slice, const proto::Member& member) {
+  Incarnation incarnation{};
+  member.incarnation().copy(reinterpret_cast<char*>(incarnation.data()), incarnation.size());
+  return slice.local.monitor.get_state(Address{member.address()}, incarnation);
+}
+
+void PeerWatches::set_addresses(std::vector<Address> addresses) {
+  remove_duplicates(addresses);
+  if (addresses == addresses_) {
+    return;
+  }
+  addresses_ = std::move(addresses);
+  const std::vector<PeerMonitor::Watch> former_watches = std::exchange(watches_, {});
+  for (const Address address : addresses_) {
+    watches_.push_back(context_.slice.watch_peer(address, &context_.control_task));
+  }
+}
+
+}  // namespace zinnia

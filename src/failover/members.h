@@ -1,0 +1,45 @@
+#pragma once
+
+#include "replication/vswitch_context.h"
+
+namespace zinnia {
+
+using Members = google::protobuf::RepeatedPtrField<proto::Member>;
+
+// The newest instructions of the controller for one vswitch.
+struct DesiredVSwitch {
+  proto::Placement placement;
+  proto::VSwitchConfig config;
+};
+
+// Returns null if there is no such member.
+const proto::Member* find_member(const Members& members, ReplicaId replica_id);
+
+// The current, pending and retiring members. One may be listed twice.
+std::vector<const proto::Member*> list_named_members(const proto::Placement& placement);
+
+// The switches of the neighbors' primaries, as far as they are known, each once.
+std::vector<Address> list_neighbor_addresses(const SliceContext& slice,
+                                             const proto::VSwitchConfig& config);
+
+// A switch always reaches itself, and never a member whose process has restarted.
+PathState get_path_state(const SliceContext& slice, Address address);
+PathState get_path_state(const SliceContext& slice, const proto::Member& member);
+
+// Keeps peers under observation. Their changes wake the vswitch's control task.
+class PeerWatches {
+ public:
+  explicit PeerWatches(const VSwitchContext& context) : context_(context) {}
+
+  void set_addresses(std::vector<Address> addresses);
+  const std::vector<Address>& get_addresses() const { return addresses_; }
+
+ private:
+  const VSwitchContext& context_;
+  std::vector<Address> addresses_;
+  std::vector<PeerMonitor::Watch> watches_;
+};
+
+void remove_duplicates(std::vector<Address>& addresses);
+
+}  // namespace zinnia

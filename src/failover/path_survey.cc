@@ -1,0 +1,91 @@
+#include "failover/path_survey.h"
+
+namespace zinnia {
+namespace {
+
+// The reply must fit the smallest datagram.
+constexpr size_t kMaxAddressesPerRequest = 40;
+
+}  // namespace
+
+Time PathSurvey::ask_members(const Members& members, std::span<const Address> addresses, Time now) {
+  if (!retry_.is_due(now)) {
+    return retry_.get_deadline();
+  }
+  retry_.record_attempt(now, {});
+  while (!addresses.empty()) {
+    ByteVector body;
+    append_object(body, SurveyHeader{series_});
+    const size_t count = std::min(addresses.size(), kMaxAddressesPerRequest);
+    for (const Address address : addresses.first(count)) {
+      append_object(body, address);
+    }
+    addresses = addresses.subspan(count);
+    for (const proto::Member& member : members) {
+      if (member.replica_id() != header_.from_replica) {
+        header_.to_replica = member.replica_id();
+        context_.slice.get_writer(Address{member.address()})
+            .send_message(MessageType::kSurveyRequest, view_object(header_), body);
+      }
+    }
+  }
+  return retry_.get_deadline();
+}
+
+void PathSurvey::handle_reply(ReplicaId replica_id, ByteReader reader) {
+  if (reader.read_object<SurveyHeader>().series != series_) {
+    return;
+  }
+  while (reader.get_remaining().size() >= sizeof(SurveyResult)) {
+    const auto result = reader.read_object<SurveyResult>();
+    states_[{replica_id, result.address}] = static_cast<PathState>(result.state);
+  }
+}
+
+PathState PathSurvey::get_state(ReplicaId replica_id, Address address) const {
+  const auto entry = states_.find({replica_id, address});
+  return entry == states_.end() ? PathState::kUnknown : entry->second;
+}
+
+void SurveyResponder::handle_request(const ReplicaHeader& header, ByteReader reader, Address sender,
+                                     Time now) {
+  const auto survey = reader.read_object<SurveyHeader>();
+  const Time series_time =
+      series_times_.try_emplace({header.view, survey.series}, now).first->second;
+  expiry_ = now + kRestorationDelay;
+  std::vector<Address> addresses;
+  while (reader.get_remaining().size() >= sizeof(Address)) {
+    addresses.push_back(reader.read_object<Address>());
+  }
+  std::vector<Address> watched = watches_.get_addresses();
+  watched.insert(watched.end(), addresses.begin(), addresses.end());
+  watches_.set_addresses(std::move(watched));
+
+  PeerMonitor& monitor = context_.slice.local.monitor;
+  ByteVector body;
+  append_object(body, survey);
+  for (const Address address : addresses) {
+    PathState state = get_path_state(context_.slice, address);
+    if (address != context_.slice.local.address) {
+      monitor.request_proof(address, now);
+      if (monitor.get_proof_time(address) < series_time) {
+        state = std::max(state, PathState::kUnknown);
+      }
+    }
+    append_object(body, SurveyResult{address, static_cast<uint64_t>(state)});
+  }
+  const ReplicaHeader reply{context_.id, header.from_replica, header.to_replica, header.view};
+  context_.slice.get_writer(sender).send_message(MessageType::kSurveyReply, view_object(reply),
+                                                 body);
+}
+
+Time SurveyResponder::run(Time now) {
+  if (now >= expiry_) {
+    expiry_ = kNever;
+    series_times_.clear();
+    watches_.set_addresses({});
+  }
+  return expiry_;
+}
+
+}  // namespace zinnia

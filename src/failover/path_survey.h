@@ -1,0 +1,52 @@
+#pragma once
+
+// A primary asks other replicas how well they reach certain switches: the neighbors before a
+// transfer, and also the new members before a handoff.
+
+#include "failover/members.h"
+
+namespace zinnia {
+
+// One series of questions. Every path that an answer calls usable has carried full-size datagrams
+// in both directions since the series began.
+class PathSurvey {
+ public:
+  // `header` has no addressee.
+  PathSurvey(const VSwitchContext& context, const ReplicaHeader& header, uint64_t series)
+      : context_(context), header_(header), series_(series) {}
+
+  // Repeats the question at growing intervals. Returns the next deadline.
+  Time ask_members(const Members& members, std::span<const Address> addresses, Time now);
+
+  // `reader` is behind the ReplicaHeader.
+  void handle_reply(ReplicaId replica_id, ByteReader reader);
+
+  PathState get_state(ReplicaId replica_id, Address address) const;
+
+ private:
+  const VSwitchContext& context_;
+  ReplicaHeader header_;
+  uint64_t series_;
+  RetryTimer retry_;
+  std::map<std::pair<ReplicaId, Address>, PathState> states_;
+};
+
+class SurveyResponder {
+ public:
+  explicit SurveyResponder(const VSwitchContext& context) : context_(context), watches_(context) {}
+
+  // `reader` is behind the ReplicaHeader.
+  void handle_request(const ReplicaHeader& header, ByteReader reader, Address sender, Time now);
+
+  // Stops probing when the questions have ended. Returns the next deadline.
+  Time run(Time now);
+
+ private:
+  const VSwitchContext& context_;
+  PeerWatches watches_;
+  // When each series began. A primary runs up to two at once.
+  std::map<std::pair<View, uint64_t>, Time> series_times_;
+  Time expiry_ = kNever;
+};
+
+}  // namespace zinnia

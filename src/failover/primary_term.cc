@@ -1,0 +1,228 @@
+#include "failover/primary_term.h"
+
+namespace zinnia {
+namespace {
+
+using proto::Placement;
+
+// Input waits at its sender once a commit is this much later than two round trips, which bounds
+// what a deposed primary must undo.
+constexpr Duration kMaxCommitLateness = 2ms;
+
+}  // namespace
+
+PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& desired,
+                         ReplicaLog& log, const proto::ReplicaSet& replica_set, uint32_t generation,
+                         std::unique_ptr<Primary> primary, Time now)
+    : context_(context),
+      desired_(desired),
+      log_(log),
+      header_{context.id, 0, replica_set.members(0).replica_id(),
+              View{replica_set.epoch(), replica_set.term()}},
+      is_alone_(replica_set.members_size() == 1),
+      primary_(std::move(primary)),
+      shipper_(std::make_unique<LogShipper>(context, header_.from_replica, log, header_.view)),
+      transfer_(context, header_, log, last_series_) {
+  if (primary_ == nullptr) {
+    primary_ = std::make_unique<Primary>(context, log);
+    if (replica_set.term() == 1 && log.get_position() != 0 && !is_alone_) {
+      // The record's time in flight is taken as half of the round trip to the source.
+      const Address source{desired.placement.current().members(0).address()};
+      handoff_time_ = now - context.slice.estimate_rtt(source) / 2;
+    }
+  }
+  std::vector<Address> holders;
+  for (const proto::Member* member : list_named_members(desired.placement)) {
+    if (member->replica_id() != header_.from_replica) {
+      holders.push_back({member->address()});
+    }
+  }
+  remove_duplicates(holders);
+  const uint64_t begin = log.get_position();
+  primary_->start_term(replica_set, generation, std::move(holders), now);
+  for (int index = 1; index < replica_set.members_size(); ++index) {
+    shipper_->add_follower(replica_set.members(index), begin,
+                           {log.get_position(), LogStart::kNone});
+  }
+  apply_instructions(now);
+}
+
+void PrimaryTerm::add_pending_followers(const Placement& placement, Time now) {
+  const uint64_t position = log_.get_position();
+  for (const proto::Member& member : placement.pending().members()) {
+    if (member.replica_id() == header_.from_replica ||
+        shipper_->has_follower(member.replica_id())) {
+      continue;
+    }
+    const bool may_append = log_.get_undecided_handoff() == nullptr;
+    shipper_->add_follower(member, position,
+                           {LogStart::kNone, may_append ? position : LogStart::kNone});
+    if (may_append && log_.get_position() == position) {
+      primary_->start_learner_log(now);
+    }
+  }
+}
+
+void PrimaryTerm::apply_instructions(Time now) {
+  const Placement& placement = desired_.placement;
+  const proto::ReplicaSet& pending = placement.pending();
+  const bool is_moving =
+      pending.epoch() > header_.view.epoch &&
+      header_.view.epoch == (is_alone_ ? placement.fence_epoch() : placement.current().epoch());
+  if (is_moving) {
+    add_pending_followers(placement, now);
+  }
+  if (log_.get_undecided_handoff() != nullptr) {
+    return;
+  }
+  shipper_->retain_followers(pending.members());
+  shipper_->set_hedging(!is_moving || placement.phase() != Placement::PHASE_ARMED);
+  const ReplicaState& state = log_.get_state();
+  if (desired_.config.version() > std::max(config_version_, state.get_config().version())) {
+    config_version_ = desired_.config.version();
+    primary_->apply_config(desired_.config, now);
+  }
+  if (is_moving && placement.phase() == Placement::PHASE_ABORTING &&
+      pending.epoch() > state.get_metadata().refused_epoch) {
+    primary_->refuse_epoch(pending.epoch(), now);
+  }
+  const bool is_armed = placement.phase() == Placement::PHASE_ARMED;
+  if (!is_moving || pending.epoch() <= state.get_metadata().refused_epoch) {
+    gate_.reset();
+  } else if (gate_ == nullptr || gate_->get_pending().epoch() != pending.epoch() ||
+             gate_->is_armed() != is_armed) {
+    gate_ =
+        std::make_unique<HandoffGate>(context_, header_, ++last_series_, log_, pending, is_armed);
+  }
+}
+
+void PrimaryTerm::handle_log_ack(const LogAckHeader& header, const Ack& ack, Time now) {
+  const uint64_t former_position = shipper_->get_commit_position();
+  shipper_->handle_ack(header, ack, now);
+  const uint64_t position = shipper_->get_commit_position();
+  if (position == former_position) {
+    return;
+  }
+  if (former_position == 0) {
+    handoff_pause_ = handoff_time_ == kNever ? Duration{} : now - handoff_time_;
+    context_.control_task.wake();
+  }
+  primary_->commit(position);
+  log_.commit(position);
+}
+
+void PrimaryTerm::handle_link_message(const LinkMessage& message, Time now) {
+  if (!is_alone_) {
+    primary_->handle_message(message, now);
+  }
+}
+
+void PrimaryTerm::handle_survey_reply(const ReplicaHeader& header, ByteReader reader) {
+  if (header.view == header_.view) {
+    transfer_.handle_survey_reply(header.from_replica, reader);
+    if (gate_ != nullptr) {
+      gate_->handle_survey_reply(header.from_replica, reader);
+    }
+  }
+}
+
+bool PrimaryTerm::takes_input(Time now) const {
+  if (log_.get_undecided_handoff() != nullptr || transfer_.get_successor_id() != 0) {
+    return false;
+  }
+  const Time appended_at = log_.get_uncommitted_since();
+  return appended_at >= now - kMaxCommitLateness ||
+         appended_at >= now - kMaxCommitLateness - 2 * shipper_->get_commit_rtt().value_or(0ns);
+}
+
+void PrimaryTerm::run_handoff_gate(Time now) {
+  switch (gate_->get_action(*shipper_, now)) {
+    case HandoffGate::Action::kHandOff:
+      primary_->append_handoff(gate_->get_pending(), now);
+      gate_.reset();
+      break;
+    case HandoffGate::Action::kAppendBarrier:
+      primary_->append_barrier(now);
+      break;
+    case HandoffGate::Action::kWait:
+      break;
+  }
+}
+
+Time PrimaryTerm::run(Time now) {
+  if (log_.get_undecided_handoff() == nullptr) {
+    primary_->follow_peers(now);
+  }
+  if (primary_->get_input_deadline() <= now && takes_input(now)) {
+    primary_->process_input(now);
+  }
+  if (gate_ != nullptr && primary_->is_settled()) {
+    run_handoff_gate(now);
+  }
+  if (is_alone_) {
+    log_.commit(log_.get_position());
+  }
+  shipper_->trim_log();
+  const Time log_deadline = shipper_->transmit(now);
+  const Time link_deadline = primary_->transmit(now);
+  return std::min(
+      {log_deadline, link_deadline, takes_input(now) ? primary_->get_input_deadline() : kNever});
+}
+
+Time PrimaryTerm::run_control(Time now) {
+  apply_instructions(now);
+  context_.task.wake();
+  has_settled_ |= primary_->is_settled() && !primary_->is_recovering();
+  if (log_.get_undecided_handoff() != nullptr) {
+    return kNever;
+  }
+  return std::min(gate_ != nullptr ? gate_->survey_paths(now) : kNever,
+                  transfer_.run(*shipper_, gate_ == nullptr, now));
+}
+
+ReplicaId PrimaryTerm::get_ready_successor_id() const {
+  const ReplicaId id = transfer_.get_successor_id();
+  return id != 0 && shipper_->get_progress(id).position == log_.get_position() ? id : 0;
+}
+
+void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
+  status.set_committed(shipper_->get_commit_position() != 0);
+  status.set_is_settled(has_settled_);
+  status.set_handoff_pause_ns(handoff_pause_.count());
+  status.mutable_lagging_replica_ids()->Add(shipper_->get_lagging_ids().begin(),
+                                            shipper_->get_lagging_ids().end());
+  for (const proto::Member* member : list_named_members(desired_.placement)) {
+    const ReplicaId id = member->replica_id();
+    if (shipper_->has_follower(id) &&
+        std::ranges::count(status.unreachable_replica_ids(), id) == 0 &&
+        get_path_state(context_.slice, *member) == PathState::kUnreachable) {
+      status.add_unreachable_replica_ids(id);
+    }
+  }
+  if (gate_ != nullptr) {
+    for (const auto& [replica_id, address] : gate_->get_missing_paths()) {
+      proto::ReplicaStatus::MissingPath& path = *status.add_missing_paths();
+      path.set_replica_id(replica_id);
+      path.set_address(address.value);
+    }
+  }
+  const std::vector<ReplicaState::Link>& committed_links = log_.get_committed_metadata().links;
+  for (const auto& port : primary_->get_ports()) {
+    PeerAdmission admission{{}, port->get_admission().accepted_view};
+    for (const ReplicaState::Link& link : committed_links) {
+      if (link.end.link_id == port->get_end().link_id) {
+        admission.fence = link.admission.fence;
+      }
+    }
+    proto::LinkStatus& link = *status.add_links();
+    link = build_link_status(context_.slice.forwarding, port->get_end(), admission);
+    link.set_is_stalled(port->get_sender().is_stalled());
+  }
+}
+
+void PrimaryTerm::list_hot_memory(WorkingSet& set) const {
+  set.add_owned(shipper_);
+  set.add_owned(primary_);
+}
+
+}  // namespace zinnia

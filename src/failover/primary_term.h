@@ -1,0 +1,67 @@
+#pragma once
+
+#include "failover/handoff_gate.h"
+#include "failover/transfer_policy.h"
+#include "replication/primary.h"
+
+namespace zinnia {
+
+// What a replica does during one term as the primary: it commits its log, follows the controller's
+// instructions, and prepares a handoff or a transfer. Replica ends the term.
+class PrimaryTerm {
+ public:
+  // `replica_set` has the term, and this replica as its first member. `primary` continues from the
+  // previous term, or is null.
+  PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& desired, ReplicaLog& log,
+              const proto::ReplicaSet& replica_set, uint32_t generation,
+              std::unique_ptr<Primary> primary, Time now);
+
+  void handle_log_ack(const LogAckHeader& header, const Ack& ack, Time now);
+  void handle_link_message(const LinkMessage& message, Time now);
+  void handle_survey_reply(const ReplicaHeader& header, ByteReader reader);
+
+  // Both return the next deadline. run() handles packets and the log.
+  Time run(Time now);
+  Time run_control(Time now);
+
+  // The member that is to take over and holds the whole log, or zero.
+  ReplicaId get_ready_successor_id() const;
+
+  const View& get_view() const { return header_.view; }
+  Primary& get_primary() const { return *primary_; }
+  LogShipper& get_shipper() const { return *shipper_; }
+  void add_status(proto::ReplicaStatus& status) const;
+
+  // These leave the object unusable.
+  std::unique_ptr<Primary> take_primary() { return std::move(primary_); }
+  std::unique_ptr<LogShipper> take_shipper() { return std::move(shipper_); }
+
+  void list_hot_memory(WorkingSet& set) const;
+
+ private:
+  void apply_instructions(Time now);
+  void add_pending_followers(const proto::Placement& placement, Time now);
+  bool takes_input(Time now) const;
+  void run_handoff_gate(Time now);
+
+  const VSwitchContext& context_;
+  const DesiredVSwitch& desired_;
+  ReplicaLog& log_;
+  // Without an addressee.
+  ReplicaHeader header_;
+  // The survivor of a recovery without a majority.
+  bool is_alone_;
+  bool has_settled_ = false;
+  std::unique_ptr<Primary> primary_;
+  std::unique_ptr<LogShipper> shipper_;
+  std::unique_ptr<HandoffGate> gate_;
+  uint64_t last_series_ = 0;
+  TransferPolicy transfer_;
+  // The highest version that this term has tried to apply.
+  uint64_t config_version_ = 0;
+  // When the handoff that started this term was appended, until the first commit.
+  Time handoff_time_ = kNever;
+  Duration handoff_pause_{};
+};
+
+}  // namespace zinnia

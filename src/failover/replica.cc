@@ -1,0 +1,289 @@
+// Replica: the changes of role.
+#include "failover/replica.h"
+
+namespace zinnia {
+namespace {
+
+using proto::ReplicaStatus;
+
+// A learner takes shorter turns, because each changed entry may need a new page.
+constexpr uint64_t kApplyBytesPerTurn = 64 * 1024;
+constexpr uint64_t kLearnBytesPerTurn = 8 * 1024;
+
+}  // namespace
+
+Replica::Replica(const VSwitchContext& context, const DesiredVSwitch& desired, ReplicaId id,
+                 bool is_learner, Time now)
+    : context_(context),
+      desired_(desired),
+      id_(id),
+      log_(context, now),
+      follower_(context, id, log_),
+      snapshots_(context, id, log_, desired.placement, is_learner),
+      election_(context, id, log_),
+      watches_(context),
+      responder_(context),
+      early_messages_(context.slice.local.allocator, 0) {
+  if (!is_learner) {
+    log_.create_epoch(desired.placement.current(), desired.placement.generation());
+  }
+  election_.follow_log(now);
+}
+
+bool Replica::is_member() const {
+  return find_member(log_.get_state().get_replica_set().members(), id_) != nullptr;
+}
+
+bool Replica::is_fenced() const {
+  return std::max(log_.get_view(), follower_.get_view()).epoch < desired_.placement.fence_epoch();
+}
+
+Replica::Role Replica::decide_role(Time now) const {
+  if (term_ != nullptr) {
+    return ReplicaStatus::ROLE_PRIMARY;
+  }
+  if (!is_complete()) {
+    return ReplicaStatus::ROLE_LEARNER;
+  }
+  if (is_fenced()) {
+    return ReplicaStatus::ROLE_FENCED;
+  }
+  if (!is_member()) {
+    return log_.get_view().term == 0 ? ReplicaStatus::ROLE_RETIRED : ReplicaStatus::ROLE_FOLLOWER;
+  }
+  // A replica that catches up with a survivor is still in a fenced epoch.
+  return log_.get_view().epoch < desired_.placement.fence_epoch() ||
+                 election_.has_usable_primary(now)
+             ? ReplicaStatus::ROLE_FOLLOWER
+             : ReplicaStatus::ROLE_CANDIDATE;
+}
+
+void Replica::follow_log(Time now) {
+  snapshots_.handle_log_change();
+  if (log_.get_view() == followed_view_) [[likely]] {
+    return;
+  }
+  election_.follow_log(now);
+  publish_location();
+  if (log_.get_view().term == 0 && log_.get_view() > followed_view_) {
+    finish_handoff(now);
+  }
+  followed_view_ = log_.get_view();
+  followed_members_ = log_.get_state().get_replica_set().members();
+}
+
+void Replica::publish_location() {
+  const ReplicaState::Metadata& metadata = log_.get_state().get_metadata();
+  context_.slice.forwarding.update_location(
+      context_.id, {{log_.get_view().epoch, std::max<Term>(log_.get_view().term, 1)},
+                    metadata.generation,
+                    Address{metadata.replica_set.members(0).address()}});
+}
+
+void Replica::finish_handoff(Time now) {
+  std::unique_ptr<Primary> primary;
+  if (term_ != nullptr) {
+    primary = term_->take_primary();
+    handoff_shipper_ = term_->take_shipper();
+    term_.reset();
+  }
+  // The handoff is only a part of a later log that this replica is receiving.
+  if (follower_.get_view() > log_.get_view() || is_fenced()) {
+    handoff_shipper_.reset();
+    return;
+  }
+  if (is_complete() && election_.claim_first_term(now)) {
+    become_primary(std::move(primary), now);
+    return;
+  }
+  if (find_member(followed_members_, id_) != nullptr) {
+    if (handoff_shipper_ == nullptr) {
+      handoff_shipper_ = std::make_unique<LogShipper>(context_, id_, log_, log_.get_view());
+    }
+    handoff_shipper_->pass_on_handoff();
+    // The commit must precede the relayed input, and every microsecond until it leaves is pause.
+    handoff_shipper_->transmit(now);
+  }
+  if (primary != nullptr) {
+    primary->redirect_senders();
+    drain_outputs(std::move(primary), now);
+  }
+}
+
+void Replica::enter_view(const View& view, Time now) {
+  if (!election_.enter_view(view, now)) {
+    return;
+  }
+  if (follower_.get_view().epoch == view.epoch) {
+    follower_.stop_following();
+  }
+  if (log_.get_view().epoch == view.epoch) {
+    term_.reset();
+  }
+}
+
+void Replica::become_primary(std::unique_ptr<Primary> primary, Time now) {
+  proto::ReplicaSet replica_set = log_.get_state().get_replica_set();
+  replica_set.set_term(election_.get_view().term);
+  set_primary(replica_set, id_);
+  start_term(replica_set, log_.get_state().get_metadata().generation, std::move(primary), now);
+}
+
+void Replica::become_survivor(const proto::Member& member, Time now) {
+  follower_.stop_following();
+  if (log_.get_undecided_handoff() != nullptr) {
+    log_.undo_handoff();
+    snapshots_.handle_log_change();
+  }
+  proto::ReplicaSet replica_set;
+  replica_set.set_epoch(desired_.placement.fence_epoch());
+  replica_set.set_term(1);
+  replica_set.set_planned_primary_id(id_);
+  *replica_set.add_members() = member;
+  start_term(replica_set, desired_.placement.generation(), nullptr, now);
+}
+
+void Replica::start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
+                         std::unique_ptr<Primary> primary, Time now) {
+  follower_.send_acks(true, now);
+  follower_.stop_following();
+  handoff_shipper_.reset();
+  draining_primary_.reset();
+  authored_view_ = {replica_set.epoch(), replica_set.term()};
+  election_.become_primary(authored_view_, now);
+  term_ = std::make_unique<PrimaryTerm>(context_, desired_, log_, replica_set, generation,
+                                        std::move(primary), now);
+  follow_log(now);
+
+  // Every replica of a neighbor hears of it, because that neighbor may be failing over too.
+  const proto::VSwitchConfig& config = log_.get_state().get_config();
+  std::vector<Address> addresses = list_neighbor_addresses(context_.slice, config);
+  for (const proto::Port& port : config.ports()) {
+    std::ranges::copy(context_.slice.forwarding.list_members(port.peer_id()),
+                      std::back_inserter(addresses));
+  }
+  remove_duplicates(addresses);
+  for (const Address address : addresses) {
+    context_.slice.send_redirect(address, context_.id);
+  }
+
+  for (ByteVector body; early_messages_.get_size() > 0;) {
+    const uint64_t offset = early_messages_.get_begin();
+    body.resize(early_messages_.read_record_size(offset) - kRecordHeaderSize);
+    early_messages_.read(offset + kRecordHeaderSize, body);
+    early_messages_.trim(offset + kRecordHeaderSize + body.size());
+    term_->handle_link_message(*parse_link_message(MessageType::kLinkData, body), now);
+  }
+  context_.task.wake();
+  context_.control_task.wake();
+}
+
+void Replica::step_down() {
+  if (term_ != nullptr) {
+    term_.reset();
+    election_.vacate_term();
+  }
+}
+
+// A backlog is left to the successor, so that one sender orders all bytes of a link.
+void Replica::drain_outputs(std::unique_ptr<Primary> primary, Time now) {
+  if (log_.get_view().term == 0 ? log_.are_outputs_in_flight() : !primary->has_backlog()) {
+    primary->stop_receiving();
+    draining_primary_ = std::move(primary);
+    drain_deadline_ = now + kMaxRetryInterval;
+  }
+}
+
+Time Replica::run_follower(Time now) {
+  // The log touches pages all over a learner's empty tables, and no commit waits for a learner.
+  if (!snapshots_.is_complete() && !context_.slice.local.allocator.has_reserve()) {
+    follower_.send_acks(false, now);
+    return now + kReservePollInterval;
+  }
+  const bool has_more_records = follower_.apply_records(
+      snapshots_.is_complete() ? kApplyBytesPerTurn : kLearnBytesPerTurn, now);
+  snapshots_.update_learning();
+  follower_.send_acks(snapshots_.is_complete(), now);
+  follow_log(now);
+  Time deadline = has_more_records ? now : kNever;
+  if (handoff_shipper_ != nullptr) {
+    deadline = std::min(deadline, handoff_shipper_->transmit(now));
+  }
+  if (draining_primary_ != nullptr && now < drain_deadline_) {
+    return std::min({deadline, drain_deadline_, draining_primary_->transmit(now)});
+  }
+  draining_primary_.reset();
+  return deadline;
+}
+
+Time Replica::run(Time now) {
+  const Time follower_deadline = term_ == nullptr ? run_follower(now) : kNever;
+  if (term_ == nullptr) {
+    return follower_deadline;
+  }
+  const Time deadline = term_->run(now);
+  if (log_.get_view() != term_->get_view()) {
+    follow_log(now);
+    return now;
+  }
+  snapshots_.handle_log_change();
+  if (const ReplicaId successor_id = term_->get_ready_successor_id()) {
+    drain_outputs(term_->take_primary(), now);
+    term_.reset();
+    election_.vote_for_successor(successor_id, now);
+    context_.control_task.wake();
+    return now;
+  }
+  return deadline;
+}
+
+Time Replica::run_control(Time now) {
+  const proto::Placement& placement = desired_.placement;
+  snapshots_.drop_former_learners();
+  if (is_fenced()) {
+    follower_.apply_committed_records(now);
+    follow_log(now);
+    step_down();
+    handoff_shipper_.reset();
+    for (const proto::Member* member : list_named_members(placement)) {
+      if (member->replica_id() == id_ && placement.survivor_id() == id_ && is_complete() &&
+          term_ == nullptr) {
+        become_survivor(*member, now);
+      }
+    }
+  } else if (term_ == nullptr && is_complete() && follower_.get_view() <= log_.get_view() &&
+             election_.claim_first_term(now)) {
+    become_primary(nullptr, now);
+  }
+  update_watches();
+  role_ = decide_role(now);
+  const Time deadline = responder_.run(now);
+  if (term_ != nullptr) {
+    return std::min(deadline, term_->run_control(now));
+  }
+  const bool may_campaign =
+      is_complete() && is_member() && log_.get_view().epoch >= placement.fence_epoch();
+  return std::min(deadline, may_campaign ? election_.run(now) : kNever);
+}
+
+void Replica::update_watches() {
+  std::vector<Address> addresses;
+  if (term_ != nullptr) {
+    addresses = list_neighbor_addresses(context_.slice, log_.get_state().get_config());
+  }
+  for (const Members* members :
+       {&log_.get_state().get_replica_set().members(), &desired_.placement.pending().members()}) {
+    for (const proto::Member& member : *members) {
+      addresses.push_back({member.address()});
+    }
+  }
+  watches_.set_addresses(std::move(addresses));
+}
+
+void Replica::list_hot_memory(WorkingSet& set) const {
+  follower_.list_hot_memory(set);
+  log_.list_hot_memory(set);
+  set.add_owned(term_);
+}
+
+}  // namespace zinnia

@@ -1,0 +1,101 @@
+#pragma once
+
+#include "failover/election.h"
+#include "failover/primary_term.h"
+#include "replication/log_follower.h"
+#include "replication/snapshot_exchange.h"
+
+namespace zinnia {
+
+// One copy of a vswitch, and the state machine of its role. docs/failover.md has the diagram.
+class Replica {
+ public:
+  using Role = proto::ReplicaStatus::Role;
+
+  // `desired` outlives the replica. One that is no learner starts the empty log of the current set.
+  Replica(const VSwitchContext& context, const DesiredVSwitch& desired, ReplicaId id,
+          bool is_learner, Time now);
+
+  // Takes a message that starts with a ReplicaHeader. Returns false if it is malformed.
+  bool handle_message(MessageType type, Bytes body, Address sender, Time now);
+  bool handle_snapshot_message(MessageType type, Bytes body, Time now) {
+    return snapshots_.handle_message(type, body, now);
+  }
+
+  // A follower keeps input that is addressed to a later view, in case it is that view's primary.
+  void handle_link_message(const LinkMessage& message, Time now);
+  void handle_forwarding_change();
+
+  // A neighbor has no answer from the primary, so this replica probes it too.
+  void check_primary(Time now);
+
+  // Both return the next deadline. run() handles packets and the log, and run_control() the
+  // controller's instructions, elections and surveys.
+  Time run(Time now);
+  Time run_control(Time now);
+
+  ReplicaId get_id() const { return id_; }
+  Role get_role() const { return role_; }
+  const ReplicaLog& get_log() const { return log_; }
+  const SnapshotExchange& get_snapshots() const { return snapshots_; }
+  // Null unless the role is primary.
+  const PrimaryTerm* get_term() const { return term_.get(); }
+  proto::ReplicaStatus build_status() const;
+
+  void list_hot_memory(WorkingSet& set) const;
+
+ private:
+  bool is_complete() const { return snapshots_.is_complete() && !follower_.has_failed(); }
+  bool is_member() const;
+  bool is_fenced() const;
+  Role decide_role(Time now) const;
+  bool lacks_majority() const;
+
+  // Returns false, and may answer, if the message is of a view in which this replica takes no part.
+  bool admit_message(const ReplicaHeader& header, Address sender);
+  bool handle_log_start(ByteReader reader, Address sender, Time now);
+  bool handle_log_data(ByteReader reader, Address sender, Time now);
+  bool handle_log_ack(ByteReader reader, Time now);
+  bool handle_vote(ByteReader reader, Address sender, Time now);
+
+  // Acts on whatever has changed the log.
+  void follow_log(Time now);
+  void finish_handoff(Time now);
+  void enter_view(const View& view, Time now);
+  void become_primary(std::unique_ptr<Primary> primary, Time now);
+  void become_survivor(const proto::Member& member, Time now);
+  void start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
+                  std::unique_ptr<Primary> primary, Time now);
+  void step_down();
+  void drain_outputs(std::unique_ptr<Primary> primary, Time now);
+  void publish_location();
+  Time run_follower(Time now);
+  void update_watches();
+
+  const VSwitchContext& context_;
+  const DesiredVSwitch& desired_;
+  ReplicaId id_;
+  Role role_ = proto::ReplicaStatus::ROLE_LEARNER;
+  std::unique_ptr<PrimaryTerm> term_;
+  // Passes a committed handoff on, until the new epoch's primary is heard.
+  std::unique_ptr<LogShipper> handoff_shipper_;
+  // Finishes transmitting after a planned change of primary, until `drain_deadline_`.
+  std::unique_ptr<Primary> draining_primary_;
+  // The view of the log when follow_log() last ran.
+  View followed_view_;
+  ReplicaLog log_;
+  LogFollower follower_;
+  SnapshotExchange snapshots_;
+  Election election_;
+  // The members of `followed_view_`.
+  Members followed_members_;
+  // The last view in which this replica was the primary.
+  View authored_view_;
+  Time drain_deadline_{};
+  PeerWatches watches_;
+  SurveyResponder responder_;
+  // Link data for a later view, one message per record.
+  ByteQueue early_messages_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,53 @@
+// Replica: what the controller is told.
+#include "failover/replica.h"
+
+namespace zinnia {
+
+bool Replica::lacks_majority() const {
+  const Members& members = log_.get_state().get_replica_set().members();
+  return is_member() && members.size() > 1 &&
+         std::ranges::all_of(members, [&](const proto::Member& member) {
+           return member.replica_id() == id_ ||
+                  get_path_state(context_.slice, member) == PathState::kUnreachable ||
+                  (term_ != nullptr && std::ranges::count(term_->get_shipper().get_lagging_ids(),
+                                                          member.replica_id()) > 0);
+         });
+}
+
+proto::ReplicaStatus Replica::build_status() const {
+  const ReplicaState::Metadata& committed = log_.get_committed_metadata();
+  proto::ReplicaStatus status;
+  status.set_log_position(log_.get_position());
+  status.set_entries_copied(snapshots_.get_copied_entry_count());
+  status.set_bytes_copied(snapshots_.get_copied_byte_count());
+  status.set_replica_id(id_);
+  status.set_role(role_);
+  status.set_log_epoch(log_.get_view().epoch);
+  status.set_log_term(log_.get_view().term);
+  status.set_is_log_author(authored_view_ == log_.get_view() && authored_view_.epoch != 0);
+  if (const proto::Handoff* handoff = log_.get_undecided_handoff()) {
+    status.set_undecided_epoch(handoff->replica_set().epoch());
+  }
+  status.set_refused_epoch(committed.refused_epoch);
+  status.set_fence_epoch(desired_.placement.fence_epoch());
+  status.set_config_version(log_.get_state().get_config().version());
+  status.set_lacks_majority(lacks_majority());
+  if (term_ != nullptr) {
+    term_->add_status(status);
+  } else if (role_ == proto::ReplicaStatus::ROLE_FENCED) {
+    for (ReplicaState::Link link : log_.get_state().get_links()) {
+      // A deposed primary may have met a neighbor's new generation, which knows nothing of its
+      // successor.
+      for (const ReplicaState::Link& committed_link : committed.links) {
+        if (committed_link.end.link_id == link.end.link_id) {
+          link.end = committed_link.end;
+        }
+      }
+      link.admission.follow_fence(context_.slice.forwarding, link.end.peer_id);
+      *status.add_links() = build_link_status(context_.slice.forwarding, link.end, link.admission);
+    }
+  }
+  return status;
+}
+
+}  // namespace zinnia

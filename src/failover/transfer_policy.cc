@@ -1,0 +1,104 @@
+#include "failover/transfer_policy.h"
+
+namespace zinnia {
+namespace {
+
+// A member that is further behind would prolong the pause of a transfer.
+constexpr uint64_t kMaxSuccessorLag = uint64_t{1} << 20;
+
+int get_path_cost(PathState state) {
+  return state == PathState::kReachable ? 0 : state == PathState::kDegraded ? 1 : 2;
+}
+
+}  // namespace
+
+void TransferPolicy::handle_survey_reply(ReplicaId replica_id, ByteReader reader) {
+  if (survey_.has_value()) {
+    survey_->handle_reply(replica_id, reader);
+  }
+}
+
+std::pair<ReplicaId, Duration> TransferPolicy::choose_candidate(const LogShipper& shipper,
+                                                                std::span<const Address> neighbors,
+                                                                int own_cost,
+                                                                ReplicaId planned_id) const {
+  // Both primaries see a cut between them. If both handed over, their successors might be cut too.
+  const bool defers_to_neighbor =
+      std::ranges::any_of(log_.get_state().get_links(), [&](const ReplicaState::Link& link) {
+        const Location peer = context_.slice.forwarding.get_location(link.end.peer_id);
+        return peer.view.term != 0 && link.end.peer_id < context_.id &&
+               get_path_state(context_.slice, peer.address) != PathState::kReachable;
+      });
+  std::pair<ReplicaId, Duration> best;
+  int best_cost = own_cost;
+  for (const proto::Member& member : log_.get_state().get_replica_set().members()) {
+    const ReplicaId id = member.replica_id();
+    const PathState state = get_path_state(context_.slice, member);
+    const LogShipper::Progress progress = shipper.get_progress(id);
+    if (!progress.is_complete ||
+        log_.get_commit_position() > progress.position + kMaxSuccessorLag ||
+        state > PathState::kDegraded) {
+      continue;
+    }
+    int cost = 0;
+    for (const Address neighbor : neighbors) {
+      cost += get_path_cost(survey_->get_state(id, neighbor));
+    }
+    if (cost < best_cost) {
+      best = {id, defers_to_neighbor ? kSuccessorTimeout : kTransferDelay};
+      best_cost = cost;
+    } else if (id == planned_id && best.first == 0 && cost == own_cost &&
+               state == PathState::kReachable) {
+      best = {id, kRestorationDelay};
+    }
+  }
+  return best;
+}
+
+Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time now) {
+  const proto::ReplicaSet& replica_set = log_.get_state().get_replica_set();
+  const std::vector<Address> neighbors =
+      list_neighbor_addresses(context_.slice, log_.get_state().get_config());
+  int own_cost = 0;
+  for (const Address neighbor : neighbors) {
+    const PathState state = get_path_state(context_.slice, neighbor);
+    own_cost += state == PathState::kUnknown ? 0 : get_path_cost(state);
+  }
+  const proto::Member* planned =
+      find_member(replica_set.members(), replica_set.planned_primary_id());
+  const bool is_restoring = may_restore && planned != nullptr &&
+                            planned->replica_id() != header_.from_replica &&
+                            get_path_state(context_.slice, *planned) == PathState::kReachable;
+  successor_id_ = 0;
+  if (own_cost == 0 && !is_restoring) {
+    survey_.reset();
+    candidate_ = {};
+    return kNever;
+  }
+  // Answers from before a path failed here may be outdated too.
+  if (std::exchange(surveyed_cost_, own_cost) == 0 && own_cost > 0) {
+    survey_.reset();
+  }
+  if (!survey_.has_value()) {
+    survey_.emplace(context_, header_, ++last_series_);
+  }
+  const Time survey_deadline = survey_->ask_members(replica_set.members(), neighbors, now);
+  const auto candidate =
+      choose_candidate(shipper, neighbors, own_cost, is_restoring ? planned->replica_id() : 0);
+  const Time transfer_time = candidate_since_ + candidate.second;
+  if (std::exchange(candidate_, candidate).second != candidate.second) {
+    candidate_since_ = now;
+    return now;
+  }
+  if (candidate.first == 0 || now < transfer_time) {
+    return candidate.first == 0 ? survey_deadline : std::min(survey_deadline, transfer_time);
+  }
+  if (now >= transfer_time + kSuccessorTimeout) {
+    candidate_since_ = now + kSuccessorTimeout;
+  } else {
+    successor_id_ = candidate.first;
+  }
+  return survey_deadline;
+}
+
+}  // namespace zinnia

@@ -1,0 +1,167 @@
+#include "replication/batch_processor.h"
+
+namespace zinnia {
+namespace {
+
+// One turn's share of the packet thread, for each port.
+constexpr size_t kPacketsPerTurn = 4 * kMaxBatchSize;
+constexpr size_t kBytesPerTurn = 256 * 1024;
+
+// A link without traffic gets a record when the backups can free this much.
+constexpr uint64_t kMaxUnloggedFreedBytes = uint64_t{1} << 20;
+
+// True if `frame` is the body of a whole record at `offset` in `records`.
+bool is_record_at(Bytes records, uintptr_t offset, Bytes frame) {
+  return offset < records.size() && kRecordHeaderSize + frame.size() <= records.size() - offset &&
+         frame.data() == &records[offset] + kRecordHeaderSize &&
+         load_be32(&records[offset]) == frame.size();
+}
+
+}  // namespace
+
+Time BatchProcessor::process_turn(Time now) {
+  context_.slice.local.recipes.clear();
+  literals_.clear();
+  const Time settlement_deadline = retention_.select_literals(literals_, now);
+  const Time clock = log_.get_state().get_clock(now);
+  Pipeline& pipeline = log_.get_state().get_pipeline();
+  bool has_more_input = false;
+  is_blocked_ = {};
+  for (uint32_t port = 0; port < ports_.size(); ++port) {
+    if (has_room_for(port)) {
+      has_more_input |= process_port(port, clock, now);
+    } else {
+      is_blocked_[port] = true;
+    }
+  }
+  if (pipeline.get_next_timer(clock) <= clock) {
+    queue_outputs(pipeline.run_timers(clock), {}, now);
+  }
+  append_record(now);
+  const Time next_timer = has_more_input ? clock : pipeline.get_next_timer(clock);
+  return std::min(settlement_deadline, next_timer == kNever ? kNever : now + (next_timer - clock));
+}
+
+bool BatchProcessor::is_unblocked() const {
+  return (is_blocked_[0] && has_room_for(0)) || (is_blocked_[1] && has_room_for(1));
+}
+
+bool BatchProcessor::process_port(uint32_t port, Time clock, Time now) {
+  LinkReceiver& receiver = ports_[port]->get_receiver();
+  RecordBatch& batch = context_.slice.local.batch;
+  size_t packet_count = 0;
+  size_t byte_count = 0;
+  while (packet_count < kPacketsPerTurn && byte_count < kBytesPerTurn &&
+         receiver.peek_packets(kMaxBatchSize, batch)) {
+    process_batch(port, batch, clock, now);
+    packet_count += batch.bodies.size();
+    byte_count += batch.bytes.size();
+    receiver.consume_batch(batch);
+  }
+  context_.counters.packets_in += packet_count;
+  context_.counters.bytes_in += byte_count - packet_count * kRecordHeaderSize;
+  return packet_count >= kPacketsPerTurn || byte_count >= kBytesPerTurn;
+}
+
+void BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time clock, Time now) {
+  SwitchContext& local = context_.slice.local;
+  Pipeline& pipeline = log_.get_state().get_pipeline();
+  const LinkReceiver& receiver = ports_[port]->get_receiver();
+  const bool is_literal =
+      receiver.is_input_unprotected() || batch.bytes.size() <= local.max_literal_batch_bytes;
+  local.record.clear();
+  if (!is_literal && pipeline.edits_frames()) {
+    append_bytes(local.record, batch.bytes);
+  }
+  const std::span<const Pipeline::Output> outputs =
+      pipeline.process_frames(port, batch.bodies, clock);
+  if (is_literal) {
+    queue_outputs(outputs, {port, receiver.get_cursor(), batch.bytes}, now);
+    return;
+  }
+  RecipeWriter recipe(local.recipes, log_.get_state().get_links()[port].serial,
+                      receiver.get_cursor(), batch.bytes, local.record);
+  queue_outputs(outputs, {port, receiver.get_cursor(), batch.bytes, &recipe}, now);
+  recipe.finish_recipe();
+}
+
+// Most outputs are records of the input that were edited in place, and a run of them takes one
+// copy.
+void BatchProcessor::queue_outputs(std::span<const Pipeline::Output> outputs, const Input& input,
+                                   Time now) {
+  size_t byte_count = 0;
+  for (size_t index = 0; index < outputs.size();) {
+    const auto& [first_frame, port] = outputs[index];
+    const uintptr_t begin = reinterpret_cast<uintptr_t>(first_frame.data()) -
+                            reinterpret_cast<uintptr_t>(input.records.data()) - kRecordHeaderSize;
+    const size_t first_index = index;
+    uintptr_t end = begin;
+    for (; index < outputs.size() && outputs[index].port == port &&
+           is_record_at(input.records, end, outputs[index].frame);
+         ++index) {
+      end += kRecordHeaderSize + outputs[index].frame.size();
+      byte_count += outputs[index].frame.size();
+    }
+    if (end == begin) {
+      byte_count += first_frame.size();
+      ++index;
+    }
+    queue_run(outputs.subspan(first_index, index - first_index),
+              end == begin ? Bytes() : input.records.subspan(begin, end - begin), input, now);
+  }
+  context_.counters.packets_out += outputs.size();
+  context_.counters.bytes_out += byte_count;
+}
+
+// `records` is the part of the input that `run` consists of, or empty for an originated packet.
+void BatchProcessor::queue_run(std::span<const Pipeline::Output> run, Bytes records,
+                               const Input& input, Time now) {
+  const uint32_t port = run.front().port;
+  LinkSender& sender = ports_[port]->get_sender();
+  const uint64_t begin = sender.get_cursor();
+  const bool has_backpressure = ports_.size() == 2 && input.port == 1 - port;
+  if (records.empty() || (!has_backpressure && !sender.can_retain(records.size()))) {
+    for (const Pipeline::Output& output : run) {
+      has_backpressure ? sender.queue_packet(output.frame) : sender.offer_packet(output.frame);
+    }
+    add_literal(port, begin);
+    return;
+  }
+  sender.queue_records(records, run.size());
+  if (input.recipe == nullptr || port == input.port || (!has_backpressure && !sender.has_room())) {
+    add_literal(port, begin);
+    return;
+  }
+  input.recipe->add_run({begin, log_.get_state().get_links()[port].serial,
+                         static_cast<uint32_t>(records.data() - input.records.data()),
+                         static_cast<uint32_t>(records.size())});
+  retention_.add_pin(input.port, input.offset, port, sender.get_cursor(), now);
+}
+
+void BatchProcessor::add_literal(uint32_t port, uint64_t begin) {
+  const auto size = static_cast<uint32_t>(ports_[port]->get_sender().get_cursor() - begin);
+  if (!literals_.empty() && literals_.back().port == port &&
+      literals_.back().offset + literals_.back().size == begin) {
+    literals_.back().size += size;
+  } else if (size > 0) {
+    literals_.push_back({port, size, begin});
+  }
+}
+
+void BatchProcessor::append_record(Time now) {
+  absl::InlinedVector<LinkUpdate, 4> updates;
+  for (uint32_t port = 0; port < ports_.size(); ++port) {
+    const ReplicaState::Link& logged = log_.get_state().get_links()[port];
+    const LinkCursors cursors{ports_[port]->get_receiver().get_cursor(), logged.outputs->get_end()};
+    const uint64_t freed = logged.outputs->get_begin();
+    if (cursors != logged.cursors || freed >= logged.logged_freed + kMaxUnloggedFreedBytes) {
+      updates.push_back({port, cursors.input, cursors.output, freed});
+    }
+  }
+  if (!updates.empty() || !literals_.empty() || log_.get_state().get_store().has_changes()) {
+    log_.append_batch(updates, literals_, context_.slice.local.recipes,
+                      retention_.get_recipe_floor(), now);
+  }
+}
+
+}  // namespace zinnia

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "replication/output_recipe.h"
+#include "replication/output_retention.h"
+
+namespace zinnia {
+
+// The packet path of a primary: passes input through the pipeline into the output queues, and
+// appends the record that describes it.
+//
+// A vswitch with up to two ports takes input only while the opposite port has room, so backlogs
+// wait at the ingress. With more ports, one blocked port must not stop the others, so each has a
+// queue that drops what overflows. Packets that turn back use that queue too, which avoids a cycle.
+class BatchProcessor {
+ public:
+  BatchProcessor(const VSwitchContext& context, ReplicaLog& log, const LinkPorts& ports,
+                 OutputRetention& retention)
+      : context_(context), log_(log), ports_(ports), retention_(retention) {}
+
+  // Processes a bounded amount of input, timers and unsettled outputs into at most one record.
+  // Returns when there is more to do without new input or room.
+  Time process_turn(Time now);
+
+  // The last turn left input unread for lack of room, and there is room now.
+  bool is_unblocked() const;
+
+ private:
+  // The batch whose records an output may be one of.
+  struct Input {
+    uint32_t port = UINT32_MAX;
+    uint64_t offset = 0;
+    Bytes records;
+    // Null if the outputs are logged literally.
+    RecipeWriter* recipe = nullptr;
+  };
+
+  bool has_room_for(uint32_t input_port) const {
+    return ports_.size() != 2 || ports_[1 - input_port]->get_sender().has_room();
+  }
+  bool process_port(uint32_t port, Time clock, Time now);
+  void process_batch(uint32_t port, const RecordBatch& batch, Time clock, Time now);
+  void queue_outputs(std::span<const Pipeline::Output> outputs, const Input& input, Time now);
+  void queue_run(std::span<const Pipeline::Output> run, Bytes records, const Input& input,
+                 Time now);
+  void add_literal(uint32_t port, uint64_t begin);
+  void append_record(Time now);
+
+  const VSwitchContext& context_;
+  ReplicaLog& log_;
+  const LinkPorts& ports_;
+  OutputRetention& retention_;
+  std::vector<LiteralHeader> literals_;
+  std::array<bool, 2> is_blocked_{};
+};
+
+}  // namespace zinnia

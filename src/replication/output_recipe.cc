@@ -1,0 +1,105 @@
+#include "replication/output_recipe.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace zinnia {
+namespace {
+
+using Word = uint64_t;
+constexpr size_t kWordsPerBlock = 8;
+constexpr size_t kBlockSize = kWordsPerBlock * sizeof(Word);
+
+struct [[gnu::packed]] EditHeader {
+  uint16_t block_index;
+  uint8_t word_mask;
+};
+
+constexpr size_t kMaxEditSize = sizeof(EditHeader) + kBlockSize;
+
+// Returns the end of the edit, which is `edit` if the blocks are equal. Which words differ is
+// unpredictable, so there is no branch on it.
+[[gnu::always_inline]] inline uint8_t* write_edit(const uint8_t* block, const uint8_t* original,
+                                                  size_t block_index, uint8_t* edit) {
+  uint8_t* end = edit + sizeof(EditHeader);
+  unsigned mask = 0;
+#pragma GCC unroll 8
+  for (size_t index = 0; index < kWordsPerBlock; ++index) {
+    const auto word = load<Word>(block + index * sizeof(Word));
+    const auto is_changed =
+        static_cast<unsigned>(word != load<Word>(original + index * sizeof(Word)));
+    store(end, word);
+    end += is_changed * sizeof(Word);
+    mask |= is_changed << index;
+  }
+  store(edit, EditHeader{static_cast<uint16_t>(block_index), static_cast<uint8_t>(mask)});
+  return mask == 0 ? edit : end;
+}
+
+void append_edits(Bytes input, Bytes original, ByteVector& output) {
+  std::array<uint8_t, 64 * kMaxEditSize> buffer;
+  uint8_t* end = buffer.data();
+  size_t offset = 0;
+  for (; offset + kBlockSize <= input.size(); offset += kBlockSize) {
+    end = write_edit(&input[offset], &original[offset], offset / kBlockSize, end);
+    if (end > buffer.data() + buffer.size() - kMaxEditSize) {
+      append_bytes(output, Bytes(buffer.data(), std::exchange(end, buffer.data())));
+    }
+  }
+  std::array<uint8_t, kBlockSize> last_block{};
+  std::array<uint8_t, kBlockSize> last_original{};
+  std::ranges::copy(input.subspan(offset), last_block.data());
+  std::ranges::copy(original.subspan(offset), last_original.data());
+  end = write_edit(last_block.data(), last_original.data(), offset / kBlockSize, end);
+  append_bytes(output, Bytes(buffer.data(), end));
+}
+
+}  // namespace
+
+RecipeWriter::RecipeWriter(ByteVector& output, uint32_t link_serial, uint64_t input_offset,
+                           Bytes input, Bytes original)
+    : output_(output),
+      begin_(output.size()),
+      header_{input_offset, static_cast<uint32_t>(input.size()), link_serial, 0, 0} {
+  append_object(output, header_);
+  if (!original.empty()) {
+    append_edits(input, original, output);
+    header_.edit_size = static_cast<uint32_t>(output.size() - begin_ - sizeof(header_));
+  }
+}
+
+void RecipeWriter::finish_recipe() {
+  if (header_.run_count == 0) {
+    output_.resize(begin_);
+  } else {
+    store(&output_[begin_], header_);
+  }
+}
+
+std::optional<Recipe> read_recipe(ByteReader& reader) {
+  Recipe recipe{reader.read_object<RecipeHeader>()};
+  append_bytes(recipe.edits, reader.read_bytes(recipe.header.edit_size));
+  for (int index = 0; index < recipe.header.run_count && !reader.has_failed(); ++index) {
+    const RecipeRun run = recipe.runs.emplace_back(reader.read_object<RecipeRun>());
+    if (uint64_t{run.input_index} + run.size > recipe.header.input_size) {
+      return std::nullopt;
+    }
+  }
+  return reader.has_failed() ? std::nullopt : std::optional(std::move(recipe));
+}
+
+void apply_edits(Bytes edits, MutableBytes input) {
+  for (ByteReader reader(edits); !reader.is_empty();) {
+    const auto header = reader.read_object<EditHeader>();
+    for (unsigned mask = header.word_mask; mask != 0; mask &= mask - 1) {
+      const auto word = reader.read_object<Word>();
+      const size_t offset = header.block_index * kBlockSize + std::countr_zero(mask) * sizeof(Word);
+      if (offset < input.size()) {
+        std::memcpy(&input[offset], &word, std::min(sizeof(Word), input.size() - offset));
+      }
+    }
+  }
+}
+
+}  // namespace zinnia

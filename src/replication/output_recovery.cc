@@ -1,0 +1,172 @@
+#include "replication/output_recovery.h"
+
+namespace zinnia {
+
+OutputRecovery::OutputRecovery(const VSwitchContext& context, ReplicaLog& log,
+                               const LinkPorts& ports, std::vector<Address> holders,
+                               Time start_time, Time rebuild_time)
+    : context_(context),
+      log_(log),
+      ports_(ports),
+      holders_(std::move(holders)),
+      prefix_(log.get_history().get_inherited_prefix()),
+      start_time_(start_time),
+      rebuild_time_(rebuild_time),
+      last_run_time_(start_time) {}
+
+bool OutputRecovery::has_open_holes(size_t port) const {
+  const LinkSender& sender = ports_[port]->get_sender();
+  return !sender.get_queue().get_holes().empty() &&
+         sender.get_hole_state() != HoleState::kAbandoned;
+}
+
+bool OutputRecovery::is_finished() const {
+  for (size_t port = 0; port < ports_.size(); ++port) {
+    if (has_open_holes(port)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool OutputRecovery::fills_hole(const Recipe& recipe, uint32_t link_serial) const {
+  return std::ranges::any_of(recipe.runs, [&](const RecipeRun& run) {
+    const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
+    return link != nullptr && (link_serial == 0 || link_serial == link->serial) &&
+           link->outputs->overlaps_hole({run.output_offset, run.output_offset + run.size});
+  });
+}
+
+void OutputRecovery::add_recipes(Bytes recipes) {
+  ByteReader reader(recipes);
+  while (std::optional<Recipe> recipe = read_recipe(reader)) {
+    if (fills_hole(*recipe, 0)) {
+      inputs_[uint32_t{recipe->header.link_serial}].recipes.push_back(std::move(*recipe));
+    }
+  }
+}
+
+void OutputRecovery::collect_recipes() {
+  const ByteQueue& bytes = log_.get_bytes();
+  ByteVector& record = context_.slice.local.record;
+  for (uint64_t position = log_.get_recipe_floor(); position < prefix_.position;
+       position += kRecordHeaderSize + record.size()) {
+    record.resize(bytes.read_record_size(position) - kRecordHeaderSize);
+    bytes.read(position + kRecordHeaderSize, record);
+    ByteReader reader(record);
+    if (reader.read_object<RecordHeader>().type == RecordType::kBatch) {
+      add_recipes(parse_batch(reader)->recipes);
+    }
+  }
+  for (auto& [serial, input] : inputs_) {
+    const RecipeHeader last = input.recipes.back().header;
+    input.queue = std::make_shared<SparseQueue>(
+        context_.slice.local.allocator, uint64_t{input.recipes.front().header.input_offset});
+    input.queue->extend(last.input_offset + last.input_size);
+    input.client =
+        std::make_unique<RangeClient>(context_.transfers, input.queue, LogPrefix{}, context_.task);
+  }
+}
+
+void OutputRecovery::apply_recipe(const Recipe& recipe, const SparseQueue& input) {
+  ByteVector& batch = context_.slice.local.record;
+  batch.resize(recipe.header.input_size);
+  input.get_bytes().read(recipe.header.input_offset, batch);
+  apply_edits(recipe.edits, batch);
+  for (const RecipeRun& run : recipe.runs) {
+    const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
+    if (link != nullptr && run.output_offset + run.size <= link->outputs->get_end()) {
+      link->outputs->fill(run.output_offset, Bytes(batch).subspan(run.input_index, run.size));
+    }
+  }
+}
+
+Time OutputRecovery::rebuild_outputs(Time now) {
+  std::erase_if(inputs_, [&](const auto& entry) {
+    return entry.second.recipes.empty() || log_.get_state().find_link(entry.first) == nullptr;
+  });
+  Time deadline = kNever;
+  for (auto& entry : inputs_) {
+    Input& input = entry.second;
+    const LinkEnd& end = log_.get_state().find_link(entry.first)->end;
+    const Address sender = context_.slice.forwarding.get_location(end.peer_id).address;
+    if (sender == Address{}) {
+      continue;
+    }
+    deadline = std::min(deadline, input.client->run(end.get_input_id(), sender, now));
+    if (!input.client->take_progress()) {
+      continue;
+    }
+    has_late_outputs_ |= std::ranges::any_of(ports_, [](const auto& port) {
+      return port->get_sender().get_hole_state() == HoleState::kUnrebuildable;
+    });
+    input.recipes.remove_if([&](const Recipe& recipe) {
+      const uint64_t offset = recipe.header.input_offset;
+      const bool has_input =
+          offset >= input.queue->get_begin() &&
+          offset + recipe.header.input_size <= input.queue->get_end() &&
+          !input.queue->overlaps_hole({offset, offset + recipe.header.input_size});
+      if (has_input) {
+        apply_recipe(recipe, *input.queue);
+      }
+      return has_input;
+    });
+  }
+  return deadline;
+}
+
+bool OutputRecovery::may_rebuild(uint32_t link_serial) const {
+  return rebuild_time_ != kNever || std::ranges::any_of(inputs_, [&](const auto& entry) {
+           return !entry.second.client->is_exhausted() &&
+                  std::ranges::any_of(entry.second.recipes, [&](const Recipe& recipe) {
+                    return fills_hole(recipe, link_serial);
+                  });
+         });
+}
+
+Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
+  const ReplicaState::Link& link = log_.get_state().get_links()[port];
+  Output& output = outputs_[link.serial];
+  while (output.clients.size() < holders_.size()) {
+    output.clients.push_back(
+        std::make_unique<RangeClient>(context_.transfers, link.outputs, prefix_, context_.task));
+  }
+  Time deadline = now + kMaxRetryInterval;
+  bool has_progress = false;
+  for (size_t index = 0; index < holders_.size(); ++index) {
+    RangeClient& client = *output.clients[index];
+    deadline = std::min(deadline, client.run(link.end.get_output_id(), holders_[index], now));
+    has_progress |= client.take_progress();
+  }
+  LinkSender& sender = ports_[port]->get_sender();
+  has_late_outputs_ |= has_progress && sender.get_hole_state() == HoleState::kUnrebuildable;
+  if (has_progress || may_rebuild(link.serial)) {
+    output.wait = {};
+  } else {
+    output.wait += elapsed;
+    sender.set_hole_state(output.wait < kGapTimeout ? HoleState::kUnrebuildable
+                                                    : HoleState::kAbandoned);
+  }
+  return deadline;
+}
+
+Time OutputRecovery::run(Time now) {
+  if (now < start_time_) {
+    return start_time_;
+  }
+  if (now >= rebuild_time_) {
+    rebuild_time_ = kNever;
+    collect_recipes();
+  }
+  Time deadline = std::min(rebuild_time_, rebuild_outputs(now));
+  // A pause of this process does not count as waiting.
+  const Duration elapsed = std::min(now - std::exchange(last_run_time_, now), kMaxRetryInterval);
+  for (size_t port = 0; port < ports_.size(); ++port) {
+    if (has_open_holes(port)) {
+      deadline = std::min(deadline, fetch_outputs(port, elapsed, now));
+    }
+  }
+  return deadline;
+}
+
+}  // namespace zinnia

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <list>
+
+#include "replication/output_recipe.h"
+#include "replication/output_retention.h"
+
+namespace zinnia {
+
+// Fills the holes in a new primary's output queues. It asks the other replicas, one of which has
+// normally produced those outputs, and also rebuilds them from the log's recipes and the input that
+// the senders retain. One machine's loss never defeats both.
+class OutputRecovery {
+ public:
+  // Asks `holders` from `start_time` on, and the senders from `rebuild_time` on.
+  OutputRecovery(const VSwitchContext& context, ReplicaLog& log, const LinkPorts& ports,
+                 std::vector<Address> holders, Time start_time, Time rebuild_time);
+
+  // Every hole is filled, freed by its receiver, or abandoned.
+  bool is_finished() const;
+
+  // A holder has supplied a hole that could not be rebuilt, and that the log may have passed over.
+  bool has_late_outputs() const { return has_late_outputs_; }
+
+  // Returns the next deadline.
+  Time run(Time now);
+
+ private:
+  struct Input {
+    std::shared_ptr<SparseQueue> queue;
+    std::unique_ptr<RangeClient> client;
+    // Those that would fill a hole, in stream order.
+    std::list<Recipe> recipes;
+  };
+
+  struct Output {
+    // One for each holder.
+    std::vector<std::unique_ptr<RangeClient>> clients;
+    // For how long only a holder could have helped, and none has.
+    Duration wait{};
+  };
+
+  bool has_open_holes(size_t port) const;
+  // A `link_serial` of zero stands for every link.
+  bool fills_hole(const Recipe& recipe, uint32_t link_serial) const;
+  void collect_recipes();
+  void add_recipes(Bytes recipes);
+  void apply_recipe(const Recipe& recipe, const SparseQueue& input);
+  Time rebuild_outputs(Time now);
+  bool may_rebuild(uint32_t link_serial) const;
+  Time fetch_outputs(size_t port, Duration elapsed, Time now);
+
+  const VSwitchContext& context_;
+  ReplicaLog& log_;
+  const LinkPorts& ports_;
+  std::vector<Address> holders_;
+  LogPrefix prefix_;
+  Time start_time_;
+  // kNever once the recipes are collected.
+  Time rebuild_time_;
+  Time last_run_time_;
+  bool has_late_outputs_ = false;
+  // Both by link serial.
+  std::map<uint32_t, Input> inputs_;
+  std::map<uint32_t, Output> outputs_;
+};
+
+}  // namespace zinnia

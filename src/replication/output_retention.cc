@@ -1,0 +1,141 @@
+#include "replication/output_retention.h"
+
+namespace zinnia {
+namespace {
+
+// One record's share of a port's unsettled outputs. Less than this is not worth waiting for.
+constexpr uint64_t kLiteralBytesPerTurn = uint64_t{32} << 10;
+
+// What a blocked port may pin beyond the input of its own packets, and of the log.
+constexpr uint64_t kMaxUnrelatedInput = uint64_t{1} << 20;
+constexpr uint64_t kMaxPinnedLog = uint64_t{32} << 20;
+
+}  // namespace
+
+void OutputRetention::reset_ports(Time now) {
+  inputs_.assign(ports_.size(), {});
+  outputs_.assign(ports_.size(), {});
+  for (uint32_t port = 0; port < ports_.size(); ++port) {
+    const Pin pin{0, log_.get_recipe_floor(), ports_[port]->get_sender().get_cursor(), now, port};
+    for (size_t input_port = 0; input_port < ports_.size() && !is_secured(pin); ++input_port) {
+      inputs_[input_port].push_back(pin);
+    }
+  }
+  unsettle_outputs(now);
+  release_pins(now);
+}
+
+void OutputRetention::add_pin(uint32_t input_port, uint64_t input_offset, uint32_t output_port,
+                              uint64_t output_end, Time now) {
+  InlineQueue<Pin, 2>& pins = inputs_[input_port];
+  if (!pins.empty() && pins.back().log_position == log_.get_position() &&
+      pins.back().output_port == output_port) {
+    pins.back().output_end = output_end;
+  } else {
+    pins.push_back({input_offset, log_.get_position(), output_end, now, output_port});
+  }
+}
+
+void OutputRetention::unsettle_outputs(Time now) {
+  unsettled_since_ = std::min(unsettled_since_, now);
+  for (size_t port = 0; port < ports_.size(); ++port) {
+    outputs_[port].unsettled_end = ports_[port]->get_sender().get_cursor();
+  }
+}
+
+void OutputRetention::forget_literals(Time now) {
+  outputs_.assign(ports_.size(), {});
+  unsettle_outputs(now);
+}
+
+uint64_t OutputRetention::get_recipe_floor() const {
+  uint64_t floor = log_.get_position();
+  for (const auto& pins : inputs_) {
+    floor = pins.empty() ? floor : std::min(floor, pins.front().log_position);
+  }
+  return floor;
+}
+
+bool OutputRetention::is_secured(const Pin& pin) const {
+  return pin.output_end <= ports_[pin.output_port]->get_sender().get_peer_committed() ||
+         pin.output_end <= outputs_[pin.output_port].committed_literal_end.get_committed();
+}
+
+bool OutputRetention::is_excessive(const Pin& pin, uint32_t input_port) const {
+  const LinkSender& sender = ports_[pin.output_port]->get_sender();
+  return log_.get_position() - pin.log_position > kMaxPinnedLog ||
+         ports_[input_port]->get_receiver().get_cursor() - pin.input_offset >
+             sender.get_cursor() - sender.get_peer_committed() + kMaxUnrelatedInput;
+}
+
+bool OutputRetention::is_port_settled(size_t port) const {
+  const Output& output = outputs_[port];
+  return output.unsettled_end <= std::max(ports_[port]->get_sender().get_queue().get_begin(),
+                                          output.committed_literal_end.get_committed());
+}
+
+void OutputRetention::release_pins(Time now) {
+  for (uint32_t port = 0; port < ports_.size(); ++port) {
+    InlineQueue<Pin, 2>& pins = inputs_[port];
+    while (!pins.empty() && is_secured(pins.front())) {
+      pins.pop_front();
+    }
+    ports_[port]->get_receiver().set_free_limit(pins.empty() ? UINT64_MAX
+                                                             : pins.front().input_offset);
+    if (!pins.empty() && is_settled() && now - pins.front().created_at >= kSettlementDelay &&
+        is_excessive(pins.front(), port)) {
+      const uint32_t output_port = pins.front().output_port;
+      outputs_[output_port].unsettled_end = ports_[output_port]->get_sender().get_cursor();
+      unsettled_since_ = now - kSettlementDelay;
+    }
+  }
+  for (size_t port = 0; !is_settled() && port < ports_.size(); ++port) {
+    if (!is_port_settled(port)) {
+      return;
+    }
+  }
+  unsettled_since_ = kNever;
+}
+
+Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time now) {
+  Time deadline = kNever;
+  for (uint32_t port = 0; !is_settled() && port < ports_.size(); ++port) {
+    Output& output = outputs_[port];
+    const LinkSender& sender = ports_[port]->get_sender();
+    const SparseQueue& queue = sender.get_queue();
+    const uint64_t begin = std::max(output.literal_end, queue.get_begin());
+    const ByteRange known = queue.find_known_range(begin);
+    if (begin >= output.unsettled_end ||
+        (known.begin > begin && sender.get_hole_state() < HoleState::kUnrebuildable)) {
+      continue;
+    }
+    if (output.unsettled_end - begin > kLiteralBytesPerTurn &&
+        now < unsettled_since_ + kSettlementDelay) {
+      deadline = std::min(deadline, unsettled_since_ + kSettlementDelay);
+      continue;
+    }
+    uint64_t end = known.begin;
+    while (end < std::min({known.end, output.unsettled_end, known.begin + kLiteralBytesPerTurn})) {
+      end += queue.get_bytes().read_record_size(end);
+    }
+    literals.push_back({port, static_cast<uint32_t>(end - known.begin), known.begin});
+    output.literal_end = end;
+    deadline = end < output.unsettled_end ? now : deadline;
+  }
+  return deadline;
+}
+
+void OutputRetention::stage_literals() {
+  for (size_t port = 0; !is_settled() && port < outputs_.size(); ++port) {
+    outputs_[port].committed_literal_end.stage_offset(outputs_[port].literal_end,
+                                                      log_.get_position());
+  }
+}
+
+void OutputRetention::commit(uint64_t log_position) {
+  for (size_t port = 0; !is_settled() && port < outputs_.size(); ++port) {
+    outputs_[port].committed_literal_end.commit(log_position);
+  }
+}
+
+}  // namespace zinnia

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "replication/replica_log.h"
+
+namespace zinnia {
+
+using LinkPorts = std::vector<std::unique_ptr<LinkPort>>;
+
+// Keeps every output of a primary recoverable by its successor.
+//
+// An output that the log holds as a recipe *pins* its input at the sender, until the next hop has
+// committed the output. Where that is not enough, the output is *unsettled*: a learner lacks its
+// recipe, or its input's sender was replaced, or it has pinned too much for too long. An unsettled
+// output that its receiver does not free soon is logged literally.
+class OutputRetention {
+ public:
+  OutputRetention(const ReplicaLog& log, const LinkPorts& ports) : log_(log), ports_(ports) {}
+
+  // Starts again for a new term or new ports, as if every retained output needed all input.
+  void reset_ports(Time now);
+
+  // The next record describes outputs up to `output_end` as edits of the input from `input_offset`.
+  void add_pin(uint32_t input_port, uint64_t input_offset, uint32_t output_port,
+               uint64_t output_end, Time now);
+
+  void unsettle_outputs(Time now);
+  // The same, also for those that are logged literally, which a new learner lacks.
+  void forget_literals(Time now);
+
+  bool is_settled() const { return unsettled_since_ == kNever; }
+  uint64_t get_recipe_floor() const;
+
+  // Releases the pins of secured outputs, and tells the receivers what their senders may free.
+  void release_pins(Time now);
+
+  // Adds a bounded part of the unsettled outputs to the next record's `literals`. Returns when it
+  // should be called again, unless a hole is filled before.
+  Time select_literals(std::vector<LiteralHeader>& literals, Time now);
+
+  // Notes that a record has been appended, or that the log has committed to `log_position`.
+  void stage_literals();
+  void commit(uint64_t log_position);
+
+  void list_hot_memory(WorkingSet& set) const { set.add_storage(inputs_); }
+
+ private:
+  struct Pin {
+    uint64_t input_offset;
+    uint64_t log_position;
+    uint64_t output_end;
+    Time created_at;
+    uint32_t output_port;
+  };
+
+  struct Output {
+    uint64_t unsettled_end = 0;
+    // Every follower has the retained outputs below this offset, once the log commits.
+    uint64_t literal_end = 0;
+    CommitCursor committed_literal_end{0};
+  };
+
+  bool is_secured(const Pin& pin) const;
+  bool is_excessive(const Pin& pin, uint32_t input_port) const;
+  bool is_port_settled(size_t port) const;
+
+  const ReplicaLog& log_;
+  const LinkPorts& ports_;
+  // Both by port.
+  std::vector<InlineQueue<Pin, 2>> inputs_;
+  std::vector<Output> outputs_;
+  Time unsettled_since_ = kNever;
+};
+
+}  // namespace zinnia

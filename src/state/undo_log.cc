@@ -1,0 +1,53 @@
+#include "state/undo_log.h"
+
+#include "base/check.h"
+#include "state/raw_table.h"
+
+namespace zinnia {
+
+UndoLog::UndoLog() = default;
+UndoLog::~UndoLog() = default;
+
+void UndoLog::record_drop(std::unique_ptr<RawTable> table) {
+  dropped_tables_.emplace_back(get_mark(), std::move(table));
+  append_image(nullptr, kNoSlot, {});
+}
+
+UndoLog::Tables UndoLog::commit(Mark mark) {
+  ZINNIA_CHECK(origin_ <= mark && mark <= get_mark());
+  // Moves at most one byte for each that was committed.
+  if (const size_t committed_size = mark - origin_; 2 * committed_size >= size_) {
+    size_ -= committed_size;
+    std::copy_n(images_.data() + committed_size, size_, images_.data());
+    origin_ = mark;
+  }
+  Tables tables;
+  while (!dropped_tables_.empty() && dropped_tables_.front().first < mark) {
+    tables.push_back(std::move(dropped_tables_.front().second));
+    dropped_tables_.erase(dropped_tables_.begin());
+  }
+  return tables;
+}
+
+UndoLog::Tables UndoLog::undo(Mark mark) {
+  ZINNIA_CHECK(origin_ <= mark);
+  while (get_mark() > mark) {
+    const auto trailer = load<Trailer>(images_.data() + size_ - sizeof(Trailer));
+    size_ -= sizeof(Slot) + trailer.entry_size + sizeof(Trailer);
+    if (RawTable* table = trailer.table) {
+      const uint8_t* image = images_.data() + size_;
+      const size_t write_count = trailer.entry_size == 0 ? 0 : 1;
+      table->apply_section(
+          {table->get_id(), table->get_entry_size(), write_count, 1 - write_count, image, image},
+          RawTable::Source::kLog);
+    }
+  }
+  Tables tables;
+  while (!dropped_tables_.empty() && dropped_tables_.back().first >= mark) {
+    tables.push_back(std::move(dropped_tables_.back().second));
+    dropped_tables_.pop_back();
+  }
+  return tables;
+}
+
+}  // namespace zinnia
