@@ -76,6 +76,7 @@ class Replica {
   const DesiredVSwitch& desired_;
   ReplicaId id_;
   Role role_ = proto::ReplicaStatus::ROLE_LEARNER;
+  ReplicaLog log_;
   std::unique_ptr<PrimaryTerm> term_;
   // Passes a committed handoff on, until the new epoch's primary is heard.
   std::unique_ptr<LogShipper> handoff_shipper_;
@@ -83,7 +84,6 @@ class Replica {
   std::unique_ptr<Primary> draining_primary_;
   // The view of the log when follow_log() last ran.
   View followed_view_;
-  ReplicaLog log_;
   LogFollower follower_;
   SnapshotExchange snapshots_;
   Election election_;

@@ -50,11 +50,6 @@ void ControllerSession::handle_message(Bytes bytes) {
   } else if (!message.refusal().empty()) {
     schedule_reconnect(fmt::format("it refused this switch: {:?}", message.refusal()));
   } else {
-    if (message.has_probe_time_ns()) {
-      proto::SwitchEnvelope answer;
-      answer.mutable_report()->set_probe_time_ns(message.probe_time_ns());
-      send_report(answer);
-    }
     handlers_.on_message(connection_id_, std::move(message));
   }
 }

@@ -259,7 +259,7 @@ absl::Status run_switch(const SwitchOptions& options) {
       .address = options.advertised_address.value != 0 ? options.advertised_address
                                                        : tunnel->get_address(),
       .datagram_size = options.mtu - kIpAndUdpHeaderSize,
-      .failure_timeout = std::chrono::milliseconds(options.failure_timeout_ms),
+      .failure_timeout = std::chrono::milliseconds(options.failure_timeout, .machine = options.machine_ms),
   };
   if (getentropy(node_options.incarnation.data(), node_options.incarnation.size()) != 0) {
     return make_errno_status("getentropy");
