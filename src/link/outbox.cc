@@ -5,94 +5,233 @@
 #include "base/udp_segmentation.h"
 
 namespace zinnia {
+namespace {
 
-Outbox::Outbox(Address address, const Incarnation& incarnation, size_t datagram_size,
-               PageAllocator& allocator, Sink sink, DeferringSink deferring_sink)
-    : header_{kTunnelVersion, address.get_port(), address.get_ip(), incarnation},
-      datagram_size_(datagram_size),
-      max_batch_size_(std::min(kMaxDatagramsPerSend, kMaxBytesPerSend / datagram_size) *
-                      datagram_size),
+constexpr size_t kFrameOverhead = sizeof(FrameHeader) + kTagSize;
+constexpr size_t kMessageOverhead = sizeof(SliceSectionHeader) + sizeof(MessageHeader);
+constexpr size_t kMinProbeSize =
+    sizeof(DatagramHeader) + kFrameOverhead + sizeof(SliceSectionHeader) + sizeof(PeerProbe);
+
+// The worst case is a slice frame after an empty session frame.
+static_assert(sizeof(DatagramHeader) + 2 * kFrameOverhead + sizeof(SessionOffer) +
+                  kMessageOverhead + kMaxUnsplitMessageSize <=
+              kMinDatagramSize);
+
+uint64_t get_key_prefix(const PublicKey& key) { return load<uint64_t>(key.data()); }
+
+}  // namespace
+
+Outbox::Outbox(const Options& options, PageAllocator& allocator, Sink sink,
+               DeferringSink deferring_sink)
+    : address_(options.address),
+      header_{.version = kTunnelVersion,
+              .port = address_.get_port(),
+              .ip = address_.get_ip(),
+              .incarnation = options.incarnation},
+      max_datagram_size_(options.max_datagram_size),
       allocator_(allocator),
       sink_(std::move(sink)),
-      deferring_sink_(std::move(deferring_sink)) {}
+      deferring_sink_(std::move(deferring_sink)),
+      key_exchange_(derive_secret(options.session_secret, options.incarnation)) {}
 
 Outbox::~Outbox() {
-  for (const Batch& batch : std::span(batches_).first(batch_indexes_.size())) {
-    allocator_.free_page(batch.page);
+  for (Tunnel* tunnel : active_tunnels_) {
+    if (tunnel->batch.is_started()) {
+      allocator_.free_page(tunnel->batch.finish_batch(tunnel->address).bytes.data());
+    }
   }
+  deliver_local_sections([](Bytes /*sections*/) {});
+}
+
+Tunnel& Outbox::get_tunnel(Address address) {
+  std::unique_ptr<Tunnel>& tunnel = tunnels_[address];
+  if (tunnel == nullptr) {
+    tunnel = std::make_unique<Tunnel>(address, max_datagram_size_);
+    if (tunnel_listener_ && address != address_) {
+      tunnel_listener_(*tunnel);
+    }
+  }
+  return *tunnel;
+}
+
+bool Outbox::can_use_session(const SliceBinding& binding) const {
+  return (binding.is_confirmed && binding.session_id == binding.tunnel->session->id) ||
+         binding.address == address_;
 }
 
 MutableBytes Outbox::append_message(Address destination, const SliceCipher& cipher,
                                     MessageType type, size_t min_size, size_t max_size) {
-  Batch& batch = get_batch(destination);
-  if (batch.cipher != &cipher) {
-    close_frame(batch);
+  const SliceBinding& binding = get_binding(destination, cipher);
+  DatagramBatch& batch = binding.tunnel->batch;
+  const size_t needed_size = kMessageOverhead + min_size;
+  if (can_use_session(binding)) {
+    reserve_session_frame(*binding.tunnel, needed_size);
+  } else if (batch.get_frame_slice_id() != cipher.get_slice_id() ||
+             batch.get_room() < needed_size) {
+    start_slice_frame(binding, cipher, needed_size, true);
   }
-  const size_t overhead =
-      sizeof(MessageHeader) + kTagSize + (batch.cipher == nullptr ? sizeof(FrameHeader) : 0);
-  if (batch.size + overhead + min_size > batch.datagram_end) {
-    close_frame(batch);
-    start_datagram(batch);
+  if (batch.get_room() < needed_size) {
+    // The caller would write past the datagram, into another slice's bytes.
+    std::abort();
   }
-  if (batch.cipher == nullptr) {
-    batch.cipher = &cipher;
-    batch.frame_begin = batch.size;
-    batch.size += sizeof(FrameHeader);
+  const size_t size = std::min(max_size, batch.get_room() - kMessageOverhead);
+  const MutableBytes message =
+      batch.append_to_section(cipher.get_slice_id(), sizeof(MessageHeader) + size);
+  store(message.data(), MessageHeader{type, static_cast<uint16_t>(size)});
+  return message.last(size);
+}
+
+void Outbox::append_offer(Address destination, const SliceCipher& cipher) {
+  start_slice_frame(get_binding(destination, cipher), cipher, 0, true);
+}
+
+bool Outbox::handle_offer(Address sender, const SliceCipher& cipher, const SessionOffer& offer,
+                          const FrameHeader& frame) {
+  SliceBinding& binding = get_binding(sender, cipher);
+  Tunnel& tunnel = *binding.tunnel;
+  if (tunnel.session == nullptr || tunnel.session->peer_key != offer.public_key) {
+    std::unique_ptr<Session> session = key_exchange_.create_session(offer.public_key, frame.nonce);
+    if (session == nullptr) {
+      return false;
+    }
+    // Unsent frames refer to the former session's key.
+    send_batch(tunnel);
+    tunnel.session = std::move(session);
   }
-  const size_t size =
-      std::min(max_size, batch.datagram_end - batch.size - sizeof(MessageHeader) - kTagSize);
-  store(batch.page + batch.size, MessageHeader{type, static_cast<uint16_t>(size)});
-  batch.size += sizeof(MessageHeader) + size;
-  return {batch.page + batch.size - size, size};
+  const bool is_new_proof =
+      std::exchange(binding.session_id, tunnel.session->id) != tunnel.session->id;
+  binding.key_id = frame.key_id;
+  binding.is_confirmed =
+      offer.proved_key_prefix == get_key_prefix(key_exchange_.get_public_key()) &&
+      offer.proved_key_id == cipher.get_send_key_id();
+  tunnel.session->is_confirmed |= binding.is_confirmed;
+  const bool has_replied =
+      !is_new_proof && tunnel.batch.get_frame_slice_id() == cipher.get_slice_id();
+  if (offer.needs_reply != 0 && !has_replied) {
+    start_slice_frame(binding, cipher, 0, !binding.is_confirmed);
+  }
+  return true;
+}
+
+bool Outbox::ensure_datagram(Tunnel& tunnel) {
+  if (!tunnel.batch.is_started() && tunnel.has_confirmed_session()) {
+    start_datagram(tunnel);
+  }
+  return tunnel.batch.is_started();
+}
+
+void Outbox::send_probe(Tunnel& tunnel, const PeerProbe& probe, size_t datagram_size) {
+  send_batch(tunnel);
+  start_batch(tunnel, std::max(datagram_size, kMinProbeSize));
+  tunnel.batch.start_datagram();
+  start_session_frame(tunnel);
+  // The loss of an MTU probe says nothing about the path's quality, so it takes no number.
+  if (probe.type != PeerProbe::Type::kMtuRequest) {
+    tunnel.path.add_datagram(now_);
+  }
+  const MutableBytes body = tunnel.batch.append_to_section(
+      SliceSectionHeader::kProbe, tunnel.batch.get_room() - sizeof(SliceSectionHeader));
+  std::ranges::fill(body, 0);
+  store(body.data(), probe);
+  if (probe.type == PeerProbe::Type::kProofRequest) {
+    tunnel.path.request_ack(AckRequest::kImmediate, now_);
+  }
+  send_batch(tunnel);
 }
 
 void Outbox::flush() {
-  for (Batch& batch : std::span(batches_).first(batch_indexes_.size())) {
-    close_frame(batch);
-    send_batch(batch);
-    allocator_.free_page(batch.page);
+  for (Tunnel* tunnel : active_tunnels_) {
+    send_batch(*tunnel);
   }
-  batch_indexes_.clear();
+  active_tunnels_.clear();
 }
 
-Outbox::Batch& Outbox::get_batch(Address destination) {
-  const auto [entry, is_new] = batch_indexes_.try_emplace(destination, batch_indexes_.size());
-  if (is_new) {
-    batches_.resize(std::max(batches_.size(), batch_indexes_.size()));
-    batches_[entry->second].destination = destination;
-    batches_[entry->second].page = allocator_.allocate_page();
-  }
-  return batches_[entry->second];
-}
-
-void Outbox::start_datagram(Batch& batch) {
-  if (batch.datagram_end == max_batch_size_) {
-    send_batch(batch);
-  }
-  std::memset(batch.page + batch.size, 0, batch.datagram_end - batch.size);
-  store(batch.page + batch.datagram_end, header_);
-  batch.size = batch.datagram_end + sizeof(DatagramHeader);
-  batch.datagram_end += datagram_size_;
-}
-
-void Outbox::close_frame(Batch& batch) {
-  if (batch.cipher != nullptr) {
-    batch.size += kTagSize;
-    batch.frames.push_back({&batch.cipher->get_send_key(), next_nonce_++,
-                            static_cast<uint32_t>(batch.frame_begin),
-                            static_cast<uint32_t>(batch.size - batch.frame_begin)});
-    batch.cipher = nullptr;
+void Outbox::deliver_local_sections(absl::FunctionRef<void(Bytes sections)> handler) {
+  for (size_t count = local_batches_.size(); count > 0; --count) {
+    const MutableBytes datagram = local_batches_.front();
+    local_batches_.pop_front();
+    handler(datagram.first(datagram.size() - kTagSize)
+                .subspan(sizeof(DatagramHeader) + sizeof(FrameHeader)));
+    allocator_.free_page(datagram.data());
   }
 }
 
-void Outbox::send_batch(Batch& batch) {
-  const UnsealedDatagrams datagrams{
-      batch.destination, header_, datagram_size_, {batch.page, batch.size}, batch.frames};
+void Outbox::start_batch(Tunnel& tunnel, size_t datagram_size) {
+  tunnel.batch.start_batch(allocator_.allocate_page(), datagram_size);
+  tunnel.first_number = tunnel.path.get_sent_number() + 1;
+  active_tunnels_.push_back(&tunnel);
+}
+
+void Outbox::start_datagram(Tunnel& tunnel) {
+  const bool is_local = tunnel.address == address_;
+  if (tunnel.batch.is_full()) {
+    send_batch(tunnel);
+  }
+  if (!tunnel.batch.is_started()) {
+    start_batch(tunnel,
+                is_local ? kMaxBytesPerSend : tunnel.path.get_mtu_search().get_datagram_size());
+  }
+  tunnel.batch.start_datagram();
+  if (!is_local) {
+    tunnel.path.add_datagram(now_);
+  }
+  // Even an empty frame lets a peer that lacks a slice's key acknowledge the datagram.
+  if (is_local || tunnel.has_confirmed_session()) {
+    start_session_frame(tunnel);
+  }
+}
+
+void Outbox::start_session_frame(Tunnel& tunnel) {
+  const uint64_t nonce = next_nonce_++;
+  tunnel.batch.start_frame(
+      {FrameHeader::kSession, nonce},
+      tunnel.address == address_ ? nullptr : &tunnel.session->send_keys.select_key(nonce));
+}
+
+void Outbox::reserve_session_frame(Tunnel& tunnel, size_t size) {
+  const bool is_open = tunnel.batch.get_frame_slice_id() == FrameHeader::kSession;
+  if (tunnel.batch.get_room() < size + (is_open ? 0 : kFrameOverhead)) {
+    start_datagram(tunnel);
+  } else if (!is_open) {
+    start_session_frame(tunnel);
+  }
+}
+
+void Outbox::start_slice_frame(const SliceBinding& binding, const SliceCipher& cipher, size_t size,
+                               bool needs_reply) {
+  Tunnel& tunnel = *binding.tunnel;
+  if (tunnel.batch.get_room() < kFrameOverhead + sizeof(SessionOffer) + size) {
+    start_datagram(tunnel);
+  }
+  const uint64_t nonce = next_nonce_++;
+  tunnel.batch.start_frame({cipher.get_slice_id(), nonce, cipher.get_send_key_id()},
+                           &cipher.get_send_keys().select_key(nonce));
+  const bool has_proof = tunnel.session != nullptr && binding.session_id == tunnel.session->id;
+  store(tunnel.batch.append_to_frame(sizeof(SessionOffer)).data(),
+        SessionOffer{key_exchange_.get_public_key(),
+                     has_proof ? get_key_prefix(tunnel.session->peer_key) : 0, binding.key_id,
+                     needs_reply ? 1U : 0U});
+}
+
+void Outbox::send_batch(Tunnel& tunnel) {
+  if (!tunnel.batch.is_started()) {
+    return;
+  }
+  const PlaintextDatagrams datagrams = tunnel.batch.finish_batch(tunnel.address);
+  if (tunnel.address == address_) {
+    local_batches_.push_back(datagrams.bytes);
+    return;
+  }
+  tunnel.path.complete_header(header_, now_);
+  header_.number = static_cast<uint32_t>(tunnel.first_number);
+  for (size_t offset = 0; offset < datagrams.bytes.size(); offset += datagrams.datagram_size) {
+    store(&datagrams.bytes[offset], header_);
+    ++header_.number;
+  }
   if (!deferring_sink_ || !deferring_sink_(datagrams)) {
-    sink_(batch.destination, datagrams.seal_frames());
+    sink_(tunnel.address, datagrams.encrypt_frames(), datagrams.datagram_size);
   }
-  batch.size = batch.datagram_end = 0;
-  batch.frames.clear();
+  allocator_.free_page(datagrams.bytes.data());
 }
 
 }  // namespace zinnia

@@ -5,62 +5,126 @@
 #include <functional>
 
 #include "base/page_allocator.h"
-#include "link/unsealed_datagrams.h"
+#include "link/datagram_batch.h"
+#include "link/path.h"
+#include "link/session.h"
+#include "link/slice_cipher.h"
 
 namespace zinnia {
 
+// What all slices share for one peer address. It lasts as long as the Outbox.
+struct Tunnel {
+  Tunnel(Address address, size_t max_datagram_size) : address(address), path(max_datagram_size) {}
+
+  bool has_confirmed_session() const { return session != nullptr && session->is_confirmed; }
+
+  Address address;
+  DatagramBatch batch;
+  // The number of the batch's first datagram.
+  uint64_t first_number = 0;
+  std::unique_ptr<Session> session;
+  Path path;
+};
+
 // Packs the messages of all slices into encrypted datagrams, one run of equal-sized datagrams per
 // peer, so that a whole poll costs one send per peer.
+//
+// A slice's messages use the tunnel's session once both ends have proved that they serve the slice.
+// Until then they travel under the slice's key, with that proof. See journal/tunnel-sessions.md.
 class Outbox {
  public:
-  // Receives consecutive datagrams of the outbox's datagram size; the last may be shorter.
-  using Sink = std::function<void(Address destination, Bytes datagrams)>;
-  // Is offered the datagrams first. Returns true if it has copied them, to seal and send them.
-  using DeferringSink = std::function<bool(const UnsealedDatagrams& datagrams)>;
+  // Receives consecutive datagrams of `datagram_size` bytes; the last may be shorter.
+  using Sink = std::function<void(Address destination, Bytes datagrams, size_t datagram_size)>;
+  // Is offered the datagrams first. Returns true if it has copied them, to encrypt and send them.
+  using DeferringSink = std::function<bool(const PlaintextDatagrams& datagrams)>;
 
-  Outbox(Address address, const Incarnation& incarnation, size_t datagram_size,
-         PageAllocator& allocator, Sink sink, DeferringSink deferring_sink = {});
+  struct Options {
+    Address address;
+    Incarnation incarnation{};
+    // See NodeOptions.
+    Secret session_secret{};
+    size_t max_datagram_size = kMinDatagramSize;
+  };
+
+  Outbox(const Options& options, PageAllocator& allocator, Sink sink,
+         DeferringSink deferring_sink = {});
   Outbox(const Outbox&) = delete;
   Outbox& operator=(const Outbox&) = delete;
   ~Outbox();
 
+  // Sets the send time of the following datagrams.
+  void set_time(Time now) { now_ = now; }
+  void set_stall(Duration stall) { header_.stall_us = static_cast<uint32_t>(stall / 1us); }
+  // `listener` is called for each new tunnel to another switch.
+  void set_tunnel_listener(std::function<void(Tunnel&)> listener) {
+    tunnel_listener_ = std::move(listener);
+  }
+
   // Appends a message and returns its body, which the caller fills before the next call. The body
-  // has between `min_size` and `max_size` bytes: as many as fit in the datagram. `min_size` must
-  // fit in an empty datagram. `cipher` must stay unchanged until flush().
+  // has between `min_size` and `max_size` bytes: as many as fit in the datagram. `min_size` is at
+  // most kMaxUnsplitMessageSize. `cipher` must stay unchanged until flush().
   MutableBytes append_message(Address destination, const SliceCipher& cipher, MessageType type,
                               size_t min_size, size_t max_size);
 
+  // Appends a SessionOffer under the key of `cipher`, which the peer answers.
+  void append_offer(Address destination, const SliceCipher& cipher);
+  // Takes the offer of an authentic slice frame. Returns false if it is invalid.
+  bool handle_offer(Address sender, const SliceCipher& cipher, const SessionOffer& offer,
+                    const FrameHeader& frame);
+
+  // Makes the next flush() send at least one datagram. Returns false if there is no key for one.
+  bool ensure_datagram(Tunnel& tunnel);
+  // Sends `probe` at once, padded to at least `datagram_size`. Requires a confirmed session.
+  void send_probe(Tunnel& tunnel, const PeerProbe& probe, size_t datagram_size);
+
   void flush();
 
+  // Passes the sections that were flushed to this switch's own address to `handler`, in place.
+  void deliver_local_sections(absl::FunctionRef<void(Bytes sections)> handler);
+  bool has_local_sections() const { return !local_batches_.empty(); }
+
+  Address get_address() const { return address_; }
+  // Returns null if there is none.
+  Session* find_session(Address address) const {
+    const auto tunnel = tunnels_.find(address);
+    return tunnel == tunnels_.end() ? nullptr : tunnel->second->session.get();
+  }
+  // Both create what is missing.
+  Tunnel& get_tunnel(Address address);
+  SliceBinding& get_binding(Address address, const SliceCipher& cipher) {
+    SliceBinding& binding = cipher.get_binding(address);
+    if (binding.tunnel == nullptr) {
+      binding.tunnel = &get_tunnel(address);
+    }
+    return binding;
+  }
+
  private:
-  struct Batch {
-    Address destination;
-    uint8_t* page = nullptr;
-    size_t size = 0;
-    size_t datagram_end = 0;
-    size_t frame_begin = 0;
-    // Null unless a frame is open.
-    const SliceCipher* cipher = nullptr;
-    // The closed frames.
-    std::vector<UnsealedDatagrams::Frame> frames;
-  };
+  bool can_use_session(const SliceBinding& binding) const;
+  void start_batch(Tunnel& tunnel, size_t datagram_size);
+  void start_datagram(Tunnel& tunnel);
+  void start_session_frame(Tunnel& tunnel);
+  // Both leave an open frame with `size` free bytes.
+  void reserve_session_frame(Tunnel& tunnel, size_t size);
+  void start_slice_frame(const SliceBinding& binding, const SliceCipher& cipher, size_t size,
+                         bool needs_reply);
+  void send_batch(Tunnel& tunnel);
 
-  Batch& get_batch(Address destination);
-  void start_datagram(Batch& batch);
-  void close_frame(Batch& batch);
-  void send_batch(Batch& batch);
-
+  Address address_;
   DatagramHeader header_;
-  size_t datagram_size_;
-  size_t max_batch_size_;
+  size_t max_datagram_size_;
   PageAllocator& allocator_;
   Sink sink_;
   DeferringSink deferring_sink_;
-  // In order of first use, which is the order of sending. Those beyond the size of `batch_indexes_`
-  // are empty and have no page.
-  std::vector<Batch> batches_;
-  absl::flat_hash_map<Address, size_t> batch_indexes_;
+  std::function<void(Tunnel&)> tunnel_listener_;
+  KeyExchange key_exchange_;
+  absl::flat_hash_map<Address, std::unique_ptr<Tunnel>> tunnels_;
+  // Those with a batch since the last flush(), in the order of sending.
+  std::vector<Tunnel*> active_tunnels_;
+  // Each is one datagram at the start of its page.
+  std::deque<MutableBytes> local_batches_;
   uint64_t next_nonce_ = 0;
+  Time now_{};
 };
 
 // Writes messages of one slice to one peer.
@@ -81,6 +145,8 @@ class MessageWriter {
   void send_message(MessageType type, Bytes header, Bytes payload = {}) const {
     std::ranges::copy(payload, append_message(type, header, payload.size(), payload.size()).data());
   }
+
+  Path& get_path() const { return outbox_.get_binding(destination_, cipher_).tunnel->path; }
 
  private:
   Outbox& outbox_;

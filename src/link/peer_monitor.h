@@ -5,68 +5,66 @@
 #include <set>
 #include <vector>
 
-#include "link/outbox.h"
-#include "link/scheduler.h"
+#include "link/peer_prober.h"
 
 namespace zinnia {
 
-// Measures the round-trip time to peer switches and detects silent ones.
-//
-// A peer is suspected after a number of spaced, unanswered probes rather than after a span of time,
-// so a stall of this process cannot make it suspect others. A peer that sends but does not reply
-// gets longer: it is either congested, or cannot hear and is as useless as a dead one.
-//
-// Probing starts when a reply is overdue, when a steady stream of frames stops, and otherwise after
-// an idle interval.
+// Runs a PeerProber for each tunnel, and tells the endpoints of all slices about the results.
 class PeerMonitor {
  public:
   // Keeps a peer under observation until it is destroyed.
   using Watch = std::shared_ptr<void>;
 
+  // `failure_timeout` is the least timeout. Measured stalls and wrong suspicions raise it.
   PeerMonitor(Scheduler& scheduler, Outbox& outbox, Duration failure_timeout);
   PeerMonitor(const PeerMonitor&) = delete;
   PeerMonitor& operator=(const PeerMonitor&) = delete;
   ~PeerMonitor();
 
-  // Probes use the keys of the slices that watch the peer. `cipher` must outlive the watch.
-  // A `listener` makes the probing continuous, and is woken when is_unresponsive() changes.
+  // `address` is another switch's. `cipher` and `listener` must outlive the watch. `listener` is
+  // woken when the peer's state or incarnation changes, and when a requested proof arrives.
   Watch watch_peer(Address address, const SliceCipher& cipher, Task* listener = nullptr);
 
-  // Notes that a message which needs a reply was sent. Unwatched peers are ignored.
+  // kUnknown unless `address` is watched.
+  PathState get_state(Address address) const;
+  // kUnreachable also if the process that now answers at `address` is not `incarnation`.
+  PathState get_state(Address address, const Incarnation& incarnation) const;
+
+  // Notes that a message which needs a reply was just appended to the outbox.
   void expect_reply(Address address, Time now);
-  // Notes an authenticated frame, before its messages are handled.
-  void handle_frame(Address address, Time now);
-  void handle_reply(Address address);
-  void handle_pong(Address address, const PeerProbe& probe, Time now);
 
-  // Whether the peer has failed the probes of the failure timeout that ends now. A suspicion may be
-  // older, because probes back off and only a reply withdraws it.
-  bool is_unresponsive(Address address) const;
-  // Whether the peer has answered a probe within half of the failure timeout.
-  bool is_answering_probes(Address address, Time now) const;
+  // Probes a watched peer at once, with a datagram of the path's full size that is answered by one.
+  // The result is a new get_proof_time() or kUnreachable.
+  void request_proof(Address address, Time now);
+  // When the latest answered full-size probe was sent, or Time::min().
+  Time get_proof_time(Address address) const;
+
   std::optional<Duration> get_rtt(Address address) const;
-  // The peers that have answered a probe, in no particular order.
+  // The watched peers that have answered, in no particular order.
   std::vector<std::pair<Address, Duration>> list_rtts() const;
+  // The watched peers that are kUnreachable.
   const std::set<Address>& get_suspects() const { return suspects_; }
-
   // Returns true once after each change of get_suspects().
-  std::vector<Address> take_refuted_suspects() { return std::exchange(refuted_suspects_, {}); }
   bool take_suspects_change() { return std::exchange(have_suspects_changed_, false); }
+
+  // For the Inbox: an authentic datagram, which may have `has_messages` of slices, and its probe.
+  void handle_datagram(Address sender, const DatagramHeader& header, bool has_messages,
+                       const std::optional<PeerProbe>& probe, Time now);
 
  private:
   struct Peer;
 
-  Time probe_peer(Peer& peer, Time now);
-  Duration get_probe_interval(const Peer& peer) const;
-  void schedule_first_probe(Peer& peer) const;
-  void set_suspected(Address address, bool is_suspected);
+  Peer* find_peer(Address address) const;
+  Time run_prober(Peer& peer, Time now);
+  void publish_state(Peer& peer);
 
   Scheduler& scheduler_;
   Outbox& outbox_;
   Duration failure_timeout_;
+  StallMeter local_stalls_;
+  Time stall_sample_time_ = Time::min();
   absl::flat_hash_map<Address, std::unique_ptr<Peer>> peers_;
   std::set<Address> suspects_;
-  std::vector<Address> refuted_suspects_;
   bool have_suspects_changed_ = false;
 };
 

@@ -4,14 +4,14 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/working_set.h"
-
 namespace zinnia {
 
 // Remembers the nonces received from one sender. The sender's counter is shared by all its peers
 // and slices, so the nonces seen here are sparse and are stored as ranges rather than as a bitmap.
 class ReplayWindow {
  public:
+  explicit ReplayWindow(uint64_t min_nonce = 0) : floor_(min_nonce) {}
+
   // Returns false if `nonce` was accepted before or is older than every remembered range.
   bool accept_nonce(uint64_t nonce) {
     if (nonce < floor_ || nonce == UINT64_MAX) {
@@ -35,13 +35,6 @@ class ReplayWindow {
     return true;
   }
 
-  void list_hot_memory(WorkingSet& set) const {
-    // The newest range, and those that will follow before the list is renewed.
-    if (!ranges_.empty()) {
-      set.add_range(&ranges_.back(), 20 * sizeof(Range));
-    }
-  }
-
  private:
   static constexpr size_t kMinRangeCount = 128;
 
@@ -51,7 +44,7 @@ class ReplayWindow {
   };
 
   std::vector<Range> ranges_;
-  uint64_t floor_ = 0;
+  uint64_t floor_;
 };
 
 }  // namespace zinnia

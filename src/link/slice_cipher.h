@@ -1,67 +1,69 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
-#include <memory>
+#include <optional>
 
-#include "base/bytes.h"
-#include "base/working_set.h"
-#include "link/wire.h"
+#include "link/frame_keys.h"
 #include "zinnia/control.pb.h"
 
 namespace zinnia {
 
-// This switch's key for one slice. It never changes, so any thread may use it.
-struct SendKey;
+struct Tunnel;
 
-// Keeps `key` valid after its SliceCipher has replaced it or was destroyed.
-std::shared_ptr<const SendKey> share_send_key(const SendKey& key);
+// What one slice knows about the switch at `address`.
+struct SliceBinding {
+  Address address;
+  // Set by the Outbox at the first use.
+  Tunnel* tunnel = nullptr;
+  // The session whose peer has proved that it has the slice key `key_id`, or zero.
+  uint64_t session_id = 0;
+  uint32_t key_id = 0;
+  // That peer holds this switch's proof under the current send key.
+  bool is_confirmed = false;
+};
 
-// `frame` has room for a FrameHeader, then the messages, then room for the tag. The caller never
-// repeats `nonce`.
-void seal_frame(const SendKey& key, Address destination, const DatagramHeader& datagram,
-                uint64_t nonce, MutableBytes frame);
-
-// Encrypts and authenticates one slice's frames with AES-256-GCM. Each sender has its own key,
-// HMAC-SHA-256 of its incarnation under the slice key, so nonces need only be unique per process.
+// One slice's keys, and the peers that have proved to have one. Each sender of slice frames has its
+// own secret, derived from the slice key and its incarnation.
 class SliceCipher {
  public:
-  SliceCipher(SliceId slice_id, const Incarnation& incarnation);
+  SliceCipher(SliceId slice_id, const Incarnation& incarnation)
+      : slice_id_(slice_id), incarnation_(incarnation) {}
   SliceCipher(const SliceCipher&) = delete;
   SliceCipher& operator=(const SliceCipher&) = delete;
-  ~SliceCipher();
 
-  // Runs the libraries' initialization, which takes milliseconds, ahead of the first frame.
-  static void initialize_libraries();
-
-  // Ignores `keys` unless its version is higher and it contains its send key.
+  // Ignores `keys` unless its version is higher and it contains its send key. Revokes the proofs
+  // under keys that it lacks.
   void update_keys(const proto::SliceKeys& keys);
   uint64_t get_keys_version() const { return keys_.version(); }
-  bool has_keys() const { return send_key_ != nullptr; }
+  bool has_keys() const { return send_keys_.has_value(); }
   SliceId get_slice_id() const { return slice_id_; }
 
-  // Requires has_keys(). Valid until update_keys().
-  const SendKey& get_send_key() const { return *send_key_; }
+  // Both require has_keys(). The reference is valid until update_keys().
+  SendKeys& get_send_keys() const { return *send_keys_; }
+  uint32_t get_send_key_id() const { return keys_.send_key_id(); }
 
-  // Decrypts the messages and tag in `body` in place. `destination` is this switch's advertised
-  // address. Returns DROP_REASON_UNSPECIFIED on success.
-  proto::DropReason open_frame(Address destination, const DatagramHeader& datagram,
-                               const FrameHeader& frame, MutableBytes body);
+  // Decrypts a slice frame in place. Returns DROP_REASON_UNSPECIFIED on success.
+  proto::DropReason decrypt_frame(const ReceivedFrame& frame);
 
-  void list_hot_memory(WorkingSet& set) const;
+  // Creates the binding if necessary. The reference is valid until the next call.
+  SliceBinding& get_binding(Address address) const {
+    const auto binding = std::ranges::find(bindings_, address, &SliceBinding::address);
+    return binding != bindings_.end() ? *binding : bindings_.emplace_back(SliceBinding{address});
+  }
 
  private:
-  struct SenderKey;
-
-  // Returns null if the slice has no key `key_id`.
-  std::unique_ptr<SenderKey> derive_key(uint32_t key_id, const Incarnation& incarnation) const;
+  // Returns nullopt if the slice has no key `key_id`.
+  std::optional<Secret> derive_sender_secret(uint32_t key_id, const Incarnation& sender) const;
 
   SliceId slice_id_;
+  mutable absl::InlinedVector<SliceBinding, 5> bindings_;
   Incarnation incarnation_;
   proto::SliceKeys keys_;
-  std::shared_ptr<const SendKey> send_key_;
+  mutable std::optional<SendKeys> send_keys_;
   // Only senders that have authenticated a frame.
-  absl::flat_hash_map<std::pair<uint32_t, Incarnation>, std::unique_ptr<SenderKey>> receive_keys_;
+  absl::flat_hash_map<std::pair<uint32_t, Incarnation>, ReceiveKeys> receive_keys_;
 };
 
 }  // namespace zinnia

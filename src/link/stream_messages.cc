@@ -24,6 +24,7 @@ std::optional<Segment> parse_segment(ByteReader reader) {
 std::optional<Ack> parse_ack(ByteReader reader) {
   const auto header = reader.read_object<AckHeader>();
   if (reader.has_failed() || header.received > kMaxOffset || header.consumed > header.received ||
+      reader.get_remaining().size() > kMaxAckRanges * sizeof(AckRange) ||
       reader.get_remaining().size() % sizeof(AckRange) != 0) {
     return std::nullopt;
   }

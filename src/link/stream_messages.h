@@ -8,6 +8,8 @@
 
 namespace zinnia {
 
+inline constexpr size_t kMaxAckRanges = 32;
+
 // Where a stream's messages go, and the header that precedes each.
 struct StreamRoute {
   MessageWriter writer;

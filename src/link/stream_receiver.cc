@@ -5,7 +5,6 @@
 namespace zinnia {
 namespace {
 
-constexpr size_t kMaxAckRanges = 32;
 constexpr size_t kPrefetchDistance = 4096;
 constexpr size_t kMaxStoredRanges = 4096;
 

@@ -1,10 +1,15 @@
 #pragma once
 
-// The tunnel format. A datagram is a DatagramHeader and frames, then optional zero padding. A frame
-// is a FrameHeader, messages encrypted under one slice's key, and a tag that also authenticates
-// both headers and the destination's advertised address. A message is a MessageHeader and the
-// structures listed beside its type. Integers are little-endian and no structure has implicit
-// padding.
+// The tunnel format. Integers are little-endian and no structure has implicit padding.
+//
+//   datagram       DatagramHeader, frames, optional zero padding
+//   session frame  FrameHeader, encrypted sections of any slices, tag
+//   slice frame    FrameHeader, encrypted SessionOffer and sections of one slice, tag
+//   section        SliceSectionHeader, messages
+//   message        MessageHeader, the structures listed beside its type
+//
+// A tag also authenticates both headers and the destination's advertised address. After the first
+// round trip of its slices, a datagram is one session frame.
 
 #include <cstdint>
 
@@ -13,29 +18,79 @@
 
 namespace zinnia {
 
-inline constexpr uint16_t kTunnelVersion = 1;
+inline constexpr uint8_t kTunnelVersion = 2;
 inline constexpr size_t kTagSize = 16;
+// The IPv4 and UDP headers.
+inline constexpr size_t kUnderlayHeaderSize = 28;
+// Every path must carry IP packets of this size.
+inline constexpr size_t kMinPathMtu = 1024;
+inline constexpr size_t kMinDatagramSize = kMinPathMtu - kUnderlayHeaderSize;
+// A message body of this size fits a datagram on every path.
+inline constexpr size_t kMaxUnsplitMessageSize = 800;
+
+// What the sender of a datagram has received from its destination. Numbers wrap around.
+struct PathAck {
+  // Identifies the incarnation whose datagrams the other fields describe. Zero if there is none.
+  uint32_t incarnation_hash;
+  uint32_t highest_number;
+  // How many lower numbers have not arrived.
+  uint32_t missing_count;
+  // How many consecutive numbers up to `highest_number` are known to have arrived.
+  uint16_t run_length;
+  // Since the arrival of `highest_number`.
+  uint16_t delay_us;
+};
+
+enum class AckRequest : uint8_t { kNone, kDelayed, kImmediate };
 
 struct DatagramHeader {
-  uint16_t version;
+  uint8_t version;
+  AckRequest ack_request;
   // The sender's advertised address.
   uint16_t port;
   uint32_t ip;
   Incarnation incarnation;
+  // Counts the sender's datagrams to this destination. Unused in an MTU probe.
+  uint32_t number;
+  // How long the sender's thread has recently stalled.
+  uint32_t stall_us;
+  PathAck ack;
 };
 
 struct FrameHeader {
+  static constexpr SliceId kSession = UINT64_MAX;
+
+  // The slice whose key `key_id` encrypts the frame, or kSession.
   SliceId slice_id;
+  // Counts all frames of the sending process.
   uint64_t nonce;
   uint32_t key_id;
-  // Of the messages, without the tag.
+  // Of the encrypted bytes, without the tag.
   uint32_t size;
 };
 
+using PublicKey = std::array<uint8_t, 32>;
+
+// Proves that the owner of `public_key` serves the slice whose key encrypts the offer.
+struct SessionOffer {
+  PublicKey public_key;
+  // The receiver's own proof that the sender holds: the first bytes of the public key, or zero, and
+  // the slice key that encrypted it.
+  uint64_t proved_key_prefix;
+  uint32_t proved_key_id;
+  uint32_t needs_reply;
+};
+
+struct [[gnu::packed]] SliceSectionHeader {
+  // The section holds a PeerProbe and padding instead of messages. Only in a session frame.
+  static constexpr SliceId kProbe = 0;
+
+  SliceId slice_id;
+  uint16_t size;
+};
+
 enum class MessageType : uint16_t {
-  kPing = 1,         // PeerProbe
-  kPong,             // PeerProbe
-  kLinkData,         // LinkHeader, SegmentHeader, bytes
+  kLinkData = 1,     // LinkHeader, SegmentHeader, bytes
   kLinkAck,          // LinkHeader, AckHeader, AckRange...
   kLinkSkip,         // LinkHeader, Skip
   kRedirect,         // Redirect
@@ -55,8 +110,13 @@ struct MessageHeader {
 };
 
 struct PeerProbe {
-  // The prober's clock, which the reply repeats.
+  // A proof and its reply both have their path's full size.
+  enum class Type : uint32_t { kMtuRequest, kMtuReply, kProofRequest, kProofReply };
+
+  // The prober's clock and the size of its datagram, which the reply repeats.
   int64_t sent_at_ns;
+  uint32_t datagram_size;
+  Type type;
 };
 
 // A range of a byte stream. Without bytes it asks for an acknowledgement, and `offset` is the end

@@ -5,7 +5,7 @@
 #include "base/address.h"
 #include "base/bytes.h"
 #include "base/protocol.h"
-#include "link/unsealed_datagrams.h"
+#include "link/plaintext_datagrams.h"
 #include "zinnia/control.pb.h"
 
 namespace zinnia {
@@ -32,8 +32,8 @@ class Host {
   virtual void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) = 0;
 
   // Is offered the datagrams before they are encrypted. Returns true if the host has copied them,
-  // to seal and send them on another thread. Otherwise send_datagrams() follows.
-  virtual bool defer_datagrams(const UnsealedDatagrams& /*datagrams*/) { return false; }
+  // to encrypt and send them on another thread. Otherwise send_datagrams() follows.
+  virtual bool defer_datagrams(const PlaintextDatagrams& /*datagrams*/) { return false; }
 
   // Opens the tenant's port. After an error the node reports it and retries every second, or at
   // once after Node::reopen_attachment(). It closes the port before `spec` changes, whatever the

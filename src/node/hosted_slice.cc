@@ -35,7 +35,6 @@ void HostedSlice::update_forwarding(const proto::ForwardingEntry& entry) {
 }
 
 bool HostedSlice::handle_messages(Bytes messages, Address sender, Time now) {
-  context_.local.monitor.handle_frame(sender, now);
   for (ByteReader reader(messages); !reader.is_empty();) {
     const auto header = reader.read_object<MessageHeader>();
     const Bytes body = reader.read_bytes(header.size);
@@ -47,16 +46,8 @@ bool HostedSlice::handle_messages(Bytes messages, Address sender, Time now) {
 }
 
 bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, Time now) {
-  PeerMonitor& monitor = context_.local.monitor;
   ByteReader reader(body);
   switch (type) {
-    case MessageType::kPing:
-      context_.get_writer(sender).send_message(MessageType::kPong,
-                                               view_object(reader.read_object<PeerProbe>()));
-      return !reader.has_failed();
-    case MessageType::kPong:
-      monitor.handle_pong(sender, reader.read_object<PeerProbe>(), now);
-      return !reader.has_failed();
     case MessageType::kRedirect: {
       const auto redirect = reader.read_object<Redirect>();
       context_.forwarding.update_location(
@@ -69,14 +60,10 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
       return !reader.has_failed();
     }
     case MessageType::kLinkAck:
-      monitor.handle_reply(sender);
-      [[fallthrough]];
     case MessageType::kLinkData:
     case MessageType::kLinkSkip:
       return handle_link_message(type, body, sender, now);
     case MessageType::kLogAck:
-      monitor.handle_reply(sender);
-      [[fallthrough]];
     case MessageType::kLogData:
     case MessageType::kCommitQuery:
     case MessageType::kCommitReply:
@@ -126,7 +113,6 @@ void HostedSlice::list_hot_memory(WorkingSet& set) const {
   context_.forwarding.list_hot_memory(set);
   set.add_owned_values(vswitches_);
   set.add_owned_values(attachments_);
-  context_.cipher.list_hot_memory(set);
 }
 
 }  // namespace zinnia

@@ -14,8 +14,8 @@ struct SliceCacheState {
   Time expiry = Time::min();
   // Until this poll, frames do not wait, because most acknowledge packets that were just processed.
   uint64_t turn_end = 0;
-  // Each is a DatagramHeader and an encrypted frame. Empty while the slice counts as cached.
-  ByteVector waiting_frames;
+  // Each is a SectionOrigin, a size_t and messages. Empty while the slice counts as cached.
+  ByteVector waiting_sections;
   WorkingSet working_set;
   uint32_t prefetch_count = 0;
 };

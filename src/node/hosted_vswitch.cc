@@ -235,7 +235,8 @@ HostedVSwitch::StatusSummary HostedVSwitch::summarize_status() const {
     summary.has_committed = replica_->has_committed();
   }
   for (const proto::Member* primary : list_probed_primaries()) {
-    if (context_.slice.local.monitor.is_unresponsive(Address{primary->address()})) {
+    if (context_.slice.local.monitor.get_state(Address{primary->address()}) ==
+        PathState::kUnreachable) {
       summary.unresponsive_ids.push_back(primary->replica_id());
     }
   }

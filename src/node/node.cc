@@ -14,16 +14,11 @@ constexpr size_t kEndpointsPerReportStep = 16;
 class Node::Implementation {
  public:
   Implementation(const NodeOptions& options, Host& host, PageAllocator& allocator)
-      : datagram_size_(options.datagram_size),
-        host_(host),
+      : host_(host),
         outbox_(
-            options.address, options.incarnation, options.datagram_size, allocator,
-            [this](Address destination, Bytes datagrams) {
-              send_datagrams(destination, datagrams);
-            },
-            [this](const UnsealedDatagrams& datagrams) {
-              return datagrams.destination != context_.address && host_.defer_datagrams(datagrams);
-            }),
+            {options.address, options.incarnation, options.session_secret, options.datagram_size},
+            allocator, std::bind_front(&Host::send_datagrams, &host),
+            std::bind_front(&Host::defer_datagrams, &host)),
         monitor_(scheduler_, outbox_, options.failure_timeout),
         context_{options.address,
                  options.incarnation,
@@ -34,11 +29,10 @@ class Node::Implementation {
                  monitor_,
                  options.max_copied_bytes_per_s},
         endpoints_(context_, host, report_),
-        dispatcher_(context_, endpoints_, drops_) {
-    SliceCipher::initialize_libraries();
-  }
+        dispatcher_(context_, endpoints_, drops_) {}
 
   void handle_control(const proto::ControllerMessage& message, Time now) {
+    outbox_.set_time(now);
     if (!message.predecessor().empty()) {
       proto::SwitchMessage answer;
       answer.set_predecessor(message.predecessor());
@@ -63,6 +57,7 @@ class Node::Implementation {
 
   void handle_ingress(EndpointId id, Bytes records, Time now) {
     if (HostedSlice* slice = endpoints_.find_slice_of(id)) {
+      outbox_.set_time(now);
       dispatcher_.prefetch_slice(*slice, now);
       if (Attachment* attachment = slice->find_attachment(id)) {
         attachment->handle_ingress(records, now);
@@ -74,7 +69,8 @@ class Node::Implementation {
   const ActivityMeter& get_activity() const { return context_.activity; }
 
   Time poll(Time now) {
-    deliver_local_datagrams(now);
+    outbox_.set_time(now);
+    dispatcher_.handle_local_messages(now);
     for (const Priority priority : kPriorities) {
       scheduler_.run_tasks(priority, now);
       if (priority == Priority::kForeground) {
@@ -88,16 +84,13 @@ class Node::Implementation {
     context_.activity.update_window(now);
     if (monitor_.take_suspects_change()) {
       add_suspicions(report_);
-      for (const Address address : monitor_.take_refuted_suspects()) {
-        report_.mutable_suspicions()->add_refuted_addresses(address.value);
-      }
     }
     if (!report_.vswitches().empty() || !report_.attachments().empty() ||
         report_.has_suspicions()) {
       report_.set_time_ns(now.count());
       host_.send_report(std::exchange(report_, {}));
     }
-    return local_datagrams_.empty() && !dispatcher_.has_waiting_slices()
+    return !outbox_.has_local_sections() && !dispatcher_.has_waiting_slices()
                ? scheduler_.get_next_deadline(now)
                : now;
   }
@@ -123,24 +116,6 @@ class Node::Implementation {
   }
 
  private:
-  void send_datagrams(Address destination, Bytes datagrams) {
-    if (destination != context_.address) {
-      host_.send_datagrams(destination, datagrams, datagram_size_);
-      return;
-    }
-    append_bytes(local_datagrams_, datagrams);
-    local_datagrams_.resize((local_datagrams_.size() + datagram_size_ - 1) / datagram_size_ *
-                            datagram_size_);
-  }
-
-  void deliver_local_datagrams(Time now) {
-    std::swap(local_datagrams_, delivered_datagrams_);
-    for (size_t offset = 0; offset < delivered_datagrams_.size(); offset += datagram_size_) {
-      handle_datagram(MutableBytes(delivered_datagrams_).subspan(offset, datagram_size_), now);
-    }
-    delivered_datagrams_.clear();
-  }
-
   void add_suspicions(proto::SwitchMessage& report) const {
     proto::Suspicions& suspicions = *report.mutable_suspicions();
     for (const Address address : monitor_.get_suspects()) {
@@ -148,7 +123,6 @@ class Node::Implementation {
     }
   }
 
-  size_t datagram_size_;
   Host& host_;
   Scheduler scheduler_;
   Outbox outbox_;
@@ -157,9 +131,6 @@ class Node::Implementation {
   DropCounters drops_;
   // What has changed since the last poll.
   proto::SwitchMessage report_;
-  // Datagrams between endpoints on this switch, each padded to the full size.
-  ByteVector local_datagrams_;
-  ByteVector delivered_datagrams_;
   EndpointRegistry endpoints_;
   FrameDispatcher dispatcher_;
 };

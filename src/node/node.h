@@ -5,6 +5,7 @@
 #include "base/page_allocator.h"
 #include "base/time.h"
 #include "link/activity_meter.h"
+#include "link/path_timeouts.h"
 #include "node/host.h"
 
 namespace zinnia {
@@ -16,10 +17,12 @@ struct NodeOptions {
   // The address that peers send to. A node never uses the source address of a datagram.
   Address address;
   Incarnation incarnation{};
-  // The largest UDP payload: the underlay MTU minus 28.
+  // Random bytes from which the private key of the tunnel sessions is derived.
+  Secret session_secret{};
+  // The largest UDP payload that path MTU discovery tries.
   size_t datagram_size = 1372;
-  // A peer that answers no probe for this long, plus its round-trip time, is reported as suspected.
-  Duration failure_timeout = 30ms;
+  // The least silence, on top of the round-trip time, after which a peer is unreachable.
+  Duration failure_timeout = kDefaultFailureTimeout;
   // A link that sends at most this much has its packets replicated to the backups, so that a
   // failover loses none. See journal/output-copies.md.
   uint64_t max_copied_bytes_per_s = uint64_t{1} << 20;

@@ -12,7 +12,7 @@ constexpr Duration kRedirectInterval = 50ms;
 DeposedPrimary::DeposedPrimary(const VSwitchContext& context, const proto::Member& member, Time now)
     : id_(member.replica_id()),
       address_{member.address()},
-      is_responsive_(context.slice.local.monitor.is_answering_probes(address_, now)),
+      is_responsive_(context.slice.local.monitor.get_state(address_) == PathState::kReachable),
       next_redirect_time_(is_responsive_ ? now : kNever),
       last_redirect_time_(now + kLivePrimaryWait) {}
 

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "link/wire.h"
 #include "switch/switch_daemon.h"
 #include "transport/daemon.h"
 
@@ -56,10 +57,10 @@ void define_options(CLI::App& app, SwitchOptions& options) {
   add_tls_flags(app, options.tls);
   app.add_flag("--gateway", options.is_gateway,
                "Terminate attachments instead of hosting vswitches");
-  add_integer_option(app, "--mtu", options.mtu, 576, 65000,
-                     "Largest IP packet that reaches every other switch");
+  add_integer_option(app, "--mtu", options.mtu, kMinPathMtu, 65000,
+                     "Largest IP packet that path MTU discovery tries");
   add_integer_option(app, "--failure-timeout-ms", options.failure_timeout_ms, 1, 3'600'000,
-                     "Silence after which a peer is reported as suspected");
+                     "Least silence after which a peer is unreachable; measured stalls raise it");
   add_integer_option(app, "--poll-us", options.poll_us, 0, 1'000'000,
                      "Longest spin before sleeping while traffic is dense; 0 always sleeps");
   add_integer_option(app, "--batch-interval-us", options.batch_interval_us, 0, 500,

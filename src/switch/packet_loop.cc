@@ -148,10 +148,10 @@ void PacketLoop::complete_load_report(proto::LoadReport& report) const {
 }
 
 void PacketLoop::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
-  tunnel_.send_datagrams(destination, datagrams, datagram_size);
+  tunnel_.send_or_drop_datagrams(destination, datagrams, datagram_size);
 }
 
-bool PacketLoop::defer_datagrams(const UnsealedDatagrams& datagrams) {
+bool PacketLoop::defer_datagrams(const PlaintextDatagrams& datagrams) {
   return send_thread_.has_value() && send_thread_->defer_datagrams(datagrams);
 }
 

@@ -51,7 +51,7 @@ class PacketLoop final : private Host {
   void wait_for_work(Time now, Time deadline);
 
   void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
-  bool defer_datagrams(const UnsealedDatagrams& datagrams) override;
+  bool defer_datagrams(const PlaintextDatagrams& datagrams) override;
   absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) override;
   void close_attachment(EndpointId id) override;
   EgressResult write_egress(EndpointId id, Bytes records) override;

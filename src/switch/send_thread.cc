@@ -40,7 +40,7 @@ SendThread::~SendThread() {
   thread_.join();
 }
 
-bool SendThread::defer_datagrams(const UnsealedDatagrams& datagrams) {
+bool SendThread::defer_datagrams(const PlaintextDatagrams& datagrams) {
   const uint64_t queued_count = queued_count_.load(std::memory_order_relaxed);
   bool must_queue = false;
   for (uint64_t index = sent_count_; index < queued_count; ++index) {
@@ -73,8 +73,8 @@ void SendThread::wake_thread() {
 void SendThread::run() {
   for (uint64_t count = 0; wait_for_slot(count); sent_count_ = ++count) {
     DetachedDatagrams& datagrams = slots_[count % slots_.size()].datagrams;
-    tunnel_.send_datagrams(datagrams.get_destination(), datagrams.seal_frames(),
-                           datagrams.get_datagram_size());
+    tunnel_.send_or_drop_datagrams(datagrams.get_destination(), datagrams.encrypt_frames(),
+                                   datagrams.get_datagram_size());
   }
 }
 

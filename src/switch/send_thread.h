@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/time.h"
-#include "link/unsealed_datagrams.h"
+#include "link/plaintext_datagrams.h"
 #include "switch/tunnel_socket.h"
 
 namespace zinnia {
@@ -23,7 +23,7 @@ class SendThread {
 
   // See Host::defer_datagrams(). Returns false only if nothing is queued for the destination, so
   // that its datagrams stay in order.
-  bool defer_datagrams(const UnsealedDatagrams& datagrams);
+  bool defer_datagrams(const PlaintextDatagrams& datagrams);
 
  private:
   struct alignas(64) Slot {

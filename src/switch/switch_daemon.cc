@@ -24,7 +24,6 @@ void convert_to_unix_time(proto::CapturePage& page) {
   }
 }
 
-constexpr size_t kIpAndUdpHeaderSize = 28;
 // With glibc's defaults the packet thread would unmap heap blocks of 128 KiB or more as it frees
 // them, and fault them in again at the next use.
 constexpr int kHeapRetentionBytes = 16 << 20;
@@ -258,10 +257,11 @@ absl::Status run_switch(const SwitchOptions& options) {
   NodeOptions node_options{
       .address = options.advertised_address.value != 0 ? options.advertised_address
                                                        : tunnel->get_address(),
-      .datagram_size = options.mtu - kIpAndUdpHeaderSize,
+      .datagram_size = options.mtu - kUnderlayHeaderSize,
       .failure_timeout = std::chrono::milliseconds(options.failure_timeout_ms),
   };
-  if (getentropy(node_options.incarnation.data(), node_options.incarnation.size()) != 0) {
+  if (getentropy(node_options.incarnation.data(), node_options.incarnation.size()) != 0 ||
+      getentropy(node_options.session_secret.data(), node_options.session_secret.size()) != 0) {
     return make_errno_status("getentropy");
   }
   Incarnation& incarnation = node_options.incarnation;

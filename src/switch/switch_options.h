@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "link/path_timeouts.h"
 #include "tls/identity.h"
 #include "transport/host_port.h"
 
@@ -22,8 +23,8 @@ struct SwitchOptions {
   std::vector<HostPort> controllers;
   TlsFlags tls;
   bool is_gateway = false;
-  size_t mtu = 1400;
-  uint32_t failure_timeout_ms = 30;
+  size_t mtu = 1500;
+  uint32_t failure_timeout_ms = kDefaultFailureTimeout / 1ms;
   uint32_t poll_us = 250;
   uint32_t batch_interval_us = 300;
   // Keeps the switch's other threads from preempting the packet thread, which otherwise stalls for

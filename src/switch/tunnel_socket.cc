@@ -9,6 +9,8 @@
 
 #include <array>
 
+#include "link/wire.h"
+
 namespace zinnia {
 namespace {
 
@@ -114,11 +116,25 @@ int TunnelSocket::send_datagrams(Address destination, Bytes datagrams, size_t da
     header->cmsg_len = CMSG_LEN(sizeof(uint16_t));
     store(CMSG_DATA(header), static_cast<uint16_t>(datagram_size));
   }
-  if (sendmsg(socket_.get_value(), &message, 0) < 0) {
-    ++send_failures_->count;
-    return send_failures_->last_error = errno;
+  return sendmsg(socket_.get_value(), &message, 0) < 0 ? errno : 0;
+}
+
+void TunnelSocket::send_or_drop_datagrams(Address destination, Bytes datagrams,
+                                          size_t datagram_size) {
+  int error = send_datagrams(destination, datagrams, datagram_size);
+  // GSO needs UDP checksums, a route without IPsec and, before Linux 6.11, checksum offload.
+  if ((error == EIO || error == EINVAL) && datagrams.size() > datagram_size) {
+    error = 0;
+    for (ByteReader reader(datagrams); !reader.is_empty() && error == 0;) {
+      const size_t size = std::min(datagram_size, reader.get_remaining().size());
+      error = send_datagrams(destination, reader.read_bytes(size), size);
+    }
   }
-  return 0;
+  // Path MTU discovery expects that larger datagrams fail.
+  if (error != 0 && (error != EMSGSIZE || datagram_size <= kMinDatagramSize)) {
+    ++send_failures_->count;
+    send_failures_->last_error = error;
+  }
 }
 
 bool TunnelSocket::receive_datagrams(size_t max_aggregates,

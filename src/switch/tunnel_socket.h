@@ -29,9 +29,12 @@ class TunnelSocket {
   const FileDescriptor& get_descriptor() const { return socket_; }
   Address get_address() const { return address_; }
 
-  // See Host::send_datagrams(). Datagrams that the kernel refuses are dropped and counted.
+  // Sends all or none of `datagrams`, which are as in Host::send_datagrams(), in one system call.
   // Returns zero or the errno. Thread-safe.
   int send_datagrams(Address destination, Bytes datagrams, size_t datagram_size);
+
+  // The same, but sends them one by one if the route refuses GSO, and counts a failure.
+  void send_or_drop_datagrams(Address destination, Bytes datagrams, size_t datagram_size);
 
   // Passes each waiting datagram to `handler`, until none is left or the kernel has returned about
   // `max_aggregates` GRO aggregates. A datagram is valid during the call. Returns whether none is

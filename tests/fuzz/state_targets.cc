@@ -9,7 +9,7 @@ namespace {
 struct LogReplica {
   HeapPageAllocator allocator;
   Scheduler scheduler;
-  Outbox outbox{{}, {}, 1372, allocator, [](Address, Bytes) {}};
+  Outbox outbox{{}, allocator, [](Address, Bytes, size_t) {}};
   PeerMonitor monitor{scheduler, outbox, 1s};
   SwitchContext switch_context{{}, {}, 1s, allocator, scheduler, outbox, monitor, 1000};
   SliceContext slice{switch_context, 1};

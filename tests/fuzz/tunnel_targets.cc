@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
+#include "link/session.h"
 #include "link/slice_cipher.h"
 #include "node/test_fabric.h"
 
@@ -53,20 +54,8 @@ std::vector<ByteVector> make_datagram_seeds() {
   return record_datagrams(fabric);
 }
 
-// Applies `edit` to the messages of the first frame of `datagram`, and authenticates the result.
 // Bytes 0 and 1 of `edit` are an offset, byte 2 is an operation, and the others are its operand.
-ByteVector edit_datagram(Address destination, Bytes datagram, Bytes edit) {
-  const auto header = load<DatagramHeader>(datagram.data());
-  const auto frame = load<FrameHeader>(&datagram[sizeof(header)]);
-  SliceCipher cipher(frame.slice_id, header.incarnation);
-  cipher.update_keys(TestFabric::create_keys());
-  ByteVector messages;
-  append_bytes(messages, datagram.subspan(kHeadersSize, frame.size + kTagSize));
-  check_invariant(
-      cipher.open_frame(destination, header, frame, messages) == proto::DROP_REASON_UNSPECIFIED,
-      "a node's frame is authentic");
-  messages.resize(frame.size);
-
+void apply_edit(ByteVector& messages, Bytes edit) {
   ByteReader reader(edit);
   const size_t offset = reader.read_object<uint16_t>() % (messages.size() + 1);
   const int operation = reader.read_object<uint8_t>() % 4;
@@ -81,13 +70,49 @@ ByteVector edit_datagram(Address destination, Bytes datagram, Bytes edit) {
     uint8_t& byte = messages[offset + index];
     byte = operation == 1 ? operand[index] : byte + operand[index] * (operation == 2 ? 1 : -1);
   }
+}
+
+// The fabric's private keys follow from the nodes' incarnations.
+std::unique_ptr<Session> create_session(Address local, Address peer) {
+  const auto create_key_exchange = [](Address address) {
+    return KeyExchange(
+        derive_secret(Secret{}, Incarnation{static_cast<uint8_t>(address.get_port())}));
+  };
+  return create_key_exchange(local).create_session(create_key_exchange(peer).get_public_key(), 0);
+}
+
+// Applies `edit` to the plaintext of the first frame of `datagram`, and authenticates the result.
+ByteVector edit_datagram(Address destination, Bytes datagram, Bytes edit) {
+  const auto header = load<DatagramHeader>(datagram.data());
+  const Address source = Address::from_parts(header.ip, header.port);
+  auto frame = load<FrameHeader>(&datagram[sizeof(header)]);
+  const bool is_session = frame.slice_id == FrameHeader::kSession;
+  SliceCipher cipher(frame.slice_id, header.incarnation);
+  cipher.update_keys(TestFabric::create_keys());
+  ByteVector text;
+  append_bytes(text, datagram.subspan(kHeadersSize, frame.size + kTagSize));
+  const ReceivedFrame received{destination, header, frame, text};
+  const proto::DropReason reason =
+      is_session ? create_session(destination, source)->receive_keys.decrypt_frame(received)
+                 : cipher.decrypt_frame(received);
+  check_invariant(reason == proto::DROP_REASON_UNSPECIFIED, "a node's frame is authentic");
+  text.resize(frame.size);
+  // An edited public key would give the later frames a session that this function cannot derive.
+  const size_t kept_size = is_session ? 0 : sizeof(PublicKey);
+  ByteVector edited(text.begin() + static_cast<ptrdiff_t>(kept_size), text.end());
+  apply_edit(edited, edit);
+  frame.size = static_cast<uint32_t>(kept_size + edited.size());
 
   ByteVector result;
-  append_bytes(result, datagram.first(kHeadersSize));
-  append_bytes(result, messages);
+  append_object(result, header);
+  append_object(result, frame);
+  append_bytes(result, Bytes(text).first(kept_size));
+  append_bytes(result, edited);
   result.resize(result.size() + kTagSize);
-  seal_frame(cipher.get_send_key(), destination, header, frame.nonce,
-             MutableBytes(result).subspan(sizeof(header)));
+  SendKeys keys =
+      is_session ? create_session(source, destination)->send_keys : cipher.get_send_keys();
+  encrypt_frame(keys.select_key(frame.nonce), destination, header,
+                MutableBytes(result).subspan(sizeof(header)));
   return result;
 }
 

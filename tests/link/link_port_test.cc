@@ -38,7 +38,7 @@ class CoalescingTest : public testing::Test {
   bool has_sent = false;
   HeapPageAllocator allocator;
   Scheduler scheduler;
-  Outbox outbox{{}, {}, 1372, allocator, [this](Address, Bytes) { has_sent = true; }};
+  Outbox outbox{{}, allocator, [this](Address, Bytes, size_t) { has_sent = true; }};
   PeerMonitor monitor{scheduler, outbox, 30ms};
   SwitchContext local{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
   SliceContext slice{local, 1};

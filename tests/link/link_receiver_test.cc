@@ -31,7 +31,7 @@ class LinkReceiverTest : public testing::Test {
   Time now{};
   HeapPageAllocator allocator;
   Scheduler scheduler;
-  Outbox outbox{{}, {}, 1372, allocator, [](Address, Bytes) {}};
+  Outbox outbox{{}, allocator, [](Address, Bytes, size_t) {}};
   PeerMonitor monitor{scheduler, outbox, 30ms};
   SwitchContext context{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
   SliceContext slice{context, 1};

@@ -34,7 +34,7 @@ class LinkSenderTest : public testing::Test {
 
   LimitedAllocator allocator;
   Scheduler scheduler;
-  Outbox outbox{{}, {}, 1372, allocator, [](Address, Bytes) {}};
+  Outbox outbox{{}, allocator, [](Address, Bytes, size_t) {}};
   PeerMonitor monitor{scheduler, outbox, 30ms};
   SwitchContext local{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
   SliceContext slice{local, 1};

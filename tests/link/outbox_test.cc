@@ -7,8 +7,6 @@
 namespace zinnia {
 namespace {
 
-constexpr size_t kDatagramSize = 1372;
-
 // Fills several datagrams with the messages of two slices, and then destroys their ciphers.
 void send_messages(Outbox& outbox) {
   std::array<std::optional<SliceCipher>, 2> ciphers;
@@ -24,26 +22,26 @@ void send_messages(Outbox& outbox) {
   outbox.flush();
 }
 
-TEST(OutboxTest, DeferredDatagramsSealToTheSameBytesAfterTheirSlicesAreDeleted) {
+TEST(OutboxTest, DeferredDatagramsEncryptToTheSameBytesAfterTheirSlicesAreDeleted) {
   HeapPageAllocator allocator;
   ByteVector expected;
-  Outbox direct({}, {}, kDatagramSize, allocator,
-                [&](Address, Bytes datagrams) { append_bytes(expected, datagrams); });
+  Outbox direct({}, allocator,
+                [&](Address, Bytes datagrams, size_t) { append_bytes(expected, datagrams); });
   send_messages(direct);
-  ASSERT_GT(expected.size(), 4 * kDatagramSize);
+  ASSERT_GT(expected.size(), 4 * kMinDatagramSize);
 
   DetachedDatagrams detached;
   Outbox deferring(
-      {}, {}, kDatagramSize, allocator,
-      [](Address, Bytes) { ADD_FAILURE() << "deferred datagrams were also sent"; },
-      [&](const UnsealedDatagrams& datagrams) {
+      {}, allocator,
+      [](Address, Bytes, size_t) { ADD_FAILURE() << "deferred datagrams were also sent"; },
+      [&](const PlaintextDatagrams& datagrams) {
         detached.copy_datagrams(datagrams);
         return true;
       });
   send_messages(deferring);
   // Reuses the memory of any key that was freed too early.
   const std::vector<ByteVector> allocations(64, ByteVector(1024, 0xff));
-  EXPECT_TRUE(std::ranges::equal(detached.seal_frames(), expected));
+  EXPECT_TRUE(std::ranges::equal(detached.encrypt_frames(), expected));
 }
 
 }  // namespace

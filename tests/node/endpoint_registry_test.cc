@@ -32,7 +32,7 @@ class EndpointRegistryTest : public testing::Test {
   SilentHost host;
   HeapPageAllocator allocator;
   Scheduler scheduler;
-  Outbox outbox{{}, {}, 1372, allocator, [](Address, Bytes) {}};
+  Outbox outbox{{}, allocator, [](Address, Bytes, size_t) {}};
   PeerMonitor monitor{scheduler, outbox, 30ms};
   SwitchContext context{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
   proto::SwitchMessage report;

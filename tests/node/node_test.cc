@@ -413,9 +413,9 @@ TEST(Node, FailoverDropsOnlyUnreleasedPackets) {
   TestFabric fabric;
   fabric.run_for(200ms);
   fabric.is_paused[1] = true;
-  fabric.run_for(25ms);
+  fabric.run_for(9ms);
   EXPECT_THAT(fabric.get_suspicions(0).addresses(), IsEmpty());
-  fabric.run_for(7ms);
+  fabric.run_for(3ms);
   EXPECT_THAT(fabric.get_suspicions(0).addresses(), ElementsAre(TestFabric::get_address(1).value));
   ASSERT_TRUE(fabric.recover({2, 3}));
   fabric.run_for(10ms);
@@ -538,8 +538,8 @@ TEST(Node, SoleSurvivorReleasesNothingUntilItHasABackup) {
 TEST(Node, CountsReplayedAndAlteredDatagrams) {
   TestFabric fabric;
   ByteVector captured;
-  fabric.filter = [&](size_t, size_t to, Bytes datagram) {
-    if (to == 1) {
+  fabric.filter = [&](size_t from, size_t to, Bytes datagram) {
+    if (from == 0 && to == 1) {
       captured.assign(datagram.begin(), datagram.end());
     }
     return true;
@@ -550,8 +550,8 @@ TEST(Node, CountsReplayedAndAlteredDatagrams) {
   fabric.inject_datagram(1, original);
   fabric.inject_datagram(2, original);
   fabric.inject_datagram(1, ByteVector(original.begin(), original.end() - 1));
-  // The version, the sender's address, the slice ID and the ciphertext.
-  for (const size_t index : {0, 2, 24, 50}) {
+  // The version, the incarnation, the slice ID and the tag.
+  for (const size_t index : {size_t{0}, size_t{8}, sizeof(DatagramHeader), original.size() - 1}) {
     ByteVector altered = original;
     altered[index] ^= 2;
     fabric.inject_datagram(1, altered);
@@ -563,7 +563,7 @@ TEST(Node, CountsReplayedAndAlteredDatagrams) {
       testing::UnorderedElementsAre(Pair("tunnel_replayed", 1), Pair("tunnel_malformed", 1),
                                     Pair("tunnel_version", 1), Pair("tunnel_unknown_key", 1),
                                     Pair("tunnel_unauthenticated", 2)));
-  EXPECT_THAT(fabric.get_load_report(2).drops(), ElementsAre(Pair("tunnel_unauthenticated", 1)));
+  EXPECT_THAT(fabric.get_load_report(2).drops(), ElementsAre(Pair("tunnel_unknown_key", 1)));
 }
 
 }  // namespace

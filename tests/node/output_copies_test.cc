@@ -82,7 +82,7 @@ TEST_F(OutputCopiesTest, RefusesATruncatedPacket) {
 uint64_t count_restored_bytes(uint32_t peer_generation) {
   HeapPageAllocator allocator;
   Scheduler scheduler;
-  Outbox outbox{{}, {}, 1372, allocator, [](Address, Bytes) {}};
+  Outbox outbox{{}, allocator, [](Address, Bytes, size_t) {}};
   PeerMonitor monitor{scheduler, outbox, 30ms};
   SwitchContext local{{}, {}, 30ms, allocator, scheduler, outbox, monitor, kRecordSize};
   SliceContext slice{local, 1};

@@ -19,7 +19,7 @@ class SendThreadTest : public testing::Test {
     for (size_t index = 0; index < count; ++index) {
       store(&datagrams[index * kDatagramSize], sent_count++);
     }
-    if (!thread->defer_datagrams({receiver.get_address(), {}, kDatagramSize, datagrams})) {
+    if (!thread->defer_datagrams({receiver.get_address(), kDatagramSize, datagrams})) {
       sender.send_datagrams(receiver.get_address(), datagrams, kDatagramSize);
     }
   }

@@ -41,10 +41,22 @@ TEST_F(TunnelSocketTest, PreservesDatagramBoundaries) {
   EXPECT_EQ(sender.get_send_failure_count(), 0);
 }
 
+TEST_F(TunnelSocketTest, SendsSingleDatagramsWhereGsoIsRefused) {
+  ASSERT_TRUE(set_socket_option(sender.get_descriptor(), SOL_SOCKET, SO_NO_CHECK, 1));
+  ASSERT_NE(sender.send_datagrams(receiver.get_address(), ByteVector(2500), 1000), 0);
+  sender.send_or_drop_datagrams(receiver.get_address(), ByteVector(2500), 1000);
+  std::vector<size_t> sizes;
+  receiver.receive_datagrams(16, [&](MutableBytes datagram) { sizes.push_back(datagram.size()); });
+  EXPECT_EQ(sizes, (std::vector<size_t>{1000, 1000, 500}));
+  EXPECT_EQ(sender.get_send_failure_count(), 0);
+}
+
 TEST_F(TunnelSocketTest, CountsRefusedSendsAndReceiveOverflow) {
-  sender.send_datagrams(receiver.get_address(), ByteVector(70'000), 70'000);
+  sender.send_or_drop_datagrams(receiver.get_address(), ByteVector(70'000), 70'000);
+  EXPECT_EQ(sender.get_send_failure_count(), 0) << "an MTU probe may exceed the interface's MTU";
+  sender.send_or_drop_datagrams(parse_address("127.0.0.1:0").value(), ByteVector(10), 10);
   EXPECT_EQ(sender.get_send_failure_count(), 1);
-  EXPECT_EQ(sender.get_last_send_error(), EMSGSIZE);
+  EXPECT_EQ(sender.get_last_send_error(), EINVAL);
 
   EXPECT_EQ(receiver.read_receive_drop_count(), 0);
   for (int index = 0; index < 2000; ++index) {

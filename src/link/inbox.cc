@@ -1,0 +1,109 @@
+#include "link/inbox.h"
+
+namespace zinnia {
+
+void Inbox::handle_datagram(MutableBytes datagram, Time now) {
+  ByteReader reader(datagram);
+  ReceivedFrame frame{outbox_.get_address(), reader.read_object<DatagramHeader>(),
+                      reader.read_object<FrameHeader>()};
+  if (!datagram.empty() && datagram.front() != kTunnelVersion) {
+    drops_.count_drop(proto::DROP_REASON_TUNNEL_VERSION);
+    return;
+  }
+  outbox_.set_time(now);
+  const Address sender = Address::from_parts(frame.datagram.ip, frame.datagram.port);
+  bool is_authentic = false;
+  has_messages_ = false;
+  probe_.reset();
+  // Padding reads as a frame of slice zero.
+  do {
+    const MutableBytes remainder = datagram.last(reader.get_remaining().size());
+    frame.body = remainder.first(reader.read_bytes(frame.header.size + kTagSize).size());
+    if (reader.has_failed() || sender == frame.destination) {
+      drops_.count_drop(proto::DROP_REASON_TUNNEL_MALFORMED);
+      return;
+    }
+    const proto::DropReason reason = frame.header.slice_id == FrameHeader::kSession
+                                         ? handle_session_frame(sender, frame, now)
+                                         : handle_slice_frame(sender, frame, now);
+    if (reason == proto::DROP_REASON_UNSPECIFIED) {
+      is_authentic = true;
+    } else {
+      drops_.count_drop(reason);
+    }
+    frame.header = reader.read_object<FrameHeader>();
+  } while (frame.header.slice_id != 0);
+  if (is_authentic) {
+    monitor_.handle_datagram(sender, frame.datagram, has_messages_, probe_, now);
+  }
+}
+
+void Inbox::handle_local_sections(Time now) {
+  outbox_.deliver_local_sections([&](Bytes sections) {
+    handle_sections(FrameHeader::kSession, {outbox_.get_address(), 0}, sections, now);
+  });
+}
+
+proto::DropReason Inbox::handle_session_frame(Address sender, const ReceivedFrame& frame,
+                                              Time now) {
+  Session* session = outbox_.find_session(sender);
+  if (session == nullptr) {
+    return proto::DROP_REASON_TUNNEL_UNKNOWN_KEY;
+  }
+  const proto::DropReason reason = session->receive_keys.decrypt_frame(frame);
+  if (reason == proto::DROP_REASON_UNSPECIFIED) {
+    session->is_confirmed = true;
+    handle_sections(FrameHeader::kSession, {sender, session->id},
+                    frame.body.first(frame.header.size), now);
+  }
+  return reason;
+}
+
+proto::DropReason Inbox::handle_slice_frame(Address sender, const ReceivedFrame& frame, Time now) {
+  SliceCipher* cipher = receiver_.find_cipher(frame.header.slice_id);
+  if (cipher == nullptr) {
+    return proto::DROP_REASON_TUNNEL_UNKNOWN_KEY;
+  }
+  if (const proto::DropReason reason = cipher->decrypt_frame(frame);
+      reason != proto::DROP_REASON_UNSPECIFIED) {
+    return reason;
+  }
+  ByteReader reader(frame.body.first(frame.header.size));
+  const auto offer = reader.read_object<SessionOffer>();
+  if (reader.has_failed() || !outbox_.handle_offer(sender, *cipher, offer, frame.header)) {
+    return proto::DROP_REASON_TUNNEL_MALFORMED;
+  }
+  handle_sections(frame.header.slice_id, {sender, 0}, reader.get_remaining(), now);
+  return proto::DROP_REASON_UNSPECIFIED;
+}
+
+void Inbox::handle_sections(SliceId frame_slice_id, const SectionOrigin& origin, Bytes sections,
+                            Time now) {
+  for (ByteReader reader(sections); !reader.is_empty();) {
+    const auto header = reader.read_object<SliceSectionHeader>();
+    const Bytes body = reader.read_bytes(header.size);
+    const bool is_probe = header.slice_id == SliceSectionHeader::kProbe;
+    if (reader.has_failed() || (is_probe && body.size() < sizeof(PeerProbe)) ||
+        (frame_slice_id != FrameHeader::kSession && header.slice_id != frame_slice_id)) {
+      drops_.count_drop(proto::DROP_REASON_TUNNEL_MALFORMED);
+      return;
+    }
+    if (is_probe) {
+      probe_ = load<PeerProbe>(body.data());
+    } else {
+      has_messages_ = true;
+      receiver_.handle_section(header.slice_id, origin, body, now);
+    }
+  }
+}
+
+bool Inbox::authorize_section(const SliceCipher& cipher, const SectionOrigin& origin) {
+  if (origin.session_id == 0 || cipher.get_binding(origin.sender).session_id == origin.session_id) {
+    return true;
+  }
+  drops_.count_drop(proto::DROP_REASON_TUNNEL_UNKNOWN_KEY);
+  outbox_.append_offer(origin.sender, cipher);
+  return false;
+}
+
+}  // namespace zinnia

@@ -1,0 +1,23 @@
+#pragma once
+
+// The time constants of failure detection. See journal/failure-detection.md.
+
+#include "base/time.h"
+
+namespace zinnia {
+
+// The least silence, on top of the round-trip time, after which a peer is unreachable.
+inline constexpr Duration kDefaultFailureTimeout = 10ms;
+// A path whose round trips keep exceeding this is degraded. It is also the assumed round-trip time
+// of a peer that has never answered.
+inline constexpr Duration kMaxUsableRtt = 400ms;
+// Between the probes of an idle path. Stalls never raise the failure timeout above it.
+inline constexpr Duration kIdleProbeInterval = 2s;
+// The effect of a stall or a wrong suspicion on the failure timeout halves in this time.
+inline constexpr Duration kStallHalfLife = 4s;
+
+static_assert(kDefaultFailureTimeout < kMaxUsableRtt && kMaxUsableRtt < kIdleProbeInterval);
+// An idle switch samples its stalls once per probe, and must remember them until the next.
+static_assert(kStallHalfLife >= 2 * kIdleProbeInterval);
+
+}  // namespace zinnia

@@ -1,0 +1,252 @@
+#include "link/peer_prober.h"
+
+#include <algorithm>
+
+namespace zinnia {
+namespace {
+
+// The failure timeout spans at least this many intervals, with a probe between each two.
+constexpr int kIntervalCount = 5;
+// The probes of an unreachable peer back off to this interval, which delays noticing a healed path.
+constexpr Duration kMaxSuspectProbeInterval = 5 * kDefaultFailureTimeout;
+// A peer is busy after this many batches of messages, each within kDefaultFailureTimeout of the
+// last. Probing the gaps of a thinner stream would be a large share of its cost.
+constexpr uint32_t kSteadyBatchCount = 16;
+// Enough to outlast the detection of a lower MTU.
+constexpr uint32_t kMaxProofProbeCount = 16;
+
+}  // namespace
+
+void PeerProber::add_cipher(const SliceCipher& cipher) {
+  if (ciphers_.empty()) {
+    // Whatever is known about an unwatched peer may be outdated.
+    liveness_ = PathState::kUnknown;
+    probe_count_ = 0;
+    silence_ = {};
+  }
+  ciphers_.push_back(&cipher);
+  if (cipher.get_binding(tunnel_.address).tunnel == nullptr) {
+    outbox_.append_offer(tunnel_.address, cipher);
+  }
+}
+
+void PeerProber::remove_cipher(const SliceCipher& cipher) {
+  ciphers_.erase(std::ranges::find(ciphers_, &cipher));
+}
+
+void PeerProber::handle_header(const DatagramHeader& header, bool has_messages, Time now) {
+  const Time overdue_time = path_.get_overdue_time();
+  const uint64_t acked_number = path_.get_acked_number();
+  const bool is_same_process = path_.get_incarnation() == header.incarnation;
+  path_.handle_header(header, now);
+  peer_stall_ = header.stall_us * 1us;
+  if (has_messages && now != last_message_time_) {
+    const bool is_steady = last_message_time_ > now - kDefaultFailureTimeout;
+    steady_batch_count_ = is_steady ? std::min(steady_batch_count_ + 1, kSteadyBatchCount) : 0;
+    last_message_time_ = now;
+  }
+  if (path_.get_acked_number() == acked_number) {
+    if (liveness_ != PathState::kReachable) {
+      next_probe_time_ = std::min(next_probe_time_, now + Path::kMaxAckDelay);
+    }
+    has_unverified_process_ |= !is_same_process;
+    return;
+  }
+  if (is_same_process) {
+    path_stalls_.add_sample(now - std::min(overdue_time, now), get_failure_timeout(), now);
+  } else {
+    path_stalls_ = {};
+  }
+  liveness_ = PathState::kReachable;
+  has_unverified_process_ = false;
+  probe_count_ = 0;
+  silence_ = {};
+}
+
+void PeerProber::handle_probe(const PeerProbe& probe, Time now) {
+  MtuSearch& search = path_.get_mtu_search();
+  const auto send_reply = [&](PeerProbe::Type type, size_t datagram_size) {
+    outbox_.send_probe(tunnel_, {probe.sent_at_ns, probe.datagram_size, type}, datagram_size);
+  };
+  switch (probe.type) {
+    case PeerProbe::Type::kMtuRequest:
+      send_reply(PeerProbe::Type::kMtuReply, 0);
+      break;
+    case PeerProbe::Type::kProofRequest:
+      send_reply(PeerProbe::Type::kProofReply, search.get_datagram_size());
+      break;
+    case PeerProbe::Type::kMtuReply:
+      if (mtu_probe_.has_value() && probe.datagram_size == search.get_probe_size()) {
+        search.handle_probe_delivery(now);
+        mtu_probe_.reset();
+      }
+      break;
+    case PeerProbe::Type::kProofReply:
+      proof_time_ = std::max(proof_time_, std::min(Time(probe.sent_at_ns), now));
+      remaining_proof_count_ = proof_time_ >= proof_request_time_ ? 0 : remaining_proof_count_;
+      break;
+  }
+}
+
+void PeerProber::request_proof(Time now) {
+  proof_request_time_ = now;
+  remaining_proof_count_ = kMaxProofProbeCount;
+}
+
+Time PeerProber::send_probes(Time now) {
+  const Time deadline = std::min({probe_full_size(now), probe_mtu(now), probe_liveness(now)});
+  if (path_.get_ack_deadline() > now) {
+    return std::min(deadline, path_.get_ack_deadline());
+  }
+  outbox_.ensure_datagram(tunnel_);
+  return deadline;
+}
+
+PathState PeerProber::get_state() const {
+  if (!is_watched()) {
+    return PathState::kUnknown;
+  }
+  return liveness_ == PathState::kReachable && path_.is_degraded() ? PathState::kDegraded
+                                                                   : liveness_;
+}
+
+Duration PeerProber::get_failure_timeout() const {
+  const Duration stall =
+      std::max({local_stalls_.get_stall(), peer_stall_, path_stalls_.get_stall()});
+  return std::max(min_timeout_, StallMeter::compute_timeout(stall));
+}
+
+Time PeerProber::get_first_probe_time() const {
+  if (is_watched() && (liveness_ == PathState::kUnknown || has_unverified_process_)) {
+    return Time::min();
+  }
+  if (const Time overdue_time = path_.get_overdue_time(); overdue_time != kNever) {
+    return overdue_time + get_probe_interval();
+  }
+  if (!is_watched()) {
+    return kNever;
+  }
+  const Time last_ack_time = path_.get_last_ack_time();
+  const Duration interval = get_failure_timeout() / kIntervalCount;
+  if (path_.needs_loss_samples()) {
+    return last_ack_time + std::min(interval / 2, idle_interval_);
+  }
+  const bool is_busy = steady_batch_count_ == kSteadyBatchCount &&
+                       last_ack_time < last_message_time_ + kDefaultFailureTimeout;
+  if (!is_busy) {
+    return last_ack_time + idle_interval_;
+  }
+  // Its messages do not show that the peer hears this switch.
+  return std::min(last_ack_time + std::min(get_failure_timeout(), idle_interval_),
+                  std::max(last_message_time_, last_ack_time) + interval);
+}
+
+// The first probes also reveal the loss of the last datagrams, so a long timeout must not delay
+// them.
+Duration PeerProber::get_probe_interval() const {
+  return std::min(get_failure_timeout() / kIntervalCount,
+                  std::max(path_.get_rtt().get_ack_margin(), silence_));
+}
+
+Duration PeerProber::advance_silence() {
+  const RttEstimator& rtt = path_.get_rtt();
+  const Duration timeout = get_failure_timeout() + (rtt.has_sample() ? 0ms : kMaxUsableRtt);
+  if (probe_count_ == 0 && liveness_ == PathState::kReachable &&
+      path_.get_overdue_time() != kNever) {
+    silence_ = get_probe_interval();
+  }
+  if (silence_ >= timeout) {
+    liveness_ = PathState::kUnreachable;
+  }
+  Duration interval = get_probe_interval();
+  if (liveness_ != PathState::kReachable) {
+    interval = std::min(std::max(interval, silence_ / 8), kMaxSuspectProbeInterval);
+  }
+  // Rounds up, so that kIntervalCount intervals reach the timeout.
+  silence_ += interval + 1ns;
+  const bool is_last = liveness_ != PathState::kUnreachable && silence_ >= timeout;
+  return interval + (is_last ? rtt.get_minimum() : 0ms);
+}
+
+Time PeerProber::probe_liveness(Time now) {
+  if (!is_watched() && liveness_ == PathState::kUnreachable) {
+    return kNever;
+  }
+  if (probe_count_ == 0) {
+    next_probe_time_ = get_first_probe_time();
+  }
+  if (now >= next_probe_time_) {
+    next_probe_time_ = now + advance_silence();
+    idle_interval_ = std::min(2 * idle_interval_, kIdleProbeInterval);
+    send_ack_request(now);
+    ++probe_count_;
+  }
+  return next_probe_time_;
+}
+
+void PeerProber::send_ack_request(Time now) {
+  // A peer that has restarted lacks the session, and may serve only some of the slices.
+  if (is_watched() && (probe_count_ > 0 || !tunnel_.has_confirmed_session())) {
+    const size_t index = next_cipher_index_++;
+    const SliceCipher* cipher =
+        index % 2 == 0 ? ciphers_.back() : ciphers_[index / 2 % ciphers_.size()];
+    outbox_.append_offer(tunnel_.address, *cipher);
+  }
+  if (outbox_.ensure_datagram(tunnel_)) {
+    path_.request_ack(AckRequest::kImmediate, now);
+  }
+}
+
+Time PeerProber::probe_full_size(Time now) {
+  if (remaining_proof_count_ == 0) {
+    return kNever;
+  }
+  const RttEstimator& rtt = path_.get_rtt();
+  const Duration retry_interval = rtt.get_smoothed() + rtt.get_ack_margin();
+  const Time probe_time = last_proof_probe_time_ + (proof_request_time_ > last_proof_probe_time_
+                                                        ? kDefaultFailureTimeout / kIntervalCount
+                                                        : retry_interval);
+  if (now < probe_time) {
+    return probe_time;
+  }
+  if (tunnel_.has_confirmed_session()) {
+    outbox_.send_probe(tunnel_, {now.count(), 0, PeerProbe::Type::kProofRequest},
+                       path_.get_mtu_search().get_datagram_size());
+  }
+  if (!tunnel_.has_confirmed_session() || liveness_ == PathState::kUnreachable) {
+    send_ack_request(now);
+  }
+  last_proof_probe_time_ = now;
+  --remaining_proof_count_;
+  return now + retry_interval;
+}
+
+Time PeerProber::probe_mtu(Time now) {
+  MtuSearch& search = path_.get_mtu_search();
+  if (mtu_probe_.has_value()) {
+    if (path_.get_acked_number() >= mtu_probe_->number) {
+      mtu_probe_->loss_time =
+          std::min(mtu_probe_->loss_time, now + path_.get_rtt().get_ack_margin());
+    }
+    if (now < mtu_probe_->loss_time) {
+      return mtu_probe_->loss_time;
+    }
+    search.handle_probe_loss(now);
+    mtu_probe_.reset();
+  }
+  if (liveness_ != PathState::kReachable || !tunnel_.has_confirmed_session()) {
+    return kNever;
+  }
+  if (now < search.get_probe_time()) {
+    return is_watched() ? search.get_probe_time() : kNever;
+  }
+  const size_t size = search.start_probe();
+  outbox_.send_probe(
+      tunnel_, {now.count(), static_cast<uint32_t>(size), PeerProbe::Type::kMtuRequest}, size);
+  // The acknowledgement of a small datagram tells a lost probe from a silent peer.
+  send_ack_request(now);
+  mtu_probe_ = MtuProbe{path_.get_sent_number()};
+  return kNever;
+}
+
+}  // namespace zinnia

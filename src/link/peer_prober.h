@@ -1,0 +1,105 @@
+#pragma once
+
+#include <vector>
+
+#include "link/outbox.h"
+#include "link/stall_meter.h"
+
+namespace zinnia {
+
+// Ordered from best to worst. Every state is about round trips, so a one-way cut is kUnreachable at
+// both ends.
+enum class PathState : uint8_t {
+  kReachable,
+  // Either direction keeps losing over 20% of its datagrams, or round trips exceed kMaxUsableRtt.
+  kDegraded,
+  // Not watched, or no verdict yet.
+  kUnknown,
+  kUnreachable,
+};
+
+// Sends one tunnel's probes and lone acknowledgements, and decides its PathState.
+//
+// Silence is the sum of the planned intervals between unanswered probes rather than a span of time,
+// so a stall of this process cannot make it suspect others. Probing starts when an acknowledgement
+// is overdue, when a steady stream of messages stops, after a loss, and otherwise after
+// kIdleProbeInterval.
+class PeerProber {
+ public:
+  // `local_stalls` describes this process.
+  PeerProber(Outbox& outbox, Tunnel& tunnel, const StallMeter& local_stalls, Duration min_timeout)
+      : outbox_(outbox),
+        tunnel_(tunnel),
+        path_(tunnel.path),
+        local_stalls_(local_stalls),
+        min_timeout_(min_timeout) {}
+
+  // One call per watch. A peer without a session is probed under the keys of these slices.
+  void add_cipher(const SliceCipher& cipher);
+  void remove_cipher(const SliceCipher& cipher);
+  bool is_watched() const { return !ciphers_.empty(); }
+
+  void handle_header(const DatagramHeader& header, bool has_messages, Time now);
+  void handle_probe(const PeerProbe& probe, Time now);
+  void request_proof(Time now);
+
+  // Sends what is due, and returns the next deadline.
+  Time send_probes(Time now);
+
+  PathState get_state() const;
+  Time get_proof_time() const { return proof_time_; }
+  Duration get_failure_timeout() const;
+
+ private:
+  // The MTU probe in flight.
+  struct MtuProbe {
+    uint64_t number;
+    // Set once a later datagram is acknowledged.
+    Time loss_time = kNever;
+  };
+
+  // Each sends what is due, and returns its next deadline.
+  Time probe_liveness(Time now);
+  Time probe_mtu(Time now);
+  Time probe_full_size(Time now);
+
+  Time get_first_probe_time() const;
+  Duration get_probe_interval() const;
+  // Adds the wait that has just ended to the silence, and returns the next wait.
+  Duration advance_silence();
+  void send_ack_request(Time now);
+
+  Outbox& outbox_;
+  Tunnel& tunnel_;
+  Path& path_;
+  const StallMeter& local_stalls_;
+  Duration min_timeout_;
+  std::vector<const SliceCipher*> ciphers_;
+  size_t next_cipher_index_ = 0;
+
+  // Late acknowledgements, and what the peer reports of its own thread.
+  StallMeter path_stalls_;
+  Duration peer_stall_{};
+
+  // Since the last acknowledgement.
+  uint32_t probe_count_ = 0;
+  Duration silence_{};
+  Time next_probe_time_ = kNever;
+  // kUnknown, kReachable or kUnreachable.
+  PathState liveness_ = PathState::kUnknown;
+  // A datagram came from another incarnation than the latest acknowledgement.
+  bool has_unverified_process_ = false;
+  // Doubles up to kIdleProbeInterval, because the first round trips may include the peer's start.
+  Duration idle_interval_ = kIdleProbeInterval / 32;
+
+  Time last_message_time_ = Time::min();
+  uint32_t steady_batch_count_ = 0;
+
+  std::optional<MtuProbe> mtu_probe_;
+  Time proof_time_ = Time::min();
+  Time proof_request_time_ = Time::min();
+  Time last_proof_probe_time_ = Time::min();
+  uint32_t remaining_proof_count_ = 0;
+};
+
+}  // namespace zinnia

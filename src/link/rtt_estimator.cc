@@ -1,0 +1,44 @@
+#include "link/rtt_estimator.h"
+
+namespace zinnia {
+namespace {
+
+constexpr Duration kMinimumWindow = 10s;
+// Covers a delayed acknowledgement and ordinary scheduling jitter.
+constexpr Duration kMinAckMargin = 2ms;
+constexpr Duration kMinReorderingMargin = 100us;
+
+// One stall of the peer says nothing about the path, and must not slow the repair of later losses.
+Duration limit_sample(Duration sample, Duration smoothed) {
+  return std::min(sample, 2 * smoothed + kMinAckMargin);
+}
+
+}  // namespace
+
+void RttEstimator::add_sample(Duration rtt, Duration ack_delay, Time now) {
+  // If every earlier sample was twice as long, they included stalls such as the peer's start.
+  if (!has_sample() || 2 * rtt < get_minimum()) {
+    minimums_.fill(rtt);
+    smoothed_ = rtt;
+    variation_ = {};
+  }
+  // The minimum does not trust `ack_delay`, so only a prompt acknowledgement starts a window.
+  if (!has_sample() || (now >= window_end_ && 2 * ack_delay <= rtt)) {
+    minimums_ = {rtt, minimums_.front()};
+    window_end_ = now + kMinimumWindow;
+  }
+  minimums_.front() = std::min(minimums_.front(), rtt);
+  latest_ = std::max(rtt - ack_delay, get_minimum());
+  const Duration sample = limit_sample(latest_, smoothed_);
+  variation_ += (std::chrono::abs(smoothed_ - sample) - variation_) / 4;
+  smoothed_ += (sample - smoothed_) / 8;
+}
+
+Duration RttEstimator::get_ack_margin() const { return std::max(4 * variation_, kMinAckMargin); }
+
+Duration RttEstimator::get_loss_delay() const {
+  const Duration rtt = std::max(smoothed_, limit_sample(latest_, smoothed_));
+  return rtt + std::max(rtt / 8, kMinReorderingMargin);
+}
+
+}  // namespace zinnia

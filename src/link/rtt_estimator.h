@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "base/time.h"
+
+namespace zinnia {
+
+// The round-trip time of one path, and the timeouts that follow from it (RFC 9002).
+class RttEstimator {
+ public:
+  // `rtt` includes `ack_delay`, the time for which the peer held its acknowledgement.
+  void add_sample(Duration rtt, Duration ack_delay, Time now);
+
+  bool has_sample() const { return window_end_ != Time::min(); }
+  // Of the last 10 to 20 s. Each of the three is zero without a sample.
+  Duration get_minimum() const { return std::ranges::min(minimums_); }
+  Duration get_smoothed() const { return smoothed_; }
+  Duration get_latest() const { return latest_; }
+
+  // How much later than the round-trip time an acknowledgement may normally arrive.
+  Duration get_ack_margin() const;
+  // How long after its transmission an overtaken datagram counts as lost.
+  Duration get_loss_delay() const;
+
+ private:
+  // Of the current window and the previous one.
+  std::array<Duration, 2> minimums_{};
+  Time window_end_ = Time::min();
+  Duration smoothed_{};
+  Duration variation_{};
+  Duration latest_{};
+};
+
+}  // namespace zinnia
