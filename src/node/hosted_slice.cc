@@ -34,7 +34,6 @@ void HostedSlice::update_forwarding(const proto::ForwardingEntry& entry) {
 }
 
 bool HostedSlice::handle_messages(Bytes messages, Address sender, Time now) {
-  context_.local.monitor.handle_frame(sender, now);
   for (ByteReader reader(messages); !reader.is_empty();) {
     const auto header = reader.read_object<MessageHeader>();
     const Bytes body = reader.read_bytes(header.size);
@@ -46,24 +45,14 @@ bool HostedSlice::handle_messages(Bytes messages, Address sender, Time now) {
 }
 
 bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, Time now) {
-  PeerMonitor& monitor = context_.local.monitor;
   ByteReader reader(body);
   switch (type) {
-    case MessageType::kPing:
-      context_.get_writer(sender).send_message(MessageType::kPong,
-                                               view_object(reader.read_object<PeerProbe>()));
-      return !reader.has_failed();
-    case MessageType::kPong:
-      monitor.handle_pong(sender, reader.read_object<PeerProbe>(), now);
-      return !reader.has_failed();
     case MessageType::kRedirect:
       context_.forwarding.apply_redirect(reader.read_object<Redirect>());
       return !reader.has_failed();
     case MessageType::kLocationQuery:
       return handle_location_query(reader, now);
     case MessageType::kLinkAck:
-      monitor.handle_reply(sender);
-      [[fallthrough]];
     case MessageType::kLinkData:
     case MessageType::kLinkSkip:
       return handle_link_message(type, body, now);
@@ -72,8 +61,6 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
     case MessageType::kRangeAck:
       return handle_range_message(type, reader, sender, now);
     case MessageType::kLogAck:
-      monitor.handle_reply(sender);
-      [[fallthrough]];
     case MessageType::kLogStart:
     case MessageType::kLogData:
     case MessageType::kVote:
@@ -150,7 +137,6 @@ void HostedSlice::list_hot_memory(WorkingSet& set) const {
   context_.forwarding.list_hot_memory(set);
   set.add_owned_values(vswitches_);
   set.add_owned_values(attachments_);
-  context_.cipher.list_hot_memory(set);
 }
 
 }  // namespace zinnia
