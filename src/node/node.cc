@@ -97,7 +97,6 @@ class Node::Implementation {
     }
     if (!report_.vswitches().empty() || !report_.attachments().empty() ||
         report_.has_suspicions()) {
-      report_.set_time_ns(now.count());
       host_.send_report(std::exchange(report_, {}));
     }
     return !outbox_.has_local_sections() && !dispatcher_.has_waiting_slices()

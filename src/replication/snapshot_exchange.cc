@@ -87,7 +87,7 @@ void SnapshotExchange::handle_request(const SnapshotHeader& header,
   }
   std::unique_ptr<SnapshotServer>& server = servers_[header.learner_id];
   if (server == nullptr || server->get_attempt() < header.attempt) {
-    server = std::make_unique<SnapshotServer>(context_, state_, header,
+    server = std::make_unique<SnapshotServer>(context_, log_, header,
                                               Address{learner->member().address()},
                                               placement_.copy_bytes_per_s());
   }
