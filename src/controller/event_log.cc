@@ -54,22 +54,44 @@ void add_vswitch_events(const proto::VSwitchRecord& vswitch, const std::string& 
   }
   const std::string path = fmt::format("{}/{}", vswitch.slice_name(), name);
   const std::string& primary = placement.current().members(0).switch_name();
-  if (placement.phase() == proto::Placement::PHASE_SEALING) {
-    add_event(events, "RecoveryStarted", placement.seal_epoch(),
-              fmt::format("{} seals its replicas; its primary was {}", path, primary));
+  if (reconciler::is_fenced(placement)) {
+    add_event(events, "RecoveryStarted", placement.fence_epoch(),
+              fmt::format("{} has no majority and is fenced; its primary was {}", path, primary));
+  }
+  if (vswitch.has_last_failover()) {
+    const proto::VSwitchRecord::Failover& failover = vswitch.last_failover();
+    add_event(events, failover.is_failback() ? "Failback" : "Failover",
+              fmt::format("{} {}", failover.epoch(), failover.term()),
+              fmt::format("the primary of {} changed from {} to {}", path, failover.source(),
+                          failover.target()));
+  }
+  for (const std::string& stalled_path : vswitch.stalled_paths()) {
+    add_event(events, "LinkStalled", stalled_path, append_detail(path, stalled_path));
   }
   if (vswitch.state_lost_at_s() != 0) {
     add_event(events, "StateLost", vswitch.state_lost_at_s(),
               fmt::format("{} lost committed state and continues on {}", path, primary));
   }
-  if (placement.origin() == proto::Placement::ORIGIN_RECOVERY) {
-    add_event(events, "Recovered", placement.current().epoch(),
+  if (placement.survivor_id() != 0) {
+    add_event(events, "Recovered", placement.fence_epoch(),
               fmt::format("{} has the primary {}", path, primary));
   }
   for (ImpliedEvent& implied : events) {
     implied.event.set_slice(vswitch.slice_name());
     implied.event.set_vswitch(name);
     implied.event.set_switch_name(primary);
+  }
+}
+
+void add_stalled_link_events(const proto::AttachmentRecord& attachment,
+                             std::vector<ImpliedEvent>& events) {
+  const proto::AttachmentSpec& spec = attachment.update().spec();
+  for (const std::string& stalled_path : attachment.stalled_paths()) {
+    proto::ClusterEvent& event =
+        add_event(events, "LinkStalled", stalled_path,
+                  fmt::format("{}/{}: {}", attachment.slice_name(), spec.name(), stalled_path));
+    event.set_slice(attachment.slice_name());
+    event.set_switch_name(spec.gateway());
   }
 }
 
@@ -112,6 +134,8 @@ std::vector<ImpliedEvent> list_implied_events(const proto::StoreRecord& record,
         .set_slice(slice.spec().name());
   } else if (record.has_vswitch()) {
     add_vswitch_events(record.vswitch(), vswitch_name, events);
+  } else if (record.has_attachment()) {
+    add_stalled_link_events(record.attachment(), events);
   } else if (record.has_move()) {
     add_move_event(record.move(), events);
   } else if (record.has_operation()) {

@@ -1,24 +1,45 @@
 #include "reconciler/distributor.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 namespace zinnia::reconciler {
 namespace {
 
 using ForwardingEntries = google::protobuf::RepeatedPtrField<proto::ForwardingEntry>;
 
+// Leaves `version` unset.
+proto::ForwardingEntry make_forwarding_entry(const proto::VSwitchRecord& vswitch) {
+  const proto::Placement& placement = vswitch.placement();
+  const proto::ReplicaSet& current = placement.current();
+  // A survivor may have raised the generation, which must never appear with an earlier epoch.
+  const Epoch survivor_epoch =
+      placement.survivor_id() != 0 ? placement.fence_epoch() : vswitch.former_fence_epoch();
+  const View view = std::max(View{current.epoch(), current.term()}, View{survivor_epoch, 1});
+  proto::ForwardingEntry entry;
+  entry.set_slice_id(placement.slice_id());
+  entry.set_endpoint_id(placement.vswitch_id());
+  entry.set_epoch(view.first);
+  entry.set_term(view.second);
+  entry.set_generation(placement.generation());
+  entry.set_address(get_primary(current).address());
+  entry.set_fence_epoch(placement.fence_epoch());
+  for (const proto::Member* member : list_replicas(placement)) {
+    entry.add_member_addresses(member->address());
+  }
+  return entry;
+}
+
 void add_forwarding_entry(const StoreCache& store, EndpointId id, ForwardingEntries& entries) {
-  const auto add_entry = [&](const auto& endpoint, Epoch epoch, uint64_t address) {
-    proto::ForwardingEntry& entry = *entries.Add();
-    entry.set_slice_id(endpoint.slice_id());
-    entry.set_endpoint_id(id);
-    entry.set_epoch(epoch);
-    entry.set_generation(endpoint.generation());
-    entry.set_address(address);
-  };
   if (const proto::VSwitchRecord* vswitch = store.find_vswitch(id)) {
-    const proto::ReplicaSet& set = get_announced_set(vswitch->placement());
-    add_entry(vswitch->placement(), set.epoch(), get_primary(set).address());
+    proto::ForwardingEntry& entry = *entries.Add() = make_forwarding_entry(*vswitch);
+    entry.set_version(vswitch->placement().version());
   } else if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
-    add_entry(attachment->update(), attachment->update().epoch(), attachment->address());
+    proto::ForwardingEntry& entry = *entries.Add();
+    entry.set_slice_id(attachment->update().slice_id());
+    entry.set_endpoint_id(id);
+    entry.set_epoch(attachment->update().epoch());
+    entry.set_generation(attachment->update().generation());
+    entry.set_address(attachment->address());
   }
 }
 
@@ -102,7 +123,9 @@ void Distributor::handle_vswitch_change(const RecordChange& change) {
     }
   }
   if (change.before && change.after &&
-      get_announced_set(before).epoch() != get_announced_set(after).epoch()) {
+      !google::protobuf::util::MessageDifferencer::Equals(
+          make_forwarding_entry(change.before->vswitch()),
+          make_forwarding_entry(change.after->vswitch()))) {
     for (const proto::Port& port : state_.store.get_config(change.after->vswitch()).ports()) {
       queue_forwarding(after.vswitch_id(), port);
     }

@@ -12,6 +12,7 @@
 #include "reconciler/scheduler.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/slices.h"
+#include "reconciler/state/record_format.h"
 
 namespace zinnia {
 
@@ -117,14 +118,14 @@ struct Reconciler::Components {
       std::string key = event.key.substr(kStateKeyPrefix.size());
       std::shared_ptr<proto::StoreRecord> record;
       if (event.value) {
-        record = std::make_shared<proto::StoreRecord>();
-        if (!record->ParseFromString(*event.value) ||
-            record->format_version() != kStoreFormatVersion) {
+        std::optional<proto::StoreRecord> parsed = parse_record(*event.value);
+        if (!parsed) {
           store_error = fmt::format(
               "store key {} is not in format version {}; this controller makes no decisions",
               event.key, kStoreFormatVersion);
           continue;
         }
+        record = std::make_shared<proto::StoreRecord>(*std::move(parsed));
       }
       RecordPointer before = state.store.find_record(key);
       if (state.store.update_record(key, record, event.mod_revision)) {
@@ -259,7 +260,6 @@ ReconcilerOutput Reconciler::poll(Time now) {
     core.state.load_history.advance_time(core.state.store, unix_time_s);
     core.state.observations.expire_silent_sessions(core.time);
     core.scheduler.handle_liveness_changes(core.state.observations.take_liveness_changes());
-    core.state.observations.build_probes(core.time, output.messages);
     core.committer.release_transactions(core.time);
     core.scheduler.run_tasks(core.time, unix_time_s);
     core.requests.run_requests(core.time, unix_time_s);

@@ -1,9 +1,12 @@
 #include "reconciler/scheduler.h"
-#include "reconciler/membership/adoption.h"
 
 #include <algorithm>
 
 #include "reconciler/fleet/registration.h"
+#include "reconciler/membership/adoption.h"
+#include "reconciler/membership/repair.h"
+#include "reconciler/membership/stalled_links.h"
+#include "reconciler/membership/vswitch_rules.h"
 #include "reconciler/requests/operations.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/slices.h"
@@ -12,8 +15,12 @@
 namespace zinnia::reconciler {
 namespace {
 
-// A task that has no record.
+// Tasks that have no record.
 constexpr const char* kHistoryKey = "history";
+constexpr const char* kRepairsKey = "repairs";
+
+// Keeps a transaction within the store's operation limit and the block of reserved IDs.
+constexpr size_t kMaxRepairsPerTransaction = 64;
 
 // Must give the same result in every replica, which std::hash and absl::Hash do not promise.
 uint64_t compute_rendezvous_weight(std::string_view replica_name, std::string_view key) {
@@ -83,10 +90,11 @@ void Scheduler::handle_record_change(const RecordChange& change) {
 }
 
 void Scheduler::handle_report(const proto::SwitchMessage& message) {
-  // Cleanup waits for the epochs that senders use.
-  const auto mark_if_retiring = [&](EndpointId id) {
+  // Cleanup and recovery wait for the neighbors' link statuses.
+  const auto mark_if_waiting = [&](EndpointId id) {
     const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(id);
-    if (vswitch != nullptr && !vswitch->placement().retiring().empty()) {
+    if (vswitch != nullptr &&
+        (!vswitch->placement().retiring().empty() || is_fenced(vswitch->placement()))) {
       mark_dirty(make_key(kVSwitchPrefix, id));
     }
   };
@@ -97,13 +105,14 @@ void Scheduler::handle_report(const proto::SwitchMessage& message) {
         mark_dirty(make_key(kSlicePrefix, vswitch->slice_name()));
       }
       for (const proto::Port& port : state_.store.get_config(*vswitch).ports()) {
-        mark_if_retiring(port.peer_id());
+        mark_if_waiting(port.peer_id());
       }
     }
   }
   for (const proto::AttachmentStatus& status : message.attachments()) {
     if (const auto* attachment = state_.store.find_attachment(status.attachment_id())) {
-      mark_if_retiring(attachment->update().port().peer_id());
+      mark_dirty(make_key(kAttachmentPrefix, status.attachment_id()));
+      mark_if_waiting(attachment->update().port().peer_id());
     }
   }
 }
@@ -128,10 +137,41 @@ int Scheduler::get_rank(const std::string& key) const {
   }));
 }
 
+void Scheduler::evaluate_vswitch(const VSwitchStep& vswitch) {
+  reconcile_vswitch(vswitch);
+  if (vswitch.step.has_writes() || !find_repair_need(vswitch)) {
+    repair_ids_.erase(vswitch.placement.vswitch_id());
+    return;
+  }
+  repair_ids_.insert(vswitch.placement.vswitch_id());
+  mark_dirty(kRepairsKey);
+  vswitch.step.schedule_retry(kRepairRetryInterval);
+}
+
+// Reservations on one switch conflict, so separate transactions would run one after another.
+void Scheduler::start_repairs(Step& step) {
+  ReplicaSelector selector(state_);
+  size_t repair_count = 0;
+  for (auto id = repair_ids_.begin();
+       id != repair_ids_.end() && repair_count < kMaxRepairsPerTransaction;) {
+    bool has_started = false;
+    if (const proto::VSwitchRecord* record = state_.store.find_vswitch(*id)) {
+      const VSwitchStep vswitch(step, *record,
+                                tasks_[make_key(kVSwitchPrefix, *id)].vswitch_timers);
+      const std::optional<RepairNeed> need = find_repair_need(vswitch);
+      has_started = need && start_repair(vswitch, *need, selector);
+    }
+    repair_count += has_started ? 1 : 0;
+    id = has_started ? std::next(id) : repair_ids_.erase(id);
+  }
+}
+
 void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) {
   const RecordPointer record = state_.store.find_record(key);
   if (key == kHistoryKey) {
     trim_history(step, options_.history_limit);
+  } else if (key == kRepairsKey) {
+    start_repairs(step);
   } else if (key == kExecutorKey) {
     run_executor(step, executor_timers_);
   } else if (key == kPeaksKey) {
@@ -139,9 +179,10 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
   } else if (key.starts_with(kSwitchPrefix)) {
     register_switch(step, key.substr(kSwitchPrefix.size()));
   } else if (record && record->has_vswitch()) {
-    reconcile_vswitch(VSwitchStep(step, record->vswitch(), task.vswitch_timers));
+    evaluate_vswitch(VSwitchStep(step, record->vswitch(), task.vswitch_timers));
   } else if (record && record->has_attachment()) {
     reconcile_attachment(step, record->attachment());
+    record_stalled_paths(step, record->attachment());
   } else if (record && record->has_slice()) {
     reconcile_keys(step, record->slice());
   } else if (record && record->has_operation()) {
@@ -164,26 +205,18 @@ void Scheduler::run_task(const std::string& key, Time now, double unix_time_s) {
   }
   if (step.has_writes() && !task.is_waiting) {
     task.due_since = std::min(task.due_since, now);
-    const int rank = step.is_failover && task.leads_failover ? 0 : get_rank(key);
-    const Duration delay = step.is_failover ? kFailoverTakeoverDelay : kTakeoverDelay;
-    if (step.has_elapsed(task.due_since, rank * delay)) {
+    if (step.has_elapsed(task.due_since, get_rank(key) * kTakeoverDelay)) {
       const auto resume = [this, key] {
         tasks_[key].is_waiting = false;
         mark_dirty(key);
       };
-      const bool is_sealing =
-          step.is_failover &&
-          step.writes.at(key)->vswitch().placement().phase() == proto::Placement::PHASE_SEALING;
+      const auto on_result = [resume](TransactionOutcome outcome) {
+        if (outcome == TransactionOutcome::kSuccess) {
+          resume();
+        }
+      };
       task.is_waiting = true;
-      committer_.submit_step(step,
-                             {.on_result =
-                                  [this, key, is_sealing, resume](TransactionOutcome outcome) {
-                                    if (outcome == TransactionOutcome::kSuccess) {
-                                      tasks_[key].leads_failover = is_sealing;
-                                      resume();
-                                    }
-                                  },
-                              .on_retry = resume});
+      committer_.submit_step(step, {.on_result = on_result, .on_retry = resume});
     }
   }
   task.wakeup = step.wakeup;
@@ -199,7 +232,10 @@ void Scheduler::run_tasks(Time now, double unix_time_s) {
     mark_dirty(timers_.extract(timers_.begin()).value().second);
   }
   for (const std::string& key : std::exchange(dirty_keys_, {})) {
-    run_task(key, now, unix_time_s);
+    key == kRepairsKey ? mark_dirty(key) : run_task(key, now, unix_time_s);
+  }
+  if (dirty_keys_.erase(kRepairsKey) != 0 && !tasks_[kRepairsKey].is_waiting) {
+    run_task(kRepairsKey, now, unix_time_s);
   }
 }
 

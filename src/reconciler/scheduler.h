@@ -34,13 +34,13 @@ class Scheduler {
     int64_t due_revision = 0;
     // The step's transaction is unresolved, or waits for another one.
     bool is_waiting = false;
-    // This replica committed the seal, so it is running and need not wait for the owner.
-    bool leads_failover = false;
     VSwitchTimers vswitch_timers;
   };
 
   void mark_vswitches_dirty(const std::set<EndpointId>& ids);
   void mark_moves_dirty(const proto::OperationRecord& operation);
+  void evaluate_vswitch(const VSwitchStep& vswitch);
+  void start_repairs(Step& step);
   void evaluate_record(const std::string& key, Step& step, Task& task);
   void run_task(const std::string& key, Time now, double unix_time_s);
   int get_rank(const std::string& key) const;
@@ -50,6 +50,8 @@ class Scheduler {
   Committer& committer_;
   std::vector<std::string> live_replicas_;
   std::set<std::string> dirty_keys_{kExecutorKey, kPeaksKey};
+  // The vswitches that needed a repair when they were last evaluated.
+  std::set<EndpointId> repair_ids_;
   ExecutorTimers executor_timers_;
   PeriodicTimers periodic_timers_;
   absl::node_hash_map<std::string, Task> tasks_;

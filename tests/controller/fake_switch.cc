@@ -116,7 +116,7 @@ void FakeSwitch::fill_report(proto::SwitchMessage& report) const {
     status.set_keys_version(update.keys().version());
     status.set_removed(update.deleted());
     if (epochs_by_endpoint_.contains(update.port().peer_id())) {
-      status.set_neighbor_epoch(epochs_by_endpoint_.at(update.port().peer_id()));
+      status.mutable_link()->set_peer_epoch(epochs_by_endpoint_.at(update.port().peer_id()));
     }
   }
 }
@@ -132,7 +132,6 @@ void FakeSwitch::fill_status(const proto::VSwitchUpdate& update,
   status.set_vswitch_id(placement.vswitch_id());
   status.set_slice_id(placement.slice_id());
   status.set_placement_version(placement.version());
-  status.mutable_neighbor_epochs()->insert(epochs_by_endpoint_.begin(), epochs_by_endpoint_.end());
   if (member == nullptr || placement.deleted()) {
     status.set_removed(
         placement.deleted() ||
@@ -141,14 +140,21 @@ void FakeSwitch::fill_status(const proto::VSwitchUpdate& update,
   }
   const bool is_primary = set.members(0).replica_id() == member->replica_id();
   const bool is_learner = current == nullptr && are_copies_held_;
-  status.set_replica_id(member->replica_id());
-  status.set_role(is_learner   ? proto::VSwitchStatus::ROLE_LEARNER
-                  : is_primary ? proto::VSwitchStatus::ROLE_PRIMARY
-                               : proto::VSwitchStatus::ROLE_FOLLOWER);
-  status.set_committed(is_primary);
-  status.set_log_epoch(set.epoch());
-  status.set_sealed_epoch(placement.seal_epoch());
-  status.set_config_version(update.config().version());
+  proto::ReplicaStatus& replica = *status.add_replicas();
+  replica.set_replica_id(member->replica_id());
+  replica.set_role(is_learner   ? proto::ReplicaStatus::ROLE_LEARNER
+                   : is_primary ? proto::ReplicaStatus::ROLE_PRIMARY
+                                : proto::ReplicaStatus::ROLE_FOLLOWER);
+  replica.set_committed(is_primary);
+  replica.set_is_settled(is_primary);
+  replica.set_log_epoch(set.epoch());
+  replica.set_log_term(1);
+  replica.set_config_version(update.config().version());
+  for (const auto& [id, epoch] : epochs_by_endpoint_) {
+    proto::LinkStatus& link = *replica.add_links();
+    link.set_peer_id(id);
+    link.set_peer_epoch(epoch);
+  }
   status.set_keys_version(update.keys().version());
 }
 

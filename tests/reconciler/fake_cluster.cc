@@ -75,6 +75,11 @@ void FakeCluster::disconnect_switch(const std::string& name) {
   }
 }
 
+void FakeCluster::remove_spares() {
+  disconnect_switch("s4");
+  disconnect_switch("s5");
+}
+
 void FakeCluster::connect_switch(const std::string& name) {
   for (size_t index = 0; index < replicas.size(); ++index) {
     switch_names_[switches[name].connections[index] = ++last_id_] = name;
@@ -88,6 +93,11 @@ void FakeCluster::lose_switch(const std::string& name) {
       other.suspects.insert(name);
     }
   }
+}
+
+void FakeCluster::cut_path(const std::string& first, const std::string& second) {
+  switches[first].suspects.insert(second);
+  switches[second].suspects.insert(first);
 }
 
 void FakeCluster::resume_switch(const std::string& name) {
@@ -129,11 +139,6 @@ void FakeCluster::run_replica(size_t index) {
       if (!outgoing.message.refusal().empty()) {
         fake.refusal = outgoing.message.refusal();
         fake.connections.erase(index);
-      }
-      if (outgoing.message.has_probe_time_ns() && (fake.is_running || fake.runs_control_thread)) {
-        proto::SwitchMessage answer;
-        answer.set_probe_time_ns(outgoing.message.probe_time_ns());
-        replica.core->handle_switch_message(outgoing.connection, answer, now);
       }
       fake.inbox.push_back(std::move(outgoing.message));
     }
@@ -268,8 +273,11 @@ std::vector<std::string> FakeCluster::read_members(int vswitch_index) const {
   return names;
 }
 
-proto::VSwitchStatus& FakeCluster::get_status(const std::string& switch_name) {
-  return switches.at(switch_name).statuses.at(read_placement().vswitch_id());
+proto::ReplicaStatus& FakeCluster::get_status(const std::string& switch_name) {
+  return switches.at(switch_name)
+      .statuses.at(read_placement().vswitch_id())
+      .mutable_replicas()
+      ->at(0);
 }
 
 Reconciler& FakeCluster::get_core() {

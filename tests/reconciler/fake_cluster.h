@@ -22,6 +22,8 @@ inline Duration read_thread_cpu_time() {
 
 // Reacts to updates as a switch does, without any packets or log records.
 struct FakeSwitch {
+  proto::LinkStatus make_link_status(uint64_t peer_id) const;
+
   proto::Hello hello;
   // A switch that is not running keeps its connections, and neither reads nor writes.
   bool is_running = true;
@@ -30,14 +32,11 @@ struct FakeSwitch {
   bool receives_handoff = true;
   bool confirms_abort = true;
   bool applies_forwarding = true;
-  bool probes_primaries = true;
-  // Its control thread answers probes even while `is_running` is false.
-  bool runs_control_thread = false;
-  // How long its reports appear to have been under way.
-  Duration report_age{};
+  bool settles_outputs = true;
+  bool has_stalled_links = false;
   std::set<std::string> suspects;
-  // The members of `suspects` that answer the probes which follow a seal.
-  std::set<std::string> stale_suspects;
+  // Switches to which it cannot prove a path.
+  std::set<std::string> missing_paths;
   // Entries reported for each replica.
   uint64_t flow_count = 0;
 
@@ -46,6 +45,8 @@ struct FakeSwitch {
   std::map<uint64_t, proto::VSwitchStatus> statuses;
   std::map<uint64_t, proto::AttachmentUpdate> attachments;
   std::map<uint64_t, proto::ForwardingEntry> forwarding;
+  // The latest epoch and term in which each vswitch has released packets to this switch.
+  std::map<uint64_t, std::pair<uint64_t, uint32_t>> accepted_views;
   // By slice ID.
   std::map<uint64_t, proto::SliceKeys> keys;
   std::vector<proto::ControllerMessage> inbox;
@@ -61,6 +62,11 @@ struct FakeSwitch {
   // The last report on each connection.
   std::map<ConnectionId, proto::SwitchMessage> reports;
 };
+
+// Advances the replicas that `fake` holds of one vswitch, and the followers of a primary among
+// them.
+void follow_placement(std::map<std::string, FakeSwitch>& switches, FakeSwitch& fake,
+                      const proto::Placement& placement);
 
 struct FakeReplica {
   std::unique_ptr<Reconciler> core;
@@ -84,9 +90,13 @@ class FakeCluster : public ::testing::Test {
   FakeSwitch& start_switch(const std::string& name, const std::string& site = "east",
                            uint64_t flow_capacity = 0);
   void disconnect_switch(const std::string& name);
+  // Disconnects s4 and s5.
+  void remove_spares();
   void connect_switch(const std::string& name);
   // Stops the switch without closing its connections, and makes all others suspect it.
   void lose_switch(const std::string& name);
+  // Makes two switches suspect each other.
+  void cut_path(const std::string& first, const std::string& second);
   void resume_switch(const std::string& name);
   void start_replica(size_t index, Duration unix_time_offset = {});
   void set_replicas_running(bool is_running);
@@ -110,7 +120,8 @@ class FakeCluster : public ::testing::Test {
   proto::Placement read_placement(int vswitch_index = 0) const;
   // The switch names of the current set, primary first.
   std::vector<std::string> read_members(int vswitch_index = 0) const;
-  proto::VSwitchStatus& get_status(const std::string& switch_name);
+  // Of the switch's newest replica of the first vswitch.
+  proto::ReplicaStatus& get_status(const std::string& switch_name);
   Reconciler& get_core();
   size_t count_commits() const;
 
@@ -131,8 +142,6 @@ class FakeCluster : public ::testing::Test {
   void run_replica(size_t index);
   void run_switch(FakeSwitch& fake);
   void apply_message(FakeSwitch& fake, const proto::ControllerMessage& message) const;
-  void follow_placement(FakeSwitch& fake, const proto::Placement& placement);
-  void append_handoff(FakeSwitch& source, const proto::Placement& placement);
   proto::SwitchMessage build_report(const FakeSwitch& fake) const;
 
   std::mt19937_64 random_{1};

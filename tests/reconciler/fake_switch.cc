@@ -10,21 +10,7 @@ namespace {
 
 using proto::Placement;
 using proto::VSwitchStatus;
-using reconciler::find_member;
 using reconciler::find_value;
-using reconciler::get_primary;
-
-constexpr uint64_t kEpochRecordSize = 10;
-
-void begin_epoch(VSwitchStatus& status, const proto::ReplicaSet& set, uint64_t position) {
-  const bool is_primary = get_primary(set).replica_id() == status.replica_id();
-  status.set_role(is_primary ? VSwitchStatus::ROLE_PRIMARY : VSwitchStatus::ROLE_FOLLOWER);
-  status.set_committed(is_primary);
-  status.set_log_epoch(set.epoch());
-  status.set_log_position(position + kEpochRecordSize);
-  status.set_log_epoch_position(status.log_position());
-  status.clear_lagging_replica_ids();
-}
 
 // Returns the statuses of `current` that differ from `previous`, and one for each removal.
 template <typename Status>
@@ -57,7 +43,9 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
   const auto apply_forwarding = [&](const auto& entries) {
     for (const proto::ForwardingEntry& entry : entries) {
       proto::ForwardingEntry& known = fake.forwarding[entry.endpoint_id()];
-      known = entry.epoch() > known.epoch() ? entry : known;
+      known = std::pair(entry.version(), entry.epoch()) > std::pair(known.version(), known.epoch())
+                  ? entry
+                  : known;
     }
   };
   const auto apply_keys = [&](uint64_t slice_id, const proto::SliceKeys& keys) {
@@ -93,75 +81,21 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
   }
 }
 
-void FakeCluster::append_handoff(FakeSwitch& source, const Placement& placement) {
-  const uint64_t position = source.statuses[placement.vswitch_id()].log_position();
-  begin_epoch(source.statuses[placement.vswitch_id()], placement.pending(), position);
-  for (const proto::Member& member : placement.pending().members()) {
-    FakeSwitch& fake = switches[member.switch_name()];
-    VSwitchStatus* status = find_value(fake.statuses, placement.vswitch_id());
-    if (status != nullptr && fake.is_running && fake.receives_handoff &&
-        status->sealed_epoch() < placement.pending().epoch()) {
-      begin_epoch(*status, placement.pending(), position);
-      fake.has_new_log_record = true;
-    }
+proto::LinkStatus FakeSwitch::make_link_status(uint64_t peer_id) const {
+  proto::LinkStatus link;
+  link.set_peer_id(peer_id);
+  if (const auto* entry = find_value(forwarding, peer_id); entry != nullptr && applies_forwarding) {
+    link.set_peer_epoch(entry->epoch());
+    link.set_peer_address(entry->address());
+    link.set_peer_generation(entry->generation());
+    link.set_fence_epoch(entry->fence_epoch());
   }
-}
-
-void FakeCluster::follow_placement(FakeSwitch& fake, const Placement& placement) {
-  const std::string& incarnation = fake.hello.incarnation();
-  if (reconciler::find_named_member(placement, incarnation) == nullptr) {
-    fake.statuses.erase(placement.vswitch_id());
-    return;
+  if (const auto* view = find_value(accepted_views, peer_id)) {
+    link.set_accepted_epoch(view->first);
+    link.set_accepted_term(view->second);
   }
-  VSwitchStatus& status = fake.statuses[placement.vswitch_id()];
-  const proto::Member* current = find_member(placement.current(), incarnation);
-  const proto::Member* member =
-      current != nullptr ? current : find_member(placement.pending(), incarnation);
-  if (member == nullptr || member->replica_id() != status.replica_id()) {
-    const bool holds_outputs = status.holds_outputs();
-    status.Clear();
-    status.set_holds_outputs(holds_outputs);
-  }
-  status.set_vswitch_id(placement.vswitch_id());
-  status.set_slice_id(placement.slice_id());
-  status.set_placement_version(placement.version());
-  status.set_keys_version(fake.keys[placement.slice_id()].version());
-  status.set_config_version(fake.configs[placement.vswitch_id()].version());
-  for (const proto::Port& port : fake.configs[placement.vswitch_id()].ports()) {
-    (*status.mutable_neighbor_epochs())[port.peer_id()] = fake.forwarding[port.peer_id()].epoch();
-  }
-  if (member == nullptr) {
-    return;
-  }
-  status.set_replica_id(member->replica_id());
-  if (current != nullptr && status.log_epoch() < placement.current().epoch()) {
-    begin_epoch(status, placement.current(), placement.base_position());
-  } else if (current == nullptr && status.log_epoch() == 0) {
-    status.set_role(fake.finishes_copies ? VSwitchStatus::ROLE_FOLLOWER
-                                         : VSwitchStatus::ROLE_LEARNER);
-    status.set_log_epoch(fake.finishes_copies ? placement.current().epoch() : 0);
-  }
-  const bool is_source = member == &get_primary(placement.current()) &&
-                         status.log_epoch() < placement.pending().epoch();
-  status.clear_unresponsive_replica_ids();
-  status.set_probes_primaries(fake.probes_primaries);
-  if (placement.phase() == Placement::PHASE_SEALING) {
-    status.set_sealed_epoch(placement.seal_epoch());
-    for (const proto::ReplicaSet* set : {&placement.current(), &placement.pending()}) {
-      const std::string& name = get_primary(*set).switch_name();
-      if (fake.suspects.contains(name) && !fake.stale_suspects.contains(name)) {
-        status.add_unresponsive_replica_ids(get_primary(*set).replica_id());
-      }
-    }
-    if (placement.proposal().replica_set().epoch() == placement.seal_epoch() &&
-        status.voted_epoch() < placement.seal_epoch()) {
-      status.set_voted_epoch(placement.seal_epoch());
-    }
-  } else if (placement.phase() == Placement::PHASE_ARMED && is_source && fake.appends_handoff) {
-    append_handoff(fake, placement);
-  } else if (placement.phase() == Placement::PHASE_ABORTING && is_source && fake.confirms_abort) {
-    status.set_refused_epoch(placement.pending().epoch());
-  }
+  link.set_is_stalled(has_stalled_links);
+  return link;
 }
 
 proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
@@ -180,8 +114,7 @@ proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
     status.set_slice_id(update.slice_id());
     status.set_version(update.version());
     status.set_keys_version(fake.keys.at(update.slice_id()).version());
-    status.set_neighbor_epoch(
-        fake.applies_forwarding ? fake.forwarding.at(update.port().peer_id()).epoch() : 0);
+    *status.mutable_link() = fake.make_link_status(update.port().peer_id());
   }
   return report;
 }
@@ -191,7 +124,7 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
     apply_message(fake, message);
   }
   for (const auto& [id, placement] : fake.placements) {
-    follow_placement(fake, placement);
+    follow_placement(switches, fake, placement);
   }
   const proto::SwitchMessage state = build_report(fake);
   const std::string state_bytes = state.SerializeAsString();
@@ -204,16 +137,10 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
     }
     const proto::SwitchMessage previous = std::exchange(fake.reports[connection], state);
     proto::SwitchMessage message = state;
-    message.set_time_ns((now + 1h - fake.report_age).count());
     *message.mutable_vswitches() =
         find_changes(previous.vswitches(), state.vswitches(), &VSwitchStatus::vswitch_id);
     *message.mutable_attachments() = find_changes(previous.attachments(), state.attachments(),
                                                   &proto::AttachmentStatus::attachment_id);
-    for (const uint64_t address : previous.suspicions().addresses()) {
-      if (std::ranges::count(state.suspicions().addresses(), address) == 0) {
-        message.mutable_suspicions()->add_refuted_addresses(address);
-      }
-    }
     if (is_new) {
       *message.mutable_hello() = fake.hello;
     }

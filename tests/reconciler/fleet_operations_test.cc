@@ -85,14 +85,14 @@ TEST_F(FleetTest, ACordonKeepsNewReplicasAwayAndLeavesPresentOnes) {
 
 TEST_F(FleetTest, ADrainIsSafeOnlyAfterOutputsAndRelaysAreGone) {
   create_slice();
-  get_status("s1").set_holds_outputs(true);
+  switches["s2"].settles_outputs = false;
   switches["gw1"].applies_forwarding = false;
   const uint64_t id = start_operation(parse_request("drain { of { name: 's1' } }"));
   run_for(3s);
   EXPECT_THAT(get_core().get_operation(id)->blockers(),
-              ElementsAre("switch s1 holds unacknowledged outputs of acme/v0"));
+              ElementsAre(HasSubstr("switch s1 keeps its replica of acme/v0")));
   EXPECT_THAT(get_refusal("uncordon { name: 's1' }"), HasSubstr("cancel it first"));
-  get_status("s1").set_holds_outputs(false);
+  switches["s2"].settles_outputs = true;
   run_for(3s);
   EXPECT_THAT(get_core().get_operation(id)->blockers(), ElementsAre(HasSubstr("s1 relays")));
   switches["gw1"].applies_forwarding = true;

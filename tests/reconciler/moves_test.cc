@@ -36,7 +36,7 @@ TEST_F(MoveTest, CommitsKeepsBackupsAndLeavesTheSpecificationAlone) {
   EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
   run_for(1s);
   EXPECT_THAT(read_members(), ElementsAre("s4", "s2", "s3"));
-  EXPECT_EQ(read_placement().base_position(), get_status("s4").log_epoch_position());
+  EXPECT_EQ(read_placement().current().planned_primary_id(), get_status("s4").replica_id());
   EXPECT_TRUE(switches["s1"].statuses.empty());
   EXPECT_EQ(switches["s5"].message_count, 0U);
   EXPECT_EQ(read_slice().DebugString(), slice_before);
@@ -46,18 +46,50 @@ TEST_F(MoveTest, CommitsKeepsBackupsAndLeavesTheSpecificationAlone) {
 
 TEST_F(MoveTest, CleanupWaitsForOutputsAndForSenders) {
   create_slice();
-  get_status("s1").set_holds_outputs(true);
+  switches["s4"].settles_outputs = false;
   wait_for_operation(start_operation(make_move("s4")));
   run_for(5s);
   EXPECT_EQ(read_placement().retiring_size(), 1);
   switches["gw2"].applies_forwarding = false;
   run_for(10ms);
-  get_status("s1").set_holds_outputs(false);
+  switches["s4"].settles_outputs = true;
   run_for(5s);
   EXPECT_EQ(read_placement().retiring_size(), 1);
   switches["gw2"].applies_forwarding = true;
   run_for(10ms);
   EXPECT_EQ(read_placement().retiring_size(), 0);
+}
+
+TEST_F(MoveTest, NoTimerFreesTheSourceBeforeEveryNewMemberHasTheHandoff) {
+  create_slice();
+  switches["s3"].receives_handoff = false;
+  EXPECT_EQ(wait_for_operation(start_operation(make_move("s4"))).state(),
+            OperationView::STATE_SUCCEEDED);
+  run_for(70s);
+  EXPECT_EQ(read_placement().retiring_size(), 1);
+  EXPECT_EQ(get_core().get_slice("acme")->health(), proto::HEALTH_DEGRADED);
+  switches["s3"].receives_handoff = true;
+  run_for(10ms);
+  EXPECT_EQ(read_placement().retiring_size(), 0);
+}
+
+TEST_F(MoveTest, CleanupWaitsForADisconnectedSenderButNotForAnUnresponsiveOne) {
+  create_slice();
+  disconnect_switch("gw2");
+  wait_for_operation(start_operation(make_move("s4")));
+  run_for(70s);
+  EXPECT_EQ(read_placement().retiring_size(), 1);
+  lose_switch("gw2");
+  EXPECT_TRUE(run_until([&] { return read_placement().retiring().empty(); }, 1s));
+}
+
+TEST_F(MoveTest, MissingPathOfTheTargetAbortsAndIsNamed) {
+  create_slice();
+  switches["s4"].missing_paths = {"gw2"};
+  const OperationView view = wait_for_operation(start_operation(make_move("s4")));
+  EXPECT_EQ(view.state(), OperationView::STATE_FAILED);
+  EXPECT_THAT(view.detail(), HasSubstr("path from s4 to gw2"));
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
 }
 
 TEST_F(MoveTest, MoveToABackupCopiesNothingAndKeepsTheSource) {
@@ -243,7 +275,6 @@ TEST_F(MoveTest, WholeSliceMovesBackAfterAFailoverFromItsTarget) {
   const uint64_t id = start_operation(make_move("s4"));
   ASSERT_TRUE(run_until([&] { return read_members(0)[0] == "s4"; }));
   switches["s1"].appends_handoff = false;
-  get_status("s2").set_log_position(1'000'000);
   lose_switch("s4");
   ASSERT_TRUE(run_until([&] { return read_members(0)[0] == "s2"; }));
   ASSERT_TRUE(wait_for_phase(Placement::PHASE_STABLE, 1));

@@ -90,10 +90,13 @@ TEST_F(RestoreTest, DeposedPrimaryAloneConfirmsNothing) {
   EXPECT_THAT(read_members(), ElementsAre("s2", "s3", "s4"));
 }
 
-TEST_F(RestoreTest, AHandoffWithoutAMoveRecordEndsThroughRecovery) {
-  switches["s2"].receives_handoff = false;
+TEST_F(RestoreTest, AHandoffWithoutAMoveRecordIsRecorded) {
+  switches["s1"].appends_handoff = false;
   start_operation(make_move("s4"));
   ASSERT_TRUE(run_until([&] { return read_placement().phase() == Placement::PHASE_ARMED; }));
+  run_for(10ms);
+  set_replicas_running(false);
+  switches["s1"].appends_handoff = true;
   run_for(10ms);
   restore_store();
   ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
@@ -103,30 +106,50 @@ TEST_F(RestoreTest, AHandoffWithoutAMoveRecordEndsThroughRecovery) {
   EXPECT_EQ(read_placement().generation(), 1U);
 }
 
-TEST_F(RestoreTest, ASealThatOnlyAReplicaReportsEndsThroughRecovery) {
-  get_status("s2").set_sealed_epoch(2);
+TEST_F(RestoreTest, AnArmedMoveWithoutARecordEndsOnlyByARefusal) {
+  switches["s1"].appends_handoff = switches["s1"].confirms_abort = false;
+  start_operation(make_move("s4"));
+  run_for(100ms);
   restore_store();
-  EXPECT_TRUE(run_until([&] { return read_placement().origin() == Placement::ORIGIN_RECOVERY; }));
+  run_for(20s);
+  EXPECT_EQ(read_placement().phase(), Placement::PHASE_ABORTING);
+  switches["s1"].confirms_abort = true;
+  ASSERT_TRUE(wait_for_phase(Placement::PHASE_STABLE));
   EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
 }
 
-TEST_F(RestoreTest, LostPrimaryFailsOverAfterARebuild) {
-  lose_switch("s1");
+TEST_F(RestoreTest, ARecoveryWithoutARecordContinuesFromItsSurvivor) {
+  switches["s4"].finishes_copies = false;
+  lose_switch("s2");
+  lose_switch("s3");
+  ASSERT_TRUE(wait_for_phase(Placement::PHASE_COPYING));
+  run_for(10ms);
   restore_store(1);
-  EXPECT_TRUE(run_until([&] { return read_members()[0] == "s2"; }));
+  switches["s4"].finishes_copies = true;
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s4", "s5"));
+  EXPECT_EQ(read_placement().generation(), 1U);
 }
 
-TEST_F(RestoreTest, LostPrimaryNeedsAnOperatorAfterARestoreButLosesNoState) {
+TEST_F(RestoreTest, LostPrimaryIsReplacedAfterARestore) {
   lose_switch("s1");
   restore_store();
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_THAT(read_members(), ElementsAre("s2", "s3", "s4"));
+}
+
+TEST_F(RestoreTest, LostMajorityNeedsAnOperatorAfterARestoreButLosesNoState) {
+  lose_switch("s2");
+  lose_switch("s3");
+  restore_store();
   run_for(30s);
-  EXPECT_EQ(read_members()[0], "s1");
+  EXPECT_EQ(read_placement().fence_epoch(), 0U);
   proto::RecoverRequest request;
   request.set_slice("acme");
   request.set_accept_state_loss(true);
   ASSERT_EQ(send_request(request).status, absl::OkStatus());
   ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
-  EXPECT_EQ(read_members()[0], "s2");
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s4", "s5"));
   EXPECT_EQ(read_placement().generation(), 1U);
 }
 

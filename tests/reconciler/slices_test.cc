@@ -182,7 +182,7 @@ TEST_F(SliceTest, UpdatesCoalesceWhileAConnectionIsBlocked) {
 
 TEST_F(SliceTest, UnknownStoreFormatStopsDecisions) {
   proto::StoreRecord record;
-  record.set_format_version(2);
+  record.set_format_version(3);
   store.commit_transaction(
       {.writes = {{std::string(kStateKeyPrefix) + "slices/new", record.SerializeAsString()}}});
   EXPECT_FALSE(send_request(ApplySliceRequest{make_spec()}).status.ok());

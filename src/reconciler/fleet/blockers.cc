@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "reconciler/state/retirement.h"
+
 namespace zinnia::reconciler {
 namespace {
 
@@ -21,8 +23,8 @@ std::string describe_use(const ClusterState& state, const proto::VSwitchRecord& 
   if (find_member(placement.pending(), process.incarnation()) != nullptr) {
     return "is copying the state of " + name;
   }
-  if (state.get_switch_status(placement, process).holds_outputs()) {
-    return "holds unacknowledged outputs of " + name;
+  if (!is_current_set_independent(state, placement)) {
+    return fmt::format("keeps its replica of {} until the new replica set holds all of it", name);
   }
   return fmt::format("relays for {} until every sender uses the new primary", name);
 }

@@ -94,16 +94,9 @@ bool ReplicaSelector::is_selectable(const proto::VSwitchRecord& vswitch,
   }
   if (const proto::Member* member = find_member(placement.current(), process.incarnation())) {
     return !state_.is_lagging(placement, *member) &&
-           state_.get_suspected_since(get_primary(placement.current()), *member) == kNever;
+           !state_.is_path_broken(get_primary(placement.current()), *member);
   }
   if (!is_in_service(state_.store, state_.get_identity(name))) {
-    return false;
-  }
-  // A deposed primary that died silently still counts as reachable for some seconds.
-  if (find_named_member(placement, process.incarnation()) != nullptr &&
-      state_.get_switch_status(placement, process).placement_version() <
-          vswitch.current_since_version() &&
-      placement.origin() == proto::Placement::ORIGIN_RECOVERY) {
     return false;
   }
   // A restarted switch lacks the keys to answer probes that are meant for its predecessor. Those
@@ -113,7 +106,7 @@ bool ReplicaSelector::is_selectable(const proto::VSwitchRecord& vswitch,
                              indexes.vswitches_by_address.get_values(process.address()))) {
     return true;
   }
-  return !state_.is_suspected_dead(process) &&
+  return state_.get_liveness(process) == Liveness::kAlive &&
          !state_.is_path_broken(state_.make_member(request.primary), process);
 }
 
@@ -172,8 +165,9 @@ absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_replicas(
     status.Update(check_in_service(state_, request.primary));
   }
   for (const std::string& name : request.required_backups) {
-    status.Update(check_host_switch(state_, name));
+    // A member that stays learns of the new set from the log, so it need not be connected.
     if (find_member(current, state_.get_identity(name).incarnation()) == nullptr) {
+      status.Update(check_host_switch(state_, name));
       status.Update(check_in_service(state_, name));
     }
   }

@@ -16,6 +16,7 @@ class ReplicaSelector {
   explicit ReplicaSelector(const ClusterState& state, std::set<std::string> excluded_switches = {})
       : state_(state), excluded_switches_(std::move(excluded_switches)) {}
 
+  void set_excluded_switches(std::set<std::string> names) { excluded_switches_ = std::move(names); }
   // Accepts `name` as a requested primary although it is cordoned or on standby.
   void exempt_from_cordon(std::string name) { exempt_switch_ = std::move(name); }
 

@@ -23,8 +23,8 @@ constexpr Duration kReplanDelay = 200ms;
 constexpr Duration kReplanInterval = 1s;
 // A drain fails if some vswitch has no valid placement for this long.
 constexpr Duration kUnplaceableTimeout = 5s;
-// Outlasts the cleanup of a former primary whose sender is unreachable.
-constexpr Duration kVacateTimeout = kCleanupTimeout + 30s;
+// A drain fails if a switch keeps a retiring replica for this long.
+constexpr Duration kVacateTimeout = 90s;
 constexpr uint32_t kMaxReplanCount = 10;
 
 // One evaluation of a running operation.

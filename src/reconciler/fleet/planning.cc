@@ -133,8 +133,7 @@ class FleetSnapshot {
           {.site = intern_name(sites_, identity.site()),
            .machine = intern_name(machines, identity.machine()),
            .capacity = get_capacity(identity),
-           .is_available =
-               step_.state.is_reachable(process) && !step_.state.is_suspected_dead(process),
+           .is_available = step_.state.get_liveness(process) == Liveness::kAlive,
            .is_cordoned = identity.gateway() || is_withheld || is_cordoned(step_.store, identity)});
     }
   }

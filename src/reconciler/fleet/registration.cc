@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/address.h"
-#include "reconciler/membership/adoption.h"
 #include "spec/slice_validation.h"
 
 namespace zinnia::reconciler {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "reconciler/membership/move_machine.h"
+#include "reconciler/membership/recovery.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -34,25 +35,24 @@ bool is_superseded(const ClusterState& state, const Placement& placement) {
          });
 }
 
-// A replica can learn of a seal from another replica, without the placement that announced it.
-bool has_unknown_seal(const ClusterState& state, const Placement& placement) {
+// A replica can learn of an epoch from the log, without the placement that announced it.
+bool has_unknown_epoch(const ClusterState& state, const Placement& placement) {
+  const Epoch latest_epoch =
+      std::max({placement.current().epoch(), placement.pending().epoch(), placement.fence_epoch()});
   return std::ranges::any_of(list_replicas(placement), [&](const proto::Member* member) {
-    return state.get_replica_status(placement, *member).sealed_epoch() >
-           std::max(placement.seal_epoch(), placement.current().epoch());
+    const proto::ReplicaStatus& status = state.get_replica_status(placement, *member);
+    return std::max(status.log_epoch(), status.undecided_epoch()) > latest_epoch;
   });
 }
 
-// A later set arises from a handoff or a seal. Each involves the primary or every backup, so the
-// primary or any one backup would have reported a newer placement or seal.
+// A later set arises from a handoff, which a majority stores, or from a fence, which is raised only
+// if no majority works. Two members that work together would have reported either.
 bool is_set_unchanged(const ClusterState& state, const Placement& placement,
                       const proto::ReplicaSet& set) {
-  const auto has_reported = [&](const proto::Member* member) {
-    return state.is_reachable(*member) &&
-           state.get_replica_status(placement, *member).replica_id() != 0;
-  };
-  const MemberList backups = list_backups(set);
-  return has_reported(&get_primary(set)) &&
-         (backups.empty() || std::ranges::any_of(backups, has_reported));
+  return 2 <= std::ranges::count_if(set.members(), [&](const proto::Member& member) {
+           return state.is_reachable(member) &&
+                  state.get_replica_status(placement, member).replica_id() != 0;
+         });
 }
 
 std::vector<std::string> list_unreachable_hosts(const ClusterState& state) {
@@ -75,7 +75,7 @@ bool is_latest_placement(const VSwitchStep& vswitch, const Placement& newest) {
       })) {
     return false;
   }
-  if (!has_unknown_seal(state, newest) && is_set_unchanged(state, newest, newest.current()) &&
+  if (!has_unknown_epoch(state, newest) && is_set_unchanged(state, newest, newest.current()) &&
       (!is_handoff_possible(newest) || is_set_unchanged(state, newest, newest.pending()))) {
     return true;
   }
@@ -88,10 +88,6 @@ bool is_latest_placement(const VSwitchStep& vswitch, const Placement& newest) {
 
 }  // namespace
 
-bool is_confirmed(const StoreCache& store, const Placement& placement) {
-  return placement.version() >> 32 >= store.get_generation();
-}
-
 void adopt_placement(const VSwitchStep& vswitch) {
   Time& started_at = vswitch.timers.adoption_started_at;
   started_at = std::min(started_at, vswitch.step.now);
@@ -101,23 +97,28 @@ void adopt_placement(const VSwitchStep& vswitch) {
     return;
   }
   Placement& edited = vswitch.edit_placement();
-  const bool needs_seal = has_unknown_seal(vswitch.state, newest);
-  if (&newest == &vswitch.placement && !needs_seal) {
+  if (&newest == &vswitch.placement) {
     return;
   }
   const uint64_t version = edited.version();
   edited = newest;
   edited.set_version(version);
-  vswitch.edit_record().set_current_since_version(version);
+  edited.clear_outline();
+  vswitch.edit_record().clear_superseded_set();
+  vswitch.edit_record().clear_previous_set();
   vswitch.edit_record().clear_move_ids();
   for (const uint64_t id : vswitch.record.move_ids()) {
     set_final_state(vswitch.step, id, proto::MoveView::STATE_ABORTED,
                     "the store was restored to a time before the end of the move");
   }
-  // The store has no record of the change in progress. A recovery can end it at any stage.
-  if (needs_seal || newest.phase() != Placement::PHASE_STABLE) {
-    edited.set_phase(Placement::PHASE_SEALING);
-    edited.set_seal_epoch(vswitch.allocate_epoch());
+  // The store has no record of the change in progress, which may have advanced further.
+  if (newest.has_pending()) {
+    edited.set_phase(Placement::PHASE_ABORTING);
+  }
+  if (newest.survivor_id() != 0) {
+    vswitch.edit_record().mutable_superseded_set()->set_epoch(newest.current().epoch());
+  } else if (is_fenced(newest)) {
+    fence_replicas(vswitch, "the store was restored to a time before the end of a recovery");
   }
   vswitch.log_event(fmt::format("adopted epoch {} with primary {} from the switches",
                                 newest.current().epoch(),

@@ -8,9 +8,6 @@
 
 namespace zinnia::reconciler {
 
-// Whether the placement was written in the store's present generation.
-bool is_confirmed(const StoreCache& store, const proto::Placement& placement);
-
 // Records the newest reported placement, once no newer one can exist.
 void adopt_placement(const VSwitchStep& vswitch);
 

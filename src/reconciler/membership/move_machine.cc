@@ -5,8 +5,7 @@
 #include <algorithm>
 
 #include "reconciler/fleet/candidates.h"
-#include "reconciler/membership/recovery.h"
-#include "reconciler/membership/sender_repair.h"
+#include "reconciler/membership/move_failure.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -19,11 +18,6 @@ constexpr uint32_t kMaxMoveAttempts = 3;
 
 struct StopRequest {
   MoveView::State state;
-  std::string detail;
-};
-
-struct MemberFailure {
-  const proto::Member* member;
   std::string detail;
 };
 
@@ -42,6 +36,12 @@ double estimate_move_time_s(const VSwitchStep& vswitch, const proto::MoveRecord&
     }
   }
   return time_s;
+}
+
+// Null also for a pending set that was adopted from the switches.
+const proto::MoveRecord* find_started_move(const VSwitchStep& vswitch) {
+  const proto::MoveRecord* move = vswitch.find_first_move();
+  return move != nullptr && move->view().state() != MoveView::STATE_QUEUED ? move : nullptr;
 }
 
 // The moves that must copy before `move` is armed, and whose failure stops it.
@@ -104,53 +104,37 @@ bool is_copy_complete(const ClusterState& state, const Placement& placement) {
   });
 }
 
-// Checks the pending members, and the snapshot sources that are still in use.
-std::optional<MemberFailure> find_member_failure(const VSwitchStep& vswitch) {
-  const ClusterState& state = vswitch.state;
-  const Placement& placement = vswitch.placement;
-  const proto::Member& primary = get_primary(placement.current());
-  MemberList members;
-  for (const proto::Member& member : placement.pending().members()) {
-    members.push_back(&member);
+// Like find_member_failure(), and keeps the switch out of the next attempt unless it only needs a
+// new copy from a survivor.
+std::optional<MemberFailure> exclude_failed_member(const VSwitchStep& vswitch) {
+  std::optional<MemberFailure> failure = find_member_failure(vswitch);
+  if (failure && !(is_recovering(vswitch.placement) &&
+                   has_replica(vswitch.placement.current(), failure->member->replica_id()) &&
+                   vswitch.state.is_lagging(vswitch.placement, *failure->member))) {
+    vswitch.timers.failed_learners[failure->member->switch_name()] = vswitch.step.now;
   }
-  for (const proto::Learner& learner : placement.learners()) {
-    if (!state.has_complete_replica(placement, learner.member())) {
-      members.push_back(&learner.snapshot_source());
-    }
-  }
-  for (const proto::Member* member : members) {
-    const char* cause = nullptr;
-    if (state.is_gone(*member)) {
-      cause = "restarted";
-    } else if (state.is_lagging(placement, *member)) {
-      cause = "fell behind the primary's log";
-    } else if (vswitch.step.has_elapsed(std::max(state.get_suspected_since(primary, *member),
-                                                 vswitch.timers.phase_started_at),
-                                        kMemberFailureTimeout)) {
-      cause = "does not answer the primary";
-    } else if (vswitch.step.has_elapsed(
-                   std::max(state.get_unreachable_since(*member), vswitch.timers.phase_started_at),
-                   kUnreachableLearnerTimeout)) {
-      cause = "is not connected";
-    }
-    if (cause != nullptr) {
-      vswitch.timers.failed_learners[member->switch_name()] = vswitch.step.now;
-      return MemberFailure{member, fmt::format("switch {} {}", member->switch_name(), cause)};
-    }
-  }
-  return std::nullopt;
+  return failure;
 }
 
-// Whether no member sees a fault. The missing reports of a handoff are then probably only late, and
-// a seal would stop traffic that is flowing.
-bool may_reports_be_late(const VSwitchStep& vswitch) {
-  const ClusterState& state = vswitch.state;
-  const proto::Member& source = get_primary(vswitch.placement.current());
-  const proto::Member& target = get_primary(vswitch.placement.pending());
-  return std::ranges::none_of(vswitch.placement.pending().members(), [&](const auto& member) {
-    return state.is_gone(member) || state.is_lagging(vswitch.placement, member) ||
-           state.is_path_broken(source, member) || state.is_path_broken(target, member);
-  });
+// A survivor has no handoff by which to remove a lagging member, whose switch it may need as a
+// learner.
+void retire_lagging_members(const VSwitchStep& vswitch) {
+  for (const proto::Member* backup : list_backups(vswitch.placement.current())) {
+    if (vswitch.state.is_lagging(vswitch.placement, *backup)) {
+      vswitch.retire_member(*backup);
+    }
+  }
+}
+
+// For a move whose handoff is recorded.
+void finish_if_committed(const VSwitchStep& vswitch, const proto::MoveRecord& move, Epoch epoch) {
+  const proto::ReplicaStatus& primary = vswitch.state.get_primary_status(vswitch.placement);
+  if (primary.log_epoch() == epoch && primary.committed()) {
+    vswitch.step.edit_move(move.view().id())
+        .mutable_view()
+        ->set_pause_s(static_cast<double>(primary.handoff_pause_ns()) / 1e9);
+    finish_move(vswitch, move, MoveView::STATE_COMMITTED, "");
+  }
 }
 
 // Whether the rest of the operation allows `move` to be armed.
@@ -214,13 +198,8 @@ void advance_copying(const VSwitchStep& vswitch, const proto::MoveRecord& move) 
     finish_move(vswitch, move, stop->state, stop->detail);
     return;
   }
-  if (const auto failure = find_member_failure(vswitch)) {
-    vswitch.drop_pending_set();
-    if (failure->member->switch_name() == move.view().target()) {
-      finish_move(vswitch, move, MoveView::STATE_ABORTED, failure->detail);
-    } else {
-      interrupt_move(vswitch, move, failure->detail);
-    }
+  if (const auto failure = exclude_failed_member(vswitch)) {
+    interrupt_move(vswitch, failure->detail);
     return;
   }
   if (!is_copy_complete(state, placement)) {
@@ -234,13 +213,10 @@ void advance_copying(const VSwitchStep& vswitch, const proto::MoveRecord& move) 
     }
     return;
   }
-  if (move.probes_senders() && !check_sender_probes(vswitch, move)) {
-    return;
-  }
   if (!are_siblings_ready(state, move)) {
     vswitch.step.schedule_retry(kSiblingPollInterval);
   } else if (std::ranges::none_of(placement.pending().members(), [&](const proto::Member& member) {
-               return state.get_suspected_since(get_primary(placement.current()), member) != kNever;
+               return vswitch.timers.unreachable_since.contains(member.replica_id());
              })) {
     arm_move(vswitch, move);
   }
@@ -250,7 +226,7 @@ void advance_armed(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
   std::string reason;
   if (const auto stop = find_stop_request(vswitch.state.store, move)) {
     reason = stop->detail;
-  } else if (const auto failure = find_member_failure(vswitch)) {
+  } else if (const auto failure = exclude_failed_member(vswitch)) {
     reason = failure->detail;
   } else if (vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kArmedTimeout)) {
     reason = "the source did not hand off in time";
@@ -264,18 +240,6 @@ void advance_armed(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
   vswitch.log_event(fmt::format("move {} is aborting: {}", view.id(), reason));
 }
 
-// Only the source knows that it has not appended the handoff, so nothing else ends the move.
-void advance_aborting(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
-  const Placement& placement = vswitch.placement;
-  if (vswitch.state.get_replica_status(placement, get_primary(placement.current()))
-          .refused_epoch() >= placement.pending().epoch()) {
-    vswitch.drop_pending_set();
-    interrupt_move(vswitch, move, move.view().detail());
-  } else if (vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kAbortTimeout)) {
-    seal_replicas(vswitch, "the source did not confirm the abort of a move");
-  }
-}
-
 }  // namespace
 
 bool is_at_destination(const ClusterState& state, const proto::VSwitchRecord& vswitch,
@@ -283,6 +247,7 @@ bool is_at_destination(const ClusterState& state, const proto::VSwitchRecord& vs
                        const google::protobuf::RepeatedPtrField<std::string>& backups) {
   const proto::ReplicaSet& current = vswitch.placement().current();
   return get_primary(current).switch_name() == target &&
+         get_primary(current).replica_id() == current.planned_primary_id() &&
          std::ranges::all_of(backups, [&](const std::string& name) {
            return name != target &&
                   find_member(current, state.get_identity(name).incarnation()) != nullptr;
@@ -317,12 +282,11 @@ void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
   Placement& edited = vswitch.edit_placement();
   edited.set_phase(Placement::PHASE_COPYING);
   edited.set_copy_bytes_per_s(move.copy_bytes_per_s());
-  edited.mutable_pending()->set_epoch(vswitch.allocate_epoch());
-  for (const std::string& name : switch_names) {
-    const proto::Member* kept =
-        find_member(current, vswitch.state.get_identity(name).incarnation());
-    proto::Member& member = *edited.mutable_pending()->add_members();
-    member = kept != nullptr ? *kept : allocate_member(vswitch.state, vswitch.edit_record(), name);
+  *edited.mutable_pending() =
+      allocate_replica_set(vswitch.state, vswitch.edit_record(), switch_names, current);
+  for (const proto::Member& member : edited.pending().members()) {
+    const std::string& name = member.switch_name();
+    const proto::Member* kept = find_member(current, member.incarnation());
     if (kept == nullptr) {
       proto::Learner learner;
       *learner.mutable_member() = member;
@@ -371,9 +335,19 @@ void finish_move(const VSwitchStep& vswitch, const proto::MoveRecord& move, Move
   ids.erase(std::find(ids.begin(), ids.end(), move.view().id()));
 }
 
-void interrupt_move(const VSwitchStep& vswitch, const proto::MoveRecord& move,
-                    const std::string& reason) {
-  if (const auto stop = find_stop_request(vswitch.state.store, move)) {
+void interrupt_move(const VSwitchStep& vswitch, const std::string& reason) {
+  vswitch.drop_pending_set();
+  if (vswitch.placement.survivor_id() != 0) {
+    retire_lagging_members(vswitch);
+  }
+  const proto::MoveRecord* started_move = find_started_move(vswitch);
+  if (started_move == nullptr) {
+    return;
+  }
+  const proto::MoveRecord& move = *started_move;
+  if (!vswitch.placement.has_pending()) {
+    finish_move(vswitch, move, MoveView::STATE_COMMITTED, "after the handoff, " + reason);
+  } else if (const auto stop = find_stop_request(vswitch.state.store, move)) {
     finish_move(vswitch, move, stop->state, stop->detail);
   } else if (move.view().operation_id() == 0 || !move.view().reason().empty() ||
              move.attempt_count() >= kMaxMoveAttempts ||
@@ -389,52 +363,37 @@ void interrupt_move(const VSwitchStep& vswitch, const proto::MoveRecord& move,
   }
 }
 
-void commit_handoff(const VSwitchStep& vswitch) {
-  const Placement& placement = vswitch.placement;
-  const proto::MoveRecord* move = vswitch.find_first_move();
-  if (move == nullptr || !is_handoff_possible(placement) ||
-      placement.phase() == Placement::PHASE_SEALING) {
+void record_handoff(const VSwitchStep& vswitch) {
+  if (!vswitch.state.is_handoff_observed(vswitch.placement)) {
     return;
   }
-  const proto::ReplicaSet& pending = placement.pending();
-  for (const proto::Member& member : pending.members()) {
-    if (vswitch.state.get_replica_status(placement, member).log_epoch() != pending.epoch() ||
-        !vswitch.state.has_complete_replica(placement, member)) {
-      return;
-    }
+  const proto::ReplicaSet& pending = vswitch.placement.pending();
+  vswitch.install_replica_set(pending, Placement::ORIGIN_HANDOFF);
+  if (const proto::MoveRecord* move = find_started_move(vswitch)) {
+    finish_if_committed(vswitch, *move, pending.epoch());
   }
-  const proto::VSwitchStatus& target =
-      vswitch.state.get_replica_status(placement, get_primary(pending));
-  if (!target.committed()) {
-    return;
-  }
-  vswitch.install_replica_set(pending, Placement::ORIGIN_HANDOFF, target.log_epoch_position());
-  vswitch.step.edit_move(move->view().id())
-      .mutable_view()
-      ->set_pause_s(static_cast<double>(target.handoff_pause_ns()) / 1e9);
-  finish_move(vswitch, *move, MoveView::STATE_COMMITTED, "");
 }
 
 void advance_move(const VSwitchStep& vswitch) {
+  const Placement& placement = vswitch.placement;
   const proto::MoveRecord* move = vswitch.find_first_move();
-  const Placement::Phase phase = vswitch.placement.phase();
-  if (move == nullptr || phase == Placement::PHASE_SEALING) {
+  if (placement.phase() == Placement::PHASE_ABORTING) {
+    // Only a commit in the current set rules the handoff out, so no timeout ends this phase.
+    if (vswitch.state.is_handoff_refused(placement)) {
+      interrupt_move(vswitch, move != nullptr ? move->view().detail() : "");
+    }
     return;
   }
-  if (vswitch.state.is_handoff_observed(vswitch.placement)) {
-    Time& seen_at = vswitch.timers.handoff_seen_at;
-    seen_at = std::min(seen_at, vswitch.step.now);
-    if (vswitch.step.has_elapsed(
-            seen_at, may_reports_be_late(vswitch) ? kUnreachableLearnerTimeout : kHandoffTimeout)) {
-      seal_replicas(vswitch, "the handoff did not reach every member of the pending set");
-    }
-  } else if (phase == Placement::PHASE_COPYING) {
+  if (move == nullptr || is_fenced(placement)) {
+    return;
+  }
+  if (placement.phase() == Placement::PHASE_COPYING) {
     advance_copying(vswitch, *move);
-  } else if (phase == Placement::PHASE_ARMED) {
+  } else if (placement.phase() == Placement::PHASE_ARMED) {
     advance_armed(vswitch, *move);
-  } else if (phase == Placement::PHASE_ABORTING) {
-    advance_aborting(vswitch, *move);
-  } else if (!find_stop_request(vswitch.state.store, *move)) {
+  } else if (move->view().state() != MoveView::STATE_QUEUED) {
+    finish_if_committed(vswitch, *move, placement.current().epoch());
+  } else if (!is_recovering(placement) && !find_stop_request(vswitch.state.store, *move)) {
     advance_queued(vswitch, *move);
   }
 }

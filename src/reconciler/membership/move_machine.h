@@ -19,18 +19,17 @@ void set_final_state(Step& step, uint64_t move_id, proto::MoveView::State state,
 // Records the final state of a move and removes it from the queue.
 void finish_move(const VSwitchStep& vswitch, const proto::MoveRecord& move,
                  proto::MoveView::State state, const std::string& detail);
-// For a move whose pending set is being dropped: queues it again, or ends it if it has been
-// cancelled, is a repair, is the planner's or has no attempt left.
-void interrupt_move(const VSwitchStep& vswitch, const proto::MoveRecord& move,
-                    const std::string& reason);
+// Drops the pending set, if any. Its move is queued again, or ends if it has been cancelled, is a
+// repair, is the planner's or has no attempt left. A move whose handoff is recorded commits.
+void interrupt_move(const VSwitchStep& vswitch, const std::string& reason);
 
-// Whether `vswitch` has `target` as primary and every switch of `backups` as a backup.
+// Whether `vswitch` has `target` as its present and planned primary, and all of `backups`.
 bool is_at_destination(const ClusterState& state, const proto::VSwitchRecord& vswitch,
                        const std::string& target,
                        const google::protobuf::RepeatedPtrField<std::string>& backups);
 
-// Commits the first move if every pending member holds the handoff.
-void commit_handoff(const VSwitchStep& vswitch);
+// Makes the pending set current once any replica reports that the handoff has committed.
+void record_handoff(const VSwitchStep& vswitch);
 // Takes any other step of the first move.
 void advance_move(const VSwitchStep& vswitch);
 // Ends the moves that have not started and whose operation was cancelled or has failed.

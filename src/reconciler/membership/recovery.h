@@ -1,21 +1,20 @@
 #pragma once
 
-// Recovery takes three transactions. The first seals the replicas, and the second proposes a new
-// replica set, which starts at once. The third records the outcome of the replicas' vote
-// (replication/seal_vote.h). A vote without an outcome ends with a repeated seal, which allows no
-// fallback, so that its set is recorded without a proposal.
+// Recovery of a vswitch without a majority. One transaction fences the replicas, and a second names
+// the survivor, which a repair then gives its backups. survivor_rules.h makes the decisions.
 
 #include "reconciler/membership/vswitch_step.h"
 
 namespace zinnia::reconciler {
 
-void seal_replicas(const VSwitchStep& vswitch, const std::string& reason);
+// Raises the fence to a new epoch.
+void fence_replicas(const VSwitchStep& vswitch, std::string_view reason);
 
-// In PHASE_SEALING, chooses the new replica set once the sealed replicas provably hold everything
-// committed, or once every other replica is provably gone.
-void complete_recovery(const VSwitchStep& vswitch);
+// Fences, names a survivor or withdraws the fence, if one of these is due.
+void advance_recovery(const VSwitchStep& vswitch);
 
-// Lets the selected vswitches that wait for a switch recover without it.
-absl::Status force_recovery(Step& step, const proto::RecoverRequest& request);
+// Lets the selected vswitches of `slice` that wait for a switch recover without it.
+absl::Status force_recovery(Step& step, const proto::SliceRecord& slice,
+                            const proto::RecoverRequest& request);
 
 }  // namespace zinnia::reconciler

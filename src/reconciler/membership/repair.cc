@@ -2,92 +2,95 @@
 
 #include <algorithm>
 
-#include "reconciler/fleet/candidates.h"
 #include "reconciler/membership/move_machine.h"
-#include "reconciler/membership/recovery.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
 namespace {
 
-struct BackupStates {
-  // Not known to have failed.
-  std::vector<std::string> usable;
-  std::set<std::string> failed;
-  size_t lagging_count = 0;
-};
+// A survivor has no followers to report on, so the answers to the fence stand in.
+bool can_follow_survivor(const ClusterState& state, const proto::Placement& placement,
+                         const proto::Member& backup) {
+  return state.is_reachable(backup) &&
+         !state.is_path_broken(get_primary(placement.current()), backup) &&
+         state.get_replica_status(placement, backup).fence_epoch() == placement.fence_epoch();
+}
 
-BackupStates classify_backups(const VSwitchStep& vswitch) {
+RepairNeed classify_backups(const VSwitchStep& vswitch) {
   const ClusterState& state = vswitch.state;
-  const proto::Member& primary = get_primary(vswitch.placement.current());
-  BackupStates backups;
-  for (const proto::Member* backup : list_backups(vswitch.placement.current())) {
+  const proto::Placement& placement = vswitch.placement;
+  RepairNeed need{.is_unconditional = is_recovering(placement)};
+  for (const proto::Member* backup : list_backups(placement.current())) {
     if (state.is_gone(*backup)) {
       continue;
     }
-    const bool is_lagging = state.is_lagging(vswitch.placement, *backup);
-    backups.lagging_count += is_lagging && state.is_reachable(*backup) ? 1 : 0;
-    if (is_lagging ||
-        vswitch.step.has_elapsed(state.get_suspected_since(primary, *backup),
-                                 kMemberFailureTimeout) ||
-        vswitch.step.has_elapsed(state.get_unreachable_since(*backup), kUnreachableBackupTimeout)) {
-      backups.failed.insert(backup->switch_name());
+    // A lagging backup never catches up, and its switch can become a learner only after leaving.
+    const bool is_lagging = state.is_lagging(placement, *backup);
+    need.is_unconditional |= is_lagging && state.is_reachable(*backup);
+    if (is_lagging || vswitch.has_been_unreachable(*backup, kMemberFailureTimeout) ||
+        (is_recovering(placement) && !can_follow_survivor(state, placement, *backup))) {
+      need.failed_backups.insert(backup->switch_name());
     } else {
-      backups.usable.push_back(backup->switch_name());
+      need.kept_backups.push_back(backup->switch_name());
     }
   }
-  return backups;
+  need.usable_count = need.kept_backups.size();
+  return need;
 }
 
 }  // namespace
 
-void repair_backups(const VSwitchStep& vswitch) {
+std::optional<RepairNeed> find_repair_need(const VSwitchStep& vswitch) {
   const ClusterState& state = vswitch.state;
   const proto::Placement& placement = vswitch.placement;
   const proto::Member& primary = get_primary(placement.current());
-  if (placement.phase() != proto::Placement::PHASE_STABLE || !vswitch.record.move_ids().empty()) {
-    return;
+  const proto::ReplicaStatus& status = state.get_primary_status(placement);
+  // A queued move chooses healthy backups itself. Only a survivor hands off without a majority.
+  if (placement.phase() != proto::Placement::PHASE_STABLE ||
+      !is_confirmed(state.store, placement) || status.replica_id() != primary.replica_id() ||
+      (!is_recovering(placement) && (status.lacks_majority() || !is_idle(vswitch.record)))) {
+    return std::nullopt;
   }
   const proto::SliceSpec& spec = state.store.get_slice_of(vswitch.record).spec();
-  BackupStates backups = classify_backups(vswitch);
-  const size_t usable_count = backups.usable.size();
+  RepairNeed need = classify_backups(vswitch);
   if (spec.site_diversity()) {
     const std::string& site = state.get_identity(primary.switch_name()).site();
-    std::erase_if(backups.usable,
+    std::erase_if(need.kept_backups,
                   [&](const std::string& name) { return state.get_identity(name).site() == site; });
   }
-  if (usable_count == spec.backups() && backups.usable.size() == usable_count) {
-    return;
+  if (!is_recovering(placement) && need.usable_count == spec.backups() &&
+      need.kept_backups.size() == need.usable_count) {
+    return std::nullopt;
   }
-  vswitch.step.schedule_retry(kRepairRetryInterval);
-  if (state.get_replica_status(placement, primary).role() != proto::VSwitchStatus::ROLE_PRIMARY) {
-    return;
-  }
-  backups.usable.resize(std::min<size_t>(backups.usable.size(), spec.backups()));
+  need.kept_backups.resize(std::min<size_t>(need.kept_backups.size(), spec.backups()));
+  return need;
+}
+
+bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSelector& selector) {
+  const proto::SliceSpec& spec = vswitch.state.store.get_slice_of(vswitch.record).spec();
+  const std::string& primary = get_primary(vswitch.placement.current()).switch_name();
   std::set<std::string> excluded = vswitch.list_failed_learners();
-  excluded.merge(backups.failed);
+  excluded.insert(need.failed_backups.begin(), need.failed_backups.end());
+  selector.set_excluded_switches(std::move(excluded));
   const auto names =
-      ReplicaSelector(state, std::move(excluded))
-          .select_replicas(vswitch.record, {.primary = primary.switch_name(),
-                                            .required_backups = backups.usable,
-                                            .backup_count = spec.backups(),
-                                            .site_diversity = spec.site_diversity()});
-  // A lagging backup never catches up, and its switch can become a learner only after leaving the
-  // set. If it is the only backup, no handoff can remove it, but a recovery can.
+      selector.select_replicas(vswitch.record, {.primary = primary,
+                                                .required_backups = need.kept_backups,
+                                                .backup_count = spec.backups(),
+                                                .site_diversity = spec.site_diversity()});
   if (!names.ok()) {
-    if (backups.lagging_count > 0 && usable_count == 0 &&
-        vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kMemberFailureTimeout)) {
-      seal_replicas(vswitch, "no backup can follow the primary's log");
-    }
-    return;
+    return false;
   }
   const size_t backup_count = names->size() - 1;
-  const bool adds_backup = backup_count > backups.usable.size() && backup_count >= usable_count;
-  if (adds_backup || backups.lagging_count > 0 ||
-      (usable_count > spec.backups() && backup_count == spec.backups())) {
-    start_move(vswitch, enqueue_move(vswitch.step, vswitch.record, 0, primary.switch_name()),
-               *names);
+  const bool adds_backup =
+      backup_count > need.kept_backups.size() && backup_count >= need.usable_count;
+  const bool removes_excess = need.usable_count > spec.backups() && backup_count == spec.backups();
+  if (!adds_backup && !removes_excess && !need.is_unconditional) {
+    return false;
   }
+  start_move(vswitch, enqueue_move(vswitch.step, vswitch.record, 0, primary), *names);
+  auto& move_ids = *vswitch.edit_record().mutable_move_ids();
+  std::rotate(move_ids.begin(), move_ids.end() - 1, move_ids.end());
+  return true;
 }
 
 }  // namespace zinnia::reconciler

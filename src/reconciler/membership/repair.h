@@ -1,11 +1,24 @@
 #pragma once
 
+#include "reconciler/fleet/candidates.h"
 #include "reconciler/membership/vswitch_step.h"
 
 namespace zinnia::reconciler {
 
-// Starts a move with the primary unchanged if backups have failed, are missing or are in excess. A
+struct RepairNeed {
+  std::vector<std::string> kept_backups;
+  std::set<std::string> failed_backups;
+  // The backups that have not failed, whether kept or not.
+  size_t usable_count = 0;
+  // The move is needed even if it gains no backup.
+  bool is_unconditional = false;
+};
+
+// Empty unless backups have failed, are missing or are in excess, and a move can start.
+std::optional<RepairNeed> find_repair_need(const VSwitchStep& vswitch);
+
+// Starts a move with the primary unchanged, ahead of any queued move, and returns whether it did. A
 // backup that may come back is dropped only together with gaining a new one.
-void repair_backups(const VSwitchStep& vswitch);
+bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSelector& selector);
 
 }  // namespace zinnia::reconciler

@@ -2,32 +2,26 @@
 
 #include <fmt/format.h>
 
-#include "reconciler/membership/adoption.h"
-#include "reconciler/membership/cleanup.h"
-#include "reconciler/membership/failure_detection.h"
-#include "reconciler/membership/move_machine.h"
-#include "reconciler/membership/recovery.h"
-#include "reconciler/membership/repair.h"
-#include "reconciler/membership/sender_repair.h"
+#include <algorithm>
+
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
 namespace {
 
-// A recovery that yields `set` judges the primary that it deposes, and former ones that are silent.
-// A source that has handed off is not judged by the suspicion that caused the recovery, nor by a
-// control connection that has only just closed.
-bool is_judged_lost(const VSwitchStep& vswitch, const proto::Member& former,
-                    const proto::ReplicaSet& set, proto::Placement::Origin origin) {
-  const proto::Member& serving = get_primary(vswitch.state.get_serving_set(vswitch.placement));
-  return std::ranges::count(vswitch.placement.lost_replica_ids(), former.replica_id()) > 0 ||
-         (origin != proto::Placement::ORIGIN_HANDOFF &&
-          find_member(set, former.incarnation()) == nullptr &&
-          (former.replica_id() == serving.replica_id() ||
-           vswitch.step.has_elapsed(vswitch.state.get_unreachable_since(former), kSilenceTimeout)));
+void erase_member(google::protobuf::RepeatedPtrField<proto::Member>& members, ReplicaId id) {
+  const auto found = std::ranges::find(members, id, &proto::Member::replica_id);
+  if (found != members.end()) {
+    members.erase(found);
+  }
 }
 
 }  // namespace
+
+Time track_condition(Time& since, bool condition, Time now) {
+  since = condition ? std::min(since, now) : kNever;
+  return since;
+}
 
 VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitchTimers& timers)
     : step(step), state(step.state), record(record), placement(record.placement()), timers(timers) {
@@ -38,23 +32,21 @@ VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitch
       move != nullptr && move->attempt_count() > 0 && move->view().id() != timers.started_move_id) {
     timers.started_move_id = move->view().id();
     timers.move_seen_at = step.now;
-    timers.saw_move_start = timers.announced_epoch != 0;
-  }
-  const Epoch epoch = get_announced_set(placement).epoch();
-  if (std::exchange(timers.announced_epoch, epoch) != epoch &&
-      (placement.has_proposal() || placement.origin() == proto::Placement::ORIGIN_RECOVERY)) {
-    timers.recovered_at = step.now;
+    timers.saw_move_start = timers.phase_started_at != kNever;
   }
   if (identity != timers.phase_identity) {
     timers.phase_identity = identity;
     timers.phase_started_at = step.now;
     timers.progress_seen_at = step.now;
-    timers.handoff_seen_at = kNever;
-    timers.quorum_seen_at = kNever;
-    timers.primary_answer_seen_at = kNever;
-    timers.forced_at = kNever;
-    timers.proposal_seen_at = kNever;
+    timers.missing_path_since = kNever;
+    timers.forced_since = kNever;
   }
+  std::map<ReplicaId, Time> unreachable_since;
+  for (const ReplicaId id : state.get_primary_status(placement).unreachable_replica_ids()) {
+    const Time* since = find_value(timers.unreachable_since, id);
+    unreachable_since[id] = since != nullptr ? *since : step.now;
+  }
+  timers.unreachable_since = std::move(unreachable_since);
 }
 
 uint64_t VSwitchStep::allocate_epoch() const {
@@ -81,69 +73,84 @@ std::set<std::string> VSwitchStep::list_failed_learners() const {
   return names;
 }
 
+bool VSwitchStep::has_been_unreachable(const proto::Member& member, Duration timeout) const {
+  const Time* since = find_value(timers.unreachable_since, member.replica_id());
+  return since != nullptr && step.has_elapsed(*since, timeout);
+}
+
 void VSwitchStep::drop_pending_set() const {
   proto::Placement& edited = edit_placement();
   edited.set_phase(proto::Placement::PHASE_STABLE);
   edited.clear_pending();
   edited.clear_learners();
-  edited.clear_seal_epoch();
-  edited.clear_fallback_epoch();
-  edited.clear_proposal();
   edited.clear_copy_bytes_per_s();
 }
 
-void VSwitchStep::install_replica_set(const proto::ReplicaSet& set, proto::Placement::Origin origin,
-                                      uint64_t base_position) const {
+void VSwitchStep::retire_member(const proto::Member& member) const {
+  proto::Placement& edited = edit_placement();
+  erase_member(*edited.mutable_current()->mutable_members(), member.replica_id());
+  if (!state.is_gone(member)) {
+    *edited.add_retiring() = member;
+  }
+}
+
+void VSwitchStep::install_replica_set(const proto::ReplicaSet& set,
+                                      proto::Placement::Origin origin) const {
   drop_pending_set();
+  for (const proto::Member& member : placement.current().members()) {
+    if (!has_replica(set, member.replica_id())) {
+      retire_member(member);
+    }
+  }
   proto::Placement& edited = edit_placement();
   *edited.mutable_current() = set;
   edited.set_origin(origin);
-  edited.set_base_position(base_position);
-  edit_record().set_current_since_version(edited.version());
-
-  MemberList former_primaries{&get_primary(placement.current())};
-  if (is_handoff_possible(placement)) {
-    former_primaries.push_back(&get_primary(placement.pending()));
-  }
-  for (const proto::Member& member : placement.retiring()) {
-    former_primaries.push_back(&member);
-  }
-  edited.clear_retiring();
-  edited.clear_lost_replica_ids();
-  std::set<IncarnationId> seen{get_primary(set).incarnation()};
-  for (const proto::Member* member : former_primaries) {
-    if (!state.is_gone(*member) && seen.insert(member->incarnation()).second) {
-      *edited.add_retiring() = *member;
-      if (is_judged_lost(*this, *member, set, origin)) {
-        edited.add_lost_replica_ids(member->replica_id());
-      }
-    }
-  }
+  edited.clear_survivor_id();
+  *edit_record().mutable_previous_set() = get_deciding_set(record);
+  edit_record().clear_superseded_set();
 }
 
-proto::Member allocate_member(const ClusterState& state, proto::VSwitchRecord& record,
-                              const std::string& switch_name) {
-  proto::Member member = state.make_member(switch_name);
-  record.set_last_replica_id(state.store.get_successor(record.last_replica_id()));
-  member.set_replica_id(record.last_replica_id());
-  return member;
-}
-
-void reconcile_vswitch(const VSwitchStep& vswitch) {
-  if (!is_confirmed(vswitch.state.store, vswitch.placement)) {
-    adopt_placement(vswitch);
+void VSwitchStep::set_primary(const proto::Member& primary, View view) const {
+  const proto::Member& former = get_primary(placement.current());
+  if (primary.replica_id() == former.replica_id()) {
     return;
   }
-  vswitch.timers.adoption_started_at = kNever;
-  // In order of precedence. A complete handoff is recorded even if its source has failed since.
-  for (const auto decide :
-       {complete_recovery, commit_handoff, seal_failed_primary, advance_move, stop_queued_moves,
-        repair_backups, remove_retired_members, move_primary_to_senders}) {
-    decide(vswitch);
-    if (vswitch.step.has_writes()) {
-      return;
+  auto& members = *edit_placement().mutable_current()->mutable_members();
+  erase_member(*edit_placement().mutable_retiring(), primary.replica_id());
+  erase_member(members, primary.replica_id());
+  *members.Add() = primary;
+  std::rotate(members.begin(), members.end() - 1, members.end());
+
+  proto::VSwitchRecord::Failover& failover = *edit_record().mutable_last_failover();
+  failover.set_source(former.switch_name());
+  failover.set_target(primary.switch_name());
+  failover.set_epoch(view.first);
+  failover.set_term(view.second);
+  failover.set_is_failback(!is_recovering(placement) &&
+                           primary.replica_id() == placement.current().planned_primary_id() &&
+                           state.is_backup_healthy(placement, former));
+  log_event(fmt::format("the primary changed from {} to {} in epoch {}, term {}", failover.source(),
+                        failover.target(), view.first, view.second));
+}
+
+proto::ReplicaSet allocate_replica_set(const ClusterState& state, proto::VSwitchRecord& record,
+                                       const std::vector<std::string>& switch_names,
+                                       const proto::ReplicaSet& kept_set) {
+  record.set_last_epoch(state.store.get_successor(record.last_epoch()));
+  proto::ReplicaSet set;
+  set.set_epoch(record.last_epoch());
+  set.set_term(1);
+  for (const std::string& name : switch_names) {
+    proto::Member& member = *set.add_members() = state.make_member(name);
+    if (const proto::Member* kept = find_member(kept_set, member.incarnation())) {
+      member.set_replica_id(kept->replica_id());
+    } else {
+      record.set_last_replica_id(state.store.get_successor(record.last_replica_id()));
+      member.set_replica_id(record.last_replica_id());
     }
   }
+  set.set_planned_primary_id(get_primary(set).replica_id());
+  return set;
 }
 
 }  // namespace zinnia::reconciler

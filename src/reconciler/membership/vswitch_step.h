@@ -11,11 +11,8 @@ struct VSwitchTimers {
   // Phase, last allocated epoch and first move. A change restarts the timers of the phase.
   std::array<uint64_t, 3> phase_identity{};
   Time phase_started_at = kNever;
-  Time handoff_seen_at = kNever;
-  Time quorum_seen_at = kNever;
-  Time primary_answer_seen_at = kNever;
-  Time forced_at = kNever;
-  Time proposal_seen_at = kNever;
+  Time missing_path_since = kNever;
+  Time forced_since = kNever;
   Time progress_seen_at = kNever;
   uint64_t copied_entry_count = 0;
   // The first move, once it has started, and when this replica saw that. `saw_move_start` is false
@@ -23,16 +20,16 @@ struct VSwitchTimers {
   uint64_t started_move_id = 0;
   Time move_seen_at = kNever;
   bool saw_move_start = false;
-  Epoch announced_epoch = 0;
-  // Suspicions older than the last recovery have been acted on.
-  Time recovered_at = Time::min();
-  Time senders_probed_at = Time::min();
   Time adoption_started_at = kNever;
-  // When each retiring member was first seen as such, by replica ID.
-  std::map<uint64_t, Time> retiring_since;
+  Time fence_needed_since = kNever;
+  // Since when the primary has reported each replica as unreachable.
+  std::map<ReplicaId, Time> unreachable_since;
   // When each switch last failed as a learner.
   std::map<std::string, Time> failed_learners;
 };
+
+// Keeps `since` at the time when `condition` became true, or at kNever, and returns it.
+Time track_condition(Time& since, bool condition, Time now);
 
 // A step that concerns one vswitch. `record` and `placement` are the cached values, which edits do
 // not change.
@@ -46,11 +43,16 @@ struct VSwitchStep {
   // Null if no move is queued.
   const proto::MoveRecord* find_first_move() const;
   std::set<std::string> list_failed_learners() const;
+  // Whether the primary has reported `member` as unreachable for `timeout`.
+  bool has_been_unreachable(const proto::Member& member, Duration timeout) const;
   // Returns to PHASE_STABLE with the current set.
   void drop_pending_set() const;
-  // Makes `set` current. Whoever else may have been primary starts to retire.
-  void install_replica_set(const proto::ReplicaSet& set, proto::Placement::Origin origin,
-                           uint64_t base_position) const;
+  // Moves `member` to `retiring`, from the current set if it is there.
+  void retire_member(const proto::Member& member) const;
+  // Makes `set` current, which ends a recovery. The former members outside it start to retire.
+  void install_replica_set(const proto::ReplicaSet& set, proto::Placement::Origin origin) const;
+  // Puts `primary` first in the current set. If it was not, that is a failover in `view`.
+  void set_primary(const proto::Member& primary, View view) const;
 
   Step& step;
   const ClusterState& state;
@@ -59,11 +61,10 @@ struct VSwitchStep {
   VSwitchTimers& timers;
 };
 
-// Returns a member with a new replica ID on the registered process of `switch_name`.
-proto::Member allocate_member(const ClusterState& state, proto::VSwitchRecord& record,
-                              const std::string& switch_name);
-
-// Takes the vswitch's next step, if there is one.
-void reconcile_vswitch(const VSwitchStep& vswitch);
+// Returns a set in a new epoch on the registered processes of `switch_names`, whose first is the
+// primary. A process keeps the replica ID that it has in `kept_set`, and otherwise gets a new one.
+proto::ReplicaSet allocate_replica_set(const ClusterState& state, proto::VSwitchRecord& record,
+                                       const std::vector<std::string>& switch_names,
+                                       const proto::ReplicaSet& kept_set);
 
 }  // namespace zinnia::reconciler

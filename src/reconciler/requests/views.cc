@@ -7,8 +7,8 @@
 #include "base/address.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
-#include "reconciler/membership/adoption.h"
-#include "reconciler/membership/sealed_replicas.h"
+#include "reconciler/membership/health.h"
+#include "reconciler/membership/stalled_links.h"
 #include "reconciler/requests/dispatch.h"
 
 namespace zinnia::reconciler {
@@ -19,85 +19,10 @@ using proto::Placement;
 
 constexpr int kMaxListedProblems = 100;
 
-struct Diagnosis {
-  Health health;
-  std::string detail;
-};
-
 int get_severity(Health health) {
   constexpr std::array kOrder{proto::HEALTH_PROTECTED, proto::HEALTH_DEGRADED,
                               proto::HEALTH_STARTING, proto::HEALTH_UNAVAILABLE};
   return static_cast<int>(std::ranges::find(kOrder, health) - kOrder.begin());
-}
-
-std::string describe_recovery(const ClusterState& state, const Placement& placement) {
-  std::vector<std::string> names;
-  for (const proto::Member* member : list_awaited_members(state, placement)) {
-    names.push_back(state.describe_switch(member->switch_name()));
-  }
-  return names.empty() ? "recovering"
-                       : fmt::format("recovering; waiting for {}", fmt::join(names, ", "));
-}
-
-Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
-  const Placement& placement = vswitch.placement();
-  if (!is_confirmed(state.store, placement)) {
-    return {proto::HEALTH_UNAVAILABLE, describe_adoption(state, placement)};
-  }
-  if (placement.phase() == Placement::PHASE_SEALING) {
-    return {proto::HEALTH_UNAVAILABLE, describe_recovery(state, placement)};
-  }
-  const proto::ReplicaSet& set = state.get_serving_set(placement);
-  const proto::Member& primary = get_primary(set);
-  if (!state.is_reachable(primary)) {
-    return {proto::HEALTH_UNAVAILABLE, fmt::format("primary {} is not connected",
-                                                   state.describe_switch(primary.switch_name()))};
-  }
-  const proto::VSwitchStatus& status = state.get_replica_status(placement, primary);
-  const bool commits = status.role() == proto::VSwitchStatus::ROLE_PRIMARY && status.committed() &&
-                       status.log_epoch() == set.epoch() && status.sealed_epoch() <= set.epoch();
-  std::vector<std::string> unhealthy;
-  uint32_t healthy_count = 0;
-  for (const proto::Member* backup : list_backups(set)) {
-    if (state.is_backup_healthy(placement, *backup)) {
-      ++healthy_count;
-    } else {
-      unhealthy.push_back(state.describe_switch(backup->switch_name()));
-    }
-  }
-  const uint32_t expected_count = state.store.get_slice_of(vswitch).spec().backups();
-  const std::string backup_detail = fmt::format(
-      "{} of {} backups are healthy; {}", healthy_count, expected_count,
-      unhealthy.empty() ? "a further one needs a switch on another machine"
-                        : fmt::format("unresponsive or behind: {}", fmt::join(unhealthy, ", ")));
-  if (!commits && placement.origin() == Placement::ORIGIN_CREATION && !placement.has_pending()) {
-    return {proto::HEALTH_STARTING, "waiting for the first commit"};
-  }
-  if (healthy_count == 0) {
-    return {proto::HEALTH_UNAVAILABLE, backup_detail};
-  }
-  if (!commits) {
-    return {proto::HEALTH_DEGRADED,
-            fmt::format("waiting for the first commit in epoch {}", set.epoch())};
-  }
-  if (healthy_count < expected_count) {
-    return {proto::HEALTH_DEGRADED, backup_detail};
-  }
-  // The view still lists the former set. Without a new primary, that set may be the one in repair.
-  if (&set != &placement.current() &&
-      (primary.replica_id() == get_primary(placement.current()).replica_id() ||
-       set.members_size() > placement.current().members_size())) {
-    return {proto::HEALTH_DEGRADED, fmt::format("waiting for the record of epoch {}", set.epoch())};
-  }
-  if (status.config_version() > state.store.get_config(vswitch).version()) {
-    return {proto::HEALTH_DEGRADED,
-            "it runs a newer configuration than the store holds; apply the slice again"};
-  }
-  if (const uint64_t version = state.store.get_config(vswitch).version();
-      status.config_version() < version) {
-    return {proto::HEALTH_STARTING, fmt::format("waiting for configuration version {}", version)};
-  }
-  return {proto::HEALTH_PROTECTED, ""};
 }
 
 // Empty if the attachment is ready.
@@ -109,6 +34,9 @@ std::string find_attachment_problem(const ClusterState& state,
   const std::string& gateway = attachment->update().spec().gateway();
   if (!state.is_reachable(make_gateway_member(*attachment))) {
     return fmt::format("gateway {} is not connected", gateway);
+  }
+  if (const auto paths = list_stalled_paths(state, *attachment); !paths.empty()) {
+    return paths.front();
   }
   const proto::AttachmentStatus& status = state.get_attachment_status(*attachment);
   return status.version() < attachment->update().version()
@@ -164,9 +92,9 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
     view.add_backups(backup->switch_name());
   }
   view.set_epoch(set.epoch());
+  view.set_term(set.term());
   view.set_config_version(
-      state.get_replica_status(placement, get_primary(state.get_serving_set(placement)))
-          .config_version());
+      state.get_replica_status(placement, state.get_acting_primary(placement)).config_version());
   Diagnosis diagnosis = diagnose_vswitch(state, vswitch);
   view.set_health(diagnosis.health);
   view.set_detail(std::move(diagnosis.detail));
@@ -258,8 +186,8 @@ proto::MoveView build_move_view(const ClusterState& state, const proto::MoveReco
   } else if (view.state() == proto::MoveView::STATE_QUEUED && vswitch->move_ids(0) != view.id()) {
     view.set_detail(fmt::format("waiting for move {}", vswitch->move_ids(0)));
   }
-  if (!is_finished(move) && vswitch->placement().phase() == Placement::PHASE_SEALING) {
-    view.set_detail(describe_recovery(state, vswitch->placement()));
+  if (!is_finished(move) && is_fenced(vswitch->placement())) {
+    view.set_detail(diagnose_vswitch(state, *vswitch).detail);
   }
   return view;
 }
@@ -331,8 +259,7 @@ std::vector<EndpointLocation> list_endpoint_locations(const ClusterState& state,
   };
   for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
     const Placement& placement = state.store.find_vswitch(entry.id())->placement();
-    add_location(entry.config().name(), entry.id(), true,
-                 get_primary(state.get_serving_set(placement)));
+    add_location(entry.config().name(), entry.id(), true, state.get_acting_primary(placement));
   }
   for (const EndpointId id : slice.attachment_ids()) {
     const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);

@@ -142,15 +142,10 @@ absl::Status create_vswitch(Step& step, ReplicaSelector& selector, const proto::
   proto::VSwitchRecord& record = step.edit_vswitch(slice.vswitches(index).id());
   proto::Placement& placement = *record.mutable_placement();
   record.set_slice_name(slice.spec().name());
-  record.set_last_epoch(step.store.get_successor(0));
-  record.set_current_since_version(placement.version());
   placement.set_slice_id(slice.id());
   placement.set_vswitch_id(slice.vswitches(index).id());
   placement.set_generation(1);
-  placement.mutable_current()->set_epoch(record.last_epoch());
-  for (const std::string& name : *names) {
-    *placement.mutable_current()->add_members() = allocate_member(step.state, record, name);
-  }
+  *placement.mutable_current() = allocate_replica_set(step.state, record, *names, {});
   return absl::OkStatus();
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/address.h"
+
 namespace zinnia::reconciler {
 namespace {
 
@@ -14,7 +16,25 @@ const EndpointLoad& get_load(const Observations& observations, const proto::Plac
   return load != nullptr ? *load : empty;
 }
 
+bool is_suspecting(const Observations& observations, const proto::Member& reporter,
+                   uint64_t address) {
+  return observations.get_suspecting_switches(address).contains(reporter.incarnation());
+}
+
+template <typename Predicate>
+bool has_move_report(const ClusterState& state, const proto::Placement& placement,
+                     Predicate predicate) {
+  return is_handoff_possible(placement) &&
+         std::ranges::any_of(list_replicas(placement), [&](const proto::Member* member) {
+           return predicate(state.get_replica_status(placement, *member));
+         });
+}
+
 }  // namespace
+
+View get_log_view(const proto::ReplicaStatus& status) {
+  return {status.log_epoch(), status.log_term()};
+}
 
 proto::Member make_gateway_member(const proto::AttachmentRecord& attachment) {
   proto::Member member;
@@ -42,6 +62,26 @@ std::string ClusterState::describe_switch(const std::string& switch_name) const 
   return switch_name + " on machine " + get_identity(switch_name).machine();
 }
 
+std::string ClusterState::describe_address(uint64_t address) const {
+  const auto& switches = store.get_indexes().sites_by_address.get_values(address);
+  return switches.empty() ? format_address({address}) : switches.begin()->second;
+}
+
+Liveness ClusterState::get_liveness(const proto::Member& member) const {
+  if (is_gone(member)) {
+    return Liveness::kRestarted;
+  }
+  const bool is_suspected = std::ranges::any_of(
+      observations.get_suspecting_switches(member.address()), [&](const IncarnationId& reporter) {
+        return !is_suspecting(observations, member,
+                              observations.find_session(reporter)->identity.address());
+      });
+  if (is_reachable(member)) {
+    return is_suspected ? Liveness::kSuspected : Liveness::kAlive;
+  }
+  return is_suspected ? Liveness::kUnresponsive : Liveness::kDisconnected;
+}
+
 bool ClusterState::is_gone(const proto::Member& member) const {
   return get_identity(member.switch_name()).incarnation() != member.incarnation();
 }
@@ -58,32 +98,9 @@ Time ClusterState::get_unreachable_since(const proto::Member& member) const {
   return session->reachable ? kNever : session->last_heard;
 }
 
-Time ClusterState::get_unanswered_since(const proto::Member& member) const {
-  return is_reachable(member) ? observations.find_session(member.incarnation())
-                                    ->unanswered_probe_time.value_or(kNever)
-                              : get_unreachable_since(member);
-}
-
-Time ClusterState::get_suspected_since(const proto::Member& reporter,
-                                       const proto::Member& suspect) const {
-  const Session* session = observations.find_session(reporter.incarnation());
-  const Time* since =
-      session != nullptr ? find_value(session->suspicions, suspect.address()) : nullptr;
-  return since != nullptr ? *since : kNever;
-}
-
 bool ClusterState::is_path_broken(const proto::Member& first, const proto::Member& second) const {
-  return get_suspected_since(first, second) != kNever ||
-         get_suspected_since(second, first) != kNever;
-}
-
-bool ClusterState::is_suspected_dead(const proto::Member& member) const {
-  const Session* session = observations.find_session(member.incarnation());
-  return std::ranges::any_of(
-      observations.get_suspecting_switches(member.address()), [&](const IncarnationId& reporter) {
-        return session == nullptr || !session->suspicions.contains(
-                                         observations.find_session(reporter)->identity.address());
-      });
+  return is_suspecting(observations, first, second.address()) ||
+         is_suspecting(observations, second, first.address());
 }
 
 const proto::VSwitchStatus& ClusterState::get_switch_status(const proto::Placement& placement,
@@ -94,11 +111,12 @@ const proto::VSwitchStatus& ClusterState::get_switch_status(const proto::Placeme
   return status != nullptr ? *status : proto::VSwitchStatus::default_instance();
 }
 
-const proto::VSwitchStatus& ClusterState::get_replica_status(const proto::Placement& placement,
+const proto::ReplicaStatus& ClusterState::get_replica_status(const proto::Placement& placement,
                                                              const proto::Member& member) const {
-  const proto::VSwitchStatus& status = get_switch_status(placement, member);
-  return status.replica_id() == member.replica_id() ? status
-                                                    : proto::VSwitchStatus::default_instance();
+  const auto& replicas = get_switch_status(placement, member).replicas();
+  const auto found =
+      std::ranges::find(replicas, member.replica_id(), &proto::ReplicaStatus::replica_id);
+  return found != replicas.end() ? *found : proto::ReplicaStatus::default_instance();
 }
 
 const proto::AttachmentStatus& ClusterState::get_attachment_status(
@@ -112,37 +130,59 @@ const proto::AttachmentStatus& ClusterState::get_attachment_status(
 
 bool ClusterState::has_complete_replica(const proto::Placement& placement,
                                         const proto::Member& member) const {
-  const auto role = get_replica_status(placement, member).role();
-  return role == proto::VSwitchStatus::ROLE_FOLLOWER || role == proto::VSwitchStatus::ROLE_PRIMARY;
+  return get_replica_status(placement, member).role() != proto::ReplicaStatus::ROLE_LEARNER;
+}
+
+const proto::Member& ClusterState::get_acting_primary(const proto::Placement& placement) const {
+  const proto::Member* primary = &get_primary(placement.current());
+  View latest_view = placement.survivor_id() != 0
+                         ? View{placement.fence_epoch(), 1}
+                         : View{placement.current().epoch(), placement.current().term()};
+  for (const proto::Member* member : list_replicas(placement)) {
+    const proto::ReplicaStatus& status = get_replica_status(placement, *member);
+    if (status.role() == proto::ReplicaStatus::ROLE_PRIMARY && get_log_view(status) > latest_view) {
+      primary = member;
+      latest_view = get_log_view(status);
+    }
+  }
+  return *primary;
+}
+
+const proto::ReplicaStatus& ClusterState::get_primary_status(
+    const proto::Placement& placement) const {
+  const proto::Member& primary = get_acting_primary(placement);
+  const proto::ReplicaStatus& status = get_replica_status(placement, primary);
+  const bool is_current =
+      is_reachable(primary) && status.role() == proto::ReplicaStatus::ROLE_PRIMARY &&
+      status.log_epoch() >= std::max(placement.current().epoch(), placement.fence_epoch());
+  return is_current ? status : proto::ReplicaStatus::default_instance();
 }
 
 bool ClusterState::is_lagging(const proto::Placement& placement,
                               const proto::Member& member) const {
-  const proto::Member& primary = get_primary(get_serving_set(placement));
-  return std::ranges::count(get_replica_status(placement, primary).lagging_replica_ids(),
+  return std::ranges::count(get_primary_status(placement).lagging_replica_ids(),
                             member.replica_id()) != 0;
 }
 
 bool ClusterState::is_handoff_observed(const proto::Placement& placement) const {
-  return is_handoff_possible(placement) &&
-         (placement.proposal().follows_handoff() ||
-          std::ranges::any_of(list_replicas(placement), [&](const proto::Member* member) {
-            const Epoch epoch = get_replica_status(placement, *member).log_epoch();
-            return epoch == placement.pending().epoch() ||
-                   (placement.fallback_epoch() != 0 &&
-                    epoch == get_pending_fallback_epoch(placement.fallback_epoch()));
-          }));
+  return has_move_report(*this, placement, [&](const proto::ReplicaStatus& status) {
+    return status.log_epoch() == placement.pending().epoch();
+  });
 }
 
-const proto::ReplicaSet& ClusterState::get_serving_set(const proto::Placement& placement) const {
-  return is_handoff_observed(placement) ? placement.pending() : placement.current();
+bool ClusterState::is_handoff_refused(const proto::Placement& placement) const {
+  return has_move_report(*this, placement, [&](const proto::ReplicaStatus& status) {
+    return status.refused_epoch() >= placement.pending().epoch();
+  });
 }
 
 bool ClusterState::is_backup_healthy(const proto::Placement& placement,
                                      const proto::Member& backup) const {
   return is_reachable(backup) && has_complete_replica(placement, backup) &&
+         !get_replica_status(placement, backup).lacks_majority() &&
          !is_lagging(placement, backup) &&
-         get_suspected_since(get_primary(get_serving_set(placement)), backup) == kNever;
+         std::ranges::count(get_primary_status(placement).unreachable_replica_ids(),
+                            backup.replica_id()) == 0;
 }
 
 Resources ClusterState::get_demand(const proto::Placement& placement) const {
@@ -172,7 +212,7 @@ std::vector<proto::Member> ClusterState::list_senders(const proto::VSwitchRecord
   std::vector<proto::Member> senders;
   for (const proto::Port& port : store.get_config(vswitch).ports()) {
     if (const proto::VSwitchRecord* neighbor = store.find_vswitch(port.peer_id())) {
-      senders.push_back(get_primary(get_serving_set(neighbor->placement())));
+      senders.push_back(get_acting_primary(neighbor->placement()));
     } else if (const proto::AttachmentRecord* attachment = store.find_attachment(port.peer_id())) {
       senders.push_back(make_gateway_member(*attachment));
     }

@@ -6,6 +6,23 @@
 
 namespace zinnia::reconciler {
 
+// What is known of a switch process. It is suspected if a switch that it does not suspect in turn
+// gets no answer from it: a mutual suspicion shows that both are running.
+enum class Liveness {
+  kAlive,
+  // Connected to this controller replica, but suspected.
+  kSuspected,
+  // Not connected, but not suspected either.
+  kDisconnected,
+  // Not connected, and suspected. It may still return with its memory.
+  kUnresponsive,
+  // Another process has registered under its name, so its memory is gone.
+  kRestarted,
+};
+
+// An epoch and a term.
+using View = std::pair<Epoch, uint32_t>;
+
 // Desired and observed state, with the queries that join them.
 struct ClusterState {
   StoreCache store;
@@ -18,37 +35,39 @@ struct ClusterState {
 
   // Returns "SWITCH on machine MACHINE".
   std::string describe_switch(const std::string& switch_name) const;
+  // Returns the name of the switch at a tunnel address, or else the address.
+  std::string describe_address(uint64_t address) const;
 
-  // Whether another process has registered under the member's switch name.
+  Liveness get_liveness(const proto::Member& member) const;
+  // Short for Liveness::kRestarted.
   bool is_gone(const proto::Member& member) const;
+  // Whether the process is connected to this controller replica, so that its reports are current.
   bool is_reachable(const proto::Member& member) const;
-  // The functions that return a start time return kNever if the condition does not hold.
+  // kNever if it is reachable.
   Time get_unreachable_since(const proto::Member& member) const;
-  // Since when the process has been unreachable, or has left a probe of this replica unanswered.
-  Time get_unanswered_since(const proto::Member& member) const;
-  Time get_suspected_since(const proto::Member& reporter, const proto::Member& suspect) const;
   // Whether either switch suspects the other.
   bool is_path_broken(const proto::Member& first, const proto::Member& second) const;
-  // Whether some switch suspects `member` and is not suspected by it. A mutual suspicion shows that
-  // both are running.
-  bool is_suspected_dead(const proto::Member& member) const;
 
   // What the member's switch reports of the vswitch; empty if nothing.
   const proto::VSwitchStatus& get_switch_status(const proto::Placement& placement,
                                                 const proto::Member& member) const;
-  // The same, but empty also if the report concerns another replica.
-  const proto::VSwitchStatus& get_replica_status(const proto::Placement& placement,
+  // The same for the member's replica.
+  const proto::ReplicaStatus& get_replica_status(const proto::Placement& placement,
                                                  const proto::Member& member) const;
   const proto::AttachmentStatus& get_attachment_status(
       const proto::AttachmentRecord& attachment) const;
   bool has_complete_replica(const proto::Placement& placement, const proto::Member& member) const;
-  // Whether the primary reports that `member` fell behind its log.
+  // The replica that claims the role in the latest view, which the store may not have recorded yet.
+  // Without a claim, the recorded primary.
+  const proto::Member& get_acting_primary(const proto::Placement& placement) const;
+  // Empty unless the acting primary is reachable and claims the role.
+  const proto::ReplicaStatus& get_primary_status(const proto::Placement& placement) const;
+  // Whether the primary reports that its log can no longer bring `member` up to date.
   bool is_lagging(const proto::Placement& placement, const proto::Member& member) const;
-  // Whether any replica reports the handoff to placement.pending.
+  // Whether any replica reports that the handoff to placement.pending, or its refusal, committed.
   bool is_handoff_observed(const proto::Placement& placement) const;
-  // The pending set after an observed handoff, and otherwise the current set.
-  const proto::ReplicaSet& get_serving_set(const proto::Placement& placement) const;
-  // Whether the primary of the serving set can commit through `backup`.
+  bool is_handoff_refused(const proto::Placement& placement) const;
+  // Whether the acting primary can commit through `backup`.
   bool is_backup_healthy(const proto::Placement& placement, const proto::Member& backup) const;
 
   // The highest load that a member reports, because a new primary's report may predate the move.
@@ -60,5 +79,6 @@ struct ClusterState {
 };
 
 proto::Member make_gateway_member(const proto::AttachmentRecord& attachment);
+View get_log_view(const proto::ReplicaStatus& status);
 
 }  // namespace zinnia::reconciler

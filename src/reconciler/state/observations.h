@@ -26,24 +26,12 @@ struct Session {
   // Connected, and heard from within kSilenceTimeout.
   bool reachable = false;
   Time last_heard{};
-  // False for a switch of release 0.1.0, and until the switch reports a vswitch.
-  bool answers_probes = false;
-  // When this replica sent the latest probe that the process has answered.
-  Time answered_probe_time = Time::min();
-  // The first probe since the last answer.
-  std::optional<Time> unanswered_probe_time;
-  // This replica's clock minus the switch's, as shown by the fastest recent report.
-  std::optional<Duration> clock_offset;
-  // When the last report arrived that was late or of unknown age.
-  Time late_report_at = Time::min();
   std::map<EndpointId, proto::VSwitchStatus> vswitches;
   std::map<EndpointId, proto::AttachmentStatus> attachments;
-  // When each suspected address was first reported. Empty while the switch is unreachable.
-  std::map<uint64_t, Time> suspicions;
+  // Suspected addresses. Empty while the switch is unreachable.
+  std::set<uint64_t> suspicions;
   // The last list reported, which becomes valid again when a silent switch resumes.
   proto::Suspicions reported_suspicions;
-  // When it last reported that a suspect has answered.
-  Time refuted_at = Time::min();
 
   std::map<EndpointId, EndpointLoad> loads;
   uint64_t report_time_ns = 0;
@@ -76,36 +64,22 @@ class Observations {
   void erase_session(const IncarnationId& incarnation);
   void expire_silent_sessions(Time now);
   LivenessChanges take_liveness_changes() { return std::exchange(changes_, {}); }
-  // Appends a probe for each connected switch that has gained a suspicion since the last call.
-  void build_probes(Time now, std::vector<OutgoingMessage>& messages);
 
   const Session* find_session(const IncarnationId& incarnation) const;
   const Session* find_connection(ConnectionId connection) const;
   // The processes that have connected under a switch name.
   const std::set<IncarnationId>& get_incarnations(const std::string& name) const;
   const std::set<IncarnationId>& get_suspecting_switches(uint64_t address) const;
-  // Whether the switch at `address` refuted a suspicion quickly, within the last kStallHistory.
-  bool has_stalled_recently(uint64_t address, Time now) const;
   const auto& get_sessions() const { return sessions_.get_entries(); }
 
  private:
-  struct StallRecord {
-    Time suspected_at = Time::min();
-    uint64_t reporter_address = 0;
-    Time stalled_at = Time::min();
-  };
-
-  void record_stalls(const Session& session, const proto::SwitchMessage& message, Time now);
   void set_reachable(Session& session, bool reachable, Time now);
-  void update_suspicions(Session& session, Time now);
+  void update_suspicions(Session& session);
 
   HashedOrderedMap<Session> sessions_;
   absl::flat_hash_map<ConnectionId, Session*> connections_;
   Index<std::string, IncarnationId> incarnations_by_name_;
   Index<uint64_t, IncarnationId> suspecting_by_address_;
-  Index<uint64_t, ConnectionId> connections_by_address_;
-  std::set<uint64_t> newly_suspected_addresses_;
-  std::map<uint64_t, StallRecord> stalls_by_address_;
   // last_heard of each reachable session.
   std::set<std::pair<Time, IncarnationId>> silence_queue_;
   LivenessChanges changes_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace zinnia::reconciler {
 
 std::string make_key(std::string_view prefix, std::string_view name) {
@@ -33,6 +35,14 @@ const proto::Member* find_member(const proto::ReplicaSet& set, const Incarnation
   return nullptr;
 }
 
+bool has_replica(const proto::ReplicaSet& set, ReplicaId replica_id) {
+  return std::ranges::count(set.members(), replica_id, &proto::Member::replica_id) != 0;
+}
+
+bool intersects_every_majority(const proto::ReplicaSet& set, ptrdiff_t member_count) {
+  return member_count >= std::max(set.members_size() - 1, 1);
+}
+
 MemberList list_replicas(const proto::Placement& placement) {
   MemberList members;
   for (const proto::Member& member : placement.current().members()) {
@@ -62,8 +72,20 @@ const proto::Member* find_named_member(const proto::Placement& placement,
   return nullptr;
 }
 
-const proto::ReplicaSet& get_announced_set(const proto::Placement& placement) {
-  return placement.has_proposal() ? placement.proposal().replica_set() : placement.current();
+bool is_recovering(const proto::Placement& placement) {
+  return placement.fence_epoch() > placement.current().epoch();
+}
+
+bool is_fenced(const proto::Placement& placement) {
+  return is_recovering(placement) && placement.survivor_id() == 0;
+}
+
+proto::ReplicaSet get_deciding_set(const proto::VSwitchRecord& vswitch) {
+  proto::ReplicaSet set = vswitch.placement().current();
+  if (vswitch.has_superseded_set()) {
+    set.mutable_members()->DeleteSubrange(1, set.members_size() - 1);
+  }
+  return set;
 }
 
 bool is_handoff_possible(const proto::Placement& placement) {
@@ -86,7 +108,7 @@ bool is_planned(const proto::OperationRecord& operation) {
 }
 
 bool is_idle(const proto::VSwitchRecord& vswitch) {
-  return vswitch.move_ids().empty() &&
+  return vswitch.move_ids().empty() && !is_recovering(vswitch.placement()) &&
          vswitch.placement().phase() == proto::Placement::PHASE_STABLE;
 }
 

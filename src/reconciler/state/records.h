@@ -7,13 +7,12 @@
 #include <string_view>
 #include <vector>
 
-#include "base/fallback_epochs.h"
 #include "base/protocol.h"
 #include "zinnia/store.pb.h"
 
 namespace zinnia::reconciler {
 
-inline constexpr uint32_t kStoreFormatVersion = 1;
+inline constexpr uint32_t kStoreFormatVersion = 2;
 
 // Keys are relative to kStateKeyPrefix.
 inline constexpr const char* kMetaKey = "meta";
@@ -44,6 +43,9 @@ auto* find_value(Map& map, const Key& key) {
 const proto::Member& get_primary(const proto::ReplicaSet& set);
 MemberList list_backups(const proto::ReplicaSet& set);
 const proto::Member* find_member(const proto::ReplicaSet& set, const IncarnationId& incarnation);
+bool has_replica(const proto::ReplicaSet& set, ReplicaId replica_id);
+// Whether any `member_count` members of `set` include one of every majority, which is always two.
+bool intersects_every_majority(const proto::ReplicaSet& set, ptrdiff_t member_count);
 // Members of the current and pending sets, each once.
 MemberList list_replicas(const proto::Placement& placement);
 // The replicas, then the retiring members. A switch may appear twice.
@@ -51,8 +53,12 @@ MemberList list_named_members(const proto::Placement& placement);
 const proto::Member* find_named_member(const proto::Placement& placement,
                                        const IncarnationId& incarnation);
 
-// The set that senders should address: the proposed one, or else the current one.
-const proto::ReplicaSet& get_announced_set(const proto::Placement& placement);
+// Whether the vswitch is between a fence and the handoff that ends the recovery.
+bool is_recovering(const proto::Placement& placement);
+// Whether it is recovering and has no survivor yet.
+bool is_fenced(const proto::Placement& placement);
+// The set that commits the next handoff: a survivor alone, or else the current set.
+proto::ReplicaSet get_deciding_set(const proto::VSwitchRecord& vswitch);
 // Whether the source may have appended the handoff to placement.pending.
 bool is_handoff_possible(const proto::Placement& placement);
 bool is_finished(const proto::MoveRecord& move);

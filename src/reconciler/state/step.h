@@ -36,8 +36,6 @@ class Step {
   const double unix_time_s;
   uint64_t next_id;
   Time wakeup = kNever;
-  // Traffic is stopped until this step commits.
-  bool is_failover = false;
   std::map<std::string, int64_t> comparisons;
   // Null deletes the key.
   std::map<std::string, std::shared_ptr<proto::StoreRecord>> writes;

@@ -183,4 +183,8 @@ std::string StoreCache::get_full_name(const proto::VSwitchRecord& vswitch) const
   return vswitch.slice_name() + "/" + get_config(vswitch).name();
 }
 
+bool is_confirmed(const StoreCache& store, const proto::Placement& placement) {
+  return placement.version() >> 32 >= store.get_generation();
+}
+
 }  // namespace zinnia::reconciler

@@ -126,4 +126,7 @@ class StoreCache {
   StoreIndexes indexes_;
 };
 
+// Whether the placement was written in the store's present generation.
+bool is_confirmed(const StoreCache& store, const proto::Placement& placement);
+
 }  // namespace zinnia::reconciler

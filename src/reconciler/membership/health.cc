@@ -1,0 +1,136 @@
+#include "reconciler/membership/health.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "reconciler/membership/adoption.h"
+#include "reconciler/membership/stalled_links.h"
+#include "reconciler/membership/survivor_rules.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using proto::Placement;
+
+std::string describe_recovery(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
+  const Placement& placement = vswitch.placement();
+  if (placement.survivor_id() != 0 && state.is_reachable(get_primary(placement.current()))) {
+    return fmt::format("recovering; switch {} holds the state and {}",
+                       get_primary(placement.current()).switch_name(),
+                       placement.has_pending() ? "is copying it to its backups"
+                                               : "needs a backup on another machine");
+  }
+  const Evidence evidence = is_fenced(placement) ? Evidence::kFenced : Evidence::kPredicted;
+  std::vector<std::string> names;
+  for (const std::string& name : decide_recovery(state, vswitch, evidence).awaited_switches) {
+    names.push_back(state.describe_switch(name));
+  }
+  return names.empty() ? "recovering"
+                       : fmt::format("recovering; waiting for {}", fmt::join(names, ", "));
+}
+
+Diagnosis diagnose_missing_primary(const ClusterState& state, const Placement& placement) {
+  std::vector<std::string> names;
+  for (const proto::Member& member : placement.current().members()) {
+    if (!state.is_reachable(member) && !state.is_gone(member)) {
+      names.push_back(state.describe_switch(member.switch_name()));
+    }
+  }
+  const proto::Member& primary = state.get_acting_primary(placement);
+  if (!state.is_reachable(primary) && !names.empty()) {
+    return {proto::HEALTH_UNAVAILABLE, fmt::format("primary {} is not connected; waiting for {}",
+                                                   primary.switch_name(), fmt::join(names, ", "))};
+  }
+  return {proto::HEALTH_DEGRADED, "waiting for the first commit of a new primary"};
+}
+
+// Empty if `set`, which the acting primary leads, has every requested backup.
+std::optional<Diagnosis> diagnose_backups(const ClusterState& state,
+                                          const proto::VSwitchRecord& vswitch,
+                                          const proto::ReplicaSet& set) {
+  const Placement& placement = vswitch.placement();
+  const proto::ReplicaStatus& primary = state.get_primary_status(placement);
+  std::vector<std::string> unhealthy;
+  uint32_t healthy_count = 0;
+  for (const proto::Member& member : set.members()) {
+    const proto::ReplicaStatus& status = state.get_replica_status(placement, member);
+    if (member.replica_id() == primary.replica_id()) {
+      continue;
+    }
+    if (state.is_backup_healthy(placement, member) &&
+        status.role() == proto::ReplicaStatus::ROLE_FOLLOWER &&
+        get_log_view(status) <= get_log_view(primary) &&
+        status.log_epoch() >= placement.current().epoch()) {
+      ++healthy_count;
+    } else {
+      unhealthy.push_back(state.describe_switch(member.switch_name()));
+    }
+  }
+  const uint32_t expected_count = state.store.get_slice_of(vswitch).spec().backups();
+  if (healthy_count >= expected_count) {
+    return std::nullopt;
+  }
+  return Diagnosis{proto::HEALTH_DEGRADED,
+                   fmt::format("{} of {} backups are healthy; {}", healthy_count, expected_count,
+                               unhealthy.empty() ? "a further one needs a switch on another machine"
+                                                 : fmt::format("unresponsive or behind: {}",
+                                                               fmt::join(unhealthy, ", ")))};
+}
+
+// For a vswitch whose acting primary commits in `set`.
+Diagnosis diagnose_serving_set(const ClusterState& state, const proto::VSwitchRecord& vswitch,
+                               const proto::ReplicaSet& set) {
+  const proto::ReplicaSet& current = vswitch.placement().current();
+  const proto::ReplicaStatus& primary = state.get_primary_status(vswitch.placement());
+  if (const auto paths = list_stalled_paths(state, vswitch); !paths.empty()) {
+    return {proto::HEALTH_DEGRADED, fmt::format("{}", fmt::join(paths, "; "))};
+  }
+  if (std::optional<Diagnosis> diagnosis = diagnose_backups(state, vswitch, set)) {
+    return *std::move(diagnosis);
+  }
+  // The view lists the recorded set, which after an election or in a repair has a failed member.
+  const bool has_recorded_primary = primary.replica_id() == get_primary(current).replica_id();
+  if (&set == &current ? !has_recorded_primary
+                       : has_recorded_primary || set.members_size() > current.members_size()) {
+    return {proto::HEALTH_DEGRADED, fmt::format("waiting for the record of epoch {}, term {}",
+                                                primary.log_epoch(), primary.log_term())};
+  }
+  const uint64_t version = state.store.get_config(vswitch).version();
+  if (primary.config_version() > version) {
+    return {proto::HEALTH_DEGRADED,
+            "it runs a newer configuration than the store holds; apply the slice again"};
+  }
+  if (primary.config_version() < version) {
+    return {proto::HEALTH_STARTING, fmt::format("waiting for configuration version {}", version)};
+  }
+  return {proto::HEALTH_PROTECTED, ""};
+}
+
+}  // namespace
+
+Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
+  const Placement& placement = vswitch.placement();
+  if (!is_confirmed(state.store, placement)) {
+    return {proto::HEALTH_UNAVAILABLE, describe_adoption(state, placement)};
+  }
+  const bool has_handed_off = state.is_handoff_observed(placement);
+  const proto::ReplicaStatus& primary = state.get_primary_status(placement);
+  if (is_recovering(placement) || primary.lacks_majority() ||
+      (!has_handed_off && assess_majority(state, vswitch) >= Majority::kDoubtful)) {
+    return {proto::HEALTH_UNAVAILABLE, describe_recovery(state, vswitch)};
+  }
+  if (primary.committed()) {
+    const bool leads_pending = primary.log_epoch() == placement.pending().epoch();
+    return diagnose_serving_set(state, vswitch,
+                                leads_pending ? placement.pending() : placement.current());
+  }
+  if (placement.origin() == Placement::ORIGIN_CREATION && !placement.has_pending() &&
+      std::max(placement.current().term(), primary.log_term()) == 1 &&
+      state.is_reachable(get_primary(placement.current()))) {
+    return {proto::HEALTH_STARTING, "waiting for the first commit"};
+  }
+  return diagnose_missing_primary(state, placement);
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,71 @@
+#include "reconciler/membership/stalled_links.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace zinnia::reconciler {
+namespace {
+
+std::string describe_endpoint(const StoreCache& store, EndpointId id) {
+  if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
+    return "attachment " + attachment->update().spec().name();
+  }
+  const proto::VSwitchRecord* vswitch = store.find_vswitch(id);
+  return vswitch != nullptr ? "vswitch " + store.get_config(*vswitch).name()
+                            : fmt::format("endpoint {}", id);
+}
+
+void add_stalled_path(const ClusterState& state, const std::string& switch_name,
+                      const proto::LinkStatus& link, std::vector<std::string>& paths) {
+  if (link.is_stalled()) {
+    paths.push_back(fmt::format("the link to {} makes no progress on the path from {} to {}",
+                                describe_endpoint(state.store, link.peer_id()), switch_name,
+                                state.describe_address(link.peer_address())));
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> list_stalled_paths(const ClusterState& state,
+                                            const proto::VSwitchRecord& vswitch) {
+  const std::string& primary = state.get_acting_primary(vswitch.placement()).switch_name();
+  std::vector<std::string> paths;
+  for (const proto::LinkStatus& link : state.get_primary_status(vswitch.placement()).links()) {
+    add_stalled_path(state, primary, link, paths);
+  }
+  return paths;
+}
+
+std::vector<std::string> list_stalled_paths(const ClusterState& state,
+                                            const proto::AttachmentRecord& attachment) {
+  std::vector<std::string> paths;
+  add_stalled_path(state, attachment.update().spec().gateway(),
+                   state.get_attachment_status(attachment).link(), paths);
+  return paths;
+}
+
+// A controller replica without a current report must not undo what another has recorded.
+void record_stalled_paths(Step& step, const proto::VSwitchRecord& vswitch) {
+  const std::vector<std::string> paths = list_stalled_paths(step.state, vswitch);
+  if (!std::ranges::equal(paths, vswitch.stalled_paths()) &&
+      step.state.get_primary_status(vswitch.placement()).replica_id() != 0) {
+    step.edit_record(make_key(kVSwitchPrefix, vswitch.placement().vswitch_id()))
+        .mutable_vswitch()
+        ->mutable_stalled_paths()
+        ->Assign(paths.begin(), paths.end());
+  }
+}
+
+void record_stalled_paths(Step& step, const proto::AttachmentRecord& attachment) {
+  const std::vector<std::string> paths = list_stalled_paths(step.state, attachment);
+  if (!std::ranges::equal(paths, attachment.stalled_paths()) &&
+      step.state.is_reachable(make_gateway_member(attachment))) {
+    step.edit_record(make_key(kAttachmentPrefix, attachment.update().attachment_id()))
+        .mutable_attachment()
+        ->mutable_stalled_paths()
+        ->Assign(paths.begin(), paths.end());
+  }
+}
+
+}  // namespace zinnia::reconciler

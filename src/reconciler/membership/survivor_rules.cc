@@ -1,0 +1,349 @@
+#include "reconciler/membership/survivor_rules.h"
+
+#include <algorithm>
+
+namespace zinnia::reconciler {
+namespace {
+
+using proto::Placement;
+using proto::ReplicaStatus;
+using Action = RecoveryDecision::Action;
+
+// Whether a later commit than this log's last record needs a later view.
+bool holds_whole_view(const ReplicaStatus& status) {
+  return status.is_log_author() || status.log_term() == 0;
+}
+
+View get_accepted_view(const proto::LinkStatus& link) {
+  return {link.accepted_epoch(), link.accepted_term()};
+}
+
+// Two vswitches may share several links.
+std::vector<const proto::LinkStatus*> list_links(const ReplicaStatus& status, EndpointId peer_id) {
+  std::vector<const proto::LinkStatus*> links;
+  for (const proto::LinkStatus& link : status.links()) {
+    if (link.peer_id() == peer_id) {
+      links.push_back(&link);
+    }
+  }
+  return links;
+}
+
+// The complete replicas of one vswitch that have answered its fence.
+class FencedReplicas {
+ public:
+  FencedReplicas(const ClusterState& state, const proto::VSwitchRecord& record, Evidence evidence)
+      : state(state),
+        record(record),
+        placement(record.placement()),
+        evidence(evidence),
+        members_(list_named_members(placement)) {
+    std::erase_if(members_, [&](const proto::Member* member) {
+      return !has_answered(*member) || !state.has_complete_replica(placement, *member);
+    });
+  }
+
+  // Ignores the replicas that are cut off from a sender, and returns whether there were any. That
+  // equals a lost answer, so it is safe.
+  bool ignore_isolated_replicas() {
+    const std::vector<proto::Member> senders = state.list_senders(record);
+    return 0 != std::erase_if(members_, [&](const proto::Member* member) {
+             return std::ranges::any_of(senders, [&](const proto::Member& sender) {
+               return state.get_liveness(sender) == Liveness::kAlive &&
+                      state.is_path_broken(sender, *member);
+             });
+           });
+  }
+
+  const ReplicaStatus& get_status(const proto::Member& member) const {
+    return state.get_replica_status(placement, member);
+  }
+
+  // Of equal logs, the first in the placement. Positions are current only after a fence.
+  const proto::Member* find_latest_log() const {
+    const auto latest = std::ranges::max_element(members_, {}, [&](const proto::Member* member) {
+      const ReplicaStatus& status = get_status(*member);
+      return std::tuple(get_log_view(status),
+                        evidence == Evidence::kFenced ? status.log_position() : 0,
+                        status.is_log_author());
+    });
+    return latest != members_.end() ? *latest : nullptr;
+  }
+
+  // A set is recorded as soon as one replica has the handoff, and that one may be lost.
+  bool lacks_handoff(const ReplicaStatus& status) const {
+    return placement.origin() == Placement::ORIGIN_HANDOFF &&
+           status.log_epoch() < placement.current().epoch();
+  }
+
+  // Whether every commit, past or future, needs one of these replicas, of which `latest` has the
+  // most recent log.
+  bool intersects_all_commits(const proto::Member& latest) const {
+    const Epoch epoch = get_status(latest).log_epoch();
+    // A later epoch than the current set's is an earlier survivor's, or unknown after a restore.
+    const bool covers_current = epoch > placement.current().epoch()
+                                    ? record.has_superseded_set()
+                                    : intersects_majorities(get_voting_set());
+    // A survivor commits nothing, and hands off only to replicas that hold its log.
+    const bool covers_previous = !lacks_handoff(get_status(latest)) ||
+                                 record.previous_set().members_size() == 1 ||
+                                 intersects_majorities(record.previous_set());
+    return covers_previous && covers_current &&
+           (!may_have_handed_off() || intersects_majorities(placement.pending()));
+  }
+
+  // The switches that may still answer with a replica that matters.
+  std::set<std::string> list_awaited_switches() const {
+    const proto::Member* latest = find_latest_log();
+    const bool needs_former_member = latest != nullptr && lacks_handoff(get_status(*latest));
+    const bool needs_pending = may_have_handed_off();
+    std::set<std::string> names;
+    for (const proto::Member* member : list_named_members(placement)) {
+      const ReplicaId id = member->replica_id();
+      if (!state.is_gone(*member) && !has_answered(*member) &&
+          (state.is_reachable(*member) || needs_former_member ||
+           has_replica(placement.current(), id) || has_replica(get_voting_set(), id) ||
+           (needs_pending && has_replica(placement.pending(), id)))) {
+        names.insert(member->switch_name());
+      }
+    }
+    return names;
+  }
+
+  const ClusterState& state;
+  const proto::VSwitchRecord& record;
+  const Placement& placement;
+  const Evidence evidence;
+
+ private:
+  bool has_answered(const proto::Member& member) const {
+    if (!state.is_reachable(member) || evidence == Evidence::kPredicted) {
+      return state.is_reachable(member);
+    }
+    const ReplicaStatus& status = get_status(member);
+    return status.replica_id() != 0
+               ? status.fence_epoch() == placement.fence_epoch()
+               : state.get_switch_status(placement, member).placement_version() >=
+                     placement.version();
+  }
+
+  const proto::ReplicaSet& get_voting_set() const {
+    return record.has_superseded_set() ? record.superseded_set() : placement.current();
+  }
+
+  bool intersects_majorities(const proto::ReplicaSet& set) const {
+    return intersects_every_majority(set, std::ranges::count_if(members_, [&](const auto* member) {
+                                       return has_replica(set, member->replica_id());
+                                     }));
+  }
+
+  bool may_have_handed_off() const {
+    if (!is_handoff_possible(placement) || state.is_handoff_refused(placement)) {
+      return false;
+    }
+    return !intersects_majorities(get_deciding_set(record)) ||
+           std::ranges::any_of(members_, [&](const proto::Member* member) {
+             const ReplicaStatus& status = get_status(*member);
+             return std::max(status.log_epoch(), status.undecided_epoch()) >=
+                    placement.pending().epoch();
+           });
+  }
+
+  MemberList members_;
+};
+
+// Proves that nothing which the unfenced members may have committed has had, or can have, an effect
+// outside them: every neighbor enforces the fence and has accepted no view above the survivor's.
+class NeighborProof {
+ public:
+  // In order of precedence.
+  enum class Result { kProved, kIncomplete, kRefuted };
+
+  explicit NeighborProof(RecoveryDecision& decision) : decision_(decision) {}
+
+  // Adds the vswitch, and the neighbors on whose survivors it depends, to the decision's group.
+  Result prove_survivor(const FencedReplicas& replicas) {
+    const proto::Member* survivor = replicas.find_latest_log();
+    if (survivor == nullptr) {
+      return Result::kRefuted;
+    }
+    decision_.group[replicas.placement.vswitch_id()] = survivor;
+    if (replicas.intersects_all_commits(*survivor)) {
+      return Result::kProved;
+    }
+    const ReplicaStatus& status = replicas.get_status(*survivor);
+    if (!holds_whole_view(status)) {
+      return Result::kRefuted;
+    }
+    const StoreCache& store = replicas.state.store;
+    Result result = Result::kProved;
+    // A link of the log's configuration that the store lacks has a neighbor that cannot answer.
+    for (const proto::LinkStatus& link : status.links()) {
+      if (store.find_attachment(link.peer_id()) == nullptr &&
+          store.find_vswitch(link.peer_id()) == nullptr) {
+        return Result::kRefuted;
+      }
+    }
+    for (const proto::Port& port : store.get_config(replicas.record).ports()) {
+      if (const proto::AttachmentRecord* attachment = store.find_attachment(port.peer_id())) {
+        result = std::max(result, check_gateway(replicas, status, *attachment));
+      } else if (const proto::VSwitchRecord* neighbor = store.find_vswitch(port.peer_id())) {
+        result = std::max(result, check_vswitch(replicas, status, *neighbor));
+      }
+    }
+    return result;
+  }
+
+ private:
+  // Whether the neighbor has lost its memory of the link since the survivor last used it. Only a
+  // primary reports links before a fence, and a prediction must not change with the fence.
+  static bool has_link_restarted(const FencedReplicas& replicas, const ReplicaStatus& survivor,
+                                 EndpointId neighbor_id, uint32_t generation) {
+    return (replicas.evidence == Evidence::kFenced ||
+            survivor.role() == ReplicaStatus::ROLE_PRIMARY) &&
+           std::ranges::any_of(list_links(survivor, neighbor_id), [&](const auto* link) {
+             return link->peer_generation() != generation;
+           });
+  }
+
+  Result await_switch(const std::string& switch_name) {
+    decision_.awaited_switches.insert(switch_name);
+    return Result::kIncomplete;
+  }
+
+  // `links` are the neighbor's ends, as `reporter` reports them.
+  Result check_links(const FencedReplicas& replicas, const ReplicaStatus& survivor,
+                     const proto::Member& reporter,
+                     const std::vector<const proto::LinkStatus*>& links) {
+    bool is_enforced = !links.empty();
+    for (const proto::LinkStatus* link : links) {
+      if (get_accepted_view(*link) > get_log_view(survivor)) {
+        return Result::kRefuted;
+      }
+      is_enforced &= link->fence_epoch() == replicas.placement.fence_epoch();
+    }
+    const bool has_answered = replicas.evidence == Evidence::kFenced
+                                  ? is_enforced
+                                  : replicas.state.is_reachable(reporter);
+    return has_answered ? Result::kProved : await_switch(reporter.switch_name());
+  }
+
+  Result check_gateway(const FencedReplicas& replicas, const ReplicaStatus& survivor,
+                       const proto::AttachmentRecord& attachment) {
+    const proto::AttachmentUpdate& update = attachment.update();
+    if (has_link_restarted(replicas, survivor, update.attachment_id(), update.generation())) {
+      return Result::kRefuted;
+    }
+    return check_links(replicas, survivor, make_gateway_member(attachment),
+                       {&replicas.state.get_attachment_status(attachment).link()});
+  }
+
+  Result check_vswitch(const FencedReplicas& replicas, const ReplicaStatus& survivor,
+                       const proto::VSwitchRecord& neighbor) {
+    const ClusterState& state = replicas.state;
+    const Placement& placement = neighbor.placement();
+    const EndpointId id = placement.vswitch_id();
+    if (has_link_restarted(replicas, survivor, id, placement.generation())) {
+      return Result::kRefuted;
+    }
+    const FencedReplicas neighbor_replicas(state, neighbor, replicas.evidence);
+    const proto::Member& primary = state.get_acting_primary(placement);
+    const proto::Member* reporter = nullptr;
+    if (state.get_primary_status(placement).replica_id() != 0) {
+      reporter = &primary;
+    } else if (replicas.evidence == Evidence::kPredicted) {
+      reporter = neighbor_replicas.find_latest_log();
+    } else if (decision_.group.contains(id) ||
+               (is_fenced(placement) && is_confirmed(state.store, placement) &&
+                !state.is_handoff_observed(placement) &&
+                prove_survivor(neighbor_replicas) == Result::kProved)) {
+      reporter = decision_.group.at(id);
+    }
+    if (reporter == nullptr) {
+      return await_switch(primary.switch_name());
+    }
+    return check_links(
+        replicas, survivor, *reporter,
+        list_links(neighbor_replicas.get_status(*reporter), replicas.placement.vswitch_id()));
+  }
+
+  RecoveryDecision& decision_;
+};
+
+RecoveryDecision decide_from_replicas(const FencedReplicas& replicas) {
+  RecoveryDecision decision{.survivor = replicas.find_latest_log()};
+  const NeighborProof::Result result = NeighborProof(decision).prove_survivor(replicas);
+  if (result == NeighborProof::Result::kProved) {
+    decision.action = Action::kContinue;
+    return decision;
+  }
+  if (result == NeighborProof::Result::kRefuted) {
+    decision.awaited_switches.clear();
+  }
+  decision.awaited_switches.merge(replicas.list_awaited_switches());
+  decision.action = decision.awaited_switches.empty() ? Action::kLoseState : Action::kWait;
+  return decision;
+}
+
+// The latest view of the vswitch that any neighbor reports having accepted.
+View find_accepted_view(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
+  View view;
+  for (const proto::Port& port : state.store.get_config(vswitch).ports()) {
+    if (const proto::AttachmentRecord* attachment = state.store.find_attachment(port.peer_id())) {
+      view = std::max(view, get_accepted_view(state.get_attachment_status(*attachment).link()));
+    } else if (const proto::VSwitchRecord* neighbor = state.store.find_vswitch(port.peer_id())) {
+      for (const proto::LinkStatus* link : list_links(
+               state.get_primary_status(neighbor->placement()), vswitch.placement().vswitch_id())) {
+        view = std::max(view, get_accepted_view(*link));
+      }
+    }
+  }
+  return view;
+}
+
+}  // namespace
+
+RecoveryDecision decide_recovery(const ClusterState& state, const proto::VSwitchRecord& vswitch,
+                                 Evidence evidence) {
+  const FencedReplicas replicas(state, vswitch, evidence);
+  if (FencedReplicas connected = replicas; connected.ignore_isolated_replicas()) {
+    RecoveryDecision decision = decide_from_replicas(connected);
+    if (decision.action == Action::kContinue) {
+      return decision;
+    }
+  }
+  return decide_from_replicas(replicas);
+}
+
+Majority assess_majority(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
+  const Placement& placement = vswitch.placement();
+  const proto::ReplicaSet& current = placement.current();
+  const FencedReplicas replicas(state, vswitch, Evidence::kPredicted);
+  const proto::Member* latest_member = replicas.find_latest_log();
+  const ReplicaStatus& latest = latest_member != nullptr ? replicas.get_status(*latest_member)
+                                                         : ReplicaStatus::default_instance();
+  const auto is_isolated = [&](const proto::Member& member) {
+    return state.is_reachable(member) && replicas.get_status(member).lacks_majority();
+  };
+  const auto cannot_commit = [&](const proto::Member& member) {
+    const ReplicaStatus& status = replicas.get_status(member);
+    return state.is_gone(member) || is_isolated(member) || state.is_lagging(placement, member) ||
+           (state.is_reachable(member) && status.replica_id() != 0 &&
+            (replicas.lacks_handoff(latest) || status.role() == ReplicaStatus::ROLE_LEARNER ||
+             status.role() == ReplicaStatus::ROLE_RETIRED));
+  };
+  if (intersects_every_majority(current, std::ranges::count_if(current.members(), cannot_commit))) {
+    return Majority::kLost;
+  }
+  const ReplicaStatus& primary = state.get_primary_status(placement);
+  if ((primary.replica_id() != 0 && !primary.lacks_majority()) ||
+      (latest_member != nullptr && find_accepted_view(state, vswitch) > get_log_view(latest))) {
+    return Majority::kPresent;
+  }
+  return holds_whole_view(latest) &&
+                 (latest.lacks_majority() || std::ranges::any_of(current.members(), is_isolated))
+             ? Majority::kDoubtful
+             : Majority::kUnknown;
+}
+
+}  // namespace zinnia::reconciler

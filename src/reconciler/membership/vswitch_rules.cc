@@ -1,0 +1,65 @@
+#include "reconciler/membership/vswitch_rules.h"
+
+#include <algorithm>
+
+#include "reconciler/membership/adoption.h"
+#include "reconciler/membership/move_machine.h"
+#include "reconciler/membership/recovery.h"
+#include "reconciler/membership/stalled_links.h"
+#include "reconciler/state/retirement.h"
+#include "reconciler/timeouts.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+void record_election(const VSwitchStep& vswitch) {
+  const proto::ReplicaSet& current = vswitch.placement.current();
+  const proto::Member& primary = vswitch.state.get_acting_primary(vswitch.placement);
+  const proto::ReplicaStatus& status = vswitch.state.get_replica_status(vswitch.placement, primary);
+  if (!is_recovering(vswitch.placement) && status.role() == proto::ReplicaStatus::ROLE_PRIMARY &&
+      status.log_epoch() == current.epoch() && status.log_term() > current.term()) {
+    vswitch.edit_placement().mutable_current()->set_term(status.log_term());
+    vswitch.set_primary(primary, get_log_view(status));
+  }
+}
+
+void remove_retired_members(const VSwitchStep& vswitch) {
+  const ClusterState& state = vswitch.state;
+  const auto& retiring = vswitch.placement.retiring();
+  const auto is_gone = [&](const proto::Member& member) { return state.is_gone(member); };
+  if (retiring.empty()) {
+    return;
+  }
+  if (is_current_set_independent(state, vswitch.placement) &&
+      are_senders_updated(state, vswitch.record)) {
+    vswitch.edit_placement().clear_retiring();
+    vswitch.edit_record().clear_previous_set();
+  } else if (std::ranges::any_of(retiring, is_gone)) {
+    auto& members = *vswitch.edit_placement().mutable_retiring();
+    members.erase(std::remove_if(members.begin(), members.end(), is_gone), members.end());
+  } else {
+    // A sender's report triggers an evaluation, but its loss does not.
+    vswitch.step.schedule_retry(kRepairRetryInterval);
+  }
+}
+
+}  // namespace
+
+void reconcile_vswitch(const VSwitchStep& vswitch) {
+  if (!is_confirmed(vswitch.state.store, vswitch.placement)) {
+    adopt_placement(vswitch);
+    return;
+  }
+  vswitch.timers.adoption_started_at = kNever;
+  // In order of precedence: what the replicas have decided is recorded before anything else.
+  for (const auto apply_rule : {record_handoff, record_election, advance_recovery, advance_move,
+                                stop_queued_moves, remove_retired_members}) {
+    apply_rule(vswitch);
+    if (vswitch.step.has_writes()) {
+      return;
+    }
+  }
+  record_stalled_paths(vswitch.step, vswitch.record);
+}
+
+}  // namespace zinnia::reconciler

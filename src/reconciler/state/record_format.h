@@ -1,0 +1,14 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "zinnia/store.pb.h"
+
+namespace zinnia::reconciler {
+
+// Parses a stored value and converts it to kStoreFormatVersion. The store keeps the earlier format
+// until the record is next written. Empty if `value` is malformed or has an unknown format.
+std::optional<proto::StoreRecord> parse_record(const std::string& value);
+
+}  // namespace zinnia::reconciler
