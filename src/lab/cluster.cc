@@ -151,6 +151,12 @@ bool Cluster::can_reach_quorum(const std::string& controller) {
   return balance > 0 && is_running(controller);
 }
 
+bool Cluster::has_quorum() {
+  return std::ranges::any_of(specs_, [this](const NodeSpec& spec) {
+    return spec.kind == NodeSpec::Kind::kController && can_reach_quorum(spec.name);
+  });
+}
+
 void Cluster::configure_nodes() {
   std::vector<std::pair<const NodeSpec*, std::string>> control_addresses;
   std::vector<std::string> store_peers;

@@ -71,6 +71,8 @@ class Cluster {
   NetworkModel& get_network() { return network_; }
   // Whether `controller` runs, and exchanges traffic with enough others to form a majority.
   bool can_reach_quorum(const std::string& controller);
+  // Whether any controller does.
+  bool has_quorum();
 
   // These take the name of a node. A controller's etcd member shares its fate.
   void pause_node(const std::string& name);

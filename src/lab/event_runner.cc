@@ -9,8 +9,13 @@
 
 namespace zinnia::lab {
 
-EventRunner::EventRunner(Lab& lab, Workload& workload, ConfigMonitor& config_monitor, uint64_t seed)
-    : lab_(lab), workload_(workload), config_monitor_(config_monitor), seed_(seed) {
+EventRunner::EventRunner(Lab& lab, Workload& workload, ConfigMonitor& config_monitor,
+                         SliceMonitor& slice_monitor, uint64_t seed)
+    : lab_(lab),
+      workload_(workload),
+      config_monitor_(config_monitor),
+      slice_monitor_(slice_monitor),
+      seed_(seed) {
   for (const proto::Event& event : lab.get_scenario().file.events()) {
     events_.push_back({event, std::max(event.concurrency(), 1U)});
   }
@@ -136,6 +141,10 @@ EventRunner::EventState& EventRunner::find_event(const std::string& name) {
 }
 
 absl::Status EventRunner::run_action(Action& action) {
+  {
+    const std::scoped_lock lock(mutex_);
+    results_.first_event_time = std::min(results_.first_event_time, workload_.get_time());
+  }
   switch (action.event->action_case()) {
     case proto::Event::kMove:
       return run_move(action);
@@ -197,10 +206,14 @@ absl::Status EventRunner::update_slice(const Action& action) {
   const proto::Event& event = action.state.event;
   const std::string& name = event.update().name();
   ZINNIA_RETURN_IF_ERROR(observe_slice(name));
+  const Time request_time = workload_.get_time();
   ZINNIA_ASSIGN_OR_RETURN(const proto::ApplyReply reply,
                           lab_.apply_slice(event.update(), event.controller()));
   print_progress("updated slice {} to generation {}", name, reply.slice().generation());
   const std::scoped_lock lock(mutex_);
+  if (const std::optional<uint32_t> id = workload_.find_tenant_id(name)) {
+    results_.updates.push_back({request_time, workload_.get_time(), {*id}});
+  }
   config_monitor_.record_update(std::exchange(specs_by_slice_[name], event.update()),
                                 event.update(), reply.slice().generation());
   return absl::OkStatus();

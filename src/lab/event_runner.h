@@ -14,6 +14,7 @@
 #include "lab/config_monitor.h"
 #include "lab/lab.h"
 #include "lab/placement_report.h"
+#include "lab/slice_monitor.h"
 #include "lab/target_selection.h"
 #include "lab/workload.h"
 #include "traffic/verdict.h"
@@ -27,6 +28,17 @@ struct OperationRecord {
   traffic::Window window;
 };
 
+// A replica whose process a fault ended.
+struct LostReplica {
+  uint32_t tenant = 0;
+  uint64_t vswitch_id = 0;
+  uint64_t epoch = 0;
+  std::string switch_name;
+  std::string machine;
+  // Enough machines were left for a complete replica set.
+  bool has_spare_machine = true;
+};
+
 struct FaultRecord {
   // The injection, and the tenants that used a switch that it hit. It lists none if none did.
   traffic::Window injection;
@@ -34,11 +46,25 @@ struct FaultRecord {
   Time repair_time{};
   // Those of the tenants that lost only backups or learners.
   std::vector<uint32_t> backup_tenants;
-  bool exempts_loss = true;
+  // Those of the tenants with a gateway whose process ended.
+  std::vector<uint32_t> gateway_tenants;
+  std::vector<LostReplica> lost_replicas;
+  bool is_repaired = false;
+  bool expects_no_loss = false;
+  // It left the controllers without a quorum, or partitioned controller connections.
+  bool disables_controllers = false;
+  // The round trip that it added between every two switches that can hold replicas.
+  Duration commit_delay{};
+
+  // When the fault ceased to apply.
+  Time get_end_time() const { return is_repaired ? repair_time : kNever; }
 };
 
 struct EventResults {
+  Time first_event_time = kNever;
   std::vector<OperationRecord> operations;
+  // From the request of each `update` of a slice with traffic until its reply.
+  std::vector<traffic::Window> updates;
   uint64_t refused_count = 0;
   std::vector<FaultRecord> faults;
   std::vector<std::string> violations;
@@ -49,7 +75,8 @@ struct EventResults {
 // Runs a scenario's events, each on its own threads.
 class EventRunner {
  public:
-  EventRunner(Lab& lab, Workload& workload, ConfigMonitor& config_monitor, uint64_t seed);
+  EventRunner(Lab& lab, Workload& workload, ConfigMonitor& config_monitor,
+              SliceMonitor& slice_monitor, uint64_t seed);
 
   // Returns when every event has finished, or at the lab's first failure.
   absl::StatusOr<EventResults> run_events();
@@ -79,6 +106,8 @@ class EventRunner {
     const proto::Event* event = nullptr;
     // Its element of `claimed_vswitches_`, if any.
     std::string claim;
+    // If set, roles refer to these slices instead of an answer of the API.
+    std::optional<proto::SliceList> slices;
   };
 
   // event_runner.cc: triggers and slice events.
@@ -100,7 +129,7 @@ class EventRunner {
 
   // move_events.cc
   absl::StatusOr<std::vector<proto::VSwitchView>> select_vswitches(VSwitchName& name,
-                                                                   Random& random);
+                                                                   Action& action);
   std::vector<VSwitchName> find_matches(const VSwitchName& pattern);
   absl::StatusOr<VSwitchName> claim_vswitch(const VSwitchName& pattern, Action& action);
   absl::StatusOr<proto::OperationRequest> make_move_request(Action& action);
@@ -112,8 +141,9 @@ class EventRunner {
   // fault_events.cc
   absl::StatusOr<std::vector<const NodeSpec*>> select_nodes(const proto::Target& target,
                                                             size_t default_count, Action& action);
-  absl::Status find_affected_tenants(const std::vector<const NodeSpec*>& nodes,
-                                     FaultRecord& record);
+  FaultRecord make_fault_record(const proto::Event& event,
+                                const std::vector<const NodeSpec*>& nodes,
+                                const proto::SliceList& slices);
   absl::Status check_refusals(const std::string& vswitch_name);
   absl::Status check_expectations(const proto::Event::Fault& fault, Time injection_time);
   absl::Status repair_nodes(const proto::Event& event, const std::vector<const NodeSpec*>& nodes);
@@ -122,6 +152,7 @@ class EventRunner {
   Lab& lab_;
   Workload& workload_;
   ConfigMonitor& config_monitor_;
+  SliceMonitor& slice_monitor_;
   const uint64_t seed_;
   Time start_time_{};
 

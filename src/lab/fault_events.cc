@@ -45,6 +45,44 @@ std::string describe_fault(const proto::Event& event, const Nodes& nodes, const 
                      peers.empty() ? "" : " towards ", absl::StrJoin(get_names(peers), ", "));
 }
 
+// The round trip that `rule` adds between every two switches that can hold replicas.
+Duration compute_commit_delay(const NetworkRule& rule, const std::vector<NodeSpec>& nodes) {
+  const bool covers_all_pairs = std::ranges::all_of(nodes, [&](const NodeSpec& node) {
+    return node.kind != NodeSpec::Kind::kSwitch ||
+           (rule.sources.contains(node.name) && rule.destinations.contains(node.name));
+  });
+  return covers_all_pairs && rule.channels.contains(proto::CHANNEL_TUNNEL)
+             ? from_seconds(2 * rule.impairment.delay_ms() / 1e3)
+             : Duration{};
+}
+
+// The machines that can hold a replica once `lost_nodes` have ended.
+size_t count_remaining_machines(const Cluster& cluster, const Nodes& lost_nodes) {
+  std::set<std::string> machines;
+  for (const NodeSpec& node : cluster.get_nodes()) {
+    if (node.kind == NodeSpec::Kind::kSwitch && std::ranges::count(lost_nodes, &node) == 0 &&
+        cluster.is_running(node.name)) {
+      machines.insert(node.machine);
+    }
+  }
+  return machines.size();
+}
+
+// Adds what `slice` loses with the process of `node`.
+void add_losses(const proto::SliceView& slice, uint32_t tenant, const NodeSpec& node,
+                size_t remaining_machine_count, FaultRecord& record) {
+  if (std::ranges::count(slice.attachments(), node.name, &proto::AttachmentView::gateway) > 0) {
+    record.gateway_tenants.push_back(tenant);
+  }
+  for (const proto::VSwitchView& vswitch : slice.vswitches()) {
+    if (holds_replica(vswitch, node.name)) {
+      record.lost_replicas.push_back(
+          {tenant, vswitch.id(), vswitch.epoch(), node.name, node.machine,
+           std::cmp_greater(remaining_machine_count, vswitch.backups_size())});
+    }
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<Nodes> EventRunner::select_nodes(const proto::Target& target, size_t default_count,
@@ -52,7 +90,7 @@ absl::StatusOr<Nodes> EventRunner::select_nodes(const proto::Target& target, siz
   VSwitchName name = parse_vswitch_name(target.of());
   std::vector<proto::VSwitchView> vswitches;
   if (!target.of().empty()) {
-    ZINNIA_ASSIGN_OR_RETURN(vswitches, select_vswitches(name, action.random));
+    ZINNIA_ASSIGN_OR_RETURN(vswitches, select_vswitches(name, action));
   }
   ZINNIA_ASSIGN_OR_RETURN(
       Nodes nodes, find_candidates(lab_, target, vswitches, find_latest_move(name), action.random));
@@ -64,13 +102,15 @@ absl::StatusOr<Nodes> EventRunner::select_nodes(const proto::Target& target, siz
   return expand_scope(lab_.get_cluster(), nodes, find_fault(*action.event)->scope());
 }
 
-absl::Status EventRunner::find_affected_tenants(const Nodes& nodes, FaultRecord& record) {
-  if (std::ranges::all_of(nodes, is_controller)) {
-    return absl::OkStatus();
+FaultRecord EventRunner::make_fault_record(const proto::Event& event, const Nodes& nodes,
+                                           const proto::SliceList& slices) {
+  FaultRecord record{.expects_no_loss = find_fault(event)->expect_no_loss()};
+  if (!get_channels(*find_fault(event)).contains(proto::CHANNEL_TUNNEL)) {
+    return record;
   }
-  ZINNIA_ASSIGN_OR_RETURN(const proto::SliceList list,
-                          lab_.fetch_value([](ApiClient& api) { return api.list_slices(); }));
-  for (const proto::SliceView& slice : list.slices()) {
+  const bool ends_processes = event.has_kill() || event.has_crash() || event.has_restart();
+  const size_t remaining_machine_count = count_remaining_machines(lab_.get_cluster(), nodes);
+  for (const proto::SliceView& slice : slices.slices()) {
     const std::optional<uint32_t> id = workload_.find_tenant_id(slice.name());
     // The API lags behind a handoff, and a source holds its last outputs for a moment after it.
     const proto::MoveView move = find_latest_move({slice.name(), ""});
@@ -80,14 +120,20 @@ absl::Status EventRunner::find_affected_tenants(const Nodes& nodes, FaultRecord&
     });
     const bool has_replica = std::ranges::any_of(
         nodes, [&](const NodeSpec* node) { return uses_switch(slice, node->name); });
-    if (id.has_value() && (is_on_path || has_replica)) {
-      record.injection.tenants.push_back(*id);
-      if (!is_on_path) {
-        record.backup_tenants.push_back(*id);
+    if (!id.has_value() || !(is_on_path || has_replica)) {
+      continue;
+    }
+    record.injection.tenants.push_back(*id);
+    if (!is_on_path) {
+      record.backup_tenants.push_back(*id);
+    }
+    if (ends_processes) {
+      for (const NodeSpec* node : nodes) {
+        add_losses(slice, *id, *node, remaining_machine_count, record);
       }
     }
   }
-  return absl::OkStatus();
+  return record;
 }
 
 absl::Status EventRunner::check_refusals(const std::string& vswitch_name) {
@@ -160,6 +206,7 @@ absl::Status EventRunner::inject_fault(Action& action) {
   const proto::Event& event = *action.event;
   const Fault& fault = *find_fault(event);
   Cluster& cluster = lab_.get_cluster();
+  const proto::SliceList& slices = action.slices.emplace(slice_monitor_.read_slices());
   Nodes nodes;
   Nodes peers;
   if (fault.has_target() || !event.has_impair()) {
@@ -168,11 +215,7 @@ absl::Status EventRunner::inject_fault(Action& action) {
   if (fault.has_peers()) {
     ZINNIA_ASSIGN_OR_RETURN(peers, select_nodes(fault.peers(), SIZE_MAX, action));
   }
-  FaultRecord record{.exempts_loss = !fault.expect_no_loss()};
-  // Neither an impairment nor the loss of a controller connection exempts the loss of a packet.
-  if (!event.has_impair() && get_channels(fault).contains(proto::CHANNEL_TUNNEL)) {
-    ZINNIA_RETURN_IF_ERROR(find_affected_tenants(nodes, record));
-  }
+  FaultRecord record = make_fault_record(event, nodes, slices);
   {
     const std::scoped_lock lock(mutex_);
     ++active_fault_count_;
@@ -181,7 +224,9 @@ absl::Status EventRunner::inject_fault(Action& action) {
   std::optional<NetworkModel::RuleId> rule_id;
   record.injection.begin = workload_.get_time();
   if (event.has_partition() || event.has_impair()) {
-    rule_id = cluster.get_network().add_rule(make_rule(event, nodes, peers));
+    const NetworkRule rule = make_rule(event, nodes, peers);
+    rule_id = cluster.get_network().add_rule(rule);
+    record.commit_delay = compute_commit_delay(rule, cluster.get_nodes());
   } else {
     // Also before a kill, so that the time to free memory does not widen the fault window.
     std::ranges::for_each(nodes, [&](const NodeSpec* node) { cluster.pause_node(node->name); });
@@ -190,17 +235,21 @@ absl::Status EventRunner::inject_fault(Action& action) {
   if (event.has_kill() || event.has_restart()) {
     std::ranges::for_each(nodes, [&](const NodeSpec* node) { cluster.kill_node(node->name); });
   }
+  record.disables_controllers =
+      !cluster.has_quorum() ||
+      (event.has_partition() && get_channels(fault).contains(proto::CHANNEL_CONTROL));
   const std::string description = describe_fault(event, nodes, peers);
   print_progress("{}", description);
 
   ZINNIA_RETURN_IF_ERROR(check_expectations(fault, record.injection.end));
   if (event.has_restart() || fault.duration_s() > 0) {
+    record.is_repaired = true;
+    record.repair_time = workload_.get_time();
     if (rule_id.has_value()) {
       cluster.get_network().remove_rule(*rule_id);
     } else {
       ZINNIA_RETURN_IF_ERROR(repair_nodes(event, nodes));
     }
-    record.repair_time = workload_.get_time();
     print_progress("repaired the {}", description);
   }
   const std::scoped_lock lock(mutex_);

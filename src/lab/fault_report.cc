@@ -10,32 +10,99 @@ namespace {
 
 using traffic::Window;
 
-// For each fault, the window until it has settled, with the tenants that lost only backups or else
-// with the other tenants that it affected.
-std::vector<Window> make_outage_windows(const Observations& observations, bool are_backups) {
-  std::vector<Window> windows;
-  for (const FaultRecord& fault : observations.events.faults) {
-    Window window{fault.injection.begin, fault.repair_time + kSettlingTime};
-    std::ranges::copy_if(fault.injection.tenants, std::back_inserter(window.tenants),
-                         [&](uint32_t id) {
-                           return (std::ranges::count(fault.backup_tenants, id) > 0) == are_backups;
-                         });
-    if (!window.tenants.empty()) {
-      windows.push_back(std::move(window));
-    }
-  }
-  return windows;
+// Given controllers and a spare machine, protection must return within this time.
+constexpr Duration kReprotectionLimit = 5s;
+
+Time find_protection_time(const Observations& observations, const FaultRecord& fault,
+                          const LostReplica& replica) {
+  return observations.replicas.find_protection_time(replica.vswitch_id, replica.epoch,
+                                                    replica.switch_name, fault.get_end_time());
 }
 
-std::vector<double> compute_outages_ms(const Observations& observations,
-                                       const std::vector<Window>& windows) {
-  std::vector<double> outages_ms;
-  outages_ms.reserve(windows.size());
-  for (const Window& window : windows) {
-    outages_ms.push_back(
-        1e3 * to_seconds(traffic::compute_outage(observations.workload.traffic, window)));
+// Whether `replica`, which `fault` destroyed, was not replaced at `time` and did not have to be.
+bool is_replacement_pending(const Observations& observations, const FaultRecord& fault,
+                            const LostReplica& replica, Time time) {
+  if (time < fault.injection.begin || time >= find_protection_time(observations, fault, replica)) {
+    return false;
   }
-  return outages_ms;
+  Time possible_since = replica.has_spare_machine ? fault.injection.begin : fault.get_end_time();
+  for (const FaultRecord& other : observations.events.faults) {
+    if (other.disables_controllers && other.injection.begin <= time) {
+      possible_since = std::max(possible_since, other.get_end_time());
+    }
+  }
+  return time - kReprotectionLimit <= possible_since;
+}
+
+bool is_second_machine_loss(const Observations& observations, const FaultRecord& fault,
+                            uint32_t tenant_id) {
+  for (const LostReplica& second : fault.lost_replicas) {
+    if (second.tenant != tenant_id) {
+      continue;
+    }
+    for (const FaultRecord& earlier : observations.events.faults) {
+      if (std::ranges::any_of(earlier.lost_replicas, [&](const LostReplica& first) {
+            return first.tenant == tenant_id && first.machine != second.machine &&
+                   is_replacement_pending(observations, earlier, first, fault.injection.begin);
+          })) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+void add_outages(const Observations& observations, const traffic::ExcessAnalysis& analysis,
+                 const Windows& windows, proto::Report::Faults& faults) {
+  std::vector<double> packet_path_outages_ms;
+  std::vector<Window> backup_windows;
+  for (size_t index = 0; index < windows.outages.size(); ++index) {
+    const FaultRecord& fault = observations.events.faults[index];
+    const Window& window = windows.outages[index];
+    const double outage_ms = 1e3 * to_seconds(analysis.compute_outage(window));
+    faults.set_outage_max_ms(std::max(faults.outage_max_ms(), outage_ms));
+    if (fault.injection.tenants.size() > fault.backup_tenants.size()) {
+      packet_path_outages_ms.push_back(outage_ms);
+    }
+    if (!fault.backup_tenants.empty()) {
+      backup_windows.push_back({window.begin, window.end, fault.backup_tenants});
+      faults.set_backup_outage_max_ms(
+          std::max(faults.backup_outage_max_ms(),
+                   1e3 * to_seconds(analysis.compute_outage(backup_windows.back()))));
+    }
+  }
+  if (!packet_path_outages_ms.empty()) {
+    faults.set_outage_median_ms(compute_median(packet_path_outages_ms));
+  }
+  if (!backup_windows.empty()) {
+    const traffic::Verdict verdict = traffic::compute_verdict(observations.workload.traffic);
+    faults.set_backup_lost(verdict.lost - traffic::count_lost_outside(verdict, backup_windows));
+  }
+}
+
+void add_reprotection(const Observations& observations, proto::Report::Faults& faults) {
+  for (const FaultRecord& fault : observations.events.faults) {
+    for (const LostReplica& replica : fault.lost_replicas) {
+      const Time time = find_protection_time(observations, fault, replica);
+      const Time end = time == kNever ? observations.measurement.end : time;
+      faults.set_reprotection_max_s(
+          std::max(faults.reprotection_max_s(), to_seconds(end - fault.injection.begin)));
+    }
+  }
+}
+
+// While an impairment delays every path between replicas, no packet may arrive sooner than one
+// round trip on such a path.
+void add_early_releases(const Observations& observations, proto::Report::Packets& packets) {
+  for (const FaultRecord& fault : observations.events.faults) {
+    if (fault.commit_delay > 0s && !fault.injection.tenants.empty()) {
+      const Window window{fault.injection.end, fault.get_end_time() - fault.commit_delay,
+                          fault.injection.tenants};
+      packets.set_released_before_commit(
+          packets.released_before_commit() +
+          traffic::count_delays_below(observations.workload.traffic, window, fault.commit_delay));
+    }
+  }
 }
 
 // Two writers fork the state, and only one fork survives. The outputs of the other then show as
@@ -52,46 +119,45 @@ bool has_forked_state(const Observations& observations, const TenantResult& tena
 std::vector<Window> make_fault_windows(const Observations& observations, uint32_t tenant_id) {
   std::vector<Window> windows;
   for (const FaultRecord& fault : observations.events.faults) {
-    if (fault.exempts_loss && std::ranges::count(fault.injection.tenants, tenant_id) > 0) {
-      windows.push_back(fault.injection);
+    if (fault.expects_no_loss) {
+      continue;
     }
-  }
-  if (windows.empty()) {
-    return windows;
-  }
-  std::vector<Window> steady = observations.windows.steady;
-  for (Window& window : steady) {
-    window.tenants = {tenant_id};
-  }
-  const Duration max_delay =
-      from_seconds(traffic::summarize_delay(observations.workload.traffic, steady).max_us / 1e6);
-  for (Window& window : windows) {
-    window.begin -= max_delay;
-    window.end += max_delay;
+    const Time begin = fault.injection.begin - kInFlightTime;
+    if (std::ranges::count(fault.gateway_tenants, tenant_id) > 0) {
+      windows.push_back({begin, fault.is_repaired ? fault.repair_time + kSettlingTime : kNever});
+    } else if (is_second_machine_loss(observations, fault, tenant_id)) {
+      windows.push_back({begin, fault.injection.end + kInFlightTime});
+    }
   }
   return windows;
 }
 
-void add_faults(const Observations& observations, proto::Report& report) {
-  if (observations.events.faults.empty()) {
+bool has_protection_returned(const Observations& observations) {
+  return std::ranges::all_of(observations.events.faults, [&](const FaultRecord& fault) {
+    return std::ranges::all_of(fault.lost_replicas, [&](const LostReplica& replica) {
+      return (!replica.has_spare_machine && !fault.is_repaired) ||
+             find_protection_time(observations, fault, replica) != kNever;
+    });
+  });
+}
+
+void add_faults(const Observations& observations, const traffic::ExcessAnalysis& analysis,
+                const Windows& windows, proto::Report& report) {
+  const uint64_t conflict_count = observations.replicas.count_conflicts();
+  if (observations.events.faults.empty() && conflict_count == 0) {
     return;
   }
   proto::Report::Faults& faults = *report.mutable_faults();
   faults.set_injected(observations.events.faults.size());
   faults.set_concurrent_writers(
-      observations.ownership_conflict_count +
+      conflict_count +
       std::ranges::count_if(observations.workload.tenants, [&](const TenantResult& tenant) {
         return has_forked_state(observations, tenant);
       }));
-  if (const auto windows = make_outage_windows(observations, false); !windows.empty()) {
-    const std::vector<double> outages_ms = compute_outages_ms(observations, windows);
-    faults.set_outage_median_ms(compute_median(outages_ms));
-    faults.set_outage_max_ms(std::ranges::max(outages_ms));
-  }
-  if (const auto windows = make_outage_windows(observations, true); !windows.empty()) {
-    faults.set_backup_outage_max_ms(std::ranges::max(compute_outages_ms(observations, windows)));
-    const traffic::Verdict verdict = traffic::compute_verdict(observations.workload.traffic);
-    faults.set_backup_lost(verdict.lost - traffic::count_lost_outside(verdict, windows));
+  if (!observations.workload.tenants.empty()) {
+    add_outages(observations, analysis, windows, faults);
+    add_reprotection(observations, faults);
+    add_early_releases(observations, *report.mutable_packets());
   }
 }
 

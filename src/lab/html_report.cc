@@ -85,6 +85,8 @@ std::string format_legend_entry(int index, const char* color, const char* label)
       kLeft + index * 100, color, kLeft + index * 100 + 17, label);
 }
 
+}  // namespace
+
 std::string format_delay_plot(const Observations& observations) {
   const Window& span = observations.measurement;
   const std::vector<DelayPoint> points =
@@ -123,9 +125,7 @@ std::string format_delay_plot(const Observations& observations) {
          format_legend_entry(index + 1, kFaultColor, "fault") + "</svg>";
 }
 
-}  // namespace
-
-std::string format_html_report(const proto::Report& report, const Observations* observations) {
+std::string format_html_report(const proto::Report& report, const std::string& delay_plot) {
   return fmt::format(R"(<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
@@ -138,8 +138,7 @@ std::string format_html_report(const proto::Report& report, const Observations* 
 </body>
 </html>
 )",
-                     has_passed(report) ? "passed" : "failed",
-                     observations != nullptr ? format_delay_plot(*observations) : "",
+                     has_passed(report) ? "passed" : "failed", delay_plot,
                      escape_html(format_report(report)));
 }
 

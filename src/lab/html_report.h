@@ -6,8 +6,10 @@
 
 namespace zinnia::lab {
 
-// Returns a self-contained page with the verdict and a plot of delay through the moves and faults.
-// `observations` is null if the run did not finish.
-std::string format_html_report(const proto::Report& report, const Observations* observations);
+// Returns an SVG plot of the delay through the moves and faults.
+std::string format_delay_plot(const Observations& observations);
+
+// Returns a self-contained page with the verdict and `delay_plot`, which may be empty.
+std::string format_html_report(const proto::Report& report, const std::string& delay_plot);
 
 }  // namespace zinnia::lab

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "config/json_message.h"
+#include "lab/html_report.h"
 #include "lab/interactive.h"
 #include "lab/rate_search.h"
 #include "lab/report.h"
@@ -102,12 +103,13 @@ absl::StatusOr<bool> run_file(const std::filesystem::path& program,
     }
     ZINNIA_RETURN_IF_ERROR(write_report(path, ""));
   }
-  std::string html_report;
+  std::vector<std::string> delay_plots;
   ZINNIA_ASSIGN_OR_RETURN(const std::filesystem::path log_directory, create_log_directory());
   const auto run_once = [&](const Scenario& trial) {
+    std::string& delay_plot = delay_plots.emplace_back();
     return run_scenario(trial, {program.parent_path(), log_directory},
                         options.seed.value_or(scenario.file.seed()),
-                        options.html_path.empty() ? nullptr : &html_report);
+                        options.html_path.empty() ? nullptr : &delay_plot);
   };
   const proto::Report report =
       scenario.file.has_search() ? search_rate(scenario, run_once) : run_once(scenario);
@@ -119,7 +121,10 @@ absl::StatusOr<bool> run_file(const std::filesystem::path& program,
   }
   ZINNIA_RETURN_IF_ERROR(
       write_report(options.report_path, format_json_message(report, JsonLayout::kIndented)));
-  ZINNIA_RETURN_IF_ERROR(write_report(options.html_path, html_report));
+  const auto trial =
+      static_cast<size_t>(report.has_search() ? report.search().reported_trial() : 1);
+  ZINNIA_RETURN_IF_ERROR(
+      write_report(options.html_path, format_html_report(report, delay_plots.at(trial - 1))));
   return has_passed(report);
 }
 

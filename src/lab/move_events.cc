@@ -85,15 +85,23 @@ absl::StatusOr<VSwitchName> EventRunner::claim_vswitch(const VSwitchName& patter
 
 // Replaces the patterns in `name` with one match, and returns the vswitches that it names.
 absl::StatusOr<std::vector<proto::VSwitchView>> EventRunner::select_vswitches(VSwitchName& name,
-                                                                              Random& random) {
+                                                                              Action& action) {
   const std::vector<VSwitchName> matches = find_matches(name);
   if (matches.empty()) {
     return absl::NotFoundError(fmt::format("no existing slice matches '{}'", name.slice));
   }
-  name = matches[random() % matches.size()];
-  ZINNIA_ASSIGN_OR_RETURN(const proto::SliceView slice, lab_.fetch_value([&](ApiClient& api) {
-    return api.get_slice(name.slice);
-  }));
+  name = matches[action.random() % matches.size()];
+  proto::SliceView slice;
+  if (action.slices.has_value()) {
+    for (const proto::SliceView& view : action.slices->slices()) {
+      if (view.name() == name.slice) {
+        slice = view;
+      }
+    }
+  } else {
+    ZINNIA_ASSIGN_OR_RETURN(
+        slice, lab_.fetch_value([&](ApiClient& api) { return api.get_slice(name.slice); }));
+  }
   std::vector<proto::VSwitchView> vswitches;
   std::ranges::copy_if(slice.vswitches(), std::back_inserter(vswitches), [&](const auto& vswitch) {
     return matches_pattern(name.vswitch, vswitch.name());
@@ -112,7 +120,7 @@ absl::StatusOr<proto::OperationRequest> EventRunner::make_move_request(Action& a
   if (move.exclusive()) {
     ZINNIA_ASSIGN_OR_RETURN(name, claim_vswitch(name, action));
   }
-  ZINNIA_ASSIGN_OR_RETURN(auto vswitches, select_vswitches(name, action.random));
+  ZINNIA_ASSIGN_OR_RETURN(auto vswitches, select_vswitches(name, action));
   proto::OperationRequest request;
   request.set_copy_bytes_per_s(move.copy_bytes_per_s());
   request.mutable_move()->set_slice(name.slice);
@@ -130,7 +138,7 @@ absl::StatusOr<proto::OperationRequest> EventRunner::make_move_request(Action& a
     }
     if (!target.of().empty()) {
       name = parse_vswitch_name(target.of());
-      ZINNIA_ASSIGN_OR_RETURN(vswitches, select_vswitches(name, action.random));
+      ZINNIA_ASSIGN_OR_RETURN(vswitches, select_vswitches(name, action));
     }
     ZINNIA_ASSIGN_OR_RETURN(
         const auto candidates,

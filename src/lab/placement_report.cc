@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "lab/report.h"
 #include "lab/status_macros.h"
@@ -82,12 +83,17 @@ size_t compute_lower_bound(const PlacementSnapshot& snapshot) {
   struct Site {
     Amounts demand{};
     Amounts largest_capacity{};
-    size_t machine_count = 0;
+    // The most replicas of one vswitch.
+    size_t replica_count = 0;
+    std::set<std::string> machines;
   };
   std::map<std::string, Site> sites;
   std::map<std::string, Site*> sites_by_switch;
   for (const proto::SwitchView& view : snapshot.switches.switches()) {
     Site& site = *(sites_by_switch[view.name()] = &sites[view.site()]);
+    if (!view.gateway()) {
+      site.machines.insert(view.machine());
+    }
     const std::array capacity{view.capacity().flows(), view.capacity().packets_per_s(),
                               view.capacity().memory_bytes()};
     for (size_t index = 0; index < capacity.size() && !view.gateway(); ++index) {
@@ -105,19 +111,27 @@ size_t compute_lower_bound(const PlacementSnapshot& snapshot) {
       for (const auto& [site, count] : replica_counts) {
         site->demand[0] += static_cast<double>(count * vswitch.flow_count());
         site->demand[2] += static_cast<double>(count * vswitch.state_bytes());
-        site->machine_count = std::max(site->machine_count, count);
+        site->replica_count = std::max(site->replica_count, count);
       }
     }
   }
   size_t bound = 0;
   for (const auto& [name, site] : sites) {
-    size_t switch_count = site.machine_count;
-    for (size_t index = 0; index < site.demand.size() && site.machine_count > 0; ++index) {
+    if (site.replica_count == 0) {
+      continue;
+    }
+    size_t switch_count = 0;
+    for (size_t index = 0; index < site.demand.size(); ++index) {
       const double usable = site.largest_capacity.at(index) * snapshot.settings.max_utilization();
       switch_count =
           std::max(switch_count, static_cast<size_t>(std::ceil(site.demand.at(index) / usable)));
     }
-    bound += switch_count;
+    // The surviving machines must hold `switch_count` switches, so one of them has at least its
+    // even share, and the lost machine has as many.
+    if (const size_t survivor_count = site.machines.size() - 1; survivor_count > 0) {
+      switch_count += (switch_count + survivor_count - 1) / survivor_count;
+    }
+    bound += std::max(switch_count, std::min(site.replica_count + 1, site.machines.size()));
   }
   return bound;
 }

@@ -19,7 +19,8 @@ struct PlacementSnapshot {
 absl::StatusOr<PlacementSnapshot> read_placement(Lab& lab);
 
 // The sum over sites of the switches that the site's replicas need: the largest of total demand
-// over usable capacity for each resource, and of the machine count for anti-affinity.
+// over usable capacity for each resource, and of the machine count for anti-affinity, both after
+// the loss of one machine.
 size_t compute_lower_bound(const PlacementSnapshot& snapshot);
 
 // Adds the group `placement` if the scenario had an `operation` event, and a violation for each

@@ -41,6 +41,9 @@ std::string describe_failure(const proto::Report& report, const proto::RateSearc
     return fmt::format("{} packets were not delivered",
                        format_count(report.packets().sent() - report.packets().delivered()));
   }
+  if (report.has_steady() && !report.steady().has_one_way_p99_us()) {
+    return "the delay did not return to its baseline";
+  }
   return p99_ms < max_p99_ms
              ? ""
              : fmt::format("the one-way p99 is {:.1f} ms, not under {} ms", p99_ms, max_p99_ms);
@@ -98,6 +101,7 @@ proto::Report search_rate(const Scenario& scenario,
     summary.set_invalid_trials(summary.invalid_trials() + (report.valid() ? 0 : 1));
     if (failure.empty()) {
       result = report;
+      summary.set_reported_trial(trial);
       summary.set_highest_lossless_rate(rate);
       continue;
     }
@@ -105,6 +109,7 @@ proto::Report search_rate(const Scenario& scenario,
     summary.set_lowest_failing_rate(rate);
     if (trial == 1 || has_violation_besides_loss(report) || is_interrupted()) {
       result = report;
+      summary.set_reported_trial(trial);
       break;
     }
   }

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "lab/baseline.h"
 #include "lab/console.h"
 #include "lab/fault_report.h"
 #include "lab/wait.h"
@@ -87,7 +88,11 @@ void add_tenant_losses(const Observations& observations, const TenantResult& ten
     lost = lost_outside = 0;
   }
   // A killed switch takes its drop counters with it.
-  const bool has_fault = !fault_windows.empty();
+  const bool has_fault =
+      std::ranges::any_of(observations.events.faults, [&](const FaultRecord& fault) {
+        return std::ranges::count(fault.gateway_tenants, tenant.id) > 0 ||
+               std::ranges::count(fault.lost_replicas, tenant.id, &LostReplica::tenant) > 0;
+      });
   const uint64_t denied = verdict.denied_sent - verdict.denied_delivered;
   uint64_t counted = 0;
   for (const char* reason : {"policy", "no_state", "malformed", "bad_checksum", "invalid_tcp",
@@ -110,6 +115,8 @@ void add_tenant_losses(const Observations& observations, const TenantResult& ten
   packets.set_lost_outside_fault_window(packets.lost_outside_fault_window() + lost_outside);
 
   proto::Report::Flows& flows = *report.mutable_flows();
+  flows.set_recreated(flows.recreated() + tenant.recreated_count);
+  flows.set_state_lost(flows.state_lost() + tenant.recreated_count);
   flows.set_meter_checked(flows.meter_checked() + tenant.meters.checked);
   flows.set_meter_mismatched(flows.meter_mismatched() +
                              tenant.meters.count_violations(verdict.lost));
@@ -130,6 +137,12 @@ void add_traffic(const Observations& observations, proto::Report& report) {
   packets.set_cross_tenant(verdict.cross_tenant);
   packets.set_denied_delivered(verdict.denied_delivered);
   packets.set_icmp_errors(verdict.icmp_errors);
+  if (const auto delay = traffic::summarize_delay(results, {observations.measurement});
+      delay.packet_count > 0) {
+    packets.set_worst_delay_ms(
+        1e3 * to_seconds(traffic::find_max_delay(results, observations.measurement)));
+    packets.set_median_delay_ms(delay.p50_us / 1e3);
+  }
   proto::Report::Flows& flows = *report.mutable_flows();
   flows.set_probed(verdict.probed);
   flows.set_state_lost(verdict.state_lost);
@@ -164,11 +177,13 @@ void add_cluster(const Observations& observations, proto::Report::Load& load) {
 
 void add_moves(const Observations& observations, proto::Report& report) {
   const EventResults& events = observations.events;
-  if (events.operations.empty() && events.refused_count == 0 &&
+  const uint64_t election_count = observations.replicas.count_elections();
+  if (events.operations.empty() && events.refused_count == 0 && election_count == 0 &&
       observations.moves.moves().empty() && observations.config_change_count == 0) {
     return;
   }
   proto::Report::Moves& moves = *report.mutable_moves();
+  moves.set_elections(election_count);
   moves.set_refused(events.refused_count);
   moves.set_neighbor_config_changes(observations.config_change_count);
   std::map<proto::MoveView::State, uint64_t> counts;
@@ -207,21 +222,22 @@ void add_moves(const Observations& observations, proto::Report& report) {
   }
 }
 
-void add_excess_delay(const Observations& observations, proto::Report& report) {
-  const proto::TrafficResults& results = observations.workload.traffic;
-  const auto moves = traffic::summarize_excess_delay(results, observations.windows.moves);
-  if (!moves.has_value()) {
-    return;
+void add_excess_delay(const traffic::ExcessAnalysis& analysis, const Windows& windows,
+                      proto::Report& report) {
+  if (const auto moves = analysis.summarize_excess_delay(windows.moves)) {
+    proto::Report::Excess& excess = *report.mutable_excess_us();
+    excess.set_move_max_median(moves->max_median_us);
+    excess.set_move_max(moves->max_us);
+    excess.set_moved_worst_second_p99(moves->worst_second_p99_us);
+    if (moves->bystander_worst_second_p99_us.has_value()) {
+      excess.set_bystander_worst_second_p99(*moves->bystander_worst_second_p99_us);
+    }
   }
-  proto::Report::Excess& excess = *report.mutable_excess_us();
-  excess.set_move_max_median(moves->max_median_us);
-  excess.set_move_max(moves->max_us);
-  excess.set_moved_worst_second_p99(moves->worst_second_p99_us);
-  if (moves->bystander_worst_second_p99_us.has_value()) {
-    excess.set_bystander_worst_second_p99(*moves->bystander_worst_second_p99_us);
+  if (const auto updates = analysis.summarize_excess_delay(windows.updates)) {
+    report.mutable_excess_us()->set_update_max(updates->max_us);
   }
-  if (const auto controls =
-          traffic::summarize_excess_delay(results, observations.windows.controls)) {
+  if (const auto controls = analysis.summarize_excess_delay(windows.controls)) {
+    proto::Report::Excess& excess = *report.mutable_excess_us();
     excess.set_control_max_median(controls->max_median_us);
     excess.set_control_max(controls->max_us);
     excess.set_control_worst_second_p99(controls->worst_second_p99_us);
@@ -231,16 +247,18 @@ void add_excess_delay(const Observations& observations, proto::Report& report) {
   }
 }
 
-void add_steady_state(const Observations& observations, proto::Report& report) {
-  const proto::TrafficResults& results = observations.workload.traffic;
-  const traffic::DelaySummary delay =
-      traffic::summarize_delay(results, observations.windows.steady);
-  if (delay.packet_count == 0) {
+void add_steady_state(const Observations& observations, std::vector<Window> windows,
+                      proto::Report& report) {
+  if (!report.packets().has_worst_delay_ms()) {
     return;
   }
   proto::Report::Steady& steady = *report.mutable_steady();
-  steady.set_one_way_p50_us(delay.p50_us);
-  steady.set_one_way_p99_us(delay.p99_us);
+  windows.back().end = observations.measurement.end;
+  if (const auto delay = traffic::summarize_delay(observations.workload.traffic, windows);
+      delay.packet_count > 0) {
+    steady.set_one_way_p50_us(delay.p50_us);
+    steady.set_one_way_p99_us(delay.p99_us);
+  }
   const CpuUsage& cpu = observations.cpu;
   if (cpu.primary_seconds > 0) {
     const auto packet_count = static_cast<double>(cpu.delivered_count);
@@ -278,6 +296,8 @@ void add_violations(const Observations& observations, proto::Report& report) {
       {report.packets().corrupted(), "corrupted packets"},
       {report.packets().cross_tenant(), "packets delivered to another tenant"},
       {report.packets().denied_delivered(), "packets delivered against the policy"},
+      {report.packets().released_before_commit(), "packets that arrived faster than a commit"},
+      {report.flows().recreated(), "firewall entries that were lost and then recreated"},
       {report.flows().mapping_changed(), "changed address translations"},
       {report.flows().meter_mismatched(), "meter entries that differ from what was sent"},
       {report.faults().concurrent_writers(), "signs of concurrent writers"},
@@ -305,14 +325,18 @@ proto::Report build_report(const Observations& observations) {
   report.set_version(kReportVersion);
   report.set_valid(true);
   add_cluster(observations, *report.mutable_load());
+  const traffic::ExcessAnalysis analysis(observations.workload.traffic,
+                                         make_baseline(observations));
+  const Windows windows =
+      plan_windows(observations.events, observations.measurement.begin, analysis);
   if (!observations.workload.tenants.empty()) {
     add_traffic(observations, report);
-    add_excess_delay(observations, report);
-    add_steady_state(observations, report);
+    add_excess_delay(analysis, windows, report);
+    add_steady_state(observations, windows.steady, report);
   }
   add_moves(observations, report);
   add_placement(observations, report);
-  add_faults(observations, report);
+  add_faults(observations, analysis, windows, report);
   add_violations(observations, report);
   return report;
 }

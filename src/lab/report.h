@@ -26,12 +26,14 @@ struct Observations {
   // From the start of the traffic, and from the end of the warm-up, until the traffic stopped.
   traffic::Window traffic_window;
   traffic::Window measurement;
-  Windows windows;
   WorkloadResults workload;
   EventResults events;
   CpuUsage cpu;
   uint64_t config_change_count = 0;
-  uint64_t ownership_conflict_count = 0;
+  ReplicaHistory replicas;
+  // Of the topology.
+  std::vector<NetworkRule> links;
+  std::vector<InitialPlacement> initial_placements;
   // The switches before the first event; the slices and moves after the last.
   proto::SwitchList switches;
   proto::SliceList slices;

@@ -4,9 +4,10 @@
 #include <atomic>
 #include <thread>
 
+#include "lab/baseline.h"
 #include "lab/console.h"
+#include "lab/fault_report.h"
 #include "lab/html_report.h"
-#include "lab/ownership_monitor.h"
 #include "lab/proc_files.h"
 #include "lab/report.h"
 #include "lab/status_macros.h"
@@ -18,8 +19,10 @@ namespace {
 
 // CPU times have a resolution of 10 ms.
 constexpr Duration kMinSteadyTime = 2s;
-// Excess delay needs the median of the traffic after a window.
+// Excess delay needs the median of the traffic before the first event.
 constexpr Duration kBaselineTime = 500ms;
+// The longest wait after the last event for the delay and the protection to return.
+constexpr Duration kRecoveryTimeout = 30s;
 
 class Runner {
  public:
@@ -46,15 +49,21 @@ class Runner {
     workload_.start_traffic();
     ZINNIA_RETURN_IF_ERROR(lab_.sleep_for(std::max(from_seconds(file.warmup_s()), kBaselineTime)));
 
-    if (std::ranges::any_of(list_actions(file), [](const proto::Event* event) {
-          return find_fault(*event) != nullptr;
-        })) {
-      ownership_monitor_.start_polling(lab_);
-    }
+    SliceMonitor slice_monitor(lab_, workload_, observations_.slices);
     observations_.measurement.begin = workload_.get_time();
-    ZINNIA_ASSIGN_OR_RETURN(observations_.events,
-                            EventRunner(lab_, workload_, config_monitor_, seed_).run_events());
-    ZINNIA_RETURN_IF_ERROR(measure_steady_state());
+    ZINNIA_ASSIGN_OR_RETURN(
+        observations_.events,
+        EventRunner(lab_, workload_, config_monitor_, slice_monitor, seed_).run_events());
+    observations_.links = lab_.get_scenario().network.rules;
+    observations_.initial_placements = workload_.get_initial_placements();
+    if (lab_.get_scenario().measures_steady_state) {
+      ZINNIA_RETURN_IF_ERROR(measure_steady_state(slice_monitor));
+    }
+    if (observations_.events.placement_before) {
+      ZINNIA_ASSIGN_OR_RETURN(observations_.placement_after, read_placement(lab_));
+    }
+    observations_.traffic_window.end = observations_.measurement.end = workload_.get_time();
+    workload_.stop_traffic();
 
     phase_ = Phase::kProbing;
     print_progress("probing every live flow from the server side");
@@ -63,7 +72,7 @@ class Runner {
     ZINNIA_RETURN_IF_ERROR(wait_for_moves());
     ZINNIA_RETURN_IF_ERROR(observe_slices());
     observations_.config_change_count = config_monitor_.get_change_count();
-    observations_.ownership_conflict_count = ownership_monitor_.get_conflict_count();
+    observations_.replicas = slice_monitor.get_history();
     ZINNIA_RETURN_IF_ERROR(lab_.get_cluster().check_processes());
     return std::move(observations_);
   }
@@ -93,17 +102,42 @@ class Runner {
     return absl::OkStatus();
   }
 
-  // Keeps the traffic running until every control window has passed, and then stops it.
-  absl::Status measure_steady_state() {
-    Windows& windows = observations_.windows;
-    windows = plan_windows(observations_.events, observations_.measurement.begin);
-    ZINNIA_RETURN_IF_ERROR(lab_.sleep_for(windows.steady.back().begin - workload_.get_time()));
-    Time end = std::max(
-        workload_.get_time() + kMinSteadyTime,
+  // Keeps the traffic running until the delay and the protection have returned, and then until
+  // every control window has passed.
+  absl::Status measure_steady_state(const SliceMonitor& slice_monitor) {
+    const Time deadline = workload_.get_time() + kRecoveryTimeout;
+    // Reading the medians pauses the generator briefly, so the first plan assumes no backlog.
+    traffic::Window window = plan_last_steady_window({});
+    while (true) {
+      ZINNIA_RETURN_IF_ERROR(lab_.sleep_for(window.begin - workload_.get_time()));
+      ZINNIA_RETURN_IF_ERROR(
+          measure_cpu_usage(std::max(window.end, workload_.get_time() + kMinSteadyTime)));
+      window = plan_last_steady_window(workload_.collect_medians());
+      observations_.replicas = slice_monitor.get_history();
+      const Time now = workload_.get_time();
+      // Behind a long backlog, the packets that were sent in `window` have yet to arrive.
+      const bool has_recovered =
+          window.begin + recent_max_delay_.load() < now && has_protection_returned(observations_);
+      if (has_recovered ? window.end <= now || window.begin > deadline : now > deadline) {
+        return absl::OkStatus();
+      }
+    }
+  }
+
+  traffic::Window plan_last_steady_window(const proto::TrafficResults& delays) const {
+    const Windows windows = plan_windows(observations_.events, observations_.measurement.begin,
+                                         {delays, make_baseline(observations_)});
+    traffic::Window window = windows.steady.back();
+    window.end = std::max(
+        window.begin + kMinSteadyTime,
         observations_.measurement.begin + from_seconds(lab_.get_scenario().file.duration_s()));
     for (const traffic::Window& control : windows.controls) {
-      end = std::max(end, control.end + kBaselineTime);
+      window.end = std::max(window.end, control.end);
     }
+    return window;
+  }
+
+  absl::Status measure_cpu_usage(Time end) {
     print_progress("measuring the steady state for {:.0f} s",
                    to_seconds(end - workload_.get_time()));
     ZINNIA_RETURN_IF_ERROR(observe_slices());
@@ -113,12 +147,6 @@ class Runner {
     observations_.cpu = {after.delivered_count - before.delivered_count,
                          after.primary_seconds - before.primary_seconds,
                          after.total_seconds - before.total_seconds};
-    if (observations_.events.placement_before) {
-      ZINNIA_ASSIGN_OR_RETURN(observations_.placement_after, read_placement(lab_));
-    }
-    observations_.traffic_window.end = observations_.measurement.end = windows.steady.back().end =
-        workload_.get_time();
-    workload_.stop_traffic();
     return absl::OkStatus();
   }
 
@@ -164,7 +192,8 @@ class Runner {
         continue;
       }
       const traffic::Progress progress = workload_.get_progress();
-      const double max_delay_ms = 1e3 * to_seconds(workload_.take_max_delay());
+      recent_max_delay_ = workload_.take_max_delay();
+      const double max_delay_ms = 1e3 * to_seconds(recent_max_delay_);
       if (phase_ == Phase::kOpening) {
         print_progress("opened {} of {} flows", format_count(progress.opened_flows),
                        format_count(progress.initial_flows));
@@ -187,9 +216,10 @@ class Runner {
   const uint64_t seed_;
   Workload workload_;
   ConfigMonitor config_monitor_;
-  OwnershipMonitor ownership_monitor_;
   Observations observations_;
   std::atomic<Phase> phase_ = Phase::kIdle;
+  // Of the packets that arrived in the last second.
+  std::atomic<Duration> recent_max_delay_{};
   std::jthread progress_thread_;
 };
 
@@ -206,7 +236,7 @@ absl::StatusOr<Observations> observe_scenario(const Scenario& scenario,
 }  // namespace
 
 proto::Report run_scenario(const Scenario& scenario, const ClusterOptions& options, uint64_t seed,
-                           std::string* html_report) {
+                           std::string* delay_plot) {
   const std::vector<int> allowed_cpus = get_allowed_cpus();
   set_thread_cpus(scenario.shared_cpus);
   const absl::StatusOr<Observations> observations = observe_scenario(scenario, options, seed);
@@ -218,8 +248,8 @@ proto::Report run_scenario(const Scenario& scenario, const ClusterOptions& optio
     report.set_version(kReportVersion);
     report.set_invalid_reason(std::string(observations.status().message()));
   }
-  if (html_report != nullptr) {
-    *html_report = format_html_report(report, observations.ok() ? &*observations : nullptr);
+  if (delay_plot != nullptr) {
+    *delay_plot = observations.ok() ? format_delay_plot(*observations) : "";
   }
   return report;
 }

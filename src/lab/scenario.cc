@@ -154,6 +154,9 @@ absl::Status expand_scenario(Scenario& scenario) {
   ZINNIA_RETURN_IF_ERROR(validate_seconds("duration_s", file.duration_s()));
   ZINNIA_RETURN_IF_ERROR(validate_seconds("timeout_s", file.timeout_s()));
   scenario.timeout = file.timeout_s() > 0 ? from_seconds(file.timeout_s()) : kDefaultTimeout;
+  // Idle flows age during this wait, so it is short unless the machine may stall for long.
+  scenario.delivery_timeout =
+      3s + std::min<Duration>(file.topology().failure_timeout_ms() * 1ms, 10s);
   ZINNIA_ASSIGN_OR_RETURN(scenario.nodes, expand_topology(file.topology()));
   auto cpus = parse_cpu_set(file.topology().traffic_cpus(), get_allowed_cpus());
   if (!cpus.ok()) {

@@ -24,6 +24,11 @@ struct Scenario {
   std::vector<int> shared_cpus;
   NetworkPlan network;
   Duration timeout{};
+  // The silence after which missing packets count as lost.
+  Duration delivery_timeout{};
+  // If false, the traffic stops with the last event. The verdict is then complete, but the report
+  // lacks the control and steady figures.
+  bool measures_steady_state = true;
 };
 
 // Errors have the form "FILE:LINE: PATH: CAUSE".

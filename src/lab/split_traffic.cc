@@ -151,7 +151,6 @@ absl::StatusOr<proto::Report> check_result_files(const std::vector<std::string>&
     }
   }
   observations.traffic_window = observations.measurement = {.end = end};
-  observations.windows.steady = {observations.measurement};
   proto::Report report = build_report(observations);
   // The files say nothing about the cluster, or about the time at which the setup ended.
   report.clear_load();

@@ -10,10 +10,6 @@ namespace {
 
 using Names = std::set<std::string>;
 
-bool holds_replica(const proto::VSwitchView& vswitch, const std::string& switch_name) {
-  return vswitch.primary() == switch_name || std::ranges::count(vswitch.backups(), switch_name) > 0;
-}
-
 Names find_switches_without_replica(const std::vector<NodeSpec>& nodes,
                                     const std::vector<proto::VSwitchView>& vswitches) {
   Names used_machines;
@@ -120,6 +116,10 @@ std::vector<const NodeSpec*> expand_scope(const Cluster& cluster,
     }
   }
   return members;
+}
+
+bool holds_replica(const proto::VSwitchView& vswitch, const std::string& switch_name) {
+  return vswitch.primary() == switch_name || std::ranges::count(vswitch.backups(), switch_name) > 0;
 }
 
 bool is_on_packet_path(const proto::SliceView& slice, const std::string& switch_name) {

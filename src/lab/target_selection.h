@@ -23,6 +23,8 @@ std::vector<const NodeSpec*> expand_scope(const Cluster& cluster,
                                           const std::vector<const NodeSpec*>& nodes,
                                           proto::Event::Fault::Scope scope);
 
+bool holds_replica(const proto::VSwitchView& vswitch, const std::string& switch_name);
+
 // Whether `switch_name` holds a primary or an attachment of `slice`.
 bool is_on_packet_path(const proto::SliceView& slice, const std::string& switch_name);
 

@@ -50,18 +50,24 @@ std::vector<Window> plan_controls(const std::vector<Window>& moves, std::vector<
 
 }  // namespace
 
-Windows plan_windows(const EventResults& events, Time measurement_begin) {
+Windows plan_windows(const EventResults& events, Time measurement_begin,
+                     const traffic::ExcessAnalysis& analysis) {
   Windows windows;
   std::vector<Window> disturbances;
+  const auto add_disturbance = [&](Window window) {
+    window.end = analysis.find_recovery_time(window.end + kSettlingTime);
+    disturbances.push_back({window.begin - kInFlightTime, window.end});
+    return window;
+  };
   for (const OperationRecord& operation : events.operations) {
-    disturbances.push_back(operation.window);
-    disturbances.back().end += kSettlingTime;
-    if (!operation.window.tenants.empty()) {
-      windows.moves.push_back(disturbances.back());
+    if (const Window window = add_disturbance(operation.window); !window.tenants.empty()) {
+      windows.moves.push_back(window);
     }
   }
+  std::ranges::transform(events.updates, std::back_inserter(windows.updates), add_disturbance);
   for (const FaultRecord& fault : events.faults) {
-    disturbances.push_back({fault.injection.begin, fault.repair_time + kSettlingTime});
+    add_disturbance({fault.injection.begin, fault.repair_time});
+    windows.outages.push_back(disturbances.back());
   }
   Time gap_begin = measurement_begin;
   for (const Window& disturbance : merge_windows(std::move(disturbances))) {
@@ -71,7 +77,8 @@ Windows plan_windows(const EventResults& events, Time measurement_begin) {
     gap_begin = disturbance.end;
   }
   windows.steady.push_back({gap_begin, kNever});
-  windows.controls = plan_controls(windows.moves, windows.steady);
+  windows.controls =
+      plan_controls(windows.moves.empty() ? windows.updates : windows.moves, windows.steady);
   return windows;
 }
 

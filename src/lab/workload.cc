@@ -2,19 +2,13 @@
 
 #include <algorithm>
 
+#include "lab/firewall_check.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
 #include "spec/slice_defaults.h"
 
 namespace zinnia::lab {
 namespace {
-
-// The silence after which missing packets count as lost. Idle flows age meanwhile, so it is short
-// unless the scenario's failure timeout says that the machine may stall for long.
-Duration get_delivery_timeout(const Scenario& scenario) {
-  const std::chrono::milliseconds failure_timeout(scenario.file.topology().failure_timeout_ms());
-  return 3s + std::min<Duration>(failure_timeout, 10s);
-}
 
 bool is_deleted_by_event(const Scenario& scenario, const std::string& slice) {
   return std::ranges::any_of(scenario.file.events(), [&](const proto::Event& event) {
@@ -38,6 +32,19 @@ proto::TenantTraffic make_tenant_traffic(uint32_t id, const proto::Tenant& tenan
     path.set_server(find_socket(path.server()));
   }
   return traffic;
+}
+
+std::vector<PathOpenings> count_openings(const proto::Tenant& tenant, uint32_t id,
+                                         const proto::TrafficResults& traffic) {
+  std::vector<PathOpenings> openings;
+  for (const proto::SenderRecord& sender : traffic.senders()) {
+    if (sender.stream().tenant() == id) {
+      openings.push_back({tenant.paths(static_cast<int>(sender.stream().path())),
+                          sender.initial_flows() + sender.new_flows(),
+                          sender.stream().reverse() ? sender.denied_sent() : 0});
+    }
+  }
+  return openings;
 }
 
 void add_progress(traffic::Progress& total, const traffic::Progress& part) {
@@ -149,6 +156,23 @@ Time Workload::get_delivered_send_time() const {
   return time;
 }
 
+proto::TrafficResults Workload::collect_medians() const {
+  proto::TrafficResults results;
+  for (const auto& group : get_groups()) {
+    results.MergeFrom(group->engine->collect_medians());
+  }
+  return results;
+}
+
+std::vector<InitialPlacement> Workload::get_initial_placements() const {
+  const std::scoped_lock lock(mutex_);
+  return initial_placements_;
+}
+
+absl::StatusOr<proto::SliceView> Workload::read_slice(const std::string& name) {
+  return lab_.fetch_value([&](ApiClient& api) { return api.get_slice(name); });
+}
+
 Duration Workload::take_max_delay() {
   Duration max_delay{};
   for (const auto& group : get_groups()) {
@@ -162,9 +186,11 @@ absl::StatusOr<std::shared_ptr<Workload::Group>> Workload::open_group(
   auto group = std::make_shared<Group>();
   std::vector<proto::TenantTraffic> traffic;
   for (const proto::Tenant* tenant : tenants) {
+    ZINNIA_ASSIGN_OR_RETURN(const proto::SliceView view, read_slice(tenant->slice().name()));
     const std::scoped_lock lock(mutex_);
     const uint32_t id = ids_by_slice_[tenant->slice().name()] = ++last_tenant_id_;
     group->tenants_by_id[id] = tenant;
+    initial_placements_.push_back({id, view, {tenant->paths().begin(), tenant->paths().end()}});
     traffic.push_back(make_tenant_traffic(id, *tenant, lab_.assign_sockets(tenant->slice())));
   }
   const Scenario& scenario = lab_.get_scenario();
@@ -178,7 +204,7 @@ absl::StatusOr<std::shared_ptr<Workload::Group>> Workload::open_group(
   }
   absl::Status status = group->engine->wait_until_connected(scenario.timeout);
   if (status.ok()) {
-    status = group->engine->warm_up(get_delivery_timeout(scenario));
+    status = group->engine->warm_up(scenario.delivery_timeout);
   }
   ZINNIA_RETURN_IF_ERROR(lab_.get_failure());
   ZINNIA_RETURN_IF_ERROR(status);
@@ -186,15 +212,15 @@ absl::StatusOr<std::shared_ptr<Workload::Group>> Workload::open_group(
 }
 
 absl::Status Workload::finish_group(const std::shared_ptr<Group>& group, bool deleted) {
-  group->engine->wait_until_drained(get_delivery_timeout(lab_.get_scenario()));
-  group->engine->probe_flows(get_delivery_timeout(lab_.get_scenario()));
+  group->engine->wait_until_drained(lab_.get_scenario().delivery_timeout);
+  group->engine->probe_flows(lab_.get_scenario().delivery_timeout);
   ZINNIA_RETURN_IF_ERROR(lab_.get_failure());
+  const proto::TrafficResults traffic = group->engine->collect_results();
   std::vector<TenantResult> tenants;
   for (const auto& [id, tenant] : group->tenants_by_id) {
-    ZINNIA_ASSIGN_OR_RETURN(tenants.emplace_back(), read_tenant_result(*group, id));
+    ZINNIA_ASSIGN_OR_RETURN(tenants.emplace_back(), read_tenant_result(*group, id, traffic));
     tenants.back().deleted = deleted;
   }
-  const proto::TrafficResults traffic = group->engine->collect_results();
 
   const std::scoped_lock lock(mutex_);
   results_.traffic.MergeFrom(traffic);
@@ -207,7 +233,8 @@ absl::Status Workload::finish_group(const std::shared_ptr<Group>& group, bool de
   return absl::OkStatus();
 }
 
-absl::StatusOr<TenantResult> Workload::read_tenant_result(const Group& group, uint32_t id) {
+absl::StatusOr<TenantResult> Workload::read_tenant_result(const Group& group, uint32_t id,
+                                                          const proto::TrafficResults& traffic) {
   const proto::Tenant& tenant = *group.tenants_by_id.at(id);
   proto::SliceSpec slice = tenant.slice();
   apply_defaults(slice);
@@ -218,6 +245,9 @@ absl::StatusOr<TenantResult> Workload::read_tenant_result(const Group& group, ui
   ZINNIA_ASSIGN_OR_RETURN(result.statistics, lab_.fetch_value([&](ApiClient& api) {
     return api.get_slice_statistics(slice.name());
   }));
+  ZINNIA_ASSIGN_OR_RETURN(const proto::SliceView view, read_slice(slice.name()));
+  result.recreated_count =
+      count_recreated_entries(view.spec(), result.statistics, count_openings(tenant, id, traffic));
   ZINNIA_ASSIGN_OR_RETURN(result.meters, check_meters(lab_, slice, *group.engine, id,
                                                       tenant.traffic().persistent_flows() +
                                                           tenant.traffic().idle_flows()));

@@ -27,9 +27,18 @@ struct TenantResult {
   // The slice was deleted before the end of the run.
   bool deleted = false;
   MeterCheck meters;
+  // Firewall entries that were lost and then recreated by live traffic.
+  uint64_t recreated_count = 0;
   proto::SliceStatistics statistics;
   // False if the checker had no access to the API.
   bool has_statistics = true;
+};
+
+// A tenant's slice when its traffic began.
+struct InitialPlacement {
+  uint32_t id = 0;
+  proto::SliceView slice;
+  std::vector<proto::TrafficPath> paths;
 };
 
 struct WorkloadResults {
@@ -64,6 +73,9 @@ class Workload {
   Duration take_max_delay();
   // Every stream has delivered a packet that was scheduled at this time or later.
   Time get_delivered_send_time() const;
+  // As Engine::collect_medians(), for the tenants that have not been removed.
+  proto::TrafficResults collect_medians() const;
+  std::vector<InitialPlacement> get_initial_placements() const;
 
  private:
   // An engine warms up and drains as a whole, so a tenant that comes or goes has its own.
@@ -75,7 +87,9 @@ class Workload {
   absl::StatusOr<std::shared_ptr<Group>> open_group(
       const std::vector<const proto::Tenant*>& tenants);
   absl::Status finish_group(const std::shared_ptr<Group>& group, bool deleted);
-  absl::StatusOr<TenantResult> read_tenant_result(const Group& group, uint32_t id);
+  absl::StatusOr<TenantResult> read_tenant_result(const Group& group, uint32_t id,
+                                                  const proto::TrafficResults& traffic);
+  absl::StatusOr<proto::SliceView> read_slice(const std::string& name);
   std::vector<std::shared_ptr<Group>> get_groups() const;
 
   Lab& lab_;
@@ -86,6 +100,7 @@ class Workload {
   std::map<std::string, uint32_t> ids_by_slice_;
   uint32_t last_tenant_id_ = 0;
   traffic::Progress finished_progress_;
+  std::vector<InitialPlacement> initial_placements_;
   WorkloadResults results_;
   // Ends the engines' waits when the lab fails.
   std::jthread failure_monitor_;

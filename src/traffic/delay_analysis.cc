@@ -83,16 +83,11 @@ Histogram sum_bins(const proto::DelayRecord& record, Time begin, Time end) {
   return histogram;
 }
 
-// The larger of the medians before and after `window`, from intervals that lie wholly outside it.
-// A stream too slow to have a packet in either uses the median of its whole run.
-uint32_t compute_baseline(const proto::DelayRecord& record, const Window& window, Duration length) {
-  const Histogram before =
-      sum_bins(record, window.begin - length, window.begin - kHistogramInterval + 1ns);
-  const Histogram after =
-      sum_bins(record, window.end, std::min(window.end, kNever - length) + length);
-  return before.get_total() + after.get_total() == 0
-             ? sum_bins(record, {}, kNever).get_percentile(0.5)
-             : std::max(before.get_percentile(0.5), after.get_percentile(0.5));
+uint32_t compute_baseline_median(const proto::DelayRecord& record, const Window& window) {
+  const Histogram histogram = sum_bins(record, window.begin, window.end - kHistogramInterval + 1ns);
+  return histogram.get_total() > 0 || record.histogram_bins().empty()
+             ? histogram.get_percentile(0.5)
+             : get_bin_maximum(*std::ranges::min_element(record.histogram_bins()));
 }
 
 // Histograms of excess delay, one for each second of a window.
@@ -149,8 +144,20 @@ void accumulate_delays(const proto::TrafficResults& results, Select select) {
   }
 }
 
-Duration compute_stream_outage(const proto::SenderRecord& sender, const proto::DelayRecord& delays,
-                               const Window& window) {
+}  // namespace
+
+uint32_t ExcessAnalysis::Stream::get_baseline_ticks(Time send_time) const {
+  Duration added{};
+  for (const AddedPropagation& addition : additions) {
+    if (overlaps_window(addition.window, send_time, 1ms)) {
+      added = std::max(added, addition.delay);
+    }
+  }
+  return median_ticks + added / kTick;
+}
+
+Duration ExcessAnalysis::Stream::compute_outage(const Window& window) const {
+  const proto::DelayRecord& delays = receiver->delays();
   // Maps a millisecond of send time to the largest delay in it.
   std::map<Time, Duration> maxima;
   // The first delivery after the window ends an outage whose packets were all lost.
@@ -160,36 +167,51 @@ Duration compute_stream_outage(const proto::SenderRecord& sender, const proto::D
   visit_maxima(delays, {window.begin, end}, [&](Time time, uint32_t ticks) {
     maxima[time] = std::max(maxima[time], ticks * kTick);
   });
-  const Duration baseline = compute_baseline(delays, window, 500ms) * kTick;
   Duration outage{};
-  for (const uint32_t interval : sender.run_intervals()) {
+  for (const uint32_t interval : sender->run_intervals()) {
     const Time time = std::chrono::floor<std::chrono::milliseconds>(interval * kRunInterval);
     if (overlaps_window(window, time, 1ms)) {
       const auto next = maxima.lower_bound(time);
-      const Time arrival = next == maxima.end() ? window.end : next->first + next->second;
-      outage = std::max(outage, arrival - time - baseline);
+      const Time arrival = next == maxima.end() ? *sender->run_intervals().rbegin() * kRunInterval
+                                                : next->first + next->second;
+      outage = std::max(outage, arrival - time - get_baseline_ticks(time) * kTick);
     }
   }
   return outage;
 }
 
-}  // namespace
+ExcessAnalysis::ExcessAnalysis(const proto::TrafficResults& results, const Baseline& baseline) {
+  std::map<std::string, const proto::SenderRecord*> senders;
+  for (const proto::SenderRecord& sender : results.senders()) {
+    senders[sender.stream().SerializeAsString()] = &sender;
+  }
+  for (const proto::ReceiverRecord& receiver : results.receivers()) {
+    const proto::StreamId& id = receiver.stream();
+    streams_.push_back({&receiver, senders[id.SerializeAsString()],
+                        compute_baseline_median(receiver.delays(), baseline.window)});
+    std::ranges::copy_if(baseline.additions, std::back_inserter(streams_.back().additions),
+                         [&](const AddedPropagation& addition) {
+                           return addition.path == id.path() &&
+                                  addition.window.has_tenant(id.tenant());
+                         });
+  }
+}
 
-std::optional<ExcessDelay> compute_excess_delay(const proto::TrafficResults& results,
-                                                const Window& window, Duration baseline) {
+std::optional<ExcessDelay> ExcessAnalysis::compute_excess_delay(const Window& window) const {
   std::optional<uint32_t> max_ticks;
   SecondHistograms concerned(window.begin);
   SecondHistograms bystanders(window.begin);
-  for (const proto::ReceiverRecord& receiver : results.receivers()) {
-    const uint32_t median = compute_baseline(receiver.delays(), window, baseline);
+  for (const Stream& stream : streams_) {
+    const proto::ReceiverRecord& receiver = *stream.receiver;
     const bool is_concerned = window.has_tenant(receiver.stream().tenant());
     visit_bins(receiver.delays(), window, [&](Time time, uint32_t ticks, uint64_t count) {
       (is_concerned ? concerned : bystanders)
-          .add_delay(time, subtract_saturating(ticks, median), count);
+          .add_delay(time, subtract_saturating(ticks, stream.get_baseline_ticks(time)), count);
     });
     if (is_concerned) {
-      visit_maxima(receiver.delays(), window, [&](Time /*time*/, uint32_t ticks) {
-        max_ticks = std::max(max_ticks.value_or(0), subtract_saturating(ticks, median));
+      visit_maxima(receiver.delays(), window, [&](Time time, uint32_t ticks) {
+        max_ticks = std::max(max_ticks.value_or(0),
+                             subtract_saturating(ticks, stream.get_baseline_ticks(time)));
       });
     }
   }
@@ -200,12 +222,12 @@ std::optional<ExcessDelay> compute_excess_delay(const proto::TrafficResults& res
                      bystanders.get_worst_p99_us()};
 }
 
-std::optional<ExcessSummary> summarize_excess_delay(const proto::TrafficResults& results,
-                                                    const std::vector<Window>& windows) {
+std::optional<ExcessSummary> ExcessAnalysis::summarize_excess_delay(
+    const std::vector<Window>& windows) const {
   ExcessSummary summary;
   std::vector<double> maxima;
   for (const Window& window : windows) {
-    if (const std::optional<ExcessDelay> excess = compute_excess_delay(results, window)) {
+    if (const std::optional<ExcessDelay> excess = compute_excess_delay(window)) {
       maxima.push_back(excess->max_us);
       summary.worst_second_p99_us =
           std::max(summary.worst_second_p99_us, excess->worst_second_p99_us);
@@ -222,6 +244,36 @@ std::optional<ExcessSummary> summarize_excess_delay(const proto::TrafficResults&
   return summary;
 }
 
+Duration ExcessAnalysis::compute_outage(const Window& window) const {
+  Duration outage{};
+  for (const Stream& stream : streams_) {
+    if (stream.sender != nullptr && window.has_tenant(stream.sender->stream().tenant())) {
+      outage = std::max(outage, stream.compute_outage(window));
+    }
+  }
+  return outage;
+}
+
+Time ExcessAnalysis::find_recovery_time(Time earliest) const {
+  Time recovery_time = earliest;
+  for (const Stream& stream : streams_) {
+    const proto::DelayRecord& delays = stream.receiver->delays();
+    const auto& intervals = delays.histogram_intervals();
+    for (auto interval =
+             std::lower_bound(intervals.begin(), intervals.end(), earliest / kHistogramInterval);
+         interval != intervals.end();
+         interval = std::upper_bound(interval, intervals.end(), *interval)) {
+      const Time begin = *interval * kHistogramInterval;
+      const Duration median = sum_bins(delays, begin, begin + 1ns).get_percentile(0.5) * kTick;
+      if (median <= stream.get_baseline_ticks(begin) * kTick * 5 / 4 + 1ms) {
+        break;
+      }
+      recovery_time = std::max(recovery_time, begin + kHistogramInterval);
+    }
+  }
+  return recovery_time;
+}
+
 DelaySummary summarize_delay(const proto::TrafficResults& results,
                              const std::vector<Window>& windows) {
   DelayAccumulator accumulator;
@@ -235,21 +287,29 @@ DelaySummary summarize_delay(const proto::TrafficResults& results,
   return accumulator.summarize_delays();
 }
 
-Duration compute_outage(const proto::TrafficResults& results, const Window& window) {
-  Duration outage{};
-  for (const proto::SenderRecord& sender : results.senders()) {
-    const proto::StreamId& id = sender.stream();
-    if (!window.has_tenant(id.tenant())) {
-      continue;
-    }
-    for (const proto::ReceiverRecord& receiver : results.receivers()) {
-      if (receiver.stream().tenant() == id.tenant() && receiver.stream().path() == id.path() &&
-          receiver.stream().reverse() == id.reverse()) {
-        outage = std::max(outage, compute_stream_outage(sender, receiver.delays(), window));
-      }
+Duration find_max_delay(const proto::TrafficResults& results, const Window& window) {
+  uint32_t max_ticks = 0;
+  for (const proto::ReceiverRecord& receiver : results.receivers()) {
+    if (window.has_tenant(receiver.stream().tenant())) {
+      visit_maxima(receiver.delays(), window,
+                   [&](Time /*time*/, uint32_t ticks) { max_ticks = std::max(max_ticks, ticks); });
     }
   }
-  return outage;
+  return max_ticks * kTick;
+}
+
+uint64_t count_delays_below(const proto::TrafficResults& results, const Window& window,
+                            Duration limit) {
+  uint64_t total = 0;
+  for (const proto::ReceiverRecord& receiver : results.receivers()) {
+    if (window.has_tenant(receiver.stream().tenant())) {
+      visit_bins(receiver.delays(), window, [&](Time time, uint32_t ticks, uint64_t count) {
+        const bool is_inside = window.begin <= time && time + kHistogramInterval <= window.end;
+        total += is_inside && ticks * kTick < limit ? count : 0;
+      });
+    }
+  }
+  return total;
 }
 
 std::vector<DelayPoint> compute_delay_series(const proto::TrafficResults& results,

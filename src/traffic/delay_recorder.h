@@ -51,6 +51,8 @@ class DelayRecorder {
   }
 
   void write_record(proto::DelayRecord& record);
+  // Writes one bin for each closed interval: that of its median, with the count of all its packets.
+  void write_medians(proto::DelayRecord& record);
 
  private:
   static constexpr uint32_t kUnused = UINT32_MAX;
@@ -69,6 +71,7 @@ class DelayRecorder {
     uint32_t count;
   };
 
+  static void write_bins(std::deque<BinCount>& bins, proto::DelayRecord& record);
   void close_maximum(Maximum& maximum);
   void close_histogram(Histogram& histogram);
 
@@ -76,6 +79,7 @@ class DelayRecorder {
   std::array<Histogram, 2> open_histograms_;
   std::deque<Maximum> maxima_;
   std::deque<BinCount> bin_counts_;
+  std::deque<BinCount> medians_;
 };
 
 }  // namespace zinnia::traffic

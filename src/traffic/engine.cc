@@ -352,6 +352,14 @@ proto::TrafficResults Engine::collect_results() {
   return results;
 }
 
+proto::TrafficResults Engine::collect_medians() {
+  proto::TrafficResults results;
+  state_->visit_peers(std::nullopt, [&](Peer& peer, Time /*now*/) {
+    peer.write_medians(*results.add_receivers());
+  });
+  return results;
+}
+
 std::vector<std::optional<FlowTotals>> Engine::get_flow_totals(
     uint32_t tenant, const google::protobuf::RepeatedPtrField<proto::Flow>& flows) {
   std::vector<Tuple> tuples;

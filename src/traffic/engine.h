@@ -104,6 +104,8 @@ class Engine {
   Time get_delivered_send_time();
   // Copies the records on the engine's threads, which delays any running traffic.
   proto::TrafficResults collect_results();
+  // Only each stream's median delay in each 100 ms, which is cheap enough while traffic runs.
+  proto::TrafficResults collect_medians();
 
   // For each of `flows`, as a meter on the client side of any translation lists them: the packets
   // and frame bytes that this engine sent in both directions, probes included. The entry is nullopt

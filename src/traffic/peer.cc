@@ -348,10 +348,16 @@ void Peer::write_records(uint64_t unsent_count, proto::TrafficResults& results) 
   proto::SenderRecord& sender = *results.add_senders() = sender_;
   sender.set_dropped(sender.dropped() + unsent_count);
   sender.set_new_flows(new_flow_count_);
+  sender.set_initial_flows(is_server_ ? 0 : plan_.get_initial_count());
   send_log_.write_record(sender);
   proto::ReceiverRecord& receiver = *results.add_receivers() = receiver_;
   tracker_.write_record(receiver);
   delays_.write_record(*receiver.mutable_delays());
+}
+
+void Peer::write_medians(proto::ReceiverRecord& record) {
+  *record.mutable_stream() = receiver_.stream();
+  delays_.write_medians(*record.mutable_delays());
 }
 
 std::optional<FlowTotals> Peer::get_flow_totals(const Tuple& tuple) {

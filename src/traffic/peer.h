@@ -77,6 +77,7 @@ class Peer {
   Time get_delivered_send_time() const { return tracker_.get_newest_send_time(); }
   // `unsent_count` frames remain in the connection's queue.
   void write_records(uint64_t unsent_count, proto::TrafficResults& results);
+  void write_medians(proto::ReceiverRecord& record);
   std::optional<FlowTotals> get_flow_totals(const Tuple& tuple);
 
  protected:

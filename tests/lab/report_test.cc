@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "config/json_message.h"
-#include "lab/ownership_monitor.h"
 
 namespace zinnia::lab {
 namespace {
@@ -38,6 +37,34 @@ class ReportTest : public ::testing::Test {
   TenantResult& get_tenant() { return observations.workload.tenants[0]; }
   bool has_run_passed() const { return has_passed(build_report(observations)); }
 
+  // Records a protected vswitch whose first member is the primary.
+  void observe_vswitch(Time time, uint64_t epoch, uint64_t term,
+                       const std::vector<std::string>& members) {
+    proto::SliceList list;
+    proto::VSwitchView& vswitch = *list.add_slices()->add_vswitches();
+    vswitch.set_epoch(epoch);
+    vswitch.set_term(term);
+    vswitch.set_health(proto::HEALTH_PROTECTED);
+    vswitch.set_primary(members[0]);
+    vswitch.mutable_backups()->Assign(members.begin() + 1, members.end());
+    observations.replicas.observe_slices(list, time);
+  }
+
+  // Loses one packet at 10 s, while the vswitch is on s1, s2 and s3.
+  void lose_packet() {
+    sender.set_run_intervals(0, 100'000);
+    set_delivered_count(999);
+    observations.measurement.end = 20s;
+    observe_vswitch(0s, 1, 1, {"s1", "s2", "s3"});
+  }
+
+  static FaultRecord make_crash(Time time, const std::string& name, uint32_t tenant = 1) {
+    return {
+        .injection = {time, time, {tenant}},
+        .repair_time = time,
+        .lost_replicas = {{.tenant = tenant, .epoch = 1, .switch_name = name, .machine = name}}};
+  }
+
   Observations observations;
   proto::SenderRecord& sender = *observations.workload.traffic.add_senders();
   proto::ReceiverRecord& receiver = *observations.workload.traffic.add_receivers();
@@ -64,16 +91,54 @@ TEST_F(ReportTest, EachPacketViolationFails) {
   }
 }
 
-TEST_F(ReportTest, OnlyAFaultOfTheSameTenantAndTimeExemptsALoss) {
-  set_delivered_count(999);
+TEST_F(ReportTest, TheLossOfOneMachineExemptsNoPacket) {
+  lose_packet();
+  observations.events.faults = {make_crash(9s, "s1"), make_crash(9s, "s2", 2),
+                                make_crash(10s, "s1")};
+  EXPECT_EQ(build_report(observations).packets().lost_outside_fault_window(), 1);
   EXPECT_FALSE(has_run_passed());
-  observations.events.faults = {{.injection = {490ms, 510ms, {2}}},
-                                {.injection = {490ms, 510ms, {}}},
-                                {.injection = {400ms, 410ms, {1}}}};
-  EXPECT_FALSE(has_run_passed());
-  observations.events.faults.push_back({.injection = {490ms, 510ms, {1}}});
+}
+
+TEST_F(ReportTest, ASecondMachineLossExemptsPacketsOnlyBeforeProtectionReturns) {
+  lose_packet();
+  observations.events.faults = {make_crash(7s, "s1"), make_crash(10s, "s2")};
   EXPECT_TRUE(has_run_passed());
   EXPECT_EQ(build_report(observations).packets().lost(), 1);
+  observe_vswitch(9s, 2, 1, {"s2", "s3", "s4"});
+  EXPECT_FALSE(has_run_passed());
+}
+
+TEST_F(ReportTest, ALateSecondLossExemptsPacketsOnlyWithoutControllersOrASpareMachine) {
+  lose_packet();
+  std::vector<FaultRecord>& faults = observations.events.faults;
+  faults = {make_crash(4s, "s1"), make_crash(10s, "s2")};
+  EXPECT_FALSE(has_run_passed());
+  faults[0].lost_replicas[0].has_spare_machine = false;
+  EXPECT_TRUE(has_run_passed());
+  faults[0].lost_replicas[0].has_spare_machine = true;
+  faults.push_back({.injection = {3s, 3s}, .disables_controllers = true});
+  EXPECT_TRUE(has_run_passed());
+}
+
+TEST_F(ReportTest, AGatewayCrashExemptsItsTenantsUntilItsRepair) {
+  lose_packet();
+  FaultRecord& fault = observations.events.faults.emplace_back(FaultRecord{
+      .injection = {7s, 7s}, .repair_time = 10s, .gateway_tenants = {2}, .is_repaired = true});
+  EXPECT_FALSE(has_run_passed());
+  fault.gateway_tenants = {1};
+  EXPECT_TRUE(has_run_passed());
+  fault.repair_time = 8s;
+  EXPECT_FALSE(has_run_passed());
+}
+
+TEST_F(ReportTest, ProtectionReturnsWithAnEpochThatLacksTheLostProcess) {
+  lose_packet();
+  observations.events.faults = {make_crash(10s, "s1")};
+  observe_vswitch(11s, 1, 2, {"s2", "s1", "s3"});
+  observe_vswitch(12s, 2, 1, {"s2", "s1", "s4"});
+  EXPECT_EQ(build_report(observations).faults().reprotection_max_s(), 10);
+  observe_vswitch(13s, 3, 1, {"s2", "s3", "s4"});
+  EXPECT_EQ(build_report(observations).faults().reprotection_max_s(), 3);
 }
 
 TEST_F(ReportTest, PolicingExemptsALossOnlyIfExactAndAboveTheContract) {
@@ -97,9 +162,11 @@ TEST_F(ReportTest, PolicingAboveTheContractedBitRateExemptsALoss) {
 }
 
 TEST_F(ReportTest, AFaultExemptsNoLossLaterInItsOutageOrIfItExpectsNone) {
-  set_delivered_count(999);
-  observations.events.faults = {{.injection = {400ms, 410ms, {1}}, .repair_time = 900ms},
-                                {.injection = {490ms, 510ms, {1}}, .exempts_loss = false}};
+  lose_packet();
+  observations.events.faults = {make_crash(9s, "s1"), make_crash(9s, "s2"), make_crash(10s, "s3")};
+  observations.events.faults[1].repair_time = 12s;
+  EXPECT_TRUE(has_run_passed());
+  observations.events.faults[2].expects_no_loss = true;
   EXPECT_EQ(build_report(observations).packets().lost_outside_fault_window(), 1);
 }
 
@@ -122,18 +189,14 @@ TEST_F(ReportTest, TheLossOfABackupIsReportedSeparately) {
   EXPECT_FALSE(report.faults().has_outage_median_ms());
 }
 
-TEST_F(ReportTest, TwoPrimariesOfOneEpochAndForkedStateCountAsConcurrentWriters) {
-  observations.events.faults.emplace_back();
-  OwnershipMonitor monitor;
-  proto::SliceList list;
-  proto::VSwitchView& vswitch = *list.add_slices()->add_vswitches();
-  for (const auto& [epoch, primary] : {std::pair{1, "s1"}, {2, "s2"}, {1, "s1"}, {2, "s3"}}) {
-    EXPECT_EQ(monitor.get_conflict_count(), 0);
-    vswitch.set_epoch(epoch);
-    vswitch.set_primary(primary);
-    monitor.observe_slices(list);
-  }
-  observations.ownership_conflict_count = monitor.get_conflict_count();
+TEST_F(ReportTest, TwoPrimariesOfOneTermAndForkedStateCountAsConcurrentWriters) {
+  observe_vswitch(0s, 1, 2, {"s1"});
+  observe_vswitch(1s, 1, 4, {"s2"});
+  observe_vswitch(1s, 1, 2, {"s1"});
+  observe_vswitch(2s, 2, 2, {"s3"});
+  EXPECT_TRUE(has_run_passed());
+  EXPECT_EQ(build_report(observations).moves().elections(), 3);
+  observe_vswitch(2s, 2, 2, {"s2"});
   EXPECT_FALSE(has_run_passed());
   get_tenant().meters = {.checked = 10, .mismatched = 1};
   EXPECT_EQ(build_report(observations).faults().concurrent_writers(), 2);
@@ -147,7 +210,7 @@ TEST_F(ReportTest, DeniedPacketsMustBeCountedExactly) {
 }
 
 TEST_F(ReportTest, PerCoreRatesExcludeTheBacklogOfAnOverload) {
-  observations.windows.steady = {observations.measurement};
+  observations.events.operations.clear();
   receiver.mutable_delays()->add_histogram_intervals(5);
   receiver.mutable_delays()->add_histogram_bins(1);
   receiver.mutable_delays()->add_histogram_counts(1000);

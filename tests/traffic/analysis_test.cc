@@ -1,40 +1,16 @@
 #include <gtest/gtest.h>
 
-#include <functional>
-
 #include "traffic/delay_analysis.h"
 #include "traffic/delay_recorder.h"
 #include "traffic/frame.h"
 #include "traffic/sequence.h"
+#include "traffic/synthetic_stream.h"
 #include "traffic/verdict.h"
 
 namespace zinnia::traffic {
 namespace {
 
-// Adds a stream of 10,000 packets/s for 10 s. `get_delay` returns nullopt for a lost packet.
-void add_stream(proto::TrafficResults& results, uint32_t tenant,
-                const std::function<std::optional<Duration>(Time)>& get_delay) {
-  SendLog log;
-  SequenceTracker tracker;
-  DelayRecorder recorder;
-  for (Time time = 0s; time < 10s; time += 100us) {
-    const uint64_t sequence = log.assign_sequence(time);
-    if (const std::optional<Duration> delay = get_delay(time)) {
-      tracker.record_arrival(sequence);
-      recorder.record_delay(time, *delay / kTick);
-    }
-  }
-  results.set_version(kResultsVersion);
-  proto::SenderRecord& sender = *results.add_senders();
-  proto::ReceiverRecord& receiver = *results.add_receivers();
-  sender.mutable_stream()->set_tenant(tenant);
-  receiver.mutable_stream()->set_tenant(tenant);
-  log.write_record(sender);
-  tracker.write_record(receiver);
-  recorder.write_record(*receiver.mutable_delays());
-}
-
-TEST(DelayAnalysisTest, ExcessIsAboveTheLargerMedian) {
+TEST(DelayAnalysisTest, ExcessIsAboveTheFirstMedianPlusAddedPropagation) {
   proto::TrafficResults results;
   // A move at 2.5 s lengthens the path from 200 us to 1 ms, and holds 2% of one second's packets.
   add_stream(results, 0, [](Time time) -> Duration {
@@ -44,15 +20,16 @@ TEST(DelayAnalysisTest, ExcessIsAboveTheLargerMedian) {
              [](Time time) -> Duration { return time >= 3s && time < 3100ms ? 400us : 100us; });
   const Window move = {2s, 4s, {0}};
   const Window control = {6s, 8s, {0}};
+  const ExcessAnalysis analysis(results, {{0s, 2s}, {{{2s, kNever, {0}}, 0, 800us}}});
 
-  const ExcessDelay excess = compute_excess_delay(results, move).value();
+  const ExcessDelay excess = analysis.compute_excess_delay(move).value();
   EXPECT_NEAR(excess.max_us, 5000, 40);
   EXPECT_NEAR(excess.worst_second_p99_us, 5000, 300);
   EXPECT_NEAR(excess.bystander_worst_second_p99_us.value(), 300, 20);
-  EXPECT_EQ(compute_excess_delay(results, control)->max_us, 0);
-  EXPECT_FALSE(compute_excess_delay(results, {20s, 21s}).has_value());
+  EXPECT_EQ(analysis.compute_excess_delay(control)->max_us, 0);
+  EXPECT_FALSE(analysis.compute_excess_delay({20s, 21s}).has_value());
 
-  const ExcessSummary summary = summarize_excess_delay(results, {control, move, control}).value();
+  const ExcessSummary summary = analysis.summarize_excess_delay({control, move, control}).value();
   EXPECT_EQ(summary.max_median_us, 0);
   EXPECT_EQ(summary.max_us, excess.max_us);
 
@@ -74,9 +51,10 @@ TEST(DelayAnalysisTest, OutageCoversHeldAndLostPackets) {
   add_stream(results, 1, [](Time time) -> std::optional<Duration> {
     return time >= 2s && time < 2070ms ? std::nullopt : std::optional(100us);
   });
-  EXPECT_NEAR(compute_outage(results, {1900ms, 3s, {0}}) / 1.0ms, 40, 0.1);
-  EXPECT_NEAR(compute_outage(results, {1900ms, 3s, {1}}) / 1.0ms, 70, 0.1);
-  EXPECT_EQ(compute_outage(results, {5s, 6s}), 0s);
+  const ExcessAnalysis analysis(results, {{0s, 1s}});
+  EXPECT_NEAR(analysis.compute_outage({1900ms, 3s, {0}}) / 1.0ms, 40, 0.1);
+  EXPECT_NEAR(analysis.compute_outage({1900ms, 3s, {1}}) / 1.0ms, 70, 0.1);
+  EXPECT_EQ(analysis.compute_outage({5s, 6s}), 0s);
   EXPECT_EQ(compute_verdict(results).lost, 700);
   EXPECT_EQ(count_lost_outside(compute_verdict(results), {{2s, 2010ms}}), 600);
 }
