@@ -105,7 +105,7 @@ ByteVector make_discovery_frame(const NeighborMessage& message, MacAddress desti
 std::optional<NeighborMessage> parse_neighbor_message(const PacketView& view) {
   std::optional<NeighborMessage> message;
   if (view.get_network_protocol() == NetworkProtocol::kOther) {
-    message = parse_arp(view.get_frame());
+    message = parse_arp(view.get_frame().subspan(get_priority_tag_size(view.get_frame())));
   } else if (view.get_network_protocol() == NetworkProtocol::kIpv6) {
     message = parse_discovery(view);
   }

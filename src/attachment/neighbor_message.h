@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <span>
 
 #include "packet/packet_view.h"
 #include "spec/attachment_spec.h"
@@ -15,6 +17,14 @@ struct HostAddress {
   bool operator==(const HostAddress&) const = default;
   bool is_in(const IpPrefix& prefix) const {
     return is_ipv6 == prefix.is_ipv6 && prefix.first <= value && value <= prefix.last;
+  }
+  bool is_in_any(std::span<const IpPrefix> prefixes) const {
+    return std::ranges::any_of(prefixes, [&](const IpPrefix& prefix) { return is_in(prefix); });
+  }
+  bool is_address_of(std::span<const RoutingConfig::Route> routes) const {
+    return std::ranges::any_of(routes, [&](const RoutingConfig::Route& route) {
+      return *this == HostAddress{route.address, route.prefix.is_ipv6};
+    });
   }
 
   template <typename Hash>

@@ -7,6 +7,15 @@ namespace zinnia {
 
 inline constexpr size_t kEthernetHeaderLength = 14;
 
+// An IEEE 802.1Q tag with VLAN ID 0 gives only a priority, so its frame counts as untagged. Returns
+// 0 if `frame` has no such tag.
+inline size_t get_priority_tag_size(Bytes frame) {
+  constexpr size_t kTagSize = 4;
+  const bool has_tag = frame.size() >= kEthernetHeaderLength + kTagSize &&
+                       (load_be32(&frame[12]) & 0xffff0fff) == 0x81000000;
+  return has_tag ? kTagSize : 0;
+}
+
 // Appends the record of the frame that consists of `headers` and `payload`. Returns the copy of the
 // frame, which is valid until `records` grows.
 inline MutableBytes append_record(ByteVector& records, Bytes headers, Bytes payload = {}) {

@@ -33,12 +33,23 @@ const Route* find_longest_match(const std::vector<Route>& routes, const HostAddr
 
 // Reads the destination of an untagged IP packet without validating the rest of its header.
 Bytes get_destination_address(Bytes frame) {
+  frame = frame.subspan(get_priority_tag_size(frame));
   const uint16_t ether_type = load_be16(&frame[12]);
   const Bytes packet = frame.subspan(kEthernetHeaderLength);
   if (ether_type == 0x0800 && packet.size() >= 20) {
     return packet.subspan(16, 4);
   }
   return ether_type == 0x86dd && packet.size() >= 40 ? packet.subspan(24, 16) : Bytes();
+}
+
+// Removes the priority tag of `frame`, which is part of a record, and returns the shorter frame.
+MutableBytes remove_priority_tag(MutableBytes frame) {
+  const MutableBytes untagged = frame.subspan(get_priority_tag_size(frame));
+  if (untagged.size() != frame.size()) [[unlikely]] {
+    std::memmove(untagged.data(), frame.data(), 2 * sizeof(MacAddress));
+    store_be32(untagged.data() - kRecordHeaderSize, untagged.size());
+  }
+  return untagged;
 }
 
 }  // namespace
@@ -53,7 +64,8 @@ RoutedInterface::RoutedInterface(RoutingConfig config, DropCounters& drops)
               [this](size_t count) {
                 drops_.count_drop(proto::DROP_REASON_NEIGHBOR_UNRESOLVED, count);
               },
-      }) {}
+      }),
+      announcer_(config_, std::bind_front(&RoutedInterface::send_announcement, this)) {}
 
 bool RoutedInterface::filter_ingress(Bytes frame, Time now) {
   const auto destination_mac = load<MacAddress>(frame.data());
@@ -71,6 +83,11 @@ bool RoutedInterface::filter_ingress(Bytes frame, Time now) {
   const Bytes destination_bytes = get_destination_address(frame);
   if (!is_unicast || destination_bytes.empty()) {
     drops_.count_drop(proto::DROP_REASON_NOT_FOR_GATEWAY);
+    const auto source_mac = load<MacAddress>(&frame[6]);
+    if (!destination_bytes.empty() && ((destination_mac[0] | source_mac[0]) & 1) == 0) {
+      announcer_.correct_neighbor(
+          source_mac, load_host_address(destination_bytes.data(), destination_bytes.size()), now);
+    }
     return false;
   }
   // The vswitch drops and counts a malformed packet.
@@ -140,8 +157,8 @@ Bytes RoutedInterface::route_egress(MutableBytes records, Time now) {
   }
   size_t size = 0;
   for (MutableBytes remaining = records; !remaining.empty();) {
-    const uint8_t* record = remaining.data();
-    const MutableBytes frame = take_record(remaining);
+    const MutableBytes frame = remove_priority_tag(take_record(remaining));
+    const uint8_t* record = frame.data() - kRecordHeaderSize;
     const Bytes destination =
         frame.size() < kMinPacketSize ? Bytes() : get_destination_address(frame);
     if (destination.empty() || !is_unicast_address(destination)) {
@@ -154,6 +171,10 @@ Bytes RoutedInterface::route_egress(MutableBytes records, Time now) {
       drops_.count_drop(proto::DROP_REASON_NO_ROUTE);
       continue;
     }
+    if (announcer_.needs_sources()) {
+      announcer_.handle_source(
+          load_host_address(destination.data() - destination.size(), destination.size()), now);
+    }
     store(&frame[6], config_.mac_address);
     if (neighbors_.resolve_frame(*next_hop, frame, now)) {
       if (record != &records[size]) {
@@ -165,27 +186,21 @@ Bytes RoutedInterface::route_egress(MutableBytes records, Time now) {
   return records.first(size);
 }
 
-void RoutedInterface::announce_addresses() {
-  for (const Route& own : config_.addresses) {
-    // A gratuitous ARP request, or an unsolicited advertisement.
-    const bool is_ipv6 = own.prefix.is_ipv6;
-    send_frame(make_neighbor_frame({.is_request = !is_ipv6,
-                                    .sender = {own.address, is_ipv6},
-                                    .sender_mac = config_.mac_address,
-                                    .target = {is_ipv6 ? 0 : own.address, is_ipv6}},
-                                   kBroadcastAddress));
-  }
+// A gratuitous ARP request, or an unsolicited advertisement.
+void RoutedInterface::send_announcement(const HostAddress& address, const MacAddress& destination) {
+  send_frame(make_neighbor_frame({.is_request = !address.is_ipv6,
+                                  .sender = address,
+                                  .sender_mac = config_.mac_address,
+                                  .target = {address.is_ipv6 ? 0 : address.value, address.is_ipv6}},
+                                 destination));
 }
 
 bool RoutedInterface::is_own_address(const HostAddress& address) const {
-  return std::ranges::any_of(config_.addresses, [&](const Route& own) {
-    return address == HostAddress{own.address, own.prefix.is_ipv6};
-  });
+  return address.is_address_of(config_.addresses);
 }
 
 bool RoutedInterface::is_proxied(const HostAddress& address) const {
-  return std::ranges::any_of(config_.proxy_prefixes,
-                             [&](const IpPrefix& prefix) { return address.is_in(prefix); });
+  return address.is_in_any(config_.proxy_prefixes);
 }
 
 // Returns the address from which the interface talks to the neighbor `address`, if it is one.

@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "attachment/address_announcer.h"
 #include "attachment/neighbor_cache.h"
 #include "base/drop_counters.h"
 #include "packet/icmp_rate_limiter.h"
@@ -31,11 +32,16 @@ class RoutedInterface {
   // The ICMP errors that route_egress() has originated, which the caller sends into the slice.
   std::vector<ByteVector> take_errors() { return std::exchange(errors_, {}); }
 
-  // Announces the interface's addresses, which replaces an outdated MAC address at its neighbors.
-  void announce_addresses();
+  // Makes run_timers() announce the own and the proxied addresses several times.
+  void announce_addresses() { announcer_.start_rounds(); }
 
-  void run_timers(Time now) { neighbors_.run_timers(now); }
-  Time get_deadline() const { return neighbors_.get_deadline(); }
+  void run_timers(Time now) {
+    neighbors_.run_timers(now);
+    announcer_.run_timers(now);
+  }
+  Time get_deadline() const {
+    return std::min(neighbors_.get_deadline(), announcer_.get_deadline());
+  }
 
   // Records for the tenant: neighbor messages, echo replies and frames that have waited. The caller
   // removes what it has written, and may append what it could not write.
@@ -52,12 +58,14 @@ class RoutedInterface {
   void reject_packet(const PacketView& view, Time now);
   void handle_neighbor_message(const NeighborMessage& message, Time now);
   void send_request(const HostAddress& neighbor);
+  void send_announcement(const HostAddress& address, const MacAddress& destination);
   void send_frame(Bytes frame);
 
   RoutingConfig config_;
   DropCounters& drops_;
   ByteVector output_;
   NeighborCache neighbors_;
+  AddressAnnouncer announcer_;
   ByteVector fragmented_records_;
   std::vector<ByteVector> errors_;
   IcmpRateLimiter error_limiter_;

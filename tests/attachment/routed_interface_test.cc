@@ -199,6 +199,84 @@ TEST_F(RoutedInterfaceTest, OnlyRoutableIpPacketsPass) {
   EXPECT_EQ(drops.get_count(proto::DROP_REASON_NO_ROUTE), 2);
 }
 
+ByteVector add_priority_tag(ByteVector frame) {
+  frame.insert(frame.begin() + 12, {0x81, 0x00, 0xa0, 0x00});
+  return frame;
+}
+
+TEST_F(RoutedInterfaceTest, AFrameWithVlanIdZeroCountsAsUntagged) {
+  interface.filter_ingress(add_priority_tag(kHostArpRequest), now);
+  interface.filter_ingress(add_priority_tag(kHostSolicitation), now);
+  EXPECT_THAT(take_output(), ElementsAre(kGatewayArpReply, kGatewayAdvertisement));
+  for (const char* address : {"10.0.0.2", "fd00::2"}) {
+    const ByteVector packet = make_packet(address);
+    const ByteVector tagged = add_priority_tag(set_mac_addresses(packet, kGatewayMac));
+    EXPECT_TRUE(interface.filter_ingress(tagged, now));
+    EXPECT_EQ(route_frames({tagged, packet, tagged}), Frames(3, set_mac_addresses(packet)));
+  }
+}
+
+class AnnouncementTest : public RoutedInterfaceTest {
+ protected:
+  void start_announcements(const std::vector<std::string>& proxy_prefixes) {
+    RoutingConfig config = make_config();
+    config.proxy_prefixes.clear();
+    for (const std::string& prefix : proxy_prefixes) {
+      config.proxy_prefixes.push_back(*parse_ip_prefix(prefix));
+    }
+    interface.set_config(config);
+    interface.announce_addresses();
+  }
+
+  std::vector<HostAddress> take_announced_addresses() {
+    std::vector<HostAddress> addresses;
+    for (ByteVector& frame : take_output()) {
+      PacketView view;
+      view.parse_frame(frame);
+      const NeighborMessage message = parse_neighbor_message(view).value_or(NeighborMessage{});
+      EXPECT_EQ(message.sender_mac, kGatewayMac);
+      addresses.push_back(message.sender);
+    }
+    return addresses;
+  }
+};
+
+TEST_F(AnnouncementTest, OwnAndProxiedAddressesAreAnnouncedInPacedRounds) {
+  start_announcements({"203.0.113.0/24", "fd00::80", "10.0.0.2"});
+  std::vector<HostAddress> addresses;
+  while (interface.get_deadline() != kNever) {
+    now = std::max(now, interface.get_deadline());
+    interface.run_timers(now);
+    const std::vector<HostAddress> burst = take_announced_addresses();
+    EXPECT_LE(burst.size(), 32);
+    addresses.insert(addresses.end(), burst.begin(), burst.end());
+  }
+  EXPECT_GT(now, 31s);
+  for (const char* address : {"10.0.0.1", "fd00::1", "203.0.113.0", "203.0.113.255", "fd00::80"}) {
+    EXPECT_EQ(std::ranges::count(addresses, parse_host(address)), 6) << address;
+  }
+  EXPECT_EQ(std::ranges::count(addresses, parse_host("10.0.0.2")), 0) << "it is a next hop";
+}
+
+TEST_F(AnnouncementTest, AnAddressOfALargePrefixIsAnnouncedWhenItSends) {
+  interface.filter_ingress(kHostSolicitation, now);
+  start_announcements({"fd00:9::/64"});
+  interface.run_timers(now);
+  take_output();
+  EXPECT_EQ(route_frames(Frames(3, make_packet("fd00::2"))).size(), 3);
+  EXPECT_THAT(take_announced_addresses(), ElementsAre(parse_host("fd00:9::1")));
+}
+
+TEST_F(AnnouncementTest, ASenderWithAnOutdatedMacAddressIsCorrectedOncePerSecond) {
+  for (int second = 0; second < 2; ++second) {
+    for (int count = 0; count < 10; ++count, now += 100ms) {
+      EXPECT_FALSE(interface.filter_ingress(make_packet("203.0.113.5"), now));
+    }
+    EXPECT_THAT(take_announced_addresses(),
+                ElementsAre(parse_host("203.0.113.5"), parse_host("10.0.0.1")));
+  }
+}
+
 TEST(RoutingConfigTest, TheDefaultMacAddressDependsOnlyOnTheAttachmentId) {
   proto::AttachmentSpec spec;
   spec.add_addresses("10.0.0.1/24");
