@@ -23,3 +23,17 @@ Linux TCP through TAP attachments: 1 GiB in each direction, a stalled receiver w
 keepalives, and 16 MiB in each direction with policers dropping on both sides of the firewall (2,780
 retransmissions in one of them). No segment was dropped as out of window. The machine was overloaded,
 so the bulk transfers ran at only 0.95 and 0.99 Gbit/s; higher rates are not measured.
+
+## Several SYN-ACKs
+
+A responder with SYN cookies can answer a repeated SYN with another sequence number, and the originator
+acknowledges the one that it receives first. The entry kept only the latest, so that connection hung.
+
+Accepting any acknowledgment after a second SYN-ACK needs one bit, but lets a sender with a forged address
+create established entries. A second number would grow every entry beyond 32 bytes. Replaced SYN-ACKs go to
+a bounded, replicated table instead, which ordinary handshakes neither read nor write.
+
+The NAT drops no segment, so it can take the cheaper way: a second SYN-ACK marks that side's number as
+unknown, and the peer's acknowledgment supplies it. It also used to adopt every sequence number from the
+inside, so one stray segment made it ignore the true RST and keep the session for 7,440 s. It now does so
+only for a new SYN, and until the handshake shows whether that SYN was an old duplicate.

@@ -15,6 +15,7 @@
 #include "function/policer/policer.h"
 #include "function/router/router.h"
 #include "function/router/router_settings.h"
+#include "function/validation.h"
 
 namespace zinnia {
 namespace {

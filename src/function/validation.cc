@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "function/common/timeout.h"
+#include "function/common/settings.h"
 #include "function/firewall/rule.h"
 #include "function/load_balancer/load_balancer_settings.h"
 #include "function/nat/nat_settings.h"
@@ -14,13 +14,14 @@
 namespace zinnia {
 namespace {
 
-// Checks every double field of `message` as a timeout in seconds.
+// Checks every double field of `message` that is set as a timeout in seconds.
 std::optional<FunctionError> validate_timeouts(const google::protobuf::Message& message,
                                                std::string_view path) {
   const google::protobuf::Descriptor* descriptor = message.GetDescriptor();
   for (int index = 0; index < descriptor->field_count(); ++index) {
     const google::protobuf::FieldDescriptor* field = descriptor->field(index);
-    if (field->type() != google::protobuf::FieldDescriptor::TYPE_DOUBLE) {
+    if (field->type() != google::protobuf::FieldDescriptor::TYPE_DOUBLE ||
+        !message.GetReflection()->HasField(message, field)) {
       continue;
     }
     const double seconds = message.GetReflection()->GetDouble(message, field);
@@ -28,6 +29,13 @@ std::optional<FunctionError> validate_timeouts(const google::protobuf::Message& 
       return FunctionError{fmt::format("{}.{}", path, field->name()),
                            fmt::format("{} is {}, but must be from 0 to {} seconds", field->name(),
                                        seconds, kMaxTimeoutSeconds)};
+    }
+    // These two are delays. With an idle timeout of 0, no flow would last until its first reply.
+    if (seconds == 0 && field->name() != "port_hold_s" && field->name() != "unsolicited_syn_s") {
+      return FunctionError{
+          fmt::format("{}.{}", path, field->name()),
+          fmt::format("{} is 0, but an idle timeout must be positive; omit it for the default",
+                      field->name())};
     }
   }
   return std::nullopt;

@@ -180,6 +180,9 @@ IcmpKind PacketView::get_icmp_kind() const {
   // The hop limits are those that RFC 4861 and RFC 3810 require of on-link senders.
   const uint8_t hop_limit = get_network_header()[7];
   const bool is_neighbor_discovery = type >= 133 && type <= 137 && hop_limit == 255;
+  if (is_neighbor_discovery && (type == 134 || type == 137)) {
+    return IcmpKind::kRouteControl;
+  }
   const bool is_listener_message = ((type >= 130 && type <= 132) || type == 143) &&
                                    hop_limit == 1 && get_destination_address()[0] == 0xff;
   return is_neighbor_discovery || is_listener_message ? IcmpKind::kLinkLocalControl

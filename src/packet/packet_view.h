@@ -40,8 +40,11 @@ enum class ParseResult : uint8_t {
 enum class IcmpKind : uint8_t {
   kQuery,
   kReply,
-  // Neighbor discovery and multicast listener messages, which do for IPv6 what ARP does for IPv4.
+  // Solicitations, neighbor advertisements and multicast listener messages, which do for IPv6 what
+  // ARP does for IPv4.
   kLinkLocalControl,
+  // Router advertisements and ICMPv6 redirects, which change the routes of their receiver.
+  kRouteControl,
   // An error that quotes the packet that caused it. Redirects are not included.
   kError,
   kOther,

@@ -155,6 +155,46 @@ TEST_F(LoadBalancerTest, WhenAllAreDownFlowsStayUnlessThePolicyRejects) {
   EXPECT_EQ(vswitch_.drops.get_count(proto::DROP_REASON_NO_BACKEND), 1);
 }
 
+TEST_F(LoadBalancerTest, ARemovedBackendKeepsItsFlowsWhileItPassesChecks) {
+  configure(make_service(fmt::format("{} health_check {{}}", kTwoBackends)));
+  const std::vector<int> pinned = send_flows(1000, 100);
+  configure(make_service("backends {address: '10.0.0.2'} health_check {}"));
+  for (int step = 0; step < 3; ++step) {
+    advance_clock(20s);
+    EXPECT_EQ(send_flows(1000, 100), pinned);
+  }
+  live_hosts_ = {2};
+  advance_clock(9s);
+  EXPECT_THAT(find_used_hosts(1000), ElementsAre(2));
+}
+
+TEST_F(LoadBalancerTest, WithoutChecksARemovedBackendKeepsUdpFlowsWhileItReplies) {
+  configure(make_service("backends {address: '10.0.0.1'}"));
+  send_flows(1000, 1);
+  configure(make_service("backends {address: '10.0.0.2'}"));
+  for (int step = 0; step < 3; ++step) {
+    EXPECT_THAT(send_flows(1000, 1), ElementsAre(1));
+    process_frame(
+        vswitch_, kInside,
+        build_frame({.destination = "198.51.100.1", .source_port = 80, .destination_port = 1000}));
+    advance_clock(20s);
+  }
+  for (const int expected_host : {1, 1, 2}) {
+    EXPECT_THAT(send_flows(1000, 1), ElementsAre(expected_host));
+    advance_clock(6s);
+  }
+}
+
+TEST_F(LoadBalancerTest, AtAFullTableOnlyConflictingDirectPacketsAreDropped) {
+  configure(make_service("backends {address: '10.0.0.1'}"), "flows: 1");
+  send_flows(1000, 1);
+  FrameSpec direct{.source = "198.51.100.1", .destination = "10.0.0.1"};
+  EXPECT_EQ(vswitch_.send_packet(kOutside, direct), "table_full");
+  direct.source_port = 1001;
+  EXPECT_EQ(vswitch_.send_packet(kOutside, direct), "forwarded");
+  EXPECT_EQ(vswitch_.send_packet(kInside, direct.make_reply()), "forwarded");
+}
+
 TEST_F(LoadBalancerTest, FlowCountsFollowRefreshAndExpiry) {
   configure(make_service("backends {address: '10.0.0.1'}"));
   send_flows(1000, 100);

@@ -3,8 +3,9 @@
 import pytest
 from scapy.contrib.mpls import MPLS
 from scapy.layers.inet import ICMP, IP, TCP, UDP, IPOption_LSRR, fragment
-from scapy.layers.inet6 import (ICMPv6DestUnreach, ICMPv6ND_NA, ICMPv6ND_NS, ICMPv6PacketTooBig,
-                                IPv6, IPv6ExtHdrDestOpt, IPv6ExtHdrHopByHop, IPv6ExtHdrRouting)
+from scapy.layers.inet6 import (ICMPv6DestUnreach, ICMPv6ND_NA, ICMPv6ND_NS, ICMPv6ND_RA,
+                                ICMPv6ND_Redirect, ICMPv6PacketTooBig, IPv6, IPv6ExtHdrDestOpt,
+                                IPv6ExtHdrHopByHop, IPv6ExtHdrRouting)
 from scapy.layers.l2 import ARP, LLC, SNAP, Dot1AD, Dot1Q, Ether
 from scapy.layers.ppp import PPP, PPPoE
 
@@ -281,3 +282,44 @@ def test_extension_headers_do_not_hide_ports_or_destinations(create_slice):
             IP(src="10.0.0.1", dst="192.0.2.1", options=IPOption_LSRR(routers=["192.0.2.2"]))
             / TCP())
     pass_outbound(tenant, headers / TCP(dport=80))
+
+
+def test_router_advertisements_and_redirects_need_a_rule(create_slice):
+    router_rule = {"action": "ACTION_ALLOW", "protocol": "icmp", "source": ["fe80::1"]}
+    tenant = create_slice(make_firewall(router_rule))
+    for message in (ICMPv6ND_RA(), ICMPv6ND_Redirect(tgt="fe80::9", dst="2001:db8::1")):
+        unlisted, listed = (IPv6(src=source, dst="fd00::1", hlim=255) / message
+                            for source in ("fe80::9", "fe80::1"))
+        with tenant.expect_drops("policy"):
+            tenant.wan.send_packets(unlisted)
+            pass_inbound(tenant, listed)
+        pass_outbound(tenant, unlisted)
+    assert tenant.get_flows() == []
+
+
+@pytest.mark.parametrize("first_flags, settings", [
+    ("S", ["liberal_window"]), ("S", ["midstream_pickup"]),
+    ("S", ["liberal_window", "midstream_pickup"]), ("SA", ["liberal_window", "midstream_pickup"])])
+def test_a_handshake_that_is_seen_in_one_direction(create_slice, first_flags, settings):
+    tenant = create_slice({"firewall": {"rules": [OUTBOUND], **dict.fromkeys(settings, True)}})
+    pass_outbound(tenant, make_ip(4) / TCP(sport=1000, flags=first_flags, seq=100, ack=1 << 31),
+                  make_ip(4) / TCP(sport=1000, flags="A", seq=101, ack=1 << 31) / b"data",
+                  make_ip(4) / UDP())
+    assert get_state(tenant, 1000) == "established"
+
+
+@pytest.mark.parametrize("selected", [1 << 28, 2 << 28, 3 << 28])
+def test_any_of_several_syn_acks_can_be_acknowledged(create_slice, selected):
+    tenant = create_slice(make_firewall())
+    pass_outbound(tenant, make_ip(4) / TCP(sport=1000, flags="S", seq=100))
+    for sequence in (1 << 28, 2 << 28, 3 << 28):
+        pass_inbound(tenant, make_ip(4, True)
+                     / TCP(sport=80, dport=1000, flags="SA", seq=sequence - 1, ack=101))
+    tenant.move_vswitch()
+    with tenant.expect_drops("out_of_window"):
+        tenant.lan.send_packets(make_ip(4) / TCP(sport=1000, flags="A", seq=101, ack=4 << 28))
+    pass_outbound(tenant, make_ip(4) / TCP(sport=1000, flags="A", seq=101, ack=selected),
+                  make_ip(4) / UDP())
+    pass_inbound(tenant,
+                 make_ip(4, True) / TCP(sport=80, dport=1000, flags="A", seq=selected, ack=101))
+    assert get_state(tenant, 1000) == "established"

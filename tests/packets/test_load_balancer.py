@@ -300,3 +300,39 @@ def test_failed_tcp_checks_reset_the_clients_of_that_backend(create_slice):
     wait_until(answer_check, "an ended flow")
     assert balancer.get_backends()[dead_backend]["health"] == "unhealthy"
     balancer.expect_reset_after_keep_alive(1000)
+
+
+@pytest.mark.parametrize("is_established", [False, True])
+def test_a_new_syn_from_a_reused_port_avoids_a_removed_backend(create_slice, is_established):
+    balancer = Balancer(create_slice, 4, "tcp", 2)
+    first_syn = TCP(sport=1000, flags="S", seq=100)
+    removed = balancer.open_connection(1000) if is_established else balancer.send_request(first_syn)
+    del balancer.service["backends"][balancer.backends.index(removed)]
+    balancer.tenant.apply_spec()
+    balancer.tenant.move_vswitch()
+    assert (balancer.send_request(first_syn) == removed) == is_established
+    assert balancer.open_connection(1000, sequence=9000) != removed
+
+
+def test_the_first_of_two_syn_acks_can_be_acknowledged(create_slice):
+    balancer = Balancer(create_slice, 4, "tcp", 1)
+    backend = balancer.send_request(TCP(sport=1000, flags="S", seq=100))
+    for sequence in (500, 1 << 30):
+        balancer.send_response(backend, TCP(dport=1000, flags="SA", seq=sequence, ack=101))
+    assert balancer.send_request(TCP(sport=1000, flags="A", seq=101, ack=501)) == backend
+
+
+@BOTH_VERSIONS
+@pytest.mark.parametrize("step", [1, -1], ids=["direct_first", "service_first"])
+def test_one_client_port_reaches_a_backend_directly_and_by_its_service(create_slice, version, step):
+    balancer = Balancer(create_slice, version, "udp", 1)
+    tenant, client, backend = balancer.tenant, balancer.client, balancer.backends[0]
+    destinations = {}
+    for address, port in [(backend, 8080), (balancer.address, 80)][::step]:
+        tenant.wan.send_packets(make_ip(client, address) / UDP(sport=1000, dport=port))
+        destinations[tenant.lan.receive_packet().sport] = address, port
+    assert len(destinations) == 2 and next(iter(destinations)) == 1000
+    tenant.move_vswitch()
+    for client_port, (address, port) in destinations.items():
+        tenant.lan.send_packets(make_ip(backend, client) / UDP(sport=8080, dport=client_port))
+        tenant.wan.expect_packets(make_ip(address, client) / UDP(sport=port, dport=1000))

@@ -134,7 +134,7 @@ TrackedConnection start_tcp_connection(const PacketView& view, Side side) {
   TrackedConnection connection{.state = ConnectionState::kSynSent, .originator = side};
   ReceiveWindow& own = connection.get_window(side);
   ReceiveWindow& peer = connection.get_window(get_opposite_side(side));
-  if (has_flag(view, kTcpSyn)) {
+  if (is_initial_syn(view.get_tcp_flags())) {
     peer.base = get_tcp_sequence(view) + 1;
     own.scale = read_window_scale(view);
   } else {

@@ -105,7 +105,7 @@ inline bool is_steady_packet(const TrackedConnection& connection, const PacketVi
          (tcp_changes & view.get_tcp_mask()) == 0;
 }
 
-// The state after the first segment, which is a SYN or, in the middle of a stream, an ACK.
+// The state after the first segment, which is a SYN or, if that was missed, has an ACK.
 TrackedConnection start_tcp_connection(const PacketView& view, Side side);
 
 // Applies a segment with valid flags from `side`. Returns DROP_REASON_UNSPECIFIED if the connection

@@ -12,6 +12,8 @@
 
 namespace zinnia {
 
+enum class IpVersions : uint8_t { kBoth, kIpv6 };
+
 // A function's per-flow state: one table for IPv4 and one for IPv6, under a common limit. `Value`
 // has a member `Side originator`.
 template <Plain Value>
@@ -59,29 +61,34 @@ class FlowTable {
     typename Table<FlowKey<kAddressSize>, Value>::Reference entry_;
   };
 
-  // Uses the table indexes 0 and 1 of `function_id`.
-  FlowTable(StateStore& store, uint64_t function_id)
-      : ipv4_table_(store, {function_id, 0}),
-        ipv6_table_(store, {function_id, 1}),
+  // Uses `first_table` for IPv4 and the next table index for IPv6.
+  FlowTable(StateStore& store, TableId first_table)
+      : ipv4_table_(store, first_table),
+        ipv6_table_(store, {first_table.function_id, static_cast<uint8_t>(first_table.index + 1)}),
         limiter_(store) {}
 
-  void set_limits(const proto::SliceLimits& limits) { limiter_.set_limits(limits); }
+  FlowLimiter& get_limiter() { return limiter_; }
+  // The function's flows in other tables, which count against the same limit.
+  void set_other_flow_count(size_t count) { other_flow_count_ = count; }
   // Why the last write_entry() that returned false did so.
   proto::DropReason get_refusal_reason() const { return refusal_reason_; }
   size_t get_flow_count() const {
     return ipv4_table_.get_entry_count() + ipv6_table_.get_entry_count();
   }
 
-  // Calls `visit(packet, lookup)` for each IP packet of `batch`, in order within each flow, and
-  // returns their number.
-  template <typename Visitor>
+  // Calls `visit(packet, lookup)` for each packet of `kVersions` in `batch`, in order within each
+  // flow, and returns their number.
+  template <IpVersions kVersions = IpVersions::kBoth, typename Visitor>
   size_t visit_flows(PacketBatch& batch, Visitor visit) {
     clock_ = batch.get_clock();
     size_t total_count = 0;
     batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
       const Side side = batch.get_side();
-      size_t count = side == Side::kInside ? visit_family<4, Side::kInside>(packets, visit)
-                                           : visit_family<4, Side::kOutside>(packets, visit);
+      size_t count = 0;
+      if constexpr (kVersions == IpVersions::kBoth) {
+        count = side == Side::kInside ? visit_family<4, Side::kInside>(packets, visit)
+                                      : visit_family<4, Side::kOutside>(packets, visit);
+      }
       if (count < packets.size()) {
         count += side == Side::kInside ? visit_family<16, Side::kInside>(packets, visit)
                                        : visit_family<16, Side::kOutside>(packets, visit);
@@ -99,13 +106,14 @@ class FlowTable {
   }
 
   // Fills in the protocol and the endpoints of `flow`, and returns the entry's value.
-  static Value describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) {
-    return table_index == 0 ? describe_family<4>(entry, flow) : describe_family<16>(entry, flow);
+  static Value describe_entry(uint8_t table_offset, const uint8_t* entry, proto::Flow& flow) {
+    return table_offset == 0 ? describe_family<4>(entry, flow) : describe_family<16>(entry, flow);
   }
 
  private:
   bool admit_flow() {
-    const proto::DropReason reason = limiter_.admit_flow(get_flow_count(), clock_);
+    const proto::DropReason reason =
+        limiter_.admit_flow(get_flow_count() + other_flow_count_, clock_);
     const bool is_admitted = reason == proto::DROP_REASON_UNSPECIFIED;
     // The insertion of an admitted flow fails only at the table's own maximum size.
     refusal_reason_ = is_admitted ? proto::DROP_REASON_TABLE_FULL : reason;
@@ -169,6 +177,7 @@ class FlowTable {
   Table<FlowKey<4>, Value> ipv4_table_;
   Table<FlowKey<16>, Value> ipv6_table_;
   FlowLimiter limiter_;
+  size_t other_flow_count_ = 0;
   // The current batch's clock.
   Time clock_{};
   proto::DropReason refusal_reason_ = proto::DROP_REASON_TABLE_FULL;

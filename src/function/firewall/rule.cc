@@ -4,20 +4,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "function/common/protocol_names.h"
 #include "state/key_hasher.h"
 
 namespace zinnia {
 namespace {
-
-bool parse_port(std::string_view text, uint16_t& port) {
-  text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
-  text = text.substr(0, text.find_last_not_of(' ') + 1);
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), port);
-  return error == std::errc() && end == text.end();
-}
 
 template <typename Parser, typename List>
 std::optional<FunctionError> parse_list(
@@ -49,7 +41,7 @@ std::optional<FunctionError> parse_rule(const proto::FirewallRule& spec, Rule& r
     return FunctionError{"action", "action must be allow, drop or reject"};
   }
   rule.side = parse_side(spec.from());
-  if (!rule.side && !spec.from().empty()) {
+  if (!rule.side && spec.has_from()) {
     return FunctionError{"from", fmt::format("unknown port \"{}\": expected inside or outside",
                                              absl::CHexEscape(spec.from()))};
   }
@@ -57,7 +49,7 @@ std::optional<FunctionError> parse_rule(const proto::FirewallRule& spec, Rule& r
     const std::vector<uint8_t> protocols = parse_protocol(spec.protocol());
     rule.protocols.assign(protocols.begin(), protocols.end());
   }
-  if (rule.protocols.empty() && !spec.protocol().empty()) {
+  if (rule.protocols.empty() && spec.has_protocol()) {
     return FunctionError{
         "protocol",
         fmt::format("unknown protocol \"{}\": expected tcp, udp, icmp or a number from 0 to 255",
@@ -118,31 +110,6 @@ uint64_t compute_identity(const Rule& rule) {
 }
 
 }  // namespace
-
-absl::StatusOr<PortRange> parse_port_range(const std::string& text) {
-  const std::string_view view = text;
-  const size_t dash = view.find('-');
-  PortRange range;
-  if (!parse_port(view.substr(0, dash), range.first) ||
-      !parse_port(dash == std::string::npos ? view : view.substr(dash + 1), range.last) ||
-      range.first > range.last) {
-    return absl::InvalidArgumentError(fmt::format(
-        "invalid port \"{}\": expected a number from 0 to 65535 or an ascending range such as "
-        "8000-8080",
-        absl::CHexEscape(text)));
-  }
-  return range;
-}
-
-std::optional<Side> parse_side(std::string_view port_name) {
-  if (port_name == "inside") {
-    return Side::kInside;
-  }
-  if (port_name == "outside") {
-    return Side::kOutside;
-  }
-  return std::nullopt;
-}
 
 std::optional<FunctionError> parse_rules(const proto::FirewallSpec& spec,
                                          std::vector<Rule>* rules) {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "function/common/settings.h"
 #include "function/packet_batch.h"
-#include "function/validation.h"
 #include "packet/ip_address.h"
 
 namespace zinnia {
@@ -15,13 +15,6 @@ namespace zinnia {
 inline constexpr int kMaxRuleCount = 4096;
 // Prefixes and port ranges of all rules together.
 inline constexpr int kMaxRuleValueCount = 16384;
-
-struct PortRange {
-  uint16_t first = 0;
-  uint16_t last = 0;
-
-  bool operator==(const PortRange&) const = default;
-};
 
 // A parsed FirewallRule. An empty list matches everything. Short lists are inline, because the
 // packet thread parses the rules.
@@ -39,12 +32,6 @@ struct Rule {
   // A hash of the name, or of the content if there is no name. It is part of the state format.
   uint64_t identity = 0;
 };
-
-// Parses a port, or a range such as 8000-8080.
-absl::StatusOr<PortRange> parse_port_range(const std::string& text);
-
-// Returns the side that a port name denotes.
-std::optional<Side> parse_side(std::string_view port_name);
 
 // Fills `rules` unless it is null, or returns the first error with a path relative to the
 // FunctionSpec.

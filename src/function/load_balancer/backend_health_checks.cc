@@ -11,26 +11,26 @@ namespace {
 // TCP checks come from the ports from this one on.
 constexpr uint16_t kFirstCheckPort = 61440;
 
-// The TCP sequence number of a check, or its ICMP identifier and sequence number.
-uint32_t get_check_token(const BackendSettings& backend, uint32_t round) {
-  return mix_hash(backend.id, round);
-}
+// Without health checks, how long a removed backend may leave all UDP clients unanswered.
+constexpr Duration kReplyTimeout = 10s;
 
-uint16_t get_check_port(const HealthCheckSettings& check, const BackendSettings& backend) {
-  return check.port == 0 ? backend.address.port : check.port;
-}
+using Record = BackendPool::Records::Reference;
 
-ByteVector make_check(const ServiceSettings& service, const BackendSettings& backend,
-                      uint32_t round) {
-  const PacketAddresses addresses{service.address.get_address(), backend.address.get_address(),
+// The TCP sequence number of the last check, or its ICMP identifier and sequence number.
+uint32_t get_check_token(Record record) { return mix_hash(record->key, record->value.check_round); }
+
+ByteVector make_check(const ServiceSettings& service, Record record) {
+  const HealthCheckSettings& check = *service.health_check;
+  const SocketAddress& backend = record->value.address;
+  const PacketAddresses addresses{service.address.get_address(), backend.get_address(),
                                   service.vlan_id};
-  const uint32_t token = get_check_token(backend, round);
-  if (!service.health_check->is_tcp) {
+  const uint32_t token = get_check_token(record);
+  if (!check.is_tcp) {
     return make_echo_request(addresses, token >> 16, token);
   }
   return make_tcp_segment(addresses,
                           {static_cast<uint16_t>(kFirstCheckPort | token >> 16),
-                           get_check_port(*service.health_check, backend), token, 0, kTcpSyn});
+                           check.port == 0 ? backend.port : check.port, token, 0, kTcpSyn});
 }
 
 void record_check_result(BackendRecord& record, const HealthCheckSettings& check, bool has_passed) {
@@ -57,60 +57,88 @@ bool BackendPool::handle_check_reply(PacketBatch& batch, Packet& packet) {
   const uint32_t token =
       is_tcp ? get_tcp_acknowledgement(view) - 1 : load_be32(&view.get_transport_bytes()[4]);
   const Tick now = get_tick(batch.get_clock());
-  for (const Service& service : services_) {
-    const ServiceSettings& settings = service.settings;
-    if (!settings.health_check || settings.health_check->is_tcp != is_tcp ||
-        !settings.address.has_address({view.get_destination_address(), view.get_address_size()})) {
+  const auto is_checked_source = [&](const BackendRecord& value) {
+    return value.is_check_pending != 0 &&
+           value.address.has_address({view.get_source_address(), view.get_address_size()});
+  };
+  for (const uint64_t id : find_records(is_checked_source)) {
+    const Record record = find_record(id, now);
+    const ServiceSettings* service = find_settings(record->value);
+    if (service == nullptr || !service->health_check || service->health_check->is_tcp != is_tcp ||
+        !service->address.has_address({view.get_destination_address(), view.get_address_size()}) ||
+        token != get_check_token(record) || !view.has_valid_transport_checksum()) {
       continue;
     }
-    for (const BackendSettings& backend : settings.backends) {
-      if (!backend.address.has_address({view.get_source_address(), view.get_address_size()})) {
-        continue;
-      }
-      const Records::Reference record = find_record(backend.id, now);
-      BackendRecord value = record->value;
-      if (value.is_check_pending == 0 || token != get_check_token(backend, value.check_round) ||
-          !view.has_valid_transport_checksum()) {
-        continue;
-      }
-      // A reset leaves the check pending, so that all failures of a round count together.
-      if (is_tcp && (view.get_tcp_flags() & kTcpRst) != 0) {
-        batch.consume_packet(packet);
-        return true;
-      }
-      record_check_result(value, *settings.health_check, true);
-      write_record(record, value);
-      set_ended_flows(record, false, now);
-      if (is_tcp) {
-        batch.answer_packet(packet, make_tcp_reset(view));
-      } else {
-        batch.consume_packet(packet);
-      }
+    // A reset leaves the check pending, so that all failures of a round count together.
+    if (is_tcp && (view.get_tcp_flags() & kTcpRst) != 0) {
+      batch.consume_packet(packet);
       return true;
     }
+    BackendRecord value = record->value;
+    record_check_result(value, *service->health_check, true);
+    write_record(record, value);
+    set_ended_flows(record, false, now);
+    if (is_tcp) {
+      batch.answer_packet(packet, make_tcp_reset(view));
+    } else {
+      batch.consume_packet(packet);
+    }
+    return true;
   }
   return false;
 }
 
-void BackendPool::run_checks(PacketBatch& batch, const ServiceSettings& service) {
+void BackendPool::run_checks(PacketBatch& batch) {
+  for (const Service& service : services_) {
+    for (const BackendSettings& backend : service.settings.backends) {
+      run_check(batch, service.settings, backend.id);
+    }
+  }
+  for (const uint64_t id : find_records([](const auto& value) { return value.is_removed != 0; })) {
+    if (const auto* service = find_settings(find_record(id, get_tick(batch.get_clock()))->value)) {
+      run_check(batch, *service, id);
+    }
+  }
+}
+
+void BackendPool::run_check(PacketBatch& batch, const ServiceSettings& service,
+                            uint64_t backend_id) {
+  if (!service.health_check) {
+    return;
+  }
   const HealthCheckSettings& check = *service.health_check;
   const int64_t completed_rounds = batch.get_clock() / check.interval;
   next_check_ = std::min(next_check_, (completed_rounds + 1) * check.interval);
   const auto round = static_cast<uint32_t>(completed_rounds + 1);
-  for (const BackendSettings& backend : service.backends) {
-    const Records::Reference record = find_record(backend.id, get_tick(batch.get_clock()));
-    BackendRecord value = record->value;
-    if (value.check_round == round) {
-      continue;
-    }
-    if (value.is_check_pending != 0) {
-      record_check_result(value, check, false);
-    }
-    value.check_round = round;
-    value.is_check_pending = 1;
-    write_record(record, value);
-    batch.originate_packet(make_check(service, backend, round), get_opposite_side(backend_side_));
+  const Record record = find_record(backend_id, get_tick(batch.get_clock()));
+  BackendRecord value = record->value;
+  if (value.is_awaiting_reply == 0 && value.check_round == round) {
+    return;
   }
+  if (value.is_check_pending != 0) {
+    record_check_result(value, check, false);
+  }
+  value.is_awaiting_reply = 0;
+  value.check_round = round;
+  value.is_check_pending = 1;
+  write_record(record, value);
+  batch.originate_packet(make_check(service, record), get_opposite_side(backend_side_));
+}
+
+bool BackendPool::track_silence(Records::Reference record, bool is_from_client, Tick now) {
+  BackendRecord value = record->value;
+  const ServiceSettings* service = find_settings(value);
+  if (service == nullptr || service->health_check) {
+    return false;
+  }
+  if (is_from_client && value.is_awaiting_reply != 0) {
+    return value.reply_deadline <= now;
+  }
+  value.is_check_pending = 0;
+  value.is_awaiting_reply = is_from_client ? 1 : 0;
+  value.reply_deadline = now + get_tick(kReplyTimeout);
+  write_record(record, value);
+  return false;
 }
 
 }  // namespace zinnia

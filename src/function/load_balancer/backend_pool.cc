@@ -16,6 +16,10 @@ void visit_entries(const TableType& table, Visitor visit) {
   }
 }
 
+bool fails_checks(const BackendRecord& record) {
+  return record.health == BackendHealth::kUnhealthy && record.has_failed_last_check != 0;
+}
+
 }  // namespace
 
 BackendPool::BackendPool(StateStore& store, uint64_t function_id)
@@ -26,7 +30,11 @@ void BackendPool::set_services(std::vector<ServiceSettings> services, Side backe
   backend_side_ = backend_side;
   std::vector<Service> previous = std::exchange(services_, {});
   services_.reserve(services.size());
+  backend_endpoints_.clear();
   for (ServiceSettings& settings : services) {
+    for (const BackendSettings& backend : settings.backends) {
+      backend_endpoints_.emplace(backend.address, settings.protocol);
+    }
     MaglevTable maglev(settings.backends);
     const auto same = std::ranges::find(previous, settings.id,
                                         [](const Service& other) { return other.settings.id; });
@@ -51,7 +59,8 @@ void BackendPool::write_record(Records::Reference record, const BackendRecord& v
   }
 }
 
-std::vector<uint64_t> BackendPool::find_records(bool (*matches)(const BackendRecord&)) const {
+std::vector<uint64_t> BackendPool::find_records(
+    absl::FunctionRef<bool(const BackendRecord&)> matches) const {
   std::vector<uint64_t> ids;
   visit_entries(records_, [&](const Records::Entry& entry) {
     if (matches(entry.value)) {
@@ -104,6 +113,7 @@ void BackendPool::update_records(Time clock) {
       }
       value.drain_timeout = drain_timeout;
       value.is_removed = 0;
+      value.is_awaiting_reply = 0;
       if (backend.is_draining) {
         start_drain(value);
       } else {
@@ -145,28 +155,32 @@ void BackendPool::set_ended_flows(Records::Reference record, bool is_down, Tick 
   }
 }
 
+// If no backend answers, the fault more likely lies in the checks or their path, so flows stay.
+bool BackendPool::trusts_checks(const ServiceSettings& service, Tick now) {
+  return service.rejects_when_all_down ||
+         std::ranges::any_of(service.backends, [&](const BackendSettings& backend) {
+           const BackendRecord& value = find_record(backend.id, now)->value;
+           return !backend.is_draining && value.health != BackendHealth::kUnhealthy &&
+                  value.has_failed_last_check == 0;
+         });
+}
+
 void BackendPool::update_ended_flows(const ServiceSettings& service, Tick now) {
-  // If no backend answers, the fault more likely lies in the checks or their path, so flows stay.
-  const bool trusts_checks =
-      service.rejects_when_all_down ||
-      std::ranges::any_of(service.backends, [&](const BackendSettings& backend) {
-        const BackendRecord& value = find_record(backend.id, now)->value;
-        return !backend.is_draining && value.health != BackendHealth::kUnhealthy &&
-               value.has_failed_last_check == 0;
-      });
+  const bool are_checks_trusted = trusts_checks(service, now);
   for (const BackendSettings& backend : service.backends) {
     const Records::Reference record = find_record(backend.id, now);
-    const bool is_down = record->value.health == BackendHealth::kUnhealthy &&
-                         record->value.has_failed_last_check != 0;
-    set_ended_flows(record, is_down && trusts_checks, now);
+    set_ended_flows(record, fails_checks(record->value) && are_checks_trusted, now);
   }
 }
 
 void BackendPool::update_removed_backends(Tick now) {
   for (const uint64_t id : find_records([](const auto& value) { return value.is_removed != 0; })) {
     const Records::Reference record = find_record(id, now);
-    set_ended_flows(record, record->value.has_ended_flows != 0, now);
     const BackendRecord& value = record->value;
+    const ServiceSettings* service = find_settings(value);
+    const bool is_down = fails_checks(value) && service != nullptr && service->health_check &&
+                         trusts_checks(*service, now);
+    set_ended_flows(record, is_down || value.has_ended_flows != 0, now);
     if (value.packet_count == 0 || (value.has_ended_flows != 0 && value.needs_sweep == 0)) {
       records_.erase_entry(record);
     }
@@ -180,6 +194,12 @@ BackendPool::Service* BackendPool::find_service(const SocketAddress& address, ui
            settings.address == address;
   });
   return service == services_.end() ? nullptr : &*service;
+}
+
+const ServiceSettings* BackendPool::find_settings(const BackendRecord& record) const {
+  const auto service = std::ranges::find(services_, uint64_t{record.service_id},
+                                         [](const Service& other) { return other.settings.id; });
+  return service == services_.end() ? nullptr : &service->settings;
 }
 
 bool BackendPool::is_service_address(Bytes address) const {
@@ -211,10 +231,8 @@ void BackendPool::run_timer(PacketBatch& batch) {
   } else if (next_check_ <= clock || next_drain_deadline_ <= now) {
     next_check_ = kNever;
     next_drain_deadline_ = kNoDeadline;
+    run_checks(batch);
     for (const Service& service : services_) {
-      if (service.settings.health_check) {
-        run_checks(batch, service.settings);
-      }
       update_ended_flows(service.settings, now);
     }
     update_removed_backends(now);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "function/load_balancer/load_balancer_settings.h"
@@ -23,8 +26,12 @@ struct BackendRecord {
   // Kept here because the service may leave the configuration.
   Tick drain_timeout = 0;
   Tick drain_deadline = kNoDeadline;
-  // The number of the health check interval in which the last check was sent.
-  uint32_t check_round = 0;
+  union {
+    // The number of the health check interval in which the last check was sent.
+    uint32_t check_round = 0;
+    // If `is_awaiting_reply`: when the backend counts as silent.
+    Tick reply_deadline;
+  };
   BackendHealth health = BackendHealth::kUnknown;
   // Consecutive check results that contradict `health`.
   uint8_t streak = 0;
@@ -35,7 +42,9 @@ struct BackendRecord {
   // The idle flows of an ended backend remain to be found and reset.
   uint8_t needs_sweep : 1 = 0;
   uint8_t is_removed : 1 = 0;
-  uint8_t reserved : 3 = 0;
+  // A removed backend without health checks has sent nothing since a client's UDP datagram.
+  uint8_t is_awaiting_reply : 1 = 0;
+  uint8_t reserved : 2 = 0;
   uint8_t padding = 0;
 };
 
@@ -66,6 +75,10 @@ class BackendPool {
   // Returns the service with this address and protocol, or null.
   Service* find_service(const SocketAddress& address, uint8_t protocol);
   bool is_service_address(Bytes address) const;
+  // True if a service of `protocol` has a configured backend with this address and port.
+  bool is_backend_endpoint(const SocketAddress& address, uint8_t protocol) const {
+    return backend_endpoints_.contains({address, protocol});
+  }
   // Returns null if the service refuses new flows.
   const BackendSettings* select_backend(Service& service, uint32_t flow_hash, Tick now);
 
@@ -84,6 +97,10 @@ class BackendPool {
 
   // Consumes `packet` and returns true if it answers a health check. It came from the backends.
   bool handle_check_reply(PacketBatch& batch, Packet& packet);
+
+  // Records a UDP datagram of a flow of a removed backend. Returns true if the service has no
+  // health check and the backend has stopped answering its clients.
+  bool track_silence(Records::Reference record, bool is_from_client, Tick now);
 
   // Runs a bounded step of health checks, drain deadlines and Maglev table construction.
   void run_timer(PacketBatch& batch);
@@ -104,10 +121,14 @@ class BackendPool {
   void repair_records();
   void update_records(Time clock);
   void write_record(Records::Reference record, const BackendRecord& value);
-  std::vector<uint64_t> find_records(bool (*matches)(const BackendRecord&)) const;
+  std::vector<uint64_t> find_records(absl::FunctionRef<bool(const BackendRecord&)> matches) const;
+  // Returns null if the service of `record` is removed.
+  const ServiceSettings* find_settings(const BackendRecord& record) const;
   const BackendSettings* select_by_health(Service& service, uint32_t flow_hash,
                                           BackendHealth health, Tick now);
-  void run_checks(PacketBatch& batch, const ServiceSettings& service);
+  void run_checks(PacketBatch& batch);
+  void run_check(PacketBatch& batch, const ServiceSettings& service, uint64_t backend_id);
+  bool trusts_checks(const ServiceSettings& service, Tick now);
   // Sets has_ended_flows for the backends of `service`, or for those that are removed.
   void update_ended_flows(const ServiceSettings& service, Tick now);
   void update_removed_backends(Tick now);
@@ -116,6 +137,7 @@ class BackendPool {
   Records records_;
   Table<FlowCountKey, uint32_t> flow_counts_;
   std::vector<Service> services_;
+  absl::flat_hash_set<std::pair<SocketAddress, uint8_t>> backend_endpoints_;
   Side backend_side_ = Side::kInside;
 
   // The remaining members are derived from the configuration and the records. On a replica that

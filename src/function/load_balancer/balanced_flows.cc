@@ -12,14 +12,7 @@
 namespace zinnia {
 namespace {
 
-constexpr Side kClient = Side::kOutside;
-constexpr Side kBackend = Side::kInside;
 constexpr size_t kEntriesPerSweepStep = 256;
-
-// Translated source ports end where those of health checks begin.
-constexpr uint32_t kFirstSourcePort = 1024;
-constexpr uint32_t kSourcePortCount = 61440 - kFirstSourcePort;
-constexpr uint32_t kSourcePortAttemptCount = 64;
 
 bool is_closed(ConnectionState state) {
   return state == ConnectionState::kTimeWait || state == ConnectionState::kReset;
@@ -75,7 +68,8 @@ size_t BalancedFlows<kAddressSize>::process_packets(PacketBatch& batch, std::spa
     }
     const auto backend = context_.pool.find_record(entry->value.backend_id, context_.now);
     packet.view.visit_specialized([&](const PacketView& view) {
-      if (is_steady(view, *entry.entry) && !has_ended(entry->value, backend)) [[likely]] {
+      if (is_steady(view, *entry.entry) && !has_ended(entry->value, backend) &&
+          backend->value.is_removed == 0) [[likely]] {
         context_.pool.count_packet(backend, view.get_frame().size());
         translate_packet(batch, packet, view, entry->value);
         return;
@@ -93,8 +87,7 @@ template <size_t kAddressSize>
 inline bool BalancedFlows<kAddressSize>::is_steady(const PacketView& view,
                                                    const Entry& entry) const {
   const std::array kinds = {BalancerContext::kUdp, BalancerContext::kTcpEstablished};
-  return is_steady_packet(entry.value.connection, view,
-                          entry.value.is_from_client != 0 ? kClient : kBackend) &&
+  return is_steady_packet(entry.value.connection, view, entry.value.get_sender()) &&
          context_.deadlines[kinds[view.get_tcp_mask() & 1]].contains(entry.deadline);
 }
 
@@ -117,52 +110,68 @@ void BalancedFlows<kAddressSize>::process_known_packet(PacketBatch& batch, Packe
                                                        BackendPool::Records::Reference backend) {
   const PacketView& view = packet.view;
   const Value& value = entry->value;
-  const bool is_tcp = view.get_protocol() == kProtocolTcp;
-  const bool opens_flow =
-      value.is_from_client != 0 && (!is_tcp || is_initial_syn(view.get_tcp_flags()));
-  if (opens_flow && (has_ended(value, backend) || is_closed(value.connection.state)) &&
-      view.has_valid_transport_checksum()) {
+  if (replaces_flow(view, value, backend) && view.has_valid_transport_checksum()) {
     const Key key = entry->key;
     erase_flow(entry);
     process_unknown_packet(batch, packet, key);
-    return;
-  }
-  if (has_ended(value, backend)) {
+  } else if (value.is_direct != 0) {
+    // Tracking only selects the timeout of a direct flow.
+    update_flow(view, entry, batch.get_clock());
+    translate_packet(batch, packet, view, value);
+  } else if (has_ended(value, backend)) {
     handle_ended_flow(batch, packet, entry);
-    return;
-  }
-  if (update_flow(batch, packet, entry)) {
+  } else if (const proto::DropReason reason = update_flow(view, entry, batch.get_clock())) {
+    batch.drop_packet(packet, reason);
+  } else {
     context_.pool.count_packet(backend, view.get_frame().size());
     translate_packet(batch, packet, view, value);
   }
 }
 
 template <size_t kAddressSize>
-bool BalancedFlows<kAddressSize>::update_flow(PacketBatch& batch, Packet& packet, Reference entry) {
-  const PacketView& view = packet.view;
+bool BalancedFlows<kAddressSize>::replaces_flow(const PacketView& view, const Value& value,
+                                                BackendPool::Records::Reference backend) {
+  const bool is_from_client = value.is_from_client != 0;
+  const bool is_over = value.is_direct == 0 && has_ended(value, backend);
+  if (view.get_protocol() != kProtocolTcp) {
+    const bool is_silent = backend && backend->value.is_removed != 0 &&
+                           context_.pool.track_silence(backend, is_from_client, context_.now);
+    return is_from_client && (is_over || is_silent);
+  }
+  if (!is_from_client || !is_initial_syn(view.get_tcp_flags())) {
+    return false;
+  }
+  const TrackedConnection& connection = value.connection;
+  // A draining backend gets no SYN but a copy of one that it has answered.
+  const bool is_answered = connection.state != ConnectionState::kSynSent &&
+                           connection.get_window(kBackend).base == get_tcp_sequence(view) + 1;
+  return is_over || is_closed(connection.state) ||
+         (backend && backend->value.drain_deadline != kNoDeadline && !is_answered);
+}
+
+template <size_t kAddressSize>
+proto::DropReason BalancedFlows<kAddressSize>::update_flow(const PacketView& view, Reference entry,
+                                                           Time clock) {
   Value next = entry->value;
-  proto::DropReason reason = kForward;
   if (view.get_protocol() == kProtocolTcp) {
-    reason = are_tcp_flags_valid(view.get_tcp_flags())
-                 ? track_tcp_segment(next.connection, view,
-                                     next.is_from_client != 0 ? kClient : kBackend)
-                 : proto::DROP_REASON_INVALID_TCP;
+    if (!are_tcp_flags_valid(view.get_tcp_flags())) {
+      return proto::DROP_REASON_INVALID_TCP;
+    }
+    if (const proto::DropReason reason =
+            context_.tcp_tracker.track_segment(next.connection, view, next.get_sender(), clock)) {
+      return reason;
+    }
   } else if (next.is_from_client == 0) {
     next.connection.state = ConnectionState::kReplied;
   }
-  if (reason == kForward &&
-      (next.connection != entry->value.connection ||
-       !context_.deadlines[get_timeout_kind(next.connection.state)].contains(entry->deadline))) {
-    if (view.has_valid_transport_checksum()) {
-      write_flow(entry, next);
-    } else {
-      reason = proto::DROP_REASON_BAD_CHECKSUM;
+  if (next.connection != entry->value.connection ||
+      !context_.deadlines[get_timeout_kind(next.connection.state)].contains(entry->deadline)) {
+    if (!view.has_valid_transport_checksum()) {
+      return proto::DROP_REASON_BAD_CHECKSUM;
     }
+    write_flow(entry, next);
   }
-  if (reason != kForward) {
-    batch.drop_packet(packet, reason);
-  }
-  return reason == kForward;
+  return kForward;
 }
 
 template <size_t kAddressSize>
@@ -185,10 +194,19 @@ void BalancedFlows<kAddressSize>::process_unknown_packet(PacketBatch& batch, Pac
       translate_error(batch, packet)) {
     return;
   }
+  const auto translate_first_packet = [&](const std::optional<Value>& value) {
+    if (value) {
+      translate_packet(batch, packet, view, *value);
+    }
+  };
+  if (service == nullptr && !pool.is_service_address(key.destination)) {
+    if (view.has_ports()) {
+      translate_first_packet(open_direct_flow(batch, packet, key));
+    }
+    return;
+  }
   // Neighbor discovery for a service address belongs to a gateway or a host.
-  if (service == nullptr &&
-      (!pool.is_service_address(key.destination) ||
-       (view.is_icmp() && view.get_icmp_kind() == IcmpKind::kLinkLocalControl))) {
+  if (view.is_icmp() && view.get_icmp_kind() == IcmpKind::kLinkLocalControl) {
     return;
   }
   if (!view.has_valid_transport_checksum()) {
@@ -196,7 +214,7 @@ void BalancedFlows<kAddressSize>::process_unknown_packet(PacketBatch& batch, Pac
   } else if (is_tcp && !are_tcp_flags_valid(view.get_tcp_flags())) {
     batch.drop_packet(packet, proto::DROP_REASON_INVALID_TCP);
   } else if (service != nullptr && (!is_tcp || is_initial_syn(view.get_tcp_flags()))) {
-    open_flow(batch, packet, key, *service);
+    translate_first_packet(open_flow(batch, packet, key, *service));
   } else if (view.is_icmp() && view.get_icmp_kind() == IcmpKind::kQuery &&
              can_answer_with_error(view)) {
     batch.answer_packet(packet, make_echo_reply(view));
@@ -205,73 +223,6 @@ void BalancedFlows<kAddressSize>::process_unknown_packet(PacketBatch& batch, Pac
     batch.drop_packet(
         packet, service != nullptr ? proto::DROP_REASON_NO_STATE : proto::DROP_REASON_NO_SERVICE);
   }
-}
-
-template <size_t kAddressSize>
-void BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, const Key& key,
-                                            BackendPool::Service& service) {
-  // The table's own hash differs between replicas.
-  const uint32_t hash =
-      KeyHasher(service.settings.id).compute_hash(view_object(key).data(), sizeof(key));
-  const BackendSettings* backend =
-      context_.affinity.find_backend(service.settings, key.source, context_.pool, context_.now);
-  if (backend == nullptr) {
-    backend = context_.pool.select_backend(service, hash, context_.now);
-  }
-  if (backend == nullptr) {
-    context_.icmp_sender.refuse_port(batch, packet);
-    batch.drop_packet(packet, proto::DROP_REASON_NO_BACKEND);
-    return;
-  }
-  const std::optional<Key> partner = allocate_partner(key, *backend, hash);
-  const proto::DropReason reason =
-      partner ? context_.limiter.admit_flow(get_flow_count() + other_flow_count_, batch.get_clock())
-              : proto::DROP_REASON_TABLE_FULL;
-  if (reason != kForward) {
-    batch.drop_packet(packet, reason);
-    return;
-  }
-  Value value{.backend_id = backend->id, .is_from_client = 1};
-  value.set_partner(*partner);
-  value.connection = key.get_protocol() == kProtocolTcp ? start_tcp_connection(packet.view, kClient)
-                                                        : TrackedConnection{.originator = kClient};
-  // write_flow() sets the deadlines.
-  const Tick deadline = context_.now + 1;
-  const Reference entry = table_.insert_entry(key, table_.compute_hash(key), value, deadline);
-  if (!entry || !table_.insert_entry(*partner, table_.compute_hash(*partner), value, deadline)) {
-    if (entry) {
-      table_.erase_entry(entry);
-    }
-    batch.drop_packet(packet, proto::DROP_REASON_TABLE_FULL);
-    return;
-  }
-  write_flow(entry, value);
-  context_.affinity.record_backend(service.settings, key.source, backend->id, batch.get_clock());
-  ++context_.created_flow_count;
-  context_.pool.count_packet(context_.pool.find_record(backend->id, context_.now),
-                             packet.view.get_frame().size());
-  translate_packet(batch, packet, packet.view, value);
-}
-
-template <size_t kAddressSize>
-auto BalancedFlows<kAddressSize>::allocate_partner(const Key& key, const BackendSettings& backend,
-                                                   uint32_t hash) -> std::optional<Key> {
-  // A client among the backends appears as the service address, or the replies would bypass the
-  // load balancer.
-  const bool is_hairpin = key.get_side() == context_.backend_side;
-  Key partner{load<IpAddress>(backend.address.bytes.data()),
-              is_hairpin ? key.destination : key.source, key.transport};
-  for (uint32_t attempt = 0; attempt < kSourcePortAttemptCount; ++attempt) {
-    // The client keeps its port unless it reaches the same backend through another service.
-    const uint16_t port = attempt == 0 && !is_hairpin
-                              ? key.get_source_port()
-                              : kFirstSourcePort + (hash + attempt * 7919) % kSourcePortCount;
-    partner.set_ports(backend.address.port, port, context_.backend_side);
-    if (partner != key && !find_flow(partner)) {
-      return partner;
-    }
-  }
-  return std::nullopt;
 }
 
 template <size_t kAddressSize>
@@ -304,10 +255,8 @@ bool BalancedFlows<kAddressSize>::translate_error(PacketBatch& batch, Packet& pa
     return false;
   }
   // The error travels like a reply to the quoted packet.
-  Key key = make_key(quoted, batch.get_side());
-  std::swap(key.source, key.destination);
-  key.set_ports(key.get_destination_port(), key.get_source_port(), batch.get_side());
-  const Reference entry = find_flow(key);
+  const Reference entry =
+      find_flow(make_key(quoted, batch.get_side()).make_reply(batch.get_side()));
   if (!entry) {
     return false;
   }
@@ -320,8 +269,8 @@ bool BalancedFlows<kAddressSize>::translate_error(PacketBatch& batch, Packet& pa
   rewrite_endpoint(quoted, PacketEnd::kDestination, partner.destination,
                    partner.get_destination_port());
   rewrite_endpoint(view, PacketEnd::kDestination, partner.source, 0);
-  // Clients never see addresses of the backends' side.
-  if (batch.get_side() == context_.backend_side) {
+  // A service's clients never see addresses of the backends' side.
+  if (batch.get_side() == context_.backend_side && entry->value.is_direct == 0) {
     rewrite_endpoint(view, PacketEnd::kSource, partner.destination, 0);
   }
   recompute_transport_checksum(view);
@@ -338,7 +287,8 @@ void BalancedFlows<kAddressSize>::write_flow(Reference entry, Value value) {
   const Tick deadline = deadlines.get_latest();
   // Rounding up to 1/64 to 1/32 of the timeout bounds the number of counts per backend.
   const Tick rounding = std::bit_floor((deadline - context_.now) / 32 | 1) - 1;
-  const bool is_open = value.has_ended == 0 && !is_closed(value.connection.state);
+  const bool is_open =
+      value.has_ended == 0 && value.is_direct == 0 && !is_closed(value.connection.state);
   const Tick count_deadline = is_open ? deadline | rounding : 0;
   if (count_deadline != value.count_deadline) {
     if (is_open) {
@@ -425,6 +375,10 @@ bool BalancedFlows<kAddressSize>::describe_entry(const uint8_t* bytes, proto::Fl
   flow.set_source_port(entry.key.get_source_port());
   flow.set_destination(format_ip_address(entry.key.destination));
   flow.set_destination_port(entry.key.get_destination_port());
+  if (entry.value.is_direct != 0) {
+    flow.set_state("direct");
+    return entry.value.is_from_client != 0;
+  }
   flow.set_state(entry.value.has_ended != 0
                      ? "ended"
                      : std::string(get_state_name(entry.value.connection.state)));

@@ -2,11 +2,11 @@
 
 #include <array>
 
-#include "function/common/connection.h"
 #include "function/common/flow_key.h"
 #include "function/common/flow_limiter.h"
 #include "function/common/icmp_sender.h"
 #include "function/common/identification_allocator.h"
+#include "function/common/tcp_tracker.h"
 #include "function/load_balancer/backend_pool.h"
 #include "function/load_balancer/client_affinity.h"
 #include "state/batch_lookup.h"
@@ -21,6 +21,7 @@ struct BalancerContext {
       : pool(store, function_id),
         affinity(store, {function_id, kFirstAuxiliaryTableIndex + 2}),
         identifications(store, {function_id, kFirstAuxiliaryTableIndex + 3}),
+        tcp_tracker(store, function_id),
         limiter(store) {}
 
   void set_clock(Time clock) {
@@ -33,6 +34,7 @@ struct BalancerContext {
   BackendPool pool;
   ClientAffinity affinity;
   IdentificationAllocator identifications;
+  TcpTracker tcp_tracker;
   FlowLimiter limiter;
   IcmpSender icmp_sender;
   Side backend_side = Side::kInside;
@@ -48,6 +50,10 @@ struct BalancerContext {
 // The flows of one IP version. A flow has one entry per direction, with equal state and deadline,
 // so that a packet needs one lookup. Each entry holds the key of the other, and a packet is
 // translated to the reverse of that key.
+//
+// A direct flow joins a client and a backend's own address and port. It has entries too, because
+// the backend could not tell it from a service's flow with the same client port. The later of the
+// two gets another port.
 template <size_t kAddressSize>
 class BalancedFlows {
  public:
@@ -69,6 +75,10 @@ class BalancedFlows {
   static bool describe_entry(const uint8_t* bytes, proto::Flow& flow);
 
  private:
+  // The sides in a TrackedConnection, wherever the client and the backend are.
+  static constexpr Side kClient = Side::kOutside;
+  static constexpr Side kBackend = Side::kInside;
+
   using IpAddress = std::array<uint8_t, kAddressSize>;
 
   // A packet's headers as they arrive, and the side from which they come.
@@ -88,6 +98,16 @@ class BalancedFlows {
       transport = (transport & 0xffff00ff00000000) | uint64_t{static_cast<uint8_t>(side)} << 40 |
                   uint32_t{source_port} << 16 | destination_port;
     }
+    // The key of a reply that comes from `side`.
+    Key make_reply(Side side) const {
+      Key reply{destination, source, transport};
+      reply.set_ports(get_destination_port(), get_source_port(), side);
+      return reply;
+    }
+    // Unlike the table's own hash, it is the same on all replicas.
+    uint32_t compute_hash(uint64_t seed) const {
+      return KeyHasher(seed).compute_hash(view_object(*this).data(), sizeof(Key));
+    }
     bool operator==(const Key&) const = default;
   };
 
@@ -97,13 +117,15 @@ class BalancedFlows {
     [[gnu::packed, gnu::aligned(4)]] uint64_t backend_id;
     // The deadline under which BackendPool counts this flow, or zero if it is not open.
     Tick count_deadline;
-    // The client counts as Side::kOutside and the backend as Side::kInside, wherever they are.
     TrackedConnection connection;
     uint8_t is_from_client;
     // The load balancer ended the flow, and answers its packets with resets.
     uint8_t has_ended;
-    std::array<uint8_t, 2> reserved;
+    // A direct flow has no `backend_id`.
+    uint8_t is_direct;
+    uint8_t reserved;
 
+    Side get_sender() const { return is_from_client != 0 ? kClient : kBackend; }
     Key get_partner() const { return load<Key>(partner_bytes.data()); }
     void set_partner(const Key& key) { store(partner_bytes.data(), key); }
   };
@@ -130,13 +152,22 @@ class BalancedFlows {
   [[gnu::noinline]] void process_known_packet(PacketBatch& batch, Packet& packet, Reference entry,
                                               BackendPool::Records::Reference backend);
   [[gnu::noinline]] void process_unknown_packet(PacketBatch& batch, Packet& packet, const Key& key);
-  // Returns false if the packet has been dropped.
-  bool update_flow(PacketBatch& batch, Packet& packet, Reference entry);
+  // True if `view`, a packet of the flow with `value`, starts a new flow in its place.
+  bool replaces_flow(const PacketView& view, const Value& value,
+                     BackendPool::Records::Reference backend);
+  // Returns DROP_REASON_UNSPECIFIED if the packet is valid for the flow.
+  proto::DropReason update_flow(const PacketView& view, Reference entry, Time clock);
   void handle_ended_flow(PacketBatch& batch, Packet& packet, Reference entry);
-  void open_flow(PacketBatch& batch, Packet& packet, const Key& key, BackendPool::Service& service);
+  // These two return the new flow's value, or nullopt if the packet is dropped or passes unchanged.
+  std::optional<Value> open_flow(PacketBatch& batch, Packet& packet, const Key& key,
+                                 BackendPool::Service& service);
+  // For a packet with ports that has no flow and is not for a service address.
+  std::optional<Value> open_direct_flow(PacketBatch& batch, Packet& packet, const Key& key);
+  // Creates both entries of the flow that `view`, with `key`, opens. Returns the limit that refuses
+  // it, or DROP_REASON_UNSPECIFIED.
+  proto::DropReason insert_flow(const PacketView& view, const Key& key, Value value, Time clock);
   // Returns the key of the backend's replies, or nullopt if no source port is free.
-  std::optional<Key> allocate_partner(const Key& key, const BackendSettings& backend,
-                                      uint32_t hash);
+  std::optional<Key> allocate_partner(const Key& key, const SocketAddress& backend, uint32_t hash);
   // `view` is that of `packet`, or its specialization.
   void translate_packet(PacketBatch& batch, Packet& packet, const PacketView& view,
                         const Value& value);

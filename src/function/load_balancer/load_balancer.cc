@@ -2,8 +2,7 @@
 
 #include <utility>
 
-#include "function/common/timeout.h"
-#include "function/firewall/rule.h"
+#include "function/common/settings.h"
 #include "state/batch_lookup.h"
 
 namespace zinnia {

@@ -4,8 +4,7 @@
 
 #include <algorithm>
 
-#include "function/common/timeout.h"
-#include "function/firewall/rule.h"
+#include "function/common/settings.h"
 #include "packet/ip_address.h"
 #include "packet/reply.h"
 #include "state/key_hasher.h"
@@ -50,8 +49,9 @@ class ServiceParser {
     }
     service.id = compute_id(service.protocol, service.address);
     service.vlan_id = spec.vlan_id();
-    service.drain_timeout = get_timeout(spec.drain_timeout_s(), 300s);
-    service.affinity_timeout = get_timeout(spec.affinity_timeout_s(), 0s);
+    service.drain_timeout =
+        spec.has_drain_timeout_s() ? convert_timeout(spec.drain_timeout_s()) : 300s;
+    service.affinity_timeout = convert_timeout(spec.affinity_timeout_s());
     service.rejects_when_all_down = spec.when_all_down() == proto::Service::ALL_DOWN_POLICY_REJECT;
     if (spec.has_health_check()) {
       parse_health_check(spec.health_check(), service);
@@ -97,14 +97,18 @@ class ServiceParser {
 
   void parse_health_check(const proto::HealthCheck& spec, ServiceSettings& service) {
     const std::string& protocol = spec.protocol();
-    if (!protocol.empty() && protocol != "tcp" && protocol != "icmp") {
+    if (spec.has_protocol() && protocol != "tcp" && protocol != "icmp") {
       add_error("health_check.protocol",
                 fmt::format("protocol is \"{}\"; expected tcp or icmp", protocol));
     }
-    check_range("health_check.port", spec.port(), 0U, kMaxPort);
-    check_range("health_check.rise", spec.rise(), 0U, kMaxStreak);
-    check_range("health_check.fall", spec.fall(), 0U, kMaxStreak);
-    if (spec.interval_s() != 0) {
+    if (spec.has_port()) {
+      check_range("health_check.port", spec.port(), 1U, kMaxPort);
+    }
+    const uint32_t rise = spec.has_rise() ? spec.rise() : 2;
+    const uint32_t fall = spec.has_fall() ? spec.fall() : 3;
+    check_range("health_check.rise", rise, 1U, kMaxStreak);
+    check_range("health_check.fall", fall, 1U, kMaxStreak);
+    if (spec.has_interval_s()) {
       check_range("health_check.interval_s", spec.interval_s(), kMinCheckIntervalSeconds,
                   kMaxTimeoutSeconds);
     }
@@ -112,16 +116,16 @@ class ServiceParser {
       service.health_check = {
           protocol.empty() ? service.protocol == kProtocolTcp : protocol == "tcp",
           static_cast<uint16_t>(spec.port()), get_timeout(spec.interval_s(), 2s),
-          static_cast<uint8_t>(spec.rise() == 0 ? 2 : spec.rise()),
-          static_cast<uint8_t>(spec.fall() == 0 ? 3 : spec.fall())};
+          static_cast<uint8_t>(rise), static_cast<uint8_t>(fall)};
     }
   }
 
   void parse_backend(const proto::Backend& spec, ServiceSettings& service) {
-    check_range("port", spec.port(), 0U, kMaxPort);
-    check_range("weight", spec.weight(), 0U, kMaxWeight);
-    const SocketAddress address =
-        parse_address(spec.address(), spec.port() == 0 ? service.address.port : spec.port());
+    const uint32_t port = spec.has_port() ? spec.port() : service.address.port;
+    const uint32_t weight = spec.has_weight() ? spec.weight() : 1;
+    check_range("port", port, 1U, kMaxPort);
+    check_range("weight", weight, 1U, kMaxWeight);
+    const SocketAddress address = parse_address(spec.address(), port);
     if (address.address_size != service.address.address_size ||
         address.has_address(service.address.get_address())) {
       add_error("address", fmt::format("address is \"{}\"; expected an address of the service's IP "
@@ -133,7 +137,7 @@ class ServiceParser {
     if (next != service.backends.end() && next->id == id) {
       add_error("address", fmt::format("backend {} is repeated", address.format_text()));
     }
-    service.backends.insert(next, {id, address, std::max(spec.weight(), 1U), spec.drain()});
+    service.backends.insert(next, {id, address, weight, spec.drain()});
   }
 
   std::optional<FunctionError> error_;
@@ -153,7 +157,7 @@ std::string SocketAddress::format_text() const {
 
 std::optional<FunctionError> parse_services(const proto::LoadBalancerSpec& spec,
                                             std::vector<ServiceSettings>& services) {
-  if (!spec.backend_port().empty() && !parse_side(spec.backend_port())) {
+  if (spec.has_backend_port() && !parse_side(spec.backend_port())) {
     return FunctionError{
         "load_balancer.backend_port",
         fmt::format("backend_port is \"{}\"; expected inside or outside", spec.backend_port())};

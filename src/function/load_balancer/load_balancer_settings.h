@@ -8,7 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
-#include "function/validation.h"
+#include "function/common/settings.h"
 
 namespace zinnia {
 
@@ -32,6 +32,11 @@ struct SocketAddress {
   // ADDRESS:PORT, or [ADDRESS]:PORT for IPv6.
   std::string format_text() const;
   bool operator==(const SocketAddress&) const = default;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const SocketAddress& address) {
+    return Hash::combine(std::move(hash), address.bytes, address.port);
+  }
 };
 
 struct BackendSettings {

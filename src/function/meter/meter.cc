@@ -1,12 +1,12 @@
 #include "function/meter/meter.h"
 
-#include "function/common/timeout.h"
+#include "function/common/settings.h"
 
 namespace zinnia {
 
 void Meter::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   idle_timeout_ = get_timeout(spec.meter().idle_timeout_s(), 600s);
-  flows_.set_limits(config.limits());
+  flows_.get_limiter().set_limits(config.limits());
 }
 
 void Meter::process_batch(PacketBatch& batch) {

@@ -8,7 +8,7 @@ namespace zinnia {
 // Counts the packets and bytes of each IP flow exactly. It drops a packet that it cannot count.
 class Meter final : public Function {
  public:
-  Meter(StateStore& store, uint64_t id) : flows_(store, id) {}
+  Meter(StateStore& store, uint64_t id) : flows_(store, {id, 0}) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void process_batch(PacketBatch& batch) override;

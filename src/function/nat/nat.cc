@@ -6,7 +6,6 @@
 
 #include "function/common/connection.h"
 #include "function/common/prefetch_trigger.h"
-#include "function/common/protocol_names.h"
 #include "function/verdict.h"
 #include "packet/rewrite.h"
 
@@ -62,6 +61,10 @@ bool is_resource_refusal(proto::DropReason reason) {
          reason == proto::DROP_REASON_TABLE_FULL || reason == proto::DROP_REASON_MEMORY_LIMIT;
 }
 
+proto::DropReason admit_outbound_packet(const PacketBatch& batch, const Packet& /*packet*/) {
+  return batch.get_side() == Side::kInside ? kForward : proto::DROP_REASON_NAT_FILTERED;
+}
+
 }  // namespace
 
 Nat::Nat(StateStore& store, uint64_t id)
@@ -69,7 +72,7 @@ Nat::Nat(StateStore& store, uint64_t id)
       sessions_(store, id, mappings_),
       pending_errors_(store, {id, kNatPendingErrors}),
       identifications_(store, {id, kNatIdentifications}),
-      limiter_(store) {
+      ipv6_filter_(store, {id, kNatFilterFlows}, admit_outbound_packet) {
   pending_errors_.set_expiry_handler([this](const auto& entry, Tick) {
     const auto& frame = entry.value.frame;
     due_errors_.emplace_back(frame.begin(),
@@ -78,7 +81,7 @@ Nat::Nat(StateStore& store, uint64_t id)
 }
 
 void Nat::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
-  limiter_.set_limits(config.limits());
+  ipv6_filter_.get_limiter().set_limits(config.limits());
   std::string serialized_spec = spec.nat().SerializeAsString();
   if (serialized_spec == serialized_spec_) {
     return;
@@ -86,6 +89,7 @@ void Nat::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig&
   serialized_spec_ = std::move(serialized_spec);
   settings_ = {};
   parse_nat_settings(spec.nat(), settings_);
+  ipv6_filter_.set_settings(settings_.make_filter_settings());
   remote_masks_[0] = NatEndpoint(
       settings_.filtering == proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT ? 0 : ~uint32_t{0},
       settings_.filtering == proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT ? 0xffff : 0,
@@ -132,17 +136,19 @@ void Nat::process_batch(PacketBatch& batch) {
   steady_deadlines_ = {DeadlineRange(clock_, settings_.udp_timeout),
                        tcp_deadlines_[static_cast<size_t>(NatTcpState::Phase::kEstablished)]};
   icmp_deadlines_ = DeadlineRange(clock_, settings_.icmp_timeout);
+  size_t ipv4_count = 0;
   batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
-    if (batch.get_side() == Side::kInside) {
-      process_packets<Side::kInside>(batch, packets);
-    } else {
-      process_packets<Side::kOutside>(batch, packets);
-    }
+    ipv4_count += batch.get_side() == Side::kInside
+                      ? process_packets<Side::kInside>(batch, packets)
+                      : process_packets<Side::kOutside>(batch, packets);
   });
+  if (ipv4_count < batch.get_packets().size() && !settings_.passes_non_ipv4) {
+    ipv6_filter_.filter_batch<IpVersions::kIpv6>(batch, sessions_.get_session_count());
+  }
 }
 
 template <Side kSide>
-void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
+size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
   BatchLookup lookups(sessions_.get_table(kSide));
   std::array<Packet*, kMaxProbeCount> members;
   const bool has_exemptions = !settings_.exemptions.empty();
@@ -188,6 +194,7 @@ void Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
       }
     });
   }
+  return count;
 }
 
 [[gnu::noinline]] void Nat::prefetch_slow_path(Side side, const NatSessions::Lookups& lookups,
@@ -348,7 +355,8 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
     }
     inside = mapping->inside;
   }
-  if (const proto::DropReason reason = limiter_.admit_flow(sessions_.get_session_count(), clock_)) {
+  if (const proto::DropReason reason =
+          ipv6_filter_.get_limiter().admit_flow(get_flow_count(), clock_)) {
     return reason;
   }
   NatMapping mapping;
@@ -412,37 +420,6 @@ void Nat::run_timer(PacketBatch& batch) {
   for (ByteVector& frame : std::exchange(due_errors_, {})) {
     batch.originate_packet(std::move(frame), Side::kInside);
   }
-}
-
-bool Nat::describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const {
-  if (table_index != kNatInsideSessions) {
-    return false;
-  }
-  const auto session = load<NatSessions::Entry>(entry);
-  const NatMapping mapping = NatSessions::get_mapping(Side::kInside, session);
-  const NatEndpoint remote = session.key.remote;
-  flow.set_protocol(get_protocol_name(mapping.inside.get_protocol()));
-  flow.set_source(format_ip_address(mapping.inside.get_address_bytes()));
-  flow.set_source_port(mapping.inside.get_port());
-  flow.set_destination(format_ip_address(remote.get_address_bytes()));
-  flow.set_destination_port(remote.get_port());
-  flow.set_outside_address(format_ip_address(mapping.outside.get_address_bytes()));
-  flow.set_outside_port(mapping.outside.get_port());
-  constexpr std::array kPhaseNames = {"opening", "established", "closing"};
-  flow.set_state(mapping.inside.get_protocol() == kProtocolTcp
-                     ? kPhaseNames[static_cast<size_t>(session.value.tcp_state.get_phase())]
-                     : "mapped");
-  return mappings_.is_current(mapping);
-}
-
-void Nat::read_statistics(proto::FunctionStatistics& statistics) const {
-  statistics.set_flow_count(sessions_.get_session_count());
-  auto& counters = *statistics.mutable_counters();
-  counters["flows_created"] = created_session_count_;
-  counters["icmp_errors_suppressed"] = icmp_sender_.get_suppressed_count();
-  counters["pool_ports"] = uint64_t{settings_.pool.get_address_count()} *
-                           (settings_.ports.last - settings_.ports.first + 1);
-  mappings_.read_counters(counters);
 }
 
 }  // namespace zinnia

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "function/common/flow_limiter.h"
+#include "function/common/connection_filter.h"
 #include "function/common/icmp_sender.h"
 #include "function/common/identification_allocator.h"
 #include "function/function.h"
@@ -45,9 +45,14 @@ class Nat final : public Function {
   // False if a change of the static mappings made the session obsolete.
   bool is_current(Side side, const NatSessions::Entry& entry) const;
 
+  size_t get_flow_count() const {
+    return sessions_.get_session_count() + ipv6_filter_.get_flow_count();
+  }
+
+  // Returns the number of IPv4 packets that are not exempt.
   template <Side kSide>
-  [[gnu::noinline, gnu::flatten]] void process_packets(PacketBatch& batch,
-                                                       std::span<Packet> packets);
+  [[gnu::noinline, gnu::flatten]] size_t process_packets(PacketBatch& batch,
+                                                         std::span<Packet> packets);
   // Starts loading the entries that the slow path will need for the packets from `first_index` on.
   void prefetch_slow_path(Side side, const NatSessions::Lookups& lookups, Packet* const* packets,
                           size_t first_index);
@@ -80,7 +85,6 @@ class Nat final : public Function {
   // Filled by the expiry sweep and emptied by run_timer(), which follows it immediately.
   std::vector<ByteVector> due_errors_;
   IdentificationAllocator identifications_;
-  FlowLimiter limiter_;
   IcmpSender icmp_sender_;
 
   // For the current batch.
@@ -91,6 +95,8 @@ class Nat final : public Function {
   DeadlineRange icmp_deadlines_;
   // Counts this replica's time as primary only.
   uint64_t created_session_count_ = 0;
+  // Its limiter also admits the sessions. Last, because established IPv4 packets do not read it.
+  ConnectionFilter ipv6_filter_;
 };
 
 }  // namespace zinnia

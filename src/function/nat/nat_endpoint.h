@@ -43,6 +43,9 @@ enum NatTable : uint8_t {
   kNatPorts,
   kNatPortBlocks,
   kNatSubscribers,
+  // The two tables of a ConnectionFilter. The first, for IPv4, stays empty.
+  kNatFilterFlows,
+  kNatFilterIpv6Flows,
   // These have their own bounds, so they do not count toward the memory limit.
   kNatLogRange = kFirstAuxiliaryTableIndex,
   kNatLogRecords,

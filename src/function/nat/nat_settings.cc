@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "function/common/timeout.h"
+#include "function/common/settings.h"
 #include "packet/reply.h"
 
 namespace zinnia {
@@ -67,6 +67,18 @@ std::optional<FunctionError> check_sizes(const proto::NatSpec& spec) {
           fmt::format("{} has {} entries, but the limit is {}", field, count, limit)};
     }
   }
+  for (const auto& [field, is_set, value] :
+       {std::tuple<const char*, bool, uint32_t>(
+            "ports_per_subscriber", spec.has_ports_per_subscriber(), spec.ports_per_subscriber()),
+        {"sessions_per_subscriber", spec.has_sessions_per_subscriber(),
+         spec.sessions_per_subscriber()},
+        {"log_records", spec.has_log_records(), spec.log_records()}}) {
+    if (is_set && value == 0) {
+      return FunctionError{
+          fmt::format("nat.{}", field),
+          fmt::format("{} is 0, but must be at least 1; omit it for the default", field)};
+    }
+  }
   return std::nullopt;
 }
 
@@ -94,7 +106,7 @@ std::optional<FunctionError> parse_pool(const proto::NatSpec& spec, NatSettings&
     }
   }
   settings.own_addresses = settings.pool;
-  if (!spec.ports().empty()) {
+  if (spec.has_ports()) {
     const absl::StatusOr<PortRange> ports = parse_port_range(spec.ports());
     if (!ports.ok()) {
       return make_error("nat.ports", ports.status());
@@ -136,10 +148,10 @@ std::optional<FunctionError> parse_static_mapping(const proto::NatStaticMapping&
 std::optional<FunctionError> parse_exemption(const proto::NatExemption& spec,
                                              const std::string& path, NatSettings& settings) {
   NatSettings::Exemption& exemption = settings.exemptions.emplace_back();
-  if (spec.destination().empty() && spec.ports().empty()) {
+  if (!spec.has_destination() && !spec.has_ports()) {
     return FunctionError{path, "the exemption has neither destination nor ports"};
   }
-  if (!spec.destination().empty()) {
+  if (spec.has_destination()) {
     const absl::StatusOr<Ipv4Range> range = parse_ipv4_prefix(spec.destination());
     if (!range.ok()) {
       return make_error(path + ".destination", range.status());
@@ -147,7 +159,7 @@ std::optional<FunctionError> parse_exemption(const proto::NatExemption& spec,
     exemption.first_address = range->first;
     exemption.last_address = range->last;
   }
-  if (!spec.ports().empty()) {
+  if (spec.has_ports()) {
     const absl::StatusOr<PortRange> ports = parse_port_range(spec.ports());
     if (!ports.ok()) {
       return make_error(path + ".ports", ports.status());
@@ -212,6 +224,20 @@ bool NatSettings::is_exempt(NatEndpoint remote) const {
   });
 }
 
+ConnectionFilter::Settings NatSettings::make_filter_settings() const {
+  // The filter refuses unsolicited packets. Validating the segments of a flow is a firewall's job.
+  return {.has_midstream_pickup = true,
+          .has_liberal_window = true,
+          .tcp_opening_timeout = tcp_opening_timeout,
+          .tcp_established_timeout = tcp_established_timeout,
+          .tcp_closing_timeout = tcp_closing_timeout,
+          .tcp_reset_timeout = tcp_closing_timeout,
+          .udp_timeout = udp_timeout,
+          .udp_stream_timeout = udp_timeout,
+          .icmp_timeout = icmp_timeout,
+          .other_timeout = udp_timeout};
+}
+
 std::optional<FunctionError> parse_nat_settings(const proto::NatSpec& spec, NatSettings& settings) {
   std::optional<FunctionError> error = check_sizes(spec);
   if (!error) {
@@ -235,8 +261,11 @@ std::optional<FunctionError> parse_nat_settings(const proto::NatSpec& spec, NatS
   override_default(settings.filtering, spec.filtering());
   override_default(settings.ports_per_subscriber, spec.ports_per_subscriber());
   override_default(settings.sessions_per_subscriber, spec.sessions_per_subscriber());
-  override_default(settings.max_held_port_count, spec.max_held_ports());
   override_default(settings.log_record_count, spec.log_records());
+  if (spec.has_max_held_ports()) {
+    settings.max_held_port_count = spec.max_held_ports();
+  }
+  settings.passes_non_ipv4 = spec.pass_non_ipv4();
 
   // The defaults are those of RFC 4787, 5382, 5508 and 6888.
   const proto::NatTimeouts& timeouts = spec.timeouts();
@@ -245,8 +274,9 @@ std::optional<FunctionError> parse_nat_settings(const proto::NatSpec& spec, NatS
   settings.tcp_closing_timeout = get_timeout(timeouts.tcp_closing_s(), 240s);
   settings.udp_timeout = get_timeout(timeouts.udp_s(), 300s);
   settings.icmp_timeout = get_timeout(timeouts.icmp_s(), 60s);
-  settings.port_hold = get_timeout(timeouts.port_hold_s(), 120s);
-  settings.unsolicited_syn_timeout = get_timeout(timeouts.unsolicited_syn_s(), 6s);
+  settings.port_hold = timeouts.has_port_hold_s() ? convert_timeout(timeouts.port_hold_s()) : 120s;
+  settings.unsolicited_syn_timeout =
+      timeouts.has_unsolicited_syn_s() ? convert_timeout(timeouts.unsolicited_syn_s()) : 6s;
   return error;
 }
 

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/time.h"
-#include "function/firewall/rule.h"
+#include "function/common/connection_filter.h"
+#include "function/common/settings.h"
 #include "function/nat/nat_endpoint.h"
-#include "function/validation.h"
 
 namespace zinnia {
 
@@ -70,6 +70,8 @@ struct NatSettings {
   };
 
   bool is_exempt(NatEndpoint remote) const;
+  // For the filter of IPv6 flows.
+  ConnectionFilter::Settings make_filter_settings() const;
 
   AddressPool pool;
   // The pool and the outside addresses of static mappings.
@@ -82,6 +84,7 @@ struct NatSettings {
   StaticMappings static_mappings;
   std::vector<Exemption> exemptions;
   uint32_t log_record_count = 262144;
+  bool passes_non_ipv4 = false;
   Duration tcp_opening_timeout{};
   Duration tcp_established_timeout{};
   Duration tcp_closing_timeout{};

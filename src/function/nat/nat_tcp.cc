@@ -14,11 +14,51 @@ bool is_near_sequence(uint32_t sequence, uint32_t recorded) {
   return sequence - recorded + kBackwardRange < kBackwardRange + kForwardRange;
 }
 
+uint8_t get_side_bit(Side side) { return 1 << static_cast<int>(side); }
+
+bool has_sent_segment(NatTcpState state, Side side) {
+  return ((state.synchronized_sides | state.acknowledging_sides) & get_side_bit(side)) != 0;
+}
+
+// Updates `sequences` and `synchronized_sides` for a segment that belongs to `connection`.
+void record_sequences(NatTcpConnection& connection, const PacketView& segment, Side side) {
+  NatTcpState& state = connection.state;
+  const Side peer = get_opposite_side(side);
+  const uint8_t side_bit = get_side_bit(side);
+  const uint8_t peer_bit = get_side_bit(peer);
+  const bool has_syn = (segment.get_tcp_flags() & kTcpSyn) != 0;
+  const bool is_synchronized = (state.synchronized_sides & side_bit) != 0;
+  const bool has_peer_acknowledged = (state.acknowledging_sides & peer_bit) != 0;
+  uint32_t& recorded = connection.sequences[static_cast<size_t>(side)];
+  const uint32_t advance = get_tcp_sequence(segment) - recorded;
+
+  if (has_syn && state.acknowledging_sides == side_bit && (!is_synchronized || advance != 0)) {
+    // Of several different SYN-ACKs, the peer's acknowledgment selects one.
+    state.synchronized_sides &= ~side_bit;
+    return;
+  }
+  if (has_peer_acknowledged && (state.synchronized_sides & peer_bit) == 0 && !has_syn) {
+    connection.sequences[static_cast<size_t>(peer)] = get_tcp_acknowledgement(segment);
+    state.synchronized_sides |= peer_bit;
+  } else if (side == Side::kOutside && !has_sent_segment(state, side) &&
+             has_syn == has_peer_acknowledged) {
+    // A bare ACK answers the inside's SYN, or the inside's ACK preceded this SYN. Neither is a
+    // handshake, so the inside's next segment gives its sequence number.
+    state.synchronized_sides &= ~peer_bit;
+    state.acknowledging_sides &= ~peer_bit;
+  }
+  if (!is_synchronized || !is_near_sequence(recorded + advance, recorded) ||
+      (advance >= NatTcpConnection::kSequenceStep && advance < kForwardRange)) {
+    recorded += advance;
+  }
+  state.synchronized_sides |= side_bit;
+}
+
 }  // namespace
 
 bool NatTcpConnection::track_segment(const PacketView& segment, Side side) {
   const auto index = static_cast<size_t>(side);
-  const uint8_t side_bit = 1 << index;
+  const uint8_t side_bit = get_side_bit(side);
   const uint8_t flags = segment.get_tcp_flags();
   const uint32_t sequence = get_tcp_sequence(segment);
   const bool is_synchronized = (state.synchronized_sides & side_bit) != 0;
@@ -33,23 +73,22 @@ bool NatTcpConnection::track_segment(const PacketView& segment, Side side) {
     state.reset_sides |= is_near || is_refusal ? side_bit : 0;
     return is_near || is_refusal;
   }
-  // The subscriber is trusted with its own session, and so can always resynchronize it.
-  const bool is_trusted = side == Side::kInside;
-  const bool is_new_syn =
-      (flags & kTcpSyn) != 0 && !(is_synchronized && sequence == sequences[index]);
+  const bool is_inside = side == Side::kInside;
+  const bool has_syn = (flags & kTcpSyn) != 0;
+  const bool is_new_syn = has_syn && !(is_synchronized && sequence == sequences[index]);
+  // The subscriber is trusted with its own session, and so can always restart it.
   if (is_initial_syn(flags) &&
-      (phase == NatTcpState::Phase::kClosing || (is_trusted && is_synchronized && is_new_syn))) {
+      (phase == NatTcpState::Phase::kClosing ||
+       (is_inside && is_new_syn && (is_synchronized || state.acknowledging_sides != 0)))) {
     *this = {};
-  } else if (is_synchronized && !is_near && !is_trusted &&
-             !(is_new_syn && phase == NatTcpState::Phase::kOpening)) {
-    return false;
+  } else if (is_synchronized && !is_near) {
+    // An unanswered SYN may have been an old duplicate, after which its connection continues.
+    const bool is_unanswered = is_inside && !has_sent_segment(state, Side::kOutside);
+    if (phase != NatTcpState::Phase::kOpening || !(is_new_syn || is_unanswered)) {
+      return is_inside && phase != NatTcpState::Phase::kClosing;
+    }
   }
-  const uint32_t advance = sequence - sequences[index];
-  if (!is_near || (state.synchronized_sides & side_bit) == 0 ||
-      (advance >= kSequenceStep && advance < kForwardRange)) {
-    sequences[index] = sequence;
-  }
-  state.synchronized_sides |= side_bit;
+  record_sequences(*this, segment, side);
   state.acknowledging_sides |= (flags & kTcpAck) != 0 ? side_bit : 0;
   state.fin_sides |= (flags & kTcpFin) != 0 ? side_bit : 0;
   // A side that continues to send did not send the RST. The other side has segments in flight.

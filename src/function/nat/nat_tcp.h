@@ -41,8 +41,8 @@ struct NatTcpConnection {
   // A side's recorded sequence number lags by less than this, which makes writes rare.
   static constexpr uint32_t kSequenceStep = 1 << 18;
 
-  // Applies `segment`, whose flags are valid. Returns false, and changes nothing, if it is too far
-  // from the recorded sequence number to belong to the connection.
+  // Applies `segment`, whose flags are valid. It changes nothing if it is too far from the recorded
+  // sequence number to belong to the connection. Returns whether it refreshes the session.
   bool track_segment(const PacketView& segment, Side side);
 
   bool operator==(const NatTcpConnection&) const = default;

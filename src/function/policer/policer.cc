@@ -16,15 +16,22 @@ std::optional<FunctionError> validate_limit(const proto::PolicerLimit& limit,
                                             std::string_view path) {
   struct Setting {
     std::string_view name;
+    bool is_set;
     uint64_t value;
     uint64_t max_value;
   };
   for (const auto& [rate, burst] :
-       {std::pair<Setting, Setting>({"packets_per_s", limit.packets_per_s(), kMaxRate},
-                                    {"burst_packets", limit.burst_packets(), kMaxBurst}),
-        {{"bits_per_s", limit.bits_per_s(), kMaxRate},
-         {"burst_bytes", limit.burst_bytes(), kMaxBurst}}}) {
+       {std::pair<Setting, Setting>(
+            {"packets_per_s", limit.has_packets_per_s(), limit.packets_per_s(), kMaxRate},
+            {"burst_packets", limit.has_burst_packets(), limit.burst_packets(), kMaxBurst}),
+        {{"bits_per_s", limit.has_bits_per_s(), limit.bits_per_s(), kMaxRate},
+         {"burst_bytes", limit.has_burst_bytes(), limit.burst_bytes(), kMaxBurst}}}) {
     for (const Setting& setting : {rate, burst}) {
+      if (setting.is_set && setting.value == 0) {
+        return FunctionError{
+            fmt::format("{}.{}", path, setting.name),
+            fmt::format("{} is 0, but must be at least 1; omit it for the default", setting.name)};
+      }
       if (setting.value > setting.max_value) {
         return FunctionError{fmt::format("{}.{}", path, setting.name),
                              fmt::format("{} is {}, but the limit is {}", setting.name,

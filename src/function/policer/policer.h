@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "function/common/flow_limiter.h"
+#include "function/common/settings.h"
 #include "function/function.h"
-#include "function/validation.h"
 #include "state/batch_lookup.h"
 
 namespace zinnia {

@@ -38,7 +38,7 @@ void Router::configure(const proto::FunctionSpec& spec, const proto::VSwitchConf
   ipv4_ranges_.load_ranges(config.route_table().ipv4());
   ipv6_ranges_.load_ranges(config.route_table().ipv6());
   icmp_sender_ =
-      router.icmp_errors_per_s() == 0 ? IcmpSender() : IcmpSender(router.icmp_errors_per_s());
+      router.has_icmp_errors_per_s() ? IcmpSender(router.icmp_errors_per_s()) : IcmpSender();
   ErrorSources default_sources;
   for (const proto::RouterPort& port : router.ports()) {
     add_error_sources(port, default_sources);

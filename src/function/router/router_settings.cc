@@ -72,7 +72,7 @@ class RouteParser {
       add_error(path + ".name", fmt::format("two ports are named \"{}\"", port.name()));
     }
     port_names_.push_back(port.name());
-    if (port.mtu() != 0 && (port.mtu() < kMinIpv4Mtu || port.mtu() > kMaxMtu)) {
+    if (port.has_mtu() && (port.mtu() < kMinIpv4Mtu || port.mtu() > kMaxMtu)) {
       add_error(path + ".mtu", fmt::format("mtu is {}, but must be from {} to {}", port.mtu(),
                                            kMinIpv4Mtu, kMaxMtu));
     }

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "function/validation.h"
+#include "function/common/settings.h"
 #include "zinnia/slice.pb.h"
 
 namespace zinnia {

@@ -1,0 +1,203 @@
+#include "function/common/connection_filter.h"
+
+#include <algorithm>
+
+#include "function/verdict.h"
+
+namespace zinnia {
+namespace {
+
+constexpr uint16_t kEtherTypeArp = 0x0806;
+
+static_assert(sizeof(TableEntry<FlowKey<4>, TrackedConnection>) == 32);
+
+}  // namespace
+
+template <IpVersions kVersions>
+void ConnectionFilter::filter_batch(PacketBatch& batch, size_t other_flow_count) {
+  const auto make_range = [&](Duration timeout) {
+    return DeadlineRange(batch.get_clock(), timeout);
+  };
+  const std::array state_timeouts = {settings_.tcp_opening_timeout,
+                                     settings_.tcp_opening_timeout,
+                                     settings_.tcp_established_timeout,
+                                     settings_.tcp_closing_timeout,
+                                     settings_.tcp_closing_timeout,
+                                     settings_.tcp_reset_timeout,
+                                     settings_.udp_timeout,
+                                     settings_.udp_stream_timeout};
+  std::ranges::transform(state_timeouts, state_deadlines_.begin(), make_range);
+  icmp_deadlines_ = make_range(settings_.icmp_timeout);
+  other_deadlines_ = make_range(settings_.other_timeout);
+  flows_.set_other_flow_count(other_flow_count);
+  const size_t ip_packet_count =
+      flows_.visit_flows<kVersions>(batch, [&](Packet& packet, auto& lookup) {
+        if (!lookup.has_entry() || !packet.view.visit_specialized([&](const PacketView& view) {
+              return is_steady(view, lookup.get_side(), lookup.get_value(), lookup.get_deadline());
+            })) [[unlikely]] {
+          process_packet(batch, packet, lookup);
+        }
+      });
+  if (ip_packet_count == batch.get_packets().size()) {
+    return;
+  }
+  // Any other frame, such as MPLS, PPPoE or SNAP, could carry IP past the policy.
+  for (Packet& packet : batch.get_packets()) {
+    if (packet.view.get_network_protocol() == NetworkProtocol::kOther &&
+        packet.view.get_ether_type() != kEtherTypeArp) {
+      batch.drop_packet(packet, proto::DROP_REASON_NOT_IP);
+    }
+  }
+}
+
+inline bool ConnectionFilter::can_open_connection(uint8_t flags) const {
+  // A SYN-ACK comes first only on a path that the SYN bypassed.
+  const int refused_flags = kTcpFin | kTcpRst | (settings_.has_liberal_window ? 0 : kTcpSyn);
+  return is_initial_syn(flags) || (settings_.has_midstream_pickup && (flags & refused_flags) == 0);
+}
+
+inline const DeadlineRange& ConnectionFilter::get_deadlines(const PacketView& view,
+                                                            ConnectionState state) const {
+  if (view.has_ports()) {
+    return state_deadlines_[static_cast<size_t>(state) % state_deadlines_.size()];
+  }
+  return view.is_icmp() ? icmp_deadlines_ : other_deadlines_;
+}
+
+inline bool ConnectionFilter::is_steady(const PacketView& view, Side side,
+                                        const TrackedConnection& connection, Tick deadline) const {
+  return !view.is_source_routed() &&
+         ((view.has_ports() && is_steady_packet(connection, view, side)) ||
+          (connection.state == ConnectionState::kUnreplied && connection.originator == side)) &&
+         get_deadlines(view, connection.state).contains(deadline);
+}
+
+template <typename Lookup>
+void ConnectionFilter::process_packet(PacketBatch& batch, Packet& packet, Lookup lookup) {
+  const proto::DropReason reason = packet.view.visit_specialized(
+      [&](const PacketView& view) { return filter_packet(batch, packet, view, lookup); });
+  if (reason != kForward) {
+    batch.drop_packet(packet, reason);
+  }
+}
+
+template <typename Lookup>
+proto::DropReason ConnectionFilter::filter_packet(PacketBatch& batch, const Packet& packet,
+                                                  const PacketView& view, Lookup& lookup) {
+  if (view.is_source_routed()) {
+    return proto::DROP_REASON_UNSUPPORTED_HEADER;
+  }
+  if (view.get_protocol() == kProtocolTcp && !are_tcp_flags_valid(view.get_tcp_flags())) {
+    return proto::DROP_REASON_INVALID_TCP;
+  }
+  return lookup.has_entry() ? update_flow(batch, packet, view, lookup)
+                            : open_flow(batch, packet, view, lookup);
+}
+
+template <typename Lookup>
+proto::DropReason ConnectionFilter::update_flow(PacketBatch& batch, const Packet& packet,
+                                                const PacketView& view, Lookup& lookup) {
+  const TrackedConnection& current = lookup.get_value();
+  TrackedConnection next = current;
+  if (view.get_protocol() == kProtocolTcp) {
+    const bool is_syn = is_initial_syn(view.get_tcp_flags());
+    if (is_syn &&
+        (current.state == ConnectionState::kTimeWait || current.state == ConnectionState::kReset)) {
+      return open_flow(batch, packet, view, lookup);
+    }
+    if (current.state == ConnectionState::kSynSent && batch.get_side() == current.originator &&
+        (view.get_tcp_flags() & (kTcpSyn | kTcpRst)) == 0 &&
+        (settings_.has_midstream_pickup || settings_.has_liberal_window)) {
+      // The SYN-ACK bypassed the filter.
+      next = start_tcp_connection(packet.view, batch.get_side());
+    }
+    // This SYN may become a new connection.
+    proto::DropReason reason =
+        is_syn && current.was_established != 0 ? policy_(batch, packet) : kForward;
+    if (reason == kForward) {
+      reason = tcp_tracker_.track_segment(next, packet.view, batch.get_side(), batch.get_clock());
+    }
+    if (reason != kForward) {
+      const bool is_tolerated = settings_.has_liberal_window &&
+                                reason == proto::DROP_REASON_OUT_OF_WINDOW &&
+                                (view.get_tcp_flags() & kTcpRst) == 0;
+      return is_tolerated ? kForward : reason;
+    }
+  } else if (batch.get_side() != current.originator) {
+    next.state = ConnectionState::kReplied;
+  }
+  const DeadlineRange& deadlines = get_deadlines(view, next.state);
+  if (next == current && deadlines.contains(lookup.get_deadline())) {
+    return kForward;
+  }
+  // Only a packet that changes state pays for reading its payload.
+  if (!view.has_valid_transport_checksum()) {
+    return proto::DROP_REASON_BAD_CHECKSUM;
+  }
+  lookup.write_entry(next, next.state == current.state ? deadlines.get_staggered(lookup.get_slot())
+                                                       : deadlines.get_latest());
+  return kForward;
+}
+
+template <typename Lookup>
+proto::DropReason ConnectionFilter::open_flow(PacketBatch& batch, const Packet& packet,
+                                              const PacketView& view, Lookup& lookup) {
+  TrackedConnection connection{.originator = batch.get_side()};
+  if (view.get_protocol() == kProtocolTcp) {
+    if (!can_open_connection(view.get_tcp_flags())) {
+      return proto::DROP_REASON_NO_STATE;
+    }
+    connection = start_tcp_connection(packet.view, batch.get_side());
+  } else if (view.is_icmp() && view.get_icmp_kind() != IcmpKind::kQuery) {
+    return filter_icmp(batch, packet);
+  }
+  if (!view.has_valid_transport_checksum()) {
+    return proto::DROP_REASON_BAD_CHECKSUM;
+  }
+  if (const proto::DropReason reason = policy_(batch, packet); reason != kForward) {
+    return reason;
+  }
+  if (!lookup.write_entry(connection, get_deadlines(view, connection.state).get_latest())) {
+    return flows_.get_refusal_reason();
+  }
+  ++created_flow_count_;
+  return kForward;
+}
+
+[[gnu::noinline]] proto::DropReason ConnectionFilter::filter_icmp(PacketBatch& batch,
+                                                                  const Packet& packet) {
+  const IcmpKind kind = packet.view.get_icmp_kind();
+  if (kind == IcmpKind::kLinkLocalControl || kind == IcmpKind::kRouteControl) {
+    // RFC 6980 forbids fragmented neighbor discovery.
+    if (packet.max_fragment_size != 0) {
+      return proto::DROP_REASON_FRAGMENT;
+    }
+    return kind == IcmpKind::kRouteControl ? policy_(batch, packet) : kForward;
+  }
+  if (kind != IcmpKind::kError) {
+    return proto::DROP_REASON_NO_STATE;
+  }
+  if (!packet.view.has_valid_transport_checksum()) {
+    return proto::DROP_REASON_BAD_CHECKSUM;
+  }
+  PacketView quoted;
+  if (quoted.parse_quoted_packet(packet.view) != ParseResult::kOk) {
+    return proto::DROP_REASON_MALFORMED;
+  }
+  // An error neither refreshes nor ends its flow.
+  return flows_.find_flow(quoted, get_opposite_side(batch.get_side()), batch.get_clock()) != nullptr
+             ? kForward
+             : proto::DROP_REASON_NO_STATE;
+}
+
+void ConnectionFilter::describe_entry(uint8_t table_offset, const uint8_t* entry,
+                                      proto::Flow& flow) {
+  const TrackedConnection connection =
+      FlowTable<TrackedConnection>::describe_entry(table_offset, entry, flow);
+  flow.set_state(std::string(get_state_name(connection.state)));
+}
+
+template void ConnectionFilter::filter_batch<IpVersions::kBoth>(PacketBatch&, size_t);
+template void ConnectionFilter::filter_batch<IpVersions::kIpv6>(PacketBatch&, size_t);
+
+}  // namespace zinnia

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <utility>
+
+#include "function/common/flow_table.h"
+#include "function/common/tcp_tracker.h"
+
+namespace zinnia {
+
+// A stateful packet filter. A policy decides the first packet of a flow, and the flow's entry
+// decides the others.
+class ConnectionFilter {
+ public:
+  // Returns DROP_REASON_UNSPECIFIED to admit a packet that no flow admits.
+  using Policy = std::function<proto::DropReason(PacketBatch&, const Packet&)>;
+
+  // FirewallSpec describes these.
+  struct Settings {
+    bool has_midstream_pickup = false;
+    bool has_liberal_window = false;
+    Duration tcp_opening_timeout{};
+    Duration tcp_established_timeout{};
+    Duration tcp_closing_timeout{};
+    Duration tcp_reset_timeout{};
+    Duration udp_timeout{};
+    Duration udp_stream_timeout{};
+    Duration icmp_timeout{};
+    Duration other_timeout{};
+  };
+
+  // Uses the tables of a FlowTable from `first_table` on, and that of a TcpTracker.
+  ConnectionFilter(StateStore& store, TableId first_table, Policy policy)
+      : flows_(store, first_table),
+        tcp_tracker_(store, first_table.function_id),
+        policy_(std::move(policy)) {}
+
+  void set_settings(const Settings& settings) { settings_ = settings; }
+  FlowLimiter& get_limiter() { return flows_.get_limiter(); }
+  size_t get_flow_count() const { return flows_.get_flow_count(); }
+  uint64_t get_created_flow_count() const { return created_flow_count_; }
+
+  // Filters the packets of `kVersions` and the frames that are not IP. `other_flow_count` further
+  // flows count against the limit.
+  template <IpVersions kVersions>
+  void filter_batch(PacketBatch& batch, size_t other_flow_count);
+
+  // `table_offset` is relative to `first_table`.
+  static void describe_entry(uint8_t table_offset, const uint8_t* entry, proto::Flow& flow);
+
+ private:
+  // True if the packet is admitted and changes nothing.
+  bool is_steady(const PacketView& view, Side side, const TrackedConnection& connection,
+                 Tick deadline) const;
+  // The slow path, which handles every IP packet.
+  template <typename Lookup>
+  [[gnu::noinline, gnu::flatten]] void process_packet(PacketBatch& batch, Packet& packet,
+                                                      Lookup lookup);
+
+  // Each of these returns DROP_REASON_UNSPECIFIED to forward the packet. `view` is the packet's
+  // specialized view.
+  template <typename Lookup>
+  proto::DropReason filter_packet(PacketBatch& batch, const Packet& packet, const PacketView& view,
+                                  Lookup& lookup);
+  template <typename Lookup>
+  proto::DropReason update_flow(PacketBatch& batch, const Packet& packet, const PacketView& view,
+                                Lookup& lookup);
+  template <typename Lookup>
+  proto::DropReason open_flow(PacketBatch& batch, const Packet& packet, const PacketView& view,
+                              Lookup& lookup);
+  // For ICMP other than an echo request, without a flow of its own.
+  proto::DropReason filter_icmp(PacketBatch& batch, const Packet& packet);
+  // True if a TCP segment with `flags` may create a flow.
+  bool can_open_connection(uint8_t flags) const;
+
+  const DeadlineRange& get_deadlines(const PacketView& view, ConnectionState state) const;
+
+  FlowTable<TrackedConnection> flows_;
+  Settings settings_;
+  // The ranges for the current batch's clock. The first are for TCP and UDP, by ConnectionState.
+  std::array<DeadlineRange, 8> state_deadlines_;
+  DeadlineRange icmp_deadlines_;
+  DeadlineRange other_deadlines_;
+  // Counts this replica's time as primary only.
+  uint64_t created_flow_count_ = 0;
+  TcpTracker tcp_tracker_;
+  Policy policy_;
+};
+
+}  // namespace zinnia
