@@ -142,7 +142,7 @@ void Attachment::handle_ingress(Bytes records, Time now) {
         byte_limit_->consume_tokens(static_cast<double>(frame.size()));
       }
       if (!interface_.has_value() || interface_->filter_ingress(frame, now)) {
-        sender.queue_packet(frame);
+        sender.offer_packet(frame);
       }
     }
   }
@@ -238,7 +238,7 @@ bool Attachment::write_egress(Time now) {
         append_bytes(interface_->get_output(), records);
       }
       for (const ByteVector& error : interface_->take_errors()) {
-        link_->get_sender().queue_packet(error);
+        link_->get_sender().offer_packet(error);
       }
     } else if (!write_records(batch.bytes, now)) {
       break;
