@@ -2,6 +2,8 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include "reconciler/slices/slice_adoption.h"
+
 namespace zinnia::reconciler {
 namespace {
 
@@ -188,6 +190,8 @@ void Distributor::handle_record_change(const RecordChange& change) {
     handle_switch_change(change);
   } else if (change.key.starts_with(kSlicePrefix)) {
     handle_slice_change(change);
+  } else if (change.key.starts_with(kKnownSlicePrefix)) {
+    is_endpoint_check_due_ = true;
   }
 }
 
@@ -199,6 +203,11 @@ void Distributor::synchronize_connection(ConnectionId connection) {
   outbox.is_predecessor_due = true;
   outbox.vswitches = indexes.vswitches_by_incarnation.get_values(session.identity.incarnation());
   outbox.attachments = indexes.attachments_by_gateway.get_values(session.identity.name());
+  check_held_endpoints(connection);
+}
+
+void Distributor::check_held_endpoints(ConnectionId connection) {
+  const Session& session = *state_.observations.find_connection(connection);
   for (const auto& [id, status] : session.vswitches) {
     check_vswitch_status(connection, status);
   }
@@ -264,6 +273,13 @@ void Distributor::remove_connection(ConnectionId connection) {
 }
 
 bool Distributor::assign_barrier(uint64_t barrier) {
+  if (std::exchange(is_endpoint_check_due_, false)) {
+    for (const auto& [incarnation, session] : state_.observations.get_sessions()) {
+      if (session.connection) {
+        check_held_endpoints(*session.connection);
+      }
+    }
+  }
   bool assigned = false;
   for (auto& [key, endpoint] : unknown_endpoints_) {
     if (endpoint.barrier == 0) {
@@ -285,7 +301,7 @@ void Distributor::delete_unknown_endpoints(uint64_t completed_barrier) {
     const proto::Hello& identity = state_.observations.find_connection(connection)->identity;
     // A store that was lost or restored may lack an endpoint that nobody deleted.
     const bool is_from_this_store =
-        id >> 32 == store.get_generation() &&
+        (id >> 32 == store.get_generation() || knows_all_endpoints(store, endpoint.slice_id)) &&
         state_.get_identity(identity.name()).incarnation() == identity.incarnation();
     if (is_from_this_store && store.find_vswitch(id) == nullptr &&
         store.find_attachment(id) == nullptr) {
@@ -311,6 +327,7 @@ void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
   if (std::exchange(outbox.sent_configs[placement.vswitch_id()], identity) != identity) {
     *update.mutable_config() = config;
   }
+  *update.mutable_placement()->mutable_outline() = make_outline(state_.store, vswitch);
   *update.mutable_keys() = state_.store.get_slice_of(vswitch).keys();
   for (const proto::Port& port : config.ports()) {
     add_forwarding_entry(state_.store, port.peer_id(), *update.mutable_neighbors());

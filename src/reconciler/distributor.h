@@ -55,6 +55,7 @@ class Distributor {
   void handle_vswitch_change(const RecordChange& change);
   void handle_attachment_change(const RecordChange& change);
   void queue_forwarding(EndpointId endpoint_id, const proto::Port& port);
+  void check_held_endpoints(ConnectionId connection);
   void check_vswitch_status(ConnectionId connection, const proto::VSwitchStatus& status);
   void check_attachment_status(ConnectionId connection, const proto::AttachmentStatus& status);
   void add_vswitch_update(const proto::VSwitchRecord& vswitch, const IncarnationId& incarnation,
@@ -64,6 +65,8 @@ class Distributor {
   absl::node_hash_map<ConnectionId, Outbox> outboxes_;
   std::set<ConnectionId> pending_connections_;
   std::map<std::pair<ConnectionId, EndpointId>, UnknownEndpoint> unknown_endpoints_;
+  // Endpoints that were spared as possibly lost by a restore may have become obsolete.
+  bool is_endpoint_check_due_ = false;
 };
 
 }  // namespace zinnia::reconciler

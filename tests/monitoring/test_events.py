@@ -31,8 +31,7 @@ def test_replicas_return_the_same_events(cluster, create_slice):
     for endpoint in get_endpoints(cluster):
         assert read_events(cluster, cursor, endpoint)[:len(events)] == events
     remaining_types = iter(event["type"] for event in events)
-    for expected in ["SliceCreated", "MoveCopying", "MoveArmed", "MoveCommitted",
-                     "RecoveryStarted", "Recovered"]:
+    for expected in ["SliceCreated", "MoveCopying", "MoveArmed", "MoveCommitted", "Failover"]:
         assert expected in remaining_types, events
     assert {"OperationSucceeded", "SwitchRestarted"} <= {event["type"] for event in events}
     assert "StateLost" not in {event["type"] for event in events}

@@ -38,6 +38,35 @@ class RestoreTest : public FakeCluster {
   }
   std::string get_detail() { return get_core().get_slice("acme")->vswitches(0).detail(); }
 
+  void expect_drain_to_succeed(const std::string& switch_name) {
+    proto::OperationRequest drain;
+    drain.mutable_drain()->mutable_of()->set_name(switch_name);
+    EXPECT_THAT(wait_for_operation(start_operation(drain)).safe_to_stop(),
+                ElementsAre(switch_name));
+    EXPECT_THAT(get_core().get_cluster_status().problems(), ElementsAre());
+  }
+  // Applies `spec`, restores the backup and applies it again, which must keep every ID.
+  void expect_adoption(const proto::SliceSpec& spec) {
+    create_slice(spec);
+    wait_for_operation(start_operation(make_move("s4")));
+    const proto::SliceRecord before = read_slice();
+    const uint64_t replica_id = get_status("s4").replica_id();
+    restore_store();
+    run_for(100ms);
+    create_slice(spec);
+    proto::SliceRecord after = read_slice();
+    EXPECT_EQ(after.id(), before.id());
+    EXPECT_THAT(after.attachment_ids(), ::testing::ElementsAreArray(before.attachment_ids()));
+    for (int index = 0; index < spec.vswitches_size(); ++index) {
+      proto::VSwitchConfig& config = *after.mutable_vswitches(index)->mutable_config();
+      config.set_version(before.vswitches(index).config().version());
+      EXPECT_EQ(config.DebugString(), before.vswitches(index).config().DebugString());
+      EXPECT_EQ(read_placement(index).generation(), 1U);
+    }
+    EXPECT_EQ(get_status("s4").replica_id(), replica_id);
+    expect_drain_to_succeed("s4");
+  }
+
   FakeStore backup;
 };
 
@@ -160,7 +189,39 @@ TEST_F(RestoreTest, SliceCreatedAfterTheBackupKeepsRunningAndIsReported) {
   run_for(70s);
   EXPECT_EQ(switches["s1"].statuses.size(), 2U);
   EXPECT_THAT(get_core().get_cluster_status().DebugString(),
-              HasSubstr("s1 runs 1 vswitches that the restored store lacks"));
+              HasSubstr("s1 runs later/v0, which the store lacks"));
+}
+
+TEST_F(RestoreTest, SliceCreatedAfterTheBackupIsAdoptedByApplyingItAgain) {
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  backup = store;
+  expect_adoption(make_spec(2));
+  EXPECT_NE(read_slice().keys().send_key_id(), 1U);
+}
+
+TEST_F(RestoreTest, VSwitchAndFunctionAddedAfterTheBackupAreAdoptedByApplyingThemAgain) {
+  proto::SliceSpec spec = make_spec(2);
+  spec.mutable_vswitches(0)->add_functions()->mutable_firewall();
+  expect_adoption(spec);
+}
+
+TEST_F(RestoreTest, EndpointsThatARestoredStoreLacksEndWithAnApplyOrADelete) {
+  for (const char* name : {"smaller", "deleted"}) {
+    ASSERT_EQ(send_request(ApplySliceRequest{make_spec(2, name)}).status, absl::OkStatus());
+  }
+  run_for(100ms);
+  disconnect_switch("s3");
+  restore_store();
+  EXPECT_TRUE(absl::IsUnavailable(send_request(ApplySliceRequest{make_spec(1, "smaller")}).status));
+  run_for(3s);
+  ASSERT_EQ(send_request(ApplySliceRequest{make_spec(1, "smaller")}).status, absl::OkStatus());
+  ASSERT_EQ(send_request(DeleteSliceRequest{"deleted"}).status, absl::OkStatus());
+  run_for(100ms);
+  connect_switch("s3");
+  run_for(100ms);
+  EXPECT_EQ(switches["s3"].statuses.size(), 2U);
+  EXPECT_EQ(switches["gw1"].attachments.size(), 2U);
+  expect_drain_to_succeed("s1");
 }
 
 TEST_F(RestoreTest, GatewayThatRestartedAfterTheBackupGetsAHigherGeneration) {

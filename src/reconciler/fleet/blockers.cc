@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "reconciler/slices/slice_adoption.h"
 #include "reconciler/state/retirement.h"
 
 namespace zinnia::reconciler {
@@ -65,13 +66,13 @@ void add_blockers(const ClusterState& state, const std::string& name,
                                    attachment.update().spec().name()));
   }
   if (state.is_reachable(process)) {
-    for (const auto& [id, status] :
-         state.observations.find_session(process.incarnation())->vswitches) {
+    const Session& session = *state.observations.find_session(process.incarnation());
+    for (const auto& [id, status] : session.vswitches) {
       if (!ids.contains(id)) {
         const proto::VSwitchRecord* vswitch = state.store.find_vswitch(id);
-        blockers.push_back(fmt::format(
-            "switch {} has not yet released {}", name,
-            vswitch != nullptr ? state.store.get_full_name(*vswitch) : "a deleted vswitch"));
+        blockers.push_back(fmt::format("switch {} has not yet released {}", name,
+                                       vswitch != nullptr ? state.store.get_full_name(*vswitch)
+                                                          : describe_unknown_vswitch(session, id)));
       }
     }
   }

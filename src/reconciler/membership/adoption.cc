@@ -97,7 +97,8 @@ void adopt_placement(const VSwitchStep& vswitch) {
     return;
   }
   Placement& edited = vswitch.edit_placement();
-  if (&newest == &vswitch.placement) {
+  // A record without an allocated epoch is itself a copy of a report.
+  if (&newest == &vswitch.placement && vswitch.record.last_epoch() != 0) {
     return;
   }
   const uint64_t version = edited.version();

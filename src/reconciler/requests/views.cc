@@ -10,6 +10,7 @@
 #include "reconciler/membership/health.h"
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/requests/dispatch.h"
+#include "reconciler/slices/slice_adoption.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -59,15 +60,13 @@ void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) 
     }
   }
   for (const auto& [incarnation, session] : state.observations.get_sessions()) {
-    const auto unknown_count = std::ranges::count_if(session.vswitches, [&](const auto& entry) {
+    const auto unknown = std::ranges::find_if(session.vswitches, [&](const auto& entry) {
       return entry.first >> 32 < state.store.get_generation() &&
              state.store.find_vswitch(entry.first) == nullptr;
     });
-    if (session.reachable && unknown_count != 0) {
-      status.add_problems(fmt::format(
-          "switch {} runs {} vswitches that the restored store lacks; they have no failover, and "
-          "end when the switch restarts",
-          session.identity.name(), unknown_count));
+    if (session.reachable && unknown != session.vswitches.end()) {
+      status.add_problems(fmt::format("switch {} runs {}", session.identity.name(),
+                                      describe_unknown_vswitch(session, unknown->first)));
     } else if (session.reachable && !session.placements.empty() &&
                state.get_identity(session.identity.name()).incarnation() != incarnation) {
       status.add_problems(fmt::format(

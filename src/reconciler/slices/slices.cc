@@ -8,6 +8,7 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/key_rotation.h"
+#include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_compiler.h"
 #include "spec/attachment_spec.h"
 
@@ -182,9 +183,12 @@ absl::StatusOr<const proto::SliceRecord*> get_slice_record(const StoreCache& sto
 absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::SliceSpec& spec,
                                                        const ReconcilerOptions& options) {
   const proto::SliceRecord* existing = step.store.find_slice(spec.name());
-  const proto::SliceRecord& previous =
-      existing != nullptr ? *existing : proto::SliceRecord::default_instance();
-  if (MessageDifferencer::Equals(previous.spec(), spec)) {
+  const absl::StatusOr<RunningSlice> running = find_running_slice(step, spec.name());
+  if (!running.ok()) {
+    return running.status();
+  }
+  const proto::SliceRecord& previous = running->record;
+  if (running->placements.empty() && MessageDifferencer::Equals(previous.spec(), spec)) {
     return proto::ApplyReply::OUTCOME_UNCHANGED;
   }
   CompiledSlice compiled = compile_slice(step, spec, previous);
@@ -199,7 +203,9 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   for (int index = 0; index < spec.vswitches_size(); ++index) {
     const proto::SliceRecord::VSwitch& entry = slice.vswitches(index);
     const proto::VSwitchRecord* vswitch = step.store.find_vswitch(entry.id());
-    if (vswitch == nullptr) {
+    if (vswitch == nullptr && running->placements.contains(entry.id())) {
+      adopt_vswitch(step, *running->placements.at(entry.id()));
+    } else if (vswitch == nullptr) {
       if (absl::Status status = create_vswitch(step, selector, slice, index); !status.ok()) {
         return status;
       }
@@ -209,6 +215,7 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
     }
   }
   erase_endpoints(step, previous, slice);
+  record_known_slice(step, slice.id());
   if (existing == nullptr) {
     add_slice_key(step.store, options, *slice.mutable_keys());
   }
@@ -220,13 +227,18 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
 }
 
 absl::Status delete_slice(Step& step, const std::string& name) {
-  const auto slice = get_slice_record(step.store, name);
-  if (slice.ok()) {
-    erase_endpoints(step, **slice, {});
-    step.erase_record(make_key(kSlicePrefix, name));
-    step.events.push_back(fmt::format("slice {} is deleted", name));
+  const absl::StatusOr<RunningSlice> running = find_running_slice(step, name);
+  if (!running.ok()) {
+    return running.status();
   }
-  return slice.status();
+  if (running->record.id() == 0) {
+    return get_slice_record(step.store, name).status();
+  }
+  erase_endpoints(step, running->record, {});
+  record_known_slice(step, running->record.id());
+  step.erase_record(make_key(kSlicePrefix, name));
+  step.events.push_back(fmt::format("slice {} is deleted", name));
+  return absl::OkStatus();
 }
 
 void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment) {
