@@ -63,7 +63,8 @@ void add_vswitch_events(const proto::VSwitchRecord& vswitch, const std::string& 
     add_event(events, failover.is_failback() ? "Failback" : "Failover",
               fmt::format("{} {}", failover.epoch(), failover.term()),
               fmt::format("the primary of {} changed from {} to {}", path, failover.source(),
-                          failover.target()));
+                          failover.target()))
+        .set_former_switch_name(failover.source());
   }
   for (const std::string& stalled_path : vswitch.stalled_paths()) {
     add_event(events, "LinkStalled", stalled_path, append_detail(path, stalled_path));

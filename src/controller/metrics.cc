@@ -177,6 +177,8 @@ void add_vswitch(const Labels& labels, const proto::VSwitchView& view, const Loa
   add_health("vswitch_health", labels, view.health(), set);
   set.add_sample("vswitch_info", "Always one. Names the primary.",
                  append_label(labels, "primary", view.primary()), 1);
+  set.add_sample("vswitch_failovers_total", "Unplanned changes of the primary.", labels,
+                 view.failover_count());
   set.add_sample("vswitch_state_lost_timestamp_seconds",
                  "Unix time of the last loss of state, or zero.", labels, view.state_lost_at_s());
   if (const auto* statistics = registry.find_statistics(view.primary(), view.id())) {

@@ -1,1 +1,1 @@
-zinnia_add_test(reconciler unit zinnia_reconciler)
+zinnia_add_test(reconciler unit zinnia_reconciler zinnia_store)

@@ -129,6 +129,7 @@ void VSwitchStep::set_primary(const proto::Member& primary, View view) const {
   failover.set_is_failback(!is_recovering(placement) &&
                            primary.replica_id() == placement.current().planned_primary_id() &&
                            state.is_backup_healthy(placement, former));
+  edit_record().set_failover_count(record.failover_count() + (failover.is_failback() ? 0 : 1));
   log_event(fmt::format("the primary changed from {} to {} in epoch {}, term {}", failover.source(),
                         failover.target(), view.first, view.second));
 }

@@ -56,7 +56,11 @@ void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) 
                !state.store.get_indexes()
                     .vswitches_by_incarnation.get_values(identity.incarnation())
                     .empty()) {
-      status.add_problems(fmt::format("switch {} is not connected", name));
+      status.add_problems(identity.protocol_version() == kControlProtocolVersion
+                              ? fmt::format("switch {} is not connected", name)
+                              : fmt::format("switch {} is not connected; it last ran control "
+                                            "protocol version {}, so upgrade and restart it",
+                                            name, identity.protocol_version()));
     }
   }
   for (const auto& [incarnation, session] : state.observations.get_sessions()) {
@@ -92,6 +96,7 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
   }
   view.set_epoch(set.epoch());
   view.set_term(set.term());
+  view.set_failover_count(vswitch.failover_count());
   view.set_config_version(
       state.get_replica_status(placement, state.get_acting_primary(placement)).config_version());
   Diagnosis diagnosis = diagnose_vswitch(state, vswitch);
