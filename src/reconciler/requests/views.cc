@@ -10,6 +10,7 @@
 #include "reconciler/membership/health.h"
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/requests/dispatch.h"
+#include "reconciler/slices/slice_adoption.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -55,19 +56,21 @@ void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) 
                !state.store.get_indexes()
                     .vswitches_by_incarnation.get_values(identity.incarnation())
                     .empty()) {
-      status.add_problems(fmt::format("switch {} is not connected", name));
+      status.add_problems(identity.protocol_version() == kControlProtocolVersion
+                              ? fmt::format("switch {} is not connected", name)
+                              : fmt::format("switch {} is not connected; it last ran control "
+                                            "protocol version {}, so upgrade and restart it",
+                                            name, identity.protocol_version()));
     }
   }
   for (const auto& [incarnation, session] : state.observations.get_sessions()) {
-    const auto unknown_count = std::ranges::count_if(session.vswitches, [&](const auto& entry) {
+    const auto unknown = std::ranges::find_if(session.vswitches, [&](const auto& entry) {
       return entry.first >> 32 < state.store.get_generation() &&
              state.store.find_vswitch(entry.first) == nullptr;
     });
-    if (session.reachable && unknown_count != 0) {
-      status.add_problems(fmt::format(
-          "switch {} runs {} vswitches that the restored store lacks; they have no failover, and "
-          "end when the switch restarts",
-          session.identity.name(), unknown_count));
+    if (session.reachable && unknown != session.vswitches.end()) {
+      status.add_problems(fmt::format("switch {} runs {}", session.identity.name(),
+                                      describe_unknown_vswitch(session, unknown->first)));
     } else if (session.reachable && !session.placements.empty() &&
                state.get_identity(session.identity.name()).incarnation() != incarnation) {
       status.add_problems(fmt::format(
@@ -93,6 +96,7 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
   }
   view.set_epoch(set.epoch());
   view.set_term(set.term());
+  view.set_failover_count(vswitch.failover_count());
   view.set_config_version(
       state.get_replica_status(placement, state.get_acting_primary(placement)).config_version());
   Diagnosis diagnosis = diagnose_vswitch(state, vswitch);
