@@ -1,6 +1,8 @@
-file(GLOB checker_sources CONFIGURE_DEPENDS checkers/*.cc)
-zinnia_add_library(simulation zinnia_node zinnia_reconciler)
-target_sources(zinnia_simulation PRIVATE ${checker_sources})
+file(GLOB sources CONFIGURE_DEPENDS *.cc checkers/*.cc)
+list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+add_library(zinnia_simulation STATIC ${sources})
+target_compile_options(zinnia_simulation PRIVATE ${ZINNIA_WARNINGS})
+target_link_libraries(zinnia_simulation PUBLIC zinnia_node zinnia_reconciler)
 target_include_directories(zinnia_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 # An object library, so that the mutated variants do not compile it again.
@@ -13,18 +15,23 @@ set_target_properties(zinnia-simulator PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(zinnia-simulator PRIVATE zinnia_simulation_main)
 
-add_test(NAME simulation.SeededSample COMMAND zinnia-simulator --seeds 40)
-set_tests_properties(simulation.SeededSample PROPERTIES LABELS unit TIMEOUT 900)
+add_test(NAME simulation.SeededSample COMMAND zinnia-simulator --seeds 40 --jobs 2 --keep-going)
+add_test(NAME simulation.MovesAddNoLoss
+         COMMAND zinnia-simulator --compare-moves --seeds 20 --jobs 2 --keep-going)
+set_tests_properties(simulation.SeededSample simulation.MovesAddNoLoss
+                     PROPERTIES LABELS unit TIMEOUT 900)
 
 # Two processes have different addresses and hash seeds, and only one of them writes a trace.
 add_test(NAME simulation.SameSeedGivesTheSameRun
          COMMAND bash -ec [[
-           first=$("$0" --seeds 8 | grep '^digest')
-           traced=$("$0" --seeds 8 --trace | grep '^digest')
-           other=$("$0" --seeds 8 --seed 2 | grep '^digest')
+           first=$("$0" --seeds 8 --keep-going | grep '^digest')
+           traced=$("$0" --seeds 8 --keep-going --trace | grep '^digest')
+           other=$("$0" --seeds 8 --keep-going --seed 2 | grep '^digest')
            [ "$first" = "$traced" ] && [ "$first" != "$other" ]
          ]] $<TARGET_FILE:zinnia-simulator>)
 set_tests_properties(simulation.SameSeedGivesTheSameRun PROPERTIES LABELS unit TIMEOUT 900)
+
+add_subdirectory(scenarios)
 
 # Sanitizers would make the search for a failing seed slow and add nothing to it.
 if(NOT ZINNIA_SANITIZERS)

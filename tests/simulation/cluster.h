@@ -1,9 +1,10 @@
 #pragma once
 
+#include "reconciler/fake_store.h"
+#include "simulation/api_views.h"
+#include "simulation/control_protocol.h"
 #include "simulation/network.h"
 #include "simulation/observer.h"
-#include "simulation/simulated_controller.h"
-#include "simulation/simulated_store.h"
 #include "simulation/simulated_switch.h"
 
 namespace zinnia::simulation {
@@ -14,23 +15,28 @@ struct SubmittedSpec {
   bool is_answered = false;
 };
 
-// A chain from attachment `lan`, through vswitches in series, to attachment `wan`.
+// What the clients know of one slice. Side 0 is attachment `lan`, and side 1 is `wan`.
 struct Slice {
   size_t index = 0;
   // The specification that the operator applied last.
   proto::SliceSpec spec;
   // The apply requests that may still write the slice, by request number.
   std::map<uint64_t, SubmittedSpec> submitted_specs;
-  // Of `lan` and `wan`.
+  // By side.
   std::array<SimulatedSwitch*, 2> gateways{};
-  // These are zero and empty until the store has the slice. The vswitches start at `lan`.
-  SliceId id = 0;
-  std::array<EndpointId, 2> attachment_ids{};
-  std::vector<EndpointId> vswitch_ids;
+  // The API's latest answer.
+  proto::SliceView view;
+
+  bool is_created() const { return view.id() != 0; }
+  EndpointId get_attachment_id(size_t side) const {
+    return is_created() ? view.attachments(static_cast<int>(side)).id() : 0;
+  }
+  // Null if the vswitch belongs to another slice.
+  const proto::VSwitchView* find_vswitch(EndpointId id) const;
 };
 
 // The processes, the network and the store of one run.
-class Cluster : private Observer {
+class Cluster {
  public:
   explicit Cluster(Environment& environment);
 
@@ -42,38 +48,41 @@ class Cluster : private Observer {
     }
   }
 
+  // Returns false after a conflict. SimulatedController adds the store's delays and failures.
+  bool commit_transaction(const StateTransaction& transaction);
+
   uint64_t allocate_id() { return ++last_id_; }
-  SimulatedSwitch& get_switch(const proto::Member& member) const {
-    return *switches.at(Address{member.address()}.get_port() - 1);
+  SimulatedSwitch& get_switch(const std::string& name) const {
+    return **std::ranges::find(switches, name, &Process::name);
   }
-  // Whether the member's process has crashed.
-  bool is_destroyed(const proto::Member& member) const {
-    const SimulatedSwitch& host = get_switch(member);
-    return !host.is_alive() || host.get_incarnation() != member.incarnation();
-  }
+  Slice& get_slice(const std::string& name);
   // Never a gateway.
   SimulatedSwitch& draw_host_switch() const {
     return *switches[kGatewayCount +
                      environment.random.draw_index(switches.size() - kGatewayCount)];
   }
-  const Slice& get_slice(SliceId id) const { return *std::ranges::find(slices, id, &Slice::id); }
+  Processes list_processes(const std::function<bool(const Process&)>& predicate) const;
+  Processes list_other_processes(const Process& excluded) const;
+  Processes list_controllers() const;
 
   Environment& environment;
   HeapPageAllocator allocator;
   Network network;
-  SimulatedStore store{*this};
+  testing::FakeStore store;
+  ApiViews views{*this};
+  StepDetector steps{*this};
   // The gateways come first.
   std::vector<std::unique_ptr<SimulatedSwitch>> switches;
   std::vector<std::unique_ptr<SimulatedController>> controllers;
   std::vector<Slice> slices;
-  // Of all slices.
-  std::vector<EndpointId> vswitch_ids;
+  // The injected faults that have not ended, and how many of them can delay a repair.
+  int active_fault_count = 0;
+  int repair_delaying_fault_count = 0;
 
  private:
-  void handle_transaction(const std::vector<RecordWrite>& writes) override;
   void run_tick();
 
-  std::vector<Observer*> observers_{this};
+  std::vector<Observer*> observers_;
   uint64_t last_id_ = 0;
 };
 

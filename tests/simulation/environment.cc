@@ -22,7 +22,7 @@ void Environment::schedule_action(Duration delay, Action action) {
 
 void Environment::run_for(Duration duration) {
   const Time end = now_ + duration;
-  while (violation_.empty() && !events_.empty() && events_.top().time <= end) {
+  while (!is_stopped() && !events_.empty() && events_.top().time <= end) {
     const Event event = events_.top();
     events_.pop();
     now_ = event.time;
@@ -34,14 +34,12 @@ void Environment::run_for(Duration duration) {
 }
 
 void Environment::write_trace_line(std::string_view line) {
-  *trace_ << fmt::format("{:11.6f} {}\n", convert_to_seconds(now_), line);
+  *options_.trace << fmt::format("{:11.6f} {}\n", convert_to_seconds(now_), line);
 }
 
-void Environment::set_violation(std::string_view description) {
-  write_trace("VIOLATION {}", description);
-  if (violation_.empty()) {
-    violation_ = fmt::format("{} (at {:.6f} s)", description, convert_to_seconds(now_));
-  }
+void Environment::add_violation(std::string_view kind, std::string_view description) {
+  write_trace("VIOLATION {}: {}", kind, description);
+  violations_.emplace(kind, fmt::format("{} (at {:.6f} s)", description, convert_to_seconds(now_)));
 }
 
 void Environment::add_to_digest(Bytes bytes) {

@@ -1,282 +1,211 @@
 #include "simulation/fault_injector.h"
 
-#include "reconciler/state/records.h"
-#include "reconciler/timeouts.h"
-
 namespace zinnia::simulation {
 namespace {
 
-using PathFaults = Network::PathFaults;
+// Exceeds the failure timeout within a site.
+constexpr Duration kMaxSuspicionDuration = 80ms;
 
-auto create_pause(Process& process) {
-  return [&process](int step) { step > 0 ? process.pause_process() : process.resume_process(); };
+Fault combine_faults(const Fault& first, const Fault& second) {
+  return {first.description + " and " + second.description, [first, second](int step) {
+            first.toggle(step);
+            second.toggle(step);
+          }};
 }
 
 }  // namespace
 
-FaultInjector::FaultInjector(Cluster& cluster)
-    : cluster_(cluster), environment_(cluster.environment), random_(environment_.random) {
+FaultInjector::FaultInjector(Simulation& simulation)
+    : simulation_(simulation),
+      cluster_(simulation.cluster),
+      environment_(simulation.environment),
+      random_(environment_.random.draw_seed()) {
+  cluster_.add_observer(*this);
   schedule_random_fault();
 }
 
 void FaultInjector::schedule_random_fault() {
   environment_.schedule_action(
       random_.draw_duration(2 * environment_.profile.fault_interval), [this] {
-        SimulatedSwitch& fault_target = *random_.draw_element(cluster_.switches);
-        inject_fault(fault_target, *random_.draw_element(cluster_.switches));
+        SimulatedSwitch& target = *random_.draw_element(cluster_.switches);
+        inject_random_fault(target, *random_.draw_element(cluster_.switches));
         schedule_random_fault();
       });
 }
 
-// The first report of an epoch comes from the source as it hands off, or from a recovered primary.
-void FaultInjector::handle_report(const SimulatedSwitch&, const proto::SwitchMessage& message) {
-  for (const proto::VSwitchStatus& status : message.vswitches()) {
-    Epoch& epoch = reported_epochs_[status.vswitch_id()];
-    if (status.log_epoch() > epoch) {
-      epoch = status.log_epoch();
-      schedule_targeted_fault(cluster_.store.get_vswitch(status.vswitch_id()).placement());
+void FaultInjector::handle_protocol_step(EndpointId vswitch_id, SimulatedSwitch* actor) {
+  for (const Slice& slice : cluster_.slices) {
+    const proto::VSwitchView* vswitch = slice.find_vswitch(vswitch_id);
+    if (vswitch == nullptr ||
+        !random_.draw_boolean(environment_.profile.targeted_fault_probability)) {
+      continue;
     }
+    const Switches participants = cluster_.views.list_participants(*vswitch);
+    SimulatedSwitch* preferred_target = actor != nullptr ? actor : participants.front();
+    do {
+      SimulatedSwitch* target =
+          random_.draw_boolean(0.4) ? preferred_target : random_.draw_element(participants);
+      SimulatedSwitch* peer = random_.draw_boolean(0.7) ? random_.draw_element(participants)
+                                                        : random_.draw_element(slice.gateways);
+      environment_.schedule_action(random_.draw_scaled_duration(2us, 10ms),
+                                   [this, target, peer] { inject_random_fault(*target, *peer); });
+    } while (random_.draw_boolean(0.3));
   }
 }
 
-void FaultInjector::handle_transaction(const std::vector<RecordWrite>& writes) {
-  for (const RecordWrite& write : writes) {
-    const proto::Placement& before = write.before.vswitch().placement();
-    const proto::Placement& after = write.after.vswitch().placement();
-    if (before.phase() != after.phase() || reconciler::get_announced_set(before).epoch() !=
-                                               reconciler::get_announced_set(after).epoch()) {
-      schedule_targeted_fault(after);
-    }
-  }
+bool FaultInjector::may_crash(const SimulatedSwitch& target) const {
+  return environment_.profile.allows_fault_windows ||
+         (!target.is_gateway() &&
+          std::ranges::all_of(simulation_.tenants, [](const CheckedTenant& checked) {
+            return checked.protection.count_lost_machines() == 0;
+          }));
 }
 
-void FaultInjector::schedule_targeted_fault(const proto::Placement& placement) {
-  if (!placement.has_current() ||
-      !random_.draw_boolean(environment_.profile.targeted_fault_probability)) {
-    return;
-  }
-  // The primaries are listed twice, which doubles their probability.
-  reconciler::MemberList members = reconciler::list_named_members(placement);
-  for (const proto::ReplicaSet* set : {&placement.current(), &placement.pending()}) {
-    if (!set->members().empty()) {
-      members.push_back(&set->members(0));
-    }
-  }
-  do {
-    SimulatedSwitch& fault_target = cluster_.get_switch(*random_.draw_element(members));
-    SimulatedSwitch& peer =
-        random_.draw_boolean(0.7)
-            ? cluster_.get_switch(*random_.draw_element(members))
-            : *random_.draw_element(cluster_.get_slice(placement.slice_id()).gateways);
-    environment_.schedule_action(
-        random_.draw_scaled_duration(2us, 10ms),
-        [this, &fault_target, &peer] { inject_fault(fault_target, peer); });
-  } while (random_.draw_boolean(0.3));
-}
-
-void FaultInjector::inject_fault(SimulatedSwitch& fault_target, SimulatedSwitch& peer) {
+void FaultInjector::inject_random_fault(SimulatedSwitch& target, SimulatedSwitch& peer) {
   const Profile& profile = environment_.profile;
-  if (is_stopped_ || active_fault_count_ >= profile.max_concurrent_faults) {
+  if (is_stopped_ ||
+      std::cmp_greater_equal(cluster_.active_fault_count, profile.max_concurrent_faults)) {
     return;
   }
   const FaultKind kind = random_.draw_element(profile.fault_kinds);
+  if (kind <= FaultKind::kMachineCrash && !may_crash(target)) {
+    return;
+  }
   // Whatever the profile, the majority sometimes stays away for longer than traffic may wait.
   const Duration duration = kind == FaultKind::kMajorityLoss && random_.draw_boolean(0.05)
                                 ? 2500ms
                                 : random_.draw_scaled_duration(2ms, profile.max_fault_duration);
-  const char* name = kFaultNames[static_cast<size_t>(kind)];
-  const uint64_t number = ++environment_.counters["faults"];
-  ++environment_.counters[std::string("faults.") + name];
-  environment_.write_trace("fault {} starts: {} for {} us, fault_target {}, peer {}", number, name,
-                           duration / 1us, fault_target.name, peer.name);
-  Toggle toggle = kind < FaultKind::kControllerCrash
-                      ? create_switch_fault(kind, fault_target, peer)
-                      : create_controller_fault(kind, fault_target, peer);
-  toggle(1);
-  ++active_fault_count_;
-  environment_.schedule_action(duration, [this, number, toggle = std::move(toggle)] {
-    environment_.write_trace("fault {} ends", number);
-    toggle(-1);
-    --active_fault_count_;
-  });
+  ++environment_.counters[std::string("faults.") + kFaultNames[static_cast<size_t>(kind)]];
+  inject_fault(cluster_,
+               kind < FaultKind::kControllerCrash ? draw_switch_fault(kind, target, peer)
+                                                  : draw_controller_fault(kind, target),
+               duration);
 }
 
-FaultInjector::Toggle FaultInjector::create_switch_fault(FaultKind kind,
-                                                         SimulatedSwitch& fault_target,
-                                                         SimulatedSwitch& peer) {
-  const Processes others =
-      list_processes([&](const Process& other) { return &other != &fault_target; });
+Fault FaultInjector::draw_switch_fault(FaultKind kind, SimulatedSwitch& target,
+                                       SimulatedSwitch& peer) {
+  const Processes others = cluster_.list_other_processes(target);
+  SimulatedSwitch& gateway = *cluster_.switches[target.index % kGatewayCount];
   switch (kind) {
     case FaultKind::kSwitchCrash:
-      return create_crash(list_processes([&](const Process& other) {
-        return other.index < cluster_.switches.size() &&
-               cluster_.switches[other.index]->machine == fault_target.machine;
+      return create_crash(cluster_, {&target}, false);
+    case FaultKind::kMachineCrash:
+      return create_crash(cluster_, cluster_.list_processes([&](const Process& other) {
+        return other.machine == target.machine;
       }));
     case FaultKind::kSwitchPause:
-      return create_pause(fault_target);
+      return create_pause(target);
     case FaultKind::kPacketThreadStall:
-      return [&fault_target](int step) {
-        step > 0 ? fault_target.start_stall() : fault_target.end_stall();
-      };
+      return create_packet_thread_stall(target);
     case FaultKind::kSwitchIsolation:
-      return create_path_fault(
-          {&fault_target}, others,
-          random_.draw_option({&PathFaults::cut_count, &PathFaults::datagram_cut_count}));
+      return draw_path_fault(random_.draw_option({kCut, kDatagramCut}), {&target}, others);
     case FaultKind::kPathCut:
-      return create_path_fault({&fault_target}, {&peer}, &PathFaults::cut_count);
+      return draw_path_fault(kCut, {&target}, {&peer});
     case FaultKind::kSitePartition:
-      return create_path_fault(
-          list_processes([&](const Process& other) { return other.site == fault_target.site; }),
-          list_processes([&](const Process& other) { return other.site != fault_target.site; }),
-          &PathFaults::cut_count);
+      return draw_path_fault(
+          kCut,
+          cluster_.list_processes([&](const Process& other) { return other.site == target.site; }),
+          cluster_.list_processes([&](const Process& other) { return other.site != target.site; }));
     case FaultKind::kLossBurst:
-      return create_path_fault({&fault_target}, others, &PathFaults::loss_burst_count);
+      return draw_path_fault(kLossBurst, {&target}, others);
+    case FaultKind::kReducedMtu:
+      return draw_path_fault(kReducedMtu, {&target},
+                             random_.draw_boolean(0.5) ? others : Processes{&peer});
+    case FaultKind::kSlowReader:
+      return create_slow_reader(gateway);
     default:
-      return [&gateway = *cluster_.switches[fault_target.index % kGatewayCount]](int step) {
-        step > 0 ? gateway.block_egress() : gateway.unblock_egress();
-      };
+      return create_blocked_egress(gateway);
   }
 }
 
-FaultInjector::Toggle FaultInjector::create_controller_fault(FaultKind kind,
-                                                             SimulatedSwitch& fault_target,
-                                                             SimulatedSwitch& peer) {
-  if (kind == FaultKind::kMajorityLoss) {
-    return create_majority_loss(fault_target, peer);
-  }
-  if (kind == FaultKind::kStaleSuspicion) {
-    return create_stale_suspicion(fault_target, peer);
-  }
+Fault FaultInjector::draw_controller_fault(FaultKind kind, SimulatedSwitch& target) {
   const size_t controller_index = random_.draw_index(kControllerCount);
   SimulatedController& controller = *cluster_.controllers[controller_index];
-  environment_.write_trace("the fault affects {}", controller.name);
+  // Selects the more severe of a kind's two variants.
+  const bool is_severe = random_.draw_boolean(0.5);
   switch (kind) {
+    case FaultKind::kMajorityLoss:
+      return draw_majority_loss(target);
+    case FaultKind::kWrongSuspicion: {
+      const Fault late_reports =
+          draw_path_fault(kControlDelay, {&target}, cluster_.list_controllers());
+      return combine_faults(draw_wrong_suspicion(target), late_reports);
+    }
     case FaultKind::kControllerCrash:
-      return create_crash({&controller});
+      return create_crash(cluster_, {&controller}, is_severe);
     case FaultKind::kControllerPause:
       return create_pause(controller);
-    case FaultKind::kMinorityPartition: {
-      // In half of the cases the replica also loses every switch except `fault_target`.
-      const bool is_isolated = random_.draw_boolean(0.5);
-      const Processes lost = list_processes(
-          [&](const Process& other) { return is_isolated && &other != &fault_target; });
-      return [&controller,
-              cut = create_path_fault({&controller}, lost, &PathFaults::cut_count)](int step) {
-        controller.minority_count += step;
-        cut(step);
-      };
-    }
+    case FaultKind::kMinorityPartition:
+      return combine_faults(
+          create_store_partition(controller),
+          draw_path_fault(kCut, {&controller},
+                          is_severe ? cluster_.list_other_processes(target) : Processes()));
     case FaultKind::kWatchDelay:
-      return [&controller, is_compacted = random_.draw_boolean(0.3)](int step) {
-        controller.watch_delay_count += step;
-        if (is_compacted && step < 0) {
-          controller.request_snapshot();
-        }
-      };
+      return {"watch delay of " + controller.name, [&controller, is_severe](int step) {
+                controller.watch_delay_count += step;
+                if (is_severe && step < 0) {
+                  controller.request_snapshot();
+                }
+              }};
     case FaultKind::kControlDelay: {
-      const Processes delayed =
-          random_.draw_boolean(0.5) ? Processes{&controller} : list_controllers();
-      return [&controller, &fault_target, is_blocking = random_.draw_boolean(0.5),
-              delay = create_path_fault(delayed, {&fault_target},
-                                        &PathFaults::control_delay_count)](int step) {
-        delay(step);
-        if (is_blocking) {
-          controller.post_action([&controller, &fault_target, step] {
-            controller.set_switch_blocked(fault_target, step > 0);
-          });
-        }
+      const Fault delay = draw_path_fault(
+          kControlDelay,
+          random_.draw_boolean(0.5) ? Processes{&controller} : cluster_.list_controllers(),
+          {&target});
+      const auto toggle_block = [&controller, &target](int step) {
+        controller.post_action(
+            [&controller, &target, step] { controller.set_switch_blocked(target, step > 0); });
       };
+      return is_severe
+                 ? combine_faults(delay, {"full send buffer of " + controller.name, toggle_block})
+                 : delay;
     }
     default:
-      return [&fault_target, controller_index](int step) {
-        if (step > 0) {
-          fault_target.post_action([&fault_target, controller_index] {
-            fault_target.close_connection(controller_index);
-          });
-        }
-      };
+      return {fmt::format("disconnection of {} from {}", target.name, controller.name),
+              [&target, controller_index](int step) {
+                if (step > 0) {
+                  target.post_action(
+                      [&target, controller_index] { target.close_connection(controller_index); });
+                }
+              }};
   }
 }
 
-// A false suspicion comes first, so that the store often stops between the steps of a recovery.
-FaultInjector::Toggle FaultInjector::create_majority_loss(SimulatedSwitch& suspect,
-                                                          SimulatedSwitch& reporter) {
-  const Duration delay = reconciler::kSuspectAnswerTimeout +
-                         random_.draw_duration(6 * environment_.profile.store_delay);
-  return [this, delay, suspicion = create_stale_suspicion(suspect, reporter)](int step) {
-    if (step > 0) {
-      suspicion(1);
-      environment_.schedule_action(delay, [suspicion] { suspicion(-1); });
-    }
+// A wrong suspicion comes first, so that the store often stops between the steps of a failover.
+Fault FaultInjector::draw_majority_loss(SimulatedSwitch& suspect) {
+  const Duration delay = random_.draw_duration(kMaxSuspicionDuration);
+  const auto toggle = [this, delay](int step) {
     environment_.schedule_action(delay, [this, step] {
       for (const auto& controller : cluster_.controllers) {
         controller->minority_count += step;
       }
     });
   };
+  return combine_faults(
+      draw_wrong_suspicion(suspect),
+      {fmt::format("after {} us loss of the store's majority", delay / 1us), toggle});
 }
 
-// As after a partition: the reporter's connections recover before those of the healthy suspect.
-FaultInjector::Toggle FaultInjector::create_stale_suspicion(SimulatedSwitch& suspect,
-                                                            SimulatedSwitch& reporter) {
-  return [&suspect, &reporter,
-          delay = create_path_fault({&suspect}, list_controllers(),
-                                    &PathFaults::control_delay_count)](int step) {
-    if (step > 0) {
-      reporter.report_false_suspicion(suspect);
-    }
-    delay(step);
-  };
+// The suspect's datagrams are lost for a short time, whatever the duration of the fault.
+Fault FaultInjector::draw_wrong_suspicion(SimulatedSwitch& suspect) {
+  const Duration duration = random_.draw_duration(kMaxSuspicionDuration);
+  const Fault cut =
+      create_path_fault(cluster_, kDatagramCut, {&suspect}, cluster_.list_other_processes(suspect),
+                        PathDirection::kOutbound);
+  return {fmt::format("{} us without datagrams from {}", duration / 1us, suspect.name),
+          [this, duration, cut](int step) {
+            if (step > 0) {
+              cut.toggle(1);
+              environment_.schedule_action(duration, [cut] { cut.toggle(-1); });
+            }
+          }};
 }
 
-FaultInjector::Toggle FaultInjector::create_crash(Processes processes) {
-  std::erase_if(processes, [](const Process* process) { return !process->is_alive(); });
-  return [processes = std::move(processes), is_silent = random_.draw_boolean(0.5)](int step) {
-    for (Process* process : processes) {
-      step > 0 ? process->crash_process(is_silent) : process->start_process();
-    }
-  };
-}
-
-FaultInjector::Toggle FaultInjector::create_path_fault(const Processes& side,
-                                                       const Processes& others,
-                                                       PathCounter counter) {
-  const std::string_view direction = random_.draw_option({"outbound", "inbound", "both", "both"});
-  environment_.write_trace("the fault's direction is {}", direction);
-  std::vector<int*> counts;
-  for (const Process* inner : side) {
-    for (const Process* outer : others) {
-      if (direction != "inbound") {
-        counts.push_back(&(cluster_.network.get_faults(*inner, *outer).*counter));
-      }
-      if (direction != "outbound") {
-        counts.push_back(&(cluster_.network.get_faults(*outer, *inner).*counter));
-      }
-    }
-  }
-  return [counts = std::move(counts)](int step) {
-    for (int* count : counts) {
-      *count += step;
-    }
-  };
-}
-
-FaultInjector::Processes FaultInjector::list_processes(
-    const std::function<bool(const Process&)>& predicate) const {
-  Processes processes;
-  for (const auto& process : cluster_.switches) {
-    processes.push_back(process.get());
-  }
-  for (const auto& process : cluster_.controllers) {
-    processes.push_back(process.get());
-  }
-  std::erase_if(processes, [&](const Process* process) { return !predicate(*process); });
-  return processes;
-}
-
-FaultInjector::Processes FaultInjector::list_controllers() const {
-  return list_processes(
-      [&](const Process& other) { return other.index >= cluster_.switches.size(); });
+Fault FaultInjector::draw_path_fault(PathEffect effect, const Processes& side,
+                                     const Processes& others) {
+  using enum PathDirection;
+  return create_path_fault(cluster_, effect, side, others,
+                           random_.draw_option({kOutbound, kInbound, kBoth, kBoth}));
 }
 
 }  // namespace zinnia::simulation

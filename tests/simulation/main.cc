@@ -1,79 +1,122 @@
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
 #include <iostream>
+#include <set>
 
-#include "simulation/simulation.h"
+#include "simulation/seed_pool.h"
 
 namespace zinnia::simulation {
 namespace {
 
-// Prepared before each run, because a signal handler cannot format text.
-std::string crash_message;
+constexpr size_t kMaxListedSeeds = 10;
 
-void print_crash_message(int signal_number) {
-  std::ignore = write(STDOUT_FILENO, crash_message.data(), crash_message.size());
-  std::signal(signal_number, SIG_DFL);
-  std::raise(signal_number);
+struct ProgramOptions {
+  RunOptions run;
+  uint64_t seed_count = 1;
+  uint64_t move_count = 100;
+  size_t job_count = 1;
+  bool compares_moves = false;
+};
+
+struct Summary {
+  Counters totals{{"seeds.failed", 0}};
+  uint64_t digest = 0;
+  // By kind of violation.
+  std::map<std::string, std::set<uint64_t>> failed_seeds;
+};
+
+RunResult run_seed(const ProgramOptions& options, uint64_t seed) {
+  RunOptions run = options.run;
+  run.seed = seed;
+  return options.compares_moves ? compare_with_and_without_moves(run)
+                                : run_with_faults(run, options.move_count);
 }
 
-// Returns the number of seeds that failed.
-uint64_t run_seeds(SimulationOptions options, uint64_t seed_count, bool continues_after_failure) {
-  Counters totals;
-  uint64_t digest = 0;
-  uint64_t failure_count = 0;
-  for (; seed_count > 0 && (failure_count == 0 || continues_after_failure);
-       --seed_count, ++options.seed) {
-    const std::string replay = fmt::format("replay: zinnia-simulator --seed {} --moves {} --trace",
-                                           options.seed, options.move_count);
-    crash_message = fmt::format("seed {} crashed\n  {}\n", options.seed, replay);
-    const SimulationResult result = run_simulation(options);
-    if (!result.violation.empty()) {
-      ++failure_count;
-      std::cout << fmt::format("seed {} failed: {}\n  {}\n", options.seed, result.violation, replay)
-                << std::flush;
-    }
-    digest ^= result.digest;
-    ++totals["seeds"];
-    for (const auto& [name, count] : result.counters) {
-      totals[name] += count;
+void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& result,
+                Summary& summary) {
+  for (const auto& [kind, description] : result.violations) {
+    summary.failed_seeds[kind].insert(seed);
+    std::cout << fmt::format("seed {} failed: {}: {}\n", seed, kind, description);
+  }
+  if (!result.violations.empty()) {
+    ++summary.totals["seeds.failed"];
+    std::cout << fmt::format(
+        "  replay: zinnia-simulator --seed {} {} --trace\n", seed,
+        options.compares_moves ? "--compare-moves" : fmt::format("--moves {}", options.move_count));
+  }
+  summary.digest ^= result.digest;
+  ++summary.totals["seeds"];
+  for (const auto& [name, count] : result.counters) {
+    summary.totals[name] += count;
+  }
+}
+
+Summary run_seeds(const ProgramOptions& options) {
+  Summary summary;
+  uint64_t seed = options.run.seed;
+  // A single seed runs in this process, for debuggers.
+  if (options.seed_count == 1) {
+    add_result(options, seed, run_seed(options, seed), summary);
+    return summary;
+  }
+  for (SeedPool pool;;) {
+    if (seed - options.run.seed < options.seed_count &&
+        pool.get_running_count() < options.job_count &&
+        (summary.failed_seeds.empty() || options.run.continues_after_violation)) {
+      pool.start_seed(seed, [&] { return run_seed(options, seed); });
+      ++seed;
+    } else if (pool.get_running_count() > 0) {
+      const auto [finished_seed, result] = pool.wait_for_result();
+      add_result(options, finished_seed, result, summary);
+    } else {
+      return summary;
     }
   }
-  totals["seeds.failed"] = failure_count;
-  for (const auto& [name, count] : totals) {
-    std::cout << fmt::format("{:<30} {}\n", name, count);
+}
+
+void print_summary(const Summary& summary) {
+  for (const auto& [name, count] : summary.totals) {
+    std::cout << fmt::format("{:<36} {}\n", name, count);
   }
-  std::cout << fmt::format("{:<30} {:016x}\n", "digest", digest);
-  return failure_count;
+  std::cout << fmt::format("{:<36} {:016x}\n", "digest", summary.digest);
+  for (const auto& [kind, seeds] : summary.failed_seeds) {
+    std::vector<uint64_t> listed(seeds.begin(), seeds.end());
+    listed.resize(std::min(listed.size(), kMaxListedSeeds));
+    std::cout << fmt::format("violation {:<26} {} seeds, first: {}\n", kind, seeds.size(),
+                             fmt::join(listed, " "));
+  }
 }
 
 int run_program(int argument_count, char** arguments) {
-  SimulationOptions options;
-  uint64_t seed_count = 1;
+  ProgramOptions options;
   bool is_tracing = false;
-  bool continues_after_failure = false;
   CLI::App app("Runs a Zinnia cluster under faults in virtual time.", "zinnia-simulator");
-  app.add_option("--seed", options.seed, "The first seed")->capture_default_str();
-  app.add_option("--seeds", seed_count, "How many consecutive seeds to run")->capture_default_str();
-  app.add_option("--moves", options.move_count, "Moves per seed")->capture_default_str();
-  app.add_flag("--trace", is_tracing, "Print every fault, report and decision");
-  app.add_flag("--keep-going", continues_after_failure, "Continue after a failing seed");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", options.run.seed, "The first seed");
+  app.add_option("--seeds", options.seed_count, "How many consecutive seeds to run")
+      ->check(CLI::PositiveNumber);
+  CLI::Option* moves = app.add_option("--moves", options.move_count, "Moves per seed");
+  CLI::Option* jobs = app.add_option("--jobs", options.job_count, "How many seeds to run at once")
+                          ->check(CLI::PositiveNumber);
+  app.add_flag("--compare-moves", options.compares_moves,
+               "Run each seed's traffic without and with moves, and compare the losses")
+      ->excludes(moves);
+  app.add_flag("--trace", is_tracing, "Print every fault, report and decision")->excludes(jobs);
+  app.add_flag("--keep-going", options.run.continues_after_violation, "Continue after a violation");
   CLI11_PARSE(app, argument_count, arguments);
-  if (is_tracing) {
-    options.trace = &(std::cout << std::unitbuf);
-  }
-  for (const int signal_number : {SIGSEGV, SIGABRT, SIGFPE, SIGBUS}) {
-    std::signal(signal_number, print_crash_message);
-  }
-  return run_seeds(options, seed_count, continues_after_failure) == 0 ? 0 : 1;
+  // A child process must inherit no buffered output.
+  std::cout << std::unitbuf;
+  options.run.trace = is_tracing ? &std::cout : nullptr;
+  const Summary summary = run_seeds(options);
+  print_summary(summary);
+  return summary.failed_seeds.empty() ? 0 : 1;
 }
 
 }  // namespace
 }  // namespace zinnia::simulation
 
-// NOLINTNEXTLINE(bugprone-exception-escape): an exception aborts, which prints the seed.
+// NOLINTNEXTLINE(bugprone-exception-escape): an exception aborts with its message.
 int main(int argument_count, char** arguments) {
   return zinnia::simulation::run_program(argument_count, arguments);
 }

@@ -2,36 +2,37 @@
 
 #include "base/bytes.h"
 #include "base/protocol.h"
-#include "zinnia/store.pb.h"
+#include "reconciler/reconciler.h"
 
 namespace zinnia::simulation {
 
 class SimulatedSwitch;
+struct Slice;
 
-// One record of a committed transaction. An absent record is an empty message.
-struct RecordWrite {
-  proto::StoreRecord before;
-  const proto::StoreRecord& after;
-};
-
-// The events that checkers, clients and targeted faults react to. An observer must not call into a
+// The events of the clients' record and of the injected faults. An observer must not call into a
 // process from a handler; it schedules an action instead.
 class Observer {
  public:
   virtual ~Observer() = default;
 
-  virtual void handle_poll(const SimulatedSwitch& /*polled*/) {}
-  // Called while the switch still has its state.
   virtual void handle_crash(const SimulatedSwitch& /*crashing*/) {}
-  virtual void handle_report(const SimulatedSwitch& /*sender*/, const proto::SwitchMessage&) {}
-  virtual void handle_update(const SimulatedSwitch& /*receiver*/, const proto::ControllerMessage&) {
-  }
   virtual void handle_egress(EndpointId /*attachment_id*/, Bytes /*frame*/) {}
-  virtual void handle_transaction(const std::vector<RecordWrite>& /*writes*/) {}
-  // Called every 10 ms.
+  // Slice::view and the moves have just been read from `api`.
+  virtual void handle_views(const Reconciler& /*api*/) {}
+  // `before` is empty for a new move.
+  virtual void handle_move_change(const proto::MoveView& /*before*/,
+                                  const proto::MoveView& /*after*/) {}
+  // The API has raised StateLost.
+  virtual void handle_state_loss(const Slice& /*slice*/, int /*vswitch_index*/) {}
+  // A step of a move or a failover; `actor` is null for a controller's step. It only times faults
+  // and traffic, and no checker uses it.
+  virtual void handle_protocol_step(EndpointId /*vswitch_id*/, SimulatedSwitch* /*actor*/) {}
+  // Called every kTickInterval.
   virtual void handle_tick() {}
   // Called once the cluster has converged and the traffic has stopped.
   virtual void check_final_state() {}
 };
+
+inline constexpr Duration kTickInterval = 10ms;
 
 }  // namespace zinnia::simulation

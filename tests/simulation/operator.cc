@@ -12,7 +12,11 @@ constexpr Duration kResponseTimeout = 3500ms;
 
 }  // namespace
 
-Operator::Operator(Cluster& cluster) : cluster_(cluster), environment_(cluster.environment) {
+Operator::Operator(Cluster& cluster, Duration max_request_interval)
+    : cluster_(cluster),
+      environment_(cluster.environment),
+      max_request_interval_(max_request_interval) {
+  cluster.add_observer(*this);
   for (Slice& slice : cluster.slices) {
     for (int index = 0; index < kClientsPerSlice; ++index) {
       finish_request(clients_.emplace_back(Client{slice}), 0);
@@ -28,14 +32,15 @@ void Operator::finish_request(Client& client, uint64_t request_number) {
   if (request_number == client.request_number) {
     client.request_number = cluster_.allocate_id();
     client.operation_id = 0;
-    environment_.schedule_action(environment_.random.draw_scaled_duration(200us, 30ms),
-                                 [this, &client] { start_request(client); });
+    environment_.schedule_action(
+        environment_.random.draw_scaled_duration(200us, max_request_interval_),
+        [this, &client] { start_request(client); });
   }
 }
 
 void Operator::start_request(Client& client) {
   Slice& slice = client.slice;
-  if (is_stopped_ && slice.id != 0) {
+  if (is_stopped_ && slice.is_created()) {
     return;
   }
   const uint64_t number = client.request_number;
@@ -44,8 +49,8 @@ void Operator::start_request(Client& client) {
       finish_request(client, number);
     }
   });
-  if (slice.id == 0 || environment_.random.draw_boolean(0.1)) {
-    if (slice.id != 0) {
+  if (!slice.is_created() || environment_.random.draw_boolean(0.1)) {
+    if (slice.is_created()) {
       draw_spec_change(environment_.random, slice.spec);
     }
     proto::SliceSpec completed = slice.spec;
@@ -60,6 +65,8 @@ void Operator::start_request(Client& client) {
   submit_request(draw_move(client), [this, &client, number](const ApiResponse& response) {
     if (!response.status.ok()) {
       finish_request(client, number);
+    } else if (number == client.request_number) {
+      client.operation_id = std::get<proto::OperationView>(response.body).id();
     }
   });
 }
@@ -101,8 +108,8 @@ void Operator::submit_request(ApiRequest request, SimulatedController::ResponseH
           environment_.counters["requests_refused_without_quorum"] +=
               absl::IsUnavailable(response.status) ? 1 : 0;
           if (response.status.ok()) {
-            environment_.report_violation("P3: {} accepted a request without a quorum",
-                                          controller->name);
+            environment_.report_violation(
+                "P3.minority_decision", "{} accepted a request without a quorum", controller->name);
           }
         }
         handler(response);
@@ -115,25 +122,20 @@ void Operator::schedule_cancellation(uint64_t operation_id, Duration delay) {
   });
 }
 
-void Operator::handle_transaction(const std::vector<RecordWrite>& writes) {
+void Operator::handle_move_change(const proto::MoveView& before, const proto::MoveView& after) {
   Random& random = environment_.random;
-  for (const RecordWrite& write : writes) {
-    const proto::MoveView& move = write.after.move().view();
-    if (move.operation_id() != 0 && move.state() <= proto::MoveView::STATE_ARMED && !is_stopped_ &&
-        random.draw_boolean(environment_.profile.cancel_probability / 3)) {
-      schedule_cancellation(move.operation_id(), random.draw_scaled_duration(10us, 20ms));
-    }
-    if (!write.after.has_operation()) {
-      continue;
-    }
-    const proto::OperationView& operation = write.after.operation().view();
-    for (Client& client : clients_) {
-      if (operation.request().idempotency_key() == get_idempotency_key(client)) {
-        client.operation_id = operation.id();
-        if (operation.state() != proto::OperationView::STATE_RUNNING) {
-          finish_request(client, client.request_number);
-        }
-      }
+  if (after.operation_id() != 0 && after.state() != before.state() &&
+      after.state() <= proto::MoveView::STATE_ARMED && !is_stopped_ &&
+      random.draw_boolean(environment_.profile.cancel_probability / 3)) {
+    schedule_cancellation(after.operation_id(), random.draw_scaled_duration(10us, 20ms));
+  }
+}
+
+void Operator::handle_views(const Reconciler& api) {
+  for (Client& client : clients_) {
+    if (client.operation_id != 0 && cluster_.views.is_current() &&
+        !api.is_operation_running(client.operation_id)) {
+      finish_request(client, client.request_number);
     }
   }
 }

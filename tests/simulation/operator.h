@@ -8,7 +8,8 @@ namespace zinnia::simulation {
 // has two clients, so adjacent vswitches move at once and moves queue behind each other.
 class Operator : public Observer {
  public:
-  explicit Operator(Cluster& cluster);
+  // Each client waits for up to `max_request_interval` between its requests.
+  Operator(Cluster& cluster, Duration max_request_interval);
 
   // No further move or change is requested. Slices that are missing are still created.
   void stop_requests() { is_stopped_ = true; }
@@ -18,11 +19,12 @@ class Operator : public Observer {
     Slice& slice;
     // Identifies the current request. Results of earlier ones are ignored.
     uint64_t request_number = 0;
-    // Zero until the operation is in the store.
+    // Zero until a controller has accepted the operation.
     uint64_t operation_id = 0;
   };
 
-  void handle_transaction(const std::vector<RecordWrite>& writes) override;
+  void handle_views(const Reconciler& api) override;
+  void handle_move_change(const proto::MoveView& before, const proto::MoveView& after) override;
 
   static std::string get_idempotency_key(const Client& client);
   void finish_request(Client& client, uint64_t request_number);
@@ -33,6 +35,7 @@ class Operator : public Observer {
 
   Cluster& cluster_;
   Environment& environment_;
+  Duration max_request_interval_;
   std::deque<Client> clients_;
   bool is_stopped_ = false;
 };

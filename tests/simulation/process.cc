@@ -1,5 +1,7 @@
 #include "simulation/process.h"
 
+#include <absl/strings/str_join.h>
+
 namespace zinnia::simulation {
 namespace {
 
@@ -10,8 +12,18 @@ constexpr int64_t kMillion = 1'000'000;
 
 }  // namespace
 
-Process::Process(Environment& environment, size_t index, std::string name, size_t site)
-    : index(index), name(std::move(name)), site(site), environment_(environment) {}
+std::string format_names(const Processes& processes) {
+  return absl::StrJoin(processes, ",", [](std::string* output, const Process* process) {
+    *output += process->name;
+  });
+}
+
+Process::Process(Environment& environment, size_t index, std::string name, ProcessLocation location)
+    : index(index),
+      name(std::move(name)),
+      site(location.site),
+      machine(location.machine),
+      environment_(environment) {}
 
 Time Process::read_clock() const {
   const Time now = environment_.get_time();

@@ -12,7 +12,7 @@ enum class Thread { kMain, kControl };
 // A switch or a controller: its clock, its input queue and its life cycle.
 class Process {
  public:
-  Process(Environment& environment, size_t index, std::string name, size_t site);
+  Process(Environment& environment, size_t index, std::string name, ProcessLocation location);
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
   virtual ~Process() = default;
@@ -43,6 +43,7 @@ class Process {
   const size_t index;
   const std::string name;
   const size_t site;
+  const size_t machine;
 
  protected:
   virtual void handle_start() = 0;
@@ -65,5 +66,9 @@ class Process {
   Time poll_time_ = kNever;
   std::deque<Action> queued_actions_;
 };
+
+using Processes = std::vector<Process*>;
+
+std::string format_names(const Processes& processes);
 
 }  // namespace zinnia::simulation

@@ -15,6 +15,7 @@ class Random {
  public:
   explicit Random(uint64_t seed) : engine_(seed) {}
 
+  uint64_t draw_seed() { return engine_(); }
   size_t draw_index(size_t count) { return engine_() % count; }
   size_t draw_integer(size_t minimum, size_t maximum) {
     return minimum + draw_index(maximum - minimum + 1);

@@ -1,6 +1,7 @@
 #include "simulation/simulated_controller.h"
 
 #include "simulation/cluster.h"
+#include "simulation/control_protocol.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -13,9 +14,9 @@ constexpr size_t kHistoryLimit = 20;
 
 }  // namespace
 
-SimulatedController::SimulatedController(Cluster& cluster, size_t index, size_t controller_index,
-                                         size_t site)
-    : Process(cluster.environment, index, fmt::format("c{}", controller_index), site),
+SimulatedController::SimulatedController(Cluster& cluster, size_t index, size_t controller_index)
+    : Process(cluster.environment, index, fmt::format("c{}", controller_index),
+              cluster.environment.profile.controller_locations[controller_index]),
       cluster_(cluster),
       controller_index_(controller_index) {}
 
@@ -35,6 +36,7 @@ void SimulatedController::handle_start() {
 
 void SimulatedController::handle_crash(bool is_silent) {
   reconciler_.reset();
+  view_revision_ = 0;
   response_handlers_.clear();
   for (const auto& [id, connection] : std::exchange(connections_, {})) {
     if (!is_silent) {
@@ -45,6 +47,10 @@ void SimulatedController::handle_crash(bool is_silent) {
 
 Time SimulatedController::poll_core() {
   ReconcilerOutput output = reconciler_->poll(read_clock());
+  if (!output.events.empty()) {
+    cluster_.views.report_state_losses(reconciler_->list_slices());
+  }
+  cluster_.views.read_if_newer(*this);
   for (StateTransaction& transaction : output.transactions) {
     start_transaction(std::move(transaction));
   }
@@ -55,7 +61,8 @@ Time SimulatedController::poll_core() {
     if (const auto handler = response_handlers_.extract(response.request_id)) {
       handler.mapped()(response);
     } else {
-      environment_.report_violation("P5: {} answered request {} twice", name, response.request_id);
+      environment_.report_violation("P5.repeated_response", "{} answered request {} twice", name,
+                                    response.request_id);
     }
   }
   for (const std::string& event : output.events) {
@@ -109,7 +116,8 @@ void SimulatedController::send_message(OutgoingMessage outgoing) {
   if (!outgoing.message.refusal().empty()) {
     connections_.erase(entry);
   }
-  const Thread thread = outgoing.message.has_probe_time_ns() ? Thread::kControl : Thread::kMain;
+  const Thread thread =
+      build_control_thread_answer(outgoing.message) ? Thread::kControl : Thread::kMain;
   cluster_.network.send_control_message(
       *this, peer,
       [this, &peer, outgoing = std::move(outgoing)] {
@@ -164,8 +172,8 @@ void SimulatedController::run_transaction(const StateTransaction& transaction,
   TransactionOutcome outcome = TransactionOutcome::kUnknown;
   if (can_reach_store()) {
     ++store_access_count_;
-    outcome = cluster_.store.commit_transaction(transaction) ? TransactionOutcome::kSuccess
-                                                             : TransactionOutcome::kConflict;
+    outcome = cluster_.commit_transaction(transaction) ? TransactionOutcome::kSuccess
+                                                       : TransactionOutcome::kConflict;
   }
   if (outcome == TransactionOutcome::kSuccess) {
     for (const auto& controller : cluster_.controllers) {
@@ -173,10 +181,13 @@ void SimulatedController::run_transaction(const StateTransaction& transaction,
     }
   }
   if (start_count == get_start_count()) {
-    start_timer(draw_store_delay(), [this, id = transaction.id, outcome,
-                                     revision = cluster_.store.get_contents().revision] {
-      reconciler_->handle_transaction_result(id, outcome, revision, read_clock());
-    });
+    start_timer(draw_store_delay(),
+                [this, id = transaction.id, outcome, revision = cluster_.store.revision] {
+                  if (outcome == TransactionOutcome::kSuccess) {
+                    written_revision_ = std::max(written_revision_, revision);
+                  }
+                  reconciler_->handle_transaction_result(id, outcome, revision, read_clock());
+                });
   }
 }
 
@@ -197,15 +208,17 @@ void SimulatedController::deliver_watch_events() {
     return;
   }
   is_watch_scheduled_ = false;
-  const testing::FakeStore& store = cluster_.store.get_contents();
+  const testing::FakeStore& store = cluster_.store;
   const size_t end = store.log.size();
   if (const std::optional<size_t> begin = std::exchange(watch_index_, end)) {
-    post_action([this, &store, begin, end] {
+    post_action([this, &store, begin, end, revision = store.revision] {
+      view_revision_ = revision;
       reconciler_->handle_store_events(std::span(store.log).subspan(*begin, end - *begin),
                                        read_clock());
     });
   } else {
     post_action([this, entries = store.read_snapshot(), revision = store.revision] {
+      view_revision_ = revision;
       reconciler_->handle_store_snapshot(entries, revision, 0, read_clock());
     });
   }

@@ -14,7 +14,7 @@ class SimulatedController : public Process {
  public:
   using ResponseHandler = std::function<void(const ApiResponse&)>;
 
-  SimulatedController(Cluster& cluster, size_t index, size_t controller_index, size_t site);
+  SimulatedController(Cluster& cluster, size_t index, size_t controller_index);
 
   ConnectionId accept_connection(SimulatedSwitch& peer);
   // These three run in an action posted to this process.
@@ -34,6 +34,11 @@ class SimulatedController : public Process {
   bool is_store_member_connected() const { return is_alive() && minority_count == 0; }
   // How many transactions of this replica have reached a quorum.
   uint64_t get_store_access_count() const { return store_access_count_; }
+  // The store revision that the API's views show. Zero until the first snapshot, and while they
+  // include a write of this replica's that the watch has not reached.
+  int64_t get_view_revision() const {
+    return written_revision_ > view_revision_ ? 0 : view_revision_;
+  }
   // Requires is_alive().
   const Reconciler& get_reconciler() const { return *reconciler_; }
 
@@ -67,6 +72,8 @@ class SimulatedController : public Process {
   std::map<RequestId, ResponseHandler> response_handlers_;
   // The next event of the store's log. Absent until a snapshot has been read.
   std::optional<size_t> watch_index_;
+  int64_t view_revision_ = 0;
+  int64_t written_revision_ = 0;
   bool is_watch_scheduled_ = false;
   uint64_t store_access_count_ = 0;
 };

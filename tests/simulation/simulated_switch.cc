@@ -1,40 +1,36 @@
 #include "simulation/simulated_switch.h"
 
 #include "simulation/cluster.h"
+#include "simulation/control_protocol.h"
 
 namespace zinnia::simulation {
 namespace {
 
 constexpr Duration kLoadReportInterval = 1s;
-constexpr Duration kFalseSuspicionDuration = 20ms;
 // The socket buffer of a paused switch.
 constexpr size_t kMaxQueuedDatagrams = 1000;
 
 }  // namespace
 
-SimulatedSwitch::SimulatedSwitch(Cluster& cluster, size_t index, std::string name, size_t site,
-                                 size_t machine)
-    : Process(cluster.environment, index, std::move(name), site),
-      machine(machine),
+SimulatedSwitch::SimulatedSwitch(Cluster& cluster, size_t index)
+    : Process(cluster.environment, index, format_switch_name(index),
+              cluster.environment.profile.switch_locations[index]),
       cluster_(cluster) {}
 
-const Attachment* SimulatedSwitch::find_attachment(EndpointId id) const {
-  return node_ != nullptr ? node_->find_attachment(id) : nullptr;
+proto::QueryReply SimulatedSwitch::answer_query(const proto::Query& query) {
+  return node_->answer_query(query, read_clock());
 }
 
-const HostedVSwitch* SimulatedSwitch::find_vswitch(EndpointId id) const {
-  return node_ != nullptr ? node_->find_vswitch(id) : nullptr;
-}
-
-const Replica* SimulatedSwitch::find_replica(EndpointId id) const {
-  const HostedVSwitch* vswitch = find_vswitch(id);
-  return vswitch != nullptr ? vswitch->get_replica() : nullptr;
+proto::EndpointStatistics SimulatedSwitch::read_statistics(SliceId slice_id, EndpointId id) const {
+  const proto::LoadReport report = node_->build_load_report(slice_id);
+  const auto entry =
+      std::ranges::find(report.endpoints(), id, &proto::EndpointStatistics::endpoint_id);
+  return entry != report.endpoints().end() ? *entry : proto::EndpointStatistics();
 }
 
 void SimulatedSwitch::handle_start() {
   NodeOptions options{.address = get_address(),
-                      .datagram_size = environment_.profile.datagram_size,
-                      .max_copied_bytes_per_s = environment_.profile.max_copied_bytes_per_s};
+                      .datagram_size = environment_.profile.datagram_size};
   incarnation_ = environment_.random.draw_bytes(options.incarnation.size());
   std::ranges::copy(incarnation_, options.incarnation.begin());
   node_ = std::make_unique<Node>(options, static_cast<Host&>(*this), cluster_.allocator);
@@ -57,11 +53,7 @@ void SimulatedSwitch::handle_crash(bool is_silent) {
   }
 }
 
-Time SimulatedSwitch::poll_core() {
-  const Time deadline = node_->poll(read_clock());
-  cluster_.notify_observers(&Observer::handle_poll, *this);
-  return deadline;
-}
+Time SimulatedSwitch::poll_core() { return node_->poll(read_clock()); }
 
 void SimulatedSwitch::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
   SimulatedSwitch& receiver = *cluster_.switches.at(destination.get_port() - 1);
@@ -69,10 +61,10 @@ void SimulatedSwitch::send_datagrams(Address destination, Bytes datagrams, size_
     const Bytes datagram =
         datagrams.subspan(offset, std::min(datagram_size, datagrams.size() - offset));
     environment_.add_to_digest(datagram);
-    for (int count = cluster_.network.draw_copy_count(*this, receiver); count > 0; --count) {
+    for (const Duration delay :
+         cluster_.network.transmit_datagram(*this, receiver, datagram.size())) {
       environment_.schedule_action(
-          cluster_.network.draw_datagram_delay(*this, receiver),
-          [&receiver, copy = ByteVector(datagram.begin(), datagram.end())]() mutable {
+          delay, [&receiver, copy = ByteVector(datagram.begin(), datagram.end())]() mutable {
             receiver.receive_datagram(std::move(copy));
           });
     }
@@ -106,6 +98,12 @@ EgressResult SimulatedSwitch::write_egress(EndpointId id, Bytes records) {
     const Bytes frame = reader.read_bytes(__builtin_bswap32(reader.read_object<uint32_t>()));
     cluster_.notify_observers(&Observer::handle_egress, id, frame);
   }
+  if (slow_reader_count > 0) {
+    block_egress();
+    environment_.schedule_action(
+        compute_transfer_time(records.size(), environment_.profile.slow_reader_bytes_per_s),
+        [this] { unblock_egress(); });
+  }
   return EgressResult::kWritten;
 }
 
@@ -120,29 +118,11 @@ void SimulatedSwitch::unblock_egress() {
 }
 
 void SimulatedSwitch::send_report(proto::SwitchMessage message) {
-  if (environment_.is_tracing() && !message.has_load()) {
-    environment_.write_trace("{} reports {}", name, message.ShortDebugString());
-  }
-  cluster_.notify_observers(&Observer::handle_report, *this, message);
+  cluster_.steps.read_report(*this, message);
   const auto shared = std::make_shared<const proto::SwitchMessage>(std::move(message));
   for (size_t controller_index = 0; controller_index < kControllerCount; ++controller_index) {
     send_message(controller_index, shared);
   }
-}
-
-void SimulatedSwitch::report_false_suspicion(const SimulatedSwitch& suspect) {
-  post_action([this, address = suspect.get_address()] {
-    const auto build_suspicions = [this] {
-      proto::SwitchMessage message;
-      *message.mutable_suspicions() = node_->build_full_report().suspicions();
-      return message;
-    };
-    proto::SwitchMessage message = build_suspicions();
-    message.mutable_suspicions()->add_addresses(address.value);
-    send_report(std::move(message));
-    start_timer(kFalseSuspicionDuration,
-                [this, build_suspicions] { send_report(build_suspicions()); });
-  });
 }
 
 void SimulatedSwitch::send_load_report() {
@@ -194,7 +174,8 @@ void SimulatedSwitch::open_connection(size_t controller_index) {
   hello.set_machine(fmt::format("machine{}", machine));
   hello.set_incarnation(incarnation_);
   hello.set_address(get_address().value);
-  hello.set_gateway(index < kGatewayCount);
+  hello.set_gateway(is_gateway());
+  hello.mutable_capacity()->set_memory_bytes(get_memory_capacity());
   send_message(controller_index, std::move(message));
 }
 
@@ -205,12 +186,9 @@ void SimulatedSwitch::handle_control_message(size_t controller_index, Connection
   } else if (!message.refusal().empty()) {
     environment_.write_trace("{} is refused: {}", name, message.refusal());
     handle_connection_reset(controller_index, connection);
-  } else if (message.has_probe_time_ns()) {
-    auto answer = std::make_shared<proto::SwitchMessage>();
-    answer->set_probe_time_ns(message.probe_time_ns());
+  } else if (auto answer = build_control_thread_answer(message)) {
     send_message(controller_index, std::move(answer));
   } else {
-    cluster_.notify_observers(&Observer::handle_update, *this, message);
     node_->handle_control(message, read_clock());
   }
 }

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "node/hosted_vswitch.h"
 #include "node/node.h"
 #include "reconciler/interface.h"
 #include "simulation/process.h"
@@ -14,7 +13,7 @@ class Cluster;
 // A production Node with the part of the switch daemon that surrounds it.
 class SimulatedSwitch : public Process, private Host {
  public:
-  SimulatedSwitch(Cluster& cluster, size_t index, std::string name, size_t site, size_t machine);
+  SimulatedSwitch(Cluster& cluster, size_t index);
 
   // These two run in an action posted to this process.
   void handle_control_message(size_t controller_index, ConnectionId connection,
@@ -27,20 +26,22 @@ class SimulatedSwitch : public Process, private Host {
     return is_running() && open_attachments_.contains(id);
   }
   void send_ingress(EndpointId id, Bytes records);
-  // Reports `suspect` to the controllers, and withdraws that report shortly afterwards.
-  void report_false_suspicion(const SimulatedSwitch& suspect);
   // Blocks nest.
   void block_egress() { ++egress_block_count_; }
   void unblock_egress();
+  bool is_egress_blocked() const { return egress_block_count_ > 0; }
+
+  // What the API's flow and statistics requests read. Both require is_alive().
+  proto::QueryReply answer_query(const proto::Query& query);
+  proto::EndpointStatistics read_statistics(SliceId slice_id, EndpointId id) const;
 
   Address get_address() const { return Address::from_parts(0x0a000001, index + 1); }
-  const std::string& get_incarnation() const { return incarnation_; }
-  // Each returns null if the switch has crashed or does not hold the endpoint.
-  const Attachment* find_attachment(EndpointId id) const;
-  const HostedVSwitch* find_vswitch(EndpointId id) const;
-  const Replica* find_replica(EndpointId id) const;
+  bool is_gateway() const { return index < kGatewayCount; }
+  // Differs for each start, so that a SwitchView shows which process is registered.
+  uint64_t get_memory_capacity() const { return (uint64_t{64} << 30) + get_start_count(); }
 
-  const size_t machine;
+  // The active faults that limit the tenants' reading to Profile::slow_reader_bytes_per_s.
+  int slow_reader_count = 0;
 
  private:
   void handle_start() override;

@@ -1,124 +1,93 @@
 #include "simulation/simulation.h"
 
-#include "simulation/checkers/authority_checker.h"
 #include "simulation/checkers/convergence.h"
-#include "simulation/checkers/delivery_checker.h"
-#include "simulation/checkers/durability_checker.h"
-#include "simulation/checkers/isolation_checker.h"
-#include "simulation/checkers/liveness_checker.h"
-#include "simulation/checkers/move_checker.h"
-#include "simulation/fault_injector.h"
-#include "simulation/operator.h"
 
 namespace zinnia::simulation {
 namespace {
 
 constexpr Duration kStep = 50ms;
 constexpr int kStepsPerProbe = 40;
-constexpr Duration kMaxFaultPhase = 60s;
 // Shorter than the controller's timeouts for switches that stay away, because all have returned.
 constexpr Duration kConvergenceTimeout = 25s;
 
-class Simulation {
- public:
-  explicit Simulation(const SimulationOptions& options)
-      : options_(options), environment_(options.seed, options.trace) {
-    for (Observer* observer : std::initializer_list<Observer*>{
-             &isolation_, &durability_, &authority_, &moves_, &liveness_, &operator_, &faults_}) {
-      cluster_.add_observer(*observer);
-    }
-    for (const Slice& slice : cluster_.slices) {
-      cluster_.add_observer(tenants_.emplace_back(cluster_, slice));
-      cluster_.add_observer(deliveries_.emplace_back(cluster_, tenants_.back()));
-    }
-  }
-
-  SimulationResult run_phases() {
-    environment_.write_trace("seed {}: {}", options_.seed, environment_.profile.format_summary());
-    while (has_no_violation() && environment_.counters["moves"] < options_.move_count &&
-           environment_.get_time() < kMaxFaultPhase) {
-      environment_.run_for(kStep);
-    }
-    operator_.stop_requests();
-    faults_.stop_faults();
-    while (has_no_violation() && faults_.get_active_fault_count() > 0) {
-      environment_.run_for(kStep);
-    }
-    environment_.write_trace("all faults have ended");
-    wait_until_resolved([&] { return find_unconverged_state(cluster_); });
-    std::ranges::for_each(tenants_, &Tenant::stop_traffic);
-    for (size_t side = 0; side < 2; ++side) {
-      probe_links(side);
-    }
-    wait_until_resolved([&] {
-      const std::string reason = find_unconverged_state(cluster_);
-      return reason.empty() ? find_backlog(cluster_) : reason;
-    });
-    if (has_no_violation()) {
-      cluster_.notify_observers(&Observer::check_final_state);
-    }
-    environment_.counters["virtual_milliseconds"] = environment_.get_time() / 1ms;
-    return {environment_.get_violation(), environment_.get_digest(), environment_.counters};
-  }
-
- private:
-  bool has_no_violation() const { return environment_.get_violation().empty(); }
-
-  // Runs until `find_problem` returns an empty string.
-  void wait_until_resolved(const std::function<std::string()>& find_problem) {
-    const Time deadline = environment_.get_time() + kConvergenceTimeout;
-    while (has_no_violation()) {
-      const std::string problem = find_problem();
-      if (problem.empty()) {
-        return;
-      }
-      if (environment_.get_time() >= deadline) {
-        environment_.report_violation("convergence: {}", problem);
-      }
-      environment_.run_for(kStep);
-    }
-  }
-
-  // A packet from `side` must pass every slice, which also exposes losses at the end of the stream.
-  // Random loss can still cause a failover that destroys one, so the probe is repeated.
-  void probe_links(size_t side) {
-    for (Tenant& tenant : tenants_) {
-      tenant.send_packets(side, 1);
-    }
-    int step_count = 0;
-    wait_until_resolved([&] {
-      const bool is_probe_due = ++step_count % kStepsPerProbe == 0;
-      std::string problem;
-      for (size_t index = 0; index < tenants_.size(); ++index) {
-        if (!deliveries_[index].is_drained(side)) {
-          problem = fmt::format("a link from side {} of slice{} is stalled", side, index);
-          if (is_probe_due) {
-            tenants_[index].send_packets(side, 1);
-          }
-        }
-      }
-      return problem;
-    });
-  }
-
-  const SimulationOptions& options_;
-  Environment environment_;
-  Cluster cluster_{environment_};
-  IsolationChecker isolation_{cluster_};
-  DurabilityChecker durability_{cluster_};
-  AuthorityChecker authority_{cluster_};
-  MoveChecker moves_{cluster_};
-  LivenessChecker liveness_{cluster_};
-  Operator operator_{cluster_};
-  FaultInjector faults_{cluster_};
-  std::deque<Tenant> tenants_;
-  std::deque<DeliveryChecker> deliveries_;
-};
-
 }  // namespace
 
-SimulationResult run_simulation(const SimulationOptions& options) {
-  return Simulation(options).run_phases();
+Simulation::Simulation(const RunOptions& options, Profile profile)
+    : environment(options, std::move(profile)) {
+  environment.write_trace("seed {}: {}", options.seed, environment.profile.format_summary());
+  for (const Slice& slice : cluster.slices) {
+    tenants.emplace_back(cluster, slice);
+  }
+}
+
+void Simulation::finish_run() {
+  while (!environment.is_stopped() && cluster.active_fault_count > 0) {
+    environment.run_for(kStep);
+  }
+  environment.write_trace("all faults have ended");
+  if (!wait_until_resolved([&] { return find_unconverged_state(cluster); }) || !probe_links(0) ||
+      !probe_links(1)) {
+    return;
+  }
+  for (CheckedTenant& checked : tenants) {
+    checked.tenant.probe_flows();
+  }
+  const auto find_final_problem = [&] {
+    const std::string problem = find_unconverged_state(cluster);
+    return problem.empty() ? find_diverged_backup(cluster) : problem;
+  };
+  if (probe_links(1) && wait_until_resolved(find_final_problem)) {
+    cluster.notify_observers(&Observer::check_final_state);
+  }
+}
+
+uint64_t Simulation::count_lost_packets() {
+  Counters& counters = environment.counters;
+  return counters["packets.lost_in_fault_window"] + counters["packets.lost_outside_fault_window"] +
+         counters["packets.ingress_overflow"];
+}
+
+bool Simulation::wait_until_resolved(const std::function<std::string()>& find_problem) {
+  const uint64_t& delivered_count = environment.counters["packets.delivered"];
+  for (Time deadline = environment.get_time() + kConvergenceTimeout; !environment.is_stopped();) {
+    const std::string problem = find_problem();
+    if (problem.empty()) {
+      return true;
+    }
+    if (environment.get_time() >= deadline) {
+      environment.report_violation("convergence", "{}", problem);
+      break;
+    }
+    const uint64_t previous_count = delivered_count;
+    environment.run_for(kStep);
+    // A backlog on a narrow or lossy path may take any time to drain.
+    if (delivered_count != previous_count) {
+      deadline = environment.get_time() + kConvergenceTimeout;
+    }
+  }
+  return false;
+}
+
+// A packet from `side` must pass every slice, which also exposes losses at the end of the stream.
+// The probe is repeated during a stall, because a fault window ends only with a delivery.
+bool Simulation::probe_links(size_t side) {
+  for (CheckedTenant& checked : tenants) {
+    checked.tenant.send_packets(side, 1);
+  }
+  int step_count = 0;
+  return wait_until_resolved([&] {
+    const bool is_probe_due = ++step_count % kStepsPerProbe == 0;
+    std::string problem;
+    for (CheckedTenant& checked : tenants) {
+      if (const std::optional<Time> start = checked.delivery.find_stall_start(side)) {
+        problem = fmt::format("no packet from side {} of {} has arrived since {} us", side,
+                              checked.tenant.get_slice().spec.name(), *start / 1us);
+        checked.tenant.send_packets(side,
+                                    is_probe_due && environment.get_time() - *start > 1s ? 1 : 0);
+      }
+    }
+    return problem;
+  });
 }
 
 }  // namespace zinnia::simulation

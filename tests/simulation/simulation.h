@@ -1,25 +1,51 @@
 #pragma once
 
-#include "simulation/environment.h"
+#include "simulation/checkers/isolation_checker.h"
+#include "simulation/checkers/liveness_checker.h"
+#include "simulation/checkers/move_checker.h"
+#include "simulation/checkers/state_checker.h"
 
 namespace zinnia::simulation {
 
-struct SimulationOptions {
-  uint64_t seed = 1;
-  // Faults and requests stop after this many moves, or after a minute of virtual time.
-  uint64_t move_count = 100;
-  // Receives a line for each fault, report and decision. Tracing does not change the run.
-  std::ostream* trace = nullptr;
+// One slice's tenant with the checkers of its record.
+struct CheckedTenant {
+  CheckedTenant(Cluster& cluster, const Slice& slice)
+      : tenant(cluster, slice),
+        protection(cluster, slice),
+        delivery(cluster, tenant, protection),
+        state(cluster, tenant, protection, delivery),
+        liveness(cluster, slice, protection, delivery) {}
+
+  Tenant tenant;
+  ProtectionTracker protection;
+  DeliveryChecker delivery;
+  StateChecker state;
+  LivenessChecker liveness;
 };
 
-struct SimulationResult {
-  // Starts with the name of the promise, or with "convergence". Empty if the run passed.
-  std::string violation;
-  uint64_t digest = 0;
-  Counters counters;
-};
+// A cluster under all checkers. The caller adds traffic, requests and faults.
+class Simulation {
+ public:
+  Simulation(const RunOptions& options, Profile profile);
 
-// The result depends on `options` alone.
-SimulationResult run_simulation(const SimulationOptions& options);
+  // Waits until the faults have ended and the cluster has converged, probes every link and flow,
+  // and checks the final state. The caller has stopped its traffic, requests and faults.
+  void finish_run();
+  // Includes the losses that are no violation.
+  uint64_t count_lost_packets();
+
+  Environment environment;
+  Cluster cluster{environment};
+  // By slice index.
+  std::deque<CheckedTenant> tenants;
+
+ private:
+  // Runs until `find_problem` returns an empty string. Returns false after a violation.
+  bool wait_until_resolved(const std::function<std::string()>& find_problem);
+  bool probe_links(size_t side);
+
+  IsolationChecker isolation_{cluster};
+  MoveChecker moves_{cluster};
+};
 
 }  // namespace zinnia::simulation

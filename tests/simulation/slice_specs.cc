@@ -1,5 +1,6 @@
 #include "simulation/slice_specs.h"
 
+#include <fmt/format.h>
 #include <google/protobuf/text_format.h>
 
 namespace zinnia::simulation {
@@ -35,20 +36,22 @@ void draw_edge_functions(Random& random, proto::VSwitchSpec& vswitch) {
 
 }  // namespace
 
-proto::SliceSpec draw_slice_spec(Environment& environment, const Slice& slice) {
-  Random& random = environment.random;
+proto::SliceSpec draw_slice_spec(Random& random, size_t slice_index, const ChainOptions& options) {
   proto::SliceSpec spec;
-  spec.set_name(fmt::format("slice{}", slice.index));
-  spec.set_backups(random.draw_option({1, 2, 2}));
+  spec.set_name(fmt::format("slice{}", slice_index));
+  spec.set_backups(options.backup_count);
+  spec.mutable_limits()->set_bits_per_s(options.bits_per_s);
+  spec.mutable_limits()->set_packets_per_s(1'000'000);
   for (const char* name : {"lan", "wan"}) {
-    const std::string& gateway = slice.gateways[spec.attachments_size()]->name;
+    const std::string gateway =
+        format_switch_name(options.gateway_indexes[spec.attachments_size()]);
     proto::AttachmentSpec& attachment = *spec.add_attachments();
     attachment.set_name(name);
     attachment.set_gateway(gateway);
     attachment.mutable_stream()->set_listen(fmt::format("unix:/run/{}-{}", spec.name(), name));
   }
   spec.add_links()->set_from("lan");
-  for (size_t count = random.draw_integer(1, 3); count > 0; --count) {
+  for (size_t count = options.vswitch_count; count > 0; --count) {
     proto::VSwitchSpec& vswitch = *spec.add_vswitches();
     vswitch.set_name(fmt::format("v{}", spec.vswitches_size() - 1));
     add_function(vswitch,

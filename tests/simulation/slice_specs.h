@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/cluster.h"
+#include "simulation/profile.h"
 
 namespace zinnia::simulation {
 
@@ -8,7 +8,17 @@ namespace zinnia::simulation {
 // `lan`, because functions that rewrite addresses stand at the end of the chain.
 inline constexpr std::string_view kExactMeterName = "exact";
 
-proto::SliceSpec draw_slice_spec(Environment& environment, const Slice& slice);
+// A chain from attachment `lan`, through vswitches in series, to attachment `wan`.
+struct ChainOptions {
+  size_t backup_count = 2;
+  size_t vswitch_count = 1;
+  // Of `lan` and `wan`.
+  std::array<size_t, 2> gateway_indexes{0, 1};
+  // The contracted rate. The default gives the smallest ingress queue, 4 MiB.
+  uint64_t bits_per_s = 64'000'000;
+};
+
+proto::SliceSpec draw_slice_spec(Random& random, size_t slice_index, const ChainOptions& options);
 
 // Changes the functions of one vswitch in a way that changes the fate of no packet.
 void draw_spec_change(Random& random, proto::SliceSpec& spec);

@@ -5,6 +5,8 @@ namespace {
 
 // Slices share all tuples except one in this many, which only the other slices open.
 constexpr size_t kTupleGroupSize = 4;
+// A gateway allows a burst of 250 ms at the contracted rate.
+constexpr Duration kMaxBurstDuration = 200ms;
 
 FlowTuple create_tuple(size_t number) {
   return {static_cast<uint32_t>(0x0a000001 + number / 64), 0xc0000201,
@@ -14,31 +16,8 @@ FlowTuple create_tuple(size_t number) {
 }  // namespace
 
 Tenant::Tenant(Cluster& cluster, const Slice& slice)
-    : environment_(cluster.environment), random_(environment_.random), slice_(slice) {
-  schedule_traffic();
-}
-
-void Tenant::schedule_traffic() {
-  // Packets dominate the cost of a run, and test little while the slice waits for a timeout.
-  const Duration interval =
-      environment_.profile.packet_interval +
-      std::min<Duration>((environment_.get_time() - last_phase_change_) / 8, 100ms);
-  environment_.schedule_action(random_.draw_duration(2 * interval), [this] {
-    if (!is_stopped_) {
-      const size_t count = random_.draw_option<size_t>({1, 1, 1, 1, 2, 3, 3, 20});
-      send_packets(random_.draw_index(2), count);
-      schedule_traffic();
-    }
-  });
-}
-
-void Tenant::schedule_burst(size_t remaining_count, Duration interval) {
-  environment_.schedule_action(random_.draw_duration(2 * interval), [=, this] {
-    if (!is_stopped_ && remaining_count > 0) {
-      send_packets(random_.draw_index(2), 1);
-      schedule_burst(remaining_count - 1, interval);
-    }
-  });
+    : environment_(cluster.environment), random_(environment_.random.draw_seed()), slice_(slice) {
+  cluster.add_observer(*this);
 }
 
 size_t Tenant::draw_outbound_flow() {
@@ -50,44 +29,94 @@ size_t Tenant::draw_outbound_flow() {
   const size_t group = flows_.size() / (kTupleGroupSize - 1);
   const size_t member = flows_.size() % (kTupleGroupSize - 1);
   flows_.push_back(
-      {create_tuple(group * kTupleGroupSize + member + (member >= slice_.index ? 1 : 0))});
+      {create_tuple(group * kTupleGroupSize + (slice_.index + 1 + member) % kTupleGroupSize)});
   return flows_.size() - 1;
 }
 
-void Tenant::send_packets(size_t side, size_t count) {
-  SimulatedSwitch& gateway = *slice_.gateways[side];
-  if (!gateway.can_accept_ingress(slice_.attachment_ids[side]) ||
-      (side == 1 && open_flow_indexes_.empty())) {
-    return;
-  }
-  ByteVector records;
-  PacketTag tag{static_cast<uint16_t>(slice_.index), static_cast<uint16_t>(side)};
-  for (size_t index = 0; index < count; ++index) {
+bool Tenant::can_send(size_t side) const {
+  return slice_.gateways[side]->can_accept_ingress(slice_.get_attachment_id(side)) &&
+         senders_[side].conforming_time < environment_.get_time() + kMaxBurstDuration &&
+         (side == 0 || !open_flow_indexes_.empty());
+}
+
+void Tenant::send_packets(size_t side, size_t count, size_t size) {
+  for (; count > 0 && can_send(side); --count) {
     const uint32_t flow_index =
         side == 0 ? draw_outbound_flow() : random_.draw_element(open_flow_indexes_);
-    const Flow& flow = flows_[flow_index];
-    const uint32_t size =
-        random_.draw_integer(kMinFrameSize, random_.draw_boolean(0.1) ? 1514 : 128);
-    tag.sequence = packets_[side].size();
-    packets_[side].push_back({flow_index, size, environment_.get_time()});
-    append_frame_record(side == 0 ? flow.tuple : flow.translated_tuple->get_reverse(), tag, size,
-                        records);
+    send_packet(side, flow_index,
+                size != 0 ? size
+                          : random_.draw_integer(kMinFrameSize,
+                                                 random_.draw_boolean(0.1) ? kMaxFrameSize : 128));
   }
-  if (side == 1 && random_.draw_boolean(0.05)) {
-    tag.sequence = PacketTag::kUnsolicited;
+  if (side == 1 && can_send(side) && random_.draw_boolean(0.05)) {
     const size_t group = random_.draw_index(flows_.size()) / kTupleGroupSize;
-    append_frame_record(create_tuple(group * kTupleGroupSize + slice_.index).get_reverse(), tag,
-                        kMinFrameSize, records);
+    send_frame(side,
+               create_tuple(group * kTupleGroupSize + slice_.index % kTupleGroupSize).get_reverse(),
+               PacketTag::kUnsolicited, kMinFrameSize);
   }
-  gateway.send_ingress(slice_.attachment_ids[side], records);
+}
+
+void Tenant::probe_flows() {
+  for (const uint32_t flow_index : open_flow_indexes_) {
+    if (can_send(1)) {
+      send_packet(1, flow_index, kMinFrameSize);
+    }
+  }
+}
+
+void Tenant::send_packet(size_t side, uint32_t flow_index, uint32_t size) {
+  Sender& sender = senders_[side];
+  const Flow& flow = flows_[flow_index];
+  Packet packet{flow_index, size, environment_.get_time(), sender.accepted_byte_count};
+  packet.is_overflow =
+      !send_frame(side, side == 0 ? flow.tuple : flow.translated_tuple->get_reverse(),
+                  sender.packets.size(), size);
+  sender.packets.push_back(packet);
+}
+
+bool Tenant::send_frame(size_t side, const FlowTuple& tuple, uint32_t sequence, size_t size) {
+  ByteVector record;
+  append_frame_record(tuple,
+                      {static_cast<uint16_t>(slice_.index), static_cast<uint16_t>(side), sequence},
+                      size, record);
+  SimulatedSwitch& gateway = *slice_.gateways[side];
+  gateway.send_ingress(slice_.get_attachment_id(side), record);
+
+  Sender& sender = senders_[side];
+  const uint64_t bits_per_s =
+      std::min(slice_.spec.limits().bits_per_s(), environment_.profile.max_tenant_bits_per_s);
+  sender.conforming_time = std::max(sender.conforming_time, environment_.get_time()) +
+                           compute_transfer_time(record.size(), bits_per_s / 8);
+  proto::EndpointStatistics statistics =
+      gateway.read_statistics(slice_.view.id(), slice_.get_attachment_id(side));
+  const uint64_t overflow_count = (*statistics.mutable_drops())["queue_full"];
+  const uint64_t increase = overflow_count - std::exchange(sender.overflow_count, overflow_count);
+  if (increase > 1) {
+    environment_.report_violation("P2.drop_counter",
+                                  "one packet from side {} of {} raised queue_full by {}", side,
+                                  slice_.spec.name(), increase);
+  }
+  sender.accepted_byte_count += increase == 0 ? record.size() : 0;
+  return increase == 0;
+}
+
+std::optional<PacketTag> Tenant::identify_packet(EndpointId attachment_id, Bytes frame) const {
+  if (frame.size() < kMinFrameSize) {
+    return std::nullopt;
+  }
+  const PacketTag tag = read_tag(frame);
+  const bool is_known = tag.slice_index == slice_.index && tag.side <= 1 &&
+                        attachment_id == slice_.get_attachment_id(1 - tag.side) &&
+                        tag.sequence < get_packets(tag.side).size();
+  return is_known ? std::optional(tag) : std::nullopt;
 }
 
 void Tenant::handle_egress(EndpointId attachment_id, Bytes frame) {
-  if (attachment_id != slice_.attachment_ids[1] || frame.size() < kMinFrameSize ||
-      read_tag(frame).sequence >= packets_[0].size()) {
+  const std::optional<PacketTag> tag = identify_packet(attachment_id, frame);
+  if (!tag.has_value() || tag->side != 0) {
     return;
   }
-  const uint32_t flow_index = packets_[0][read_tag(frame).sequence].flow_index;
+  const uint32_t flow_index = get_packets(0)[tag->sequence].flow_index;
   Flow& flow = flows_[flow_index];
   if (flow_index >= first_valid_flow_ && !flow.translated_tuple.has_value()) {
     flow.translated_tuple = read_tuple(frame);
@@ -95,28 +124,18 @@ void Tenant::handle_egress(EndpointId attachment_id, Bytes frame) {
   }
 }
 
-void Tenant::handle_transaction(const std::vector<RecordWrite>& writes) {
-  for (const RecordWrite& write : writes) {
-    const proto::Placement& before = write.before.vswitch().placement();
-    const proto::Placement& after = write.after.vswitch().placement();
-    if (!write.before.has_vswitch() || after.slice_id() != slice_.id) {
-      continue;
+void Tenant::handle_crash(const SimulatedSwitch& crashing) {
+  for (size_t side = 0; side < 2; ++side) {
+    if (slice_.gateways[side] == &crashing) {
+      senders_[side].overflow_count = 0;
     }
-    if (after.generation() != before.generation()) {
-      first_valid_flow_ = flows_.size();
-      open_flow_indexes_.clear();
-    }
-    if (after.phase() != before.phase()) {
-      last_phase_change_ = environment_.get_time();
-    }
-    // Puts packets in flight at the handoff or the seal, without the cost of a high constant rate.
-    if (after.phase() != before.phase() && after.phase() >= proto::Placement::PHASE_ARMED) {
-      const Duration interval = random_.draw_scaled_duration(
-          environment_.profile.store_delay / 4,
-          4 * environment_.profile.store_delay +
-              (environment_.profile.site_count > 1 ? environment_.profile.wan_delay : 0ns));
-      schedule_burst(random_.draw_integer(0, 12), interval);
-    }
+  }
+}
+
+void Tenant::handle_state_loss(const Slice& slice, int) {
+  if (&slice == &slice_) {
+    first_valid_flow_ = flows_.size();
+    open_flow_indexes_.clear();
   }
 }
 

@@ -19,39 +19,57 @@ class Tenant : public Observer {
     uint32_t flow_index;
     uint32_t size;
     Time sent_at;
+    // The size of the side's earlier records that the gateway accepted.
+    uint64_t offset;
+    // The attachment's `queue_full` counter rose when this packet was sent.
+    bool is_overflow = false;
   };
 
   Tenant(Cluster& cluster, const Slice& slice);
 
-  void stop_traffic() { is_stopped_ = true; }
-  // Sends nothing while the side's attachment is down, or if `wan` has seen no flow.
-  void send_packets(size_t side, size_t count);
+  // A `size` of zero draws each frame's size. Sends nothing while the side's attachment is down,
+  // above the contracted rate, or if `wan` has seen no flow.
+  void send_packets(size_t side, size_t count, size_t size = 0);
+  // Sends one packet from `wan` on every flow that it has seen.
+  void probe_flows();
 
   const Slice& get_slice() const { return slice_; }
   const std::vector<Flow>& get_flows() const { return flows_; }
   // By sequence number.
-  const std::vector<Packet>& get_packets(size_t side) const { return packets_[side]; }
-  // Earlier flows predate a state loss. They are no longer used, and their state is not checked.
+  const std::vector<Packet>& get_packets(size_t side) const { return senders_[side].packets; }
+  // Returns the tag of `frame` if it is a packet of this tenant at the correct attachment.
+  std::optional<PacketTag> identify_packet(EndpointId attachment_id, Bytes frame) const;
+  // Earlier flows predate a StateLost. They are no longer used, and their state is not checked.
   size_t get_first_valid_flow() const { return first_valid_flow_; }
 
  private:
-  void handle_egress(EndpointId attachment_id, Bytes frame) override;
-  void handle_transaction(const std::vector<RecordWrite>& writes) override;
+  struct Sender {
+    std::vector<Packet> packets;
+    uint64_t accepted_byte_count = 0;
+    // The last value of the attachment's `queue_full` counter.
+    uint64_t overflow_count = 0;
+    // When the packets so far would have been sent at the contracted rate.
+    Time conforming_time{};
+  };
 
-  void schedule_traffic();
-  void schedule_burst(size_t remaining_count, Duration interval);
+  void handle_egress(EndpointId attachment_id, Bytes frame) override;
+  void handle_crash(const SimulatedSwitch& crashing) override;
+  void handle_state_loss(const Slice& slice, int vswitch_index) override;
+
   size_t draw_outbound_flow();
+  bool can_send(size_t side) const;
+  void send_packet(size_t side, uint32_t flow_index, uint32_t size);
+  // Returns false if the gateway counted the frame as `queue_full`.
+  bool send_frame(size_t side, const FlowTuple& tuple, uint32_t sequence, size_t size);
 
   Environment& environment_;
-  Random& random_;
+  Random random_;
   const Slice& slice_;
   std::vector<Flow> flows_;
   size_t first_valid_flow_ = 0;
   // The valid flows that `wan` has seen.
   std::vector<uint32_t> open_flow_indexes_;
-  std::array<std::vector<Packet>, 2> packets_;
-  Time last_phase_change_{};
-  bool is_stopped_ = false;
+  std::array<Sender, 2> senders_;
 };
 
 }  // namespace zinnia::simulation

@@ -29,6 +29,7 @@ struct PacketTag {
 };
 
 inline constexpr size_t kMinFrameSize = 60;
+inline constexpr size_t kMaxFrameSize = 1514;
 
 // Appends a record with a frame of `size` bytes to `records`.
 void append_frame_record(const FlowTuple& tuple, const PacketTag& tag, size_t size,

@@ -5,12 +5,13 @@
 namespace zinnia::simulation {
 
 // Returns the first reason why the cluster has not converged, or an empty string. Converged means
-// that every move and operation has ended, every controller reports every slice as protected, each
-// vswitch has its backups and its configuration, and nothing else is left of it on any switch.
+// that every move and operation has ended, and that all controllers report every slice as protected
+// on the same switches. Queries must confirm that: only the primary answers as one, and no switch
+// outside the set holds flows. Every process is running.
 std::string find_unconverged_state(const Cluster& cluster);
 
-// Returns a description of a sender that retains packets, or of a backup that is behind its
-// primary, or an empty string. The cluster has converged.
-std::string find_backlog(const Cluster& cluster);
+// Describes a backup whose statistics show another entry count than its primary's, or returns an
+// empty string. The cluster has converged and the traffic has stopped.
+std::string find_diverged_backup(const Cluster& cluster);
 
 }  // namespace zinnia::simulation

@@ -1,80 +1,64 @@
 #pragma once
 
+#include "simulation/checkers/protection_tracker.h"
 #include "simulation/tenant.h"
 
 namespace zinnia::simulation {
 
-// P2, for one slice. Packets arrive once and in order, translations never change, and the meters
-// are exact.
-//
-// A packet may be lost only if a sender retained it while that sender's process crashed, while it
-// was deposed by a recovery, or while it had handed off and was paused or cut off; or if its link
-// was reset by a gateway restart or a state loss.
+// The packets of one slice arrive once and in order. A packet may be lost only in a fault window,
+// which a gateway's crash or a double fault opens, or as a counted overflow of a full ingress
+// queue.
 class DeliveryChecker : public Observer {
  public:
-  DeliveryChecker(Cluster& cluster, const Tenant& tenant)
-      : cluster_(cluster), tenant_(tenant), slice_(tenant.get_slice()) {}
+  DeliveryChecker(Cluster& cluster, const Tenant& tenant, const ProtectionTracker& protection);
 
-  // Whether every packet that `side` sent has been delivered or accounted for as lost.
-  bool is_drained(size_t side) const {
-    return directions_[side].next_sequence == tenant_.get_packets(side).size();
+  bool is_delivered(size_t side, size_t sequence) const {
+    return sequence < directions_[side].is_delivered.size() &&
+           directions_[side].is_delivered[sequence];
   }
+  // Since when a packet from `side` has waited without any delivery. Absent if none waits.
+  std::optional<Time> find_stall_start(size_t side) const;
+  // Whether a packet from `side` has arrived that was sent after the last fault window.
+  bool is_established(size_t side) const {
+    return directions_[side].is_delivered.size() > directions_[side].window_end;
+  }
+  Duration get_worst_delay() const { return worst_delay_; }
 
  private:
-  // Bounds on the number of vswitches that a packet passed before it was lost.
-  struct HopRange {
-    size_t minimum = SIZE_MAX;
-    size_t maximum = 0;
-
-    bool is_empty() const { return minimum > maximum; }
-    void add_range(HopRange other) {
-      *this = {std::min(minimum, other.minimum), std::max(maximum, other.maximum)};
-    }
-  };
   struct Direction {
-    uint32_t next_sequence = 0;
-    // The packets that a fault may have destroyed, by sequence number.
-    std::map<uint32_t, HopRange> droppable;
-    std::map<uint32_t, HopRange> lost;
-    // A link reset explains every loss until a packet that was sent after it arrives.
-    HopRange reset_hops;
-    size_t reset_sequence = 0;
-  };
-  struct MeterTotals {
-    uint64_t packets = 0;
-    uint64_t bytes = 0;
+    // By sequence number, up to the last delivered packet.
+    std::vector<bool> is_delivered;
+    Time last_delivery_time{};
+    // Lower sequence numbers were sent before the end of the last fault window.
+    size_t window_end = 0;
+    // The window lasts until a packet from `window_end` on arrives, because the link restarts only
+    // when both of its ends have heard from a controller.
+    bool awaits_link_restart = false;
+    // Packet::offset of the last delivered packet at recent ticks without a fault.
+    std::deque<uint64_t> recent_offsets;
+    // The gateway has had time to free its queue up to this Packet::offset.
+    uint64_t freed_offset = 0;
+    size_t overflow_checked_count = 0;
   };
 
   void handle_egress(EndpointId attachment_id, Bytes frame) override;
   void handle_crash(const SimulatedSwitch& crashing) override;
-  void handle_transaction(const std::vector<RecordWrite>& writes) override;
   void handle_tick() override;
-  void check_final_state() override;
 
+  void extend_window(size_t side, bool awaits_link_restart);
   void account_for_gap(const PacketTag& tag);
-  void check_packet(const PacketTag& tag, Bytes frame);
-  size_t count_hops(size_t side, size_t vswitch_index) const;
-  // `vswitch_index` is absent for an attachment.
-  void mark_packets_droppable(const LinkSender& sender, std::optional<size_t> vswitch_index);
-  void mark_outputs_droppable(const SimulatedSwitch& host, size_t vswitch_index,
-                              bool includes_primary);
-  void start_link_reset(size_t side, HopRange hops);
-  bool is_impaired(const SimulatedSwitch& host) const;
-  // Returns the lowest and highest possible totals of each flow.
-  std::vector<std::array<MeterTotals, 2>> compute_meter_bounds(size_t vswitch_index) const;
-  void check_meter(size_t vswitch_index);
+  void check_overflows(size_t side);
 
   Cluster& cluster_;
+  Environment& environment_;
   const Tenant& tenant_;
   const Slice& slice_;
+  const ProtectionTracker& protection_;
   // By sending side.
   std::array<Direction, 2> directions_;
-  // Since when each switch has been paused or cut off, by index.
-  std::map<size_t, Time> impaired_since_;
-  // The vswitches whose only backup has replaced the primary, and has no backup of its own yet.
-  std::set<EndpointId> lone_successor_ids_;
-  // Delay up to this time is not limited. kNever before the first delivery.
-  Time exempt_until_ = kNever;
+  Duration worst_delay_{};
+  // Whether the slice has had a double fault at any time since the previous tick.
+  bool had_double_fault_ = false;
 };
 
 }  // namespace zinnia::simulation

@@ -1,105 +1,113 @@
 #include "simulation/checkers/liveness_checker.h"
 
-#include "reconciler/state/records.h"
+#include <bit>
 
 namespace zinnia::simulation {
 namespace {
 
-constexpr Duration kMinPrimaryWait = 990ms;
-constexpr Duration kMinCutOffPrimaryWait = 195ms;
-// After an impairment, a probe needs a round trip of up to 64 ms, and the next tick 10 ms.
-constexpr Duration kRecoveryTime = 100ms;
-// At a higher rate, a lone backup loses six probes in a row every few thousand seals.
-constexpr double kMaxLossProbability = 0.02;
+constexpr Duration kStallTimeout = 2s;
+// Under random loss, consecutive retransmissions fail and their timers back off.
+constexpr Duration kLossyStallTimeout = 4s;
+// Shorter waits are not examined, which saves time.
+constexpr Duration kMinStallDuration = 200ms;
+
+SwitchMask create_mask(const Switches& switches) {
+  SwitchMask mask = 0;
+  for (const SimulatedSwitch* host : switches) {
+    mask |= SwitchMask{1} << host->index;
+  }
+  return mask;
+}
+
+// Returns each stopped switch, and each pair of switches with a faulty path.
+std::vector<SwitchMask> list_impairments(Cluster& cluster) {
+  std::vector<SwitchMask> impairments;
+  for (const auto& from : cluster.switches) {
+    if (!from->is_running() || from->is_egress_blocked()) {
+      impairments.push_back(create_mask({from.get()}));
+    }
+    for (const auto& to : cluster.switches) {
+      if (cluster.network.is_dropping_datagrams(*from, *to)) {
+        impairments.push_back(create_mask({from.get(), to.get()}));
+      }
+    }
+  }
+  return impairments;
+}
 
 }  // namespace
 
+LivenessChecker::LivenessChecker(Cluster& cluster, const Slice& slice,
+                                 const ProtectionTracker& protection,
+                                 const DeliveryChecker& delivery)
+    : cluster_(cluster), slice_(slice), protection_(protection), delivery_(delivery) {
+  cluster.add_observer(*this);
+}
+
+std::vector<LivenessChecker::Quorum> LivenessChecker::list_quorums() const {
+  std::vector<Quorum> quorums{{create_mask({slice_.gateways[0]}), 1},
+                              {create_mask({slice_.gateways[1]}), 1}};
+  for (int index = 0; index < slice_.view.vswitches_size(); ++index) {
+    const proto::VSwitchView& vswitch = slice_.view.vswitches(index);
+    for (Switches members :
+         {cluster_.views.list_members(vswitch), cluster_.views.list_pending_members(vswitch)}) {
+      // A commit always needs two machines.
+      const int majority = members.empty() ? 0 : 2;
+      std::erase_if(members, [&](const SimulatedSwitch* host) {
+        return protection_.get_lost_machines(index).contains(host->machine);
+      });
+      quorums.push_back({create_mask(members), majority});
+    }
+  }
+  return quorums;
+}
+
+std::vector<SwitchMask> LivenessChecker::list_serving_groups() const {
+  const std::vector<Quorum> quorums = list_quorums();
+  const std::vector<SwitchMask> impairments = list_impairments(cluster_);
+  std::vector<SwitchMask> groups;
+  for (SwitchMask group = 0; group < SwitchMask{1} << cluster_.switches.size(); ++group) {
+    if (std::ranges::all_of(quorums,
+                            [&](const Quorum& quorum) {
+                              return std::popcount(group & quorum.members) >= quorum.required_count;
+                            }) &&
+        std::ranges::none_of(impairments,
+                             [&](SwitchMask impaired) { return (group & impaired) == impaired; })) {
+      groups.push_back(group);
+    }
+  }
+  return groups;
+}
+
 void LivenessChecker::handle_tick() {
-  for (const auto& from : cluster_.switches) {
-    for (const auto& controller : cluster_.controllers) {
-      if (cluster_.network.is_delaying_control_messages(*from, *controller)) {
-        report_delay_times_[from->index] = cluster_.environment.get_time();
-      }
-    }
-    for (const auto& to : cluster_.switches) {
-      if (!from->is_running() || cluster_.network.is_dropping_datagrams(*from, *to)) {
-        impairment_times_[{from->index, to->index}] = impairment_times_[{to->index, from->index}] =
-            cluster_.environment.get_time();
-      }
-    }
+  was_protected_ |= slice_.view.health() == proto::HEALTH_PROTECTED;
+  for (size_t side = 0; side < 2; ++side) {
+    check_direction(side);
   }
 }
 
-bool LivenessChecker::is_primary_healthy(EndpointId id, const proto::ReplicaSet& set,
-                                         Time since) const {
-  const auto is_in_epoch = [&](const proto::Member& member) {
-    const Replica* replica = cluster_.get_switch(member).find_replica(id);
-    return replica != nullptr && replica->get_id() == member.replica_id() &&
-           replica->get_state().get_epoch() == set.epoch();
-  };
-  if (set.members().empty() || !is_in_epoch(set.members(0))) {
-    return false;
-  }
-  const SimulatedSwitch& primary = cluster_.get_switch(set.members(0));
-  return primary.find_replica(id)->get_primary() != nullptr &&
-         std::ranges::any_of(reconciler::list_backups(set), [&](const proto::Member* backup) {
-           const auto impairment =
-               impairment_times_.find({primary.index, cluster_.get_switch(*backup).index});
-           return is_in_epoch(*backup) &&
-                  (impairment == impairment_times_.end() || impairment->second < since);
-         });
-}
-
-bool LivenessChecker::may_suspicion_persist(const SimulatedSwitch& primary, Time since) const {
-  return std::ranges::any_of(cluster_.switches, [&](const auto& other) {
-    const auto impairment = impairment_times_.find({primary.index, other->index});
-    const auto delay = report_delay_times_.find(other->index);
-    return other.get() != &primary &&
-           ((impairment != impairment_times_.end() && impairment->second >= since) ||
-            (delay != report_delay_times_.end() && delay->second >= since));
-  });
-}
-
-void LivenessChecker::handle_transaction(const std::vector<RecordWrite>& writes) {
+void LivenessChecker::check_direction(size_t side) {
   Environment& environment = cluster_.environment;
-  for (const RecordWrite& write : writes) {
-    const proto::Placement& before = write.before.vswitch().placement();
-    const proto::Placement& after = write.after.vswitch().placement();
-    const EndpointId id = after.vswitch_id();
-    if (before.phase() != proto::Placement::PHASE_SEALING) {
-      seal_times_[id] = environment.get_time();
-      continue;
-    }
-    if (before.has_proposal() || !after.has_proposal()) {
-      continue;
-    }
-    const proto::Member& successor = after.proposal().replica_set().members(0);
-    for (const proto::ReplicaSet* set : {&before.current(), &before.pending()}) {
-      if (!is_primary_healthy(id, *set, seal_times_[id] - kRecoveryTime)) {
-        continue;
-      }
-      if (set->members(0).replica_id() == successor.replica_id()) {
-        ++environment.counters["healthy_primaries.kept"];
-        continue;
-      }
-      ++environment.counters["healthy_primaries.deposed"];
-      const Duration min_wait =
-          may_suspicion_persist(cluster_.get_switch(set->members(0)), seal_times_[id])
-              ? kMinCutOffPrimaryWait
-              : kMinPrimaryWait;
-      if (first_violation_.empty() && environment.get_time() - seal_times_[id] < min_wait &&
-          environment.profile.loss_probability <= kMaxLossProbability) {
-        first_violation_ = fmt::format("{} deposed the healthy primary {} of vswitch {} at {} us",
-                                       successor.switch_name(), set->members(0).switch_name(), id,
-                                       environment.get_time() / 1us);
-      }
-    }
+  const Time now = environment.get_time();
+  std::map<SwitchMask, Time> previous = std::exchange(serving_since_[side], {});
+  const Time stall_start = delivery_.find_stall_start(side).value_or(now);
+  if (!was_protected_ || !delivery_.is_established(side) || now - stall_start < kMinStallDuration) {
+    return;
   }
-}
-
-void LivenessChecker::check_final_state() {
-  if (!first_violation_.empty()) {
-    cluster_.environment.report_violation("liveness: {}", first_violation_);
+  const Duration timeout =
+      environment.profile.loss_probability > 0 ? kLossyStallTimeout : kStallTimeout;
+  for (const SwitchMask group : list_serving_groups()) {
+    const Time since = serving_since_[side][group] = previous.try_emplace(group, now).first->second;
+    if (now - since > timeout - kMinStallDuration) {
+      environment.report_violation(
+          "liveness",
+          "no packet from side {} of {} has arrived since {} us, although [{}] run and reach each "
+          "other",
+          side, slice_.spec.name(), stall_start / 1us,
+          format_names(cluster_.list_processes(
+              [&](const Process& process) { return (group >> process.index & 1) != 0; })));
+      return;
+    }
   }
 }
 

@@ -1,35 +1,41 @@
 #pragma once
 
-#include "simulation/cluster.h"
+#include "simulation/checkers/delivery_checker.h"
 
 namespace zinnia::simulation {
 
-// Within a second of its seal, no recovery deposes a primary that runs and reaches a backup,
-// whatever the suspicions say and however late the primary's own reports are. The limit is 200 ms
-// if a switch may have kept reporting it: one that could not reach it, or whose reports were late.
+// One bit per switch index.
+using SwitchMask = uint32_t;
+
+// The traffic of one slice flows, with or without controllers, while its gateways and a majority of
+// each of its replica sets run and reach each other. The slice's creation and the end of a fault
+// window need the controllers, so they are left to the convergence check.
 class LivenessChecker : public Observer {
  public:
-  explicit LivenessChecker(Cluster& cluster) : cluster_(cluster) {}
+  LivenessChecker(Cluster& cluster, const Slice& slice, const ProtectionTracker& protection,
+                  const DeliveryChecker& delivery);
 
  private:
-  void handle_transaction(const std::vector<RecordWrite>& writes) override;
-  void handle_tick() override;
-  void check_final_state() override;
+  struct Quorum {
+    // Without the members that have lost their replica.
+    SwitchMask members;
+    int required_count;
+  };
 
-  // Whether the primary of `set` serves, and has had a path to a backup since `since`.
-  bool is_primary_healthy(EndpointId id, const proto::ReplicaSet& set, Time since) const;
-  bool may_suspicion_persist(const SimulatedSwitch& primary, Time since) const;
+  void handle_tick() override;
+
+  std::vector<Quorum> list_quorums() const;
+  // Returns each group of switches that run, reach each other and contain every quorum.
+  std::vector<SwitchMask> list_serving_groups() const;
+  void check_direction(size_t side);
 
   Cluster& cluster_;
-  // Reported last, so that it does not hide a loss that the same recovery causes.
-  std::string first_violation_;
-  // When each vswitch entered PHASE_SEALING.
-  std::map<EndpointId, Time> seal_times_;
-  // The last tick at which either of two switches was stopped or a path between them dropped
-  // datagrams, by their indexes in either order.
-  std::map<std::pair<size_t, size_t>, Time> impairment_times_;
-  // The last tick at which a switch's reports were delayed, by its index.
-  std::map<size_t, Time> report_delay_times_;
+  const Slice& slice_;
+  const ProtectionTracker& protection_;
+  const DeliveryChecker& delivery_;
+  bool was_protected_ = false;
+  // By sending side: since when, in the current stall, each group has been able to serve.
+  std::array<std::map<SwitchMask, Time>, 2> serving_since_;
 };
 
 }  // namespace zinnia::simulation

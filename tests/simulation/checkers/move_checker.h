@@ -1,31 +1,27 @@
 #pragma once
 
-#include <set>
-
 #include "simulation/cluster.h"
 
 namespace zinnia::simulation {
 
-// P5. A move ends once. A committed move leaves the vswitch on its target, and no replica ever
-// enters the epoch of an aborted one. Only an apply request changes a slice's configuration.
+// P5, from the API's views. A move ends once, and its target is a member if it commits. Epochs
+// never go back, members are on distinct machines, and only an apply request changes a slice.
 class MoveChecker : public Observer {
  public:
-  explicit MoveChecker(Cluster& cluster) : cluster_(cluster) {}
+  explicit MoveChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }
 
  private:
-  void handle_transaction(const std::vector<RecordWrite>& writes) override;
-  void handle_report(const SimulatedSwitch& sender, const proto::SwitchMessage& message) override;
+  void handle_move_change(const proto::MoveView& before, const proto::MoveView& after) override;
+  void handle_views(const Reconciler& api) override;
 
-  void check_move(const proto::MoveRecord& before, const proto::MoveRecord& after);
-  void check_placement(const proto::Placement& before, const proto::Placement& after);
-  void check_slice(const proto::SliceRecord& before, const proto::SliceRecord& after,
-                   bool is_part_of_move);
-  void check_epoch(EndpointId id, Epoch epoch);
+  void count_move(const proto::MoveView& move);
+  void check_members(const proto::VSwitchView& vswitch);
+  void check_spec(Slice& slice, const proto::SliceSpec& spec);
 
   Cluster& cluster_;
-  // Pairs of a vswitch ID and an epoch. An epoch that ends in a recovery does not count as aborted.
-  std::set<std::pair<EndpointId, Epoch>> aborted_epochs_;
-  std::set<std::pair<EndpointId, Epoch>> entered_epochs_;
+  // The latest values, by vswitch ID and by slice index.
+  std::map<EndpointId, uint64_t> epochs_;
+  std::map<size_t, uint64_t> generations_;
 };
 
 }  // namespace zinnia::simulation

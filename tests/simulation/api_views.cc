@@ -1,0 +1,96 @@
+#include "simulation/api_views.h"
+
+#include "simulation/cluster.h"
+
+namespace zinnia::simulation {
+namespace {
+
+Switches find_switches(const Cluster& cluster, const std::string& primary,
+                       const google::protobuf::RepeatedPtrField<std::string>& backups) {
+  Switches switches;
+  if (!primary.empty()) {
+    switches.push_back(&cluster.get_switch(primary));
+  }
+  for (const std::string& name : backups) {
+    switches.push_back(&cluster.get_switch(name));
+  }
+  return switches;
+}
+
+}  // namespace
+
+void ApiViews::read_if_newer(const SimulatedController& controller) {
+  if (controller.get_view_revision() > revision_) {
+    revision_ = controller.get_view_revision();
+    read_slices(controller.get_reconciler());
+    read_moves(controller.get_reconciler());
+    cluster_.notify_observers(&Observer::handle_views, controller.get_reconciler());
+  }
+}
+
+void ApiViews::poll_next_controller() {
+  const SimulatedController& controller = *cluster_.controllers[++poll_count_ % kControllerCount];
+  if (is_current() && controller.is_running() && controller.get_view_revision() == revision_) {
+    read_slices(controller.get_reconciler());
+    cluster_.notify_observers(&Observer::handle_views, controller.get_reconciler());
+  }
+}
+
+bool ApiViews::is_current() const { return revision_ == cluster_.store.revision; }
+
+void ApiViews::report_state_losses(const proto::SliceList& list) {
+  for (const proto::SliceView& view : list.slices()) {
+    for (int index = 0; index < view.vswitches_size(); ++index) {
+      const proto::VSwitchView& vswitch = view.vswitches(index);
+      if (vswitch.state_lost_at_s() != 0 &&
+          state_losses_.emplace(vswitch.id(), vswitch.state_lost_at_s()).second) {
+        cluster_.notify_observers(&Observer::handle_state_loss, cluster_.get_slice(view.name()),
+                                  index);
+      }
+    }
+  }
+}
+
+void ApiViews::read_slices(const Reconciler& api) {
+  proto::SliceList list = api.list_slices();
+  report_state_losses(list);
+  for (proto::SliceView& view : *list.mutable_slices()) {
+    Slice& slice = cluster_.get_slice(view.name());
+    if (!slice.is_created()) {
+      cluster_.environment.write_trace("created: {}", view.ShortDebugString());
+    }
+    slice.view = std::move(view);
+  }
+}
+
+void ApiViews::read_moves(const Reconciler& api) {
+  std::map<uint64_t, proto::MoveView> previous = std::exchange(moves_, {});
+  proto::MoveList list = api.list_moves();
+  for (proto::MoveView& view : *list.mutable_moves()) {
+    const proto::MoveView& before = previous[view.id()];
+    proto::MoveView& after = moves_[view.id()];
+    after = std::move(view);
+    if (after.state() != before.state()) {
+      cluster_.notify_observers(&Observer::handle_move_change, before, after);
+    }
+  }
+}
+
+Switches ApiViews::list_members(const proto::VSwitchView& vswitch) const {
+  return find_switches(cluster_, vswitch.primary(), vswitch.backups());
+}
+
+Switches ApiViews::list_pending_members(const proto::VSwitchView& vswitch) const {
+  const auto entry = moves_.find(vswitch.active_move_id());
+  return entry == moves_.end() || entry->second.state() == proto::MoveView::STATE_QUEUED
+             ? Switches()
+             : find_switches(cluster_, entry->second.target(), entry->second.backups());
+}
+
+Switches ApiViews::list_participants(const proto::VSwitchView& vswitch) const {
+  Switches switches = list_members(vswitch);
+  std::ranges::copy(list_pending_members(vswitch), std::back_inserter(switches));
+  return switches;
+}
+
+}  // namespace zinnia::simulation

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "simulation/environment.h"
+
+namespace zinnia::simulation {
+
+struct RunResult {
+  Violations violations;
+  uint64_t digest = 0;
+  Counters counters;
+};
+
+// Runs the seed's profile. Faults and requests stop after `move_count` moves, or after a minute of
+// virtual time. The result depends on the arguments alone.
+RunResult run_with_faults(const RunOptions& options, uint64_t move_count);
+
+// Runs the seed's traffic, bursts, slow readers and narrow links twice: without and with moves. If
+// the first run loses no packet, the second must lose none.
+RunResult compare_with_and_without_moves(const RunOptions& options);
+
+}  // namespace zinnia::simulation

@@ -1,0 +1,99 @@
+// The checkers can fail, and excuse no more than the promises do.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+using ::testing::Contains;
+using ::testing::Key;
+
+// Delivers a packet from `lan` that the cluster did not deliver.
+void forge_delivery(Scenario& scenario, size_t sequence, size_t receiving_slice_index = 0) {
+  ByteVector record;
+  append_frame_record({}, {.sequence = static_cast<uint32_t>(sequence)},
+                      scenario.tenants[0].tenant.get_packets(0)[sequence].size, record);
+  scenario.cluster.notify_observers(
+      &Observer::handle_egress, scenario.cluster.slices[receiving_slice_index].get_attachment_id(1),
+      Bytes(record).subspan(kRecordHeaderSize));
+}
+
+void forge_gap(Scenario& scenario) {
+  Tenant& tenant = scenario.tenants[0].tenant;
+  tenant.send_packets(0, 2);
+  forge_delivery(scenario, tenant.get_packets(0).size() - 1);
+}
+
+TEST(Checkers, ReportADuplicateWithAnotherTranslation) {
+  Scenario scenario;
+  forge_delivery(scenario, 0);
+  EXPECT_THAT(scenario.environment.get_violations(),
+              ::testing::ElementsAre(Key("P1.translation_change"), Key("P2.duplication")));
+}
+
+TEST(Checkers, ReportAPacketInAnotherSlice) {
+  Scenario scenario({.slice_count = 2});
+  forge_delivery(scenario, 0, 1);
+  EXPECT_THAT(scenario.environment.get_violations(), Contains(Key("P4.cross_tenant")));
+}
+
+TEST(Checkers, ExcuseNoLossAfterOneCrashAndOnePause) {
+  Scenario scenario;
+  // Host 5 holds no replica.
+  scenario.crash_processes(scenario.list_hosts({0, 5}));
+  scenario.start_fault(create_pause(scenario.get_host(1)), 1s);
+  forge_gap(scenario);
+  scenario.cluster.notify_observers(&Observer::handle_state_loss, scenario.cluster.slices[0], 0);
+  EXPECT_THAT(scenario.environment.get_violations(), Contains(Key("P2.packet_loss")));
+  EXPECT_THAT(scenario.environment.get_violations(), Contains(Key("P1.state_lost")));
+}
+
+TEST(Checkers, EndAGatewaysFaultWindowAtTheNextDelivery) {
+  Scenario scenario;
+  scenario.crash_processes({&scenario.get_gateway(1)}, 100ms);
+  scenario.start_traffic(10ms);
+  scenario.run_for(5s);
+  EXPECT_THAT(scenario.environment.get_violations(), ::testing::IsEmpty());
+  EXPECT_GT(scenario.get_counter("packets.lost_in_fault_window"), 0);
+  forge_gap(scenario);
+  EXPECT_THAT(scenario.environment.get_violations(), Contains(Key("P2.packet_loss")));
+}
+
+TEST(Checkers, CountASecondLossOnlyBeforeProtectionReturns) {
+  for (const bool has_controllers : {false, true}) {
+    Scenario scenario;
+    if (!has_controllers) {
+      scenario.isolate_controllers(20s);
+    }
+    scenario.crash_processes(scenario.list_hosts({1}), 10ms);
+    scenario.run_for(has_controllers ? 4s : 10s);
+    scenario.crash_processes(scenario.list_hosts({0}));
+    EXPECT_EQ(scenario.tenants[0].protection.has_double_fault(), !has_controllers);
+  }
+}
+
+TEST(Checkers, ReportAStallThatNoInjectedFaultExplains) {
+  Scenario scenario;
+  scenario.start_traffic(10ms);
+  scenario.isolate_controllers(10s);
+  scenario.environment.profile.loss_probability = 1;
+  scenario.run_for(5s);
+  EXPECT_THAT(scenario.environment.get_violations(), Contains(Key("liveness")));
+}
+
+TEST(Checkers, ExcuseAnOverflowOnlyOfAQueueOfTheStatedSize) {
+  for (const uint64_t rate_factor : {1, 2}) {
+    Scenario scenario;
+    // Only the checker sees this change of the contract.
+    proto::SliceLimits& limits = *scenario.cluster.slices[0].spec.mutable_limits();
+    limits.set_bits_per_s(limits.bits_per_s() * rate_factor);
+    scenario.cut_paths({&scenario.get_gateway(0)}, scenario.list_hosts({0, 1, 2, 3, 4, 5}), 1s);
+    scenario.start_traffic(200us, 1400);
+    scenario.run_for(900ms);
+    EXPECT_GT(scenario.get_counter("packets.ingress_overflow"), 0);
+    EXPECT_EQ(scenario.environment.get_violations().contains("P2.early_overflow"), rate_factor > 1);
+  }
+}
+
+}  // namespace
+}  // namespace zinnia::simulation

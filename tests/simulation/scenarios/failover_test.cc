@@ -1,0 +1,249 @@
+// Hosts 0, 1 and 2 start as the primary and its backups. All times are virtual.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+constexpr Duration kMaxOutage = 50ms;
+constexpr Duration kMaxPartitionOutage = 150ms;
+// A recovery without a majority needs the controllers and a copy.
+constexpr Duration kMaxRecoveryOutage = 5s;
+
+// Runs busy traffic across the start of a fault, and then light traffic for `duration`.
+void run_traffic_across(Scenario& scenario, Duration duration,
+                        const std::function<void()>& start_fault) {
+  scenario.start_traffic(50us);
+  scenario.run_for(200ms);
+  start_fault();
+  scenario.run_for(100ms);
+  scenario.start_traffic(2ms);
+  scenario.run_for(duration);
+}
+
+void crash_primary(Scenario& scenario) {
+  run_traffic_across(scenario, 3s, [&] { scenario.crash_processes(scenario.list_hosts({0})); });
+}
+
+TEST(Failover, CrashOfABusyPrimaryLosesNothing) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Scenario scenario({.seed = seed});
+    crash_primary(scenario);
+    EXPECT_EQ(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
+    scenario.expect_no_loss(kMaxOutage);
+  }
+}
+
+TEST(Failover, NeedsNoController) {
+  Scenario scenario;
+  scenario.isolate_controllers(20s);
+  scenario.run_for(3s);
+  crash_primary(scenario);
+  scenario.expect_no_loss(kMaxOutage);
+}
+
+TEST(Failover, DoesNotWaitForDistantControllers) {
+  Scenario scenario({.controller_site = 1, .profile = {.wan_delay = 15ms}});
+  crash_primary(scenario);
+  scenario.expect_no_loss(kMaxOutage);
+}
+
+TEST(Failover, DoesNotWaitForASlowStore) {
+  Scenario scenario;
+  scenario.environment.profile.store_delay = 450ms;
+  crash_primary(scenario);
+  scenario.expect_no_loss(kMaxOutage);
+}
+
+TEST(Failover, AllPrimariesOfASwitchFailOverTogether) {
+  Scenario scenario({.slice_count = 30});
+  scenario.start_traffic(5ms);
+  scenario.crash_processes(scenario.list_hosts({0}));
+  scenario.run_for(500ms);
+  scenario.start_traffic(50ms);
+  scenario.run_for(4500ms);
+  for (const Slice& slice : scenario.cluster.slices) {
+    EXPECT_EQ(slice.view.health(), proto::HEALTH_PROTECTED) << slice.view.name();
+  }
+  scenario.expect_no_loss(kMaxOutage);
+}
+
+TEST(Failover, RepairFinishesBeforeThePrimaryCrashesToo) {
+  Scenario scenario;
+  run_traffic_across(scenario, 800ms, [&] { scenario.crash_processes(scenario.list_hosts({1})); });
+  scenario.crash_processes(scenario.list_hosts({0}));
+  scenario.run_for(1s);
+  scenario.expect_no_loss(kMaxOutage);
+}
+
+TEST(Failover, RestoresOutputsThatTheNetworkLostBeforeTheCrash) {
+  for (const auto& [packet_interval, cut_duration] :
+       {std::pair{50us, 10ms}, {1000us, 400ms}, {500us, 2000ms}}) {
+    SCOPED_TRACE(fmt::format("cut_duration {} ms", cut_duration / 1ms));
+    Scenario scenario({.chain = {.bits_per_s = 1'000'000'000}});
+    scenario.start_traffic(packet_interval, 700);
+    scenario.run_for(200ms);
+    scenario.cut_paths(scenario.list_hosts({0}), {&scenario.get_gateway(1)}, cut_duration,
+                       PathDirection::kOutbound);
+    scenario.run_for(cut_duration);
+    scenario.crash_processes(scenario.list_hosts({0}));
+    scenario.run_for(200ms);
+    scenario.expect_no_loss(cut_duration + kMaxOutage);
+  }
+}
+
+TEST(Failover, PauseBehindABacklogLosesNothing) {
+  Scenario scenario(create_narrow_link_options());
+  start_burst(scenario);
+  scenario.run_for(1200ms);
+  scenario.start_fault(create_pause(scenario.get_host(0)), 100ms);
+  scenario.run_for(5s);
+  scenario.expect_no_loss(1400ms);
+}
+
+TEST(Failover, LossyPrimaryHandsOver) {
+  Scenario scenario;
+  SimulatedSwitch& primary = scenario.get_host(0);
+  run_traffic_across(scenario, 15s, [&] {
+    scenario.start_fault(create_path_fault(scenario.cluster, kLossBurst, {&primary},
+                                           scenario.cluster.list_other_processes(primary)),
+                         15s);
+  });
+  scenario.expect_no_loss(500ms);
+}
+
+TEST(Partition, PrimaryLosesAGateway) {
+  for (const bool loses_controllers : {false, true}) {
+    SCOPED_TRACE(fmt::format("loses_controllers {}", loses_controllers));
+    Scenario scenario;
+    Processes lost = loses_controllers ? scenario.cluster.list_controllers() : Processes();
+    lost.push_back(&scenario.get_gateway(0));
+    run_traffic_across(scenario, 6s,
+                       [&] { scenario.cut_paths(scenario.list_hosts({0}), lost, 2s); });
+    scenario.expect_no_loss(kMaxPartitionOutage);
+  }
+}
+
+TEST(Partition, PrimaryLosesOnlyItsBackups) {
+  Scenario scenario;
+  run_traffic_across(scenario, 6s, [&] {
+    scenario.cut_paths(scenario.list_hosts({0}), scenario.list_hosts({1, 2}), 3s);
+  });
+  scenario.expect_no_loss(kMaxPartitionOutage);
+}
+
+// The next three are the partial-connectivity cases of Omni-Paxos, reduced to three members.
+// Here the backups still hear the primary, which can no longer commit.
+TEST(Partition, QuorumLoss) {
+  Scenario scenario;
+  scenario.isolate_controllers(10s);
+  run_traffic_across(scenario, 6s, [&] {
+    scenario.cut_paths(scenario.list_hosts({0}), scenario.list_hosts({1, 2}), 5s,
+                       PathDirection::kInbound);
+  });
+  scenario.expect_no_loss(kMaxPartitionOutage);
+}
+
+// The only member that reaches a majority and the gateways has an outdated log.
+TEST(Partition, ConstrainedElection) {
+  Scenario scenario;
+  scenario.isolate_controllers(10s);
+  scenario.cut_paths(scenario.list_hosts({0}), scenario.list_hosts({2}), 5s);
+  scenario.cut_paths(scenario.list_hosts({1}), {&scenario.get_gateway(0), &scenario.get_gateway(1)},
+                     5s);
+  run_traffic_across(scenario, 6s, [&] {
+    scenario.cut_paths(scenario.list_hosts({0}), scenario.list_hosts({1}), 5s);
+  });
+  scenario.expect_no_loss(kMaxPartitionOutage);
+}
+
+// The primary and one backup both reach only the other backup, and must not depose each other.
+TEST(Partition, Chained) {
+  Scenario scenario;
+  scenario.isolate_controllers(10s);
+  run_traffic_across(scenario, 1s, [&] {
+    scenario.cut_paths(scenario.list_hosts({0}), scenario.list_hosts({1}), 8s);
+  });
+  const size_t step_count = scenario.get_step_times().size();
+  scenario.run_for(6s);
+  EXPECT_EQ(scenario.get_step_times().size(), step_count);
+  scenario.expect_no_loss(kMaxOutage);
+}
+
+TEST(WrongSuspicion, ShortPauseLosesAndCopiesNothing) {
+  for (const size_t host_index : {0, 1}) {
+    for (const Duration duration : {20ms, 60ms, 190ms}) {
+      SCOPED_TRACE(fmt::format("host {} pauses for {} ms", host_index, duration / 1ms));
+      Scenario scenario;
+      run_traffic_across(scenario, 3s, [&] {
+        scenario.start_fault(create_pause(scenario.get_host(host_index)), duration);
+      });
+      scenario.expect_no_loss(kMaxOutage);
+      EXPECT_EQ(scenario.get_counter("entries_copied"), 0);
+    }
+  }
+}
+
+// Saturated cores appear as pauses of up to 60 ms of any switch.
+TEST(WrongSuspicion, MovesOnSaturatedCoresCauseNoFurtherMove) {
+  Scenario scenario;
+  scenario.start_traffic(200us, 700);
+  Random random(1);
+  for (size_t round = 0; round < 200; ++round) {
+    if (round % 10 == 0) {
+      scenario.request_move({(3 + round / 10) % 6});
+    }
+    const Duration duration = random.draw_duration(60ms);
+    scenario.start_fault(create_pause(scenario.get_host(random.draw_index(6))), duration);
+    scenario.run_for(20ms);
+  }
+  scenario.expect_no_loss(500ms);
+  EXPECT_EQ(scenario.get_counter("unrequested_moves"), 0);
+}
+
+TEST(NoMajority, PrimaryRecoversFromTheLossOfBothBackups) {
+  for (const Duration duration : {100ms, 60'000ms}) {
+    SCOPED_TRACE(fmt::format("the backups restart after {} ms", duration / 1ms));
+    Scenario scenario;
+    run_traffic_across(scenario, 6s,
+                       [&] { scenario.crash_processes(scenario.list_hosts({1, 2}), duration); });
+    scenario.expect_no_loss(kMaxRecoveryOutage);
+  }
+}
+
+TEST(NoMajority, SetOfTwoRecoversFromTheLossOfEitherMember) {
+  for (const size_t host_index : {0, 1}) {
+    SCOPED_TRACE(fmt::format("host {} crashes", host_index));
+    Scenario scenario({.chain = {.backup_count = 1}});
+    run_traffic_across(scenario, 6s,
+                       [&] { scenario.crash_processes(scenario.list_hosts({host_index}), 60s); });
+    scenario.expect_no_loss(kMaxRecoveryOutage);
+  }
+}
+
+TEST(NoMajority, LossOfEveryReplicaRaisesStateLost) {
+  Scenario scenario;
+  run_traffic_across(scenario, 6s,
+                     [&] { scenario.crash_processes(scenario.list_hosts({0, 1, 2}), 1s); });
+  scenario.expect_no_violation();
+  EXPECT_EQ(scenario.get_counter("state_losses.after_double_fault"), 1);
+}
+
+// No host reaches another, so nothing can be stored on two machines. The ingress gateway then
+// crashes with the primary, so that no retransmission recreates the state of a released packet.
+TEST(Commit, NoPacketIsReleasedBeforeASecondMachineStoresItsState) {
+  Scenario scenario;
+  scenario.run_for(100ms);
+  const uint64_t delivered_count = scenario.get_counter("packets.delivered");
+  const Processes hosts = scenario.list_hosts({0, 1, 2, 3, 4, 5});
+  scenario.cut_paths(hosts, hosts, 20ms);
+  scenario.start_traffic(100us);
+  scenario.run_for(19ms);
+  EXPECT_EQ(scenario.get_counter("packets.delivered"), delivered_count);
+  scenario.crash_processes({&scenario.get_host(0), &scenario.get_gateway(0)}, 1s);
+  scenario.expect_no_violation();
+}
+
+}  // namespace
+}  // namespace zinnia::simulation

@@ -1,0 +1,130 @@
+// Planned moves and backlogs, with no crash or pause.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+TEST(PlannedMove, LosesNothingOnABusyLink) {
+  Scenario scenario;
+  scenario.start_traffic(50us);
+  scenario.request_move({3, 4, 5});
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.run_for(100ms);
+  scenario.expect_no_loss(3ms);
+  EXPECT_EQ(scenario.get_slice_view().vswitches(0).primary(), scenario.get_host(3).name);
+}
+
+TEST(PlannedMove, BacklogDrainsWithoutAMove) {
+  Scenario scenario(create_narrow_link_options());
+  start_burst(scenario);
+  scenario.run_for(6s);
+  scenario.expect_no_loss(1300ms);
+}
+
+TEST(PlannedMove, KeepsABacklog) {
+  Scenario scenario(create_narrow_link_options());
+  start_burst(scenario);
+  scenario.run_for(1200ms);
+  scenario.request_move({3});
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.run_for(5s);
+  scenario.expect_no_loss(1300ms);
+}
+
+TEST(PlannedMove, RepeatedMovesDoNotDelayABacklog) {
+  Scenario scenario(create_narrow_link_options());
+  start_burst(scenario);
+  for (size_t round = 0; round < 12; ++round) {
+    // The target is the host of its site that holds no replica.
+    const size_t target = 3 - round % 4;
+    for (const size_t first : {0, 4}) {
+      scenario.request_move({first + target, first + (target + 1) % 4, first + (target + 2) % 4},
+                            first == 0 ? 0 : 1);
+    }
+    scenario.run_for(500ms);
+  }
+  scenario.expect_no_loss(1300ms);
+  EXPECT_EQ(scenario.get_counter("moves.committed"), 24);
+}
+
+// The backlog reaches 94% of the ingress queue.
+TEST(PlannedMove, LeavesADistantSiteWhileTheTenantDoesNotRead) {
+  for (const Duration wan_delay : {1ms, 6ms, 15ms}) {
+    SCOPED_TRACE(fmt::format("wan_delay {} ms", wan_delay / 1ms));
+    Scenario scenario({.chain = {.bits_per_s = 1'000'000'000},
+                       .host_sites = {1, 1, 1, 0, 0, 0},
+                       .profile = {.wan_delay = wan_delay}});
+    scenario.start_traffic(50us, 1400);
+    scenario.run_for(500ms);
+    scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 2100ms);
+    scenario.run_for(250ms);
+    scenario.request_move({3, 4, 5});
+    scenario.run_for(1850ms);
+    scenario.stop_traffic();
+    EXPECT_TRUE(scenario.wait_for_move());
+    scenario.expect_no_loss(2500ms);
+  }
+}
+
+TEST(PlannedMove, CleanupOutlastsATenantThatDoesNotReadForMinutes) {
+  Scenario scenario;
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 130s);
+  scenario.start_traffic(250us, 1400);
+  scenario.run_for(500ms);
+  scenario.start_traffic(1s);
+  scenario.request_move({3, 4, 5});
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.run_for(130s);
+  scenario.expect_no_loss(131s);
+}
+
+TEST(PlannedMove, DoesNotCommitToATargetThatCannotReachAGateway) {
+  Scenario scenario;
+  scenario.start_traffic(1ms, kMaxFrameSize);
+  scenario.cut_paths(scenario.list_hosts({3}), {&scenario.get_gateway(1)}, 8s);
+  scenario.run_for(1s);
+  scenario.request_move({3});
+  scenario.run_for(6900ms);
+  EXPECT_EQ(scenario.get_counter("moves.committed"), 0);
+  scenario.run_for(1s);
+  scenario.expect_no_loss(50ms);
+}
+
+TEST(PlannedMove, AdaptsToASmallerPathMtu) {
+  for (const size_t mtu : {1300, 1380}) {
+    SCOPED_TRACE(fmt::format("mtu {}", mtu));
+    Scenario scenario({.profile = {.reduced_datagram_size = mtu - 28}});
+    scenario.start_fault(
+        create_path_fault(scenario.cluster, kReducedMtu, scenario.list_hosts({3, 4, 5}),
+                          {&scenario.get_gateway(1)}),
+        10s);
+    scenario.start_traffic(2ms, kMaxFrameSize);
+    scenario.request_move({3, 4, 5});
+    scenario.run_for(9s);
+    EXPECT_EQ(scenario.get_counter("moves.committed"), 1);
+    scenario.expect_no_loss(1s);
+  }
+}
+
+// The checkers require that every lost packet is counted at the ingress and passed no meter.
+TEST(Backpressure, OverloadIsDroppedBeforeItChangesState) {
+  Scenario scenario;
+  scenario.start_traffic(200us, 1400);
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 3s);
+  scenario.run_for(3500ms);
+  scenario.expect_no_violation();
+  EXPECT_GT(scenario.get_counter("packets.ingress_overflow"), 0);
+}
+
+TEST(Backpressure, StalledLinkMakesItsSliceUnhealthy) {
+  Scenario scenario;
+  scenario.start_traffic(10ms);
+  scenario.cut_paths(scenario.list_hosts({0, 1, 2, 3, 4, 5}), {&scenario.get_gateway(1)}, 15s);
+  scenario.run_for(10s);
+  EXPECT_NE(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
+  scenario.expect_no_loss(17s);
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
