@@ -10,10 +10,14 @@ void StepDetector::read_report(SimulatedSwitch& sender, const proto::SwitchMessa
     cluster_.environment.write_trace("{} reports {}", sender.name, message.ShortDebugString());
   }
   for (const proto::VSwitchStatus& status : message.vswitches()) {
-    record_progress(
-        status.vswitch_id(), &sender,
-        {static_cast<uint64_t>(status.role()), status.log_epoch(), status.sealed_epoch(),
-         status.voted_epoch(), static_cast<uint64_t>(status.committed())});
+    Progress progress;
+    for (const proto::ReplicaStatus& replica : status.replicas()) {
+      progress.insert(progress.end(),
+                      {static_cast<uint64_t>(replica.role()), replica.log_epoch(),
+                       replica.log_term(), replica.undecided_epoch(), replica.fence_epoch(),
+                       static_cast<uint64_t>(replica.committed())});
+    }
+    record_progress(status.vswitch_id(), &sender, progress);
   }
 }
 
@@ -34,16 +38,6 @@ void StepDetector::record_progress(EndpointId vswitch_id, SimulatedSwitch* actor
   if (std::exchange(progress_[{vswitch_id, actor}], progress) != progress) {
     cluster_.notify_observers(&Observer::handle_protocol_step, vswitch_id, actor);
   }
-}
-
-std::shared_ptr<proto::SwitchMessage> build_control_thread_answer(
-    const proto::ControllerMessage& message) {
-  if (!message.has_probe_time_ns()) {
-    return nullptr;
-  }
-  auto answer = std::make_shared<proto::SwitchMessage>();
-  answer->set_probe_time_ns(message.probe_time_ns());
-  return answer;
 }
 
 }  // namespace zinnia::simulation

@@ -4,7 +4,6 @@
 // serves the trace and the timing of faults, never a verdict.
 
 #include <map>
-#include <memory>
 
 #include "base/protocol.h"
 #include "reconciler/interface.h"
@@ -31,9 +30,5 @@ class StepDetector {
   Cluster& cluster_;
   std::map<std::pair<EndpointId, const SimulatedSwitch*>, Progress> progress_;
 };
-
-// Returns null unless the daemon's control thread answers `message` without the Node.
-std::shared_ptr<proto::SwitchMessage> build_control_thread_answer(
-    const proto::ControllerMessage& message);
 
 }  // namespace zinnia::simulation

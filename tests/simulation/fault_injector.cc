@@ -95,8 +95,6 @@ Fault FaultInjector::draw_switch_fault(FaultKind kind, SimulatedSwitch& target,
       }));
     case FaultKind::kSwitchPause:
       return create_pause(target);
-    case FaultKind::kPacketThreadStall:
-      return create_packet_thread_stall(target);
     case FaultKind::kSwitchIsolation:
       return draw_path_fault(random_.draw_option({kCut, kDatagramCut}), {&target}, others);
     case FaultKind::kPathCut:

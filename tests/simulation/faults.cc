@@ -35,11 +35,6 @@ Fault create_pause(Process& process) {
           [&process](int step) { step > 0 ? process.pause_process() : process.resume_process(); }};
 }
 
-Fault create_packet_thread_stall(SimulatedSwitch& host) {
-  return {"packet thread stall of " + host.name,
-          [&host](int step) { step > 0 ? host.start_stall() : host.end_stall(); }};
-}
-
 Fault create_blocked_egress(SimulatedSwitch& gateway) {
   return {"blocked egress at " + gateway.name,
           [&gateway](int step) { step > 0 ? gateway.block_egress() : gateway.unblock_egress(); },

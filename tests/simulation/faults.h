@@ -33,7 +33,6 @@ void inject_fault(Cluster& cluster, Fault fault, Duration duration);
 // The processes restart when the fault ends. Those that have already crashed are left alone.
 Fault create_crash(const Cluster& cluster, Processes processes, bool is_silent = true);
 Fault create_pause(Process& process);
-Fault create_packet_thread_stall(SimulatedSwitch& host);
 Fault create_blocked_egress(SimulatedSwitch& gateway);
 Fault create_slow_reader(SimulatedSwitch& gateway);
 // Cuts the controller off from the store's majority.

@@ -58,10 +58,10 @@ Duration Network::draw_delay(const Process& from, const Process& to) {
          environment_.random.draw_duration(environment_.profile.jitter);
 }
 
-void Network::send_control_message(const Process& from, Process& to, Action action, Thread thread) {
+void Network::send_control_message(const Process& from, Process& to, Action action) {
   Path& path = get_path(from, to);
   const Duration delay = draw_delay(from, to);
-  path.control_messages.push_back({environment_.get_time() + delay, std::move(action), thread});
+  path.control_messages.push_back({environment_.get_time() + delay, std::move(action)});
   if (path.control_messages.size() == 1) {
     environment_.schedule_action(delay, [this, &path, &to] { deliver_control_messages(path, to); });
   }
@@ -76,7 +76,7 @@ void Network::deliver_control_messages(Path& path, Process& to) {
     auto& messages = path.control_messages;
     for (; !messages.empty() && messages.front().arrival_time <= environment_.get_time();
          messages.pop_front()) {
-      to.post_action(std::move(messages.front().action), messages.front().thread);
+      to.post_action(std::move(messages.front().action));
     }
     if (messages.empty()) {
       return;

@@ -44,14 +44,12 @@ class Network {
   absl::InlinedVector<Duration, 2> transmit_datagram(const Process& from, const Process& to,
                                                      size_t size);
   // Posts `action` to `to`, after all earlier ones of this path.
-  void send_control_message(const Process& from, Process& to, Action action,
-                            Thread thread = Thread::kMain);
+  void send_control_message(const Process& from, Process& to, Action action);
 
  private:
   struct ControlMessage {
     Time arrival_time;
     Action action;
-    Thread thread;
   };
   struct Path {
     PathFaults faults;

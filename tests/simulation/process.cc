@@ -30,8 +30,8 @@ Time Process::read_clock() const {
   return clock_offset_ + now + now * clock_drift_ppm_ / kMillion;
 }
 
-void Process::post_action(Action action, Thread thread) {
-  if (thread == Thread::kControl ? is_control_thread_running() : is_running()) {
+void Process::post_action(Action action) {
+  if (is_running()) {
     action();
     schedule_poll(kPollDelay);
   } else if (is_alive_) {
@@ -71,16 +71,6 @@ void Process::resume_process() {
     }
     schedule_poll(kPollDelay);
   }
-}
-
-void Process::start_stall() {
-  ++stall_count_;
-  pause_process();
-}
-
-void Process::end_stall() {
-  --stall_count_;
-  resume_process();
 }
 
 void Process::schedule_poll(Duration delay) {

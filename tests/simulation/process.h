@@ -6,9 +6,6 @@
 
 namespace zinnia::simulation {
 
-// Only a switch has a control thread, which keeps running while its main thread stalls.
-enum class Thread { kMain, kControl };
-
 // A switch or a controller: its clock, its input queue and its life cycle.
 class Process {
  public:
@@ -18,22 +15,19 @@ class Process {
   virtual ~Process() = default;
 
   // Runs `action` and then polls. A paused process queues it, and a crashed one drops it.
-  void post_action(Action action, Thread thread = Thread::kMain);
+  void post_action(Action action);
   // Posts `action` after `delay`, unless the process has crashed by then.
   void start_timer(Duration delay, Action action);
 
   void start_process();
   // A silent crash, like a loss of power, resets no connection.
   void crash_process(bool is_silent);
-  // Pauses nest, and so do stalls, which pause the main thread only.
+  // Pauses nest.
   void pause_process() { ++pause_count_; }
   void resume_process();
-  void start_stall();
-  void end_stall();
 
   bool is_alive() const { return is_alive_; }
   bool is_running() const { return is_alive_ && pause_count_ == 0; }
-  bool is_control_thread_running() const { return is_alive_ && pause_count_ == stall_count_; }
   size_t get_queue_length() const { return queued_actions_.size(); }
   uint64_t get_start_count() const { return start_count_; }
   // Has an offset of up to a day and a drift of up to 500 ppm.
@@ -59,7 +53,6 @@ class Process {
 
   bool is_alive_ = false;
   int pause_count_ = 0;
-  int stall_count_ = 0;
   uint64_t start_count_ = 0;
   Duration clock_offset_{};
   int64_t clock_drift_ppm_ = 0;

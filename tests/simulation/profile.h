@@ -20,7 +20,6 @@ enum class FaultKind {
   kReducedMtu,
   kBlockedEgress,
   kSlowReader,
-  kPacketThreadStall,
   // The kinds from here on leave the data plane alone.
   kControllerCrash,
   kControllerPause,
@@ -32,11 +31,10 @@ enum class FaultKind {
   kWrongSuspicion,
 };
 inline constexpr std::array kFaultNames = {
-    "switch_crash",     "machine_crash",      "switch_pause",        "switch_isolation",
-    "path_cut",         "site_partition",     "loss_burst",          "reduced_mtu",
-    "blocked_egress",   "slow_reader",        "packet_thread_stall", "controller_crash",
-    "controller_pause", "minority_partition", "majority_loss",       "watch_delay",
-    "control_delay",    "disconnection",      "wrong_suspicion"};
+    "switch_crash",     "machine_crash",    "switch_pause",       "switch_isolation", "path_cut",
+    "site_partition",   "loss_burst",       "reduced_mtu",        "blocked_egress",   "slow_reader",
+    "controller_crash", "controller_pause", "minority_partition", "majority_loss",    "watch_delay",
+    "control_delay",    "disconnection",    "wrong_suspicion"};
 
 inline constexpr size_t kGatewayCount = 2;
 inline constexpr size_t kControllerCount = 3;

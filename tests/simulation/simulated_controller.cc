@@ -1,7 +1,6 @@
 #include "simulation/simulated_controller.h"
 
 #include "simulation/cluster.h"
-#include "simulation/control_protocol.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -116,14 +115,9 @@ void SimulatedController::send_message(OutgoingMessage outgoing) {
   if (!outgoing.message.refusal().empty()) {
     connections_.erase(entry);
   }
-  const Thread thread =
-      build_control_thread_answer(outgoing.message) ? Thread::kControl : Thread::kMain;
-  cluster_.network.send_control_message(
-      *this, peer,
-      [this, &peer, outgoing = std::move(outgoing)] {
-        peer.handle_control_message(controller_index_, outgoing.connection, outgoing.message);
-      },
-      thread);
+  cluster_.network.send_control_message(*this, peer, [this, &peer, outgoing = std::move(outgoing)] {
+    peer.handle_control_message(controller_index_, outgoing.connection, outgoing.message);
+  });
 }
 
 void SimulatedController::send_reset(SimulatedSwitch& peer, ConnectionId connection) {

@@ -1,7 +1,6 @@
 #include "simulation/simulated_switch.h"
 
 #include "simulation/cluster.h"
-#include "simulation/control_protocol.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -9,6 +8,8 @@ namespace {
 constexpr Duration kLoadReportInterval = 1s;
 // The socket buffer of a paused switch.
 constexpr size_t kMaxQueuedDatagrams = 1000;
+
+std::string format_machine_name(size_t machine) { return fmt::format("machine{}", machine); }
 
 }  // namespace
 
@@ -30,7 +31,10 @@ proto::EndpointStatistics SimulatedSwitch::read_statistics(SliceId slice_id, End
 
 void SimulatedSwitch::handle_start() {
   NodeOptions options{.address = get_address(),
-                      .datagram_size = environment_.profile.datagram_size};
+                      .datagram_size = environment_.profile.datagram_size,
+                      .machine = format_machine_name(machine)};
+  std::ranges::copy(environment_.random.draw_bytes(options.session_secret.size()),
+                    options.session_secret.begin());
   incarnation_ = environment_.random.draw_bytes(options.incarnation.size());
   std::ranges::copy(incarnation_, options.incarnation.begin());
   node_ = std::make_unique<Node>(options, static_cast<Host&>(*this), cluster_.allocator);
@@ -171,7 +175,7 @@ void SimulatedSwitch::open_connection(size_t controller_index) {
   hello.set_protocol_version(kControlProtocolVersion);
   hello.set_name(name);
   hello.set_site(fmt::format("site{}", site));
-  hello.set_machine(fmt::format("machine{}", machine));
+  hello.set_machine(format_machine_name(machine));
   hello.set_incarnation(incarnation_);
   hello.set_address(get_address().value);
   hello.set_gateway(is_gateway());
@@ -186,8 +190,6 @@ void SimulatedSwitch::handle_control_message(size_t controller_index, Connection
   } else if (!message.refusal().empty()) {
     environment_.write_trace("{} is refused: {}", name, message.refusal());
     handle_connection_reset(controller_index, connection);
-  } else if (auto answer = build_control_thread_answer(message)) {
-    send_message(controller_index, std::move(answer));
   } else {
     node_->handle_control(message, read_clock());
   }
