@@ -1,5 +1,7 @@
 #include "simulation/process.h"
 
+#include <absl/strings/str_join.h>
+
 namespace zinnia::simulation {
 namespace {
 
@@ -10,16 +12,26 @@ constexpr int64_t kMillion = 1'000'000;
 
 }  // namespace
 
-Process::Process(Environment& environment, size_t index, std::string name, size_t site)
-    : index(index), name(std::move(name)), site(site), environment_(environment) {}
+std::string format_names(const Processes& processes) {
+  return absl::StrJoin(processes, ",", [](std::string* output, const Process* process) {
+    *output += process->name;
+  });
+}
+
+Process::Process(Environment& environment, size_t index, std::string name, ProcessLocation location)
+    : index(index),
+      name(std::move(name)),
+      site(location.site),
+      machine(location.machine),
+      environment_(environment) {}
 
 Time Process::read_clock() const {
   const Time now = environment_.get_time();
   return clock_offset_ + now + now * clock_drift_ppm_ / kMillion;
 }
 
-void Process::post_action(Action action, Thread thread) {
-  if (thread == Thread::kControl ? is_control_thread_running() : is_running()) {
+void Process::post_action(Action action) {
+  if (is_running()) {
     action();
     schedule_poll(kPollDelay);
   } else if (is_alive_) {
@@ -59,16 +71,6 @@ void Process::resume_process() {
     }
     schedule_poll(kPollDelay);
   }
-}
-
-void Process::start_stall() {
-  ++stall_count_;
-  pause_process();
-}
-
-void Process::end_stall() {
-  --stall_count_;
-  resume_process();
 }
 
 void Process::schedule_poll(Duration delay) {
