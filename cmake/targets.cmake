@@ -60,6 +60,31 @@ function(zinnia_add_test name label)
                        DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${label} TIMEOUT 900)
 endfunction()
 
+# Sets the variable `field` to the value of that field in the file `mutation`.
+function(zinnia_read_mutation_field mutation field)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${mutation})
+  file(STRINGS ${mutation} line REGEX "^${field}: ")
+  string(REGEX REPLACE "^${field}: " "" value "${line}")
+  set(${field} "${value}" PARENT_SCOPE)
+endfunction()
+
+# zinnia_add_mutant(NAME MUTATION_FILE dependency...): a program with one deliberate fault. The
+# mutated copy of the source file precedes the production archives on the link line, so it replaces
+# the original.
+function(zinnia_add_mutant name mutation)
+  find_package(Python3 REQUIRED COMPONENTS Interpreter)
+  zinnia_read_mutation_field(${mutation} file)
+  set(script ${PROJECT_SOURCE_DIR}/tests/simulation/mutations/apply_mutation.py)
+  add_custom_command(
+    OUTPUT ${name}.cc
+    COMMAND Python3::Interpreter ${script} ${mutation} ${PROJECT_SOURCE_DIR}/${file} ${name}.cc
+    DEPENDS ${script} ${mutation} ${PROJECT_SOURCE_DIR}/${file})
+  add_executable(${name} ${name}.cc)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
+                        EXPORT_COMPILE_COMMANDS OFF)
+  target_link_libraries(${name} PRIVATE ${ARGN})
+endfunction()
+
 # zinnia_add_pytests(NAME): one system test for each test_*.py, which can import
 # the harness in tests/packets. Debian's interpreter is the one that has the packaged modules.
 function(zinnia_add_pytests name)

@@ -29,3 +29,10 @@ events:
   - {after: slow, phase: copying, cancel: {}}
   - {name: drain, after: slow, operation: {drain: {of: {machine: drained}}}, controller: c2}
   - {after: drain, kill: {target: {name: d1}, scope: machine}}
+  # The drain copied state only to backups, so each of them serves as the primary once.
+  - after: drain
+    repeat: 3
+    cycle:
+      - move: {of: tenant1, to: {name: s1}}
+      - move: {of: tenant1, to: {name: s2}}
+      - move: {of: tenant1, to: {name: s3}}

@@ -65,7 +65,7 @@ Cluster::Cluster(ClusterOptions options)
   for (const NetworkRule& rule : options_.network.rules) {
     network_.add_rule(rule);
   }
-  if (!options_.network.channels.empty()) {
+  if (!options_.network.proxied_nodes.empty()) {
     udp_proxy_.emplace(network_, options_.network.cpus);
     tcp_proxy_.emplace(network_, options_.network.cpus,
                        [this](uint32_t inode) { return find_socket_owner(inode); });
@@ -110,10 +110,13 @@ std::string Cluster::route_address(Service service, const NodeSpec* client, cons
   const proto::Channel channel = service == Service::kTunnel          ? proto::CHANNEL_TUNNEL
                                  : service == Service::kSwitchControl ? proto::CHANNEL_CONTROL
                                                                       : proto::CHANNEL_STORE;
-  const bool is_direct =
-      client != nullptr && options_.network.directly_controlled_switches.contains(client->name);
-  if (options_.network.channels.contains(channel) && !is_direct) {
-    const Address target = parse_address(address).value();
+  const Address target = parse_address(address).value();
+  if (service == Service::kTunnel && udp_proxy_.has_value()) {
+    udp_proxy_->add_source(server.name, target);
+  }
+  const auto proxied = options_.network.proxied_nodes.find(channel);
+  if (proxied != options_.network.proxied_nodes.end() &&
+      proxied->second.contains(client == nullptr ? server.name : client->name)) {
     const absl::StatusOr<Address> proxy =
         service == Service::kTunnel
             ? udp_proxy_.value().add_route(server.name, target)

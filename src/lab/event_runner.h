@@ -53,8 +53,6 @@ struct FaultRecord {
   bool expects_no_loss = false;
   // It left the controllers without a quorum, or partitioned controller connections.
   bool disables_controllers = false;
-  // The round trip that it added between every two switches that can hold replicas.
-  Duration commit_delay{};
 
   // When the fault ceased to apply.
   Time get_end_time() const { return is_repaired ? repair_time : kNever; }

@@ -45,17 +45,6 @@ std::string describe_fault(const proto::Event& event, const Nodes& nodes, const 
                      peers.empty() ? "" : " towards ", absl::StrJoin(get_names(peers), ", "));
 }
 
-// The round trip that `rule` adds between every two switches that can hold replicas.
-Duration compute_commit_delay(const NetworkRule& rule, const std::vector<NodeSpec>& nodes) {
-  const bool covers_all_pairs = std::ranges::all_of(nodes, [&](const NodeSpec& node) {
-    return node.kind != NodeSpec::Kind::kSwitch ||
-           (rule.sources.contains(node.name) && rule.destinations.contains(node.name));
-  });
-  return covers_all_pairs && rule.channels.contains(proto::CHANNEL_TUNNEL)
-             ? from_seconds(2 * rule.impairment.delay_ms() / 1e3)
-             : Duration{};
-}
-
 // The machines that can hold a replica once `lost_nodes` have ended.
 size_t count_remaining_machines(const Cluster& cluster, const Nodes& lost_nodes) {
   std::set<std::string> machines;
@@ -224,9 +213,7 @@ absl::Status EventRunner::inject_fault(Action& action) {
   std::optional<NetworkModel::RuleId> rule_id;
   record.injection.begin = workload_.get_time();
   if (event.has_partition() || event.has_impair()) {
-    const NetworkRule rule = make_rule(event, nodes, peers);
-    rule_id = cluster.get_network().add_rule(rule);
-    record.commit_delay = compute_commit_delay(rule, cluster.get_nodes());
+    rule_id = cluster.get_network().add_rule(make_rule(event, nodes, peers));
   } else {
     // Also before a kill, so that the time to free memory does not widen the fault window.
     std::ranges::for_each(nodes, [&](const NodeSpec* node) { cluster.pause_node(node->name); });

@@ -91,20 +91,6 @@ void add_reprotection(const Observations& observations, proto::Report::Faults& f
   }
 }
 
-// While an impairment delays every path between replicas, no packet may arrive sooner than one
-// round trip on such a path.
-void add_early_releases(const Observations& observations, proto::Report::Packets& packets) {
-  for (const FaultRecord& fault : observations.events.faults) {
-    if (fault.commit_delay > 0s && !fault.injection.tenants.empty()) {
-      const Window window{fault.injection.end, fault.get_end_time() - fault.commit_delay,
-                          fault.injection.tenants};
-      packets.set_released_before_commit(
-          packets.released_before_commit() +
-          traffic::count_delays_below(observations.workload.traffic, window, fault.commit_delay));
-    }
-  }
-}
-
 // Two writers fork the state, and only one fork survives. The outputs of the other then show as
 // duplicates, as changed translations or as delivered packets that no meter has counted.
 bool has_forked_state(const Observations& observations, const TenantResult& tenant) {
@@ -157,7 +143,6 @@ void add_faults(const Observations& observations, const traffic::ExcessAnalysis&
   if (!observations.workload.tenants.empty()) {
     add_outages(observations, analysis, windows, faults);
     add_reprotection(observations, faults);
-    add_early_releases(observations, *report.mutable_packets());
   }
 }
 

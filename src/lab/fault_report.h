@@ -16,7 +16,7 @@ std::vector<traffic::Window> make_fault_windows(const Observations& observations
 // Whether every vswitch that lost a replica, and has a machine for a new one, was protected again.
 bool has_protection_returned(const Observations& observations);
 
-// Fills in the group `faults`, and `packets.released_before_commit`.
+// Fills in the group `faults`.
 void add_faults(const Observations& observations, const traffic::ExcessAnalysis& analysis,
                 const Windows& windows, proto::Report& report);
 

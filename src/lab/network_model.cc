@@ -30,6 +30,7 @@ NetworkModel::RuleId NetworkModel::add_rule(NetworkRule rule) {
   entry.rule = std::move(rule);
   entry.forward.rule = entry.reverse.rule = &entry.rule;
   matches_.clear();
+  ++version_;
   return last_rule_id_;
 }
 
@@ -44,6 +45,7 @@ void NetworkModel::remove_rule(RuleId id) {
   const std::scoped_lock lock(mutex_);
   entries_.erase(id);
   matches_.clear();
+  ++version_;
 }
 
 const NetworkModel::Directions& NetworkModel::find_directions(const NetworkPath& path) {
@@ -76,6 +78,11 @@ Duration NetworkModel::draw_rule_delay(const proto::Impairment& impairment) {
   return from_seconds((impairment.delay_ms() + jitter_ms) / 1e3);
 }
 
+bool NetworkModel::has_rule(const NetworkPath& path) {
+  const std::scoped_lock lock(mutex_);
+  return !find_directions(path).empty();
+}
+
 bool NetworkModel::is_blocked(const NetworkPath& path) {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(find_directions(path), [](const Direction* direction) {
@@ -95,6 +102,9 @@ Duration NetworkModel::draw_delay(const NetworkPath& path) {
 Time NetworkModel::pass_direction(Direction& direction, size_t size, Time time) {
   const proto::Impairment& impairment = direction.rule->impairment;
   if (time == kNever || direction.rule->is_blocked || draw_event(impairment.loss())) {
+    return kNever;
+  }
+  if (impairment.mtu() > 0 && size + kHeaderSize > impairment.mtu()) {
     return kNever;
   }
   if (impairment.bits_per_s() > 0) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -58,6 +59,9 @@ class NetworkModel {
   RuleId partition_nodes(NodeNames nodes, NodeNames peers = {});
   void remove_rule(RuleId id);
 
+  // Rises with each change of the rules. Reading it takes no lock.
+  uint64_t get_version() const { return version_; }
+  bool has_rule(const NetworkPath& path);
   bool is_blocked(const NetworkPath& path);
   // Draws the delay of a piece of a TCP stream.
   Duration draw_delay(const NetworkPath& path);
@@ -87,6 +91,7 @@ class NetworkModel {
 
   std::mutex mutex_;
   std::mt19937_64 random_;
+  std::atomic<uint64_t> version_ = 1;
   RuleId last_rule_id_ = 0;
   std::map<RuleId, Entry> entries_;
   // Cleared when a rule changes.

@@ -21,6 +21,12 @@ absl::Status validate_range(const std::string& path, double value, double maximu
              : make_field_error(path, absl::StrCat("expected 0 to ", maximum));
 }
 
+absl::Status validate_mtu(const std::string& path, uint32_t mtu) {
+  return mtu == 0 || (mtu >= 68 && mtu <= UINT16_MAX)
+             ? absl::OkStatus()
+             : make_field_error(path + ".mtu", "expected 68 to 65535");
+}
+
 using RulesBySitePair = std::map<std::pair<std::string, std::string>, NetworkRule>;
 
 absl::Status add_link(const proto::Topology::Link& link, const std::string& path,
@@ -31,7 +37,9 @@ absl::Status add_link(const proto::Topology::Link& link, const std::string& path
   }
   ZINNIA_RETURN_IF_ERROR(validate_range(path + ".rtt_ms", link.rtt_ms(), kMaxDelayMs));
   ZINNIA_RETURN_IF_ERROR(validate_range(path + ".queue_ms", link.queue_ms(), kMaxDelayMs));
+  ZINNIA_RETURN_IF_ERROR(validate_mtu(path, link.mtu()));
   proto::Impairment impairment;
+  impairment.set_mtu(link.mtu());
   impairment.set_delay_ms(link.rtt_ms() / 2);
   impairment.set_bits_per_s(link.bits_per_s());
   impairment.set_queue_ms(link.queue_ms());
@@ -52,21 +60,63 @@ absl::Status add_link(const proto::Topology::Link& link, const std::string& path
                      : make_field_error(path + ".sites", "no two different sites match");
 }
 
-bool can_affect_control(const proto::Event& event, const NodeSpec& node,
-                        const std::vector<NodeSpec>& nodes) {
-  if (!event.has_partition() && !event.has_impair()) {
-    return false;
+NetworkRule make_switch_delay_rule(double rtt_ms, const std::vector<NodeSpec>& nodes) {
+  NetworkRule rule;
+  for (const NodeSpec& node : nodes) {
+    if (node.kind == NodeSpec::Kind::kSwitch) {
+      rule.sources.insert(node.name);
+    }
   }
-  const proto::Event::Fault& fault = *find_fault(event);
-  const auto can_be_target = [&](const NodeSpec& candidate) {
-    return matches_pattern(fault.target().name(), candidate.name);
+  rule.destinations = rule.sources;
+  rule.impairment.set_delay_ms(rtt_ms / 2);
+  return rule;
+}
+
+// The nodes that `target` can select when the event runs.
+NodeNames list_possible_targets(const proto::Target& target, proto::Event::Fault::Scope scope,
+                                const std::vector<NodeSpec>& nodes) {
+  NodeNames names;
+  for (const NodeSpec& node : nodes) {
+    if (matches_pattern(target.name(), node.name) && matches_pattern(target.site(), node.site)) {
+      for (const NodeSpec& member : nodes) {
+        if (shares_failure_domain(node, member, scope)) {
+          names.insert(member.name);
+        }
+      }
+    }
+  }
+  return names;
+}
+
+// Adds the proxies for the traffic between `first` and `second`, in both directions.
+void add_proxies(const NodeNames& first, const NodeNames& second,
+                 const std::set<proto::Channel>& channels, const std::vector<NodeSpec>& nodes,
+                 NetworkPlan& plan) {
+  struct Side {
+    NodeNames switches;
+    NodeNames controllers;
   };
-  // The controllers come last in `nodes`.
-  const auto controllers = std::ranges::subrange(
-      std::ranges::find(nodes, NodeSpec::Kind::kController, &NodeSpec::kind), nodes.end());
-  return get_channels(fault).contains(proto::CHANNEL_CONTROL) &&
-         (fault.scope() > proto::Event::Fault::SCOPE_PROCESS || can_be_target(node) ||
-          std::ranges::any_of(controllers, can_be_target));
+  const auto split_side = [&](const NodeNames& names) {
+    Side side{names};
+    // The controllers come last in `nodes`.
+    for (auto node = nodes.rbegin();
+         node != nodes.rend() && node->kind == NodeSpec::Kind::kController; ++node) {
+      side.controllers.insert(side.switches.extract(node->name));
+    }
+    return side;
+  };
+  const auto add_nodes = [&](proto::Channel channel, const NodeNames& names,
+                             const NodeNames& peers) {
+    if (channels.contains(channel) && !names.empty() && !peers.empty()) {
+      plan.proxied_nodes[channel].insert(names.begin(), names.end());
+    }
+  };
+  for (const auto& [near, far] : {std::pair(split_side(first), split_side(second)),
+                                  {split_side(second), split_side(first)}}) {
+    add_nodes(proto::CHANNEL_TUNNEL, near.switches, far.switches);
+    add_nodes(proto::CHANNEL_CONTROL, near.switches, far.controllers);
+    add_nodes(proto::CHANNEL_STORE, near.controllers, far.controllers);
+  }
 }
 
 }  // namespace
@@ -82,7 +132,7 @@ absl::Status validate_impairment(const std::string& path, const proto::Impairmen
   for (const auto& [name, value, maximum] : fields) {
     ZINNIA_RETURN_IF_ERROR(validate_range(path + name, value, maximum));
   }
-  return absl::OkStatus();
+  return validate_mtu(path, impairment.mtu());
 }
 
 std::set<proto::Channel> get_channels(const proto::Event::Fault& fault) {
@@ -118,20 +168,25 @@ absl::StatusOr<NetworkPlan> plan_network(const proto::Scenario& file,
   for (auto& [sites, rule] : rules) {
     plan.rules.push_back(std::move(rule));
   }
-  if (topology.emulate_network() || !plan.rules.empty()) {
-    plan.channels = get_channels({});
+  ZINNIA_RETURN_IF_ERROR(
+      validate_range("topology.switch_rtt_ms", topology.switch_rtt_ms(), kMaxDelayMs));
+  if (topology.switch_rtt_ms() > 0) {
+    plan.rules.push_back(make_switch_delay_rule(topology.switch_rtt_ms(), nodes));
   }
-  const auto actions = list_actions(file);
-  for (const NodeSpec& node : nodes) {
-    if (plan.channels.empty() && std::ranges::none_of(actions, [&](const proto::Event* event) {
-          return can_affect_control(*event, node, nodes);
-        })) {
-      plan.directly_controlled_switches.insert(node.name);
-    }
+  for (const NetworkRule& rule : plan.rules) {
+    add_proxies(rule.sources, rule.destinations, get_channels({}), nodes, plan);
   }
-  for (const proto::Event* event : actions) {
+  const auto add_fault_proxies = [&](const proto::Event::Fault& fault) {
+    add_proxies(list_possible_targets(fault.target(), fault.scope(), nodes),
+                list_possible_targets(fault.peers(), fault.scope(), nodes), get_channels(fault),
+                nodes, plan);
+  };
+  if (topology.emulate_network()) {
+    add_fault_proxies({});
+  }
+  for (const proto::Event* event : list_actions(file)) {
     if (event->has_partition() || event->has_impair()) {
-      plan.channels.merge(get_channels(*find_fault(*event)));
+      add_fault_proxies(*find_fault(*event));
     }
   }
   return plan;

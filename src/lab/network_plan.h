@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -13,11 +14,9 @@ namespace zinnia::lab {
 
 // The network emulation that a scenario needs from its start.
 struct NetworkPlan {
-  // Only these pass through proxies.
-  std::set<proto::Channel> channels;
-  // No event can affect the controller connections of these, so they bypass the proxy. Its one
-  // thread and nine descriptors per switch would otherwise limit the size of the cluster.
-  NodeNames directly_controlled_switches;
+  // By channel, the nodes whose traffic a link or an event can affect: the switches for tunnels and
+  // controller connections, and the controllers for the store. All other traffic is direct.
+  std::map<proto::Channel, NodeNames> proxied_nodes;
   // One for each pair of sites that has a link.
   std::vector<NetworkRule> rules;
   std::vector<int> cpus;

@@ -17,12 +17,14 @@ namespace zinnia::lab {
 // Stands in front of the switches' tunnel sockets, and keeps GSO aggregates whole where it can.
 class UdpProxy {
  public:
-  // Runs one thread on each of `cpus`, or two unpinned threads if that is empty.
+  // Runs one thread for each route, and at most one for each of `cpus`. If that is empty, the
+  // threads are unpinned and the limit is the number of allowed CPUs.
   UdpProxy(NetworkModel& model, const std::vector<int>& cpus);
   ~UdpProxy();
 
-  // Returns the address to advertise for the node `name`, which receives on `address` and sends
-  // from it. Datagrams from addresses without a route are dropped.
+  // The node `name` sends from `address`. Datagrams from unknown addresses are dropped.
+  void add_source(const std::string& name, Address address);
+  // Returns the address to advertise for the node `name`, which receives on `address`.
   absl::StatusOr<Address> add_route(const std::string& name, Address address);
 
  private:

@@ -137,6 +137,10 @@ void add_traffic(const Observations& observations, proto::Report& report) {
   packets.set_cross_tenant(verdict.cross_tenant);
   packets.set_denied_delivered(verdict.denied_delivered);
   packets.set_icmp_errors(verdict.icmp_errors);
+  if (observations.switch_rtt > 0s) {
+    packets.set_released_before_commit(
+        traffic::count_delays_below(results, observations.switch_rtt));
+  }
   if (const auto delay = traffic::summarize_delay(results, {observations.measurement});
       delay.packet_count > 0) {
     packets.set_worst_delay_ms(

@@ -33,6 +33,7 @@ struct Observations {
   ReplicaHistory replicas;
   // Of the topology.
   std::vector<NetworkRule> links;
+  Duration switch_rtt{};
   std::vector<InitialPlacement> initial_placements;
   // The switches before the first event; the slices and moves after the last.
   proto::SwitchList switches;

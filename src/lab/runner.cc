@@ -55,6 +55,7 @@ class Runner {
         observations_.events,
         EventRunner(lab_, workload_, config_monitor_, slice_monitor, seed_).run_events());
     observations_.links = lab_.get_scenario().network.rules;
+    observations_.switch_rtt = from_seconds(file.topology().switch_rtt_ms() / 1e3);
     observations_.initial_placements = workload_.get_initial_placements();
     if (lab_.get_scenario().measures_steady_state) {
       ZINNIA_RETURN_IF_ERROR(measure_steady_state(slice_monitor));

@@ -101,16 +101,10 @@ absl::StatusOr<std::vector<const NodeSpec*>> find_candidates(
 std::vector<const NodeSpec*> expand_scope(const Cluster& cluster,
                                           const std::vector<const NodeSpec*>& nodes,
                                           proto::Event::Fault::Scope scope) {
-  const auto shares_domain = [scope](const NodeSpec& first, const NodeSpec& second) {
-    return first.name == second.name ||
-           (scope == proto::Event::Fault::SCOPE_MACHINE && first.machine == second.machine) ||
-           (scope == proto::Event::Fault::SCOPE_SITE && !first.site.empty() &&
-            first.site == second.site);
-  };
   std::vector<const NodeSpec*> members;
   for (const NodeSpec& member : cluster.get_nodes()) {
     if (cluster.is_running(member.name) && std::ranges::any_of(nodes, [&](const NodeSpec* node) {
-          return shares_domain(member, *node);
+          return shares_failure_domain(member, *node, scope);
         })) {
       members.push_back(&member);
     }

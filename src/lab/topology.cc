@@ -209,4 +209,12 @@ bool matches_pattern(const std::string& pattern, const std::string& name) {
   return pattern.empty() || fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
 }
 
+bool shares_failure_domain(const NodeSpec& first, const NodeSpec& second,
+                           proto::Event::Fault::Scope scope) {
+  return first.name == second.name ||
+         (scope == proto::Event::Fault::SCOPE_MACHINE && first.machine == second.machine) ||
+         (scope == proto::Event::Fault::SCOPE_SITE && !first.site.empty() &&
+          first.site == second.site);
+}
+
 }  // namespace zinnia::lab

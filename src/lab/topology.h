@@ -29,6 +29,9 @@ struct NodeSpec {
 // the field at fault.
 absl::StatusOr<std::vector<NodeSpec>> expand_topology(const proto::Topology& topology);
 
+bool shares_failure_domain(const NodeSpec& first, const NodeSpec& second,
+                           proto::Event::Fault::Scope scope);
+
 // Parses a list such as "0-3,8" of indexes into `allowed_cpus`. An index past the end wraps around,
 // so a scenario written for a large machine still starts on a small one.
 absl::StatusOr<std::vector<int>> parse_cpu_set(std::string_view text,

@@ -18,7 +18,6 @@ namespace {
 namespace asio = boost::asio;
 using Udp = asio::ip::udp;
 
-constexpr size_t kDefaultThreadCount = 2;
 constexpr size_t kMaxAggregateSize = 65536;
 constexpr int kReceiveBufferSize = 16 << 20;
 // Consecutive datagrams whose arrival times are this close share one send, at the last time.
@@ -36,6 +35,7 @@ struct UdpProxy::State {
   };
 
   NetworkModel& model;
+  std::vector<int> cpus;
   std::deque<Worker> workers;
   std::vector<std::unique_ptr<Route>> routes;
   std::shared_mutex mutex;
@@ -45,10 +45,10 @@ struct UdpProxy::State {
 // The proxy socket and the delay line of one destination.
 class UdpProxy::Route {
  public:
-  Route(State& state, State::Worker& worker, const std::string& name, Address address)
+  Route(State& state, State::Worker& worker, std::string name, Address address)
       : state_(state),
         buffer_(worker.buffer),
-        path_{.destination = name, .channel = proto::CHANNEL_TUNNEL},
+        name_(std::move(name)),
         destination_(asio::ip::address_v4(address.get_ip()), address.get_port()),
         socket_(worker.thread, {destination_.address(), 0}),
         timer_(worker.thread) {
@@ -69,6 +69,13 @@ class UdpProxy::Route {
     size_t datagram_size;
   };
 
+  // What is known about a sender as of one version of the model.
+  struct Source {
+    uint64_t model_version = 0;
+    NetworkPath path;
+    bool has_rule = false;
+  };
+
   void receive_aggregates() {
     for (int count = 0; count < kMaxReceiveCount; ++count) {
       if (!receive_aggregate()) {
@@ -85,24 +92,40 @@ class UdpProxy::Route {
     alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int))> control{};
     msghdr message{&source, sizeof(source), &data, 1, control.data(), control.size()};
     const ssize_t size = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
-    if (size > 0 &&
-        set_source(Address::from_parts(ntohl(source.sin_addr.s_addr), ntohs(source.sin_port)))) {
-      forward_aggregate(Bytes(buffer_).first(size),
-                        message.msg_controllen > 0 ? load<int>(&control[CMSG_LEN(0)]) : size);
+    if (size <= 0) {
+      return size == 0;
     }
-    return size >= 0;
+    const Bytes bytes = Bytes(buffer_).first(size);
+    const size_t datagram_size =
+        message.msg_controllen > 0 ? load<int>(&control[CMSG_LEN(0)]) : size;
+    const Source* sender =
+        find_source(Address::from_parts(ntohl(source.sin_addr.s_addr), ntohs(source.sin_port)));
+    if (sender != nullptr && sender->has_rule) {
+      forward_aggregate(sender->path, bytes, datagram_size);
+    } else if (sender != nullptr) {
+      send_aggregate(bytes, datagram_size);
+    }
+    return true;
   }
 
-  bool set_source(Address address) {
-    const std::shared_lock lock(state_.mutex);
-    const auto entry = state_.names_by_address.find(address);
-    path_.source = entry == state_.names_by_address.end() ? "" : entry->second;
-    return !path_.source.empty();
+  // Returns null if `address` is unknown. It takes locks only after a change of the rules.
+  const Source* find_source(Address address) {
+    Source& source = sources_[address];
+    if (const uint64_t version = state_.model.get_version(); source.model_version != version) {
+      const std::shared_lock lock(state_.mutex);
+      const auto entry = state_.names_by_address.find(address);
+      if (entry == state_.names_by_address.end()) {
+        return nullptr;
+      }
+      const NetworkPath path{entry->second, name_, proto::CHANNEL_TUNNEL};
+      source = {version, path, state_.model.has_rule(path)};
+    }
+    return &source;
   }
 
-  void forward_aggregate(Bytes bytes, size_t datagram_size) {
+  void forward_aggregate(const NetworkPath& path, Bytes bytes, size_t datagram_size) {
     const Time now = read_clock();
-    state_.model.schedule_datagrams(path_, bytes.size(), datagram_size, now, arrivals_);
+    state_.model.schedule_datagrams(path, bytes.size(), datagram_size, now, arrivals_);
     for (size_t first = 0, last = 0; first < arrivals_.size(); first = ++last) {
       while (last + 1 < arrivals_.size() &&
              arrivals_[last + 1].index == arrivals_[last].index + 1 &&
@@ -161,7 +184,8 @@ class UdpProxy::Route {
 
   State& state_;
   ByteVector& buffer_;
-  NetworkPath path_;
+  std::string name_;
+  absl::flat_hash_map<Address, Source> sources_;
   Udp::endpoint destination_;
   Udp::socket socket_;
   asio::steady_timer timer_;
@@ -169,12 +193,8 @@ class UdpProxy::Route {
   std::multimap<Time, Aggregate> delay_line_;
 };
 
-UdpProxy::UdpProxy(NetworkModel& model, const std::vector<int>& cpus) : state_(new State{model}) {
-  state_->workers.resize(cpus.empty() ? kDefaultThreadCount : cpus.size());
-  for (size_t index = 0; index < cpus.size(); ++index) {
-    asio::post(state_->workers[index].thread, [cpu = cpus[index]] { set_thread_cpus({cpu}); });
-  }
-}
+UdpProxy::UdpProxy(NetworkModel& model, const std::vector<int>& cpus)
+    : state_(new State{model, cpus}) {}
 
 UdpProxy::~UdpProxy() {
   for (State::Worker& worker : state_->workers) {
@@ -183,15 +203,26 @@ UdpProxy::~UdpProxy() {
   }
 }
 
+void UdpProxy::add_source(const std::string& name, Address address) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->names_by_address[address] = name;
+}
+
 absl::StatusOr<Address> UdpProxy::add_route(const std::string& name, Address address) {
   const std::scoped_lock lock(state_->mutex);
+  const std::vector<int>& cpus = state_->cpus;
+  if (const size_t index = state_->workers.size(); index < cpus.size()) {
+    asio::post(state_->workers.emplace_back().thread,
+               [cpu = cpus[index]] { set_thread_cpus({cpu}); });
+  } else if (cpus.empty() && index < get_allowed_cpus().size()) {
+    state_->workers.emplace_back();
+  }
   State::Worker& worker = state_->workers[state_->routes.size() % state_->workers.size()];
   try {
     state_->routes.push_back(std::make_unique<Route>(*state_, worker, name, address));
   } catch (const boost::system::system_error& error) {
     return absl::ErrnoToStatus(error.code().value(), "cannot start the UDP proxy of " + name);
   }
-  state_->names_by_address[address] = name;
   state_->routes.back()->schedule_receive();
   return Address::from_parts(address.get_ip(), state_->routes.back()->get_port());
 }

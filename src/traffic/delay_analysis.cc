@@ -298,16 +298,12 @@ Duration find_max_delay(const proto::TrafficResults& results, const Window& wind
   return max_ticks * kTick;
 }
 
-uint64_t count_delays_below(const proto::TrafficResults& results, const Window& window,
-                            Duration limit) {
+uint64_t count_delays_below(const proto::TrafficResults& results, Duration limit) {
   uint64_t total = 0;
   for (const proto::ReceiverRecord& receiver : results.receivers()) {
-    if (window.has_tenant(receiver.stream().tenant())) {
-      visit_bins(receiver.delays(), window, [&](Time time, uint32_t ticks, uint64_t count) {
-        const bool is_inside = window.begin <= time && time + kHistogramInterval <= window.end;
-        total += is_inside && ticks * kTick < limit ? count : 0;
-      });
-    }
+    visit_bins(receiver.delays(), kWholeRun, [&](Time /*time*/, uint32_t ticks, uint64_t count) {
+      total += ticks * kTick < limit ? count : 0;
+    });
   }
   return total;
 }

@@ -91,9 +91,7 @@ DelaySummary summarize_delay(const proto::TrafficResults& results,
 // The longest delay of the packets scheduled in `window`.
 Duration find_max_delay(const proto::TrafficResults& results, const Window& window);
 
-// The packets with a delay below `limit`, in the 100 ms intervals that lie wholly in `window`.
-uint64_t count_delays_below(const proto::TrafficResults& results, const Window& window,
-                            Duration limit);
+uint64_t count_delays_below(const proto::TrafficResults& results, Duration limit);
 
 struct DelayPoint {
   Time time{};

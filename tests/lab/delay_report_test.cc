@@ -80,9 +80,8 @@ TEST_F(DelayReportTest, AFaultWindowDoesNotGrowWithTheDelay) {
 }
 
 TEST_F(DelayReportTest, APacketThatIsFasterThanACommitIsAViolation) {
-  observations.events.faults = {{.injection = {2s, 2s, {1}}, .commit_delay = 4ms}};
-  const proto::Report report =
-      report_delays([](Time time) { return time == 5s ? 3ms : 4ms + 10us; });
+  observations.switch_rtt = 900us;
+  const proto::Report report = report_delays([](Time time) { return time == 5s ? 800us : 910us; });
   EXPECT_EQ(report.packets().released_before_commit(), 1);
   EXPECT_FALSE(has_passed(report));
 }

@@ -10,6 +10,7 @@
 #include "lab/proc_files.h"
 #include "lab/process.h"
 #include "lab/proxy.h"
+#include "lab/scenario.h"
 #include "lab/wait.h"
 
 namespace zinnia::lab {
@@ -62,6 +63,30 @@ TEST_F(NetworkTest, ABottleneckSpacesDatagramsAndDropsThoseAboveItsQueue) {
   EXPECT_EQ(schedule_datagrams(kReverse, 50).size(), 10);
 }
 
+TEST_F(NetworkTest, AnMtuDropsOnlyTheLargerDatagramsOfAnAggregate) {
+  impairment.set_mtu(1000);
+  model.add_rule({.impairment = impairment});
+  EXPECT_EQ(schedule_datagrams(kForward, 2).size(), 2);
+  std::vector<NetworkModel::Arrival> arrivals;
+  model.schedule_datagrams(kForward, 2 * 973 + 10, 973, 1s, arrivals);
+  ASSERT_EQ(arrivals.size(), 1);
+  EXPECT_EQ(arrivals[0].index, 2);
+}
+
+TEST_F(NetworkTest, OnlyThePathsThatALinkOrAnEventCanAffectHaveProxies) {
+  const auto scenario = parse_scenario(R"(
+topology:
+  sites: [{name: site, count: 5, machines: [{name: host, switches: [{name: s}]}]}]
+  links: [{sites: [site1, site2], rtt_ms: 1}]
+events: [{partition: {target: {name: s3}, peers: {name: s4}}}]
+)",
+                                       "test.yaml");
+  ASSERT_TRUE(scenario.ok()) << scenario.status();
+  EXPECT_THAT(scenario->network.proxied_nodes,
+              testing::ElementsAre(
+                  testing::Pair(proto::CHANNEL_TUNNEL, NodeNames{"s1", "s2", "s3", "s4"})));
+}
+
 TEST_F(NetworkTest, LossDuplicationAndReorderingHaveTheirProbabilities) {
   impairment.set_loss(0.5);
   impairment.set_duplication(0.2);
@@ -78,7 +103,7 @@ TEST_F(NetworkTest, TheUdpProxyDelaysAnAggregateAndKeepsItsDatagrams) {
   impairment.set_delay_ms(30);
   model.add_rule({.impairment = impairment});
   UdpProxy proxy(model, {});
-  ASSERT_TRUE(proxy.add_route("a", make_address(sender.local_endpoint().port())).ok());
+  proxy.add_source("a", make_address(sender.local_endpoint().port()));
   const Address address = *proxy.add_route("b", make_address(receiver.local_endpoint().port()));
   const int segment_size = 2;
   setsockopt(sender.native_handle(), SOL_UDP, UDP_SEGMENT, &segment_size, sizeof(segment_size));

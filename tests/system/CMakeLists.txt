@@ -3,3 +3,13 @@ zinnia_add_test(system system zinnia_lab Boost::headers)
 add_dependencies(system_test zinnia zinnia-controller zinnia-lab zinnia-switch)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
              ${CMAKE_CURRENT_SOURCE_DIR}/known_failures.cmake)
+
+foreach(mutation ${CMAKE_CURRENT_SOURCE_DIR}/skip_snapshot_entry.mutation
+                 ${PROJECT_SOURCE_DIR}/tests/simulation/mutations/release_before_commit.mutation)
+  cmake_path(GET mutation STEM name)
+  zinnia_add_mutant(switch_${name} ${mutation} $<TARGET_OBJECTS:zinnia-switch> zinnia_switch)
+  add_dependencies(switch_${name} zinnia-switch)
+  add_dependencies(system_test switch_${name})
+endforeach()
+set_source_files_properties(mutation_test.cc PROPERTIES COMPILE_DEFINITIONS
+                            ZINNIA_MUTANT_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")

@@ -1,5 +1,6 @@
 // Runs scenarios/ci through zinnia-lab, and checks that the lab fails when a promise is broken.
 #include <absl/strings/str_replace.h>
+#include <absl/strings/substitute.h>
 #include <gmock/gmock.h>
 
 #include "config/json_message.h"
@@ -16,25 +17,32 @@ class ScenarioTest : public ProgramTest {
  protected:
   proto::Report run_scenario_file(const std::string& path, int expected_exit_code) {
     const std::string report_path = directory / "report.json";
-    const ProgramResult result = run_program({"zinnia-lab", "run", path, "--report", report_path});
+    const ProgramResult result = run_program(
+        {"zinnia-lab", "run", path, "--report", report_path, "--html", directory / "report.html"});
     EXPECT_EQ(result.exit_code, expected_exit_code) << result.output << result.error;
     proto::Report report;
     EXPECT_EQ(parse_json_message(read_file_or_empty(report_path), report), absl::OkStatus());
     return report;
   }
 
-  proto::Report expect_passing_run(const std::string& name, int committed_count) {
+  proto::Report expect_lossless_run(const std::string& name) {
     proto::Report report = run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/" + name, 0);
     EXPECT_GT(report.packets().sent(), 0);
     EXPECT_EQ(report.packets().delivered(), report.packets().sent());
+    return report;
+  }
+
+  proto::Report expect_passing_run(const std::string& name, int committed_count) {
+    proto::Report report = expect_lossless_run(name);
     EXPECT_EQ(report.moves().committed(), committed_count);
     EXPECT_TRUE(report.excess_us().has_control_max());
     return report;
   }
 
-  // A run of 100 idle UDP flows through `functions`.
-  proto::Report expect_failing_run(const std::string& functions) {
-    return run_scenario_file(write_file("broken.yaml", R"(
+  // One slice with a contract of 2,000 packets/s. `fields` are added to the top level.
+  proto::Report run_small_scenario(const std::string& functions, const std::string& traffic,
+                                   const std::string& fields, int expected_exit_code) {
+    const std::string text = absl::Substitute(R"(
 topology:
   failure_timeout_ms: 20000
   sites:
@@ -42,30 +50,34 @@ topology:
       machines:
         - {name: host, count: 3, switches: [{name: s}]}
         - {name: edge, switches: [{name: gw, gateway: true}]}
-duration_s: 6
 tenants:
-  - traffic: {idle_flows: 100, protocols: {udp: 1}}
+  - traffic: $1
     slice:
       name: acme
+      limits: {packets_per_s: 2000}
       attachments: [{name: lan, gateway: gw}, {name: wan, gateway: gw}]
       vswitches:
         - name: edge
-          functions: )" + functions),
-                             1);
+          functions: $0
+$2)",
+                                              functions, traffic, fields);
+    return run_scenario_file(write_file("small.yaml", text), expected_exit_code);
+  }
+
+  // A run of 100 idle UDP flows through `functions`.
+  proto::Report expect_failing_run(const std::string& functions) {
+    return run_small_scenario(functions, "{idle_flows: 100, protocols: {udp: 1}}", "duration_s: 6",
+                              1);
   }
 };
 
 TEST_F(ScenarioTest, RollingRestartLosesNoPacket) {
-  const proto::Report report =
-      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/rolling-restart.yaml", 0);
+  const proto::Report report = expect_lossless_run("rolling-restart.yaml");
   EXPECT_EQ(report.faults().injected(), 7);
-  EXPECT_GT(report.packets().sent(), 0);
-  EXPECT_EQ(report.packets().delivered(), report.packets().sent());
 }
 
 TEST_F(ScenarioTest, TrafficResumesDuringEachPartialPartitionOfAPrimary) {
-  const proto::Report report =
-      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/partial-partitions.yaml", 0);
+  const proto::Report report = expect_lossless_run("partial-partitions.yaml");
   EXPECT_EQ(report.faults().injected(), 7);
 }
 
@@ -105,7 +117,9 @@ TEST_F(ScenarioTest, Isolation) {
 }
 
 TEST_F(ScenarioTest, Drain) {
-  const proto::Report report = expect_passing_run("drain.yaml", 10);
+  const proto::Report report = expect_lossless_run("drain.yaml");
+  EXPECT_THAT(report.moves().committed(), testing::AnyOf(10 + 2, 10 + 3));
+  EXPECT_TRUE(report.excess_us().has_control_max());
   EXPECT_EQ(report.moves().cancelled(), 5);
   EXPECT_TRUE(report.placement().has_safe_to_stop_s());
   EXPECT_EQ(report.placement().switches_after(), 3);
@@ -118,8 +132,7 @@ TEST_F(ScenarioTest, Hotspot) {
 }
 
 TEST_F(ScenarioTest, Nightly) {
-  const proto::Report report =
-      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/nightly.yaml", 0);
+  const proto::Report report = expect_lossless_run("nightly.yaml");
   EXPECT_EQ(report.faults().injected(), 1);
   EXPECT_GT(report.placement().primary_copy_moves(), 0);
   EXPECT_GE(report.placement().switches_after(), report.placement().lower_bound());
@@ -138,27 +151,117 @@ TEST_F(ScenarioTest, MovesAcrossAWideAreaNetwork) {
 }
 
 TEST_F(ScenarioTest, MoveStorm) {
-  const proto::Report report =
-      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/move-storm.yaml", 0);
-  EXPECT_EQ(report.packets().delivered(), report.packets().sent());
+  const proto::Report report = expect_lossless_run("move-storm.yaml");
   EXPECT_EQ(report.moves().committed() + report.moves().cancelled(), 100);
 }
 
 TEST_F(ScenarioTest, Failover) {
-  const proto::Report report =
-      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/failover.yaml", 0);
+  const proto::Report report = expect_lossless_run("failover.yaml");
   EXPECT_EQ(report.faults().injected(), 4);
   EXPECT_TRUE(report.faults().has_outage_median_ms());
   EXPECT_TRUE(report.faults().has_backup_lost());
+  EXPECT_GT(report.faults().reprotection_max_s(), 0);
   EXPECT_EQ(report.flows().meter_checked(), 5000);
 }
 
 TEST_F(ScenarioTest, SplitBrain) {
-  const proto::Report report =
-      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/split-brain.yaml", 0);
+  const proto::Report report = expect_lossless_run("split-brain.yaml");
   EXPECT_EQ(report.faults().injected(), 7);
   EXPECT_EQ(report.moves().refused(), 2);
   EXPECT_EQ(report.flows().meter_checked(), 2000);
+}
+
+TEST_F(ScenarioTest, MoveWithBacklog) { expect_passing_run("move-with-backlog.yaml", 1); }
+
+TEST_F(ScenarioTest, RepeatedMovesWithBacklog) {
+  expect_passing_run("repeated-moves-with-backlog.yaml", 8);
+}
+
+TEST_F(ScenarioTest, MoveToUnreachableTarget) {
+  const proto::Report::Moves moves = expect_lossless_run("move-to-unreachable-target.yaml").moves();
+  EXPECT_EQ(moves.committed(), 0);
+  EXPECT_GE(moves.refused() + moves.aborted(), 1);
+}
+
+TEST_F(ScenarioTest, MoveAcrossSmallMtu) { expect_passing_run("move-across-small-mtu.yaml", 1); }
+
+TEST_F(ScenarioTest, PeakDrain) {
+  EXPECT_TRUE(expect_lossless_run("peak-drain.yaml").placement().has_safe_to_stop_s());
+}
+
+TEST_F(ScenarioTest, WanDrain) { expect_passing_run("wan-drain.yaml", 5); }
+
+TEST_F(ScenarioTest, WanCopyJitter) { expect_passing_run("wan-copy-jitter.yaml", 1); }
+
+TEST_F(ScenarioTest, ControllerPartition) {
+  EXPECT_EQ(expect_lossless_run("controller-partition.yaml").moves().unrequested(), 0);
+}
+
+// The report has this figure only if the partition of the distant site hit a backup.
+TEST_F(ScenarioTest, NearestBackups) {
+  EXPECT_FALSE(expect_lossless_run("nearest-backups.yaml").faults().has_backup_outage_max_ms());
+}
+
+TEST_F(ScenarioTest, PeakCrash) {
+  EXPECT_GT(expect_lossless_run("peak-crash.yaml").faults().reprotection_max_s(), 0);
+}
+
+TEST_F(ScenarioTest, CrashOfManyPrimaries) {
+  EXPECT_GT(expect_lossless_run("crash-300-primaries.yaml").faults().reprotection_max_s(), 0);
+}
+
+TEST_F(ScenarioTest, IsolatedSite) { expect_lossless_run("isolated-site.yaml"); }
+
+TEST_F(ScenarioTest, DeposedPrimary) {
+  EXPECT_GT(expect_lossless_run("deposed-primary.yaml").moves().elections(), 0);
+}
+
+TEST_F(ScenarioTest, LossyPrimary) {
+  EXPECT_GT(expect_lossless_run("lossy-primary.yaml").moves().elections(), 0);
+}
+
+TEST_F(ScenarioTest, PauseWithBacklog) { expect_lossless_run("pause-with-backlog.yaml"); }
+
+TEST_F(ScenarioTest, ThinSlices) {
+  EXPECT_EQ(expect_lossless_run("thin-slices.yaml").load().slices(), 40);
+}
+
+// A gateway has no successor, so its pause delays a packet for at least as long.
+TEST_F(ScenarioTest, AFaultNeedsNoQuorumAndItsOutageIsReportedInFull) {
+  const proto::Report report =
+      run_small_scenario("[{meter: {}}]", "{packets_per_s: 200, persistent_flows: 100}", R"(
+events:
+  - {name: loss, kill: {target: {role: controller_majority}, duration_s: 5}}
+  - {at_s: 1, pause: {target: {name: gw}, duration_s: 2}}
+  - {at_s: 1, pause: {target: {role: backup, of: acme}, duration_s: 0.001}})",
+                         0);
+  EXPECT_GT(report.faults().outage_max_ms(), 1900);
+  EXPECT_GT(report.packets().worst_delay_ms(), 1900);
+  const std::string output = read_file_or_empty(get_output_path());
+  EXPECT_LT(output.rfind("pause of "), output.find("repaired the kill")) << output;
+}
+
+// Only the clients send, so each packet after an expiry recreates its flow and none is lost.
+TEST_F(ScenarioTest, EntriesThatLiveTrafficRecreatesFailTheRun) {
+  const proto::Report report = run_small_scenario(
+      "[{firewall: {rules: [{action: allow}], timeouts: {udp_s: 1, udp_stream_s: 1}}}]",
+      "{packets_per_s: 50, persistent_flows: 100, reverse_share: 0, protocols: {udp: 1}}",
+      "duration_s: 4", 1);
+  EXPECT_EQ(report.packets().lost(), 0);
+  EXPECT_GT(report.flows().recreated(), 0);
+  EXPECT_EQ(report.flows().state_lost(), report.flows().recreated());
+}
+
+// The second trial exceeds the contracted rate.
+TEST_F(ScenarioTest, TheHtmlReportOfASearchShowsTheReportedTrial) {
+  const proto::Report report = run_small_scenario(
+      "[{meter: {}}]", "{persistent_flows: 100}",
+      "search: {rate: packets_per_s, minimum: 100, maximum: 1000000, trials: 2, max_p99_ms: 60000}",
+      0);
+  EXPECT_EQ(report.search().lowest_failing_rate(), 10'000);
+  EXPECT_THAT(read_file_or_empty(directory / "report.html"),
+              testing::AllOf(HasSubstr("report: passed"), HasSubstr("reported_trial 1"),
+                             HasSubstr("<svg")));
 }
 
 TEST_F(ScenarioTest, FlowsThatTheFirewallForgetsFailTheRun) {

@@ -1,0 +1,91 @@
+// Runs scenarios/ci on switches with one deliberate fault, which the lab must report.
+#include <absl/strings/str_replace.h>
+
+#include "lab/report.h"
+#include "lab/runner.h"
+#include "system/program_test_base.h"
+
+namespace zinnia::lab {
+namespace {
+
+constexpr char kScenarioDirectory[] = ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/";
+// Further repetitions only give the fault more chances to show.
+constexpr uint32_t kMaxRepeatCount = 3;
+
+// The names of the scenarios for which `predicate` holds.
+std::vector<std::string> list_scenarios(bool (*predicate)(const proto::Scenario&)) {
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(kScenarioDirectory)) {
+    const absl::StatusOr<Scenario> scenario = load_scenario(entry.path());
+    if (!scenario.ok() || predicate(scenario->file)) {
+      names.push_back(entry.path().stem());
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+std::vector<std::string> list_move_scenarios() {
+  std::vector<std::string> names = list_scenarios([](const proto::Scenario& file) {
+    return std::ranges::any_of(list_actions(file), [](const proto::Event* event) {
+      return event->has_move() || event->has_operation();
+    });
+  });
+  // Its move must not commit.
+  std::erase(names, "move-to-unreachable-target");
+  return names;
+}
+
+std::vector<std::string> list_failover_scenarios() {
+  return list_scenarios(
+      [](const proto::Scenario& file) { return file.topology().switch_rtt_ms() > 0; });
+}
+
+std::string format_test_name(const ::testing::TestParamInfo<std::string>& info) {
+  return absl::StrReplaceAll(info.param, {{"-", "_"}});
+}
+
+class MutationTest : public ProgramTest, public ::testing::WithParamInterface<std::string> {
+ protected:
+  void run_with_mutation(const std::string& mutation, uint32_t max_repeat_count) {
+    absl::StatusOr<Scenario> scenario = load_scenario(kScenarioDirectory + GetParam() + ".yaml");
+    ASSERT_OK(scenario);
+    scenario->measures_steady_state = false;
+    scenario->delivery_timeout = 1s;
+    for (proto::Event& event : *scenario->file.mutable_events()) {
+      event.set_repeat(std::min(event.repeat(), max_repeat_count));
+    }
+    std::filesystem::create_symlink(ZINNIA_BINARY_DIRECTORY "/zinnia-controller",
+                                    directory / "zinnia-controller");
+    std::filesystem::create_symlink(ZINNIA_MUTANT_DIRECTORY "/switch_" + mutation,
+                                    directory / "zinnia-switch");
+    report = run_scenario(*scenario, {directory, directory}, scenario->file.seed());
+    EXPECT_FALSE(report.violations().empty());
+  }
+
+  proto::Report report;
+};
+
+using SkippedEntryTest = MutationTest;
+using EarlyReleaseTest = MutationTest;
+
+TEST_P(SkippedEntryTest, FailsTheScenario) {
+  run_with_mutation("skip_snapshot_entry", kMaxRepeatCount);
+  EXPECT_GT(report.flows().state_lost() + report.flows().mapping_changed() +
+                report.flows().meter_mismatched(),
+            0)
+      << format_report(report);
+}
+
+TEST_P(EarlyReleaseTest, FailsTheScenario) {
+  run_with_mutation("release_before_commit", 1);
+  EXPECT_GT(report.packets().released_before_commit(), 0) << format_report(report);
+}
+
+INSTANTIATE_TEST_SUITE_P(Mutation, SkippedEntryTest, ::testing::ValuesIn(list_move_scenarios()),
+                         format_test_name);
+INSTANTIATE_TEST_SUITE_P(Mutation, EarlyReleaseTest, ::testing::ValuesIn(list_failover_scenarios()),
+                         format_test_name);
+
+}  // namespace
+}  // namespace zinnia::lab
