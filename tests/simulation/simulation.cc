@@ -25,18 +25,18 @@ void Simulation::finish_run() {
     environment.run_for(kStep);
   }
   environment.write_trace("all faults have ended");
-  if (!wait_until_resolved([&] { return find_unconverged_state(cluster); }) || !probe_links(0) ||
-      !probe_links(1)) {
+  const auto find_problem = [&] {
+    const std::string problem = find_unconverged_state(cluster);
+    return problem.empty() ? find_diverged_backup(cluster) : problem;
+  };
+  // The probes come second, because they can recreate or delete an entry in which a backup differs.
+  if (!wait_until_resolved(find_problem) || !probe_links(0) || !probe_links(1)) {
     return;
   }
   for (CheckedTenant& checked : tenants) {
     checked.tenant.probe_flows();
   }
-  const auto find_final_problem = [&] {
-    const std::string problem = find_unconverged_state(cluster);
-    return problem.empty() ? find_diverged_backup(cluster) : problem;
-  };
-  if (probe_links(1) && wait_until_resolved(find_final_problem)) {
+  if (probe_links(1) && wait_until_resolved(find_problem)) {
     cluster.notify_observers(&Observer::check_final_state);
   }
 }

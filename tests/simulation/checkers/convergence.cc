@@ -35,6 +35,17 @@ std::string find_unconverged_view(const Cluster& cluster, const Reconciler& api)
   for (const Slice& slice : cluster.slices) {
     proto::SliceView view = api.get_slice(slice.spec.name()).value_or(proto::SliceView());
     view.clear_spec();
+    const auto unsettled =
+        std::ranges::max_element(view.vswitches(), {}, [](const proto::VSwitchView& vswitch) {
+          return std::pair(vswitch.health(), vswitch.active_move_id());
+        });
+    if (unsettled != view.vswitches().end() &&
+        (unsettled->health() != proto::HEALTH_PROTECTED || unsettled->active_move_id() != 0)) {
+      return fmt::format(
+          "{} has vswitch {{{}}} with move {{{}}}", slice.spec.name(),
+          unsettled->ShortDebugString(),
+          api.get_move(unsettled->active_move_id()).value_or(proto::MoveView()).ShortDebugString());
+    }
     if (view.health() != proto::HEALTH_PROTECTED) {
       return fmt::format("{} is not protected: {}", slice.spec.name(), view.ShortDebugString());
     }

@@ -1,7 +1,5 @@
 #include "simulation/checkers/move_checker.h"
 
-#include <set>
-
 namespace zinnia::simulation {
 
 using proto::MoveView;
@@ -22,9 +20,10 @@ void MoveChecker::handle_move_change(const MoveView& before, const MoveView& aft
   const proto::VSwitchView& vswitch =
       *std::ranges::find(cluster_.get_slice(after.slice()).view.vswitches(), after.vswitch(),
                          &proto::VSwitchView::name);
-  // The new set may already have elected another of its members.
+  // The new set may already have elected another of its members, or have been lost as a whole.
   if (after.state() == MoveView::STATE_COMMITTED && vswitch.primary() != after.target() &&
-      std::ranges::count(vswitch.backups(), after.target()) == 0) {
+      std::ranges::count(vswitch.backups(), after.target()) == 0 &&
+      !restarted_vswitches_.contains({after.slice(), after.vswitch()})) {
     environment.report_violation("P5.move_outcome", "move {} to {} committed with {}", after.id(),
                                  after.target(), vswitch.ShortDebugString());
   }
@@ -47,7 +46,12 @@ void MoveChecker::count_move(const MoveView& move) {
                                                        : "moves.cancelled"];
 }
 
+void MoveChecker::handle_state_loss(const Slice& slice, int vswitch_index) {
+  restarted_vswitches_.emplace(slice.spec.name(), slice.spec.vswitches(vswitch_index).name());
+}
+
 void MoveChecker::handle_views(const Reconciler& api) {
+  restarted_vswitches_.clear();
   for (Slice& slice : cluster_.slices) {
     for (const proto::VSwitchView& vswitch : slice.view.vswitches()) {
       check_members(vswitch);

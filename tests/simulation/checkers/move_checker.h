@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "simulation/cluster.h"
 
 namespace zinnia::simulation {
@@ -12,6 +14,7 @@ class MoveChecker : public Observer {
 
  private:
   void handle_move_change(const proto::MoveView& before, const proto::MoveView& after) override;
+  void handle_state_loss(const Slice& slice, int vswitch_index) override;
   void handle_views(const Reconciler& api) override;
 
   void count_move(const proto::MoveView& move);
@@ -22,6 +25,8 @@ class MoveChecker : public Observer {
   // The latest values, by vswitch ID and by slice index.
   std::map<EndpointId, uint64_t> epochs_;
   std::map<size_t, uint64_t> generations_;
+  // Pairs of slice and vswitch names that have raised StateLost since the previous views.
+  std::set<std::pair<std::string, std::string>> restarted_vswitches_;
 };
 
 }  // namespace zinnia::simulation
