@@ -78,7 +78,7 @@ class HostLayout:
         """Returns every tenant's TenantTraffic, with only the addresses that are on `host`."""
         def resolve_path(spec: dict[str, Any], path: dict[str, Any]) -> dict[str, Any]:
             ends = {side: self.locate_attachment(spec, path[side]) for side in SIDES}
-            return {"weight": path["weight"],
+            return {"weight": path.get("weight", 1),
                     **{side: socket for side, (owner, socket) in ends.items() if owner == host}}
 
         return [{"id": tenant_id, "profile": tenant["traffic"],

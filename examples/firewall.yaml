@@ -7,8 +7,8 @@ limits:
   packets_per_s: 200_000
   flows: 500_000
 attachments:
-  - {name: lan, gateway: gw1, stream: {listen: "127.0.0.1:7001"}}
-  - {name: wan, gateway: gw2, stream: {listen: "127.0.0.1:7002"}}
+  - {name: lan, gateway: gw1, stream: {listen: "unix:./acme-lan.sock"}}
+  - {name: wan, gateway: gw2, stream: {listen: "unix:./acme-wan.sock"}}
 vswitches:
   - name: edge
     functions:

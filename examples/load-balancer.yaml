@@ -2,8 +2,8 @@
 version: 1
 name: shop
 attachments:
-  - {name: servers, gateway: gw1, stream: {listen: "127.0.0.1:7031"}}
-  - {name: clients, gateway: gw2, stream: {listen: "127.0.0.1:7032"}}
+  - {name: servers, gateway: gw1, stream: {listen: "unix:./shop-servers.sock"}}
+  - {name: clients, gateway: gw2, stream: {listen: "unix:./shop-clients.sock"}}
 vswitches:
   - name: edge
     functions:

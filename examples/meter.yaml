@@ -7,8 +7,8 @@ limits:
   packets_per_s: 100_000
   flows: 200_000
 attachments:
-  - {name: customers, gateway: gw1, stream: {listen: "127.0.0.1:7003"}}
-  - {name: uplink, gateway: gw2, stream: {listen: "127.0.0.1:7004"}}
+  - {name: customers, gateway: gw1, stream: {listen: "unix:./billing-customers.sock"}}
+  - {name: uplink, gateway: gw2, stream: {listen: "unix:./billing-uplink.sock"}}
 vswitches:
   - name: usage
     functions:

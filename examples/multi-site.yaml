@@ -7,9 +7,9 @@
 version: 1
 name: retail
 attachments:
-  - {name: east, gateway: gw1, stream: {listen: "127.0.0.1:7051"}}
-  - {name: west, gateway: gw2, stream: {listen: "127.0.0.1:7052"}}
-  - {name: servers, gateway: gw2, stream: {listen: "127.0.0.1:7053"}}
+  - {name: east, gateway: gw1, stream: {listen: "unix:./retail-east.sock"}}
+  - {name: west, gateway: gw2, stream: {listen: "unix:./retail-west.sock"}}
+  - {name: servers, gateway: gw2, stream: {listen: "unix:./retail-servers.sock"}}
 x-branch-functions: &branch-functions
   - firewall:
       rules:

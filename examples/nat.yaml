@@ -2,8 +2,8 @@
 version: 1
 name: isp
 attachments:
-  - {name: subscribers, gateway: gw1, stream: {listen: "127.0.0.1:7021"}}
-  - {name: internet, gateway: gw2, stream: {listen: "127.0.0.1:7022"}}
+  - {name: subscribers, gateway: gw1, stream: {listen: "unix:./isp-subscribers.sock"}}
+  - {name: internet, gateway: gw2, stream: {listen: "unix:./isp-internet.sock"}}
 vswitches:
   - name: edge
     functions:

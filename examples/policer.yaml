@@ -2,8 +2,8 @@
 version: 1
 name: access
 attachments:
-  - {name: subscribers, gateway: gw1, stream: {listen: "127.0.0.1:7023"}}
-  - {name: internet, gateway: gw2, stream: {listen: "127.0.0.1:7024"}}
+  - {name: subscribers, gateway: gw1, stream: {listen: "unix:./access-subscribers.sock"}}
+  - {name: internet, gateway: gw2, stream: {listen: "unix:./access-internet.sock"}}
 vswitches:
   - name: edge
     functions:

@@ -2,9 +2,9 @@
 version: 1
 name: campus
 attachments:
-  - {name: office, gateway: gw1, stream: {listen: "127.0.0.1:7041"}}
-  - {name: lab, gateway: gw1, stream: {listen: "127.0.0.1:7042"}}
-  - {name: uplink, gateway: gw2, stream: {listen: "127.0.0.1:7043"}}
+  - {name: office, gateway: gw1, stream: {listen: "unix:./campus-office.sock"}}
+  - {name: lab, gateway: gw1, stream: {listen: "unix:./campus-lab.sock"}}
+  - {name: uplink, gateway: gw2, stream: {listen: "unix:./campus-uplink.sock"}}
 vswitches:
   - name: core
     functions:

@@ -295,6 +295,12 @@ absl::StatusOr<proto::CaptureReply> ApiClient::read_capture(std::string_view sli
       send_request("POST", get_slice_target(slice) + "/capture", format_json_message(request)));
 }
 
+absl::Status ApiClient::acknowledge_state_loss(const proto::AcknowledgeRequest& request) {
+  return send_request("POST", get_slice_target(request.slice()) + "/acknowledge",
+                      format_json_message(request))
+      .status();
+}
+
 absl::Status ApiClient::force_recovery(const proto::RecoverRequest& request) {
   return send_request("POST", get_slice_target(request.slice()) + "/recover",
                       format_json_message(request))

@@ -89,6 +89,7 @@ class ApiClient {
 
   // Returns once the request is stored. The slice's health shows the result.
   absl::Status force_recovery(const proto::RecoverRequest& request);
+  absl::Status acknowledge_state_loss(const proto::AcknowledgeRequest& request);
   absl::StatusOr<proto::BackupReply> write_backup();
 
  private:

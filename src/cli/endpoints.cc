@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <fmt/core.h>
 
 #include <cstdlib>
 #include <filesystem>
@@ -58,45 +59,71 @@ std::filesystem::path get_config_directory() {
   return (directory.empty() ? get_variable("HOME") + "/.config" : directory) + "/zinnia";
 }
 
-// Empty if there is none.
-std::filesystem::path find_config_file() {
-  if (const std::string path = get_variable("ZINNIA_CONFIG"); !path.empty()) {
+// Returns an empty path if there is no file.
+absl::StatusOr<std::filesystem::path> find_config_file(const std::string& config_option) {
+  if (const std::string path =
+          config_option.empty() ? get_variable("ZINNIA_CONFIG") : config_option;
+      !path.empty()) {
     return path;
   }
-  for (const char* name : {"lab.yaml", "config.yaml"}) {
-    if (auto path = get_config_directory() / name; std::filesystem::exists(path)) {
-      return path;
-    }
+  const std::filesystem::path lab_path = get_config_directory() / "lab.yaml";
+  const std::filesystem::path config_path = get_config_directory() / "config.yaml";
+  if (!exists(lab_path)) {
+    return exists(config_path) ? config_path : "";
   }
-  return {};
+  if (exists(config_path)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "two clusters are configured; select one with `--config {}` or `--config {}`, or set "
+        "ZINNIA_CONFIG, or stop the lab with `zinnia-lab down`",
+        config_path.string(), lab_path.string()));
+  }
+  // The default endpoint and TLS directory describe a cluster without any file.
+  if (const std::filesystem::path tls_path = get_config_directory() / "tls"; exists(tls_path)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "two clusters are configured; select one with `--endpoints {} --tls-directory {}` or "
+        "`--config {}`, or stop the lab with `zinnia-lab down`",
+        kDefaultEndpoint, tls_path.string(), lab_path.string()));
+  }
+  return lab_path;
 }
 
 }  // namespace
 
-absl::StatusOr<Endpoints> resolve_endpoints(const std::optional<std::string>& option) {
+absl::StatusOr<Endpoints> resolve_endpoints(const std::optional<std::string>& option,
+                                            const std::string& config_option) {
   if (option) {
     return split_endpoints(*option, "--endpoints");
   }
-  if (const std::string text = get_variable("ZINNIA_ENDPOINTS"); !text.empty()) {
+  if (const std::string text = get_variable("ZINNIA_ENDPOINTS");
+      !text.empty() && config_option.empty()) {
     return split_endpoints(text, "ZINNIA_ENDPOINTS");
   }
-  const std::filesystem::path path = find_config_file();
-  return path.empty() ? Endpoints{kDefaultEndpoint} : load_endpoints(path);
+  const absl::StatusOr<std::filesystem::path> path = find_config_file(config_option);
+  if (!path.ok()) {
+    return path.status();
+  }
+  return path->empty() ? Endpoints{kDefaultEndpoint} : load_endpoints(*path);
 }
 
-absl::StatusOr<TlsIdentityPointer> resolve_tls_identity(const TlsFlags& flags) {
+absl::StatusOr<TlsIdentityPointer> resolve_tls_identity(const TlsFlags& flags,
+                                                        const std::string& config_option) {
   if (flags.is_insecure) {
     return TlsIdentityPointer();
   }
-  std::filesystem::path directory =
-      flags.directory.empty() ? get_variable("ZINNIA_TLS_DIRECTORY") : flags.directory;
-  if (const std::filesystem::path path = find_config_file(); directory.empty() && !path.empty()) {
+  std::filesystem::path directory = flags.directory.empty() && config_option.empty()
+                                        ? get_variable("ZINNIA_TLS_DIRECTORY")
+                                        : flags.directory;
+  const auto path = directory.empty() ? find_config_file(config_option) : std::filesystem::path();
+  if (!path.ok()) {
+    return path.status();
+  }
+  if (!path->empty()) {
     proto::CliConfig config;
-    if (const auto source = load_yaml_message(path, config); !source.ok()) {
+    if (const auto source = load_yaml_message(*path, config); !source.ok()) {
       return source.status();
     }
     if (!config.tls_directory().empty()) {
-      directory = path.parent_path() / config.tls_directory();
+      directory = path->parent_path() / config.tls_directory();
     }
   }
   auto identity =

@@ -70,6 +70,10 @@ absl::Status parse_assignment(const std::string& text, proto::PlannerSettings& s
   if (parts.size() != 2) {
     return absl::InvalidArgumentError(fmt::format("expected NAME=VALUE, got \"{}\"", text));
   }
+  if (text == "rebalance_interval_s=off") {
+    settings.set_rebalance_interval_s(0);
+    return absl::OkStatus();
+  }
   proto::PlannerSettings change;
   const auto lines = parse_yaml_message(
       fmt::format("{}: {}", parts[0], parts[1].empty() ? "''" : parts[1]), "setting", change);

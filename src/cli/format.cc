@@ -62,10 +62,6 @@ std::string format_counters(const google::protobuf::Map<std::string, uint64_t>& 
   return absl::StrJoin(sorted_counters, " ", absl::PairFormatter("="));
 }
 
-std::string format_vswitch_path(const std::string& slice, const std::string& vswitch) {
-  return vswitch.empty() ? slice : slice + "/" + vswitch;
-}
-
 std::string format_move_duration(const proto::MoveView& move) {
   return move.started_at_s() == 0 || move.finished_at_s() == 0
              ? ""
@@ -74,42 +70,6 @@ std::string format_move_duration(const proto::MoveView& move) {
 
 std::string format_copy_progress(const proto::MoveView& move) {
   return format_count(move.entries_copied()) + "/" + format_count(move.entries_total());
-}
-
-std::string format_selector(const proto::SwitchSelector& selector) {
-  if (!selector.machine().empty()) {
-    return "--machine " + selector.machine();
-  }
-  if (!selector.site().empty()) {
-    return "--site " + selector.site();
-  }
-  return selector.standby() ? "--standby" : selector.name();
-}
-
-std::string format_request(const proto::OperationRequest& request) {
-  if (request.has_cordon() || request.has_uncordon()) {
-    return request.has_cordon() ? "cordon " + format_selector(request.cordon())
-                                : "uncordon " + format_selector(request.uncordon());
-  }
-  if (request.has_drain()) {
-    return "drain " + format_selector(request.drain().of()) +
-           (request.drain().allow_degraded() ? " --allow-degraded" : "");
-  }
-  if (request.has_rebalance() || request.has_consolidate()) {
-    const std::string site = request.rebalance().site() + request.consolidate().site();
-    return (request.has_rebalance() ? "rebalance" : "consolidate") +
-           (site.empty() ? "" : " --site " + site);
-  }
-  if (request.has_configure()) {
-    return "settings " + request.configure().ShortDebugString();
-  }
-  if (!request.has_move()) {
-    return "";
-  }
-  const proto::MoveRequest& move = request.move();
-  return fmt::format("move {} --to {}{}{}", format_vswitch_path(move.slice(), move.vswitch()),
-                     move.to(), move.backups().empty() ? "" : " --backups ",
-                     join_names(move.backups()));
 }
 
 }  // namespace zinnia::cli

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <string>
 
+#include "spec/request_text.h"
 #include "zinnia/api.pb.h"
 
 namespace zinnia::cli {
@@ -24,13 +25,8 @@ std::string join_names(const google::protobuf::RepeatedPtrField<std::string>& na
 // NAME=VALUE pairs of the non-zero counters, sorted by name.
 std::string format_counters(const google::protobuf::Map<std::string, uint64_t>& counters);
 
-// SLICE/VSWITCH, or SLICE if `vswitch` is empty.
-std::string format_vswitch_path(const std::string& slice, const std::string& vswitch);
 // Empty until the move has finished.
 std::string format_move_duration(const proto::MoveView& move);
 std::string format_copy_progress(const proto::MoveView& move);
-// These two return command-line arguments.
-std::string format_selector(const proto::SwitchSelector& selector);
-std::string format_request(const proto::OperationRequest& request);
 
 }  // namespace zinnia::cli

@@ -169,6 +169,9 @@ absl::Status run_operation(const OperationOptions& options, ApiClient& client, C
                                                  operation->id(), format_enum(operation->state()),
                                                  format_detail(operation->detail()))));
   }
+  if (options.dry_run && request.has_drain() && !operation->blockers().empty()) {
+    status.Update(absl::FailedPreconditionError("the drain would fail: " + operation->blockers(0)));
+  }
   return status;
 }
 

@@ -60,27 +60,21 @@ absl::Status describe_usage_error(const CLI::App& app, const std::string& cause)
   return absl::InvalidArgumentError(fmt::format("{}; see `{} --help`", cause, path));
 }
 
-absl::Status run_command(std::vector<std::string> arguments, const std::string& version,
-                         Console& console) {
-  CLI::App app("Controls a Zinnia fabric through its controllers' API.", "zinnia");
-  app.fallthrough()->require_subcommand(0, 1)->set_version_flag("--version", "zinnia " + version);
-  std::optional<std::string> endpoints;
-  app.add_option_function<std::string>(
-         "--endpoints", [&endpoints](const std::string& value) { endpoints = value; },
-         "Controller API addresses (default: $ZINNIA_ENDPOINTS, then the configuration file)")
-      ->type_name("HOST:PORT,...");
-  TlsFlags tls_flags;
-  add_tls_flags(app, tls_flags);
-  std::string format = "table";
-  app.add_option("-o,--output", format, "Output format")
-      ->check(CLI::IsMember({"table", "json", "yaml"}));
-  ApiClientOptions options;
-  add_duration_option(app, "--request-timeout", options.request_timeout,
-                      "Time to wait for one controller's reply");
-  add_duration_option(app, "--retry-timeout", options.retry_timeout,
-                      "Time to keep trying while every controller is unavailable");
+// An unset shell variable must not turn `--site "$SITE"` into every site.
+absl::Status check_arguments(const std::vector<std::string>& arguments) {
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    const std::string& text = arguments[index];
+    if (text.empty() || (text.starts_with("--") && text.find('=') == text.size() - 1)) {
+      return absl::InvalidArgumentError(
+          fmt::format("the value after \"{}\" is empty", !text.empty() ? text
+                                                         : index == 0  ? "zinnia"
+                                                                       : arguments[index - 1]));
+    }
+  }
+  return absl::OkStatus();
+}
 
-  CommandTable commands(app);
+void add_commands(CommandTable& commands) {
   add_status_command(commands);
   add_slice_commands(commands);
   add_get_commands(commands);
@@ -96,6 +90,34 @@ absl::Status run_command(std::vector<std::string> arguments, const std::string& 
   add_security_commands(commands);
   add_schema_command(commands);
   add_completion_command(commands);
+}
+
+absl::Status run_command(std::vector<std::string> arguments, const std::string& version,
+                         Console& console) {
+  CLI::App app("Controls a Zinnia fabric through its controllers' API.", "zinnia");
+  app.fallthrough()->require_subcommand(0, 1)->set_version_flag("--version", "zinnia " + version);
+  std::optional<std::string> endpoints;
+  app.add_option_function<std::string>(
+         "--endpoints", [&endpoints](const std::string& value) { endpoints = value; },
+         "Controller API addresses (default: $ZINNIA_ENDPOINTS, then the configuration file)")
+      ->type_name("HOST:PORT,...");
+  std::string config_path;
+  app.add_option("--config", config_path,
+                 "The cluster's configuration file (default: $ZINNIA_CONFIG)")
+      ->type_name("FILE");
+  TlsFlags tls_flags;
+  add_tls_flags(app, tls_flags);
+  std::string format = "table";
+  app.add_option("-o,--output", format, "Output format")
+      ->check(CLI::IsMember({"table", "json", "yaml"}));
+  ApiClientOptions options;
+  add_duration_option(app, "--request-timeout", options.request_timeout,
+                      "Time to wait for one controller's reply");
+  add_duration_option(app, "--retry-timeout", options.retry_timeout,
+                      "Time to keep trying while every controller is unavailable");
+
+  CommandTable commands(app);
+  add_commands(commands);
 
   try {
     std::ranges::reverse(arguments);
@@ -119,12 +141,12 @@ absl::Status run_command(std::vector<std::string> arguments, const std::string& 
                                         : OutputFormat::kTable);
   const CommandTable::Entry& entry = commands.get_entry(command);
   if (entry.needs_endpoints) {
-    auto resolved_endpoints = resolve_endpoints(endpoints);
+    auto resolved_endpoints = resolve_endpoints(endpoints, config_path);
     if (!resolved_endpoints.ok()) {
       return resolved_endpoints.status();
     }
     options.endpoints = *std::move(resolved_endpoints);
-    auto tls = resolve_tls_identity(tls_flags);
+    auto tls = resolve_tls_identity(tls_flags, config_path);
     if (!tls.ok()) {
       return tls.status();
     }
@@ -138,9 +160,11 @@ absl::Status run_command(std::vector<std::string> arguments, const std::string& 
 
 ExitCode run_program(std::vector<std::string> arguments, const std::string& version,
                      Console& console) {
-  absl::Status status;
+  absl::Status status = check_arguments(arguments);
   try {
-    status = run_command(std::move(arguments), version, console);
+    if (status.ok()) {
+      status = run_command(std::move(arguments), version, console);
+    }
   } catch (const std::exception& error) {
     status = absl::InternalError(error.what());
   }

@@ -1,7 +1,8 @@
-// `recover` and `backup`.
+// `recover`, `acknowledge` and `backup`.
 #include <fmt/core.h>
 
 #include "cli/commands.h"
+#include "cli/format.h"
 
 namespace zinnia::cli {
 namespace {
@@ -13,6 +14,16 @@ absl::Status run_recover(const proto::RecoverRequest& request, ApiClient& client
     console.print_line(fmt::format(
         "slice {} recovers without its missing replicas; `zinnia status` shows any state loss",
         request.slice()));
+  }
+  return status;
+}
+
+absl::Status run_acknowledge(const proto::AcknowledgeRequest& request, ApiClient& client,
+                             Console& console) {
+  const absl::Status status = client.acknowledge_state_loss(request);
+  if (status.ok() && !console.print_if_structured(request)) {
+    console.print_line(format_vswitch_path(request.slice(), request.vswitch()) +
+                       " has no unacknowledged state loss");
   }
   return status;
 }
@@ -35,6 +46,11 @@ void add_recovery_commands(CommandTable& commands) {
   recover.add_flag_callback(
       "--accept-state-loss", [request] { request->set_accept_state_loss(true); },
       "Required: flow state that only the missing replicas hold is discarded");
+  const auto acknowledgement = std::make_shared<proto::AcknowledgeRequest>();
+  add_vswitch_argument(
+      commands.add_command("acknowledge", "Remove a StateLost report from the status and metrics",
+                           {bind_options(run_acknowledge, acknowledgement)}),
+      *acknowledgement->mutable_slice(), *acknowledgement->mutable_vswitch());
   commands.add_command("backup", "Write a backup of the store in a controller's data directory",
                        {run_backup});
 }

@@ -119,6 +119,10 @@ absl::Status run_apply(const SliceOptions& options, ApiClient& client, Console& 
       console.print_line(fmt::format("slice/{} {}{}", reply.slice().name(),
                                      format_enum(reply.outcome()),
                                      options.dry_run ? " (dry run)" : ""));
+      for (const std::string& name : reply.discarded_functions()) {
+        console.print_line(fmt::format("  {} the flow state of {}, which is removed or renamed",
+                                       options.dry_run ? "would discard" : "discarded", name));
+      }
     }
   }
   if (status.ok() && options.wait) {

@@ -2,11 +2,101 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
+#include <google/protobuf/struct.pb.h>
 #include <google/protobuf/util/json_util.h>
 
+#include <nlohmann/json.hpp>
+#include <set>
 #include <stdexcept>
 
+#include "config/explicit_values.h"
+
 namespace zinnia {
+namespace {
+
+using google::protobuf::Descriptor;
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Struct;
+using google::protobuf::Value;
+using nlohmann::ordered_json;
+
+bool contains_nonempty_field(const Descriptor* type, std::set<const Descriptor*>& visited_types) {
+  if (type == nullptr || !visited_types.insert(type).second) {
+    return false;
+  }
+  for (int index = 0; index < type->field_count(); ++index) {
+    const FieldDescriptor& field = *type->field(index);
+    if (is_nonempty_field(field) || contains_nonempty_field(field.message_type(), visited_types)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// `value` is a message of `type`, or an array of them.
+void erase_refused_values(ordered_json& value, const Descriptor& type) {
+  for (auto entry = value.begin(); entry != value.end();) {
+    if (value.is_array()) {
+      erase_refused_values(*entry++, type);
+      continue;
+    }
+    const FieldDescriptor& field = *type.FindFieldByName(entry.key());
+    if (field.message_type() != nullptr && !field.is_map()) {
+      erase_refused_values(*entry, *field.message_type());
+    }
+    const bool is_refused =
+        is_nonempty_field(field) &&
+        (entry->empty() ||
+         !check_scalar_value(field, entry->is_string() ? entry->get<std::string>() : entry->dump())
+              .ok());
+    entry = is_refused ? value.erase(entry) : std::next(entry);
+  }
+}
+
+absl::Status check_object(const Struct& object, const Descriptor& type, const std::string& prefix);
+
+absl::Status check_value(const Value& value, const FieldDescriptor& field,
+                         const std::string& path) {
+  if (value.has_struct_value() && field.message_type() != nullptr && !field.is_map()) {
+    return check_object(value.struct_value(), *field.message_type(), path + ".");
+  }
+  const auto& items = value.list_value().values();
+  for (int index = 0; index < items.size(); ++index) {
+    const std::string item_path = absl::StrCat(path, "[", index, "]");
+    // Protobuf skips a null item and flattens a nested list, which can leave the list empty.
+    if (items[index].has_null_value() || items[index].has_list_value()) {
+      return absl::InvalidArgumentError(item_path + ": a list item cannot be null or a list");
+    }
+    if (absl::Status status = check_value(items[index], field, item_path); !status.ok()) {
+      return status;
+    }
+  }
+  absl::Status status;
+  if (value.has_null_value()) {
+    status = check_null_value(field);
+  } else if (value.has_list_value() && items.empty()) {
+    status = check_empty_list(field);
+  } else if (value.has_number_value()) {
+    status = check_scalar_value(field, absl::StrCat(value.number_value()));
+  } else if (value.has_string_value()) {
+    status = check_scalar_value(field, value.string_value());
+  }
+  return status.ok() ? status
+                     : absl::InvalidArgumentError(absl::StrCat(path, ": ", status.message()));
+}
+
+absl::Status check_object(const Struct& object, const Descriptor& type, const std::string& prefix) {
+  absl::Status status;
+  for (const auto& [key, value] : object.fields()) {
+    const FieldDescriptor* field = type.FindFieldByName(key);
+    if (field = field != nullptr ? field : type.FindFieldByCamelcaseName(key); field != nullptr) {
+      status.Update(check_value(value, *field, prefix + key));
+    }
+  }
+  return status;
+}
+
+}  // namespace
 
 std::string format_json_message(const google::protobuf::Message& message, JsonLayout layout) {
   google::protobuf::util::JsonPrintOptions options;
@@ -19,7 +109,14 @@ std::string format_json_message(const google::protobuf::Message& message, JsonLa
     throw std::runtime_error(
         absl::StrCat("cannot format ", message.GetTypeName(), " as JSON: ", status.ToString()));
   }
-  return text;
+  if (std::set<const Descriptor*> types; !contains_nonempty_field(message.GetDescriptor(), types)) {
+    return text;
+  }
+  ordered_json object = ordered_json::parse(text);
+  erase_refused_values(object, *message.GetDescriptor());
+  // Escaping all non-ASCII text keeps DEL and C1 control characters from a terminal.
+  text = object.dump(options.add_whitespace ? 1 : -1, ' ', /*ensure_ascii=*/true);
+  return options.add_whitespace ? text + "\n" : text;
 }
 
 absl::Status parse_json_message(std::string_view text, google::protobuf::Message& message,
@@ -27,14 +124,19 @@ absl::Status parse_json_message(std::string_view text, google::protobuf::Message
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = unknown_fields == UnknownFields::kIgnore;
   message.Clear();
-  const auto status =
+  auto status =
       google::protobuf::util::JsonStringToMessage({text.data(), text.size()}, &message, options);
+  // Unlike `message`, it shows which keys are present.
+  Struct object;
+  if (status.ok() && unknown_fields == UnknownFields::kReject) {
+    status = google::protobuf::util::JsonStringToMessage({text.data(), text.size()}, &object);
+  }
   if (!status.ok()) {
     return absl::InvalidArgumentError(
         absl::StrCat("invalid JSON for ", message.GetDescriptor()->name(), ": ",
                      absl::StripAsciiWhitespace(status.message().ToString())));
   }
-  return absl::OkStatus();
+  return check_object(object, *message.GetDescriptor(), "");
 }
 
 }  // namespace zinnia

@@ -11,11 +11,12 @@ namespace zinnia {
 
 enum class JsonLayout { kCompact, kIndented };
 
-// A server rejects unknown fields in requests. A client ignores them in replies, so that it works
-// with a newer server.
+// A server rejects unknown fields in requests, and the values that explicit_values.h forbids. A
+// client ignores both in replies, so that it works with a server of another version.
 enum class UnknownFields { kReject, kIgnore };
 
-// Includes scalars that have their default value. The indented layout ends with a newline.
+// Includes zero and empty values, except those that a request may not contain. The indented layout
+// ends with a newline.
 std::string format_json_message(const google::protobuf::Message& message,
                                 JsonLayout layout = JsonLayout::kCompact);
 

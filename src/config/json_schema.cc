@@ -1,5 +1,6 @@
 #include "config/json_schema.h"
 
+#include "config/explicit_values.h"
 #include "config/scalar_text.h"
 #include "config/yaml_message.h"
 
@@ -62,7 +63,7 @@ json SchemaBuilder::add_message(const Descriptor& message) {
 
 json SchemaBuilder::describe_field(const FieldDescriptor& field) {
   json schema;
-  json alternatives = json::array({{{"type", "null"}}});
+  json alternatives = is_nullable_field(field) ? json::array({{{"type", "null"}}}) : json::array();
   if (field.is_map()) {
     schema = {{"type", "object"},
               {"additionalProperties", describe_value(*field.message_type()->map_value())}};
@@ -71,6 +72,12 @@ json SchemaBuilder::describe_field(const FieldDescriptor& field) {
     alternatives.push_back(schema["items"]);
   } else {
     schema = describe_value(field);
+  }
+  if (is_nonempty_field(field)) {
+    schema["not"]["enum"] = json::array({"", json::array()});
+    if (field.cpp_type() != FieldDescriptor::CPPTYPE_STRING) {
+      schema["not"]["enum"].push_back(0);
+    }
   }
   if (dialect_ == SchemaDialect::kJson) {
     return schema;

@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "base/suggestion.h"
+#include "config/explicit_values.h"
 #include "config/scalar_text.h"
 #include "config/yaml_tree.h"
 
@@ -29,6 +30,16 @@ std::string describe_node(const YamlNode& node) {
       break;
   }
   return "null";
+}
+
+absl::Status check_explicit_value(const YamlNode& node, const FieldDescriptor& field) {
+  if (node.kind == Kind::kNull) {
+    return check_null_value(field);
+  }
+  if (node.kind == Kind::kSequence && node.items.empty()) {
+    return check_empty_list(field);
+  }
+  return node.kind == Kind::kScalar ? check_scalar_value(field, node.scalar) : absl::OkStatus();
 }
 
 std::string append_key(const std::string& path, const std::string& key) {
@@ -103,6 +114,9 @@ class DocumentReader {
 
   absl::Status read_field(const YamlNode& node, int line, const std::string& path, Message& message,
                           const FieldDescriptor& field) {
+    if (const absl::Status status = check_explicit_value(node, field); !status.ok()) {
+      return make_error(line, path, std::string(status.message()));
+    }
     if (node.kind == Kind::kNull && (field.is_repeated() || field.message_type() == nullptr)) {
       return absl::OkStatus();
     }

@@ -1,7 +1,7 @@
 // Reads YAML into any protobuf message through reflection.
 //
 // Keys are the field names of the .proto file. Enum values are written in lower case without their
-// common prefix. A null value selects an empty message and leaves any other field unset. A single
+// common prefix. Null is an empty message, list or string, subject to explicit_values.h. A single
 // value is accepted for a repeated field. A document may have the key `version`, which must be
 // kFileFormatVersion. Top-level keys that start with x- are ignored, so that they can hold anchors.
 // Every error has the form "FILE:LINE: PATH: CAUSE".

@@ -77,7 +77,7 @@ HttpRoute Api::create_history_route(const std::string& path, const std::string& 
                                     Result (Reconciler::*list_history)(size_t) const) {
   HttpRoute route = create_view_route<Result>(
       path, summary, [=](auto& views, auto& request) -> absl::StatusOr<Result> {
-        const auto limit = parse_integer("limit", get_parameter(request, "limit"));
+        const auto limit = parse_limit(request);
         if (!limit.ok()) {
           return limit.status();
         }
@@ -85,6 +85,17 @@ HttpRoute Api::create_history_route(const std::string& path, const std::string& 
       });
   route.query_parameters.emplace_back("limit");
   return route;
+}
+
+template <typename Body>
+Api::Reply Api::submit_slice_request(int success_status, const HttpRequest& request) {
+  Body body;
+  absl::Status status = parse_body(request, body);
+  if (status.ok()) {
+    body.set_slice(request.path_parameter);
+    status = submit_request(std::move(body)).status;
+  }
+  return status.ok() ? Reply(HttpReply{.status = success_status, .body = "{}"}) : status;
 }
 
 std::vector<HttpRoute> Api::create_routes() {
@@ -138,8 +149,13 @@ std::vector<HttpRoute> Api::create_slice_routes() {
       {"POST",
        "/v1/slices/*/recover",
        {},
-       std::bind_front(&Api::force_recovery, this),
+       std::bind_front(&Api::submit_slice_request<proto::RecoverRequest>, this, 202),
        {"Recover vswitches without their missing replicas", proto::RecoverRequest::descriptor()}},
+      {"POST",
+       "/v1/slices/*/acknowledge",
+       {},
+       std::bind_front(&Api::submit_slice_request<proto::AcknowledgeRequest>, this, 200),
+       {"Acknowledge a loss of state", proto::AcknowledgeRequest::descriptor()}},
       {"GET",
        "/v1/slices/*/statistics",
        {"stale"},
@@ -216,6 +232,7 @@ proto::ClusterStatus Api::build_status() {
                      controller_.get_live_replica_names());
   });
 
+  const int other_problem_count = status.problems_size();
   status.set_controller(options_.replica_name);
   status.set_quorum(has_quorum);
   if (!has_quorum) {
@@ -237,6 +254,9 @@ proto::ClusterStatus Api::build_status() {
       status.add_problems(fmt::format("controller {} is unreachable", name));
     }
   }
+  // The controllers' own problems come first, because they put the others in doubt.
+  std::ranges::rotate(*status.mutable_problems(),
+                      status.mutable_problems()->begin() + other_problem_count);
   return status;
 }
 
@@ -249,7 +269,7 @@ Api::Reply Api::get_statistics(const HttpRequest& request) {
 
 absl::StatusOr<FlowPageRequest> Api::prepare_page_request(const HttpRequest& request) {
   const auto cursor = parse_integer("cursor", get_parameter(request, "cursor"));
-  const auto limit = parse_integer("limit", get_parameter(request, "limit"), kMaxFlowLimit);
+  const auto limit = parse_limit(request, kMaxFlowLimit);
   if (!cursor.ok() || !limit.ok()) {
     return cursor.ok() ? limit.status() : cursor.status();
   }
@@ -323,16 +343,6 @@ Api::Reply Api::apply_slice(const HttpRequest& request, bool is_dry_run) {
 Api::Reply Api::delete_slice(const HttpRequest& request) {
   const absl::Status status = submit_request(DeleteSliceRequest{request.path_parameter}).status;
   return status.ok() ? Reply(HttpReply{.body = "{}"}) : status;
-}
-
-Api::Reply Api::force_recovery(const HttpRequest& request) {
-  proto::RecoverRequest recovery;
-  absl::Status status = parse_body(request, recovery);
-  if (status.ok()) {
-    recovery.set_slice(request.path_parameter);
-    status = submit_request(std::move(recovery)).status;
-  }
-  return status.ok() ? Reply(HttpReply{.status = 202, .body = "{}"}) : status;
 }
 
 Api::Reply Api::start_operation(const HttpRequest& request) {

@@ -55,7 +55,8 @@ class Api {
   Reply get_operation(const HttpRequest& request);
   Reply apply_slice(const HttpRequest& request, bool is_dry_run);
   Reply delete_slice(const HttpRequest& request);
-  Reply force_recovery(const HttpRequest& request);
+  template <typename Body>
+  Reply submit_slice_request(int success_status, const HttpRequest& request);
   Reply start_operation(const HttpRequest& request);
   Reply cancel_operation(const HttpRequest& request);
   Reply write_backup();

@@ -38,6 +38,18 @@ inline absl::StatusOr<uint64_t> parse_integer(const std::string& name, const std
   return value;
 }
 
+// Returns zero only if the query parameter `limit` is absent.
+inline absl::StatusOr<uint64_t> parse_limit(const HttpRequest& request,
+                                            uint64_t maximum = UINT64_MAX) {
+  const std::string text = get_parameter(request, "limit");
+  absl::StatusOr<uint64_t> limit = parse_integer("limit", text, maximum);
+  if (!text.empty() && limit.value_or(0) == 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("limit must be an integer from 1 to {}, not '{}'", maximum, text));
+  }
+  return limit;
+}
+
 inline absl::Status parse_body(const HttpRequest& request, google::protobuf::Message& message) {
   const absl::Status status = parse_json_message(request.body, message);
   return status.ok() ? status

@@ -15,6 +15,9 @@ namespace {
 
 constexpr size_t kMaxWaitCount = kHttpThreadCount / 2;
 constexpr Duration kCleanupInterval = 60s;
+constexpr Duration kAttachmentSampleInterval = 500ms;
+// Lets every running gateway connect to a controller that has just started.
+constexpr Duration kFirstAttachmentSampleDelay = 5s;
 
 ReconcilerOptions create_reconciler_options(const std::string& name) {
   return {.replica_name = name,
@@ -54,7 +57,8 @@ Controller::Controller(EventLoop& loop, kv::Store& store, const std::string& nam
       read_barrier_(loop, store),
       event_log_([this](const proto::MoveView& move) { move_metrics_.record_move(move); }),
       poll_timer_(loop),
-      cleanup_timer_(loop) {}
+      cleanup_timer_(loop),
+      attachment_timer_(loop) {}
 
 absl::Status Controller::start(const HostPort& switch_listen, TlsIdentityPointer tls) {
   if (absl::Status status = switch_server_.start(switch_listen, std::move(tls)); !status.ok()) {
@@ -71,6 +75,7 @@ absl::Status Controller::start(const HostPort& switch_listen, TlsIdentityPointer
   announcement_ = store_.announce_replica(
       name_, "", [this](const auto& replicas) { handle_live_replicas(replicas); });
   remove_deleted_slice_counters();
+  attachment_timer_.start(kFirstAttachmentSampleDelay, [this] { sample_attachments(); });
   schedule_poll();
   return absl::OkStatus();
 }
@@ -93,6 +98,12 @@ void Controller::wait_until(std::function<bool()> condition, Duration timeout,
     wait->callback();
     waits_.erase(wait);
   });
+}
+
+void Controller::sample_attachments() {
+  event_log_.add_observed_events(attachment_monitor_.add_sample(reconciler_.list_attachments()));
+  finish_waits();
+  attachment_timer_.start(kAttachmentSampleInterval, [this] { sample_attachments(); });
 }
 
 void Controller::stop_waits() {

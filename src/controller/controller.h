@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/attachment_monitor.h"
 #include "controller/event_log.h"
 #include "controller/move_metrics.h"
 #include "controller/read_barrier.h"
@@ -62,6 +63,7 @@ class Controller {
   void commit_transaction(StateTransaction transaction);
   void finish_waits();
   void remove_deleted_slice_counters();
+  void sample_attachments();
 
   EventLoop& loop_;
   kv::Store& store_;
@@ -71,8 +73,10 @@ class Controller {
   ReadBarrier read_barrier_;
   MoveMetrics move_metrics_;
   EventLog event_log_;
+  AttachmentMonitor attachment_monitor_;
   Timer poll_timer_;
   Timer cleanup_timer_;
+  Timer attachment_timer_;
   bool is_poll_scheduled_ = false;
   bool has_store_changed_ = false;
   bool are_waits_stopped_ = false;

@@ -11,6 +11,7 @@
 #include "config/scalar_text.h"
 #include "reconciler/interface.h"
 #include "reconciler/state/records.h"
+#include "spec/request_text.h"
 
 namespace zinnia {
 namespace {
@@ -24,7 +25,8 @@ struct ImpliedEvent {
 };
 
 std::string format_cursor(EventCursor cursor) {
-  return fmt::format("{}-{}", cursor.first, cursor.second);
+  return fmt::format("{}-{}", cursor.generation, cursor.revision) +
+         (cursor.observed_at_ms == 0 ? "" : fmt::format("-{}", cursor.observed_at_ms));
 }
 
 std::string capitalize_word(std::string word) {
@@ -57,6 +59,10 @@ void add_vswitch_events(const proto::VSwitchRecord& vswitch, const std::string& 
   if (placement.phase() == proto::Placement::PHASE_SEALING) {
     add_event(events, "RecoveryStarted", placement.seal_epoch(),
               fmt::format("{} seals its replicas; its primary was {}", path, primary));
+  }
+  if (vswitch.acknowledged_state_lost_at_s() != 0) {
+    add_event(events, "StateLossAcknowledged", vswitch.acknowledged_state_lost_at_s(),
+              "an operator acknowledged the state loss of " + path);
   }
   if (vswitch.state_lost_at_s() != 0) {
     add_event(events, "StateLost", vswitch.state_lost_at_s(),
@@ -116,12 +122,10 @@ std::vector<ImpliedEvent> list_implied_events(const proto::StoreRecord& record,
     add_move_event(record.move(), events);
   } else if (record.has_operation()) {
     const proto::OperationView& view = record.operation().view();
-    const auto* kind =
-        proto::OperationRequest::descriptor()->FindFieldByNumber(view.request().kind_case());
-    add_event(events, "Operation" + capitalize_word(format_enum(view.state())), view.id(),
-              append_detail(fmt::format("operation {} ({})", view.id(),
-                                        kind != nullptr ? kind->name() : "unknown"),
-                            view.detail()))
+    add_event(
+        events, "Operation" + capitalize_word(format_enum(view.state())), view.id(),
+        append_detail(fmt::format("operation {} ({})", view.id(), format_request(view.request())),
+                      view.detail()))
         .set_operation_id(view.id());
   }
   return events;
@@ -130,10 +134,11 @@ std::vector<ImpliedEvent> list_implied_events(const proto::StoreRecord& record,
 }  // namespace
 
 absl::StatusOr<EventCursor> parse_event_cursor(const std::string& text) {
-  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('-', 1));
+  const std::vector<std::string> parts = absl::StrSplit(text, absl::MaxSplits('-', 2));
   EventCursor cursor;
-  if (!absl::SimpleAtoi(parts.first, &cursor.first) ||
-      !absl::SimpleAtoi(parts.second, &cursor.second)) {
+  if (parts.size() < 2 || !absl::SimpleAtoi(parts[0], &cursor.generation) ||
+      !absl::SimpleAtoi(parts[1], &cursor.revision) ||
+      (parts.size() == 3 && !absl::SimpleAtoi(parts[2], &cursor.observed_at_ms))) {
     return absl::InvalidArgumentError(
         fmt::format("cursor must come from an earlier reply, such as 1-42, not '{}'", text));
   }
@@ -151,14 +156,24 @@ void EventLog::handle_reload(const kv::Snapshot& snapshot) {
 }
 
 void EventLog::handle_changes(const std::vector<kv::Change>& changes) {
-  const double time_s = read_unix_time() / 1.0s;
   for (const kv::Change& change : changes) {
-    position_.second = change.revision;
-    for (proto::ClusterEvent& event : update_record(change.key, change.value, false)) {
-      event.set_cursor(format_cursor(position_));
-      event.set_time_s(time_s);
-      events_.emplace_back(position_, std::move(event));
-    }
+    position_ = {position_.generation, change.revision};
+    append_events(update_record(change.key, change.value, false));
+  }
+}
+
+void EventLog::add_observed_events(std::vector<proto::ClusterEvent> events) {
+  if (!events.empty()) {
+    position_.observed_at_ms = std::max(position_.observed_at_ms + 1, read_unix_time() / 1ms);
+    append_events(std::move(events));
+  }
+}
+
+void EventLog::append_events(std::vector<proto::ClusterEvent> events) {
+  for (proto::ClusterEvent& event : events) {
+    event.set_cursor(format_cursor(position_));
+    event.set_time_s(read_unix_time() / 1.0s);
+    events_.emplace_back(position_, std::move(event));
   }
   for (; events_.size() > kMaxEventCount; events_.pop_front()) {
     horizon_ = std::max(horizon_, events_.front().first);

@@ -13,10 +13,17 @@
 
 namespace zinnia {
 
-// A position in the history of the store, which is the same on every replica.
-using EventCursor = std::pair<kv::Generation, kv::Revision>;
+struct EventCursor {
+  // A position in the history of the store, which is the same on every replica.
+  kv::Generation generation = 0;
+  kv::Revision revision = 0;
+  // Unix time of an observation that followed that position, or zero.
+  int64_t observed_at_ms = 0;
 
-// Parses GENERATION-REVISION.
+  auto operator<=>(const EventCursor&) const = default;
+};
+
+// Parses GENERATION-REVISION[-OBSERVED_AT_MS].
 absl::StatusOr<EventCursor> parse_event_cursor(const std::string& text);
 
 // Derives events from the store's changes, and keeps the newest ones in memory.
@@ -28,6 +35,8 @@ class EventLog {
 
   void handle_reload(const kv::Snapshot& snapshot);
   void handle_changes(const std::vector<kv::Change>& changes);
+  // Adds events that this replica has observed and that the store does not record.
+  void add_observed_events(std::vector<proto::ClusterEvent> events);
 
   bool has_events_after(EventCursor cursor) const {
     return !events_.empty() && events_.back().first > cursor;
@@ -37,6 +46,8 @@ class EventLog {
   proto::EventList read_events(std::optional<EventCursor> cursor, size_t limit) const;
 
  private:
+  // Adds `events` at `position_`.
+  void append_events(std::vector<proto::ClusterEvent> events);
   // Returns the events that `value` implies and the key's previous value did not.
   std::vector<proto::ClusterEvent> update_record(std::string_view key,
                                                  const std::optional<std::string>& value,

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/suggestion.h"
+#include "controller/attachment_trace.h"
 #include "controller/loop_call.h"
 #include "controller/switch_queries.h"
 #include "function/common/protocol_names.h"
@@ -87,6 +88,30 @@ absl::Status check_attachment(const Locations& locations, const std::string& sli
                                                name, suggest_name(name, names)));
 }
 
+// Each packet on a link, and the link end that sent it.
+using PacketQueue = std::deque<std::pair<proto::TracedPacket, std::string>>;
+
+proto::TracedPacket make_traced_packet(const std::string& frame, const std::string& peer) {
+  proto::TracedPacket packet;
+  packet.set_frame(frame);
+  packet.set_summary(summarize_frame(frame));
+  packet.set_peer(peer);
+  return packet;
+}
+
+void add_attachment_outputs(const proto::SliceSpec& spec, const std::string& name,
+                            const AttachmentTrace& outputs, PacketQueue& queue,
+                            proto::Trace& trace) {
+  const std::string peer = find_peer(spec, name);
+  for (const std::string& frame : outputs.frames_to_slice) {
+    queue.emplace_back(make_traced_packet(frame, peer), name);
+  }
+  for (const std::string& frame : outputs.frames_to_tenant) {
+    proto::TracedPacket& delivery = *trace.add_deliveries() = make_traced_packet(frame, name);
+    delivery.set_port(parse_link_end(peer).value_or(LinkEnd{}).port);
+  }
+}
+
 // Appends `input` to `query`, which holds the trace's earlier inputs to the vswitch.
 absl::StatusOr<proto::TraceHop> trace_hop(EventLoop& loop, Controller& controller,
                                           const proto::SliceSpec& spec,
@@ -134,14 +159,12 @@ absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller
       !status.ok()) {
     return status;
   }
-  // Each packet on a link, and the link end that sent it.
-  std::deque<std::pair<proto::TracedPacket, std::string>> queue(1);
-  queue[0].first.set_frame(request.frame());
-  queue[0].first.set_summary(summarize_frame(request.frame()));
-  queue[0].first.set_peer(find_peer(slice->spec(), request.attachment()));
-  queue[0].second = request.attachment();
-
+  PacketQueue queue;
   proto::Trace trace;
+  TraceDrops& drops = *trace.mutable_drops();
+  add_attachment_outputs(slice->spec(), request.attachment(),
+                         trace_ingress(*slice, request.attachment(), request.frame(), drops), queue,
+                         trace);
   std::map<EndpointId, proto::Query> queries;
   for (; !queue.empty(); queue.pop_front()) {
     auto& [packet, sender] = queue.front();
@@ -151,7 +174,9 @@ absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller
       return absl::UnavailableError("the slice's links changed during the trace");
     }
     if (end.is_attachment()) {
-      *trace.add_deliveries() = packet;
+      add_attachment_outputs(slice->spec(), end.endpoint,
+                             trace_egress(*slice, end.endpoint, packet.frame(), drops), queue,
+                             trace);
       continue;
     }
     if (trace.hops_size() == kMaxHopCount) {
@@ -169,7 +194,7 @@ absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller
       queue.emplace_back(output, format_link_end({end.endpoint, output.port()}));
     }
     for (const auto& drop : hop->drops()) {
-      (*trace.mutable_drops())[drop.first] += drop.second;
+      drops[drop.first] += drop.second;
     }
     *trace.add_hops() = *std::move(hop);
   }

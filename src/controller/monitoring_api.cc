@@ -54,7 +54,7 @@ HttpRoute Api::create_metrics_route() {
 }
 
 Api::Reply Api::get_events(const HttpRequest& request) {
-  const auto limit = parse_integer("limit", get_parameter(request, "limit"), kMaxEventLimit);
+  const auto limit = parse_limit(request, kMaxEventLimit);
   const absl::StatusOr<Duration> timeout = parse_wait_timeout(request);
   if (!limit.ok() || !timeout.ok()) {
     return limit.ok() ? timeout.status() : limit.status();

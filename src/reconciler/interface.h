@@ -70,8 +70,9 @@ struct CancelRequest {
   uint64_t id = 0;
 };
 
-using ApiRequest = std::variant<ApplySliceRequest, DeleteSliceRequest, proto::OperationRequest,
-                                CancelRequest, proto::RecoverRequest, RotateKeyRequest>;
+using ApiRequest =
+    std::variant<ApplySliceRequest, DeleteSliceRequest, proto::OperationRequest, CancelRequest,
+                 proto::RecoverRequest, proto::AcknowledgeRequest, RotateKeyRequest>;
 
 struct ApiResponse {
   RequestId request_id = 0;

@@ -302,6 +302,10 @@ absl::StatusOr<proto::SwitchView> Reconciler::get_switch(const std::string& name
   return absl::NotFoundError(fmt::format("unknown switch \"{}\"", name));
 }
 
+std::vector<proto::AttachmentView> Reconciler::list_attachments() const {
+  return build_attachment_views(components_->state);
+}
+
 proto::SliceList Reconciler::list_slices() const {
   proto::SliceList list;
   for (const proto::StoreRecord* record : components_->state.store.list_records(kSlicePrefix)) {
@@ -338,10 +342,7 @@ proto::OperationList Reconciler::list_operations(size_t limit) const {
   proto::OperationList list;
   for (const proto::OperationRecord* operation :
        list_by_creation(state.store, kOperationPrefix, &proto::StoreRecord::operation, limit)) {
-    proto::OperationView& view = *list.add_operations() = build_operation_view(state, *operation);
-    if (limit != 0) {
-      view.clear_moves();
-    }
+    *list.add_operations() = build_operation_view(state, *operation, limit == 0);
   }
   return list;
 }

@@ -192,6 +192,26 @@ absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::VxlanAttachment& spe
   return VxlanConfig{*local, *remote, spec.vni(), mtu};
 }
 
+absl::StatusOr<std::vector<IpPrefix>> parse_stream_peers(const proto::StreamAttachment& spec) {
+  if (spec.listen().starts_with("unix:") && !spec.peers().empty()) {
+    return make_error("stream.peers",
+                      "only a TCP socket has peers; file modes protect a Unix socket");
+  }
+  const auto parse_peer = [](const std::string& text) -> absl::StatusOr<IpPrefix> {
+    absl::StatusOr<IpPrefix> prefix = parse_ip_prefix(text);
+    if (prefix.ok() && prefix->is_ipv6) {
+      return absl::InvalidArgumentError(fmt::format("expected an IPv4 prefix, got {:?}", text));
+    }
+    return prefix;
+  };
+  std::vector<IpPrefix> peers;
+  if (absl::Status status = parse_list("stream.peers", spec.peers(), parse_peer, peers);
+      !status.ok()) {
+    return status;
+  }
+  return peers;
+}
+
 absl::StatusOr<RoutingConfig> parse_routing_config(const proto::AttachmentSpec& spec,
                                                    uint64_t attachment_id) {
   RoutingConfig config;
@@ -253,6 +273,9 @@ absl::StatusOr<AttachmentClaim> parse_claim(const proto::AttachmentSpec& spec) {
   const absl::StatusOr<ListenAddress> address = parse_listen_address(spec.stream().listen());
   if (!address.ok()) {
     return make_error("stream.listen", std::string(address.status().message()));
+  }
+  if (const auto peers = parse_stream_peers(spec.stream()); !peers.ok()) {
+    return peers.status();
   }
   return AttachmentClaim{.stream = *address};
 }

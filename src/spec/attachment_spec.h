@@ -19,6 +19,8 @@ namespace zinnia {
 inline constexpr uint16_t kDefaultVxlanPort = 4789;
 inline constexpr uint32_t kDefaultVxlanMtu = 1450;
 inline constexpr int kMaxRoutingListSize = 64;
+// The AttachmentStatus.error of a port that is still being opened and has not failed.
+inline constexpr char kPortOpeningMessage[] = "the port is opening";
 
 struct VxlanConfig {
   Address local;
@@ -28,6 +30,8 @@ struct VxlanConfig {
 };
 
 absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::VxlanAttachment& spec);
+
+absl::StatusOr<std::vector<IpPrefix>> parse_stream_peers(const proto::StreamAttachment& spec);
 
 using MacAddress = std::array<uint8_t, 6>;
 

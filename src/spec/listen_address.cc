@@ -29,10 +29,10 @@ absl::StatusOr<ListenAddress> parse_listen_address(std::string_view text) {
     return absl::InvalidArgumentError(fmt::format("the socket path has {} bytes; the maximum is {}",
                                                   path.size(), kMaxUnixPathBytes));
   }
-  if (!path.starts_with('/') || path.ends_with('/') ||
+  if (!(path.starts_with('/') || path.starts_with("./")) || path.ends_with('/') ||
       std::ranges::any_of(path, absl::ascii_iscntrl)) {
-    return absl::InvalidArgumentError(
-        fmt::format("expected the absolute path of a socket after unix:, got \"{}\"", path));
+    return absl::InvalidArgumentError(fmt::format(
+        "expected the absolute path of a socket, or ./NAME, after unix:, got \"{}\"", path));
   }
   return ListenAddress{.unix_path = std::filesystem::path(path).lexically_normal()};
 }

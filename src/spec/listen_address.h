@@ -11,7 +11,8 @@ namespace zinnia {
 
 // The value of StreamAttachment.listen.
 struct ListenAddress {
-  // The absolute, normalized path of a Unix socket. Empty for TCP.
+  // The normalized path of a Unix socket, which may be relative to the working directory. Empty for
+  // TCP.
   std::string unix_path;
   Address tcp_address;
 

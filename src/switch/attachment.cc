@@ -26,13 +26,13 @@ EventLoop& AttachmentContext::get_setup_thread() {
 
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(const proto::AttachmentSpec& spec,
                                                                   AttachmentContext& context,
-                                                                  AttachmentHandlers handlers) {
+                                                                  AttachmentHandlers handlers,
+                                                                  bool was_open) {
   if (spec.has_stream()) {
-    return create_stream_attachment(spec.stream(), context.poller, context.buffer,
-                                    std::move(handlers));
+    return create_stream_attachment(spec.stream(), context, std::move(handlers));
   }
   if (spec.has_tap()) {
-    return create_tap_attachment(spec.tap(), context, std::move(handlers));
+    return create_tap_attachment(spec.tap(), context, std::move(handlers), was_open);
   }
   if (spec.has_vxlan()) {
     return create_vxlan_attachment(spec.vxlan(), context, std::move(handlers));

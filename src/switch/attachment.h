@@ -72,9 +72,11 @@ class AttachmentContext {
   std::thread setup_thread_;
 };
 
-// Opens the kind of attachment that `spec` names.
+// Opens the kind of attachment that `spec` names. `was_open` is whether this or an earlier process
+// of the gateway has had the same port open.
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(const proto::AttachmentSpec& spec,
                                                                   AttachmentContext& context,
-                                                                  AttachmentHandlers handlers);
+                                                                  AttachmentHandlers handlers,
+                                                                  bool was_open = false);
 
 }  // namespace zinnia

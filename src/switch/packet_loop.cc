@@ -168,7 +168,8 @@ absl::Status PacketLoop::open_attachment(EndpointId id, const proto::AttachmentS
                         id](proto::DropReason reason) { node_.count_ingress_drop(id, reason); },
             .on_egress_resumed = [this, id] { node_.resume_egress(id); },
             .on_status_changed = [this, id] { node_.reopen_attachment(id); },
-        });
+        },
+        spec.has_tap() && opened_tap_names_[id] == spec.tap().name());
     if (!attachment.ok()) {
       return attachment.status();
     }
@@ -176,13 +177,26 @@ absl::Status PacketLoop::open_attachment(EndpointId id, const proto::AttachmentS
   }
   const AttachmentPort& attachment = *attachments_[id];
   absl::Status status = attachment.get_status();
-  if (!status.ok() && !attachment.is_opening()) {
-    close_attachment(id);
+  if (status.ok()) {
+    opened_tap_names_[id] = spec.tap().name();
+  } else if (!attachment.is_opening()) {
+    attachments_.erase(id);
   }
   return status;
 }
 
-void PacketLoop::close_attachment(EndpointId id) { attachments_.erase(id); }
+void PacketLoop::close_attachment(EndpointId id) {
+  attachments_.erase(id);
+  opened_tap_names_.erase(id);
+}
+
+void PacketLoop::record_former_tap_devices(const proto::ControllerMessage& message) {
+  for (const proto::AttachmentUpdate& update : message.attachments()) {
+    if (update.had_tap_device() && !update.deleted()) {
+      opened_tap_names_[update.attachment_id()] = update.spec().tap().name();
+    }
+  }
+}
 
 EgressResult PacketLoop::write_egress(EndpointId id, Bytes records) {
   const auto entry = attachments_.find(id);

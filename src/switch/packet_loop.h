@@ -42,6 +42,9 @@ class PacketLoop final : private Host {
   // Adds the fields that the node does not know.
   void complete_load_report(proto::LoadReport& report) const;
 
+  // Call it before the node handles `message`.
+  void record_former_tap_devices(const proto::ControllerMessage& message);
+
  private:
   void read_tunnel();
   // Processes one batch of input. Returns the next deadline.
@@ -68,6 +71,8 @@ class PacketLoop final : private Host {
   // Empty unless the switch is a gateway.
   std::optional<AttachmentContext> attachment_context_;
   absl::flat_hash_map<EndpointId, std::unique_ptr<AttachmentPort>> attachments_;
+  // The TAP device that each attachment last had open, in this or an earlier process.
+  absl::flat_hash_map<EndpointId, std::string> opened_tap_names_;
   SpinPolicy spin_policy_;
   // Zero unless the switch is a gateway.
   Duration batch_interval_;

@@ -14,10 +14,11 @@ constexpr size_t kMaxReadsBeforeReplacement = 256;
 
 class StreamAttachment final : public AttachmentPort {
  public:
-  StreamAttachment(std::unique_ptr<StreamListener> listener, Poller& poller, MutableBytes buffer,
+  StreamAttachment(std::unique_ptr<StreamListener> listener, AttachmentContext& context,
                    AttachmentHandlers handlers)
-      : poller_(poller),
-        buffer_(buffer),
+      : poller_(context.poller),
+        buffer_(context.buffer),
+        switch_drop_counts_(context.drop_counts),
         handlers_(std::move(handlers)),
         listener_handler_([this](uint32_t /*events*/) { accept_client(); }),
         client_handler_([this](uint32_t events) { serve_client(events); }),
@@ -65,10 +66,16 @@ class StreamAttachment final : public AttachmentPort {
         ++replacement_read_count_ < kMaxReadsBeforeReplacement) {
       return;
     }
-    FileDescriptor client = listener_->accept_client();
+    FileDescriptor client = listener_->accept_client(client_);
+    const int error = client.is_open() ? 0 : errno;
+    if (error == EACCES) {
+      ++switch_drop_counts_["stream_client_refused"];
+      replacement_read_count_ = 0;
+    }
     // After a failure such as EMFILE the listener stays readable; wait for the next client instead
     // of spinning.
-    const uint32_t events = client.is_open() || errno == EAGAIN ? EPOLLIN : EPOLLIN | EPOLLET;
+    const uint32_t events =
+        error == 0 || error == EAGAIN || error == EACCES ? EPOLLIN : EPOLLIN | EPOLLET;
     if (events != listener_events_) {
       watch_listener(events).IgnoreError();
     }
@@ -158,6 +165,7 @@ class StreamAttachment final : public AttachmentPort {
 
   Poller& poller_;
   MutableBytes buffer_;
+  std::map<std::string_view, uint64_t>& switch_drop_counts_;
   AttachmentHandlers handlers_;
   Poller::Handler listener_handler_;
   Poller::Handler client_handler_;
@@ -174,14 +182,13 @@ class StreamAttachment final : public AttachmentPort {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_stream_attachment(
-    const proto::StreamAttachment& spec, Poller& poller, MutableBytes buffer,
-    AttachmentHandlers handlers) {
-  auto listener = StreamListener::open_listener(spec.listen());
+    const proto::StreamAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers) {
+  auto listener = StreamListener::open_listener(spec);
   if (!listener.ok()) {
     return listener.status();
   }
   auto attachment =
-      std::make_unique<StreamAttachment>(*std::move(listener), poller, buffer, std::move(handlers));
+      std::make_unique<StreamAttachment>(*std::move(listener), context, std::move(handlers));
   if (absl::Status status = attachment->watch_listener(EPOLLIN); !status.ok()) {
     return status;
   }

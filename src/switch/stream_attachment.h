@@ -9,9 +9,8 @@ namespace zinnia {
 inline constexpr size_t kMaxStreamRecordSize = 65536 + 4096;
 
 // A listening socket with at most one client, which exchanges Ethernet frames as records. A new
-// client replaces the previous one.
+// client that StreamListener admits replaces the previous one.
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_stream_attachment(
-    const proto::StreamAttachment& spec, Poller& poller, MutableBytes buffer,
-    AttachmentHandlers handlers);
+    const proto::StreamAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers);
 
 }  // namespace zinnia

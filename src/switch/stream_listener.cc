@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <algorithm>
+
 #include "spec/listen_address.h"
 
 namespace zinnia {
@@ -14,6 +16,22 @@ namespace {
 constexpr int kSocketType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kSocketBufferSize = 8 << 20;
 constexpr int kBacklog = 16;
+// The umask may restrict it further.
+constexpr mode_t kSocketFileMode = 0660;
+constexpr int kKeepaliveIntervalS = 1;
+// The kernel's maximum: keepalives only show whether a client may be replaced.
+constexpr int kKeepaliveCount = 127;
+constexpr int kMaxUnansweredCount = 2;
+
+// Whether the other end of a TCP connection acknowledges segments and keepalive probes.
+bool is_responsive(const FileDescriptor& connection) {
+  tcp_info state{};
+  socklen_t size = sizeof(state);
+  return connection.is_open() &&
+         getsockopt(connection.get_value(), IPPROTO_TCP, TCP_INFO, &state, &size) == 0 &&
+         state.tcpi_state == TCP_ESTABLISHED &&
+         std::max(state.tcpi_retransmits, state.tcpi_probes) <= kMaxUnansweredCount;
+}
 
 bool is_stale_socket(const sockaddr_un& address) {
   struct stat file{};
@@ -31,19 +49,21 @@ bool is_stale_socket(const sockaddr_un& address) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<StreamListener>> StreamListener::open_listener(
-    const std::string& address) {
-  const absl::StatusOr<ListenAddress> parsed = parse_listen_address(address);
-  if (!parsed.ok()) {
-    return parsed.status();
+    const proto::StreamAttachment& spec) {
+  const absl::StatusOr<ListenAddress> parsed = parse_listen_address(spec.listen());
+  const auto peers = parse_stream_peers(spec);
+  if (!parsed.ok() || !peers.ok()) {
+    return parsed.ok() ? peers.status() : parsed.status();
   }
   auto listener = std::make_unique<StreamListener>();
+  listener->peers_ = *peers;
   absl::Status status = parsed->unix_path.empty() ? listener->bind_tcp_socket(parsed->tcp_address)
                                                   : listener->bind_unix_socket(parsed->unix_path);
   if (status.ok() && listen(listener->socket_.get_value(), kBacklog) != 0) {
     status = make_errno_status("listen");
   }
   if (!status.ok()) {
-    return absl::Status(status.code(), fmt::format("cannot listen on {:?}: {}", address,
+    return absl::Status(status.code(), fmt::format("cannot listen on {:?}: {}", spec.listen(),
                                                    std::string(status.message())));
   }
   return listener;
@@ -65,7 +85,7 @@ absl::Status StreamListener::bind_unix_socket(const std::string& path) {
   }
   socket_ = FileDescriptor(socket(AF_UNIX, kSocketType, 0));
   struct stat file{};
-  if (!socket_.is_open() ||
+  if (!socket_.is_open() || fchmod(socket_.get_value(), kSocketFileMode) != 0 ||
       bind(socket_.get_value(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0 ||
       lstat(path.c_str(), &file) != 0) {
     return make_errno_status("bind");
@@ -85,14 +105,35 @@ absl::Status StreamListener::bind_tcp_socket(Address address) {
   return absl::OkStatus();
 }
 
-FileDescriptor StreamListener::accept_client() {
-  FileDescriptor client(
-      accept4(socket_.get_value(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (client.is_open() && path_.empty()) {
+bool StreamListener::admit_peer(uint32_t ip_address) {
+  if (peers_.empty()) {
+    peers_.push_back({.first = ip_address, .last = ip_address});
+  }
+  return std::ranges::any_of(peers_, [&](const IpPrefix& peer) {
+    return peer.first <= ip_address && ip_address <= peer.last;
+  });
+}
+
+FileDescriptor StreamListener::accept_client(const FileDescriptor& current_client) {
+  sockaddr_in remote{};
+  socklen_t size = sizeof(remote);
+  FileDescriptor client(accept4(socket_.get_value(), reinterpret_cast<sockaddr*>(&remote), &size,
+                                SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!client.is_open()) {
+    return client;
+  }
+  if (!path_.empty()) {
+    set_socket_buffer_sizes(client, kSocketBufferSize);
+  } else if (!admit_peer(ntohl(remote.sin_addr.s_addr)) || is_responsive(current_client)) {
+    client = FileDescriptor();
+    errno = EACCES;
+  } else {
     // TCP sizes its own buffers, up to limits that are higher than an unprivileged process may set.
     set_socket_option(client, IPPROTO_TCP, TCP_NODELAY, 1);
-  } else if (client.is_open()) {
-    set_socket_buffer_sizes(client, kSocketBufferSize);
+    set_socket_option(client, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalS);
+    set_socket_option(client, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);
+    set_socket_option(client, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveCount);
+    set_socket_option(client, SOL_SOCKET, SO_KEEPALIVE, 1);
   }
   return client;
 }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "spec/attachment_spec.h"
 #include "switch/file_descriptor.h"
 
 namespace zinnia {
@@ -14,24 +15,29 @@ namespace zinnia {
 // destroyed.
 class StreamListener {
  public:
-  // `address` is A.B.C.D:PORT or unix:PATH. An existing PATH is replaced only if it is a socket
-  // that nobody holds.
-  static absl::StatusOr<std::unique_ptr<StreamListener>> open_listener(const std::string& address);
+  // An existing file is replaced only if it is a socket that nobody holds.
+  static absl::StatusOr<std::unique_ptr<StreamListener>> open_listener(
+      const proto::StreamAttachment& spec);
 
   ~StreamListener();
 
   const FileDescriptor& get_descriptor() const { return socket_; }
-  // Returns a non-blocking connection, or no descriptor with the cause in errno.
-  FileDescriptor accept_client();
+  // Returns a non-blocking connection that may replace `current_client`, or no descriptor with the
+  // cause in errno. The cause is EACCES for a TCP client that is not a peer, or that would replace
+  // a responsive one.
+  FileDescriptor accept_client(const FileDescriptor& current_client);
 
  private:
   absl::Status bind_unix_socket(const std::string& path);
   absl::Status bind_tcp_socket(Address address);
+  bool admit_peer(uint32_t ip_address);
 
   FileDescriptor socket_;
   // Empty for TCP.
   std::string path_;
   ino_t inode_ = 0;
+  // If the specification has none, empty until the first TCP client connects.
+  std::vector<IpPrefix> peers_;
 };
 
 }  // namespace zinnia

@@ -160,6 +160,7 @@ class SwitchDaemon {
   void handle_message(size_t session_index, ConnectionId id,
                       const proto::ControllerMessage& message) {
     Node& node = packet_loop_->get_node();
+    packet_loop_->record_former_tap_devices(message);
     node.handle_control(message, packet_loop_->get_time());
     for (const proto::Query& query : message.queries()) {
       proto::SwitchEnvelope envelope;

@@ -4,11 +4,13 @@
 #include <fmt/format.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/uio.h>
 
 #include "attachment/offload.h"
 #include "attachment/tcp_coalescer.h"
+#include "spec/attachment_spec.h"
 
 namespace zinnia {
 namespace {
@@ -17,7 +19,7 @@ namespace {
 constexpr int kQueueLength = 10000;
 constexpr size_t kMaxReadsPerDispatch = 64;
 
-absl::StatusOr<FileDescriptor> open_device(const std::string& name) {
+absl::StatusOr<FileDescriptor> open_device(const std::string& name, bool was_open) {
   const auto make_error = [&](std::string_view operation) {
     const bool is_denied = errno == EPERM || errno == EACCES;
     return absl::UnavailableError(fmt::format(
@@ -52,10 +54,16 @@ absl::StatusOr<FileDescriptor> open_device(const std::string& name) {
   // This is refused in a user namespace, where the device works with the default length.
   ioctl(control.get_value(), SIOCSIFTXQLEN, &request);
   request.ifr_flags = IFF_UP | IFF_BROADCAST | IFF_MULTICAST;
-  if (ioctl(control.get_value(), SIOCSIFFLAGS, &request) != 0) {
+  if (!was_open && ioctl(control.get_value(), SIOCSIFFLAGS, &request) != 0) {
     return make_error("set up");
   }
   return device;
+}
+
+// The descriptor is writable only while the device is up, in whichever namespace it is.
+bool is_device_up(const FileDescriptor& device) {
+  pollfd request{.fd = device.get_value(), .events = POLLOUT};
+  return poll(&request, 1, 0) == 1 && request.revents == POLLOUT;
 }
 
 // Passes from the setup thread to the packet thread and back.
@@ -67,27 +75,29 @@ struct Device {
 
 class TapAttachment final : public AttachmentPort {
  public:
-  TapAttachment(const std::string& name, AttachmentContext& context, AttachmentHandlers handlers)
+  TapAttachment(const std::string& name, AttachmentContext& context, AttachmentHandlers handlers,
+                bool was_open)
       : name_(name),
         context_(context),
         handlers_(std::move(handlers)),
-        handler_([this](uint32_t /*events*/) { read_packets(); }),
-        status_(absl::StatusCode::kUnavailable, fmt::format("opening TAP device {}", name)),
+        handler_([this](uint32_t events) { handle_events(events); }),
+        status_(absl::StatusCode::kUnavailable, kPortOpeningMessage),
         device_(std::make_shared<Device>()) {
-    device_->on_opened = [this] { finish_opening(); };
-    context_.get_setup_thread().post_task([device = device_, name, &tasks = context_.tasks] {
-      device->descriptor = open_device(name);
-      tasks.post_task([device] {
-        if (device->on_opened) {
-          device->on_opened();
-        }
-      });
-    });
+    device_->on_opened = [this, was_open] { finish_opening(was_open); };
+    context_.get_setup_thread().post_task(
+        [device = device_, name, was_open, &tasks = context_.tasks] {
+          device->descriptor = open_device(name, was_open);
+          tasks.post_task([device] {
+            if (device->on_opened) {
+              device->on_opened();
+            }
+          });
+        });
   }
 
   ~TapAttachment() override {
     device_->on_opened = nullptr;
-    if (status_.ok()) {
+    if (is_watched_) {
       context_.poller.unwatch_descriptor(*device_->descriptor);
     }
     context_.get_setup_thread().post_task(
@@ -125,12 +135,27 @@ class TapAttachment final : public AttachmentPort {
   }
 
  private:
-  void finish_opening() {
-    is_opening_ = false;
-    status_ = device_->descriptor.ok()
-                  ? context_.poller.watch_descriptor(*device_->descriptor, EPOLLIN, handler_)
-                  : device_->descriptor.status();
+  void finish_opening(bool must_be_up) {
+    const absl::StatusOr<FileDescriptor>& descriptor = device_->descriptor;
+    const bool is_down = descriptor.ok() && must_be_up && !is_device_up(*descriptor);
+    status_ = descriptor.ok() ? context_.poller.watch_descriptor(
+                                    *descriptor, is_down ? EPOLLIN | EPOLLOUT : EPOLLIN, handler_)
+                              : descriptor.status();
+    is_watched_ = status_.ok();
+    is_opening_ = is_watched_ && is_down;
+    if (is_opening_) {
+      status_ = absl::UnavailableError(
+          fmt::format("TAP device {} was recreated or is down; configure it and set it up", name_));
+    }
     handlers_.on_status_changed();
+  }
+
+  void handle_events(uint32_t events) {
+    if ((events & EPOLLOUT) != 0) {
+      finish_opening(false);
+    } else {
+      read_packets();
+    }
   }
 
   void read_packets() {
@@ -143,6 +168,7 @@ class TapAttachment final : public AttachmentPort {
       if (size < 0) {
         if (errno == EBADFD) {
           context_.poller.unwatch_descriptor(*device_->descriptor);
+          is_watched_ = is_opening_ = false;
           status_ = absl::UnavailableError(fmt::format("TAP device {} was deleted", name_));
           handlers_.on_status_changed();
         }
@@ -163,6 +189,7 @@ class TapAttachment final : public AttachmentPort {
   Poller::Handler handler_;
   absl::Status status_;
   bool is_opening_ = true;
+  bool is_watched_ = false;
   std::shared_ptr<Device> device_;
   TcpCoalescer coalescer_;
   std::vector<iovec> vectors_;
@@ -172,8 +199,8 @@ class TapAttachment final : public AttachmentPort {
 
 std::unique_ptr<AttachmentPort> create_tap_attachment(const proto::TapAttachment& spec,
                                                       AttachmentContext& context,
-                                                      AttachmentHandlers handlers) {
-  return std::make_unique<TapAttachment>(spec.name(), context, std::move(handlers));
+                                                      AttachmentHandlers handlers, bool was_open) {
+  return std::make_unique<TapAttachment>(spec.name(), context, std::move(handlers), was_open);
 }
 
 }  // namespace zinnia

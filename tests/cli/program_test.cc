@@ -43,6 +43,7 @@ TEST_F(CliTest, EachEndpointSourceOverridesTheOnesBelowIt) {
   EXPECT_THAT(resolve_endpoints({}).value(), ElementsAre("127.0.0.1:7480"));
   write_file("zinnia/config.yaml", "endpoints: config:1");
   EXPECT_THAT(resolve_endpoints({}).value(), ElementsAre("config:1"));
+  std::filesystem::remove("zinnia/config.yaml");
   write_file("zinnia/lab.yaml", "endpoints: [lab:1, lab:2]");
   EXPECT_THAT(resolve_endpoints({}).value(), ElementsAre("lab:1", "lab:2"));
   setenv("ZINNIA_CONFIG", "other.yaml", 1);
@@ -53,6 +54,24 @@ TEST_F(CliTest, EachEndpointSourceOverridesTheOnesBelowIt) {
   EXPECT_THAT(resolve_endpoints({}).value(), ElementsAre("a:1", "b:2"));
   EXPECT_THAT(resolve_endpoints("option:1").value(), ElementsAre("option:1"));
   EXPECT_FALSE(resolve_endpoints("").ok());
+}
+
+TEST_F(CliTest, TwoConfiguredClustersNeedAnExplicitChoice) {
+  for (const char* name : {"ZINNIA_ENDPOINTS", "ZINNIA_CONFIG", "ZINNIA_TLS_DIRECTORY"}) {
+    unsetenv(name);
+  }
+  setenv("XDG_CONFIG_HOME", directory_.c_str(), 1);
+  std::filesystem::create_directories("zinnia/tls");
+  write_file("zinnia/lab.yaml", "endpoints: lab:1");
+  EXPECT_THAT(resolve_endpoints({}).status().ToString(), HasSubstr("two clusters"));
+  std::filesystem::remove("zinnia/tls");
+  write_file("zinnia/config.yaml", "endpoints: config:1");
+  EXPECT_THAT(resolve_endpoints({}).status().ToString(),
+              testing::ContainsRegex("--config .*/config.yaml.*--config .*/lab.yaml"));
+  EXPECT_THAT(resolve_tls_identity({}, "").status().ToString(), HasSubstr("two clusters"));
+  setenv("ZINNIA_ENDPOINTS", "variable:1", 1);
+  EXPECT_THAT(resolve_endpoints({}, "zinnia/config.yaml").value(), ElementsAre("config:1"));
+  EXPECT_THAT(resolve_endpoints({}, "zinnia/lab.yaml").value(), ElementsAre("lab:1"));
 }
 
 }  // namespace

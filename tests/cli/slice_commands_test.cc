@@ -61,7 +61,8 @@ TEST_F(CliTest, ApplySendsNothingIfALaterFileIsInvalid) {
   for (const auto& [text, expected_error] : std::vector<std::pair<std::string, std::string>>{
            {edit_example("to: wan", "to: wam"), "bad.yaml:29: links[1].to: unknown attachment"},
            {edit_example("acme", "billing"), R"(bad.yaml:4: name: slice "billing" is already)"},
-           {edit_example("7002", "7004"), R"(bad.yaml:11: attachments[1].stream.listen: slice "b)"},
+           {edit_example("acme-wan", "billing-uplink"),
+            R"(bad.yaml:11: attachments[1].stream.listen: slice "b)"},
            {edit_example("udp_s", "udp"),
             R"(bad.yaml:26: vswitches[0].functions[0].firewall.t)"}}) {
     write_file("bad.yaml", text);

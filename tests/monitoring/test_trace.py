@@ -6,7 +6,7 @@ import pytest
 from scapy.layers.inet import ICMP, IP, TCP, UDP
 from scapy.layers.l2 import Ether
 
-from harness import serialize_frame
+from harness import ETHERNET, serialize_frame
 from monitoring_support import FIREWALL, NAT, make_request, run_zinnia, run_zinnia_json
 
 
@@ -123,3 +123,21 @@ def test_bad_input_is_refused(cluster, create_slice):
             (["lan", "--hex", "00"], 2, "bytes, not 1")]:
         assert message in run_zinnia(cluster, "trace", name, "--from", *arguments,
                                      exit_code=exit_code)
+
+
+def test_routed_attachments_apply_their_routes_and_mtu(cluster, create_slice):
+    tenant = create_slice(FIREWALL, attachments=[
+        {"name": "lan", "addresses": ["10.0.0.1/24"]},
+        {"name": "wan", "addresses": ["192.0.2.1/24"], "mtu": 576}])
+
+    def trace_packet(*arguments):
+        trace = run_zinnia_json(cluster, "trace", tenant.spec["name"], "--from", "lan", *arguments)
+        return [packet["peer"] for packet in trace["deliveries"]], trace["drops"]
+
+    assert trace_packet("icmp", "10.0.0.2", "192.0.2.9") == (["wan"], {})
+    assert trace_packet("icmp", "10.0.0.2", "198.51.100.1") == ([], {"no_route": "1"})
+    assert trace_packet("icmp", "10.0.0.2", "10.0.0.1") == (["lan"], {})
+    assert trace_packet("icmp", "10.0.0.2", "192.0.2.9", "--vlan", 5) == (
+        [], {"not_for_gateway": "1"})
+    frame = ETHERNET / IP(src="10.0.0.2", dst="192.0.2.9", flags="DF") / UDP() / bytes(600)
+    assert trace_packet("--hex", bytes(frame).hex()) == (["lan"], {"too_big": "1"})

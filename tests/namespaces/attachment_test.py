@@ -6,6 +6,7 @@ import os
 import pathlib
 import re
 import socket
+import subprocess
 import struct
 import sys
 
@@ -130,6 +131,32 @@ class AttachmentTest(NamespaceTest):
         self.cluster.run_cli("delete", "slice", "change")
         lab.wait_until(lambda: device_name not in dict(map(reversed, socket.if_nameindex())),
                        "removal of the device")
+
+    def test_a_recreated_tap_device_is_not_ready_until_it_is_set_up(self):
+        client, server, _ = self.create_path("restart", "tap", [FIREWALL])
+        self.addCleanup(self.cluster.run_cli, "delete", "slice", "restart")
+
+        def get_slice():
+            return self.cluster.run_cli("describe", "slice", "restart")["slice"]
+
+        def reconnect_device(host, index):
+            lab.wait_until(lambda: "recreated" in get_slice()["attachments"][index]["detail"],
+                           "the report of a recreated device")
+            self.assertEqual(get_slice()["health"], "HEALTH_UNAVAILABLE")
+            host.connect_device(index + 1)
+            lab.wait_until(lambda: get_slice()["health"] == "HEALTH_PROTECTED", "protection")
+
+        command = pathlib.Path(f"/proc/{self.cluster.find_switch_pid('gw1')}/cmdline").read_text()
+        self.cluster.kill_switch("gw1")
+        lab.wait_until(lambda: not get_slice()["attachments"][0]["ready"], "the gateway's exit")
+        gateway = subprocess.Popen(command.split("\0")[:-1])
+        self.addClassCleanup(gateway.wait)
+        self.addClassCleanup(gateway.kill)
+        reconnect_device(client, 0)
+        client.configure_network("address add 10.0.0.2/24 dev eth0")
+        client.run_command(f"ping -c 1 -w {lab.TIMEOUT_S // 2} -i 0.1 10.0.0.1")
+        server.run_command("ip link delete eth0")
+        reconnect_device(server, 1)
 
     def test_bridged_hosts_resolve_each_other_and_vxlan_is_never_fragmented(self):
         client, server = lab.Host("tap", self.host_cpus), lab.Host("vxlan", self.host_cpus)

@@ -18,7 +18,7 @@ EXAMPLES_DIRECTORY = pathlib.Path(__file__).parents[2] / "examples"
 @pytest.fixture(name="create_example")
 def provide_example_factory(create_slice):
     def create_example(name):
-        """Creates the slice, with Unix sockets instead of its fixed ports, and moves it."""
+        """Creates the slice, with its sockets in the cluster's directory, and moves it."""
         program = pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"]) / "zinnia"
         output = subprocess.check_output(
             [program, "validate", "-o", "json", "-f", EXAMPLES_DIRECTORY / f"{name}.yaml"])

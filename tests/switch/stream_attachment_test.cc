@@ -1,6 +1,7 @@
 #include "switch/stream_attachment.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -176,6 +177,14 @@ TEST_F(StreamAttachmentTest, LeavesLiveSocketAndItsClientAlone) {
   dispatch_ready_events();
   EXPECT_FALSE(client.is_closed());
   EXPECT_TRUE(std::filesystem::is_socket(path));
+}
+
+TEST_F(StreamAttachmentTest, OtherUsersCannotConnectWhateverTheUmask) {
+  const mode_t original_mask = umask(0);
+  const auto attachment = open_attachment().value();
+  umask(original_mask);
+  EXPECT_EQ(std::filesystem::status(path).permissions() & std::filesystem::perms::others_all,
+            std::filesystem::perms::none);
 }
 
 TEST_F(StreamAttachmentTest, LeavesRegularFileAlone) {

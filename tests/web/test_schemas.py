@@ -41,6 +41,8 @@ def test_examples_satisfy_the_schema(file_validator, path):
     ("meter: {idle_timeout_s: soon}", False),
     ("{meter: {}, firewall: {}}", False),
     ("firewall: {rules: [{action: permit}]}", False),
+    ("firewall: {rules: [{action: allow, source: []}]}", False),
+    ("firewall: {rules: [{action: allow, source: }]}", False),
 ])
 def test_schema_and_parser_agree(file_validator, function, is_valid):
     text = f"""

@@ -22,7 +22,7 @@ constexpr size_t kMaxDeletionsPerTransaction = 512;
 // A consolidation has thousands of moves, so their number has a limit of its own.
 constexpr size_t kMovesPerHistoryEntry = 10;
 
-absl::StatusOr<std::vector<const proto::VSwitchRecord*>> select_vswitches(
+absl::StatusOr<std::vector<const proto::VSwitchRecord*>> select_moved_vswitches(
     const StoreCache& store, const proto::MoveRequest& request) {
   const auto slice = get_slice_record(store, request.slice());
   if (!slice.ok()) {
@@ -33,22 +33,12 @@ absl::StatusOr<std::vector<const proto::VSwitchRecord*>> select_vswitches(
         fmt::format("the request names {} backups, but slice {} has {} per vswitch",
                     request.backups_size(), request.slice(), (*slice)->spec().backups()));
   }
-  std::vector<const proto::VSwitchRecord*> vswitches;
-  for (const proto::SliceRecord::VSwitch& entry : (*slice)->vswitches()) {
-    if (request.vswitch().empty() || request.vswitch() == entry.config().name()) {
-      vswitches.push_back(store.find_vswitch(entry.id()));
-    }
-  }
-  if (vswitches.empty()) {
-    return absl::NotFoundError(
-        fmt::format("slice {} has no vswitch \"{}\"", request.slice(), request.vswitch()));
-  }
-  return vswitches;
+  return select_vswitches(store, request.slice(), request.vswitch());
 }
 
 absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operation) {
   const proto::MoveRequest& request = operation.view().request().move();
-  const auto vswitches = select_vswitches(step.store, request);
+  const auto vswitches = select_moved_vswitches(step.store, request);
   if (!vswitches.ok()) {
     return vswitches.status();
   }

@@ -6,6 +6,7 @@
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/recovery.h"
+#include "reconciler/requests/acknowledgement.h"
 #include "reconciler/requests/operations.h"
 #include "reconciler/requests/views.h"
 #include "reconciler/slices/key_rotation.h"
@@ -30,6 +31,9 @@ absl::Status normalize_request(ApiRequest& body, const ReconcilerOptions& option
     if (operation->idempotency_key().size() > kMaxIdempotencyKeyLength) {
       return absl::InvalidArgumentError(
           fmt::format("idempotency_key is longer than {} bytes", kMaxIdempotencyKeyLength));
+    }
+    if (operation->configure().consolidate_at() == "off") {
+      operation->mutable_configure()->set_consolidate_at("");
     }
     if (operation->idempotency_key().empty() || operation->dry_run()) {
       operation->set_idempotency_key(absl::BytesToHexString(options.generate_random_bytes(16)));
@@ -112,6 +116,7 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
     const auto outcome = apply_slice(step, apply->spec, options_);
     if (outcome.ok() && (step.has_writes() || request.uncertain_count == 0)) {
       request.outcome = *outcome;
+      request.discarded_functions = list_discarded_functions(step.store, apply->spec);
     }
     return outcome.status();
   }
@@ -123,6 +128,9 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
     const absl::Status status = force_recovery(step, *recovery);
     return absl::IsFailedPrecondition(status) && request.uncertain_count != 0 ? absl::OkStatus()
                                                                               : status;
+  }
+  if (const auto* acknowledgement = std::get_if<proto::AcknowledgeRequest>(&request.body)) {
+    return acknowledge_state_loss(step, *acknowledgement);
   }
   if (const auto* rotation = std::get_if<RotateKeyRequest>(&request.body)) {
     return start_key_rotation(step, rotation->slice_name, options_);
@@ -147,6 +155,8 @@ void RequestQueue::complete_request(RequestId id, const absl::Status& status, co
   if (const auto* apply = std::get_if<ApplySliceRequest>(&request.body)) {
     proto::ApplyReply& reply = response.body.emplace<proto::ApplyReply>();
     reply.set_outcome(request.outcome);
+    reply.mutable_discarded_functions()->Assign(request.discarded_functions.begin(),
+                                                request.discarded_functions.end());
     *reply.mutable_slice() = build_applied_view(state_, apply->spec, planned);
   } else if (planned != nullptr) {
     response.body = build_planned_view(

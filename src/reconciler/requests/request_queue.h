@@ -26,6 +26,7 @@ class RequestQueue {
     // Transactions of this request that may have committed.
     int uncertain_count = 0;
     proto::ApplyReply::Outcome outcome = proto::ApplyReply::OUTCOME_UNSPECIFIED;
+    std::vector<std::string> discarded_functions;
     uint64_t operation_id = 0;
   };
 

@@ -10,6 +10,8 @@
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/sealed_replicas.h"
 #include "reconciler/requests/dispatch.h"
+#include "spec/attachment_spec.h"
+#include "spec/request_text.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -100,20 +102,57 @@ Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord
   return {proto::HEALTH_PROTECTED, ""};
 }
 
-// Empty if the attachment is ready.
-std::string find_attachment_problem(const ClusterState& state,
-                                    const proto::AttachmentRecord* attachment) {
+Diagnosis diagnose_attachment(const ClusterState& state,
+                              const proto::AttachmentRecord* attachment) {
   if (attachment == nullptr) {
-    return "not created yet";
+    return {proto::HEALTH_STARTING, "not created yet"};
   }
   const std::string& gateway = attachment->update().spec().gateway();
   if (!state.is_reachable(make_gateway_member(*attachment))) {
-    return fmt::format("gateway {} is not connected", gateway);
+    return {proto::HEALTH_UNAVAILABLE, fmt::format("gateway {} is not connected", gateway)};
   }
   const proto::AttachmentStatus& status = state.get_attachment_status(*attachment);
-  return status.version() < attachment->update().version()
-             ? fmt::format("waiting for gateway {}", gateway)
-             : status.error();
+  if (status.version() < attachment->update().version() || status.error() == kPortOpeningMessage) {
+    return {proto::HEALTH_STARTING, fmt::format("waiting for gateway {}", gateway)};
+  }
+  return {status.error().empty() ? proto::HEALTH_PROTECTED : proto::HEALTH_UNAVAILABLE,
+          status.error()};
+}
+
+proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointId id,
+                                            const std::string& slice_name,
+                                            const proto::AttachmentSpec& spec) {
+  Diagnosis diagnosis = diagnose_attachment(state, state.store.find_attachment(id));
+  proto::AttachmentView view;
+  view.set_id(id);
+  view.set_slice(slice_name);
+  view.set_name(spec.name());
+  view.set_gateway(spec.gateway());
+  view.set_health(diagnosis.health);
+  view.set_ready(diagnosis.health == proto::HEALTH_PROTECTED);
+  view.set_detail(std::move(diagnosis.detail));
+  return view;
+}
+
+// Limits the stored verdict of a successful drain or consolidation to what is true now.
+void update_safe_to_stop(const ClusterState& state, proto::OperationView& view) {
+  std::vector<std::string> reasons;
+  for (const std::string& name : std::exchange(*view.mutable_safe_to_stop(), {})) {
+    const size_t reason_count = reasons.size();
+    if (is_in_service(state.store, state.get_identity(name))) {
+      reasons.push_back(fmt::format("switch {} is back in service", name));
+    } else {
+      add_blockers(state, name, reasons);
+    }
+    if (reasons.size() == reason_count) {
+      view.add_safe_to_stop(name);
+    }
+  }
+  if (view.request().has_drain()) {
+    const std::string target = describe_selector(view.request().drain().of());
+    view.set_detail(reasons.empty() ? target + " is safe to stop"
+                                    : fmt::format("do not stop {}: {}", target, reasons.front()));
+  }
 }
 
 void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) {
@@ -198,16 +237,21 @@ proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceR
     include_health(vswitch_view.health());
   }
   for (int index = 0; index < slice.attachment_ids_size(); ++index) {
-    proto::AttachmentView& attachment = *view.add_attachments();
-    attachment.set_id(slice.attachment_ids(index));
-    attachment.set_name(slice.spec().attachments(index).name());
-    attachment.set_gateway(slice.spec().attachments(index).gateway());
-    attachment.set_detail(
-        find_attachment_problem(state, state.store.find_attachment(attachment.id())));
-    attachment.set_ready(attachment.detail().empty());
-    include_health(attachment.ready() ? proto::HEALTH_PROTECTED : proto::HEALTH_STARTING);
+    *view.add_attachments() = build_attachment_view(state, slice.attachment_ids(index), view.name(),
+                                                    slice.spec().attachments(index));
+    include_health(view.attachments(index).health());
   }
   return view;
+}
+
+std::vector<proto::AttachmentView> build_attachment_views(const ClusterState& state) {
+  std::vector<proto::AttachmentView> views;
+  for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
+    const proto::AttachmentUpdate& update = record->attachment().update();
+    views.push_back(build_attachment_view(state, update.attachment_id(),
+                                          record->attachment().slice_name(), update.spec()));
+  }
+  return views;
 }
 
 proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hello& identity) {
@@ -247,6 +291,9 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
 
 proto::MoveView build_move_view(const ClusterState& state, const proto::MoveRecord& move) {
   proto::MoveView view = move.view();
+  if (view.reason().empty() && (move.rollback() || view.operation_id() == 0)) {
+    view.set_reason(move.rollback() ? "rollback" : "automatic repair");
+  }
   const proto::VSwitchRecord* vswitch = state.store.find_vswitch(move.vswitch_id());
   if (vswitch == nullptr || vswitch->move_ids().empty()) {
     return view;
@@ -265,10 +312,23 @@ proto::MoveView build_move_view(const ClusterState& state, const proto::MoveReco
 }
 
 proto::OperationView build_operation_view(const ClusterState& state,
-                                          const proto::OperationRecord& operation) {
+                                          const proto::OperationRecord& operation,
+                                          bool include_moves) {
   proto::OperationView view = operation.view();
+  view.set_created_at_s(operation.created_at_s());
+  view.set_summary(format_request(view.request()));
   for (const uint64_t id : state.store.list_move_ids(operation)) {
-    *view.add_moves() = build_move_view(state, *state.store.find_move(id));
+    const proto::MoveRecord& move = *state.store.find_move(id);
+    view.set_started_move_count(view.started_move_count() + 1);
+    if (move.view().state() == proto::MoveView::STATE_COMMITTED) {
+      view.set_committed_move_count(view.committed_move_count() + 1);
+    }
+    if (include_moves) {
+      *view.add_moves() = build_move_view(state, move);
+    }
+  }
+  if (!view.safe_to_stop().empty()) {
+    update_safe_to_stop(state, view);
   }
   view.set_pending_move_count(count_pending_moves(state.store, operation));
   if (view.request().has_drain() && !is_finished(operation)) {
@@ -283,6 +343,8 @@ proto::OperationView build_operation_view(const ClusterState& state,
 
 proto::ClusterStatus build_cluster_status(const ClusterState& state) {
   proto::ClusterStatus status;
+  // A lost switch is the cause of many other problems, so truncation must not remove it.
+  add_switch_status(state, status);
   status.set_slice_count(state.store.list_records(kSlicePrefix).size());
   for (const proto::StoreRecord* record : state.store.list_records(kVSwitchPrefix)) {
     const proto::VSwitchRecord& vswitch = record->vswitch();
@@ -301,14 +363,12 @@ proto::ClusterStatus build_cluster_status(const ClusterState& state) {
                                       vswitch.state_lost_at_s()));
     }
   }
-  for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
-    const proto::AttachmentRecord& attachment = record->attachment();
-    if (const std::string problem = find_attachment_problem(state, &attachment); !problem.empty()) {
-      status.add_problems(fmt::format("attachment {}/{}: {}", attachment.slice_name(),
-                                      attachment.update().spec().name(), problem));
+  for (const proto::AttachmentView& attachment : build_attachment_views(state)) {
+    if (!attachment.ready()) {
+      status.add_problems(fmt::format("attachment {}/{}: {}", attachment.slice(), attachment.name(),
+                                      attachment.detail()));
     }
   }
-  add_switch_status(state, status);
   if (const int excess = status.problems_size() - kMaxListedProblems; excess > 0) {
     status.mutable_problems()->DeleteSubrange(kMaxListedProblems, excess);
     status.add_problems(fmt::format("and {} more", excess));

@@ -10,10 +10,12 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
                                       const proto::VSwitchRecord& vswitch);
 // Without the specification. Tolerates endpoints that are not in the cache, as in a dry run.
 proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceRecord& slice);
+std::vector<proto::AttachmentView> build_attachment_views(const ClusterState& state);
 proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hello& identity);
 proto::MoveView build_move_view(const ClusterState& state, const proto::MoveRecord& move);
 proto::OperationView build_operation_view(const ClusterState& state,
-                                          const proto::OperationRecord& operation);
+                                          const proto::OperationRecord& operation,
+                                          bool include_moves = true);
 proto::ClusterStatus build_cluster_status(const ClusterState& state);
 std::vector<EndpointLocation> list_endpoint_locations(const ClusterState& state,
                                                       const proto::SliceRecord& slice);

@@ -78,9 +78,8 @@ void compile_functions(const StoreCache& store, const proto::VSwitchSpec& spec,
   entry.set_last_function_id(previous.last_function_id());
   const auto& previous_functions = previous.config().functions();
   for (const proto::FunctionSpec& function : spec.functions()) {
-    const auto kept = std::ranges::find_if(previous_functions, [&](const auto& other) {
-      return other.name() == function.name() && other.kind_case() == function.kind_case();
-    });
+    const auto kept = std::ranges::find_if(
+        previous_functions, [&](const auto& other) { return is_same_function(other, function); });
     if (kept == previous_functions.end()) {
       entry.set_last_function_id(store.get_successor(entry.last_function_id()));
     }
@@ -133,6 +132,10 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
     }
   }
   return compiled;
+}
+
+bool is_same_function(const proto::FunctionSpec& first, const proto::FunctionSpec& second) {
+  return first.name() == second.name() && first.kind_case() == second.kind_case();
 }
 
 }  // namespace zinnia::reconciler

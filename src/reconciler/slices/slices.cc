@@ -90,6 +90,13 @@ void write_attachment(Step& step, const CompiledSlice& slice, int index) {
   proto::AttachmentUpdate& update = *attachment.mutable_update();
   update.set_slice_id(slice.record.id());
   update.set_attachment_id(id);
+  if (update.spec().gateway() != spec.attachments(index).gateway() ||
+      update.spec().tap().name() != spec.attachments(index).tap().name()) {
+    update.clear_had_tap_device();
+  } else if (update.incarnation() !=
+             step.state.get_identity(update.spec().gateway()).incarnation()) {
+    update.set_had_tap_device(update.spec().has_tap());
+  }
   *update.mutable_spec() = spec.attachments(index);
   *update.mutable_limits() = spec.limits();
   *update.mutable_port() = slice.attachment_ports[index];
@@ -224,6 +231,46 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
                              : proto::ApplyReply::OUTCOME_UPDATED;
 }
 
+absl::StatusOr<std::vector<const proto::VSwitchRecord*>> select_vswitches(
+    const StoreCache& store, const std::string& slice_name, const std::string& vswitch_name) {
+  const auto slice = get_slice_record(store, slice_name);
+  if (!slice.ok()) {
+    return slice.status();
+  }
+  std::vector<const proto::VSwitchRecord*> vswitches;
+  for (const proto::SliceRecord::VSwitch& entry : (*slice)->vswitches()) {
+    if (vswitch_name.empty() || vswitch_name == entry.config().name()) {
+      vswitches.push_back(store.find_vswitch(entry.id()));
+    }
+  }
+  if (vswitches.empty()) {
+    return absl::NotFoundError(
+        fmt::format("slice {} has no vswitch \"{}\"", slice_name, vswitch_name));
+  }
+  return vswitches;
+}
+
+std::vector<std::string> list_discarded_functions(const StoreCache& store,
+                                                  const proto::SliceSpec& spec) {
+  const proto::SliceRecord* slice = store.find_slice(spec.name());
+  if (slice == nullptr) {
+    return {};
+  }
+  std::vector<std::string> names;
+  for (const proto::VSwitchSpec& vswitch : slice->spec().vswitches()) {
+    const auto kept =
+        std::ranges::find(spec.vswitches(), vswitch.name(), &proto::VSwitchSpec::name);
+    for (const proto::FunctionSpec& function : vswitch.functions()) {
+      if (kept == spec.vswitches().end() ||
+          std::ranges::none_of(kept->functions(),
+                               std::bind_front(is_same_function, std::cref(function)))) {
+        names.push_back(fmt::format("{}/{}", vswitch.name(), function.name()));
+      }
+    }
+  }
+  return names;
+}
+
 absl::Status delete_slice(Step& step, const std::string& name) {
   const auto slice = get_slice_record(step.store, name);
   if (slice.ok()) {
@@ -239,7 +286,9 @@ void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment)
   const proto::Hello& gateway = step.state.get_identity(update.spec().gateway());
   if (gateway.gateway() && gateway.incarnation() != update.incarnation()) {
     step.require_unchanged(make_key(kSwitchPrefix, gateway.name()));
-    bind_attachment(step, step.edit_attachment(update.attachment_id()));
+    proto::AttachmentRecord& edited = step.edit_attachment(update.attachment_id());
+    edited.mutable_update()->set_had_tap_device(update.spec().has_tap());
+    bind_attachment(step, edited);
     step.events.push_back(fmt::format("attachment {}/{} restarts with gateway {}",
                                       attachment.slice_name(), update.spec().name(),
                                       gateway.name()));

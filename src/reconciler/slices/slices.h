@@ -15,4 +15,12 @@ void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment)
 absl::StatusOr<const proto::SliceRecord*> get_slice_record(const StoreCache& store,
                                                            const std::string& name);
 
+// An empty `vswitch_name` selects every vswitch of the slice.
+absl::StatusOr<std::vector<const proto::VSwitchRecord*>> select_vswitches(
+    const StoreCache& store, const std::string& slice_name, const std::string& vswitch_name);
+
+// Returns VSWITCH/FUNCTION for each running function that `spec` does not continue.
+std::vector<std::string> list_discarded_functions(const StoreCache& store,
+                                                  const proto::SliceSpec& spec);
+
 }  // namespace zinnia::reconciler

@@ -1,0 +1,57 @@
+#include "spec/request_text.h"
+
+#include <fmt/format.h>
+
+namespace zinnia {
+namespace {
+
+std::string format_selector(const proto::SwitchSelector& selector) {
+  if (!selector.machine().empty()) {
+    return "--machine " + selector.machine();
+  }
+  if (!selector.site().empty()) {
+    return "--site " + selector.site();
+  }
+  return selector.standby() ? "--standby" : selector.name();
+}
+
+}  // namespace
+
+std::string format_vswitch_path(const std::string& slice, const std::string& vswitch) {
+  return vswitch.empty() ? slice : slice + "/" + vswitch;
+}
+
+std::string describe_selector(const proto::SwitchSelector& selector) {
+  if (!selector.machine().empty()) {
+    return "machine " + selector.machine();
+  }
+  return selector.site().empty() ? "switch " + selector.name() : "site " + selector.site();
+}
+
+std::string format_request(const proto::OperationRequest& request) {
+  if (request.has_cordon() || request.has_uncordon()) {
+    return request.has_cordon() ? "cordon " + format_selector(request.cordon())
+                                : "uncordon " + format_selector(request.uncordon());
+  }
+  if (request.has_drain()) {
+    return "drain " + format_selector(request.drain().of()) +
+           (request.drain().allow_degraded() ? " --allow-degraded" : "");
+  }
+  if (request.has_rebalance() || request.has_consolidate()) {
+    const std::string site = request.rebalance().site() + request.consolidate().site();
+    return (request.has_rebalance() ? "rebalance" : "consolidate") +
+           (site.empty() ? "" : " --site " + site);
+  }
+  if (request.has_configure()) {
+    return "settings " + request.configure().ShortDebugString();
+  }
+  if (!request.has_move()) {
+    return "";
+  }
+  const proto::MoveRequest& move = request.move();
+  return fmt::format("move {} --to {}{}{}", format_vswitch_path(move.slice(), move.vswitch()),
+                     move.to(), move.backups().empty() ? "" : " --backups ",
+                     fmt::join(move.backups(), ","));
+}
+
+}  // namespace zinnia

@@ -1,0 +1,61 @@
+"""Only the tenant can use a TCP stream attachment."""
+
+import contextlib
+import socket
+
+import pytest
+from scapy.layers.inet import IP, UDP
+
+from harness import TIMEOUT_S, serialize_frame, wait_until
+
+PACKET = IP(src="10.0.0.1", dst="192.0.2.1") / UDP(sport=1000, dport=2000)
+RECORD = len(serialize_frame(PACKET)).to_bytes(4, "big") + serialize_frame(PACKET)
+
+
+class TcpSlice:
+    """A slice whose attachment `lan` listens on a loopback TCP port."""
+
+    def __init__(self, create_slice, **stream):
+        self.slice = create_slice({"meter": {}})
+        # A socket with SO_REUSEADDR that does not listen reserves the port for the gateway.
+        with socket.socket() as reservation:
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            self.address = reservation.getsockname()
+            self.slice.spec["attachments"][0]["stream"] = {
+                "listen": f"127.0.0.1:{self.address[1]}", **stream}
+            self.slice.cluster.call_api("PUT", self.slice.path, self.slice.spec)
+            self.slice.wait_until_protected()
+
+    @contextlib.contextmanager
+    def connect_tenant(self, source):
+        with socket.create_connection(self.address, TIMEOUT_S, (source, 0)) as client:
+            client.sendall(RECORD)
+            self.slice.wan.expect_packets(PACKET)
+            yield
+            self.slice.wan.send_packets(PACKET)
+            assert client.recv(len(RECORD)) == RECORD
+
+    def expect_refusal(self, source):
+        with socket.create_connection(self.address, TIMEOUT_S, (source, 0)) as client:
+            assert client.recv(1) == b""
+
+
+@pytest.mark.parametrize("stream", [{}, {"peers": ["127.0.0.2/31"]}], ids=["default", "peers"])
+def test_no_other_client_replaces_or_succeeds_the_tenant(create_slice, stream):
+    tenant = TcpSlice(create_slice, **stream)
+    for _ in range(2):
+        with tenant.connect_tenant("127.0.0.2"):
+            tenant.expect_refusal("127.0.0.4")
+            tenant.expect_refusal("127.0.0.2")
+        tenant.expect_refusal("127.0.0.4")
+
+
+def test_a_first_client_that_is_not_a_peer_is_refused_and_counted(cluster, create_slice):
+    tenant = TcpSlice(create_slice, peers=["127.0.0.2", "127.0.0.3"])
+    tenant.expect_refusal("127.0.0.1")
+    for source in ("127.0.0.3", "127.0.0.2"):
+        with tenant.connect_tenant(source):
+            pass
+    wait_until(lambda: "stream_client_refused" in cluster.call_api("GET", "switches/gw1")["drops"],
+               "the counter stream_client_refused")
