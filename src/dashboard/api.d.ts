@@ -12,6 +12,7 @@ interface SwitchView {
   gateway: boolean; connected: boolean; cordoned: boolean; standby: boolean;
   capacity?: { flows: string; packets_per_s: string; memory_bytes: string };
   flow_count: string; packets_per_s: number; cpu_utilization: number; memory_bytes: string;
+  primaries: string[]; backups: string[];
 }
 
 interface VSwitchView {
@@ -21,7 +22,7 @@ interface VSwitchView {
 
 interface SliceView {
   name: string; health: string; vswitches: VSwitchView[];
-  attachments: { name: string; gateway: string; ready: boolean }[];
+  attachments: { name: string; gateway: string; health: string; detail: string }[];
   spec?: { description: string; links: { from: string; to: string }[] };
 }
 
@@ -29,9 +30,15 @@ interface MoveView {
   id: string; slice: string; vswitch: string; source: string; target: string;
   state: string; detail: string; entries_copied: string; entries_total: string;
   started_at_s: number; finished_at_s: number; pause_s: number;
+  operation_id: string; reason: string; backups: string[]; former_backups: string[];
 }
 
 interface OperationView {
   id: string; state: string; detail: string; blockers: string[];
-  request?: Record<string, unknown>;
+  summary: string; created_at_s: number; safe_to_stop: string[];
+  started_move_count: number; committed_move_count: number; pending_move_count: number;
+}
+
+interface ClusterEvent {
+  time_s: number; type: string; message: string;
 }

@@ -2,6 +2,9 @@
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const COMPACT_NUMBERS = new Intl.NumberFormat("en", { notation: "compact" });
+const TIMES = new Intl.DateTimeFormat("en", {
+  month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit", hourCycle: "h23",
+});
 
 /** @typedef {Record<string, string | number>} Attributes */
 /** @typedef {Node | string} Child */
@@ -25,7 +28,7 @@ export function createSvgElement(tag, attributes, ...children) {
   return fillElement(document.createElementNS(SVG_NAMESPACE, tag), attributes, children);
 }
 
-/** @param {string[]} headings @param {Child[][]} rows */
+/** @param {Child[]} headings @param {Child[][]} rows */
 export function createTable(headings, rows) {
   if (rows.length === 0) {
     return createElement("p", { class: "muted" }, "None");
@@ -53,6 +56,12 @@ export function createState(value, detail = "") {
 /** @param {number | string} value */
 export function formatCount(value) {
   return COMPACT_NUMBERS.format(Math.round(Number(value)));
+}
+
+/** @param {number} unixTimeS Zero if the time has not been reached. */
+export function createTime(unixTimeS) {
+  const date = new Date(unixTimeS * 1000);
+  return unixTimeS === 0 ? "" : createElement("time", { datetime: date.toISOString() }, TIMES.format(date));
 }
 
 /**

@@ -2,8 +2,10 @@
 
 import { createSvgElement, formatEnum } from "./elements.js";
 
-const NODE = { width: 116, height: 42 };
-const COLUMN_WIDTH = 138;
+const NODE_HEIGHT = 42;
+const MIN_NODE_WIDTH = 96;
+const NODE_PADDING = 14;
+const COLUMN_GAP = 22;
 // A wider graph scrolls, because scaling it to its panel would make the text too small.
 const MAX_FITTED_WIDTH = 900;
 const ROW_HEIGHT = 54;
@@ -14,7 +16,6 @@ const MARGIN = 10;
  * @typedef {object} GraphNode
  * @property {string} name
  * @property {string} host The gateway or the primary.
- * @property {string} caption
  * @property {string} state
  * @property {number} radius
  * @property {number} x
@@ -25,11 +26,11 @@ const MARGIN = 10;
 function listNodes(slice) {
   return [
     ...slice.attachments.map((view) => ({
-      name: view.name, host: view.gateway, caption: view.gateway,
-      state: view.ready ? "protected" : "starting", radius: NODE.height / 2, x: 0, y: 0,
+      name: view.name, host: view.gateway,
+      state: formatEnum(view.health), radius: NODE_HEIGHT / 2, x: 0, y: 0,
     })),
     ...slice.vswitches.map((view) => ({
-      name: view.name, host: view.primary, caption: [view.primary, ...view.backups].join(" + "),
+      name: view.name, host: view.primary,
       state: formatEnum(view.health), radius: 4, x: 0, y: 0,
     })),
   ];
@@ -55,14 +56,25 @@ function computeDistances(nodes, links) {
   return distances;
 }
 
-/** @param {GraphNode} node */
-function createNode({ name, caption, state, radius, x, y }) {
-  const centered = { x: NODE.width / 2, "text-anchor": "middle" };
+/**
+ * Returns a width that holds the longest of `labels` in the graph's widest font.
+ * @param {string[]} labels
+ */
+function computeNodeWidth(labels) {
+  const context = /** @type {CanvasRenderingContext2D} */ (document.createElement("canvas").getContext("2d"));
+  context.font = "700 12px system-ui, sans-serif";
+  return Math.max(MIN_NODE_WIDTH,
+    ...labels.map((label) => Math.ceil(context.measureText(label).width) + 2 * NODE_PADDING));
+}
+
+/** @param {GraphNode} node @param {number} width */
+function createNode({ name, host, state, radius, x, y }, width) {
+  const centered = { x: width / 2, "text-anchor": "middle" };
   return createSvgElement("g", { class: `node ${state}`, transform: `translate(${x} ${y})` },
-    createSvgElement("title", {}, `${name}: ${caption}`),
-    createSvgElement("rect", { ...NODE, rx: radius }),
+    createSvgElement("title", {}, `${name} on ${host}: ${state}`),
+    createSvgElement("rect", { width, height: NODE_HEIGHT, rx: radius }),
     createSvgElement("text", { ...centered, y: 17, class: "name" }, name),
-    createSvgElement("text", { ...centered, y: 33, class: "muted" }, caption));
+    createSvgElement("text", { ...centered, y: 33, class: "muted" }, host));
 }
 
 /** @param {SliceView} slice @param {SwitchView[]} switches */
@@ -73,7 +85,8 @@ export function renderGraph(slice, switches) {
     .filter((ends) => ends.length === 2);
   const distances = computeDistances(nodes, links);
   const sites = new Map(switches.map((view) => [view.name, view.site]));
-  const width = Math.max(0, ...distances.values()) * COLUMN_WIDTH + NODE.width + 2 * MARGIN;
+  const nodeWidth = computeNodeWidth(nodes.flatMap((node) => [node.name, node.host]));
+  const width = Math.max(0, ...distances.values()) * (nodeWidth + COLUMN_GAP) + nodeWidth + 2 * MARGIN;
   const bands = [];
   let height = 0;
   for (const site of new Set([...distances.keys()].map((node) => sites.get(node.host)))) {
@@ -83,7 +96,7 @@ export function renderGraph(slice, switches) {
       if (sites.get(node.host) === site) {
         const row = rowCounts[column] ?? 0;
         rowCounts[column] = row + 1;
-        node.x = MARGIN + column * COLUMN_WIDTH;
+        node.x = MARGIN + column * (nodeWidth + COLUMN_GAP);
         node.y = height + BAND_HEADER_HEIGHT + row * ROW_HEIGHT;
       }
     }
@@ -94,12 +107,13 @@ export function renderGraph(slice, switches) {
     height += bandHeight;
   }
   const lines = links.map(([from, to]) => createSvgElement("line", {
-    x1: from.x + NODE.width / 2, y1: from.y + NODE.height / 2,
-    x2: to.x + NODE.width / 2, y2: to.y + NODE.height / 2,
+    x1: from.x + nodeWidth / 2, y1: from.y + NODE_HEIGHT / 2,
+    x2: to.x + nodeWidth / 2, y2: to.y + NODE_HEIGHT / 2,
   }));
   const attributes = {
     width, height, viewBox: `0 0 ${width} ${height}`, class: width <= MAX_FITTED_WIDTH ? "fitted" : "",
     role: "img", "aria-label": `Graph of ${slice.name}`,
   };
-  return createSvgElement("svg", attributes, ...bands, ...lines, ...nodes.map(createNode));
+  return createSvgElement("svg", attributes, ...bands, ...lines,
+    ...nodes.map((node) => createNode(node, nodeWidth)));
 }

@@ -1,12 +1,14 @@
 // Polls the API and renders the page. The URL's fragment names the selected slice.
 
-import { createElement, updateChildren } from "./elements.js";
+import { createElement, createTime, updateChildren } from "./elements.js";
 import { renderGraph } from "./graph.js";
-import { renderSites } from "./sites.js";
+import { renderRanking, renderSites } from "./sites.js";
 import * as tables from "./tables.js";
 
 const REFRESH_INTERVAL_MS = 1500;
 const HISTORY_LENGTH = 100;
+// Exceeds the time in which a controller without a quorum answers the status request.
+const REQUEST_TIMEOUT_MS = 4000;
 
 const filter = /** @type {HTMLInputElement} */ (document.getElementById("filter"));
 
@@ -18,13 +20,22 @@ const state = {
   /** @type {SliceView | undefined} */ slice: undefined,
   /** @type {OperationView[]} */ operations: [],
   /** @type {MoveView[]} */ moves: [],
+  /** @type {ClusterEvent[]} */ events: [],
   /** @type {Map<string, string>} */ errors: new Map(),
+  eventCursor: "",
+  /** Unix time of the last refresh without an error. */
+  refreshedAtS: 0,
+  sortColumn: "Load",
 };
 
 /** @param {string} subject @param {string} path @param {(reply: any) => void} store */
 async function loadReply(subject, path, store) {
+  const controller = new AbortController();
+  const timer = setTimeout(
+    () => controller.abort(new Error(`the controller did not answer within ${REQUEST_TIMEOUT_MS / 1000} s`)),
+    REQUEST_TIMEOUT_MS);
   try {
-    const response = await fetch(`v1/${path}`);
+    const response = await fetch(`v1/${path}`, { signal: controller.signal });
     const reply = await response.json();
     if (!response.ok) {
       throw new Error(reply.error);
@@ -32,22 +43,79 @@ async function loadReply(subject, path, store) {
     store(reply);
     state.errors.delete(subject);
   } catch (error) {
-    state.errors.set(subject, `Cannot refresh ${subject}: ${/** @type {Error} */ (error).message}`);
+    state.errors.set(subject, /** @type {Error} */ (error).message);
   }
+  clearTimeout(timer);
 }
 
+// A valid name has no character that a URL encodes.
 function getSelectedName() {
-  const names = state.slices.map((slice) => slice.name);
-  return names.find((name) => `#${encodeURIComponent(name)}` === location.hash) ?? names[0];
+  return location.hash.slice(1) || state.slices[0]?.name;
+}
+
+function isSelectedSliceListed() {
+  return state.slices.some((slice) => slice.name === getSelectedName());
 }
 
 async function loadSelectedSlice() {
   const name = getSelectedName();
-  if (name !== undefined) {
-    await loadReply("the slice", `slices/${encodeURIComponent(name)}?stale=true`, (reply) => {
-      state.slice = name === getSelectedName() ? reply : state.slice;
-    });
+  if (!isSelectedSliceListed() || state.errors.has("slices")) {
+    state.errors.delete("the slice");
+    return;
   }
+  await loadReply("the slice", `slices/${encodeURIComponent(name)}?stale=true`, (reply) => {
+    state.slice = name === getSelectedName() ? reply : state.slice;
+  });
+}
+
+/**
+ * Moves and operations have tables of their own.
+ * @param {{events: ClusterEvent[], next_cursor: string}} reply
+ */
+function storeEvents(reply) {
+  const events = reply.events.filter((event) => !/^(Move|Operation)/.test(event.type));
+  state.events = [...events.reverse(), ...state.events].slice(0, HISTORY_LENGTH);
+  state.eventCursor = reply.next_cursor;
+}
+
+function recordRefreshTime() {
+  if (state.errors.size === 0) {
+    state.refreshedAtS = Date.now() / 1000;
+  }
+}
+
+function renderBanner() {
+  if (state.errors.size > 0) {
+    const age = state.refreshedAtS > 0 ? [" The last update was at ", createTime(state.refreshedAtS), "."] : [];
+    return [createElement("p", {},
+      `This page is out of date: ${[...new Set(state.errors.values())].join("; ")}.`, ...age)];
+  }
+  return state.status?.quorum === false ? [createElement("p", {},
+    `Controller ${state.status.controller} has no quorum: it refuses changes, and this page may be out of date.`,
+  )] : [];
+}
+
+function renderProblems() {
+  const problems = state.status?.problems ?? [];
+  return problems.length === 0 ? [] : [
+    createElement("h2", {}, "Problems"),
+    createElement("ul", {}, ...problems.map((problem) => createElement("li", {}, problem)))];
+}
+
+/** @param {SliceView | undefined} slice */
+function renderPlacement(slice) {
+  if (slice === undefined) {
+    return location.hash.length > 1 && state.refreshedAtS > 0 && !isSelectedSliceListed()
+      ? [createElement("p", { class: "description unavailable" }, `No slice is named "${getSelectedName()}".`)]
+      : [];
+  }
+  return [
+    createElement("p", { class: "description" },
+      createElement("b", {}, slice.name), " ", slice.spec?.description ?? ""),
+    createElement("div", { class: "graph" }, renderGraph(slice, state.switches)),
+    ...slice.attachments.filter((view) => view.detail !== "").map((view) =>
+      createElement("p", { class: "description unavailable" }, `Attachment ${view.name}: ${view.detail}`)),
+    createElement("div", { class: "scroll" }, tables.renderReplicas(slice.vswitches))];
 }
 
 /** @param {string} id @param {Node[]} children */
@@ -59,20 +127,19 @@ function renderPage() {
   const text = filter.value.trim().toLowerCase();
   /** @param {string[]} names */
   const matchesFilter = (...names) => names.some((name) => name.toLowerCase().includes(text));
-  const slice = state.slice?.name === getSelectedName() ? state.slice : undefined;
+  const slice = isSelectedSliceListed() && state.slice?.name === getSelectedName() ? state.slice : undefined;
+  const switches = state.switches.filter((view) => matchesFilter(view.name, view.site, view.machine));
+  const banner = renderBanner();
+  document.body.classList.toggle("outdated", banner.length > 0);
+  updateSection("banner", banner);
   updateSection("summary", state.status ? tables.renderSummary(state.status) : []);
-  updateSection("problems", [...state.errors.values(), ...(state.status?.problems ?? [])]
-    .map((problem) => createElement("li", {}, problem)));
+  updateSection("problems", renderProblems());
   updateSection("slices", [
     tables.renderSlices(state.slices.filter((view) => matchesFilter(view.name)), getSelectedName())]);
-  updateSection("slice", slice === undefined ? [] : [
-    createElement("p", { class: "description" },
-      createElement("b", {}, slice.name), " ", slice.spec?.description ?? ""),
-    createElement("div", { class: "graph" }, renderGraph(slice, state.switches)),
-    createElement("div", { class: "scroll" }, tables.renderReplicas(slice.vswitches))]);
-  updateSection("sites", renderSites(
-    state.switches.filter((view) => matchesFilter(view.name, view.site, view.machine)),
-    slice?.vswitches ?? []));
+  updateSection("slice", renderPlacement(slice));
+  updateSection("sites", renderSites(switches, slice?.vswitches ?? []));
+  updateSection("switches", [renderRanking(switches, state.sortColumn)]);
+  updateSection("events", [tables.renderEvents(state.events)]);
   updateSection("operations", [tables.renderOperations(state.operations)]);
   updateSection("moves", [tables.renderMoves(state.moves)]);
 }
@@ -90,12 +157,20 @@ async function refreshPage() {
         state.operations = reply.operations.reverse();
       }),
       loadReply("moves", `moves?${history}`, (reply) => { state.moves = reply.moves.reverse(); }),
+      loadReply("events", `events?stale=true&cursor=${state.eventCursor}`, storeEvents),
     ]);
+    recordRefreshTime();
     renderPage();
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
 filter.addEventListener("input", renderPage);
+document.getElementById("switches")?.addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLButtonElement) {
+    state.sortColumn = target.value;
+    renderPage();
+  }
+});
 addEventListener("hashchange", () => loadSelectedSlice().then(renderPage));
 refreshPage();

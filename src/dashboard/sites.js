@@ -1,8 +1,9 @@
-// The map of sites, with one cell per switch.
+// The map of sites, with one cell per switch, and the ranking of switches by load.
 
-import { createElement, formatCount } from "./elements.js";
+import { createElement, createTable, formatCount } from "./elements.js";
 
 const LOAD_LEVEL_COUNT = 5;
+const MAX_RANKED_SWITCH_COUNT = 100;
 
 /**
  * Returns the highest share in use of any resource.
@@ -14,6 +15,42 @@ function computeUtilization(view) {
   return Math.max(view.cpu_utilization, divide(view.flow_count, view.capacity?.flows),
     divide(view.packets_per_s, view.capacity?.packets_per_s),
     divide(view.memory_bytes, view.capacity?.memory_bytes));
+}
+
+/** @param {number} share */
+function formatPercentage(share) {
+  return `${Math.round(share * 100)}%`;
+}
+
+/** @param {SwitchView} view */
+function formatStatus(view) {
+  return [!view.connected && "disconnected", view.cordoned && "cordoned", view.standby && "standby"]
+    .filter(Boolean).join(", ") || "in service";
+}
+
+/**
+ * The value and the format of each column by which switches can be ranked.
+ * @type {Record<string, [(view: SwitchView) => number, (value: number) => string]>}
+ */
+const LOAD_COLUMNS = {
+  Load: [computeUtilization, formatPercentage],
+  CPU: [(view) => view.cpu_utilization, formatPercentage],
+  Flows: [(view) => Number(view.flow_count), formatCount],
+  "Packets/s": [(view) => view.packets_per_s, formatCount],
+  Primaries: [(view) => view.primaries.length, String],
+  Backups: [(view) => view.backups.length, String],
+};
+
+/** @param {SwitchView[]} switches @param {string} sortColumn A key of LOAD_COLUMNS. */
+export function renderRanking(switches, sortColumn) {
+  const [getSortValue] = LOAD_COLUMNS[sortColumn];
+  const buttons = Object.keys(LOAD_COLUMNS).map((column) =>
+    createElement("button", { value: column, "aria-pressed": String(column === sortColumn) }, column));
+  return createTable(["Name", "Machine", "Status", ...buttons],
+    [...switches].sort((left, right) => getSortValue(right) - getSortValue(left))
+      .slice(0, MAX_RANKED_SWITCH_COUNT)
+      .map((view) => [view.name, view.machine, formatStatus(view),
+        ...Object.values(LOAD_COLUMNS).map(([getValue, formatValue]) => formatValue(getValue(view)))]));
 }
 
 /** @param {SwitchView} view @param {VSwitchView[]} selected */
@@ -28,12 +65,12 @@ function createCell(view, selected) {
     selected.some((vswitch) => vswitch.primary === view.name) && "primary",
     selected.some((vswitch) => vswitch.backups.includes(view.name)) && "backup",
   ];
-  const load = `${Math.round(utilization * 100)}% used, ${formatCount(view.flow_count)} flows, ` +
+  const load = `${formatPercentage(utilization)} used, ${formatCount(view.flow_count)} flows, ` +
     `${formatCount(view.packets_per_s)} packets/s`;
   return createElement("span", {
     class: classes.filter(Boolean).join(" "),
     role: "img",
-    title: `${view.name} on ${view.machine}: ${view.connected ? load : "disconnected"}`,
+    title: `${view.name} on ${view.machine}: ${formatStatus(view)}${view.connected ? `, ${load}` : ""}`,
   });
 }
 

@@ -1,6 +1,9 @@
 // The summary and the tables.
 
-import { createElement, createState, createTable, formatCount } from "./elements.js";
+import { createElement, createState, createTable, createTime, formatCount } from "./elements.js";
+
+const MAX_LISTED_BLOCKER_COUNT = 3;
+const MAX_LISTED_SWITCH_COUNT = 12;
 
 /** @param {ClusterStatus} status */
 export function renderSummary(status) {
@@ -36,29 +39,71 @@ export function renderReplicas(vswitches) {
       view.detail]));
 }
 
+/** @param {string[]} items @param {number} limit */
+function formatList(items, limit) {
+  return items.slice(0, limit).join(", ") + (items.length > limit ? ` and ${items.length - limit} more` : "");
+}
+
+/** @param {OperationView} view */
+function createOperationProgress(view) {
+  const moveCount = view.started_move_count + view.pending_move_count;
+  return moveCount === 0 ? "" : createElement("span", {},
+    view.state === "STATE_RUNNING"
+      ? createElement("progress", { value: view.committed_move_count, max: moveCount }) : "",
+    `${view.committed_move_count}/${moveCount}`);
+}
+
 /** @param {OperationView[]} operations */
 export function renderOperations(operations) {
-  return createTable(["ID", "Kind", "State", "Detail"], operations.map((view) => [
+  return createTable(["ID", "Started", "Request", "State", "Moves", "Detail"], operations.map((view) => [
     view.id,
-    Object.entries(view.request ?? {}).find(([, value]) => typeof value === "object")?.[0] ?? "",
+    createTime(view.created_at_s),
+    view.summary,
     createState(view.state),
-    [view.detail, ...view.blockers.slice(0, 3)].filter(Boolean).join("; "),
+    createOperationProgress(view),
+    [
+      view.detail,
+      formatList(view.blockers, MAX_LISTED_BLOCKER_COUNT),
+      view.safe_to_stop.length > 0 && `empty: ${formatList(view.safe_to_stop, MAX_LISTED_SWITCH_COUNT)}`,
+    ].filter(Boolean).join("; "),
   ]));
+}
+
+/** @param {MoveView} view */
+function formatChange(view) {
+  if (view.source !== view.target) {
+    return `primary ${view.source} \u2192 ${view.target}`;
+  }
+  /** @param {string[]} names @param {string[]} excluded */
+  const subtractNames = (names, excluded) => names.filter((name) => !excluded.includes(name)).join(", ");
+  const removed = subtractNames(view.former_backups, view.backups);
+  const added = subtractNames(view.backups, view.former_backups);
+  return [added && `add backup ${added}`, removed && `remove backup ${removed}`]
+    .filter(Boolean).join("; ") || `renew the backups of ${view.source}`;
 }
 
 /** @param {MoveView[]} moves */
 export function renderMoves(moves) {
-  return createTable(["ID", "Vswitch", "Route", "State", "Entries", "Duration", "Pause"],
+  return createTable(
+    ["ID", "Started", "Vswitch", "Change", "State", "Entries", "Duration", "Pause", "Reason"],
     moves.map((view) => [
       view.id,
+      createTime(view.started_at_s),
       `${view.slice}/${view.vswitch}`,
-      `${view.source} \u2192 ${view.target}`,
-      createState(view.state, view.detail),
+      formatChange(view),
+      createState(view.state),
       view.state === "STATE_COPYING"
         ? createElement("progress", { value: view.entries_copied, max: view.entries_total })
         : formatCount(view.entries_copied),
       view.started_at_s > 0 && view.finished_at_s > 0
         ? `${(view.finished_at_s - view.started_at_s).toFixed(2)} s` : "",
       view.pause_s > 0 ? `${(view.pause_s * 1000).toFixed(2)} ms` : "",
+      [view.reason || `operation ${view.operation_id}`, view.detail].filter(Boolean).join(": "),
     ]));
+}
+
+/** @param {ClusterEvent[]} events */
+export function renderEvents(events) {
+  return createTable(["Time", "Type", "Message"],
+    events.map((event) => [createTime(event.time_s), event.type, event.message]));
 }

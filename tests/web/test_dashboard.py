@@ -1,18 +1,23 @@
 """The dashboard, in headless Chromium, against a running cluster."""
 
+import contextlib
 import json
 import os
+import pathlib
 import re
 import shutil
+import signal
 import subprocess
 
 import pytest
+from scapy.layers.inet import IP, UDP
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 from harness import wait_until
 
+TIME = r"\d\d:\d\d:\d\d"
 MARKUP = '<img src=x onerror="document.title=1"><script>document.title=2</script> &amp; <b>x</b>'
 
 
@@ -54,14 +59,48 @@ def open_dashboard(browser, cluster):
     browser.get(f"{cluster.url}/")
 
 
+def get_text(browser, element_id):
+    return browser.execute_script("return document.getElementById(arguments[0]).innerText",
+                                  element_id)
+
+
 def wait_for_text(browser, element_id, pattern):
-    script = "return document.getElementById(arguments[0]).innerText"
-    wait_until(lambda: re.search(pattern, browser.execute_script(script, element_id)),
+    wait_until(lambda: re.search(pattern, get_text(browser, element_id)),
                f"{pattern} in #{element_id}")
 
 
 def count_elements(browser, selector):
     return browser.execute_script("return document.querySelectorAll(arguments[0]).length", selector)
+
+
+def replace_switch_list(browser, switches):
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": f"""
+        const body = JSON.stringify({{switches: {json.dumps(switches)}}});
+        const original = fetch;
+        window.fetch = async (url) =>
+            url.startsWith("v1/switches") ? new Response(body) : original(url);"""})
+
+
+def run_operation(cluster, request):
+    operation = cluster.call_api("POST", "operations", request)
+    operation = cluster.call_api("GET", f"operations/{operation['id']}?wait_s=50")
+    assert operation["state"] == "STATE_SUCCEEDED", operation
+
+
+@contextlib.contextmanager
+def pause_processes(cluster, names):
+    process_ids = [cluster.find_process(name)[0] for name in names]
+    # A controller's child is its store member.
+    process_ids += [int(child) for parent in process_ids
+                    for path in pathlib.Path(f"/proc/{parent}/task").glob("*/children")
+                    for child in path.read_text().split()]
+    try:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
 
 
 def test_shows_placement_and_follows_a_move(browser, cluster, create_slice):
@@ -80,7 +119,8 @@ def test_shows_placement_and_follows_a_move(browser, cluster, create_slice):
     tenant.move_vswitch()
     primary = tenant.get_vswitch()["primary"]
     wait_for_text(browser, "moves", rf"{name}/edge.* {primary}\s+committed.*\s[\d.]+ ms")
-    wait_for_text(browser, "operations", r"move\s+succeeded")
+    wait_for_text(browser, "operations",
+                  rf"{TIME}\s+move {name}/edge --to {primary}\s+succeeded\s+1/1")
     wait_for_text(browser, "slice", rf"protected\s+{primary}")
     resources = browser.execute_script(
         "return performance.getEntriesByType('resource').map(entry => entry.name)")
@@ -100,13 +140,99 @@ def test_shows_and_filters_2000_switches(browser, cluster):
     template = cluster.get_switches()[0]
     switches = [{**template, "name": f"s{index}", "site": f"site{index % 64}"}
                 for index in range(2000)]
-    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": f"""
-        const body = JSON.stringify({{switches: {json.dumps(switches)}}});
-        const original = fetch;
-        window.fetch = async (url) =>
-            url.startsWith("v1/switches") ? new Response(body) : original(url);"""})
+    replace_switch_list(browser, switches)
     open_dashboard(browser, cluster)
     wait_until(lambda: count_elements(browser, "#sites .switch") == 2000, "2,000 cells")
     assert count_elements(browser, "#sites h3") == 64
     browser.find_element(By.ID, "filter").send_keys("site63")
     assert count_elements(browser, "#sites .switch") == 31
+
+
+def test_safe_to_stop_names_its_machine_and_ends_with_the_cordon(browser, cluster, create_slice):
+    tenant = create_slice({"meter": {}})
+    tenant.lan.send_packets(*(IP(dst="192.0.2.1", src="10.0.0.1") / UDP(sport=port, dport=7)
+                              for port in range(1, 3001)))
+    wait_until(lambda: int(tenant.get_vswitch()["flow_count"]) == 3000, "3,000 flows")
+    switches = [view for view in cluster.get_switches() if not view["gateway"]]
+    busy = next(view["machine"] for view in switches if view["primaries"])
+    idle = next(view["machine"] for view in switches if not view["primaries"] + view["backups"])
+    open_dashboard(browser, cluster)
+    run_operation(cluster, {"cordon": {"machine": idle}})
+    slow_drain = cluster.call_api("POST", "operations", {"drain": {"of": {"machine": busy}},
+                                                         "copy_bytes_per_s": 2000})
+    try:
+        run_operation(cluster, {"drain": {"of": {"machine": idle}}})
+        wait_for_text(browser, "operations", f"machine {idle} is safe to stop")
+        wait_for_text(browser, "operations", rf"{TIME}\s+drain --machine {busy}\s+running\s+0/1")
+        assert get_text(browser, "operations").count("safe to stop") == 1
+    finally:
+        cluster.call_api("POST", f"operations/{slow_drain['id']}/cancel")
+        cluster.call_api("GET", f"operations/{slow_drain['id']}?wait_s=50")
+        for machine in (busy, idle):
+            run_operation(cluster, {"uncordon": {"machine": machine}})
+    wait_for_text(browser, "operations", f"do not stop machine {idle}: .* back in service")
+    assert "safe to stop" not in get_text(browser, "operations")
+
+
+def test_a_link_to_an_unknown_slice_shows_no_other_slice(browser, cluster, create_slice):
+    create_slice({"meter": {}})
+    browser.get(f"{cluster.url}/#absent")
+    wait_for_text(browser, "slice", r"\S")
+    assert get_text(browser, "slice") == 'No slice is named "absent".'
+    assert count_elements(browser, "[aria-current=true], #sites .primary") == 0
+
+
+def test_ranks_switches_and_shows_the_load_of_a_cordoned_one(browser, cluster):
+    template = {**cluster.get_switches()[0], "capacity": {}}
+    replace_switch_list(browser, [
+        {**template, "name": "large", "cpu_utilization": 0.1, "flow_count": "900"},
+        {**template, "name": "busy", "cpu_utilization": 0.85, "flow_count": "20"},
+        {**template, "name": "busiest", "cpu_utilization": 0.9, "flow_count": "3",
+         "cordoned": True}])
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "sites", "core")
+    colors = browser.execute_script("""return [...document.querySelectorAll("#sites .load-4")]
+        .map((cell) => getComputedStyle(cell)).map((style) => style.backgroundColor + style.opacity)
+        """)
+    assert colors == [colors[0]] * 2
+    wait_for_text(browser, "switches", r"busiest.*cordoned\s+90%.*\nbusy.*\nlarge")
+    browser.find_element(By.CSS_SELECTOR, "#switches button[value=Flows]").click()
+    wait_for_text(browser, "switches", r"large.*\nbusy.*\nbusiest")
+
+
+def test_long_names_stay_inside_their_nodes(browser, cluster, create_slice):
+    name = "W" * 30
+    create_slice(vswitches=[{"name": name}], links=[{"from": "lan", "to": f"{name}.inside"},
+                                                    {"from": f"{name}.outside", "to": "wan"}])
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "slice", name)
+    assert browser.execute_script("""return [...document.querySelectorAll(".node text")].map(
+        (text) => text.getBBox().width < text.parentNode.querySelector("rect").getBBox().width)
+        """) == [True] * 6
+
+
+def test_a_failover_shows_the_replaced_backup_and_the_reason(browser, cluster, create_slice):
+    tenant = create_slice({"meter": {}})
+    name, primary = tenant.spec["name"], tenant.get_vswitch()["primary"]
+    open_dashboard(browser, cluster)
+    tenant.kill_primary()
+    wait_for_text(browser, "moves", rf"{name}/edge.*committed")
+    assert not re.search(r"(\w+) → \1\b", get_text(browser, "moves"))
+    wait_for_text(browser, "moves", rf"{TIME}\s+{name}/edge.* backup.*automatic repair")
+    wait_for_text(browser, "events", rf"{TIME}\s+SwitchRestarted\s+switch {primary} ")
+    wait_for_text(browser, "events", rf"{name}/edge .*primary")
+
+
+@pytest.mark.parametrize(("pauses_own_controller", "warning"),
+                         [(True, f"did not answer.*{TIME}"), (False, "has no quorum")])
+def test_a_banner_marks_an_outdated_page(browser, cluster, pauses_own_controller, warning):
+    status = cluster.call_api("GET", "status")
+    names = [view["name"] for view in status["controllers"]
+             if (view["name"] == status["controller"]) == pauses_own_controller]
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "summary", "3/3 controllers")
+    with pause_processes(cluster, names):
+        wait_for_text(browser, "banner", warning)
+        assert count_elements(browser, "body.outdated") == 1
+    wait_until(lambda: get_text(browser, "banner") == "", "an empty banner")
+    assert count_elements(browser, "body.outdated") == 0
