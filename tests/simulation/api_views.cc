@@ -21,7 +21,7 @@ Switches find_switches(const Cluster& cluster, const std::string& primary,
 
 void ApiViews::read_if_newer(const SimulatedController& controller) {
   if (controller.get_view_revision() > revision_) {
-    revision_ = controller.get_view_revision();
+    previous_revision_ = std::exchange(revision_, controller.get_view_revision());
     read_slices(controller.get_reconciler());
     read_moves(controller.get_reconciler());
     cluster_.notify_observers(&Observer::handle_views, controller.get_reconciler());

@@ -30,6 +30,8 @@ class ApiViews {
 
   // Whether the views show every committed write, as a linearizable read does.
   bool is_current() const;
+  // Whether exactly one transaction lies between these views and the previous ones.
+  bool is_consecutive() const { return revision_ == previous_revision_ + 1; }
   // The primary, then the backups.
   Switches list_members(const proto::VSwitchView& vswitch) const;
   // The same for the set that a move is forming. Empty unless one has started.
@@ -43,6 +45,7 @@ class ApiViews {
 
   Cluster& cluster_;
   int64_t revision_ = 0;
+  int64_t previous_revision_ = 0;
   size_t poll_count_ = 0;
   // Pairs of a vswitch ID and its state_lost_at_s.
   std::set<std::pair<uint64_t, double>> state_losses_;

@@ -21,7 +21,8 @@ void MoveChecker::handle_move_change(const MoveView& before, const MoveView& aft
       *std::ranges::find(cluster_.get_slice(after.slice()).view.vswitches(), after.vswitch(),
                          &proto::VSwitchView::name);
   // The new set may already have elected another of its members, or have been lost as a whole.
-  if (after.state() == MoveView::STATE_COMMITTED && vswitch.primary() != after.target() &&
+  if (after.state() == MoveView::STATE_COMMITTED && cluster_.views.is_consecutive() &&
+      vswitch.primary() != after.target() &&
       std::ranges::count(vswitch.backups(), after.target()) == 0 &&
       !restarted_vswitches_.contains({after.slice(), after.vswitch()})) {
     environment.report_violation("P5.move_outcome", "move {} to {} committed with {}", after.id(),
@@ -87,8 +88,11 @@ void MoveChecker::check_spec(Slice& slice, const proto::SliceSpec& spec) {
     cluster_.environment.report_violation("P5.configuration", "{} changed without a request",
                                           spec.name());
   }
-  // An answered request must not overwrite this change.
-  std::erase_if(slice.submitted_specs, [](const auto& entry) { return entry.second.is_answered; });
+  // An answered request must not overwrite the latest change.
+  if (cluster_.views.is_current()) {
+    std::erase_if(slice.submitted_specs,
+                  [](const auto& entry) { return entry.second.is_answered; });
+  }
   ++cluster_.environment.counters["configuration_changes"];
 }
 
