@@ -93,6 +93,8 @@ void PrimaryTerm::apply_instructions(Time now) {
              gate_->is_armed() != is_armed) {
     gate_ =
         std::make_unique<HandoffGate>(context_, header_, ++last_series_, log_, pending, is_armed);
+    // Its acknowledgements tell which learners have become complete.
+    primary_->append_barrier(now);
   }
 }
 

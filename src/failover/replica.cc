@@ -266,11 +266,10 @@ Time Replica::run_control(Time now) {
   return std::min(deadline, may_campaign ? election_.run(now) : kNever);
 }
 
+// A backup watches the neighbors too, so that it has their sessions and RTTs when it takes over.
 void Replica::update_watches() {
-  std::vector<Address> addresses;
-  if (term_ != nullptr) {
-    addresses = list_neighbor_addresses(context_.slice, log_.get_state().get_config());
-  }
+  std::vector<Address> addresses =
+      list_neighbor_addresses(context_.slice, log_.get_state().get_config());
   for (const Members* members :
        {&log_.get_state().get_replica_set().members(), &desired_.placement.pending().members()}) {
     for (const proto::Member& member : *members) {
