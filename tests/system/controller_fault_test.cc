@@ -1,6 +1,9 @@
 // No fault of the controllers may cost a packet, a flow or an acknowledged write.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "store/backup.h"
 #include "system/armed_update_gate.h"
 #include "system/fault_test_base.h"
 
@@ -76,6 +79,31 @@ TEST_F(ControllerFaultTest, RestoreOfABackupOlderThanMovesAndARestartLosesNothin
   EXPECT_EQ(read_vswitch().epoch(), epoch);
   ASSERT_OK(move_vswitch("s1"));
   EXPECT_EQ(check_traffic(), 0);
+}
+
+TEST_F(ControllerFaultTest, SliceThatARestoredBackupLacksIsAdoptedWithItsFlows) {
+  ASSERT_OK(start_traffic());
+  const proto::SliceView before = read_slice();
+  // The lab creates its slices at once, so the earlier backup is made by removing their records.
+  std::ifstream file(query_cli<proto::BackupReply>({"backup"}).path());
+  auto backup = kv::decode_backup(std::string(std::istreambuf_iterator(file), {}));
+  ASSERT_OK(backup);
+  std::erase_if(backup->entries, [](const kv::Entry& entry) {
+    return entry.value.find("acme") != std::string::npos;
+  });
+  const std::string backup_path = write_file("store.backup", kv::encode_backup(*backup));
+  kill_controllers();
+  for (const std::string& name : kControllers) {
+    ASSERT_OK(get_cluster().restart_node(name, true, {"--store-restore", backup_path}));
+  }
+  const std::string spec_path = write_file("acme.yaml", format_json_message(before.spec()));
+  const ProgramResult result = run_cli({"--retry-timeout", "60s", "apply", "-f", spec_path});
+  ASSERT_EQ(result.exit_code, 0) << result.error;
+  ASSERT_OK(lab->wait_until_recovered());
+  EXPECT_EQ(read_vswitch().id(), before.vswitches(0).id());
+  EXPECT_EQ(run_cli({"drain", "s1"}).exit_code, 0);
+  ASSERT_OK(wait_for_traffic());
+  check_traffic();
 }
 
 TEST_F(ControllerFaultTest, MinorityRefusesMovesWhileNewFlowsWork) {
