@@ -27,6 +27,10 @@ replica reports the handoff, so its own members may all lack the end of the prev
 survivor to hold the handoff is safe and stalls after one crash: `{P,A}` hands off, A applies and reports the
 handoff, and crashes. The record therefore keeps the previous set until its members are freed.
 
+Spin found a further loss when adjacent vswitches recover one after the other: the deposed primary of the second
+may hold uncommitted input from a term that the first one's recovery discarded. Each record therefore keeps the
+ranges of views that its recoveries discarded.
+
 The most recent log is not always the best survivor. A primary of a set of two that reaches only the
 controllers would be named, and could never get a backup. Replicas that are cut off from a live sender are
 left out first. That equals a lost answer, so it is safe whenever the rest suffice.

@@ -132,6 +132,22 @@ TEST_F(RecoveryTest, AdjacentVSwitchesWithoutBackupsGetTheirSurvivorsInOneTransa
   expect_recovery("s1");
 }
 
+TEST_F(RecoveryTest, LogWithInputThatANeighborsRecoveryDiscardedIsNoSurvivor) {
+  proto::SliceSpec spec = make_spec(2);
+  spec.mutable_vswitches(1)->set_initial_switch("w1");
+  spec.mutable_vswitches(1)->clear_initial_backups();
+  start_remote_site();
+  recreate_slice(spec);
+  lose_switch("w2");
+  lose_switch("w3");
+  run_for(1s);
+  ASSERT_NE(read_placement(1).fence_epoch(), 0U);
+  switches["s1"].accepted_views[read_placement(1).vswitch_id()] = {1, 2};
+  lose_switch("s2");
+  lose_switch("s3");
+  expect_long_wait("machine-s2");
+}
+
 TEST_F(RecoveryTest, DeposedPrimaryIsNeverTheSurvivorAndCausesNoFence) {
   const uint64_t version = read_placement().version();
   depose_primary_unobserved();

@@ -14,6 +14,7 @@ using proto::Placement;
 using Action = RecoveryDecision::Action;
 
 constexpr const char* kMajorityLost = "the replica set lost its majority";
+constexpr int kMaxDiscardedViewRanges = 8;
 
 // A fence stops whatever still runs, so it is raised only if a rule is expected to end it.
 void fence_if_needed(const VSwitchStep& vswitch) {
@@ -52,8 +53,35 @@ void withdraw_fence_if_useless(const VSwitchStep& vswitch) {
   }
 }
 
+void record_discarded_views(const VSwitchStep& vswitch, const proto::Member& survivor) {
+  const proto::ReplicaStatus& status =
+      vswitch.state.get_replica_status(vswitch.placement, survivor);
+  auto& ranges = *vswitch.edit_record().mutable_discarded_views();
+  proto::VSwitchRecord::DiscardedViews& range = *ranges.Add();
+  range.set_log_epoch(status.log_epoch());
+  range.set_log_term(status.log_term());
+  range.set_fence_epoch(vswitch.placement.fence_epoch());
+  if (ranges.size() > kMaxDiscardedViewRanges) {
+    ranges[0].set_fence_epoch(ranges[1].fence_epoch());
+    ranges.DeleteSubrange(1, 1);
+  }
+}
+
+// The decision rests on the neighbors' generations and recoveries, and the survivor must get their
+// present fences with its placement.
+void require_unchanged_neighbors(const VSwitchStep& vswitch) {
+  const StoreCache& store = vswitch.state.store;
+  for (const proto::Port& port : store.get_config(vswitch.record).ports()) {
+    const bool is_vswitch = store.find_vswitch(port.peer_id()) != nullptr;
+    vswitch.step.require_unchanged(
+        make_key(is_vswitch ? kVSwitchPrefix : kAttachmentPrefix, port.peer_id()));
+  }
+}
+
 void name_survivor(const VSwitchStep& vswitch, const proto::Member& survivor) {
   const Placement& placement = vswitch.placement;
+  require_unchanged_neighbors(vswitch);
+  record_discarded_views(vswitch, survivor);
   interrupt_move(vswitch, kMajorityLost);
   if (!vswitch.record.has_superseded_set()) {
     *vswitch.edit_record().mutable_superseded_set() = placement.current();

@@ -1,5 +1,7 @@
 #include "reconciler/membership/repair.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "reconciler/membership/move_machine.h"
@@ -36,6 +38,21 @@ RepairNeed classify_backups(const VSwitchStep& vswitch) {
   }
   need.usable_count = need.kept_backups.size();
   return need;
+}
+
+std::string describe_repair(const VSwitchStep& vswitch, const RepairNeed& need) {
+  if (is_recovering(vswitch.placement)) {
+    return "automatic repair after the loss of the majority";
+  }
+  std::set<std::string> names = need.failed_backups;
+  for (const proto::Member& member : vswitch.placement.current().members()) {
+    if (vswitch.state.is_gone(member)) {
+      names.insert(member.switch_name());
+    }
+  }
+  return names.empty()
+             ? "automatic repair to match the slice's backup settings"
+             : fmt::format("automatic repair after the failure of {}", fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -87,7 +104,9 @@ bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSel
   if (!adds_backup && !removes_excess && !need.is_unconditional) {
     return false;
   }
-  start_move(vswitch, enqueue_move(vswitch.step, vswitch.record, 0, primary), *names);
+  proto::MoveRecord& move = enqueue_move(vswitch.step, vswitch.record, 0, primary);
+  move.mutable_view()->set_reason(describe_repair(vswitch, need));
+  start_move(vswitch, move, *names);
   auto& move_ids = *vswitch.edit_record().mutable_move_ids();
   std::rotate(move_ids.begin(), move_ids.end() - 1, move_ids.end());
   return true;

@@ -29,6 +29,19 @@ std::vector<const proto::LinkStatus*> list_links(const ReplicaStatus& status, En
   return links;
 }
 
+// A deposed primary may hold uncommitted input that a recovery of `neighbor` has discarded since.
+bool holds_discarded_input(const ReplicaStatus& status, const proto::VSwitchRecord& neighbor) {
+  for (const proto::LinkStatus* link : list_links(status, neighbor.placement().vswitch_id())) {
+    for (const proto::VSwitchRecord::DiscardedViews& range : neighbor.discarded_views()) {
+      if (get_accepted_view(*link) > View{range.log_epoch(), range.log_term()} &&
+          link->accepted_epoch() < range.fence_epoch()) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 // The complete replicas of one vswitch that have answered its fence.
 class FencedReplicas {
  public:
@@ -195,12 +208,16 @@ class NeighborProof {
   }
 
  private:
-  // Whether the neighbor has lost its memory of the link since the survivor last used it. Only a
-  // primary reports links before a fence, and a prediction must not change with the fence.
+  // Only a primary reports links before a fence, and a prediction must not fail because of the
+  // fence.
+  static bool has_usable_links(const FencedReplicas& replicas, const ReplicaStatus& survivor) {
+    return replicas.evidence == Evidence::kFenced || survivor.role() == ReplicaStatus::ROLE_PRIMARY;
+  }
+
+  // Whether the neighbor has lost its memory of the link since the survivor last used it.
   static bool has_link_restarted(const FencedReplicas& replicas, const ReplicaStatus& survivor,
                                  EndpointId neighbor_id, uint32_t generation) {
-    return (replicas.evidence == Evidence::kFenced ||
-            survivor.role() == ReplicaStatus::ROLE_PRIMARY) &&
+    return has_usable_links(replicas, survivor) &&
            std::ranges::any_of(list_links(survivor, neighbor_id), [&](const auto* link) {
              return link->peer_generation() != generation;
            });
@@ -243,7 +260,8 @@ class NeighborProof {
     const ClusterState& state = replicas.state;
     const Placement& placement = neighbor.placement();
     const EndpointId id = placement.vswitch_id();
-    if (has_link_restarted(replicas, survivor, id, placement.generation())) {
+    if (has_link_restarted(replicas, survivor, id, placement.generation()) ||
+        (has_usable_links(replicas, survivor) && holds_discarded_input(survivor, neighbor))) {
       return Result::kRefuted;
     }
     const FencedReplicas neighbor_replicas(state, neighbor, replicas.evidence);
