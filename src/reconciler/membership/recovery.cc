@@ -188,19 +188,12 @@ void advance_recovery(const VSwitchStep& vswitch) {
   is_fenced(vswitch.placement) ? resolve_fence(vswitch) : fence_if_needed(vswitch);
 }
 
-absl::Status force_recovery(Step& step, const proto::SliceRecord& slice,
+absl::Status force_recovery(Step& step, std::span<const proto::VSwitchRecord* const> vswitches,
                             const proto::RecoverRequest& request) {
-  absl::Status status = absl::NotFoundError(
-      fmt::format("slice {} has no vswitch \"{}\"", request.slice(), request.vswitch()));
-  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
-    if (!request.vswitch().empty() && request.vswitch() != entry.config().name()) {
-      continue;
-    }
-    status = absl::FailedPreconditionError(
-        fmt::format("slice {}: no selected vswitch waits for a missing replica", request.slice()));
-    if (is_waiting_for_replica(step.state, step.store.find_vswitch(entry.id())->placement())) {
+  for (const proto::VSwitchRecord* vswitch : vswitches) {
+    if (is_waiting_for_replica(step.state, vswitch->placement())) {
       // The placement keeps its version, which an unconfirmed one must.
-      step.edit_record(make_key(kVSwitchPrefix, entry.id()))
+      step.edit_record(make_key(kVSwitchPrefix, vswitch->placement().vswitch_id()))
           .mutable_vswitch()
           ->set_state_loss_accepted(request.accept_state_loss());
     }
@@ -210,7 +203,10 @@ absl::Status force_recovery(Step& step, const proto::SliceRecord& slice,
         "a forced recovery may discard flow state; confirm it with --accept-state-loss "
         "(accept_state_loss in the API)");
   }
-  return step.has_writes() ? absl::OkStatus() : status;
+  return step.has_writes()
+             ? absl::OkStatus()
+             : absl::FailedPreconditionError(fmt::format(
+                   "slice {}: no selected vswitch waits for a missing replica", request.slice()));
 }
 
 }  // namespace zinnia::reconciler

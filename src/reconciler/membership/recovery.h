@@ -13,8 +13,8 @@ void fence_replicas(const VSwitchStep& vswitch, std::string_view reason);
 // Fences, names a survivor or withdraws the fence, if one of these is due.
 void advance_recovery(const VSwitchStep& vswitch);
 
-// Lets the selected vswitches of `slice` that wait for a switch recover without it.
-absl::Status force_recovery(Step& step, const proto::SliceRecord& slice,
+// Lets those of `vswitches` that wait for a switch recover without it.
+absl::Status force_recovery(Step& step, std::span<const proto::VSwitchRecord* const> vswitches,
                             const proto::RecoverRequest& request);
 
 }  // namespace zinnia::reconciler

@@ -125,9 +125,9 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
     return absl::IsNotFound(status) && request.uncertain_count != 0 ? absl::OkStatus() : status;
   }
   if (const auto* recovery = std::get_if<proto::RecoverRequest>(&request.body)) {
-    const auto slice = get_slice_record(step.store, recovery->slice());
+    const auto vswitches = select_vswitches(step.store, recovery->slice(), recovery->vswitch());
     const absl::Status status =
-        slice.ok() ? force_recovery(step, **slice, *recovery) : slice.status();
+        vswitches.ok() ? force_recovery(step, *vswitches, *recovery) : vswitches.status();
     return absl::IsFailedPrecondition(status) && request.uncertain_count != 0 ? absl::OkStatus()
                                                                               : status;
   }
