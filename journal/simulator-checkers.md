@@ -22,7 +22,7 @@ The checkers now know only the injected faults and what clients can see
 | Seeds that stall although a majority reaches the gateways | not checked | 10 |
 
 The seeds' contents differ between the columns, because the new ones also have bursts, narrow links, slow
-readers and small MTUs. Of the first 41 scripted scenarios, 24 failed. They went into
+readers and small MTUs. Of the first 43 scripted scenarios, 24 failed. They went into
 `known_failures.cmake` unchanged.
 
 | Scenario | Result on that protocol |
