@@ -5,7 +5,7 @@ import { createSvgElement, formatEnum } from "./elements.js";
 const NODE_HEIGHT = 42;
 const MIN_NODE_WIDTH = 96;
 const NODE_PADDING = 14;
-const COLUMN_GAP = 22;
+const COLUMN_GAP = 36;
 // A wider graph scrolls, because scaling it to its panel would make the text too small.
 const MAX_FITTED_WIDTH = 900;
 const ROW_HEIGHT = 54;
@@ -106,9 +106,11 @@ export function renderGraph(slice, switches) {
       createSvgElement("text", { class: "muted", x: MARGIN, y: height + 15 }, site ?? "unknown site"));
     height += bandHeight;
   }
+  // A link runs between the facing sides of its nodes, so that it passes behind no other node.
+  links.forEach((ends) => ends.sort((left, right) => left.x - right.x));
   const lines = links.map(([from, to]) => createSvgElement("line", {
-    x1: from.x + nodeWidth / 2, y1: from.y + NODE_HEIGHT / 2,
-    x2: to.x + nodeWidth / 2, y2: to.y + NODE_HEIGHT / 2,
+    x1: from.x + (from.x === to.x ? nodeWidth / 2 : nodeWidth), y1: from.y + NODE_HEIGHT / 2,
+    x2: to.x + (from.x === to.x ? nodeWidth / 2 : 0), y2: to.y + NODE_HEIGHT / 2,
   }));
   const attributes = {
     width, height, viewBox: `0 0 ${width} ${height}`, class: width <= MAX_FITTED_WIDTH ? "fitted" : "",
