@@ -24,3 +24,6 @@ time by the same parser, as a `Struct`, which refuses repeated keys.
 
 `move.vswitch: ""` was refused at first, which broke the audit's clients: they use that documented form for
 a whole slice. It stays, because a move loses nothing and the request still names one slice.
+
+Checking a firewall of 4,096 rules and 16,384 prefixes through the API takes 0.24 s with both extra passes
+(one run, on a loaded machine).

@@ -61,12 +61,11 @@ std::filesystem::path get_config_directory() {
 
 // Returns an empty path if there is no file.
 absl::StatusOr<std::filesystem::path> find_config_file(const std::string& config_option) {
-  if (const std::string path =
-          config_option.empty() ? get_variable("ZINNIA_CONFIG") : config_option;
+  if (std::string path = config_option.empty() ? get_variable("ZINNIA_CONFIG") : config_option;
       !path.empty()) {
     return path;
   }
-  const std::filesystem::path lab_path = get_config_directory() / "lab.yaml";
+  std::filesystem::path lab_path = get_config_directory() / "lab.yaml";
   const std::filesystem::path config_path = get_config_directory() / "config.yaml";
   if (!exists(lab_path)) {
     return exists(config_path) ? config_path : "";

@@ -4,22 +4,24 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "zinnia/api.pb.h"
 
 namespace zinnia {
 
 struct AttachmentTrace {
-  std::vector<std::string> frames_to_slice;
-  std::vector<std::string> frames_to_tenant;
+  std::vector<ByteVector> frames_to_slice;
+  std::vector<ByteVector> frames_to_tenant;
 };
+
+enum class TraceDirection { kIngress, kEgress };
 
 using TraceDrops = google::protobuf::Map<std::string, uint64_t>;
 
-// `name` must be an attachment of `slice`. Both add to `drops`, and assume that neighbor resolution
+// `name` must be an attachment of `slice`. Adds to `drops`, and assumes that neighbor resolution
 // succeeds: an ingress frame is addressed to the gateway, and an egress frame's next hop answers.
-AttachmentTrace trace_ingress(const proto::SliceView& slice, const std::string& name,
-                              const std::string& frame, TraceDrops& drops);
-AttachmentTrace trace_egress(const proto::SliceView& slice, const std::string& name,
-                             const std::string& frame, TraceDrops& drops);
+AttachmentTrace trace_attachment(const proto::SliceView& slice, const std::string& name,
+                                 TraceDirection direction, const std::string& frame,
+                                 TraceDrops& drops);
 
 }  // namespace zinnia

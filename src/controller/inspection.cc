@@ -91,10 +91,10 @@ absl::Status check_attachment(const Locations& locations, const std::string& sli
 // Each packet on a link, and the link end that sent it.
 using PacketQueue = std::deque<std::pair<proto::TracedPacket, std::string>>;
 
-proto::TracedPacket make_traced_packet(const std::string& frame, const std::string& peer) {
+proto::TracedPacket make_traced_packet(const ByteVector& frame, const std::string& peer) {
   proto::TracedPacket packet;
-  packet.set_frame(frame);
-  packet.set_summary(summarize_frame(frame));
+  packet.set_frame(frame.data(), frame.size());
+  packet.set_summary(summarize_frame(packet.frame()));
   packet.set_peer(peer);
   return packet;
 }
@@ -103,10 +103,10 @@ void add_attachment_outputs(const proto::SliceSpec& spec, const std::string& nam
                             const AttachmentTrace& outputs, PacketQueue& queue,
                             proto::Trace& trace) {
   const std::string peer = find_peer(spec, name);
-  for (const std::string& frame : outputs.frames_to_slice) {
+  for (const ByteVector& frame : outputs.frames_to_slice) {
     queue.emplace_back(make_traced_packet(frame, peer), name);
   }
-  for (const std::string& frame : outputs.frames_to_tenant) {
+  for (const ByteVector& frame : outputs.frames_to_tenant) {
     proto::TracedPacket& delivery = *trace.add_deliveries() = make_traced_packet(frame, name);
     delivery.set_port(parse_link_end(peer).value_or(LinkEnd{}).port);
   }
@@ -163,8 +163,9 @@ absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller
   proto::Trace trace;
   TraceDrops& drops = *trace.mutable_drops();
   add_attachment_outputs(slice->spec(), request.attachment(),
-                         trace_ingress(*slice, request.attachment(), request.frame(), drops), queue,
-                         trace);
+                         trace_attachment(*slice, request.attachment(), TraceDirection::kIngress,
+                                          request.frame(), drops),
+                         queue, trace);
   std::map<EndpointId, proto::Query> queries;
   for (; !queue.empty(); queue.pop_front()) {
     auto& [packet, sender] = queue.front();
@@ -174,9 +175,10 @@ absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller
       return absl::UnavailableError("the slice's links changed during the trace");
     }
     if (end.is_attachment()) {
-      add_attachment_outputs(slice->spec(), end.endpoint,
-                             trace_egress(*slice, end.endpoint, packet.frame(), drops), queue,
-                             trace);
+      add_attachment_outputs(
+          slice->spec(), end.endpoint,
+          trace_attachment(*slice, end.endpoint, TraceDirection::kEgress, packet.frame(), drops),
+          queue, trace);
       continue;
     }
     if (trace.hops_size() == kMaxHopCount) {

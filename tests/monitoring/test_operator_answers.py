@@ -2,9 +2,11 @@
 
 import copy
 import json
+import shutil
+import subprocess
 
 from harness import wait_until
-from monitoring_support import FIREWALL, run_zinnia, run_zinnia_json
+from monitoring_support import BINARY_DIRECTORY, FIREWALL, run_zinnia, run_zinnia_json
 
 
 def list_event_types(cluster, tenant):
@@ -83,3 +85,16 @@ def test_an_acknowledged_state_loss_leaves_the_status_until_the_next_one(cluster
         assert not is_loss_reported()
     assert [name for name in list_event_types(cluster, tenant) if name.startswith("StateLos")] == [
         "StateLost", "StateLossAcknowledged"] * 2
+
+
+def test_a_command_does_not_choose_between_a_lab_and_another_cluster(cluster, tmp_path):
+    shutil.copytree(cluster.directory / "zinnia", tmp_path / "zinnia")
+    shutil.copy(tmp_path / "zinnia" / "lab.yaml", tmp_path / "zinnia" / "config.yaml")
+
+    def run_drain(*options):
+        return subprocess.run(
+            [BINARY_DIRECTORY / "zinnia", "drain", "--machine", "host1", "--dry-run", *options],
+            env={"XDG_CONFIG_HOME": str(tmp_path)}, text=True, capture_output=True, check=False)
+
+    assert "two clusters are configured" in run_drain().stderr
+    assert run_drain("--config", tmp_path / "zinnia" / "lab.yaml").returncode == 0

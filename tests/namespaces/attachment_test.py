@@ -141,14 +141,14 @@ class AttachmentTest(NamespaceTest):
 
         def reconnect_device(host, index):
             lab.wait_until(lambda: "recreated" in get_slice()["attachments"][index]["detail"],
-                           "the report of a recreated device")
+                           "report of a recreated device")
             self.assertEqual(get_slice()["health"], "HEALTH_UNAVAILABLE")
             host.connect_device(index + 1)
             lab.wait_until(lambda: get_slice()["health"] == "HEALTH_PROTECTED", "protection")
 
         command = pathlib.Path(f"/proc/{self.cluster.find_switch_pid('gw1')}/cmdline").read_text()
         self.cluster.kill_switch("gw1")
-        lab.wait_until(lambda: not get_slice()["attachments"][0]["ready"], "the gateway's exit")
+        lab.wait_until(lambda: not get_slice()["attachments"][0]["ready"], "exit of gw1")
         gateway = subprocess.Popen(command.split("\0")[:-1])
         self.addClassCleanup(gateway.wait)
         self.addClassCleanup(gateway.kill)

@@ -1,6 +1,7 @@
 """Only the tenant can use a TCP stream attachment."""
 
 import contextlib
+import select
 import socket
 
 import pytest
@@ -8,6 +9,7 @@ from scapy.layers.inet import IP, UDP
 
 from harness import TIMEOUT_S, serialize_frame, wait_until
 
+IP_MINTTL = 21
 PACKET = IP(src="10.0.0.1", dst="192.0.2.1") / UDP(sport=1000, dport=2000)
 RECORD = len(serialize_frame(PACKET)).to_bytes(4, "big") + serialize_frame(PACKET)
 
@@ -59,3 +61,20 @@ def test_a_first_client_that_is_not_a_peer_is_refused_and_counted(cluster, creat
             pass
     wait_until(lambda: "stream_client_refused" in cluster.call_api("GET", "switches/gw1")["drops"],
                "the counter stream_client_refused")
+
+
+def test_the_tenant_replaces_its_own_unresponsive_connection(create_slice):
+    tenant = TcpSlice(create_slice)
+
+    def is_client_admitted():
+        with socket.create_connection(tenant.address, TIMEOUT_S) as client:
+            while not select.select([client], [], [], 0.1)[0]:
+                tenant.slice.wan.send_packets(PACKET)
+            return client.recv(len(RECORD)) == RECORD
+
+    with socket.create_connection(tenant.address, TIMEOUT_S) as first_client:
+        first_client.sendall(RECORD)
+        tenant.slice.wan.expect_packets(PACKET)
+        # The socket now discards every segment, as a crashed machine would.
+        first_client.setsockopt(socket.IPPROTO_IP, IP_MINTTL, 255)
+        wait_until(is_client_admitted, "the replacement of the first client")
