@@ -84,7 +84,9 @@ const proto::Member& choose_snapshot_source(const VSwitchStep& vswitch,
   const proto::Member& primary = get_primary(vswitch.placement.current());
   MemberList sources = list_backups(vswitch.placement.current());
   std::erase_if(sources, [&](const proto::Member* backup) {
-    return !state.is_backup_healthy(vswitch.placement, *backup) ||
+    // A fenced backup does not have the survivor's log.
+    return vswitch.placement.fence_epoch() > vswitch.placement.current().epoch() ||
+           !state.is_backup_healthy(vswitch.placement, *backup) ||
            state.is_path_broken(*backup, learner);
   });
   sources.push_back(&primary);
