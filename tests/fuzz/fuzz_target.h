@@ -26,7 +26,7 @@ extern const FuzzTarget kAttachmentsTarget;
 extern const FuzzTarget kStreamTarget;
 extern const FuzzTarget kDatagramsTarget;
 extern const FuzzTarget kMessagesTarget;
-extern const FuzzTarget kSealsTarget;
+extern const FuzzTarget kFailoversTarget;
 extern const FuzzTarget kLogTarget;
 extern const FuzzTarget kSnapshotsTarget;
 

@@ -1,7 +1,7 @@
 // Log records with their change sets, and snapshots. A replica that accepted them is then promoted.
 #include "fuzz/pipelines.h"
-#include "link/byte_queue.h"
-#include "replication/replica_state.h"
+#include "replication/output_recipe.h"
+#include "replication/replica_log.h"
 
 namespace zinnia::fuzz {
 namespace {
@@ -11,13 +11,15 @@ struct LogReplica {
   Scheduler scheduler;
   Outbox outbox{{}, allocator, [](Address, Bytes, size_t) {}};
   PeerMonitor monitor{scheduler, outbox, 1s};
-  SwitchContext switch_context{{}, {}, 1s, allocator, scheduler, outbox, monitor, 1000};
+  SwitchContext switch_context{{}, {}, 1s, allocator, scheduler, outbox, monitor};
   SliceContext slice{switch_context, 1};
   EndpointCounters counters;
   StateReclaimer reclaimer{scheduler};
   Task task{scheduler, Priority::kForeground, [](Time) { return kNever; }};
-  VSwitchContext context{slice, 1, counters, reclaimer, task};
-  ReplicaState state{context, 0s};
+  RangeTransfers transfers{slice};
+  VSwitchContext context{slice, transfers, 1, counters, reclaimer, task, task};
+  ReplicaLog log{context, 0s};
+  ReplicaState& state = log.get_state();
 };
 
 void promote_replica(Pipeline& pipeline, uint8_t selector, Time clock) {
@@ -25,20 +27,29 @@ void promote_replica(Pipeline& pipeline, uint8_t selector, Time clock) {
   inspect_and_expire(pipeline, clock);
 }
 
+void apply_recipes(Bytes record) {
+  ByteReader reader(record);
+  reader.read_object<RecordHeader>();
+  ByteReader recipes(parse_batch(reader).value_or(BatchRecord{}).recipes);
+  while (const std::optional<Recipe> recipe = read_recipe(recipes)) {
+    ByteVector input(std::min<size_t>(recipe->header.input_size, kPageSize));
+    apply_edits(recipe->edits, input);
+  }
+}
+
 void run_log_input(Bytes input) {
   LogReplica follower;
-  uint64_t position = 0;
   uint8_t selector = 0;
   for (const Step& step : parse_steps(input)) {
-    position += step.bytes.size();
     selector = step.control;
     const uint64_t digest = follower.state.get_store().compute_digest();
     const uint64_t version = follower.state.get_config().version();
-    if (!follower.state.apply_record(step.bytes, position, 0s)) {
+    if (!follower.log.apply_record(step.bytes, 0s)) {
       check_invariant(digest == follower.state.get_store().compute_digest() &&
                           version == follower.state.get_config().version(),
                       "a refused record changes no table");
     }
+    apply_recipes(step.bytes);
   }
   if (follower.state.get_config().ports_size() >= 2) {
     promote_replica(follower.state.get_pipeline(), selector, follower.state.get_clock(0s));
@@ -59,22 +70,33 @@ std::vector<ByteVector> make_all_seeds(Factory make_seed) {
 
 ByteVector make_log_seed(uint8_t selector, uint8_t conversation_index) {
   LogReplica primary;
-  ByteQueue log(primary.allocator, 0);
-  ByteVector input;
-  primary.state.set_config(get_config(selector)).IgnoreError();
-  primary.state.set_replica_set(parse_text<proto::ReplicaSet>("epoch: 1 members {}"), 1);
-  std::vector<ReplicaState::Link> links(primary.state.get_config().ports().size());
-  primary.state.append_checkpoint(log, links, 0s);
-  append_step(input, conversation_index, primary.switch_context.record);
+  auto checkpoint = parse_text<proto::Checkpoint>("replica_set { epoch: 1 term: 1 members {} }");
+  *checkpoint.mutable_config() = get_config(selector);
+  checkpoint.add_links()->set_serial(1);
+  checkpoint.add_links()->set_serial(2);
+  check_invariant(primary.log.append_checkpoint(checkpoint, 0s), "the checkpoint is valid");
   Time clock{};
   run_packets(primary.state.get_pipeline(), get_conversations()[conversation_index], clock);
-  links[0].cursors.input = 100;
-  ByteQueue output(primary.allocator, 0);
-  output.append_record(ByteVector(kMinPacketSize));
-  links[0].cursors.output = output.get_end();
-  primary.state.append_batch(log, links, std::vector<const ByteQueue*>(links.size(), &output),
+  constexpr uint32_t kSize = kRecordHeaderSize + kMinPacketSize;
+  primary.state.get_links()[0].outputs->append_record(ByteVector(kMinPacketSize));
+  ByteVector recipes;
+  RecipeWriter recipe(recipes, 1, 0, ByteVector(kSize, 1), ByteVector(kSize));
+  recipe.add_run({0, 2, 0, kSize});
+  recipe.finish_recipe();
+  primary.log.append_batch(std::array{LinkUpdate{0, 100, kSize, 0}, LinkUpdate{1, 0, kSize, 0}},
+                           std::array{LiteralHeader{0, kSize, 0}}, recipes, 0, clock);
+  primary.log.append_handoff(parse_text<proto::Handoff>("replica_set { epoch: 2 members {} }"),
                              clock);
-  append_step(input, conversation_index, primary.switch_context.record);
+
+  LogReplica follower;
+  ByteVector input;
+  while (follower.log.get_position() < primary.log.get_position()) {
+    const uint64_t position = follower.log.get_position();
+    ByteVector record(primary.log.get_bytes().read_record_size(position) - kRecordHeaderSize);
+    primary.log.get_bytes().read(position + kRecordHeaderSize, record);
+    check_invariant(follower.log.apply_record(record, 0s), "a follower accepts a primary's record");
+    append_step(input, conversation_index, record);
+  }
   return input;
 }
 

@@ -73,16 +73,24 @@ void apply_edit(ByteVector& messages, Bytes edit) {
 }
 
 // The fabric's private keys follow from the nodes' incarnations.
-std::unique_ptr<Session> create_session(Address local, Address peer) {
+const Session& get_session(Address local, Address peer) {
   const auto create_key_exchange = [](Address address) {
     return KeyExchange(
         derive_secret(Secret{}, Incarnation{static_cast<uint8_t>(address.get_port())}));
   };
-  return create_key_exchange(local).create_session(create_key_exchange(peer).get_public_key(), 0);
+  static std::map<std::pair<Address, Address>, std::unique_ptr<Session>> sessions;
+  std::unique_ptr<Session>& session = sessions[{local, peer}];
+  if (session == nullptr) {
+    session =
+        create_key_exchange(local).create_session(create_key_exchange(peer).get_public_key(), 0);
+  }
+  return *session;
 }
 
-// Applies `edit` to the plaintext of the first frame of `datagram`, and authenticates the result.
-ByteVector edit_datagram(Address destination, Bytes datagram, Bytes edit) {
+// Passes the plaintext of the first frame of `datagram` to `edit_text`, and authenticates the
+// result.
+ByteVector edit_datagram(Address destination, Bytes datagram,
+                         const std::function<void(ByteVector&)>& edit_text) {
   const auto header = load<DatagramHeader>(datagram.data());
   const Address source = Address::from_parts(header.ip, header.port);
   auto frame = load<FrameHeader>(&datagram[sizeof(header)]);
@@ -91,16 +99,17 @@ ByteVector edit_datagram(Address destination, Bytes datagram, Bytes edit) {
   cipher.update_keys(TestFabric::create_keys());
   ByteVector text;
   append_bytes(text, datagram.subspan(kHeadersSize, frame.size + kTagSize));
+  const Bytes later_frames = datagram.subspan(kHeadersSize + text.size());
   const ReceivedFrame received{destination, header, frame, text};
+  auto receive_keys = get_session(destination, source).receive_keys;
   const proto::DropReason reason =
-      is_session ? create_session(destination, source)->receive_keys.decrypt_frame(received)
-                 : cipher.decrypt_frame(received);
+      is_session ? receive_keys.decrypt_frame(received) : cipher.decrypt_frame(received);
   check_invariant(reason == proto::DROP_REASON_UNSPECIFIED, "a node's frame is authentic");
   text.resize(frame.size);
   // An edited public key would give the later frames a session that this function cannot derive.
   const size_t kept_size = is_session ? 0 : sizeof(PublicKey);
   ByteVector edited(text.begin() + static_cast<ptrdiff_t>(kept_size), text.end());
-  apply_edit(edited, edit);
+  edit_text(edited);
   frame.size = static_cast<uint32_t>(kept_size + edited.size());
 
   ByteVector result;
@@ -109,10 +118,10 @@ ByteVector edit_datagram(Address destination, Bytes datagram, Bytes edit) {
   append_bytes(result, Bytes(text).first(kept_size));
   append_bytes(result, edited);
   result.resize(result.size() + kTagSize);
-  SendKeys keys =
-      is_session ? create_session(source, destination)->send_keys : cipher.get_send_keys();
+  SendKeys keys = is_session ? get_session(source, destination).send_keys : cipher.get_send_keys();
   encrypt_frame(keys.select_key(frame.nonce), destination, header,
                 MutableBytes(result).subspan(sizeof(header)));
+  append_bytes(result, later_frames);
   return result;
 }
 
@@ -124,8 +133,9 @@ void install_edits(TestFabric& fabric, const std::vector<Step>& steps) {
       return true;
     }
     skipped_count = 0;
-    fabric.inject_datagram(to,
-                           edit_datagram(TestFabric::get_address(to), datagram, (step++)->bytes));
+    fabric.inject_datagram(
+        to, edit_datagram(TestFabric::get_address(to), datagram,
+                          [&](ByteVector& text) { apply_edit(text, (step++)->bytes); }));
     return false;
   };
 }
@@ -134,10 +144,10 @@ void install_edits(TestFabric& fabric, const std::vector<Step>& steps) {
 // all receive messages.
 void run_message_input(Bytes input) {
   const std::vector<Step> steps = parse_steps(input);
-  TestFabric fabric(1, {}, NodeOptions{}.max_copied_bytes_per_s);
+  TestFabric fabric;
   fabric.packet_interval = 200us;
   fabric.packet_size = 64;
-  fabric.step_timeout = 3ms;
+  fabric.step_timeout = 10ms;
   install_edits(fabric, steps);
   fabric.run_for(500us);
   const bool is_moved = fabric.move_vswitch({4, 2, 5});
@@ -147,29 +157,122 @@ void run_message_input(Bytes input) {
   fabric.run_for(50ms);
 }
 
-// Seals an armed move and sends no proposal. The edits start with the notices of the replicas'
-// vote.
-void run_seal_input(Bytes input) {
-  constexpr Epoch kSealEpoch = 100;
-  const std::vector<Step> steps = parse_steps(input);
+// A step's control byte selects a message: the remainder of a division by kMessageTypeCount is its
+// type, and the quotient is the number of earlier messages of that type.
+class MessageEditor {
+ public:
+  static constexpr auto kMessageTypeCount = static_cast<size_t>(MessageType::kSnapshotAck);
+
+  explicit MessageEditor(Bytes input) : steps_(parse_steps(input)) {}
+
+  // The sections follow `prefix_size` other bytes.
+  void edit_sections(ByteVector& text, size_t prefix_size) {
+    ByteReader reader(text);
+    ByteVector result;
+    append_bytes(result, reader.read_bytes(prefix_size));
+    while (!reader.is_empty()) {
+      auto header = reader.read_object<SliceSectionHeader>();
+      const Bytes body = reader.read_bytes(header.size);
+      if (header.slice_id == SliceSectionHeader::kProbe) {
+        return;
+      }
+      const ByteVector messages = edit_messages(body);
+      header.size = static_cast<uint16_t>(messages.size());
+      append_object(result, header);
+      append_bytes(result, messages);
+    }
+    text = std::move(result);
+  }
+
+  // The steps apply again to the next messages.
+  void reset_counts() { message_counts_.clear(); }
+
+  void check_coverage() const {
+    for (size_t type = 1; type <= kMessageTypeCount; ++type) {
+      check_invariant(seen_types_.contains(static_cast<MessageType>(type)),
+                      "message type " + std::to_string(type) + " is sent");
+    }
+  }
+
+ private:
+  ByteVector edit_messages(Bytes messages) {
+    ByteVector result;
+    for (ByteReader reader(messages); !reader.is_empty();) {
+      const auto [type, size] = reader.read_object<MessageHeader>();
+      ByteVector body;
+      append_bytes(body, reader.read_bytes(size));
+      seen_types_.insert(type);
+      const size_t control =
+          message_counts_[type]++ * kMessageTypeCount + static_cast<size_t>(type) - 1;
+      if (const auto step = std::ranges::find(steps_, control, &Step::control);
+          step != steps_.end()) {
+        apply_edit(body, step->bytes);
+      }
+      append_object(result, MessageHeader{type, static_cast<uint16_t>(body.size())});
+      append_bytes(result, body);
+    }
+    return result;
+  }
+
+  std::vector<Step> steps_;
+  std::map<MessageType, size_t> message_counts_;
+  std::set<MessageType> seen_types_;
+};
+
+// Runs a move, a failover in which outputs are rebuilt, and one in which they are lost. The first
+// byte selects the phase in which the edits start.
+void run_failover_input(Bytes input) {
+  ByteReader reader(input);
+  const int first_phase = reader.read_object<uint8_t>() % 3;
+  MessageEditor editor(reader.get_remaining());
   TestFabric fabric;
-  fabric.packet_interval = kNever;
-  check_invariant(fabric.copy_state({4, 2, 5}), "the copy succeeds");
-  fabric.placement.set_phase(proto::Placement::PHASE_SEALING);
-  fabric.placement.set_seal_epoch(kSealEpoch);
-  fabric.placement.set_fallback_epoch(kSealEpoch + 1);
-  fabric.publish_placement();
-  fabric.run_for(499ms);
-  install_edits(fabric, steps);
-  fabric.run_for(150ms);
-  check_invariant(fabric.get_status(1).log_epoch() == kSealEpoch + 1 || !steps.empty(),
-                  "the fallback starts without edits");
+  fabric.step_timeout = 100ms;
+  fabric.packet_interval = 500us;
+  int phase = 0;
+  size_t silent_node = 0;
+  fabric.filter = [&](size_t from, size_t to, Bytes datagram) {
+    if (from == silent_node && to == 0) {
+      return false;
+    }
+    if (phase < first_phase) {
+      return true;
+    }
+    const bool is_session =
+        load<FrameHeader>(&datagram[sizeof(DatagramHeader)]).slice_id == FrameHeader::kSession;
+    const size_t prefix_size = is_session ? 0 : sizeof(SessionOffer) - sizeof(PublicKey);
+    fabric.inject_datagram(
+        to, edit_datagram(TestFabric::get_address(to), datagram,
+                          [&](ByteVector& text) { editor.edit_sections(text, prefix_size); }));
+    return false;
+  };
+  fabric.run_for(2ms);
+  fabric.move_vswitch({4, 2, 3});
+  for (phase = 1; phase < 3; ++phase) {
+    silent_node = phase == 1 ? 4 : 2 + static_cast<size_t>(fabric.get_status(3).committed());
+    fabric.packet_interval = 500us;
+    fabric.run_for(2ms);
+    fabric.packet_interval = kNever;
+    fabric.is_paused[silent_node] = true;
+    editor.reset_counts();
+    if (phase == 2) {
+      fabric.relocate_attachment(TestFabric::kIngressId, 6, 2);
+    }
+    fabric.run_for(phase == 1 ? 100ms : 1200ms);
+    fabric.is_paused[std::exchange(silent_node, 0)] = false;
+    fabric.run_for(100ms);
+  }
+  if (input.empty()) {
+    editor.check_coverage();
+  }
 }
 
-std::vector<ByteVector> make_seal_seeds() {
+std::vector<ByteVector> make_failover_seeds() {
   std::vector<ByteVector> seeds(1);
-  for (uint8_t offset = 0; offset < 160; ++offset) {
-    append_step(seeds.emplace_back(), offset % 40, ByteVector{offset, 0, 2, 1});
+  for (uint8_t type = 0; type < MessageEditor::kMessageTypeCount; ++type) {
+    for (uint8_t offset = 8; offset < 112; offset += 8) {
+      append_step(seeds.emplace_back(1, offset), type,
+                  ByteVector{offset, 0, 2, 1, 0, 0, 0, 0, 0, 0, 0});
+    }
   }
   return seeds;
 }
@@ -189,6 +292,6 @@ std::vector<ByteVector> make_message_seeds() {
 
 const FuzzTarget kDatagramsTarget = {"datagrams", run_datagram_input, make_datagram_seeds, 20000};
 const FuzzTarget kMessagesTarget = {"messages", run_message_input, make_message_seeds, 500};
-const FuzzTarget kSealsTarget = {"seals", run_seal_input, make_seal_seeds, 200};
+const FuzzTarget kFailoversTarget = {"failovers", run_failover_input, make_failover_seeds, 500};
 
 }  // namespace zinnia::fuzz

@@ -13,7 +13,7 @@ class CoalescingTest : public testing::Test {
     proto::SliceKeys keys;
     keys.add_keys()->set_secret("secret");
     slice.cipher.update_keys(keys);
-    slice.forwarding.update_location(kPeerId, {1, 1, Address::from_parts(2, 2)});
+    slice.forwarding.update_location(kPeerId, {{1, 1}, 1, Address::from_parts(2, 2)});
     port.set_limits({});
   }
 
@@ -30,7 +30,8 @@ class CoalescingTest : public testing::Test {
   }
 
   void acknowledge_bytes(uint64_t offset) {
-    port.get_sender().handle_ack({.to_epoch = 1, .from_epoch = 1}, {{offset, offset}}, now);
+    port.get_sender().handle_ack({{.to_view = {1, 1}, .from_view = {1, 1}}, offset},
+                                 {{offset, offset}}, now);
   }
 
   Time now = 1s;
@@ -43,7 +44,8 @@ class CoalescingTest : public testing::Test {
   SwitchContext local{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
   SliceContext slice{local, 1};
   EndpointCounters counters;
-  LinkPort port{slice, counters, {1, kPeerId, 1, 1, 1}, {}};
+  LinkPort port{slice, counters, {1, 1, kPeerId, 1, 1, {1, 1}},
+                {},    0,        std::make_shared<SparseQueue>(allocator, 0)};
 };
 
 TEST_F(CoalescingTest, HoldsPacketsUntilTheyAreAShareOfTheRetainedBytes) {

@@ -5,30 +5,31 @@
 namespace zinnia {
 namespace {
 
-constexpr Duration kSkipWait = 90ms;
-
 class LinkReceiverTest : public testing::Test {
  protected:
   LinkReceiverTest() { receiver.set_retention_limit(kMinRetention); }
 
-  // Delivers a Skip to offset 100 every 10 ms, from the sender in `epoch`.
-  void receive_skips(Epoch epoch, Duration duration) {
-    for (const Time end = now + duration; now < end; now += 10ms) {
-      receiver.handle_skip({.from_epoch = epoch}, {100, kSkipWait.count()}, now);
-      EXPECT_FALSE(receiver.peek_packets(1, context.batch));
-    }
+  // Delivers a Skip to offset 100 from the sender of `term`.
+  void receive_skip(Term term) {
+    receiver.handle_skip({.from_view = {1, term}}, {100});
+    consume_packets();
   }
 
-  // Delivers one record of 10 bytes at `offset`, from the sender in epoch 1.
-  void receive_record(uint64_t offset) {
+  // Delivers one record of 10 bytes at `offset`. This switch is on machine 0.
+  void receive_record(uint64_t offset, Term term, uint64_t machine_id = 1) {
     const std::array<uint8_t, 10> record{0, 0, 0, 6};
-    receiver.handle_segment({.from_epoch = 1}, {{offset, 1, 0}, record}, now);
-    if (receiver.peek_packets(1, context.batch)) {
+    receiver.handle_segment({.from_view = {1, term}, .origin_machine_id = machine_id},
+                            {{offset, 1, 0}, record}, 0s);
+  }
+
+  void consume_packets() {
+    while (receiver.peek_packets(1, context.batch)) {
       receiver.consume_batch(context.batch);
+      ++packet_count;
     }
   }
 
-  Time now{};
+  size_t packet_count = 0;
   HeapPageAllocator allocator;
   Scheduler scheduler;
   Outbox outbox{{}, allocator, [](Address, Bytes, size_t) {}};
@@ -39,45 +40,37 @@ class LinkReceiverTest : public testing::Test {
   LinkReceiver receiver{slice, counters, {}, 0};
 };
 
-TEST_F(LinkReceiverTest, SkipOfALaterEpochWaitsItsOwnTime) {
-  receive_skips(2, kSkipWait / 2);
-  now += 1s;
-  receive_skips(4, kSkipWait);
-  EXPECT_EQ(receiver.get_cursor(), 0);
-  receive_skips(4, 10ms);
-  EXPECT_EQ(receiver.get_cursor(), 100);
-}
-
-TEST_F(LinkReceiverTest, PauseOfTheNewSenderDoesNotUseUpTheSkipWait) {
-  receive_skips(2, 10ms);
-  now += 1s;
-  receive_skips(2, kSkipWait / 2);
-  EXPECT_EQ(receiver.get_cursor(), 0);
-  receive_skips(2, kSkipWait / 2);
-  EXPECT_EQ(receiver.get_cursor(), 100);
-}
-
-TEST_F(LinkReceiverTest, WaitsLongerForAFormerSenderThatIsHeardAfterTheSkip) {
-  receive_skips(2, 10ms);
-  receive_record(0);
-  receive_skips(2, 400ms);
+TEST_F(LinkReceiverTest, SkipCountsEachGapAndKeepsThePacketsBetweenThem) {
+  receive_record(0, 1);
+  receive_record(40, 1);
+  consume_packets();
   EXPECT_EQ(receiver.get_cursor(), 10);
-  receive_skips(2, 10ms);
+  receive_skip(1);
   EXPECT_EQ(receiver.get_cursor(), 100);
-  EXPECT_EQ(counters.skipped_gaps, 1);
-  EXPECT_EQ(counters.skipped_bytes, 90);
+  EXPECT_EQ(packet_count, 2);
+  EXPECT_EQ(counters.skipped_gaps, 2);
+  EXPECT_EQ(counters.skipped_bytes, 80);
 }
 
-TEST_F(LinkReceiverTest, FormerSenderThatOnlyRepeatsOldBytesDoesNotStallTheLink) {
-  receive_record(0);
-  receive_record(20);
-  for (int probe = 0; probe < 20 && receiver.get_cursor() == 10; ++probe) {
-    receive_record(0);
-    now += 10ms;
-    receiver.handle_skip({.from_epoch = 2}, {100, kSkipWait.count()}, now);
-    receiver.peek_packets(1, context.batch);
-  }
-  EXPECT_EQ(receiver.get_cursor(), 20);
+TEST_F(LinkReceiverTest, IgnoresTheSkipOfAFormerSender) {
+  receive_record(0, 1);
+  receiver.handle_skip({.from_view = {1, 1}}, {100});
+  receive_record(100, 2);
+  receive_skip(1);
+  EXPECT_EQ(receiver.get_cursor(), 10);
+  EXPECT_EQ(counters.skipped_gaps, 0);
+}
+
+TEST_F(LinkReceiverTest, InputIsUnprotectedIfItsSenderIsReplacedOrOnThisMachine) {
+  receive_record(0, 1);
+  EXPECT_FALSE(receiver.is_input_unprotected());
+  receive_record(10, 2);
+  EXPECT_TRUE(receiver.is_input_unprotected());
+  consume_packets();
+  receive_record(20, 2);
+  EXPECT_FALSE(receiver.is_input_unprotected());
+  receive_record(30, 2, 0);
+  EXPECT_TRUE(receiver.is_input_unprotected());
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ class LinkSenderTest : public testing::Test {
     const ByteVector packet(1000 - kRecordHeaderSize);
     for (uint64_t position = 1; position <= batch_count; ++position) {
       for (int index = 0; index < 10; ++index) {
-        sender.queue_packet(packet);
+        sender.offer_packet(packet);
       }
       sender.stage_cursor(position);
     }
@@ -39,17 +39,17 @@ class LinkSenderTest : public testing::Test {
   SwitchContext local{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
   SliceContext slice{local, 1};
   EndpointCounters counters;
-  LinkSender sender{slice, counters, {}, 0};
+  LinkSender sender{slice, counters, {}, std::make_shared<SparseQueue>(allocator, 0)};
 };
 
-TEST_F(LinkSenderTest, CountsEveryRetainedPacketAtAReset) {
+TEST_F(LinkSenderTest, CountsEveryPacketThatTheReceiverHasNotCommittedAtAReset) {
   queue_batches(100);
   sender.count_reset_drops();
   EXPECT_EQ(counters.drops.get_count(proto::DROP_REASON_LINK_RESET), 1000);
   sender.commit(45);
-  sender.discard_uncommitted();
+  sender.handle_ack({}, {{450'000, 450'000}}, 0s);
   sender.count_reset_drops();
-  EXPECT_EQ(counters.drops.get_count(proto::DROP_REASON_LINK_RESET), 1000 + 450);
+  EXPECT_EQ(counters.drops.get_count(proto::DROP_REASON_LINK_RESET), 1000 + 550);
 }
 
 TEST_F(LinkSenderTest, StopsGrowingWhenTheSwitchIsOverItsCapacity) {
@@ -57,6 +57,16 @@ TEST_F(LinkSenderTest, StopsGrowingWhenTheSwitchIsOverItsCapacity) {
   EXPECT_LT(sender.get_cursor(), 2 * kMinRetention + 2 * kPageSize);
   EXPECT_EQ(counters.drops.get_count(proto::DROP_REASON_QUEUE_FULL),
             20000 - sender.get_cursor() / 1000);
+}
+
+TEST_F(LinkSenderTest, RetainsCommittedPacketsUntilTheReceiverFreesThem) {
+  queue_batches(10);
+  sender.commit(5);
+  sender.handle_ack({.freed = 10'000}, {{30'000, 30'000}}, 0s);
+  EXPECT_EQ(sender.get_queue().get_begin(), 10'000);
+  // A successor has reused the offsets that this sender has not released.
+  sender.handle_ack({.freed = 80'000}, {{80'000, 80'000}}, 0s);
+  EXPECT_EQ(sender.get_queue().get_begin(), 50'000);
 }
 
 }  // namespace

@@ -70,10 +70,12 @@ TEST(HedgedLog, SparseRecordsGoToBothBackupsAtOnce) {
   }
 }
 
-TEST(HedgedLog, BothBackupsGetEveryRecordAtOnceDuringAMove) {
+TEST(HedgedLog, BothBackupsGetEveryRecordAtOnceWhileAMoveIsArmed) {
   TestFabric fabric;
   fabric.run_for(10ms);
   ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
+  fabric.is_paused[4] = true;
+  fabric.arm_move();
   const auto counts = count_datagrams(fabric, 10ms);
   EXPECT_GE(std::min(counts[2], counts[3]), 9ms / fabric.packet_interval);
 }

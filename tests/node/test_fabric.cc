@@ -4,16 +4,17 @@
 
 #include <algorithm>
 
+#include "function/router/router_settings.h"
+#include "node/hosted_vswitch.h"
+
 namespace zinnia {
 namespace {
 
 using proto::Placement;
-using proto::VSwitchStatus;
+using proto::ReplicaStatus;
 
 constexpr SliceId kSliceId = 9;
 constexpr EndpointId kVSwitchId = 10;
-constexpr EndpointId kIngressId = 11;
-constexpr EndpointId kEgressId = 12;
 constexpr size_t kSourceAddressOffset = 26;
 
 template <typename Message>
@@ -59,10 +60,10 @@ proto::SliceKeys TestFabric::create_keys() {
 
 class TestFabric::Machine : public Host {
  public:
-  Machine(TestFabric& fabric, size_t index, uint64_t max_copied_bytes_per_s)
+  Machine(TestFabric& fabric, size_t index)
       : node({.address = get_address(index),
               .incarnation = {static_cast<uint8_t>(index + 1)},
-              .max_copied_bytes_per_s = max_copied_bytes_per_s},
+              .machine = std::to_string(index)},
              *this, fabric.allocator_),
         fabric_(fabric),
         index_(index) {}
@@ -86,12 +87,15 @@ class TestFabric::Machine : public Host {
   absl::Status open_attachment(EndpointId, const proto::AttachmentSpec&) override { return {}; }
   void close_attachment(EndpointId) override {}
 
-  EgressResult write_egress(EndpointId, Bytes records) override {
-    if (fabric_.is_egress_blocked) {
+  EgressResult write_egress(EndpointId id, Bytes records) override {
+    if (fabric_.blocked_attachments.contains(id)) {
       return EgressResult::kBlocked;
     }
     for (ByteReader reader(records); !reader.is_empty();) {
       const Bytes frame = reader.read_bytes(load_be32(reader.read_bytes(4).data()));
+      if (fabric_.egress_observer) {
+        fabric_.egress_observer(id, frame);
+      }
       fabric_.delivered.push_back(frame.size() < kSourceAddressOffset + 4
                                       ? 0
                                       : load_be32(&frame[kSourceAddressOffset]) & 0xffffff);
@@ -100,8 +104,8 @@ class TestFabric::Machine : public Host {
   }
 
   void send_report(proto::SwitchMessage message) override {
-    for (const VSwitchStatus& reported : message.vswitches()) {
-      status = reported;
+    for (const proto::VSwitchStatus& reported : message.vswitches()) {
+      status = reported.replicas().empty() ? ReplicaStatus() : *reported.replicas().rbegin();
     }
     if (message.has_suspicions()) {
       suspicions = message.suspicions();
@@ -111,7 +115,7 @@ class TestFabric::Machine : public Host {
   Node node;
   std::multimap<Time, ByteVector> inbox;
   Time deadline{};
-  VSwitchStatus status;
+  ReplicaStatus status;
   proto::Suspicions suspicions;
 
  private:
@@ -137,10 +141,10 @@ class TestFabric::Machine : public Host {
   Time idle_time_{};
 };
 
-TestFabric::TestFabric(uint64_t seed, Duration clock_offset, uint64_t max_copied_bytes_per_s)
+TestFabric::TestFabric(uint64_t seed, Duration clock_offset)
     : random_(seed), clock_offset_(clock_offset) {
   for (size_t index = 0; index < kNodeCount; ++index) {
-    machines_.push_back(std::make_unique<Machine>(*this, index, max_copied_bytes_per_s));
+    machines_.push_back(std::make_unique<Machine>(*this, index));
   }
   placement.set_slice_id(kSliceId);
   placement.set_vswitch_id(kVSwitchId);
@@ -149,19 +153,39 @@ TestFabric::TestFabric(uint64_t seed, Duration clock_offset, uint64_t max_copied
   for (const size_t node : {1, 2, 3}) {
     *placement.mutable_current()->add_members() = create_member(node);
   }
-  set_contracted_rate(0);
+  placement.mutable_current()->set_term(1);
+  placement.mutable_current()->set_planned_primary_id(placement.current().members(0).replica_id());
+  set_config(R"(functions { id: 1 name: "meter" meter {} })");
+  publish_placement();
+}
+
+void TestFabric::set_config(const std::string& text) {
+  const uint64_t version = config_.version() + 1;
+  config_ = parse_text<proto::VSwitchConfig>(R"(
+      limits { flows: 1000000 }
+      ports { name: "inside" link_id: 21 peer_id: 11 }
+      ports { name: "outside" link_id: 22 peer_id: 12 })" +
+                                             text);
+  config_.set_version(version);
+  compile_routes(config_);
+  publish_attachments();
 }
 
 void TestFabric::set_contracted_rate(uint64_t bits_per_s) {
-  bits_per_s_ = bits_per_s;
+  config_.set_version(config_.version() + 1);
+  config_.mutable_limits()->set_bits_per_s(bits_per_s);
+  publish_attachments();
+  publish_placement();
+}
+
+void TestFabric::publish_attachments() {
   proto::ControllerMessage message;
-  for (const EndpointId id : {kIngressId, kEgressId}) {
+  for (const proto::Port& port : config_.ports()) {
     proto::AttachmentUpdate& update = *message.add_attachments();
-    update = create_attachment(id, 1, create_member(0));
-    update.mutable_limits()->set_bits_per_s(bits_per_s);
+    update = create_attachment(port.peer_id(), 1, create_member(0));
+    *update.mutable_limits() = config_.limits();
   }
   machines_[0]->node.handle_control(message, now_);
-  publish_placement();
 }
 
 TestFabric::~TestFabric() = default;
@@ -180,16 +204,21 @@ void TestFabric::publish_placement() {
   proto::VSwitchUpdate& update = *message.add_vswitches();
   *update.mutable_placement() = placement;
   *update.mutable_keys() = create_keys();
-  *update.mutable_config() = parse_text<proto::VSwitchConfig>(R"(
-      limits { flows: 1000000 } functions { id: 1 name: "meter" meter {} }
-      ports { name: "inside" link_id: 21 peer_id: 11 }
-      ports { name: "outside" link_id: 22 peer_id: 12 })");
-  update.mutable_config()->set_version(1 + bits_per_s_);
-  update.mutable_config()->mutable_limits()->set_bits_per_s(bits_per_s_);
-  *update.add_neighbors() = create_entry(kIngressId, 1, get_address(0));
-  *update.add_neighbors() = create_entry(kEgressId, 1, get_address(0));
-  *message.add_forwarding() = create_entry(kVSwitchId, placement.current().epoch(),
-                                           Address{placement.current().members(0).address()});
+  *update.mutable_config() = config_;
+  for (const proto::Port& port : config_.ports()) {
+    *update.add_neighbors() = create_entry(port.peer_id(), 1, get_address(0));
+  }
+  proto::ForwardingEntry& entry = *message.add_forwarding();
+  entry = create_entry(kVSwitchId, placement.current().epoch(),
+                       Address{placement.current().members(0).address()});
+  entry.set_term(placement.current().term());
+  entry.set_version(placement.version());
+  entry.set_fence_epoch(placement.fence_epoch());
+  for (const proto::ReplicaSet* replica_set : {&placement.current(), &placement.pending()}) {
+    for (const proto::Member& member : replica_set->members()) {
+      entry.add_member_addresses(member.address());
+    }
+  }
   for (size_t node = 0; node < kNodeCount; ++node) {
     if (!is_paused[node]) {
       machines_[node]->node.handle_control(message, get_clock(node));
@@ -219,9 +248,10 @@ void TestFabric::send_packet() {
   inject_records(record);
 }
 
-void TestFabric::inject_records(Bytes records) {
-  machines_[0]->node.handle_ingress(kIngressId, records, now_);
-  machines_[0]->deadline = now_;
+void TestFabric::inject_records(Bytes records, EndpointId id) {
+  Machine& gateway = *machines_[gateway_nodes_[id]];
+  gateway.node.handle_ingress(id, records, now_);
+  gateway.deadline = now_;
 }
 
 void TestFabric::run_step(Time limit) {
@@ -267,6 +297,9 @@ bool TestFabric::run_until(const std::function<bool()>& condition, Duration time
 
 bool TestFabric::copy_state(const std::vector<size_t>& nodes) {
   const auto& current = placement.current().members();
+  const auto source =
+      std::find_if(current.rbegin(), current.rend(),
+                   [&](const proto::Member& member) { return !is_paused[get_node(member)]; });
   placement.set_phase(Placement::PHASE_COPYING);
   placement.mutable_pending()->set_epoch(next_id_++);
   for (const size_t node : nodes) {
@@ -277,15 +310,17 @@ bool TestFabric::copy_state(const std::vector<size_t>& nodes) {
       proto::Learner& learner = *placement.add_learners();
       *learner.mutable_member() = member;
       *learner.mutable_snapshot_source() =
-          placement.learners().size() == 1 ? *current.rbegin() : placement.learners(0).member();
+          placement.learners().size() == 1 ? *source : placement.learners(0).member();
     }
   }
+  placement.mutable_pending()->set_term(1);
+  placement.mutable_pending()->set_planned_primary_id(placement.pending().members(0).replica_id());
   publish_placement();
   return run_until([&] {
     return std::ranges::all_of(placement.learners(), [&](const proto::Learner& learner) {
-      const VSwitchStatus& status = get_status(get_node(learner.member()));
+      const ReplicaStatus& status = get_status(get_node(learner.member()));
       return status.replica_id() == learner.member().replica_id() &&
-             status.role() == VSwitchStatus::ROLE_FOLLOWER;
+             status.role() == ReplicaStatus::ROLE_FOLLOWER;
     });
   });
 }
@@ -304,7 +339,11 @@ bool TestFabric::commit_move() {
       })) {
     return false;
   }
-  *placement.add_retiring() = placement.current().members(0);
+  for (const proto::Member& member : placement.current().members()) {
+    if (find_member(pending.members(), member.replica_id()) == nullptr) {
+      *placement.add_retiring() = member;
+    }
+  }
   *placement.mutable_current() = pending;
   placement.set_origin(Placement::ORIGIN_HANDOFF);
   placement.set_phase(Placement::PHASE_STABLE);
@@ -315,14 +354,15 @@ bool TestFabric::commit_move() {
 }
 
 bool TestFabric::clean_up() {
-  const bool is_drained = run_until([&] {
-    return std::ranges::none_of(placement.retiring(), [&](const proto::Member& member) {
-      return get_status(get_node(member)).holds_outputs();
+  const bool is_settled = run_until([&] {
+    return std::ranges::any_of(placement.current().members(), [&](const proto::Member& member) {
+      const ReplicaStatus& status = get_status(get_node(member));
+      return status.committed() && status.is_settled();
     });
   });
   placement.clear_retiring();
   publish_placement();
-  return is_drained;
+  return is_settled;
 }
 
 bool TestFabric::move_vswitch(const std::vector<size_t>& nodes) {
@@ -333,42 +373,29 @@ bool TestFabric::move_vswitch(const std::vector<size_t>& nodes) {
   return commit_move() && clean_up();
 }
 
-bool TestFabric::recover(std::vector<size_t> nodes) {
-  const Epoch epoch = next_id_++;
-  placement.set_phase(Placement::PHASE_SEALING);
-  placement.set_seal_epoch(epoch);
-  publish_placement();
-  if (!run_until([&] {
-        return std::ranges::all_of(
-            nodes, [&](size_t node) { return get_status(node).sealed_epoch() == epoch; });
-      })) {
-    return false;
-  }
-  std::ranges::sort(nodes, std::greater{}, [&](size_t node) {
-    return std::pair(get_status(node).log_position(), get_status(node).role());
+bool TestFabric::wait_for_primary(const std::vector<size_t>& nodes) {
+  return run_until([&] {
+    return std::ranges::any_of(nodes, [&](size_t node) { return get_status(node).committed(); });
   });
-  const proto::Member primary = placement.current().members(0);
-  if (std::ranges::count(nodes, get_node(primary)) == 0) {
-    *placement.add_retiring() = primary;
-    placement.add_lost_replica_ids(primary.replica_id());
-  }
-  proto::ReplicaSet candidates = placement.current();
-  candidates.MergeFrom(placement.pending());
-  placement.clear_current();
-  placement.mutable_current()->set_epoch(epoch);
-  for (const size_t node : nodes) {
-    *placement.mutable_current()->add_members() =
-        *std::ranges::find(candidates.members(), node, get_node);
-  }
-  placement.set_origin(Placement::ORIGIN_RECOVERY);
-  placement.set_phase(Placement::PHASE_STABLE);
-  placement.clear_pending();
-  placement.clear_learners();
-  publish_placement();
-  return true;
 }
 
-const VSwitchStatus& TestFabric::get_status(size_t node) const { return machines_[node]->status; }
+bool TestFabric::name_survivor(size_t node) {
+  placement.set_fence_epoch(next_id_++);
+  publish_placement();
+  if (!run_until([&] { return get_status(node).role() == ReplicaStatus::ROLE_FENCED; })) {
+    return false;
+  }
+  placement.set_survivor_id(get_status(node).replica_id());
+  publish_placement();
+  return run_until([&] { return get_status(node).role() == ReplicaStatus::ROLE_PRIMARY; });
+}
+
+uint64_t TestFabric::compute_digest(size_t node) const {
+  const Replica& replica = *machines_[node]->node.find_vswitch(kVSwitchId)->get_replica();
+  return replica.get_log().get_state().get_store().compute_digest();
+}
+
+const ReplicaStatus& TestFabric::get_status(size_t node) const { return machines_[node]->status; }
 
 const proto::Suspicions& TestFabric::get_suspicions(size_t node) const {
   return machines_[node]->suspicions;
@@ -386,19 +413,27 @@ proto::EndpointStatistics TestFabric::get_statistics(size_t node) const {
   return get_load_report(node).endpoints(0);
 }
 
-void TestFabric::resume_egress() {
-  is_egress_blocked = false;
-  machines_[0]->node.resume_egress(kEgressId);
+void TestFabric::resume_egress(EndpointId id) {
+  blocked_attachments.erase(id);
+  machines_[0]->node.resume_egress(id);
   machines_[0]->deadline = now_;
 }
 
-void TestFabric::relocate_egress(size_t node, size_t informed_node) {
+void TestFabric::relocate_attachment(EndpointId id, size_t node, uint32_t generation) {
   proto::ControllerMessage message;
-  *message.add_forwarding() = create_entry(kEgressId, 2, get_address(node));
-  machines_[informed_node]->node.handle_control(message, now_);
-  machines_[informed_node]->deadline = now_;
-  *message.add_attachments() = create_attachment(kEgressId, 2, create_member(node));
-  machines_[node]->node.handle_control(message, now_);
+  *message.add_forwarding() = create_entry(id, 2, get_address(node));
+  message.mutable_forwarding(0)->set_generation(generation);
+  proto::AttachmentUpdate& update = *message.add_attachments();
+  update = create_attachment(id, 2, create_member(node));
+  update.set_version(2);
+  update.set_generation(generation);
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    if (!is_paused[index]) {
+      machines_[index]->node.handle_control(message, get_clock(index));
+    }
+  }
+  gateway_nodes_[id] = node;
+  publish_placement();
 }
 
 void TestFabric::inject_datagram(size_t node, ByteVector datagram) {

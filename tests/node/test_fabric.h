@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <random>
+#include <set>
 
 #include "node/node.h"
 
@@ -14,11 +15,11 @@ namespace zinnia {
 class TestFabric {
  public:
   static constexpr size_t kNodeCount = 7;
+  static constexpr EndpointId kIngressId = 11;
+  static constexpr EndpointId kEgressId = 12;
 
-  // The vswitch starts on nodes 1, 2 and 3. The clock of node N is N * `clock_offset` ahead. By
-  // default no outputs are copied, as on a busy link.
-  explicit TestFabric(uint64_t seed = 1, Duration clock_offset = {},
-                      uint64_t max_copied_bytes_per_s = 0);
+  // The vswitch starts on nodes 1, 2 and 3. The clock of node N is N * `clock_offset` ahead.
+  explicit TestFabric(uint64_t seed = 1, Duration clock_offset = {});
   ~TestFabric();
 
   // Offers packets every `packet_interval` meanwhile.
@@ -35,23 +36,30 @@ class TestFabric {
   bool clean_up();
   bool move_vswitch(const std::vector<size_t>& nodes);
 
-  // Seals `nodes` and makes the one with the longest log the primary.
-  bool recover(std::vector<size_t> nodes);
+  // Waits until one of `nodes` is a primary that has committed. The placement does not change.
+  bool wait_for_primary(const std::vector<size_t>& nodes);
+  // Fences the current set, and lets the replica on `node` continue alone.
+  bool name_survivor(size_t node);
 
+  // Sets the functions and ports, and adds the attachments. publish_placement() sends it.
+  void set_config(const std::string& text);
   // Raises the rate, and with it the retention of the links from 4 MiB.
   void set_contracted_rate(uint64_t bits_per_s);
   void publish_placement();
-  const proto::VSwitchStatus& get_status(size_t node) const;
+  // Of the latest replica on `node`.
+  const proto::ReplicaStatus& get_status(size_t node) const;
   const proto::Suspicions& get_suspicions(size_t node) const;
   proto::EndpointStatistics get_statistics(size_t node) const;
+  uint64_t compute_digest(size_t node) const;
   proto::LoadReport get_load_report(size_t node) const;
   const ActivityMeter& get_activity(size_t node) const;
   static Address get_address(size_t node) { return Address::from_parts(0x7f000001, node + 1); }
-  void resume_egress();
-  // Stands in for a failover of the receiver: its next epoch starts on `node` at offset zero.
-  void relocate_egress(size_t node, size_t informed_node);
+  void resume_egress(EndpointId id = kEgressId);
+  // Starts the attachment's next epoch on `node` at offset zero. In generation 1 that stands in for
+  // a failover, and in a later one for a restart of the gateway.
+  void relocate_attachment(EndpointId id, size_t node, uint32_t generation);
   void inject_datagram(size_t node, ByteVector datagram);
-  void inject_records(Bytes records);
+  void inject_records(Bytes records, EndpointId id = kIngressId);
   static proto::SliceKeys create_keys();
 
   proto::Placement placement;
@@ -71,13 +79,14 @@ class TestFabric {
   Duration max_queueing_delay{};
   size_t overflow_count = 0;
   // Until resume_egress().
-  bool is_egress_blocked = false;
+  std::set<EndpointId> blocked_attachments;
+  std::function<void(EndpointId id, Bytes frame)> egress_observer;
   // Datagrams for a paused node wait.
   std::array<bool, kNodeCount> is_paused{};
   // Returns false to drop a datagram.
   std::function<bool(size_t from, size_t to, Bytes datagram)> filter;
   uint32_t sent_count = 0;
-  // The numbers of the packets that reached the far attachment.
+  // The numbers of the packets that left an attachment.
   std::vector<uint32_t> delivered;
 
  private:
@@ -85,6 +94,7 @@ class TestFabric {
 
   proto::Member create_member(size_t node);
   Time get_clock(size_t node) const { return now_ + static_cast<int64_t>(node) * clock_offset_; }
+  void publish_attachments();
   void send_packet();
   void run_step(Time limit);
 
@@ -95,7 +105,8 @@ class TestFabric {
   Time now_ = 1s;
   Time next_packet_time_ = now_;
   uint64_t next_id_ = 1;
-  uint64_t bits_per_s_ = 0;
+  proto::VSwitchConfig config_;
+  std::map<EndpointId, size_t> gateway_nodes_;
 };
 
 }  // namespace zinnia

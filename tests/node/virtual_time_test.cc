@@ -17,7 +17,7 @@ TEST(Timers, AMoveAndAFailoverNeitherRestartNorShortenATimeout) {
   ASSERT_TRUE(fabric.move_vswitch({6, 5, 4}));
   fabric.run_for(200s);
   fabric.is_paused[6] = true;
-  ASSERT_TRUE(fabric.recover({4, 5}));
+  ASSERT_TRUE(fabric.wait_for_primary({4, 5}));
   fabric.run_for(190s);
   EXPECT_GT(fabric.sent_count, 100);
   EXPECT_EQ(fabric.get_statistics(4).entry_count(), fabric.sent_count);
@@ -33,12 +33,12 @@ TEST(Timers, ABusyFlowDoesNotExpireOnABackup) {
   fabric.run_for(1800s);
   fabric.packet_interval = kNever;
   fabric.is_paused[1] = true;
-  ASSERT_TRUE(fabric.recover({2, 3}));
+  ASSERT_TRUE(fabric.wait_for_primary({2, 3}));
   fabric.run_for(500s);
   EXPECT_EQ(fabric.get_statistics(2).entry_count(), 1);
 }
 
-TEST(Backlog, APausedBackupCostsABoundedLogAndIsStillReportedAfterASeal) {
+TEST(Backlog, APausedBackupCostsABoundedLogAndIsReportedAsLagging) {
   TestFabric fabric;
   fabric.run_for(10ms);
   fabric.is_paused[3] = true;
@@ -54,11 +54,6 @@ TEST(Backlog, APausedBackupCostsABoundedLogAndIsStillReportedAfterASeal) {
   fabric.packet_interval = kNever;
   fabric.run_for(10ms);
   EXPECT_EQ(fabric.delivered.size(), fabric.sent_count);
-  fabric.placement.set_phase(proto::Placement::PHASE_SEALING);
-  fabric.placement.set_seal_epoch(100);
-  fabric.publish_placement();
-  fabric.run_for(1ms);
-  EXPECT_EQ(fabric.get_status(1).sealed_epoch(), 100);
   EXPECT_THAT(fabric.get_status(1).lagging_replica_ids(), testing::ElementsAre(replica_id));
 }
 

@@ -35,6 +35,7 @@ void add_keys_and_neighbors(size_t slice, Update& update) {
     entry.set_slice_id(get_slice_id(slice));
     entry.set_endpoint_id(get_endpoint_id(slice, node));
     entry.set_epoch(1);
+    entry.set_term(node == WideFabric::kPrimary ? 1 : 0);
     entry.set_generation(1);
     entry.set_address(get_address(node).value);
   }
@@ -71,6 +72,8 @@ proto::ControllerMessage create_vswitch_message(size_t slice) {
     member.set_incarnation(get_incarnation(node));
     member.set_address(get_address(node).value);
   }
+  placement.mutable_current()->set_term(1);
+  placement.mutable_current()->set_planned_primary_id(placement.current().members(0).replica_id());
   proto::VSwitchConfig& config = *update.mutable_config();
   config.set_version(1);
   proto::FunctionSpec& function = *config.add_functions();
@@ -88,8 +91,10 @@ proto::ControllerMessage create_vswitch_message(size_t slice) {
 }  // namespace
 
 WideFabric::Machine::Machine(size_t index, size_t slice_count, PageAllocator& allocator)
-    : node({.address = get_address(index), .incarnation = {static_cast<uint8_t>(index + 1)}}, *this,
-           allocator),
+    : node({.address = get_address(index),
+            .incarnation = {static_cast<uint8_t>(index + 1)},
+            .machine = std::to_string(index)},
+           *this, allocator),
       delivered(slice_count) {
   for (size_t slice = 0; slice < slice_count; ++slice) {
     node.handle_control(

@@ -387,5 +387,54 @@ TEST(StateStoreTest, NextExpiryIsTheEarliestDeadline) {
   EXPECT_EQ(replica.store.get_next_expiry(), get_tick_time(2000));
 }
 
+TEST(UndoLog, RestoresEveryUncommittedStateAfterRandomChanges) {
+  constexpr uint64_t kKeyCount = 300;
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    HeapPageAllocator allocator;
+    StateStore store(allocator, seed);
+    store.set_undo_recording(true);
+    // The mark and the digest after the last committed record and after each later one.
+    std::deque states{std::pair(store.get_undo_mark(), store.compute_digest())};
+    for (Time clock{}; clock < 300s; clock += 1s) {
+      const uint64_t function_id = random() % 3;
+      Table<uint64_t, SmallValue> table(store, {function_id, 0});
+      for (uint32_t count = random() % 100; count > 0; --count) {
+        const uint64_t key = random() % kKeyCount;
+        const auto entry = table.find_entry(key, table.compute_hash(key), get_tick(clock));
+        if (entry && random() % 3 == 0) {
+          table.erase_entry(entry);
+        } else {
+          table.write_entry(entry, key, {count}, get_tick(clock + count * 300ms));
+        }
+      }
+      size_t indexed_count = 0;
+      for (uint64_t key = 0; key < kKeyCount; ++key) {
+        indexed_count += table.find_stored_entry(key) ? 1 : 0;
+      }
+      ASSERT_EQ(indexed_count, table.get_entry_count());
+      store.expire_entries(clock);
+      ByteVector changes;
+      store.write_changes(changes);
+      if (random() % 10 == 0) {
+        store.drop_tables(function_id);
+      }
+      states.emplace_back(store.get_undo_mark(), store.compute_digest());
+
+      const auto state = states.begin() + static_cast<ptrdiff_t>(random() % states.size());
+      if (const uint32_t action = random() % 6; action == 0) {
+        store.commit_changes(state->first);
+        store.run_maintenance();
+        states.erase(states.begin(), state);
+      } else if (action == 1) {
+        store.undo_changes(state->first);
+        ASSERT_EQ(store.compute_digest(), state->second);
+        states.erase(state + 1, states.end());
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace zinnia

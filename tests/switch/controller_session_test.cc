@@ -60,17 +60,6 @@ TEST_F(ControllerSessionTest, ReconnectsAndDiscardsOutputForPreviousConnection) 
   session.send_reply(connection_ids[1], make_envelope("reply"));
   expect_labels({"hello", "reply"});
 }
-
-TEST_F(ControllerSessionTest, AnswersAProbeWithoutItsMessageHandler) {
-  wait_for_connections(1);
-  session.send_hello(connection_ids[0], make_envelope("hello"));
-  proto::ControllerMessage message;
-  message.set_probe_time_ns(1234);
-  controller.connection->send_message(message);
-  ASSERT_TRUE(run_until(loop, [&] { return controller.envelopes.size() == 2; }));
-  EXPECT_EQ(controller.envelopes[1].report().probe_time_ns(), 1234);
-}
-
 TEST_F(ControllerSessionTest, RetriesAfterRefusal) {
   wait_for_connections(1);
   proto::ControllerMessage message;

@@ -1,0 +1,1 @@
+zinnia_add_test(replication unit zinnia_replication)
