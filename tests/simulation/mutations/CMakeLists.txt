@@ -1,16 +1,25 @@
-# Each NAME.mutation gives a variant of the simulator with one deliberate fault. The test runs seeds
-# until one fails with the expected violation. A fault can also cause others.
+# Each NAME.mutation gives a program with one deliberate fault. With a `scenario`, it is a variant of
+# the scripted tests, and that test must fail. Otherwise it is a variant of the simulator, which runs
+# seeds until one fails with the `expected` violation.
 file(GLOB mutations CONFIGURE_DEPENDS *.mutation)
 add_custom_target(mutated_simulators)
 foreach(mutation IN LISTS mutations)
   cmake_path(GET mutation STEM name)
-  zinnia_add_mutant(${name} ${mutation} zinnia_simulation_main)
+  zinnia_read_mutation_field(${mutation} scenario)
   zinnia_read_mutation_field(${mutation} expected)
+  if(scenario)
+    zinnia_add_mutant(${name} ${mutation} zinnia_simulation GTest::gmock GTest::gtest_main)
+    target_sources(${name} PRIVATE $<TARGET_OBJECTS:simulation_test>)
+    add_test(NAME simulation.Mutation.${name} COMMAND ${name} --gtest_filter=${scenario})
+    set(failure "FAILED +. ${scenario}")
+  else()
+    zinnia_add_mutant(${name} ${mutation} zinnia_simulation_main)
+    set(failure "failed: ${expected}")
+    add_test(NAME simulation.Mutation.${name}
+             COMMAND bash -c [[grep -m 1 -E "$1" <("$0" --seeds 5000 --keep-going); kill $!]]
+                     $<TARGET_FILE:${name}> "${failure}")
+  endif()
   add_dependencies(mutated_simulators ${name})
-
-  add_test(NAME simulation.Mutation.${name}
-           COMMAND bash -c [[grep -m 1 -E "$1" <("$0" --seeds 5000 --keep-going); kill $!]]
-                   $<TARGET_FILE:${name}> "failed: ${expected}")
   set_tests_properties(simulation.Mutation.${name} PROPERTIES LABELS unit TIMEOUT 900
-                       PASS_REGULAR_EXPRESSION "failed: ${expected}")
+                       PASS_REGULAR_EXPRESSION "${failure}")
 endforeach()

@@ -230,20 +230,5 @@ TEST(NoMajority, LossOfEveryReplicaRaisesStateLost) {
   EXPECT_EQ(scenario.get_counter("state_losses.after_double_fault"), 1);
 }
 
-// No host reaches another, so nothing can be stored on two machines. The ingress gateway then
-// crashes with the primary, so that no retransmission recreates the state of a released packet.
-TEST(Commit, NoPacketIsReleasedBeforeASecondMachineStoresItsState) {
-  Scenario scenario;
-  scenario.run_for(100ms);
-  const uint64_t delivered_count = scenario.get_counter("packets.delivered");
-  const Processes hosts = scenario.list_hosts({0, 1, 2, 3, 4, 5});
-  scenario.cut_paths(hosts, hosts, 20ms);
-  scenario.start_traffic(100us);
-  scenario.run_for(19ms);
-  EXPECT_EQ(scenario.get_counter("packets.delivered"), delivered_count);
-  scenario.crash_processes({&scenario.get_host(0), &scenario.get_gateway(0)}, 1s);
-  scenario.expect_no_violation();
-}
-
 }  // namespace
 }  // namespace zinnia::simulation

@@ -127,12 +127,23 @@ void Scenario::request_move(const std::vector<size_t>& host_indexes, int vswitch
     move.add_backups(get_host(index).name);
   }
   is_move_committed_.reset();
+  operation_id_ = 0;
   cluster.controllers[0]->submit_request(request, [this](const ApiResponse& response) {
     if (!response.status.ok()) {
       environment.write_trace("the move is refused: {}", response.status.ToString());
       is_move_committed_ = false;
+    } else {
+      operation_id_ = std::get<proto::OperationView>(response.body).id();
     }
   });
+}
+
+void Scenario::cancel_move() {
+  if (operation_id_ == 0) {
+    environment.schedule_action(100us, [this] { cancel_move(); });
+  } else {
+    cluster.controllers[0]->submit_request(CancelRequest{operation_id_}, [](const ApiResponse&) {});
+  }
 }
 
 bool Scenario::wait_for_move() {

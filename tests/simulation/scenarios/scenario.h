@@ -53,6 +53,8 @@ class Scenario : public Simulation, private Observer {
   void isolate_controllers(Duration duration);
   // `host_indexes` has the new primary, and then no backups or all of them.
   void request_move(const std::vector<size_t>& host_indexes, int vswitch_index = 0);
+  // Cancels the last requested move as soon as its request is answered.
+  void cancel_move();
 
   // Returns whether the last requested move has committed.
   bool wait_for_move();
@@ -69,6 +71,7 @@ class Scenario : public Simulation, private Observer {
 
   uint64_t traffic_version_ = 0;
   uint64_t sent_count_ = 0;
+  uint64_t operation_id_ = 0;
   std::set<Time> step_times_;
   // Absent while the last requested move is unfinished.
   std::optional<bool> is_move_committed_;

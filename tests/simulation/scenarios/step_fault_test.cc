@@ -132,6 +132,32 @@ TEST(HandoffStep, CrashWithoutControllers) {
              .max_delay = 150ms});
 }
 
+// The source still reaches the new set, while its backups elect a successor in the old one.
+TEST(HandoffStep, SourceLosesItsBackups) {
+  const auto cut_backups = [](Scenario& scenario, SimulatedSwitch& source) {
+    scenario.cut_paths(scenario.list_hosts({1, 2}), {&source}, 800ms);
+  };
+  run_sweep({.start_protocol = move_to_new_set,
+             .participant_count = 1,
+             .start_fault = cut_backups,
+             .max_delay = 150ms});
+}
+
+// The controllers learn of the cancellation before they learn of a handoff.
+TEST(HandoffStep, CancellationWithLateReports) {
+  const auto cancel_move = [](Scenario& scenario, SimulatedSwitch&) {
+    scenario.start_fault(
+        create_path_fault(scenario.cluster, kControlDelay, scenario.list_hosts({0, 1, 2, 3, 4, 5}),
+                          scenario.cluster.list_controllers(), PathDirection::kOutbound),
+        100ms);
+    scenario.cancel_move();
+  };
+  run_sweep({.start_protocol = move_to_new_set,
+             .participant_count = 1,
+             .start_fault = cancel_move,
+             .max_delay = 3ms});
+}
+
 TEST(HandoffStep, Isolation) {
   run_sweep({.start_protocol = [](Scenario& scenario) { scenario.request_move({3, 0, 1}); },
              .participant_count = 4,

@@ -1,0 +1,74 @@
+// Whatever has committed survives the loss of one machine, and nothing else has any effect.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+// No host reaches another, so nothing can be stored on two machines. The ingress gateway then
+// crashes with the primary, so that no retransmission recreates the state of a released packet.
+TEST(Commit, NoPacketIsReleasedBeforeASecondMachineStoresItsState) {
+  Scenario scenario;
+  scenario.run_for(100ms);
+  const uint64_t delivered_count = scenario.get_counter("packets.delivered");
+  const Processes hosts = scenario.list_hosts({0, 1, 2, 3, 4, 5});
+  scenario.cut_paths(hosts, hosts, 20ms);
+  scenario.start_traffic(100us);
+  scenario.run_for(19ms);
+  EXPECT_EQ(scenario.get_counter("packets.delivered"), delivered_count);
+  scenario.crash_processes({&scenario.get_host(0), &scenario.get_gateway(0)}, 1s);
+  scenario.expect_no_violation();
+}
+
+// The gateway's crash keeps the successor from repeating the former primary's changes.
+TEST(Commit, FormerPrimaryUndoesItsUncommittedChanges) {
+  Scenario scenario;
+  scenario.cut_paths(scenario.list_hosts({0}), scenario.list_hosts({1, 2}), 100ms);
+  scenario.start_traffic(100us);
+  scenario.run_for(5ms);
+  scenario.crash_processes({&scenario.get_gateway(0)}, 50ms);
+  scenario.expect_no_violation();
+}
+
+// Leaves 1.4 MB of committed outputs that no host can deliver for 6 s.
+void build_output_backlog(Scenario& scenario) {
+  SimulatedSwitch& gateway = scenario.get_gateway(1);
+  scenario.cut_paths({&gateway}, scenario.cluster.list_other_processes(gateway), 6s);
+  scenario.start_traffic(50us);
+  scenario.run_for(400ms);
+  scenario.stop_traffic();
+}
+
+TEST(Retention, OutputsSurviveAMoveAndACrashOfItsTarget) {
+  for (const Duration crash_delay : {10ms, 1000ms}) {
+    SCOPED_TRACE(fmt::format("crash_delay {} ms", crash_delay / 1ms));
+    Scenario scenario;
+    build_output_backlog(scenario);
+    scenario.request_move({3, 4, 5});
+    EXPECT_TRUE(scenario.wait_for_move());
+    scenario.run_for(crash_delay);
+    scenario.crash_processes(scenario.list_hosts({3}));
+    scenario.expect_no_loss(7s);
+  }
+}
+
+TEST(Retention, OutputsSurviveTheFailoverOfTheirSenderAndThenTheirOwn) {
+  Scenario scenario({.chain = {.vswitch_count = 2}, .host_sites = std::vector<size_t>(8)});
+  build_output_backlog(scenario);
+  scenario.crash_processes(scenario.list_hosts({0}));
+  scenario.run_for(3s);
+  scenario.crash_processes(scenario.list_hosts({4}));
+  scenario.expect_no_loss(7s);
+}
+
+TEST(Retention, OutputsSurviveTheLossOfAMachineWithAdjacentPrimaries) {
+  Scenario scenario({.chain = {.vswitch_count = 2}, .host_sites = std::vector<size_t>(8)});
+  scenario.request_move({0, 5, 6}, 1);
+  EXPECT_TRUE(scenario.wait_for_move());
+  build_output_backlog(scenario);
+  scenario.crash_processes(scenario.list_hosts({0}));
+  scenario.expect_no_loss(7s);
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
