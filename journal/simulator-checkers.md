@@ -57,6 +57,7 @@ unbounded ingress queue and repairs that never left the copying phase.
 - **The comparison with and without moves first found nothing** in 57 seeds, because a fixed load either
   overflowed without moves or left the queues empty. It now puts the narrow link between the gateways
   and all hosts, and shrinks the bursts only until the run without moves is lossless: 6 of 40 seeds fail.
+  With the moves switched off, jitter alone then failed 1 of 60 seeds, so two runs must be lossless.
 
 ## Cost
 

@@ -3,12 +3,7 @@
 set(known_failures
     simulation.SeededSample
     simulation.MovesAddNoLoss
-    simulation.ElectionStep.CrashDuringTheRecoveryOfASetOfTwo
-    simulation.Failover.NeedsNoController
     simulation.Failover.PauseBehindABacklogLosesNothing
-    simulation.NoMajority.PrimaryRecoversFromTheLossOfBothBackups
-    simulation.NoMajority.SetOfTwoRecoversFromTheLossOfEitherMember
-    simulation.Partition.ConstrainedElection
     simulation.PlannedMove.BacklogDrainsWithoutAMove
     simulation.PlannedMove.KeepsABacklog
     simulation.PlannedMove.RepeatedMovesDoNotDelayABacklog

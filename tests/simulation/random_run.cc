@@ -86,16 +86,20 @@ RunResult run_with_faults(const RunOptions& options, uint64_t move_count) {
 
 RunResult compare_with_and_without_moves(const RunOptions& options) {
   Profile profile = draw_comparison_profile(options.seed);
-  // The bursts shrink until the control run loses nothing, which leaves the queues nearly full.
-  for (;; profile.max_burst_packet_count = profile.max_burst_packet_count * 3 / 4) {
+  // The bursts shrink until two control runs with different jitter lose nothing, which leaves the
+  // queues nearly full.
+  for (int lossless_count = 0; lossless_count < 2;) {
     RandomRun control(options, profile, 1s);
+    control.environment.random = Random(options.seed + lossless_count);
     control.requests.stop_requests();
     control.environment.run_for(kComparisonDuration);
     RunResult result = control.collect_result();
-    if (control.count_lost_packets() == 0 && result.violations.empty()) {
-      break;
-    }
-    if (control.count_lost_packets() == 0 || profile.max_burst_packet_count == 0) {
+    if (control.count_lost_packets() > 0 && profile.max_burst_packet_count > 0) {
+      profile.max_burst_packet_count = profile.max_burst_packet_count * 3 / 4;
+      lossless_count = 0;
+    } else if (result.violations.empty()) {
+      ++lossless_count;
+    } else {
       return result;
     }
   }
