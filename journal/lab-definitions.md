@@ -51,6 +51,9 @@ The skipped entry at first went unnoticed in `ci/drain`. That drain promotes exi
 ones, so the damaged copies never served. The scenario now makes each of them the primary once. In general, a
 black-box client cannot see damage in a backup that is never promoted.
 
+One run of `isolation` reported a cross-tenant packet among 50,101 ICMP errors. The checker read an error's bytes as a
+tag before testing its type, and the tag's 16-bit check passes once in 65,536. A unit test with 300,000 errors reproduces it.
+
 ## Proxies
 
 One `links` entry sent every channel of every process through proxies with two tunnel threads, and each aggregate took

@@ -343,9 +343,12 @@ void invalidate_ipv4_length(uint8_t* frame) {
   if (!read_headers(frame, packet)) {
     return FrameStatus::kUnreadable;
   }
+  if (packet.tuple.protocol == Protocol::kIcmp && is_icmp_error(frame)) {
+    return parse_icmp_error(frame, packet);
+  }
   const size_t pattern_offset = get_pattern_offset(packet);
   if (frame.size() < pattern_offset || !read_tag(frame.data(), packet)) {
-    return is_icmp_error(frame) ? parse_icmp_error(frame, packet) : FrameStatus::kUnreadable;
+    return FrameStatus::kUnreadable;
   }
   const auto& mac_addresses = kMacAddresses[packet.is_reverse ? 1 : 0];
   const bool is_intact =

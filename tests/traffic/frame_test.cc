@@ -72,7 +72,8 @@ TEST(FrameTest, DetectsEveryBitFlipAndTruncation) {
 
 TEST(FrameTest, ReadsThePacketThatAnIcmpErrorQuotes) {
   Random random(3);
-  for (int count = 0; count < 100; ++count) {
+  // One error in 65,536 has bytes that pass the tag's check.
+  for (int count = 0; count < 300'000; ++count) {
     const Packet packet = make_packet(random, random.draw_below(1500));
     ByteVector frame = make_frame(packet);
     PacketView view;
