@@ -1,131 +1,153 @@
 #include "link/background_control.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace zinnia {
 namespace {
 
 constexpr double kReductionFactor = 0.75;
+constexpr double kMaxGrowthShare = 0.25;
+constexpr double kMaxProbedGrowthShare = 0.4;
+constexpr double kInitialBytesPerSecond = 750e3;
+// The least growth per round trip is the geometric mean of this and the window.
+constexpr double kIncrementScale = 160;
+// After this long without a copy, others may have taken the capacity that the window stands for.
+constexpr Duration kWindowLifetime = 1s;
 constexpr Duration kPacingInterval = 250us;
 constexpr Duration kMaxQueueingDelay = 500us;
-// A long path's sample is the minimum of several, which is less than the mean delay.
-constexpr Duration kMaxLongPathQueueingDelay = 250us;
+constexpr Duration kMaxLongPathQueueingDelay = 100us;
+// A window of N KiB tolerates this divided by the square root of N in addition.
+constexpr Duration kFlowScalingDelay = 3ms;
 constexpr Duration kQueueingDelayPerRtt = 400us;
 // On a shorter path the window grows quickly enough without bursts.
 constexpr Duration kMinLongRtt = 4ms;
-constexpr int kIntervalsPerRtt = 16;
+constexpr int kIntervalsPerRtt = 8;
+constexpr int kSlowRoundCount = 16;
+constexpr int kJitterWeight = 4;
 
 }  // namespace
 
-BackgroundControl::BackgroundControl(Duration initial_rtt)
-    : CongestionControl(initial_rtt), probe_(kQueueingDelayPerRtt) {}
+void BackgroundControl::add_rtt_sample(Duration rtt, Time now) {
+  // A stall of either host causes one large decrease, or many at one time. Neither counts in full.
+  const Duration decrease =
+      std::clamp(std::exchange(last_rtt_, rtt) - rtt, {}, 4 * jitter_ + kPacingInterval);
+  if (std::exchange(last_sample_time_, now) != now) {
+    jitter_ += (decrease - jitter_) / 16;
+  }
+  if (now >= next_interval_time_) {
+    next_interval_time_ = now + get_rtt().get_smoothed() / kIntervalsPerRtt;
+    recent_rtts_ = {rtt, recent_rtts_.front()};
+  }
+  recent_rtts_.front() = std::min(recent_rtts_.front(), rtt);
+  // A queue delays every segment. Jitter and the probe's burst delay only some.
+  queueing_delay_ = std::max(std::ranges::min(recent_rtts_) - get_rtt().get_minimum(), {});
+  if (now >= round_end_) {
+    round_end_ = now + get_rtt().get_smoothed();
+    finish_round();
+  }
+}
 
-void BackgroundControl::handle_rtt_sample(Duration rtt) {
-  CongestionControl::handle_rtt_sample(rtt);
-  if (is_long_path()) {
-    // A queue delays every segment. Jitter and the probe's burst delay only some.
-    rtt = std::min(rtt, std::ranges::min(recent_rtts_));
+void BackgroundControl::finish_round() {
+  const Duration rtt = get_rtt().get_minimum() + queueing_delay_;
+  const bool is_late = queueing_delay_ > get_max_queueing_delay();
+  // One late round may be a stall of either host.
+  if (std::exchange(was_round_late_, is_late) ? is_late : is_late && slow_round_count_ > 0) {
+    slow_round_count_ = kSlowRoundCount;
+  } else if (slow_round_count_ > 0 && 2 * queueing_delay_ < get_max_queueing_delay()) {
+    --slow_round_count_;
   }
-  min_rtt_ = std::min(min_rtt_, rtt);
-  // One late sample may be a stall of either host.
-  if (std::min(queueing_delay_, rtt - min_rtt_) > get_max_queueing_delay()) {
-    probe_.reset();
-  }
-  queueing_delay_ = rtt - min_rtt_;
-  if (queueing_delay_ > get_max_queueing_delay()) {
+  if (is_late) {
     // Removes twice the queue, because the other traffic's share of it does not yield.
-    reduce_window(std::max(kReductionFactor, 1 - 2.0 * queueing_delay_ / rtt));
+    set_window(window_ * std::max(kReductionFactor, 1 - 2.0 * queueing_delay_ / rtt));
   }
 }
 
 void BackgroundControl::handle_delivery(const Delivery& delivery, Time now) {
   if (delivery.rtt.has_value()) {
-    if (now >= next_interval_time_) {
-      next_interval_time_ = now + get_smoothed_rtt() / kIntervalsPerRtt;
-      recent_rtts_ = {*delivery.rtt, recent_rtts_.front()};
-    }
-    recent_rtts_.front() = std::min(recent_rtts_.front(), *delivery.rtt);
+    add_rtt_sample(*delivery.rtt, now);
   }
-  if (probe_.has_value()) {
-    probe_->handle_delivery(delivery.byte_count, has_rtt_sample() ? min_rtt_ : Duration{}, now);
-  }
-  if (delivery.was_limited && queueing_delay_ <= get_max_queueing_delay()) {
-    window_ = std::min(window_ + get_growth_per_rtt() * delivery.byte_count / window_, kMaxWindow);
+  probe_.handle_delivery(delivery.byte_count, get_rtt().get_minimum(),
+                         kQueueingDelayPerRtt + 2 * kJitterWeight * jitter_, now);
+  // Growth fades as the queue builds.
+  const double headroom = 1 - 1.0 * queueing_delay_ / get_max_queueing_delay();
+  if (delivery.was_limited && headroom > 0) {
+    const double share = std::min(1.0, static_cast<double>(delivery.byte_count) / window_);
+    set_window(window_ + get_growth_per_rtt() * headroom * share);
   }
 }
 
-uint64_t BackgroundControl::get_growth_per_rtt() const {
+double BackgroundControl::get_growth_per_rtt() const {
+  const double max_growth = window_ * (is_probing() ? kMaxProbedGrowthShare : kMaxGrowthShare);
+  if (slow_round_count_ == 0 && !is_probing()) {
+    return max_growth;
+  }
   // A queue shows only two round trips after it starts. On a full link, growth by this share of the
-  // window adds kQueueingDelayPerRtt, whatever the link's rate. Growth fades as the queue builds.
-  const Duration rtt = std::max(get_smoothed_rtt(), 4 * kQueueingDelayPerRtt);
+  // window adds kQueueingDelayPerRtt, whatever the link's rate.
+  const double safe_share =
+      1.0 * kQueueingDelayPerRtt / std::max(get_rtt().get_smoothed(), kQueueingDelayPerRtt);
   // That share is too cautious while the copy uses a small part of a fast link.
-  const uint64_t probed_growth =
-      is_probing() ? std::min(probe_->get_bytes_per_interval(), window_ / 2) : 0;
-  return std::max(
-             {kMinIncrement, probed_growth, window_ * kQueueingDelayPerRtt.count() / rtt.count()}) *
-         (get_max_queueing_delay() - queueing_delay_).count() / get_max_queueing_delay().count();
+  const auto probed_growth =
+      static_cast<double>(is_probing() ? probe_.get_bytes_per_interval() : 0);
+  return std::min(max_growth, std::max({std::sqrt(window_ * kIncrementScale), probed_growth,
+                                        window_ * safe_share}));
 }
 
-void BackgroundControl::handle_loss(uint64_t /*byte_count*/, Time sent_at, Time now) {
-  if (sent_at > last_reduction_) {
-    last_reduction_ = now;
-    probe_.reset();
-    reduce_window(kReductionFactor);
-  }
+void BackgroundControl::handle_loss(uint64_t byte_count, Time /*sent_at*/, Time /*now*/) {
+  // In proportion, so that sparse random loss only slows the growth.
+  set_window(window_ - 4 * static_cast<double>(byte_count));
+  slow_round_count_ = kSlowRoundCount;
 }
 
-void BackgroundControl::reduce_window(double factor) {
-  window_ = std::max(static_cast<uint64_t>(static_cast<double>(window_) * factor), kMinWindow);
+void BackgroundControl::set_window(double byte_count) {
+  window_ = std::clamp<double>(byte_count, kMinWindow, kMaxWindow);
 }
 
-bool BackgroundControl::is_long_path() const { return min_rtt_ >= kMinLongRtt; }
+bool BackgroundControl::is_long_path() const { return get_rtt().get_minimum() >= kMinLongRtt; }
 
 Duration BackgroundControl::get_max_queueing_delay() const {
-  return is_long_path() ? kMaxLongPathQueueingDelay : kMaxQueueingDelay;
+  return (is_long_path() ? kMaxLongPathQueueingDelay : kMaxQueueingDelay) +
+         std::chrono::duration_cast<Duration>(kFlowScalingDelay / std::sqrt(window_ / kKibibyte)) +
+         kJitterWeight * jitter_ + 2 * get_scheduling_delay();
 }
 
 bool BackgroundControl::is_probing() const {
-  return probe_.has_value() && has_rtt_sample() && is_long_path() &&
-         get_scheduling_delay() == Duration{};
+  return slow_round_count_ == 0 && is_long_path() && get_scheduling_delay() == Duration{};
 }
 
-void BackgroundControl::set_scheduling_delay(Duration delay) {
-  // A loss shows that the network is the limit after all.
-  CongestionControl::set_scheduling_delay(last_reduction_ == Time::min() ? delay : Duration{});
+uint64_t BackgroundControl::get_probe_burst_size() const {
+  return std::min(probe_.get_burst_size(), static_cast<uint64_t>(window_ * kMaxProbedGrowthShare));
 }
 
 uint64_t BackgroundControl::get_window() const {
-  if (is_probing()) {
-    // Pacing leaves room for the burst.
-    return window_ + probe_->get_burst_size();
-  }
-  // The RTT on a saturated host says nothing about the network.
-  return std::max(window_,
-                  std::min<uint64_t>(kWindowPerMillisecondOfDelay * (get_scheduling_delay() / 1ms),
-                                     kMaxSchedulingWindow));
+  // Pacing leaves room for the burst.
+  return static_cast<uint64_t>(window_) + (is_probing() ? get_probe_burst_size() : 0);
 }
 
 void BackgroundControl::handle_transmission(uint64_t byte_count, Time now) {
-  if (probe_.has_value()) {
-    probe_->handle_transmission(byte_count, now);
+  if (get_rtt().has_sample() && std::exchange(last_send_time_, now) < now - kWindowLifetime) {
+    window_ = std::clamp<double>(kInitialBytesPerSecond * (get_rtt().get_minimum() / 1.0s),
+                                 kMinInitialWindow, 4 * kMinInitialWindow);
+    slow_round_count_ = 0;
   }
+  probe_.handle_transmission(byte_count, is_probing(), now);
   // Normally slightly faster than one window per round trip, so that the window stays the limit.
-  const uint64_t bytes_per_rtt = is_probing() ? window_ : get_window() + get_window() / 8;
+  const double bytes_per_rtt = is_probing() ? window_ : window_ * 9 / 8;
   delay_next_send(
-      get_smoothed_rtt() * static_cast<int64_t>(byte_count) / static_cast<int64_t>(bytes_per_rtt),
+      std::chrono::duration_cast<Duration>(get_rtt().get_smoothed() * byte_count / bytes_per_rtt),
       kPacingInterval, now);
 }
 
 uint64_t BackgroundControl::get_burst_size() const {
-  if (is_probing() && probe_->is_due()) {
-    return probe_->get_burst_size();
+  if (is_probing() && probe_.is_due()) {
+    return get_probe_burst_size();
   }
   if (get_scheduling_delay() > Duration{}) {
     return kMaxBurst;
   }
-  return std::clamp<uint64_t>(
-      window_ * kPacingInterval.count() / std::max(get_smoothed_rtt(), kPacingInterval).count(),
-      kMinBurst, kMaxBurst);
+  const double share = 1.0 * kPacingInterval / std::max(get_rtt().get_smoothed(), kPacingInterval);
+  return std::clamp(static_cast<uint64_t>(window_ * share), kMinBurst, kMaxBurst);
 }
 
 }  // namespace zinnia

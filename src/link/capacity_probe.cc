@@ -11,24 +11,25 @@ constexpr uint64_t kMaxBurst = uint64_t{128} * 1024;
 
 }  // namespace
 
-void CapacityProbe::handle_transmission(uint64_t byte_count, Time now) {
+void CapacityProbe::handle_transmission(uint64_t byte_count, bool is_probing, Time now) {
   bytes_in_flight_ += byte_count;
-  if (is_due() && byte_count > 0) {
+  if (is_due() && is_probing) {
     sent_at_ = now;
     burst_size_ = byte_count;
     remaining_bytes_ = bytes_in_flight_;
   }
 }
 
-void CapacityProbe::handle_delivery(uint64_t byte_count, Duration min_rtt, Time now) {
+void CapacityProbe::handle_delivery(uint64_t byte_count, Duration min_rtt, Duration interval,
+                                    Time now) {
   bytes_in_flight_ -= std::min(bytes_in_flight_, byte_count);
   remaining_bytes_ -= std::min(remaining_bytes_, byte_count);
   if (is_due() || remaining_bytes_ > 0) {
     return;
   }
-  const Duration delay = std::max(now - sent_at_ - min_rtt, interval_);
+  const Duration delay = std::max(now - sent_at_ - min_rtt, interval);
   // The decay follows a shaper that passes bursts only while it has tokens to spare.
-  bytes_per_interval_ = std::max(burst_size_ * interval_.count() / delay.count(),
+  bytes_per_interval_ = std::max(burst_size_ * interval.count() / delay.count(),
                                  bytes_per_interval_ - bytes_per_interval_ / 8);
   sent_at_ = kNever;
 }

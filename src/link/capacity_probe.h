@@ -6,16 +6,14 @@
 
 namespace zinnia {
 
-// Estimates how many bytes a path's bottleneck sends in `interval`. About once per round trip, the
-// sender transmits an unpaced burst, whose last byte is delayed by the burst's serialization. Other
-// traffic and jitter only lower the estimate.
+// Estimates how many bytes a path's bottleneck sends in a short interval. About once per round
+// trip, the sender transmits an unpaced burst, whose last byte is delayed by the burst's
+// serialization. Other traffic and jitter only lower the estimate.
 class CapacityProbe {
  public:
-  explicit CapacityProbe(Duration interval) : interval_(interval) {}
-
-  // Both count every byte once, so the estimate is invalid after a retransmission.
-  void handle_transmission(uint64_t byte_count, Time now);
-  void handle_delivery(uint64_t byte_count, Duration min_rtt, Time now);
+  // Both take all bytes, also while the sender is not `is_probing`.
+  void handle_transmission(uint64_t byte_count, bool is_probing, Time now);
+  void handle_delivery(uint64_t byte_count, Duration min_rtt, Duration interval, Time now);
 
   // True if the next transmission is the burst.
   bool is_due() const { return sent_at_ == kNever; }
@@ -23,7 +21,6 @@ class CapacityProbe {
   uint64_t get_bytes_per_interval() const { return bytes_per_interval_; }
 
  private:
-  Duration interval_;
   uint64_t bytes_per_interval_ = 0;
   uint64_t bytes_in_flight_ = 0;
   // Of the burst in flight.

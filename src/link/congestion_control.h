@@ -1,34 +1,35 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
-#include "base/time.h"
+#include "link/rtt_estimator.h"
 
 namespace zinnia {
 
 // What one acknowledgement reports.
 struct Delivery {
+  // Includes the bytes of overtaken datagrams.
   uint64_t byte_count;
-  // Of the latest transmission that it covers, if that supplied new bytes.
+  // Of the latest datagram that it covers.
   std::optional<Duration> rtt;
   // At least half of the window was in flight.
   bool was_limited;
   // Bytes also waited for the window or for pacing.
   bool was_blocked = false;
+  // Datagrams that have arrived, per datagram that it covers.
+  double arrived_share = 1;
 };
 
-// The round-trip time, timeouts and pacing of one sender. Subclasses choose the window.
+// The window and the pacing of one kind of traffic on a path.
 class CongestionControl {
  public:
-  // `initial_rtt` stands in until the first sample.
-  explicit CongestionControl(Duration initial_rtt);
+  explicit CongestionControl(const RttEstimator& rtt) : rtt_(rtt) {}
   CongestionControl(const CongestionControl&) = delete;
   CongestionControl& operator=(const CongestionControl&) = delete;
   virtual ~CongestionControl() = default;
 
-  // Takes about one sample per round trip.
-  virtual void handle_rtt_sample(Duration rtt);
   virtual void handle_delivery(const Delivery& delivery, Time now) = 0;
   virtual void handle_loss(uint64_t byte_count, Time sent_at, Time now) = 0;
 
@@ -39,14 +40,11 @@ class CongestionControl {
 
   // A sender that waits `delay` for a CPU at each wake-up must send more per wake-up. See
   // journal/copying-on-a-saturated-host.md.
-  virtual void set_scheduling_delay(Duration delay);
+  void set_scheduling_delay(Duration delay) {
+    scheduling_delay_ = delay < kMinSchedulingDelay ? Duration{} : delay;
+  }
 
   virtual uint64_t get_window() const = 0;
-  bool has_rtt_sample() const { return has_rtt_sample_; }
-  Duration get_probe_timeout() const;
-
-  // How long after its transmission an overtaken segment counts as lost.
-  Duration get_loss_delay() const;
 
   // How many bytes may be sent in one poll, and not before when.
   virtual uint64_t get_burst_size() const = 0;
@@ -57,19 +55,24 @@ class CongestionControl {
   static constexpr uint64_t kMaxWindow = 64 * kKibibyte * kKibibyte;
 
   // Delays the next transmission by `duration`, less up to `max_credit` of unused earlier time.
-  void delay_next_send(Duration duration, Duration max_credit, Time now);
+  void delay_next_send(Duration duration, Duration max_credit, Time now) {
+    next_send_time_ = std::max(next_send_time_, now - max_credit - 4 * scheduling_delay_) +
+                      std::min(duration, kMaxPacingDelay);
+  }
 
-  Duration get_smoothed_rtt() const { return smoothed_rtt_; }
+  const RttEstimator& get_rtt() const { return rtt_; }
   // Zero unless the host is saturated.
   Duration get_scheduling_delay() const { return scheduling_delay_; }
 
  private:
+  // A shorter scheduling delay also occurs on a busy thread that has a core of its own.
+  static constexpr Duration kMinSchedulingDelay = 1ms;
+  // An RTT that includes a stall of the peer must not postpone the transmission that corrects it.
+  static constexpr Duration kMaxPacingDelay = 100ms;
+
+  const RttEstimator& rtt_;
   Duration scheduling_delay_{};
   Time next_send_time_ = Time::min();
-  bool has_rtt_sample_ = false;
-  Duration smoothed_rtt_;
-  Duration rtt_variation_{};
-  Duration latest_rtt_;
 };
 
 }  // namespace zinnia

@@ -1,12 +1,13 @@
 #include "link/interactive_control.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace zinnia {
 namespace {
 
-// Absorbs jitter and batching, and delays liveness probes by far less than the failure timeout.
+// Absorbs jitter and batching.
 constexpr Duration kTargetDelay = 8ms;
 // A larger share of lost bytes shows congestion, whatever the delay.
 constexpr double kMaxLossRatio = 0.03;
@@ -14,34 +15,31 @@ constexpr double kLossReductionFactor = 0.75;
 // Even a small excess of delay reduces the window by this factor.
 constexpr double kDelayReductionFactor = 0.94;
 constexpr Duration kMinRoundDuration = 5ms;
-constexpr Duration kPacingInterval = 1ms;
-constexpr Duration kPacingCredit = 2ms;
+constexpr Duration kPacingInterval = 500us;
+constexpr Duration kPacingCredit = 1ms;
 
 }  // namespace
 
-InteractiveControl::InteractiveControl(Duration initial_rtt)
-    : CongestionControl(initial_rtt), base_rtt_(initial_rtt) {}
-
 void InteractiveControl::handle_delivery(const Delivery& delivery, Time now) {
-  if (delivery.byte_count == 0) {
-    return;
-  }
+  const auto byte_count =
+      static_cast<uint64_t>(static_cast<double>(delivery.byte_count) * delivery.arrived_share);
   const bool is_same_batch = std::exchange(round_.last_delivery_time, now) == now;
-  round_.batch_bytes = (is_same_batch ? round_.batch_bytes : 0) + delivery.byte_count;
+  round_.batch_bytes = (is_same_batch ? round_.batch_bytes : 0) + byte_count;
   round_.max_batch_bytes = std::max(round_.max_batch_bytes, round_.batch_bytes);
   round_.was_blocked |= delivery.was_blocked;
-  round_.delivered_bytes += delivery.byte_count;
+  round_.delivered_bytes += byte_count;
   round_.was_limited |= delivery.was_limited;
   if (!delivery.rtt.has_value()) {
     return;
   }
   const Duration rtt = std::max(*delivery.rtt, Duration{1});
-  base_rtt_ = std::exchange(has_base_rtt_, true) ? std::min(base_rtt_, rtt) : rtt;
+  raised_base_rtt_ = std::min(raised_base_rtt_, rtt);
   round_.min_rtt = std::min(round_.min_rtt, rtt);
   if (delivery.was_blocked) {
     // On a full path, one round trip of this growth raises the queue to the target.
-    const double growth = std::clamp(1.0 * (base_rtt_ + get_target_delay() - rtt) / rtt, 0.0, 1.0);
-    set_window(static_cast<double>(window_) + growth * static_cast<double>(delivery.byte_count));
+    const double growth =
+        std::clamp(1.0 * (get_base_rtt() + get_target_delay() - rtt) / rtt, 0.0, 1.0);
+    set_window(static_cast<double>(window_) + growth * static_cast<double>(byte_count));
   }
   if (now - round_.start_time >= std::max(rtt, kMinRoundDuration)) {
     finish_round(now);
@@ -52,34 +50,51 @@ void InteractiveControl::finish_round(Time now) {
   const Round round = std::exchange(round_, {.start_time = now});
   const auto delivered_bytes = static_cast<double>(round.delivered_bytes);
   const auto lost_bytes = static_cast<double>(round.lost_bytes);
-  // Traffic that kMinWindow would not slow is too light to measure a loss ratio.
-  const bool is_light = round.delivered_bytes + round.lost_bytes < kMinWindow / 2;
+  // Less traffic is too light to measure a loss ratio.
+  const bool is_light =
+      round.delivered_bytes + round.lost_bytes < std::min(window_, kMinWindowWithoutQueue) / 2;
   const double loss_ratio = is_light ? 0 : lost_bytes / (delivered_bytes + lost_bytes);
   loss_ratio_ += (std::min(loss_ratio, 4 * kMaxLossRatio) - loss_ratio_) / 4;
-  const Duration target_rtt = base_rtt_ + get_target_delay();
+  // So little traffic causes no queue, so its delay is that of the path or of others.
+  if (!round.was_limited && round.delivered_bytes < kMinWindow / 2) {
+    raised_base_rtt_ = round.min_rtt;
+  }
+  const Duration target_rtt = get_base_rtt() + get_target_delay();
   const double target_window = delivered_bytes * (1.0 * target_rtt / (now - round.start_time)) +
                                static_cast<double>(round.max_batch_bytes);
   const auto window = static_cast<double>(window_);
   if (loss_ratio > kMaxLossRatio) {
-    set_window(std::clamp(target_window, window / 2, window * kLossReductionFactor));
+    reduce_for_loss(round, target_window);
     loss_horizon_ = now;
   } else if (round.was_limited && round.min_rtt > target_rtt && target_window < window) {
     if (window_ == kMinWindow) {
       // The path is longer, or the queue belongs to traffic that yields only to loss.
-      base_rtt_ = round.min_rtt;
+      raised_base_rtt_ = round.min_rtt;
     }
     set_window(
         std::clamp(target_window, window * kLossReductionFactor, window * kDelayReductionFactor));
   } else if (round.was_blocked && loss_ratio_ < kMaxLossRatio) {
-    set_window(std::max(window + kIncrement, std::min(target_window, 2 * window)));
+    const double increment = std::min<double>(kMaxIncrement, std::sqrt(window * kKibibyte));
+    set_window(std::max(window + increment, std::min(target_window, 2 * window)));
   }
   validated_window_ =
       std::min(window_, std::max(validated_window_, static_cast<uint64_t>(target_window)));
 }
 
+void InteractiveControl::reduce_for_loss(const Round& round, double target_window) {
+  const bool has_queue = get_rtt().get_smoothed() > get_base_rtt() + kTargetDelay / 4;
+  const auto window = static_cast<double>(window_);
+  const double min_window = has_queue ? 0 : std::min<double>(window, kMinWindowWithoutQueue);
+  // An unvalidated window may be many times too large for a narrow link, so halving is too slow.
+  const bool is_overloaded = has_queue || round.lost_bytes > round.delivered_bytes;
+  const double lower_bound = is_overloaded ? 0 : window / 2;
+  set_window(
+      std::max(min_window, std::clamp(target_window, lower_bound, window * kLossReductionFactor)));
+}
+
 Duration InteractiveControl::get_target_delay() const {
   // A queue that is shorter than the target overflows, so the target falls as loss rises.
-  return std::chrono::duration_cast<Duration>(std::max(kTargetDelay, base_rtt_ / 4) *
+  return std::chrono::duration_cast<Duration>(std::max(kTargetDelay, get_base_rtt() / 4) *
                                               std::max(0.0, 1 - loss_ratio_ / kMaxLossRatio));
 }
 
@@ -87,7 +102,7 @@ Duration InteractiveControl::get_target_delay() const {
 Duration InteractiveControl::get_pacing_period() const {
   // Slightly faster than the window's own rate. On a short path most of the window is a reserve
   // for stalls, which must not limit the rate.
-  return std::min((base_rtt_ + get_target_delay()) * 9 / 10, 3 * base_rtt_);
+  return std::min((get_base_rtt() + get_target_delay()) * 9 / 10, 3 * get_base_rtt());
 }
 
 void InteractiveControl::set_window(double byte_count) {

@@ -4,15 +4,15 @@
 
 namespace zinnia {
 
-// The congestion control of packets and the log. Their rate is policed at ingress, so the window
-// starts large and has a high minimum: it exists to drain a backlog at the rate of the path.
+// The congestion control of a path's packets and logs. Their rate is policed at ingress, so the
+// window starts large and has a high minimum: it exists to drain a backlog at the rate of the path.
 //
 // The window follows the delivery rate times the base RTT and a few milliseconds of queue. Sparse
 // loss only lowers that queue, and heavy loss reduces the window. Transmissions are paced at about
 // one window per RTT. See journal/backlog-after-an-outage.md.
 class InteractiveControl final : public CongestionControl {
  public:
-  explicit InteractiveControl(Duration initial_rtt);
+  using CongestionControl::CongestionControl;
 
   void handle_delivery(const Delivery& delivery, Time now) override;
   void handle_loss(uint64_t byte_count, Time sent_at, Time now) override;
@@ -22,13 +22,15 @@ class InteractiveControl final : public CongestionControl {
   uint64_t get_burst_size() const override;
 
  private:
-  static constexpr uint64_t kMinWindow = 128 * kKibibyte;
+  static constexpr uint64_t kMinWindow = 32 * kKibibyte;
+  // Loss without a queue may be random, so it reduces the window only this far.
+  static constexpr uint64_t kMinWindowWithoutQueue = 128 * kKibibyte;
   static constexpr uint64_t kInitialWindow = 2048 * kKibibyte;
   // A backlog has no rate limit, and the initial window would overflow a slower path.
   static constexpr uint64_t kWindowAfterOutage = 1024 * kKibibyte;
   // Added in each round without congestion, so that the senders on a path converge to equal shares.
-  static constexpr uint64_t kIncrement = 32 * kKibibyte;
-  static constexpr uint64_t kMinBurst = 32 * kKibibyte;
+  static constexpr uint64_t kMaxIncrement = 32 * kKibibyte;
+  static constexpr uint64_t kMinBurst = 8 * kKibibyte;
   static constexpr uint64_t kMaxBurst = 256 * kKibibyte;
 
   // The measurements of at least one round trip.
@@ -47,16 +49,17 @@ class InteractiveControl final : public CongestionControl {
   };
 
   void finish_round(Time now);
+  Duration get_base_rtt() const { return std::max(get_rtt().get_minimum(), raised_base_rtt_); }
   Duration get_target_delay() const;
   Duration get_pacing_period() const;
+  void reduce_for_loss(const Round& round, double target_window);
   void set_window(double byte_count);
 
   uint64_t window_ = kInitialWindow;
   // The largest window that a measured delivery rate has justified since the last reduction.
   uint64_t validated_window_ = 0;
-  // The least RTT, until a queue outlasts the reduction to kMinWindow.
-  Duration base_rtt_;
-  bool has_base_rtt_ = false;
+  // The least RTT since a queue outlasted the reduction to kMinWindow.
+  Duration raised_base_rtt_{};
   // The moving mean of the rounds' shares of lost bytes.
   double loss_ratio_ = 0;
   // The loss of an earlier transmission is ignored.

@@ -109,8 +109,14 @@ Time LinkPort::transmit_coalesced(Time now) {
     const uint64_t min_byte_count =
         std::min((sender_.get_cursor() - sender_.get_peer_committed()) / kSendsPerRoundTrip,
                  kMaxCoalescedBytes);
-    if (new_byte_count < min_byte_count && now < coalesced_time_ + kMaxCoalescingDelay) {
-      return coalesced_time_ + kMaxCoalescingDelay;
+    // Lazy acknowledgements make the retained bytes overstate the round trip, which includes the
+    // peer's commit and so is about twice that of the path.
+    const Duration rtt = sender_.get_rtt();
+    const Duration send_interval =
+        rtt > 0ns ? 2 * rtt / int{kSendsPerRoundTrip} : kMaxCoalescingDelay;
+    const Time send_time = coalesced_time_ + std::min(send_interval, kMaxCoalescingDelay);
+    if (new_byte_count < min_byte_count && now < send_time) {
+      return send_time;
     }
     coalesced_cursor_ = sender_.get_cursor();
     coalesced_time_ = now;

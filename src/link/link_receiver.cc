@@ -71,8 +71,7 @@ void LinkReceiver::consume_batch(const RecordBatch& batch) {
 Time LinkReceiver::send_acks(Time now) {
   const uint64_t freed = std::max(acked_freed_, std::min(consumed_.get_committed(), free_limit_));
   if (freed > acked_freed_ && sender_.from_view.epoch != 0) {
-    Time& deadline = stream_.get_sender(sender_count_, sender_.origin).ack_deadline;
-    deadline = std::min(deadline, now + kFreeAckDelay);
+    stream_.get_sender(sender_count_, sender_.origin).schedule_ack(kFreeAckDelay, now);
   }
   return stream_.send_acks(
       consumed_.get_committed(), now, [&](const StreamReceiver::Sender& sender, Bytes ack) {

@@ -19,7 +19,7 @@ LinkSender::LinkSender(SliceContext& slice, EndpointCounters& counters, const Li
       counters_(counters),
       end_(end),
       queue_(std::move(queue)),
-      stream_(queue_->get_bytes(), queue_->get_end(), TrafficClass::kInteractive, {}),
+      stream_(queue_->get_bytes(), queue_->get_end(), TrafficClass::kPackets),
       released_(queue_->get_begin()),
       peer_committed_(queue_->get_begin()),
       peer_received_(peer_committed_),
@@ -67,7 +67,7 @@ void LinkSender::count_reset_drops() {
 }
 
 void LinkSender::restart_stream(uint64_t offset) {
-  stream_.restart(offset, slice_.estimate_rtt(peer_.address));
+  stream_.restart(offset);
   range_.begin = offset;
 }
 
@@ -158,9 +158,7 @@ Time LinkSender::transmit(Time now) {
                           view_object(header)};
   const Time probe_deadline = has_inherited_bytes ? probe_inherited_bytes(route, now) : kNever;
   const uint64_t limit = std::max(get_send_limit(), range_.begin);
-  stream_.set_scheduling_delay(slice_.local.scheduler.get_scheduling_delay());
   if (stream_.transmit(route, limit, now)) {
-    slice_.local.monitor.expect_reply(peer_.address, now);
     counters_.retransmitted_bytes += stream_.take_retransmitted_bytes();
   }
   query_location(std::max(unanswered_probe_count_, stream_.get_unanswered_probe_count()));

@@ -66,6 +66,8 @@ class LinkSender {
   // More released packets wait than one send takes.
   bool has_backlog() const { return has_unsent_bytes(kPageSize); }
 
+  Duration get_rtt() const { return stream_.get_rtt(); }
+
   // The end of the queued packets.
   uint64_t get_cursor() const { return queue_->get_end(); }
   uint64_t get_peer_committed() const { return peer_committed_; }

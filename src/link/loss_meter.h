@@ -12,7 +12,7 @@ namespace zinnia {
 class LossMeter {
  public:
   // `lost_count` is negative for datagrams that were counted as lost and have arrived late.
-  void add_datagrams(int64_t total_count, int64_t lost_count, Time now) {
+  void add_datagrams(int64_t total_count, int64_t lost_count, Duration rtt, Time now) {
     total_count_ += total_count;
     lost_count_ += lost_count;
     if (total_count_ < kMinSampleCount || now < interval_end_) {
@@ -22,7 +22,7 @@ class LossMeter {
     score_ = std::clamp(score_ + std::min(ratio, 1.0) - kMaxLossRatio, 0.0, 2 * kLossyScore);
     is_lossy_ = is_lossy_ ? score_ > 0 : score_ >= kLossyScore;
     total_count_ = lost_count_ = 0;
-    interval_end_ = now + kDefaultFailureTimeout;
+    interval_end_ = now + std::max(kDefaultFailureTimeout, kRttsPerInterval * rtt);
   }
 
   bool is_lossy() const { return is_lossy_; }
@@ -31,6 +31,8 @@ class LossMeter {
 
  private:
   static constexpr int64_t kMinSampleCount = 8;
+  // Congestion control needs about this long to end a loss that the sender causes itself.
+  static constexpr int kRttsPerInterval = 4;
   static constexpr double kMaxLossRatio = 0.2;
   static constexpr double kLossyScore = 1.5;
 

@@ -75,6 +75,7 @@ MutableBytes Outbox::append_message(Address destination, const SliceCipher& ciph
     std::abort();
   }
   const size_t size = std::min(max_size, batch.get_room() - kMessageOverhead);
+  binding.tunnel->has_filled_datagram |= size < max_size;
   const MutableBytes message =
       batch.append_to_section(cipher.get_slice_id(), sizeof(MessageHeader) + size);
   store(message.data(), MessageHeader{type, static_cast<uint16_t>(size)});
@@ -164,6 +165,7 @@ void Outbox::start_batch(Tunnel& tunnel, size_t datagram_size) {
 
 void Outbox::start_datagram(Tunnel& tunnel) {
   const bool is_local = tunnel.address == address_;
+  tunnel.has_filled_datagram |= tunnel.batch.is_started();
   if (tunnel.batch.is_full()) {
     send_batch(tunnel);
   }

@@ -22,6 +22,8 @@ struct Tunnel {
   DatagramBatch batch;
   // The number of the batch's first datagram.
   uint64_t first_number = 0;
+  // Until then, a larger datagram size would gain nothing and is not searched for.
+  bool has_filled_datagram = false;
   std::unique_ptr<Session> session;
   Path path;
 };

@@ -11,6 +11,11 @@ namespace {
 constexpr uint32_t kMaxUnackedCount = 32;
 // Bounds the memory for a peer that never answers. It exceeds the largest window.
 constexpr size_t kMaxTrackedCount = 1 << 17;
+// On a longer path, learning of a loss from the path would delay its repair by round trips.
+constexpr Duration kMaxCleanRtt = 1ms;
+constexpr Duration kMinCleanDuration = 1s;
+// A longer silence is an outage, whose losses show no congestion.
+constexpr Duration kMinOutageDuration = 100ms;
 
 uint32_t hash_incarnation(const Incarnation& incarnation) {
   constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
@@ -23,7 +28,7 @@ uint32_t hash_incarnation(const Incarnation& incarnation) {
 
 uint64_t Path::add_datagram(Time now) {
   if (sent_datagrams_.size() == kMaxTrackedCount) {
-    sent_datagrams_.pop_front();
+    report_delivery(remove_datagrams(kMaxTrackedCount - 1), {.arrived_share = 0}, now);
   }
   sent_datagrams_.push_back({now});
   return ++sent_number_;
@@ -44,8 +49,8 @@ void Path::complete_header(DatagramHeader& header, Time now) {
   local_incarnation_hash_ = hash_incarnation(header.incarnation);
   header.ack_request = std::exchange(next_request_, AckRequest::kNone);
   header.ack = next_ack_;
-  header.ack.delay_us = static_cast<uint16_t>(
-      std::clamp<int64_t>((now - highest_arrival_time_) / 1us, 0, UINT16_MAX));
+  header.ack.delay_us = static_cast<uint32_t>(
+      std::clamp<int64_t>((now - highest_arrival_time_) / 1us, 0, UINT32_MAX));
   unacked_count_ = 0;
   ack_deadline_ = kNever;
 }
@@ -66,10 +71,12 @@ void Path::record_arrival(const DatagramHeader& header, Time now) {
   const auto advance = static_cast<int32_t>(header.number - next_ack_.highest_number);
   const int32_t missing_count = advance > 0 ? advance - 1 : -1;
   next_ack_.missing_count += missing_count;
-  receive_loss_.add_datagrams(missing_count + 1, missing_count, now);
+  receive_loss_.add_datagrams(missing_count + 1, missing_count, rtt_.get_minimum(), now);
+  if (missing_count > 0) {
+    end_clean_period(now);
+  }
   if (advance > 0) {
     next_ack_.highest_number = header.number;
-    next_ack_.run_length = advance == 1 ? std::min<int>(next_ack_.run_length + 1, UINT16_MAX) : 1;
     highest_arrival_time_ = now;
   }
   if (header.ack_request != AckRequest::kNone) {
@@ -86,6 +93,9 @@ void Path::handle_ack(const DatagramHeader& header, Time now) {
       count > sent_number_ - acked_number_) {
     return;
   }
+  if (get_overdue_time() < now - kMinOutageDuration) {
+    interactive_control_.handle_outage_end(now);
+  }
   acked_number_ += count;
   last_ack_time_ = now;
   if (incarnation_ != header.incarnation) {
@@ -93,23 +103,85 @@ void Path::handle_ack(const DatagramHeader& header, Time now) {
     acked_missing_count_ = 0;
     send_loss_ = receive_loss_ = {};
   }
-  Time sent_at = kNever;
-  for (; sent_datagrams_.size() > sent_number_ - acked_number_; sent_datagrams_.pop_front()) {
-    sent_at = sent_datagrams_.front().sent_at;
-  }
+  const SentDatagram acked = remove_datagrams(sent_number_ - acked_number_);
   if (!sent_datagrams_.empty()) {
     request_time_ = std::max(request_time_, sent_datagrams_.front().sent_at);
   }
   // A longer delay belongs to a datagram that asked for no acknowledgement, or to a stall.
-  if (const Duration delay = ack.delay_us * 1us; sent_at <= now && delay <= 2 * kMaxAckDelay) {
-    rtt_.add_sample(now - sent_at, delay, now);
+  const Duration delay = ack.delay_us * 1us;
+  const bool has_sample = acked.sent_at <= now && delay <= 2 * kMaxAckDelay;
+  if (has_sample) {
+    rtt_.add_sample(now - acked.sent_at, delay, now);
   }
   const auto lost_count = static_cast<int32_t>(
       ack.missing_count - std::exchange(acked_missing_count_, ack.missing_count));
+  report_delivery(acked,
+                  {.rtt = has_sample ? std::optional(rtt_.get_latest()) : std::nullopt,
+                   .arrived_share = std::max(0.0, 1 - 1.0 * lost_count / count)},
+                  now);
   send_loss_.add_datagrams(count, rtt_.get_latest() > kMaxUsableRtt ? int64_t{count} : lost_count,
-                           now);
+                           rtt_.get_minimum(), now);
   if (lost_count > 0) {
     mtu_search_.handle_datagram_loss();
+    end_clean_period(now);
+  }
+  is_clean_ |= rtt_.has_sample() && last_loss_time_ < now - kMinCleanDuration;
+  if (is_clean_ && rtt_.get_minimum() > kMaxCleanRtt) {
+    end_clean_period(now);
+  }
+}
+
+Path::SentDatagram Path::remove_datagrams(size_t remaining_count) {
+  SentDatagram sum{kNever};
+  for (; sent_datagrams_.size() > remaining_count; sent_datagrams_.pop_front()) {
+    const SentDatagram& datagram = sent_datagrams_.front();
+    sum.sent_at = datagram.sent_at;
+    std::ranges::transform(sum.byte_counts, datagram.byte_counts, sum.byte_counts.begin(),
+                           std::plus());
+  }
+  return sum;
+}
+
+void Path::report_delivery(const SentDatagram& sum, Delivery delivery, Time now) {
+  for (size_t index = 0; index < budgets_.size(); ++index) {
+    delivery.byte_count = sum.byte_counts[index];
+    budgets_[index].handle_delivery(delivery, now);
+  }
+}
+
+void Path::add_stream_bytes(TrafficClass traffic_class, size_t byte_count, Time now) {
+  if (is_local()) {
+    return;
+  }
+  sent_datagrams_.back().byte_counts[get_budget_index(traffic_class)] += byte_count;
+  get_budget(traffic_class).add_bytes_in_flight(byte_count);
+  // A snapshot's window has no room for a delay.
+  request_ack(
+      traffic_class == TrafficClass::kSnapshot ? AckRequest::kImmediate : AckRequest::kDelayed,
+      now);
+}
+
+std::shared_ptr<SendBudget::Waiter> Path::add_waiter(TrafficClass traffic_class, TaskId task_id) {
+  task_->wake();
+  return get_budget(traffic_class).add_waiter(traffic_class, task_id);
+}
+
+Time Path::wake_streams(Time now) {
+  Time deadline = kNever;
+  for (SendBudget& budget : budgets_) {
+    budget.get_control().set_scheduling_delay(scheduler_->get_scheduling_delay());
+    deadline = std::min(deadline, budget.wake_waiters(*scheduler_, now));
+  }
+  return deadline;
+}
+
+void Path::end_clean_period(Time now) {
+  last_loss_time_ = now;
+  if (std::exchange(is_clean_, false)) {
+    ++clean_period_;
+    for (const TaskId task_id : std::exchange(loss_listener_ids_, {})) {
+      scheduler_->wake_task(task_id);
+    }
   }
 }
 

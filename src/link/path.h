@@ -1,27 +1,39 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <deque>
 #include <optional>
 
+#include "link/background_control.h"
+#include "link/interactive_control.h"
 #include "link/loss_meter.h"
 #include "link/mtu_search.h"
 #include "link/rtt_estimator.h"
-#include "link/scheduler.h"
+#include "link/send_budget.h"
 #include "link/wire.h"
 
 namespace zinnia {
 
 // Numbers and acknowledges the datagrams between this switch and one address, and measures the
-// round-trip time and the loss from them. Numbers continue across the peer's restarts.
+// round-trip time and the loss from them. Its streams share one congestion
+// control for logs and packets, and one for snapshots. Numbers continue across the peer's restarts.
 class Path {
  public:
   // The longest wait for a datagram that can carry an acknowledgement.
   static constexpr Duration kMaxAckDelay = 1ms;
 
   explicit Path(size_t max_datagram_size) : mtu_search_(max_datagram_size) {}
+  Path(const Path&) = delete;
+  Path& operator=(const Path&) = delete;
 
-  // `task` is woken when an acknowledgement is requested or arrives.
-  void set_task(Task* task) { task_ = task; }
+  // `task` is woken when an acknowledgement is requested or arrives, and calls wake_streams().
+  void set_task(Scheduler* scheduler, Task* task) {
+    scheduler_ = scheduler;
+    task_ = task;
+  }
+  // True for this switch's own address, which has no datagrams, loss or congestion.
+  bool is_local() const { return task_ == nullptr; }
 
   // Returns the number of a new datagram.
   uint64_t add_datagram(Time now);
@@ -44,6 +56,28 @@ class Path {
   // Of the process that has acknowledged the highest number. A delayed datagram cannot change it.
   const std::optional<Incarnation>& get_incarnation() const { return incarnation_; }
 
+  SendBudget& get_budget(TrafficClass traffic_class) {
+    return budgets_[get_budget_index(traffic_class)];
+  }
+  // Counts stream bytes in the latest datagram, and requests its acknowledgement.
+  void add_stream_bytes(TrafficClass traffic_class, size_t byte_count, Time now);
+  // Queues the task `task_id` in the SendBudget.
+  std::shared_ptr<SendBudget::Waiter> add_waiter(TrafficClass traffic_class, TaskId task_id);
+  // Wakes the waiting streams that may send. Returns the next deadline.
+  Time wake_streams(Time now);
+  TaskId get_running_task_id() const {
+    return is_local() ? kNoTask : scheduler_->get_running_task_id();
+  }
+
+  // True if the path is short and has lost nothing for a while. Its streams then need no prompt
+  // acknowledgements of their own to detect a loss.
+  bool is_clean() const { return is_clean_; }
+  // Changes whenever is_clean() turns false.
+  uint64_t get_clean_period() const { return clean_period_; }
+  // Wakes the task `task_id` at the end of the current clean period.
+  void notify_on_loss(TaskId task_id) { loss_listener_ids_.insert(task_id); }
+  void end_clean_period(Time now);
+
   const RttEstimator& get_rtt() const { return rtt_; }
   MtuSearch& get_mtu_search() { return mtu_search_; }
   bool is_degraded() const { return send_loss_.is_lossy() || receive_loss_.is_lossy(); }
@@ -54,16 +88,35 @@ class Path {
  private:
   struct SentDatagram {
     Time sent_at;
+    // Stream bytes, indexed like `budgets_`.
+    std::array<uint32_t, 2> byte_counts{};
   };
+
+  static size_t get_budget_index(TrafficClass traffic_class) {
+    return traffic_class == TrafficClass::kSnapshot ? 1 : 0;
+  }
+  // Removes all but `remaining_count` datagrams from flight. Returns their sum, with the last time.
+  SentDatagram remove_datagrams(size_t remaining_count);
+  void report_delivery(const SentDatagram& sum, Delivery delivery, Time now);
 
   void record_arrival(const DatagramHeader& header, Time now);
   void handle_ack(const DatagramHeader& header, Time now);
 
+  Scheduler* scheduler_ = nullptr;
   Task* task_ = nullptr;
   RttEstimator rtt_;
+  InteractiveControl interactive_control_{rtt_};
+  BackgroundControl background_control_{rtt_};
+  std::array<SendBudget, 2> budgets_{SendBudget(interactive_control_),
+                                     SendBudget(background_control_)};
   MtuSearch mtu_search_;
   LossMeter send_loss_;
   LossMeter receive_loss_;
+
+  bool is_clean_ = false;
+  uint64_t clean_period_ = 1;
+  Time last_loss_time_ = Time::min();
+  absl::btree_set<TaskId> loss_listener_ids_;
 
   // The latest unacknowledged datagrams, up to `sent_number_`.
   std::deque<SentDatagram> sent_datagrams_;

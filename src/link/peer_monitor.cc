@@ -21,11 +21,11 @@ struct PeerMonitor::Peer {
         prober(monitor.outbox_, tunnel, monitor.local_stalls_, monitor.failure_timeout_),
         task(monitor.scheduler_, Priority::kBackground,
              [this, &monitor](Time now) { return monitor.run_prober(*this, now); }) {
-    tunnel.path.set_task(&task);
+    tunnel.path.set_task(&monitor.scheduler_, &task);
   }
   Peer(const Peer&) = delete;
   Peer& operator=(const Peer&) = delete;
-  ~Peer() { tunnel.path.set_task(nullptr); }
+  ~Peer() { tunnel.path.set_task(nullptr, nullptr); }
 
   Tunnel& tunnel;
   PeerProber prober;
@@ -137,7 +137,7 @@ Time PeerMonitor::run_prober(Peer& peer, Time now) {
     local_stalls_.add_sample(now - std::min(peer.deadline, now), local_timeout, now);
     outbox_.set_stall(local_stalls_.get_stall());
   }
-  peer.deadline = peer.prober.send_probes(now);
+  peer.deadline = std::min(peer.prober.send_probes(now), peer.tunnel.path.wake_streams(now));
   publish_state(peer);
   return peer.deadline;
 }

@@ -46,8 +46,9 @@ void PeerProber::handle_header(const DatagramHeader& header, bool has_messages, 
     last_message_time_ = now;
   }
   if (path_.get_acked_number() == acked_number) {
-    if (liveness_ != PathState::kReachable) {
-      next_probe_time_ = std::min(next_probe_time_, now + Path::kMaxAckDelay);
+    if (liveness_ == PathState::kUnreachable) {
+      next_probe_time_ =
+          std::min(next_probe_time_, std::max(now, last_probe_time_ + get_failure_timeout()));
     }
     has_unverified_process_ |= !is_same_process;
     return;
@@ -159,8 +160,9 @@ Duration PeerProber::advance_silence() {
     liveness_ = PathState::kUnreachable;
   }
   Duration interval = get_probe_interval();
-  if (liveness_ != PathState::kReachable) {
-    interval = std::min(std::max(interval, silence_ / 8), kMaxSuspectProbeInterval);
+  // Hundreds of new or congested paths may share one link, which their probes must not fill.
+  if (liveness_ == PathState::kUnreachable || !rtt.has_sample()) {
+    interval = std::clamp(silence_, kDefaultFailureTimeout, kMaxSuspectProbeInterval);
   }
   // Rounds up, so that kIntervalCount intervals reach the timeout.
   silence_ += interval + 1ns;
@@ -179,7 +181,11 @@ Time PeerProber::probe_liveness(Time now) {
     next_probe_time_ = now + advance_silence();
     idle_interval_ = std::min(2 * idle_interval_, kIdleProbeInterval);
     send_ack_request(now);
+    last_probe_time_ = now;
     ++probe_count_;
+    if (liveness_ == PathState::kUnreachable) {
+      path_.end_clean_period(now);
+    }
   }
   return next_probe_time_;
 }
@@ -202,10 +208,9 @@ Time PeerProber::probe_full_size(Time now) {
     return kNever;
   }
   const RttEstimator& rtt = path_.get_rtt();
-  const Duration retry_interval = rtt.get_smoothed() + rtt.get_ack_margin();
-  const Time probe_time = last_proof_probe_time_ + (proof_request_time_ > last_proof_probe_time_
-                                                        ? kDefaultFailureTimeout / kIntervalCount
-                                                        : retry_interval);
+  const Duration retry_interval =
+      rtt.has_sample() ? rtt.get_smoothed() + rtt.get_ack_margin() : kDefaultFailureTimeout;
+  const Time probe_time = last_proof_probe_time_ + retry_interval;
   if (now < probe_time) {
     return probe_time;
   }
@@ -213,7 +218,9 @@ Time PeerProber::probe_full_size(Time now) {
     outbox_.send_probe(tunnel_, {now.count(), 0, PeerProbe::Type::kProofRequest},
                        path_.get_mtu_search().get_datagram_size());
   }
-  if (!tunnel_.has_confirmed_session() || liveness_ == PathState::kUnreachable) {
+  // A path without a verdict is being probed anyway.
+  if (liveness_ == PathState::kUnreachable ||
+      (liveness_ == PathState::kReachable && !tunnel_.has_confirmed_session())) {
     send_ack_request(now);
   }
   last_proof_probe_time_ = now;
@@ -234,7 +241,8 @@ Time PeerProber::probe_mtu(Time now) {
     search.handle_probe_loss(now);
     mtu_probe_.reset();
   }
-  if (liveness_ != PathState::kReachable || !tunnel_.has_confirmed_session()) {
+  if (!tunnel_.has_filled_datagram || liveness_ != PathState::kReachable ||
+      !tunnel_.has_confirmed_session()) {
     return kNever;
   }
   if (now < search.get_probe_time()) {

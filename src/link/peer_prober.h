@@ -84,6 +84,7 @@ class PeerProber {
   // Since the last acknowledgement.
   uint32_t probe_count_ = 0;
   Duration silence_{};
+  Time last_probe_time_{};
   Time next_probe_time_ = kNever;
   // kUnknown, kReachable or kUnreachable.
   PathState liveness_ = PathState::kUnknown;

@@ -43,10 +43,9 @@ void RangeTransfers::handle_request(const RangeHeader& request, const RangeSourc
     return;
   }
   servers_.erase(key);
-  servers_[key] = {
-      header, source.queue,
-      std::make_unique<StreamSender>(source.queue->get_bytes(), header.range.begin,
-                                     TrafficClass::kInteractive, slice_.estimate_rtt(requester))};
+  servers_[key] = {header, source.queue,
+                   std::make_unique<StreamSender>(source.queue->get_bytes(), header.range.begin,
+                                                  TrafficClass::kPackets)};
   task_.wake();
 }
 

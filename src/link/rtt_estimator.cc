@@ -4,6 +4,10 @@ namespace zinnia {
 namespace {
 
 constexpr Duration kMinimumWindow = 10s;
+// More than congestion control keeps in a queue.
+constexpr Duration kMaxStandingQueue = 16ms;
+constexpr Duration kRouteChangeDuration = 500ms;
+constexpr int kRouteChangeSampleCount = 8;
 // Covers a delayed acknowledgement and ordinary scheduling jitter.
 constexpr Duration kMinAckMargin = 2ms;
 constexpr Duration kMinReorderingMargin = 100us;
@@ -15,9 +19,19 @@ Duration limit_sample(Duration sample, Duration smoothed) {
 
 }  // namespace
 
+bool RttEstimator::detect_longer_route(Duration rtt, Time now) {
+  if (rtt <= 2 * get_minimum() + kMaxStandingQueue) {
+    long_sample_count_ = 0;
+  } else if (long_sample_count_++ == 0) {
+    first_long_sample_time_ = now;
+  }
+  return long_sample_count_ >= kRouteChangeSampleCount &&
+         now - first_long_sample_time_ >= kRouteChangeDuration;
+}
+
 void RttEstimator::add_sample(Duration rtt, Duration ack_delay, Time now) {
   // If every earlier sample was twice as long, they included stalls such as the peer's start.
-  if (!has_sample() || 2 * rtt < get_minimum()) {
+  if (!has_sample() || 2 * rtt < get_minimum() || detect_longer_route(rtt, now)) {
     minimums_.fill(rtt);
     smoothed_ = rtt;
     variation_ = {};

@@ -25,9 +25,15 @@ class RttEstimator {
   Duration get_loss_delay() const;
 
  private:
+  // Returns true if every sample for a while was far longer than the minimum.
+  bool detect_longer_route(Duration rtt, Time now);
+
   // Of the current window and the previous one.
   std::array<Duration, 2> minimums_{};
   Time window_end_ = Time::min();
+  // The consecutive samples that were far longer than the minimum, and the time of the first.
+  int long_sample_count_ = 0;
+  Time first_long_sample_time_{};
   Duration smoothed_{};
   Duration variation_{};
   Duration latest_{};

@@ -24,6 +24,7 @@ Task::Task(Scheduler& scheduler, Priority priority, std::function<Time(Time)> ca
 }
 
 Task::~Task() {
+  scheduler_.tasks_[timer_id_] = nullptr;
   scheduler_.timers_.remove_timer(timer_id_);
   std::ranges::replace(scheduler_.get_ready_tasks(priority_), this, nullptr);
 }
@@ -84,7 +85,9 @@ bool Scheduler::run_round(std::vector<Task*>& ready, size_t first_index, Time no
       continue;
     }
     task->is_ready_ = false;
+    running_task_id_ = task->priority_ == Priority::kRelease ? kNoTask : task->timer_id_;
     const Time deadline = task->callback_(now);
+    running_task_id_ = kNoTask;
     if (deadline <= now) {
       task->wake();
     } else {

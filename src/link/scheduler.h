@@ -13,6 +13,10 @@ namespace zinnia {
 
 class Scheduler;
 
+// Refers to a task without owning it. A later task may reuse the ID, and is then woken needlessly.
+using TaskId = TimerHeap::TimerId;
+inline constexpr TaskId kNoTask = UINT32_MAX;
+
 // The output of each priority is sent before the tasks of the next one run.
 enum class Priority { kRelease, kForeground, kBackground };
 inline constexpr std::array kPriorities{Priority::kRelease, Priority::kForeground,
@@ -82,6 +86,14 @@ class Scheduler {
   // memory is in the cache. Background tasks wait for run_tasks().
   void run_woken_tasks(absl::FunctionRef<void()> action, Time now);
 
+  // kNoTask outside tasks, and in those of Priority::kRelease, which keep no deadlines.
+  TaskId get_running_task_id() const { return running_task_id_; }
+  void wake_task(TaskId id) {
+    if (id < tasks_.size() && tasks_[id] != nullptr) {
+      tasks_[id]->wake();
+    }
+  }
+
   // Returns `now` if a task is ready, or else the earliest deadline.
   Time get_next_deadline(Time now) const;
 
@@ -101,6 +113,7 @@ class Scheduler {
   TimerHeap timers_;
   // Indexed by timer ID.
   std::vector<Task*> tasks_;
+  TaskId running_task_id_ = kNoTask;
   uint64_t round_ = 0;
   Duration scheduling_delay_{};
 };

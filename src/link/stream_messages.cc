@@ -20,7 +20,8 @@ std::optional<Segment> parse_segment(ByteReader reader) {
 
 std::optional<Ack> parse_ack(ByteReader reader) {
   const auto header = reader.read_object<AckHeader>();
-  if (reader.has_failed() || header.received > kMaxStreamOffset || header.consumed > header.received ||
+  if (reader.has_failed() || header.received > kMaxStreamOffset ||
+      header.consumed > header.received ||
       reader.get_remaining().size() > kMaxAckRanges * sizeof(AckRange) ||
       reader.get_remaining().size() % sizeof(AckRange) != 0) {
     return std::nullopt;
@@ -37,15 +38,16 @@ std::optional<Skip> parse_skip(ByteReader reader) {
 }
 
 MutableBytes append_segment(const StreamRoute& route, uint64_t offset, uint64_t max_size,
-                            uint32_t serial, uint64_t record) {
+                            uint32_t serial, uint64_t record, bool allows_lazy_ack) {
   const MutableBytes body = route.writer.append_message(
       route.type, route.header, sizeof(SegmentHeader) + std::min(max_size, kMinSplitSize),
       sizeof(SegmentHeader) + max_size);
   const MutableBytes room = body.subspan(sizeof(SegmentHeader));
   const bool has_record = record >= offset && record - offset < room.size();
   store(body.data(), SegmentHeader{offset, serial,
-                                   has_record ? static_cast<uint32_t>(record - offset)
-                                              : SegmentHeader::kNoRecord});
+                                   has_record ? static_cast<uint16_t>(record - offset)
+                                              : SegmentHeader::kNoRecord,
+                                   static_cast<uint16_t>(allows_lazy_ack)});
   return room;
 }
 

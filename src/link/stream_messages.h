@@ -9,6 +9,7 @@
 namespace zinnia {
 
 inline constexpr size_t kMaxAckRanges = 32;
+inline constexpr Duration kLazyAckDelay = 8ms;
 
 // Where a stream's messages go, and the header that precedes each.
 struct StreamRoute {
@@ -38,7 +39,7 @@ std::optional<Skip> parse_skip(ByteReader reader);
 // Appends a segment message with room for up to `max_size` stream bytes, and returns that room.
 // `record` is the offset of the first record that starts at or above `offset`, if that is known.
 MutableBytes append_segment(const StreamRoute& route, uint64_t offset, uint64_t max_size,
-                            uint32_t serial, uint64_t record);
+                            uint32_t serial, uint64_t record, bool allows_lazy_ack = false);
 
 // Sends `segment` again, split as the datagram size requires.
 void forward_segment(const StreamRoute& route, const Segment& segment);

@@ -29,7 +29,8 @@ void StreamReceiver::handle_segment(Sender& sender, const Segment& segment, Dura
   const uint64_t offset = segment.header.offset;
   const uint64_t end = segment.get_end();
   const bool is_next = offset == received_ && end > offset && ranges_.empty();
-  sender.ack_deadline = std::min(sender.ack_deadline, is_next ? now + ack_delay : now);
+  sender.is_lazy = is_next && segment.header.allows_lazy_ack != 0;
+  sender.schedule_ack(is_next ? ack_delay : Duration{}, now);
   if (end > position_ + window_ || (offset > received_ && ranges_.size() >= kMaxStoredRanges)) {
     return;
   }
@@ -124,7 +125,11 @@ Time StreamReceiver::send_acks(uint64_t consumed, Time now,
                                absl::FunctionRef<void(const Sender&, Bytes)> send) {
   Time deadline = kNever;
   for (Sender& sender : senders_) {
-    if (sender.ack_deadline > now && sender.acked_consumed >= std::min(consumed, sender.end)) {
+    if (sender.acked_consumed < std::min(consumed, sender.end)) {
+      sender.schedule_ack({}, now);
+    }
+    // A lazy acknowledgement leaves early if that saves a run of the caller's task.
+    if (sender.ack_deadline > now + (sender.is_lazy ? kLazyAckDelay / 2 : Duration{})) {
       deadline = std::min(deadline, sender.ack_deadline);
       continue;
     }

@@ -34,6 +34,13 @@ class StreamReceiver {
     // Its acknowledgements have listed every change of the ranges up to this one.
     uint64_t acked_change = 0;
     Time ack_deadline = kNever;
+    // Its latest segment was in order and had SegmentHeader::allows_lazy_ack.
+    bool is_lazy = false;
+
+    // Makes an acknowledgement due after `delay`, or after kLazyAckDelay if the sender allows it.
+    void schedule_ack(Duration delay, Time now) {
+      ack_deadline = std::min(ack_deadline, now + (is_lazy ? kLazyAckDelay : delay));
+    }
   };
 
   // Starts at the end of `queue`. Bytes more than `window` above the read position are discarded.

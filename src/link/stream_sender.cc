@@ -2,43 +2,32 @@
 
 #include <algorithm>
 
-#include "link/background_control.h"
-#include "link/interactive_control.h"
-
 namespace zinnia {
 namespace {
 
-// This many unanswered probes in a row show an outage of the path or of the receiver.
-constexpr uint32_t kOutageProbeCount = 8;
+// A sender that retains more wants prompt acknowledgements.
+constexpr uint64_t kMaxLazyBytes = uint64_t{32} * 1024;
+constexpr Duration kMaxProbeInterval = 100ms;
 // Probes back off only to this interval while a backlog of more than a window waits.
 constexpr Duration kBacklogProbeInterval = 20ms;
 
-std::unique_ptr<CongestionControl> create_congestion_control(TrafficClass traffic_class,
-                                                             Duration initial_rtt) {
-  if (traffic_class == TrafficClass::kInteractive) {
-    return std::make_unique<InteractiveControl>(initial_rtt);
-  }
-  return std::make_unique<BackgroundControl>(initial_rtt);
-}
-
 }  // namespace
 
-StreamSender::StreamSender(const ByteQueue& queue, uint64_t begin, TrafficClass traffic_class,
-                           Duration initial_rtt)
+StreamSender::StreamSender(const ByteQueue& queue, uint64_t begin, TrafficClass traffic_class)
     : queue_(queue),
       traffic_class_(traffic_class),
-      congestion_control_(create_congestion_control(traffic_class, initial_rtt)),
       consumed_(begin),
       next_offset_(begin),
       next_record_(begin),
       limit_(begin) {}
 
-void StreamSender::restart(uint64_t begin, Duration initial_rtt) {
-  congestion_control_ = create_congestion_control(traffic_class_, initial_rtt);
+void StreamSender::restart(uint64_t begin) {
+  has_progressed_ = false;
+  clean_period_ = 0;
   segments_.clear();
   consumed_ = next_offset_ = next_record_ = begin;
   bytes_in_flight_ = receiver_backlog_ = 0;
-  loss_check_time_ = timed_at_ = kNever;
+  loss_check_time_ = kNever;
   probe_count_ = unanswered_probe_count_ = 0;
 }
 
@@ -46,23 +35,11 @@ void StreamSender::handle_ack(const Ack& ack, Time now) {
   const uint64_t previous_consumed = consumed_;
   handle_consumed(ack.header.consumed);
   acked_serial_ = get_later_serial(acked_serial_, ack.header.serial);
-  acked_sent_at_ = kNever;
   const uint64_t delivered_bytes = advance_received(ack.header.received) + mark_ranges(ack);
-  const auto rtt = acked_sent_at_ == kNever ? std::nullopt : std::optional(now - acked_sent_at_);
-  if (timed_at_ != kNever && !is_serial_after(timed_serial_, acked_serial_)) {
-    congestion_control_->handle_rtt_sample(now - timed_at_);
-    timed_at_ = kNever;
-  } else if (rtt.has_value() && !congestion_control_->has_rtt_sample()) {
-    // If the initial RTT is far too low, probes restart the timed transmission before it returns.
-    congestion_control_->handle_rtt_sample(*rtt);
-  }
   receiver_backlog_ = uint64_t{ack.header.backlog_kib} * 1024;
-  if (std::exchange(unanswered_probe_count_, 0) >= kOutageProbeCount) {
-    congestion_control_->handle_outage_end(now);
-  }
-  congestion_control_->handle_delivery(
-      {delivered_bytes, rtt, is_window_limited_, is_window_limited_ && next_offset_ < limit_}, now);
+  unanswered_probe_count_ = 0;
   if (delivered_bytes > 0 || consumed_ > previous_consumed) {
+    has_progressed_ = true;
     probe_count_ = 0;
     probe_timer_start_ = now;
   }
@@ -81,9 +58,6 @@ void StreamSender::handle_consumed(uint64_t offset) {
 
 uint64_t StreamSender::mark_received(SentSegment& segment) {
   const uint64_t byte_count = segment.is_received ? 0 : segment.end - segment.begin;
-  if (!segment.is_received && segment.serial == acked_serial_) {
-    acked_sent_at_ = segment.sent_at;
-  }
   segment.is_received = true;
   bytes_in_flight_ -= byte_count;
   return byte_count;
@@ -126,31 +100,74 @@ uint64_t StreamSender::mark_ranges(const Ack& ack) {
 }
 
 bool StreamSender::transmit(const StreamRoute& route, uint64_t limit, Time now) {
+  attach_path(route.writer.get_path());
   limit_ = std::max(limit_, limit);
   // handle_consumed() leaves this to the next call, before the owner's trim can matter.
   advance_received(consumed_);
   const uint32_t first_serial = serial_ + 1;
-  if (consumed_ == next_offset_) {
+  const bool had_bytes_in_flight = bytes_in_flight_ > 0;
+  send_due_bytes(route, limit, now);
+  if (!had_bytes_in_flight && bytes_in_flight_ > 0) {
     probe_timer_start_ = now;
-  }
-  if (now >= congestion_control_->get_next_send_time()) {
-    const uint64_t budget = congestion_control_->get_burst_size();
-    uint64_t byte_count = now >= loss_check_time_ ? repair_losses(route, budget, now) : 0;
-    byte_count += send_new_bytes(route, limit, budget - std::min(budget, byte_count), now);
-    congestion_control_->handle_transmission(byte_count, now);
   }
   if (now >= get_probe_time()) {
     send_probe(route, now);
-  } else if (timed_at_ == kNever && serial_ + 1 != first_serial) {
-    timed_serial_ = first_serial;
-    timed_at_ = now;
   }
   return serial_ + 1 != first_serial;
 }
 
+void StreamSender::attach_path(Path& path) {
+  const TaskId task_id = path.get_running_task_id();
+  if (path_ != &path || (task_id != kNoTask && task_id != task_id_)) {
+    path_ = &path;
+    task_id_ = task_id;
+    waiter_.reset();
+    clean_period_ = 0;
+  }
+  // A receiver that has accepted nothing yet may drop what the path delivers.
+  if (!is_path_clean() && path.is_clean() && has_progressed_ && task_id_ != kNoTask) {
+    path.notify_on_loss(task_id_);
+    clean_period_ = path.get_clean_period();
+  }
+}
+
+void StreamSender::send_due_bytes(const StreamRoute& route, uint64_t limit, Time now) {
+  // A reordered acknowledgement may report a backlog that no longer exists.
+  receiver_backlog_ = std::min(receiver_backlog_, next_offset_ - consumed_);
+  const auto count_due_bytes = [&] {
+    return count_sendable_bytes(limit) + (now >= loss_check_time_ ? bytes_in_flight_ + 1 : 0);
+  };
+  const uint64_t due_bytes = count_due_bytes();
+  if (due_bytes == 0) {
+    waiter_.reset();
+    return;
+  }
+  SendBudget& budget = path_->get_budget(traffic_class_);
+  uint64_t allowance = budget.get_allowance(traffic_class_, bytes_in_flight_ + due_bytes, now);
+  if (waiter_ != nullptr && waiter_->granted_bytes > 0) {
+    allowance = std::max(allowance, std::exchange(waiter_, nullptr)->granted_bytes);
+  }
+  uint64_t byte_count = now >= loss_check_time_ ? repair_losses(route, allowance, now) : 0;
+  byte_count += send_new_bytes(route, limit, allowance - std::min(allowance, byte_count), now);
+  if (byte_count > 0) {
+    budget.finish_transmission(byte_count, now);
+  }
+  const uint64_t remaining_bytes = count_due_bytes();
+  if (remaining_bytes == 0 || task_id_ == kNoTask) {
+    waiter_.reset();
+    return;
+  }
+  if (waiter_ == nullptr) {
+    waiter_ = path_->add_waiter(traffic_class_, task_id_);
+  }
+  waiter_->requested_bytes = remaining_bytes;
+}
+
 uint64_t StreamSender::write_segment(const StreamRoute& route, uint64_t begin, uint64_t end,
-                                     uint64_t& record) {
-  const MutableBytes room = append_segment(route, begin, end - begin, ++serial_, record);
+                                     uint64_t& record, bool allows_lazy_ack, Time now) {
+  const MutableBytes room =
+      append_segment(route, begin, end - begin, ++serial_, record, allows_lazy_ack);
+  path_->add_stream_bytes(traffic_class_, room.size(), now);
   queue_.read(begin, room);
   const uint64_t segment_end = begin + room.size();
   while (record + kRecordHeaderSize <= segment_end) {
@@ -165,23 +182,23 @@ uint64_t StreamSender::write_segment(const StreamRoute& route, uint64_t begin, u
 uint64_t StreamSender::send_new_bytes(const StreamRoute& route, uint64_t limit, uint64_t budget,
                                       Time now) {
   const uint64_t first_offset = next_offset_;
-  // A reordered acknowledgement may report a backlog that no longer exists.
-  receiver_backlog_ = std::min(receiver_backlog_, next_offset_ - consumed_);
-  budget = std::min(budget, get_free_window());
+  const bool allows_lazy_ack = traffic_class_ == TrafficClass::kPackets && is_path_clean() &&
+                               limit <= consumed_ + kMaxLazyBytes;
+  budget = std::min(budget, count_sendable_bytes(limit));
   while (next_offset_ < limit && next_offset_ - first_offset < budget) {
     const uint64_t record = next_record_;
-    const uint64_t end = write_segment(route, next_offset_, limit, next_record_);
+    const uint64_t end =
+        write_segment(route, next_offset_, limit, next_record_, allows_lazy_ack, now);
     segments_.push_back({next_offset_, end, record, now, serial_});
     bytes_in_flight_ += end - next_offset_;
     next_offset_ = end;
   }
-  is_window_limited_ = 2 * bytes_in_flight_ >= congestion_control_->get_window();
   return next_offset_ - first_offset;
 }
 
 uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, Time now) {
-  const Duration loss_delay = congestion_control_->get_loss_delay();
-  const uint64_t window = congestion_control_->get_window();
+  const Duration loss_delay = get_loss_delay();
+  const uint64_t window = get_window();
   uint64_t byte_count = 0;
   uint64_t repairs_in_flight = 0;
   loss_check_time_ = kNever;
@@ -198,7 +215,9 @@ uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, 
         loss_check_time_ = std::min(loss_check_time_, loss_time);
         continue;
       }
-      congestion_control_->handle_loss(segment.end - segment.begin, segment.sent_at, now);
+      path_->get_budget(traffic_class_)
+          .get_control()
+          .handle_loss(segment.end - segment.begin, segment.sent_at, now);
       byte_count += retransmit(route, segment, now);
     }
     repairs_in_flight += segment.end - segment.begin;
@@ -209,7 +228,7 @@ uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, 
 uint64_t StreamSender::retransmit(const StreamRoute& route, SentSegment& segment, Time now) {
   uint64_t record = segment.record;
   for (uint64_t offset = segment.begin; offset < segment.end;) {
-    offset = write_segment(route, offset, segment.end, record);
+    offset = write_segment(route, offset, segment.end, record, false, now);
   }
   segment.serial = serial_;
   segment.sent_at = now;
@@ -221,13 +240,9 @@ void StreamSender::send_probe(const StreamRoute& route, Time now) {
   const auto missing = std::ranges::find(segments_, false, &SentSegment::is_received);
   if (missing == segments_.end()) {
     append_segment(route, next_offset_, 0, ++serial_, UINT64_MAX);
+    path_->add_stream_bytes(traffic_class_, 0, now);
   } else {
-    retransmit(route, *missing, now);
-  }
-  if (probe_count_ > 0) {
-    // The timed transmission is probably lost, and its sample would include the whole outage.
-    timed_serial_ = serial_;
-    timed_at_ = now;
+    path_->get_budget(traffic_class_).finish_transmission(retransmit(route, *missing, now), now);
   }
   ++probe_count_;
   ++unanswered_probe_count_;
@@ -238,24 +253,43 @@ Time StreamSender::get_probe_time() const {
   if (consumed_ >= next_offset_) {
     return kNever;
   }
-  const Duration timeout = congestion_control_->get_probe_timeout();
-  Duration interval = std::min(timeout * (1 << std::min(probe_count_, 10U)), max_probe_interval_);
-  if (limit_ - next_offset_ > congestion_control_->get_window()) {
+  const Duration timeout = path_->get_rtt().get_smoothed() + path_->get_rtt().get_ack_margin();
+  if (probe_count_ == 0 && is_path_clean()) {
+    return probe_timer_start_ + timeout + 2 * kLazyAckDelay;
+  }
+  Duration interval =
+      std::min(timeout * (1 << std::min(probe_count_, 10U)), std::max(timeout, kMaxProbeInterval));
+  if (limit_ - next_offset_ > get_window()) {
     interval = std::min(interval, std::max(timeout, kBacklogProbeInterval));
   }
   return probe_timer_start_ + interval;
 }
 
-uint64_t StreamSender::get_free_window() const {
-  const uint64_t window = congestion_control_->get_window();
-  return window - std::min(window, bytes_in_flight_ + receiver_backlog_);
+uint64_t StreamSender::get_window() const {
+  return path_ == nullptr ? 0 : path_->get_budget(traffic_class_).get_control().get_window();
+}
+
+Duration StreamSender::get_loss_delay() const {
+  return path_ == nullptr ? Duration{} : path_->get_rtt().get_loss_delay();
+}
+
+uint64_t StreamSender::count_sendable_bytes(uint64_t limit) const {
+  if (next_offset_ >= limit) {
+    return 0;
+  }
+  const uint64_t window = get_window();
+  return std::min(limit - next_offset_,
+                  window - std::min(window, bytes_in_flight_ + receiver_backlog_));
 }
 
 Time StreamSender::get_deadline(uint64_t limit, Time now) const {
-  const bool can_send = next_offset_ < limit && get_free_window() > 0;
-  const Time send_time =
-      std::max(can_send ? now : loss_check_time_, congestion_control_->get_next_send_time());
-  return std::min(send_time, get_probe_time());
+  if (path_ == nullptr) {
+    return next_offset_ < limit ? now : kNever;
+  }
+  if (waiter_ != nullptr && waiter_->granted_bytes == 0) {
+    return get_probe_time();
+  }
+  return std::min(count_sendable_bytes(limit) > 0 ? now : loss_check_time_, get_probe_time());
 }
 
 }  // namespace zinnia

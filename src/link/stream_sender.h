@@ -3,17 +3,9 @@
 #include <memory>
 
 #include "link/byte_queue.h"
-#include "link/congestion_control.h"
 #include "link/stream_messages.h"
 
 namespace zinnia {
-
-enum class TrafficClass {
-  // Packets and the log; see InteractiveControl.
-  kInteractive,
-  // Snapshots; see BackgroundControl.
-  kBackground,
-};
 
 // Transmits the records in a ByteQueue to one receiver and repairs losses. Several senders may
 // share a queue; its owner trims it to the lowest get_consumed().
@@ -21,14 +13,16 @@ enum class TrafficClass {
 // Every transmission has a serial, and the receiver repeats the highest that it has seen. A segment
 // is lost when a later one has arrived and a reordering margin has passed. Silence only triggers
 // probes, so a paused receiver causes no burst of retransmissions.
+//
+// The round-trip time, the window and the pacing belong to the route's Path. That path also wakes
+// the task which calls transmit(): when the stream may send again, and after a loss.
 class StreamSender {
  public:
   // `begin` is a record boundary.
-  StreamSender(const ByteQueue& queue, uint64_t begin, TrafficClass traffic_class,
-               Duration initial_rtt);
+  StreamSender(const ByteQueue& queue, uint64_t begin, TrafficClass traffic_class);
 
   // Starts again from the record boundary `begin`, for a receiver that may hold nothing above it.
-  void restart(uint64_t begin, Duration initial_rtt);
+  void restart(uint64_t begin);
 
   void handle_ack(const Ack& ack, Time now);
 
@@ -45,26 +39,22 @@ class StreamSender {
   // True if transmit() would do nothing and get_deadline() return kNever, so both can be skipped.
   bool is_idle(uint64_t limit) const { return consumed_ >= limit && segments_.empty(); }
 
-  void set_max_probe_interval(Duration interval) { max_probe_interval_ = interval; }
-
   uint64_t get_consumed() const { return consumed_; }
   // The first byte that was neither transmitted nor acknowledged.
   uint64_t get_next_offset() const { return next_offset_; }
   // The number of probes sent since the last acknowledgement.
   uint32_t get_unanswered_probe_count() const { return unanswered_probe_count_; }
   uint64_t take_retransmitted_bytes() { return std::exchange(retransmitted_bytes_, 0); }
-  void set_scheduling_delay(Duration delay) { congestion_control_->set_scheduling_delay(delay); }
-  const CongestionControl& get_congestion_control() const { return *congestion_control_; }
-
-  void list_hot_memory(WorkingSet& set) const {
-    set.add_storage(segments_);
-    set.add_range(congestion_control_.get(), kHotControlBytes);
+  // Each describes the path of the latest transmit(), and is zero before the first.
+  uint64_t get_window() const;
+  Duration get_loss_delay() const;
+  Duration get_rtt() const {
+    return path_ == nullptr ? Duration{} : path_->get_rtt().get_smoothed();
   }
 
- private:
-  // About the size of a CongestionControl.
-  static constexpr size_t kHotControlBytes = 192;
+  void list_hot_memory(WorkingSet& set) const { set.add_storage(segments_); }
 
+ private:
   struct SentSegment {
     uint64_t begin;
     uint64_t end;
@@ -75,7 +65,11 @@ class StreamSender {
     bool is_received = false;
   };
 
-  uint64_t write_segment(const StreamRoute& route, uint64_t begin, uint64_t end, uint64_t& record);
+  void attach_path(Path& path);
+  void send_due_bytes(const StreamRoute& route, uint64_t limit, Time now);
+  // Returns the end of the segment.
+  uint64_t write_segment(const StreamRoute& route, uint64_t begin, uint64_t end, uint64_t& record,
+                         bool allows_lazy_ack, Time now);
   uint64_t send_new_bytes(const StreamRoute& route, uint64_t limit, uint64_t budget, Time now);
   uint64_t repair_losses(const StreamRoute& route, uint64_t budget, Time now);
   uint64_t retransmit(const StreamRoute& route, SentSegment& segment, Time now);
@@ -84,11 +78,17 @@ class StreamSender {
   uint64_t advance_received(uint64_t offset);
   uint64_t mark_ranges(const Ack& ack);
   Time get_probe_time() const;
-  uint64_t get_free_window() const;
+  bool is_path_clean() const { return clean_period_ == path_->get_clean_period(); }
+  // How many new bytes below `limit` the receiver has room for.
+  uint64_t count_sendable_bytes(uint64_t limit) const;
 
   const ByteQueue& queue_;
   TrafficClass traffic_class_;
-  std::unique_ptr<CongestionControl> congestion_control_;
+  Path* path_ = nullptr;
+  TaskId task_id_ = kNoTask;
+  std::shared_ptr<SendBudget::Waiter> waiter_;
+  // The path reports losses to the task while this is its Path::get_clean_period().
+  uint64_t clean_period_ = 0;
   // In stream order, from the first that the receiver lacks up to next_offset_.
   InlineQueue<SentSegment, 2> segments_;
   uint64_t consumed_;
@@ -99,25 +99,19 @@ class StreamSender {
   uint64_t bytes_in_flight_ = 0;
   uint64_t receiver_backlog_ = 0;
   uint64_t retransmitted_bytes_ = 0;
-  bool is_window_limited_ = false;
+  // Since the start or restart().
+  bool has_progressed_ = false;
 
   uint32_t serial_ = 0;
   uint32_t acked_serial_ = 0;
-  // When `acked_serial_` was sent, if the acknowledgement being handled marks its segment.
-  Time acked_sent_at_ = kNever;
   // The last acknowledgement describes the stream below this offset completely.
   uint64_t reported_end_ = 0;
   Time loss_check_time_ = kNever;
-
-  // The transmission whose acknowledgement gives the next RTT sample.
-  uint32_t timed_serial_ = 0;
-  Time timed_at_ = kNever;
 
   Time probe_timer_start_{};
   // Probes since the last progress; each doubles the interval.
   uint32_t probe_count_ = 0;
   uint32_t unanswered_probe_count_ = 0;
-  Duration max_probe_interval_ = 100ms;
 };
 
 }  // namespace zinnia

@@ -35,10 +35,8 @@ struct PathAck {
   uint32_t highest_number;
   // How many lower numbers have not arrived.
   uint32_t missing_count;
-  // How many consecutive numbers up to `highest_number` are known to have arrived.
-  uint16_t run_length;
   // Since the arrival of `highest_number`.
-  uint16_t delay_us;
+  uint32_t delay_us;
 };
 
 enum class AckRequest : uint8_t { kNone, kDelayed, kImmediate };
@@ -130,14 +128,16 @@ inline constexpr uint64_t kMaxStreamOffset = uint64_t{1} << 62;
 // A range of a byte stream. Without bytes it asks for an acknowledgement, and `offset` is the end
 // of what the sender has transmitted.
 struct SegmentHeader {
-  static constexpr uint32_t kNoRecord = UINT32_MAX;
+  static constexpr uint16_t kNoRecord = UINT16_MAX;
 
   uint64_t offset;
   // Counts the sender's transmissions, repeats included. Zero if a former receiver relays it.
   uint32_t serial;
   // Index of the first record that starts in this segment, so that the records after an
   // irreparable gap can still be delivered.
-  uint32_t first_record;
+  uint16_t first_record;
+  // Non-zero if the acknowledgement may wait for kLazyAckDelay.
+  uint16_t allows_lazy_ack;
 };
 
 struct AckHeader {

@@ -16,11 +16,9 @@ LogShipper::LogShipper(const VSwitchContext& context, ReplicaId replica_id, Repl
 void LogShipper::add_follower(const proto::Member& member, uint64_t position,
                               const LogStart& start) {
   const Address address{member.address()};
-  followers_.emplace_back(
-      new Follower{member.replica_id(), address, start,
-                   StreamSender(log_.get_bytes(), position, TrafficClass::kInteractive,
-                                context_.slice.estimate_rtt(address)),
-                   Progress{log_.get_bytes().get_begin()}});
+  followers_.emplace_back(new Follower{member.replica_id(), address, start,
+                                       StreamSender(log_.get_bytes(), position, TrafficClass::kLog),
+                                       Progress{log_.get_bytes().get_begin()}});
 }
 
 LogShipper::Follower* LogShipper::find_follower(ReplicaId replica_id) const {
@@ -100,8 +98,7 @@ void LogShipper::handle_ack(const LogAckHeader& header, const Ack& ack, Time now
 void LogShipper::locate_follower(Follower& follower, uint32_t session, const Ack& ack) {
   if (std::exchange(follower.session, session) != 0 ||
       ack.header.received < follower.stream.get_consumed()) {
-    follower.stream.restart(std::min(ack.header.consumed, log_.get_position()),
-                            context_.slice.estimate_rtt(follower.address));
+    follower.stream.restart(std::min(ack.header.consumed, log_.get_position()));
   }
 }
 
@@ -111,9 +108,8 @@ void LogShipper::update_commit_deadline(Time now) {
     commit_deadline_ = Time::min();
   } else if (commit_position_ >= timed_position_) {
     timed_position_ = log_.get_position();
-    commit_deadline_ = timed_position_ > commit_position_
-                           ? now + fastest->stream.get_congestion_control().get_loss_delay()
-                           : kNever;
+    commit_deadline_ =
+        timed_position_ > commit_position_ ? now + fastest->stream.get_loss_delay() : kNever;
   }
 }
 
@@ -164,7 +160,6 @@ Time LogShipper::transmit_to(Follower& follower, Time now) {
   const StreamRoute route{context_.slice.get_writer(follower.address), MessageType::kLogData,
                           view_object(header)};
   if (follower.stream.transmit(route, follower.limit, now)) {
-    context_.slice.local.monitor.expect_reply(follower.address, now);
     context_.counters.retransmitted_bytes += follower.stream.take_retransmitted_bytes();
   } else if (awaits_commit && follower.announced_commit < commit_position) {
     append_segment(route, 0, 0, 0, UINT64_MAX);
@@ -180,8 +175,7 @@ Time LogShipper::transmit(Time now) {
     Follower& follower = *followers_[index];
     // After a handoff, the replica's LogFollower trims the log.
     if (follower.stream.get_consumed() < log_.get_bytes().get_begin()) {
-      follower.stream.restart(log_.get_bytes().get_begin(),
-                              context_.slice.estimate_rtt(follower.address));
+      follower.stream.restart(log_.get_bytes().get_begin());
     }
     if (log_.get_position() - follower.progress.position > kMaxLogTail) {
       drop_lagging_follower(follower.id);

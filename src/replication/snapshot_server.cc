@@ -5,9 +5,6 @@ namespace {
 
 constexpr size_t kChunkSize = 14 * 1024;
 constexpr int kChunksPerTurn = 4;
-// A backup does not probe the learner. With too low a guess, the stream's own probes would keep
-// restarting its first RTT measurement while the window grows unpaced.
-constexpr Duration kUnmeasuredRtt = 50ms;
 
 }  // namespace
 
@@ -18,8 +15,7 @@ SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaLog& 
       header_(header),
       learner_(learner),
       queue_(context.slice.local.allocator, 0),
-      stream_(queue_, 0, TrafficClass::kBackground,
-              context.slice.local.monitor.get_rtt(learner).value_or(kUnmeasuredRtt)),
+      stream_(queue_, 0, TrafficClass::kSnapshot),
       task_(context.slice.local.scheduler, Priority::kBackground,
             [this](Time now) { return run(now); }) {
   if (bytes_per_s != 0) {
@@ -50,7 +46,6 @@ void SnapshotServer::handle_log_change() {
 }
 
 Time SnapshotServer::run(Time now) {
-  stream_.set_scheduling_delay(context_.slice.local.scheduler.get_scheduling_delay());
   const Time scan_deadline = scan_tables(now);
   const uint64_t limit = uncommitted_.empty() ? queue_.get_end() : uncommitted_.front().offset;
   stream_.transmit(
@@ -63,8 +58,7 @@ Time SnapshotServer::scan_tables(Time now) {
   ByteVector& record = context_.slice.local.record;
   for (int index = 0; index < kChunksPerTurn; ++index) {
     // The queue includes what the learner has not applied yet, so this also limits its backlog.
-    if (is_scan_finished_ ||
-        queue_.get_size() > stream_.get_congestion_control().get_window() + 2 * kChunkSize) {
+    if (is_scan_finished_ || queue_.get_size() > stream_.get_window() + 2 * kChunkSize) {
       return kNever;
     }
     if (rate_limit_.has_value()) {

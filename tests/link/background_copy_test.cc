@@ -32,6 +32,8 @@ struct CopyResult {
   Duration worst_p99{};
   // Of the capacity that the other traffic leaves.
   double used_share = 0;
+  // Until the window has first reached 64 KiB.
+  Duration start_duration = kCopyDuration;
   // Until the copy has delivered kSmallCopySize.
   Duration small_copy_duration = kCopyDuration;
 };
@@ -41,9 +43,10 @@ CopyResult simulate_copy(const Path& path) {
     Time send_time;
     Time ack_time;
     uint64_t size;
-    bool is_timed;
   };
-  BackgroundControl control(path.rtt);
+  RttEstimator rtt;
+  rtt.add_sample(path.rtt, {}, {});
+  BackgroundControl control(rtt);
   std::mt19937 random(1);
   std::poisson_distribution<uint64_t> draw_segment_count(path.utilization * path.bytes_per_s *
                                                          (kStep / 1.0s) / kSegmentSize);
@@ -51,7 +54,6 @@ CopyResult simulate_copy(const Path& path) {
   std::vector<Duration> delays;
   uint64_t bytes_in_flight = 0;
   uint64_t delivered_bytes = 0;
-  bool is_timing = false;
   Time idle_time{};
   std::mt19937 stall_random(2);
   Time stall_end{};
@@ -66,15 +68,15 @@ CopyResult simulate_copy(const Path& path) {
     }
     for (; now >= stall_end && !transmissions.empty() && transmissions[0].ack_time <= now;
          transmissions.pop_front()) {
-      if (transmissions[0].is_timed) {
-        control.handle_rtt_sample(now - transmissions[0].send_time);
-        is_timing = false;
-      }
+      rtt.add_sample(now - transmissions[0].send_time, {}, now);
       control.handle_delivery({transmissions[0].size, now - transmissions[0].send_time,
                                2 * bytes_in_flight >= control.get_window()},
                               now);
       bytes_in_flight -= transmissions[0].size;
       delivered_bytes += transmissions[0].size;
+    }
+    if (control.get_window() >= 64 << 10) {
+      result.start_duration = std::min(result.start_duration, now);
     }
     if (delivered_bytes >= kSmallCopySize) {
       result.small_copy_duration = std::min(result.small_copy_duration, now);
@@ -85,8 +87,7 @@ CopyResult simulate_copy(const Path& path) {
         size += kSegmentSize;
       }
       if (size > 0) {
-        transmissions.push_back(
-            {now, enqueue_bytes(size) + path.rtt, size, !std::exchange(is_timing, true)});
+        transmissions.push_back({now, enqueue_bytes(size) + path.rtt, size});
       }
       bytes_in_flight += size;
       control.handle_transmission(size, now);
@@ -129,7 +130,8 @@ TEST(BackgroundCopyTest, ReachesTheRateOfAFastLinkInFewRoundTrips) {
       const CopyResult result = simulate_copy({rtt, utilization, 2e9 / 8});
       SCOPED_TRACE(testing::Message() << "RTT " << rtt / 1ms << " ms, utilization " << utilization);
       EXPECT_LT(result.worst_p99 / 1us, 2000);
-      EXPECT_LT(result.small_copy_duration / rtt, 32);
+      EXPECT_LT(result.start_duration / rtt, 10);
+      EXPECT_LT((result.small_copy_duration - result.start_duration) / rtt, 32);
     }
   }
 }

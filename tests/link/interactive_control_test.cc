@@ -7,6 +7,12 @@ namespace {
 
 constexpr uint64_t kMebibyte = 1 << 20;
 
+RttEstimator create_estimator(Duration rtt) {
+  RttEstimator estimator;
+  estimator.add_sample(rtt, {}, {});
+  return estimator;
+}
+
 class InteractiveControlTest : public testing::Test {
  protected:
   // Delivers one window in each round trip, in `ack_count` evenly spaced acknowledgements.
@@ -20,7 +26,8 @@ class InteractiveControlTest : public testing::Test {
     }
   }
 
-  InteractiveControl control{20ms};
+  RttEstimator estimator = create_estimator(20ms);
+  InteractiveControl control{estimator};
   Time now{};
 };
 
@@ -32,7 +39,8 @@ TEST_F(InteractiveControlTest, OnlyHeavyLossReducesTheWindow) {
 }
 
 TEST_F(InteractiveControlTest, AnRttThatIncludesAStallDoesNotStopTransmission) {
-  InteractiveControl misled(1h);
+  estimator = create_estimator(1h);
+  InteractiveControl misled(estimator);
   misled.handle_transmission(misled.get_burst_size(), now);
   EXPECT_LE(misled.get_next_send_time(), now + 100ms);
 }
@@ -72,7 +80,8 @@ TEST_F(InteractiveControlTest, ResumesAfterAnOutageWithTheWindowThatThePathHasCa
 TEST_F(InteractiveControlTest, PacesALongPathAndNotAShortOne) {
   control.handle_transmission(control.get_window(), 1s);
   EXPECT_GT(control.get_next_send_time(), 1s + 20ms);
-  InteractiveControl local_control(100us);
+  estimator = create_estimator(100us);
+  InteractiveControl local_control(estimator);
   local_control.handle_transmission(local_control.get_window(), 1s);
   EXPECT_LE(local_control.get_next_send_time(), 1s);
 }

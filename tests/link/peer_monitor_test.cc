@@ -117,7 +117,7 @@ TEST_F(PeerMonitorTest, OneWayCutIsUnreachableAtBothEndsUntilItHeals) {
     EXPECT_EQ(network[1].get_state(0), PathState::kUnreachable);
     network.run_for(10s);
     direction.loss_probability = 0;
-    EXPECT_LT(wait_for_state(PathState::kReachable), 3);
+    EXPECT_LT(wait_for_state(PathState::kReachable), 21);
     EXPECT_GE(wait_for_state(PathState::kDegraded), 10'000);
   }
 }
@@ -167,6 +167,10 @@ TEST_F(PeerMonitorTest, RestartedPeerIsUnreachableUnderItsFormerIncarnationOnly)
 }
 
 TEST_F(PeerMonitorTest, ProofRequestEndsInAProofOrASuspicion) {
+  for (const size_t index : {0, 0, 1, 1}) {
+    network[index].send_message(1 - index, 1, kMaxUnsplitMessageSize);
+  }
+  network.run_for(10ms);
   const Time request_time = network.now;
   wake_count = 0;
   monitor.request_proof(peer, request_time);

@@ -85,7 +85,8 @@ TEST(BulkTraffic, MakesTheLogLessUrgentForBackups) {
   fabric.packet_size = 64;
   for (const bool is_bulk : {false, true, false}) {
     fabric.packets_per_interval = is_bulk ? 125 : 1;
-    fabric.run_for(35ms);
+    // The primary, and then its backups, each need up to two windows of 10 ms.
+    fabric.run_for(45ms);
     for (const size_t node : {0U, 1U}) {
       EXPECT_EQ(fabric.get_activity(node).is_bulk(), is_bulk) << "node " << node;
       EXPECT_TRUE(fabric.get_activity(node).is_urgent()) << "node " << node;

@@ -1,0 +1,148 @@
+// Streams that share a path or a link, in virtual time.
+
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "link/test_stream.h"
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kPairCount = 20;
+
+class SharedPathTest : public testing::Test {
+ protected:
+  void create_link(Duration rtt, double bits_per_s, size_t pair_count = 1) {
+    streams.clear();
+    network = std::make_unique<TestNetwork>(2 * pair_count);
+    network->set_rtt(rtt);
+    network->directions[0].bytes_per_s = bits_per_s / 8;
+    network->directions[0].queue_limit = 50ms;
+  }
+
+  TestStream& add_stream(TrafficClass traffic_class, size_t pair = 0) {
+    return streams.emplace_back(*network, 2 * pair, traffic_class);
+  }
+
+  // Adds a tenant with 500 packets/s, and lets every path measure its round trip.
+  TestStream& add_thin_stream() {
+    TestStream& stream = add_stream(TrafficClass::kPackets);
+    stream.start_traffic(2ms);
+    network->run_for(100ms);
+    stream.max_delay_ms = 0;
+    return stream;
+  }
+
+  // Sends `byte_count` on each of the first `stream_count` streams. Returns the seconds it took.
+  double transfer_bytes(size_t stream_count, size_t byte_count) {
+    const auto selected = streams | std::views::take(stream_count);
+    for (TestStream& stream : selected) {
+      stream.queue_bytes(byte_count);
+    }
+    const auto is_finished = [&] {
+      return std::ranges::all_of(selected, &TestStream::is_delivered);
+    };
+    return network->run_until(is_finished, 20s) / 1.0s;
+  }
+
+  std::unique_ptr<TestNetwork> network;
+  std::deque<TestStream> streams;
+};
+
+// The link needs 2.2 s for the copies with their headers.
+TEST_F(SharedPathTest, TwentyCopiesFillANarrowLinkWithLittleQueueing) {
+  for (const size_t pair_count : {size_t{1}, size_t{5}, kPairCount}) {
+    SCOPED_TRACE(testing::Message() << pair_count << " switch pairs");
+    create_link(6ms, 150e6, pair_count);
+    for (size_t index = 0; index < kPairCount; ++index) {
+      add_stream(TrafficClass::kSnapshot, index % pair_count);
+    }
+    const TestStream& tenant = add_thin_stream();
+    EXPECT_LT(transfer_bytes(kPairCount, 1'850'000), 2.7);
+    EXPECT_LT(tenant.max_delay_ms, 3 + 6);
+  }
+}
+
+TEST_F(SharedPathTest, JitterDoesNotSlowACopy) {
+  for (const Duration jitter : {0ms, 1ms, 2ms}) {
+    create_link(20ms, 2e9);
+    network->directions[0].jitter = network->directions[1].jitter = jitter;
+    add_stream(TrafficClass::kSnapshot);
+    add_thin_stream();
+    EXPECT_LT(transfer_bytes(1, 18'500'000), 0.9) << "jitter " << jitter / 1ms << " ms";
+  }
+}
+
+TEST_F(SharedPathTest, CopySurvivesRandomLoss) {
+  create_link(20ms, 2e9);
+  network->set_loss(0.01);
+  add_stream(TrafficClass::kSnapshot);
+  EXPECT_LT(transfer_bytes(1, 5'000'000), 2);
+}
+
+TEST_F(SharedPathTest, RestartedCopyKeepsTheWindowOfItsPath) {
+  create_link(20ms, 2e9);
+  TestStream& copy = add_stream(TrafficClass::kSnapshot);
+  const double first_duration_s = transfer_bytes(1, 5'000'000);
+  network->run_for(50ms);
+  copy.restart_sender();
+  EXPECT_LT(transfer_bytes(1, 5'000'000), first_duration_s / 3);
+}
+
+TEST_F(SharedPathTest, BacklogsOfManyTenantsShareOneWindowAndDoNotBlockAThinTenant) {
+  create_link(20ms, 300e6);
+  for (int index = 0; index < 50; ++index) {
+    add_stream(TrafficClass::kPackets);
+  }
+  TestStream& tenant = add_thin_stream();
+  EXPECT_LT(transfer_bytes(50, 1'000'000), 1.7);
+  network->run_for(100ms);
+  std::ranges::for_each(streams, &TestStream::restart_sender);
+  tenant.max_delay_ms = 0;
+  EXPECT_LT(transfer_bytes(50, 1'000'000), 1.7);
+  EXPECT_LT(tenant.max_delay_ms, 10 + 20);
+  EXPECT_EQ(network->directions[0].overflow_count, 0);
+}
+
+TEST_F(SharedPathTest, LogGoesBeforePacketsAndPacketsBeforeSnapshots) {
+  create_link(20ms, 300e6);
+  for (const auto traffic_class :
+       {TrafficClass::kLog, TrafficClass::kPackets, TrafficClass::kSnapshot}) {
+    add_stream(traffic_class);
+  }
+  network->run_for(100ms);
+  for (TestStream& stream : streams) {
+    stream.queue_bytes(20'000'000);
+  }
+  for (size_t index = 0; index < 2; ++index) {
+    ASSERT_LT(network->run_until([&] { return streams[index].is_delivered(); }, 1s), 1s);
+    EXPECT_LT(streams[index + 1].get_delivered_bytes(), 2'000'000) << "stream " << index + 1;
+  }
+}
+
+TEST_F(SharedPathTest, PacketsOnACleanPathAreAcknowledgedLazilyAndTheLogPromptly) {
+  create_link(100us, 0);
+  add_stream(TrafficClass::kPackets).start_traffic(500us);
+  add_stream(TrafficClass::kLog).start_traffic(500us);
+  network->run_for(1s);
+  EXPECT_LT(streams[0].ack_count, 260);
+  EXPECT_GE(streams[1].ack_count, 1990);
+}
+
+TEST_F(SharedPathTest, LazyAcknowledgementsDoNotDelayTheRepairOfALastPacket) {
+  create_link(100us, 0);
+  TestStream& stream = add_stream(TrafficClass::kPackets);
+  for (const double loss_probability : {0, 0, 0, 1}) {
+    network->set_loss(loss_probability);
+    stream.queue_bytes(TestStream::kRecordSize);
+    network->run_for(100us);
+    network->set_loss(0);
+    network->run_for(100ms);
+  }
+  EXPECT_TRUE(stream.is_delivered());
+  EXPECT_NEAR(stream.max_delay_ms, 2.5, 0.5);
+}
+
+}  // namespace
+}  // namespace zinnia
