@@ -33,6 +33,12 @@ function(zinnia_add_core name)
   set_property(GLOBAL APPEND PROPERTY ZINNIA_CORES zinnia_${name})
 endfunction()
 
+# Defines the macro ZINNIA_VERSION in one source file.
+function(zinnia_define_version source)
+  set_property(SOURCE ${source} APPEND PROPERTY COMPILE_DEFINITIONS
+               ZINNIA_VERSION="${PROJECT_VERSION}")
+endfunction()
+
 # Every program, without the tests.
 add_custom_target(programs)
 
@@ -41,7 +47,7 @@ function(zinnia_add_program name)
   add_executable(${name} main.cc)
   add_dependencies(programs ${name})
   target_compile_options(${name} PRIVATE ${ZINNIA_WARNINGS})
-  target_compile_definitions(${name} PRIVATE ZINNIA_VERSION="${PROJECT_VERSION}")
+  zinnia_define_version(main.cc)
   target_link_libraries(${name} PRIVATE ${ARGN})
 endfunction()
 

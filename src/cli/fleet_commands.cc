@@ -1,4 +1,4 @@
-// `cordon`, `uncordon`, `drain`, `rebalance`, `consolidate` and `settings`.
+// `cordon`, `uncordon`, `drain`, `rebalance`, `consolidate`, `spread` and `settings`.
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -49,6 +49,9 @@ void add_drain_command(CommandTable& commands) {
   drain.add_flag_callback(
       "--allow-degraded", [request] { request->set_allow_degraded(true); },
       "Let a vswitch go down to one backup if no other machine can take a replica");
+  drain.add_flag_callback(
+      "--allow-overload", [request] { request->set_allow_overload(true); },
+      "Proceed although the measured CPU load does not fit on the remaining switches");
   add_operation_options(drain, *options);
 }
 
@@ -106,11 +109,14 @@ absl::Status run_settings(const std::vector<std::string>& assignments, ApiClient
 void add_fleet_commands(CommandTable& commands) {
   add_cordon_commands(commands);
   add_drain_command(commands);
-  add_optimization_command(commands, "rebalance", "Relieve hot switches with few moves",
+  add_optimization_command(commands, "rebalance",
+                           "Return displaced replicas and relieve hot switches",
                            &proto::OperationRequest::mutable_rebalance);
   add_optimization_command(commands, "consolidate",
                            "Pack peak load onto the fewest switches and put the others on standby",
                            &proto::OperationRequest::mutable_consolidate);
+  add_optimization_command(commands, "spread", "Take switches off standby and even the load",
+                           &proto::OperationRequest::mutable_spread);
   const auto assignments = std::make_shared<std::vector<std::string>>();
   commands
       .add_command("settings", "Show or change the planner's limits and schedules",

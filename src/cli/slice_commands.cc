@@ -134,7 +134,14 @@ absl::Status run_apply(const SliceOptions& options, ApiClient& client, Console& 
   return status;
 }
 
+bool selects_switches(const SliceOptions& options) {
+  return !options.names.empty() && (options.names[0] == "switch" || options.names[0] == "switches");
+}
+
 absl::StatusOr<std::set<std::string>> collect_names(const SliceOptions& options) {
+  if (selects_switches(options) && !options.paths.empty()) {
+    return absl::InvalidArgumentError("--file names slices, not switches");
+  }
   if (options.names.empty() == options.paths.empty()) {
     return absl::InvalidArgumentError("expected either slice names or -f FILE");
   }
@@ -144,15 +151,24 @@ absl::StatusOr<std::set<std::string>> collect_names(const SliceOptions& options)
   }
   // `delete slice NAME` reads like `get slice NAME`; the noun must not be taken for a name.
   const bool has_noun =
-      !options.names.empty() && (options.names[0] == "slice" || options.names[0] == "slices");
+      selects_switches(options) ||
+      (!options.names.empty() && (options.names[0] == "slice" || options.names[0] == "slices"));
   std::set<std::string> names(options.names.begin() + (has_noun ? 1 : 0), options.names.end());
   for (const SliceDocument& document : *documents) {
     names.insert(document.spec.name());
   }
   if (names.empty()) {
-    return absl::InvalidArgumentError("expected a name after \"slice\"");
+    return absl::InvalidArgumentError(fmt::format("expected a name after \"{}\"",
+                                                  selects_switches(options) ? "switch" : "slice"));
   }
   return names;
+}
+
+absl::Status delete_switch(ApiClient& client, const std::string& name, bool is_dry_run) {
+  proto::OperationRequest request;
+  request.set_delete_switch(name);
+  request.set_dry_run(is_dry_run);
+  return client.start_operation(request).status();
 }
 
 absl::Status run_delete(const SliceOptions& options, ApiClient& client, Console& console) {
@@ -160,26 +176,30 @@ absl::Status run_delete(const SliceOptions& options, ApiClient& client, Console&
   if (!names.ok()) {
     return names.status();
   }
-  // A misspelled name must stop the command before it deletes the other slices.
+  const bool is_switch = selects_switches(options);
+  // A misspelled name must stop the command before it deletes the others.
   if (names->size() > 1 && !options.if_exists) {
     for (const std::string& name : *names) {
-      if (const auto slice = client.get_slice(name); !slice.ok()) {
-        return slice.status();
+      if (absl::Status status =
+              is_switch ? delete_switch(client, name, true) : client.get_slice(name).status();
+          !status.ok()) {
+        return status;
       }
     }
   }
   proto::DeleteOutput output;
   absl::Status status;
   for (const std::string& name : *names) {
-    const absl::Status result = client.delete_slice(name);
+    const absl::Status result =
+        is_switch ? delete_switch(client, name, false) : client.delete_slice(name);
     if (!result.ok() && !(options.if_exists && absl::IsNotFound(result))) {
       status = result;
       break;
     }
     *(result.ok() ? output.add_deleted() : output.add_absent()) = name;
     if (console.get_format() == OutputFormat::kTable) {
-      console.print_line(
-          fmt::format("slice/{} {}", name, result.ok() ? "deleted" : "does not exist"));
+      console.print_line(fmt::format("{}/{} {}", is_switch ? "switch" : "slice", name,
+                                     result.ok() ? "deleted" : "does not exist"));
     }
   }
   if (status.ok() || !output.deleted().empty()) {
@@ -211,9 +231,12 @@ void add_slice_commands(CommandTable& commands) {
   apply.add_flag("--wait", options->wait, "Wait until every slice is protected")->excludes(dry_run);
   add_duration_option(apply, "--timeout", options->timeout, "Limit for --wait; 0 means none");
 
-  CLI::App& remove = commands.add_command("delete", "Delete slices and their flow state",
-                                          {bind_options(run_delete, options)});
-  remove.add_option("names", options->names, "Slice names, optionally after the word `slice`")
+  CLI::App& remove =
+      commands.add_command("delete", "Delete slices and their flow state, or stopped switches",
+                           {bind_options(run_delete, options)});
+  remove
+      .add_option("names", options->names,
+                  "Slice names, optionally after the word `slice`; or `switch` and switch names")
       ->check(make_name_validator());
   add_file_option(remove, *options);
   remove.add_flag("--if-exists", options->if_exists, "Succeed if a slice does not exist");

@@ -17,10 +17,10 @@ void print_status(const proto::ClusterStatus& status, Console& console) {
        {"Vswitches:", fmt::format("{} of {} protected", status.protected_vswitch_count(),
                                   status.vswitch_count())},
        {"Active moves:", std::to_string(status.active_move_count())}});
-  std::vector<Row> controllers{{"NAME", "REACHABLE", "STORE-LEADER"}};
+  std::vector<Row> controllers{{"NAME", "REACHABLE", "STORE-LEADER", "VERSION"}};
   for (const auto& controller : status.controllers()) {
     controllers.push_back({controller.name(), format_bool(controller.reachable()),
-                           format_bool(controller.store_leader())});
+                           format_bool(controller.store_leader()), controller.version()});
   }
   console.print_section("Controllers", controllers);
   if (!status.problems().empty()) {

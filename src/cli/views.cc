@@ -96,13 +96,13 @@ std::vector<Row> build_rows(const Views<proto::SliceView>& slices) {
 
 std::vector<Row> build_rows(const Views<proto::SwitchView>& switches) {
   std::vector<Row> rows{{"NAME", "STATUS", "SITE", "MACHINE", "GATEWAY", "PRIMARIES", "BACKUPS",
-                         "FLOWS", "PACKETS/S", "CPU", "MEMORY"}};
+                         "FLOWS", "PACKETS/S", "CPU", "MEMORY", "VERSION"}};
   for (const proto::SwitchView& view : switches) {
     rows.push_back({view.name(), format_connection(view), view.site(), view.machine(),
                     format_bool(view.gateway()), to_string(view.primaries_size()),
                     to_string(view.backups_size()), format_count(view.flow_count()),
                     format_count(view.packets_per_s()), format_cpu(view),
-                    format_bytes(view.memory_bytes())});
+                    format_bytes(view.memory_bytes()), view.version()});
   }
   return rows;
 }
@@ -170,6 +170,7 @@ void print_switch_details(const proto::SwitchView& view, Console& console) {
        {"Site:", view.site()},
        {"Machine:", view.machine()},
        {"Address:", view.address()},
+       {"Version:", view.version()},
        {"Gateway:", format_bool(view.gateway())},
        {"Flows:",
         format_usage(to_string(view.flow_count()), capacity.flows(), to_string(capacity.flows()))},
@@ -220,6 +221,9 @@ void print_operation_details(const proto::OperationView& operation, Console& con
 void print_fleet_outcome(const proto::OperationView& operation, Console& console) {
   for (const std::string& blocker : operation.blockers()) {
     console.print_line("blocker: " + blocker);
+  }
+  for (const std::string& warning : operation.warnings()) {
+    console.print_line("warning: " + warning);
   }
   if (!operation.safe_to_stop().empty()) {
     console.print_line(fmt::format("{}: {}",

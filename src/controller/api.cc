@@ -227,9 +227,9 @@ proto::ClusterStatus Api::build_status() {
       loop_, [&](const auto& callback) { store.get_member_status(callback); });
   const bool has_quorum = synchronize_cache(kStatusTimeout).ok();
   const absl::StatusOr<kv::MemberStatus> member = member_future.get();
-  auto [status, live_names] = run_on_loop(loop_, [this] {
+  auto [status, versions] = run_on_loop(loop_, [this] {
     return std::pair(controller_.get_reconciler().get_cluster_status(),
-                     controller_.get_live_replica_names());
+                     controller_.get_replica_versions());
   });
 
   const int other_problem_count = status.problems_size();
@@ -242,13 +242,14 @@ proto::ClusterStatus Api::build_status() {
                     options_.replica_name)));
   }
   std::set<std::string> names(options_.cluster_names.begin(), options_.cluster_names.end());
-  names.insert(live_names.begin(), live_names.end());
-  names.insert(options_.replica_name);
+  for (const auto& [name, version] : versions) {
+    names.insert(name);
+  }
   for (const std::string& name : names) {
     proto::ClusterStatus::Controller& replica = *status.add_controllers();
     replica.set_name(name);
-    replica.set_reachable(name == options_.replica_name ||
-                          (has_quorum && std::ranges::count(live_names, name) > 0));
+    replica.set_reachable(name == options_.replica_name || (has_quorum && versions.contains(name)));
+    replica.set_version(replica.reachable() ? versions[name] : "");
     replica.set_store_leader(has_quorum && member.ok() && member->leader_name == name);
     if (has_quorum && !replica.reachable()) {
       status.add_problems(fmt::format("controller {} is unreachable", name));

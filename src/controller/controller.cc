@@ -73,7 +73,7 @@ absl::Status Controller::start(const HostPort& switch_listen, TlsIdentityPointer
              read_barrier_.handle_progress(store_generation_, revision);
            }});
   announcement_ = store_.announce_replica(
-      name_, "", [this](const auto& replicas) { handle_live_replicas(replicas); });
+      name_, ZINNIA_VERSION, [this](const auto& replicas) { handle_live_replicas(replicas); });
   remove_deleted_slice_counters();
   attachment_timer_.start(kFirstAttachmentSampleDelay, [this] { sample_attachments(); });
   schedule_poll();
@@ -148,13 +148,21 @@ void Controller::handle_store_changes(std::vector<kv::Change> changes) {
   schedule_poll();
 }
 
+std::map<std::string, std::string> Controller::get_replica_versions() const {
+  std::map<std::string, std::string> versions = replica_versions_;
+  versions[name_] = ZINNIA_VERSION;
+  return versions;
+}
+
 void Controller::handle_live_replicas(const std::vector<kv::Entry>& replicas) {
-  live_replica_names_.clear();
+  std::vector<std::string> names;
+  replica_versions_.clear();
   for (const kv::Entry& replica : replicas) {
-    live_replica_names_.push_back(replica.key);
+    names.push_back(replica.key);
+    replica_versions_[replica.key] = replica.value;
   }
-  spdlog::info("live controllers: {}", absl::StrJoin(live_replica_names_, ", "));
-  reconciler_.set_live_replicas(live_replica_names_);
+  spdlog::info("live controllers: {}", absl::StrJoin(names, ", "));
+  reconciler_.set_live_replicas(names);
   schedule_poll();
 }
 

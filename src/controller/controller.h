@@ -44,8 +44,8 @@ class Controller {
   const MoveMetrics& get_move_metrics() const { return move_metrics_; }
   ReadBarrier& get_read_barrier() { return read_barrier_; }
   kv::Store& get_store() { return store_; }
-  // Stale without a quorum.
-  const std::vector<std::string>& get_live_replica_names() const { return live_replica_names_; }
+  // The version of each live replica, by name. Stale without a quorum.
+  std::map<std::string, std::string> get_replica_versions() const;
 
  private:
   struct Wait {
@@ -81,7 +81,7 @@ class Controller {
   bool has_store_changed_ = false;
   bool are_waits_stopped_ = false;
   kv::Generation store_generation_ = 0;
-  std::vector<std::string> live_replica_names_;
+  std::map<std::string, std::string> replica_versions_;
   RequestId last_request_id_ = 0;
   absl::flat_hash_map<RequestId, std::function<void(ApiResponse)>> request_callbacks_;
   std::list<Wait> waits_;

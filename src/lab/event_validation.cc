@@ -116,9 +116,9 @@ absl::Status validate_action(const Scenario& scenario, const EventsByName& earli
     case proto::Event::kOperation:
       return event.operation().kind_case() > proto::OperationRequest::kMove
                  ? absl::OkStatus()
-                 : make_field_error(
-                       path + ".operation",
-                       "expected cordon, uncordon, drain, rebalance, consolidate or configure");
+                 : make_field_error(path + ".operation",
+                                    "expected cordon, uncordon, drain, rebalance, consolidate, "
+                                    "spread, delete_switch or configure");
     case proto::Event::kCancel:
       return validate_move_reference(
           earlier_events, event.cancel().event().empty() ? event.after() : event.cancel().event(),

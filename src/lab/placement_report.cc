@@ -24,8 +24,14 @@ bool holds_replica(const proto::SwitchView& view) {
   return !view.primaries().empty() || !view.backups().empty();
 }
 
+// After a consolidation, an empty switch that it has kept in service as a spare counts too.
 double count_used_switches(const PlacementSnapshot& snapshot) {
-  return static_cast<double>(std::ranges::count_if(snapshot.switches.switches(), holds_replica));
+  const auto& views = snapshot.switches.switches();
+  const bool is_consolidated = std::ranges::any_of(views, &proto::SwitchView::standby);
+  return static_cast<double>(std::ranges::count_if(views, [&](const proto::SwitchView& view) {
+    return holds_replica(view) || (is_consolidated && view.connected() && !view.gateway() &&
+                                   !view.standby() && !view.cordoned());
+  }));
 }
 
 // The highest CPU utilization of a switch, and the highest share of a flow or packet capacity.

@@ -20,15 +20,16 @@ constexpr size_t kMaxWaitingBytes = 8 * 1024;
 }  // namespace
 
 FrameDispatcher::FrameDispatcher(SwitchContext& context, const EndpointRegistry& endpoints,
-                                 DropCounters& drops)
+                                 RttProber& rtt_prober, DropCounters& drops)
     : inbox_(context.outbox, context.monitor, *this, drops),
       scheduler_(context.scheduler),
       endpoints_(endpoints),
+      rtt_prober_(rtt_prober),
       drops_(drops) {}
 
 SliceCipher* FrameDispatcher::find_cipher(SliceId slice_id) {
   HostedSlice* slice = endpoints_.find_slice(slice_id);
-  return slice == nullptr ? nullptr : &slice->get_context().cipher;
+  return slice == nullptr ? rtt_prober_.find_cipher(slice_id) : &slice->get_context().cipher;
 }
 
 bool FrameDispatcher::is_cached(const SliceCacheState& state, Time now) const {

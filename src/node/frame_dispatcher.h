@@ -4,6 +4,7 @@
 
 #include "link/inbox.h"
 #include "node/endpoint_registry.h"
+#include "node/rtt_prober.h"
 
 namespace zinnia {
 
@@ -18,7 +19,8 @@ class FrameDispatcher final : private Inbox::Receiver {
   // The least number of waiting slices that a poll serves.
   static constexpr size_t kSlicesPerPoll = 16;
 
-  FrameDispatcher(SwitchContext& context, const EndpointRegistry& endpoints, DropCounters& drops);
+  FrameDispatcher(SwitchContext& context, const EndpointRegistry& endpoints, RttProber& rtt_prober,
+                  DropCounters& drops);
 
   // Decrypts `datagram` in place. Messages of one slice stay in order.
   void handle_datagram(MutableBytes datagram, Time now) { inbox_.handle_datagram(datagram, now); }
@@ -44,6 +46,7 @@ class FrameDispatcher final : private Inbox::Receiver {
   Inbox inbox_;
   Scheduler& scheduler_;
   const EndpointRegistry& endpoints_;
+  RttProber& rtt_prober_;
   DropCounters& drops_;
   // Slices with waiting messages, oldest first. One may have been removed or served since.
   std::deque<SliceId> waiting_ids_;

@@ -39,7 +39,8 @@ class Node::Implementation {
                  compute_machine_id(options.machine),
                  options.max_literal_batch_bytes},
         endpoints_(context_, host, report_),
-        dispatcher_(context_, endpoints_, drops_) {}
+        rtt_prober_(scheduler_, monitor_, options.incarnation, report_),
+        dispatcher_(context_, endpoints_, rtt_prober_, drops_) {}
 
   void handle_control(const proto::ControllerMessage& message, Time now) {
     outbox_.set_time(now);
@@ -53,6 +54,9 @@ class Node::Implementation {
     }
     for (const proto::AttachmentUpdate& update : message.attachments()) {
       endpoints_.apply_update(update);
+    }
+    for (const proto::RttProbe& probe : message.rtt_probes()) {
+      rtt_prober_.start_probe(probe, now);
     }
     for (const proto::ForwardingEntry& entry : message.forwarding()) {
       if (HostedSlice* slice = endpoints_.find_slice(entry.slice_id())) {
@@ -96,7 +100,7 @@ class Node::Implementation {
       add_suspicions(report_);
     }
     if (!report_.vswitches().empty() || !report_.attachments().empty() ||
-        report_.has_suspicions()) {
+        report_.has_suspicions() || !report_.probed_rtts_ns().empty()) {
       host_.send_report(std::exchange(report_, {}));
     }
     return !outbox_.has_local_sections() && !dispatcher_.has_waiting_slices()
@@ -141,6 +145,7 @@ class Node::Implementation {
   // What has changed since the last poll.
   proto::SwitchMessage report_;
   EndpointRegistry endpoints_;
+  RttProber rtt_prober_;
   FrameDispatcher dispatcher_;
 };
 

@@ -3,19 +3,26 @@
 #include <algorithm>
 
 namespace zinnia::planner {
+namespace {
 
-double compute_utilization(const Load& usage, const Load& capacity) {
-  double utilization = 0;
-  for (const Resource resource : kResources) {
-    utilization = std::max(utilization, usage[resource] / capacity[resource]);
-  }
-  return utilization;
-}
+// In a cost, replicas and primaries count as resources with this capacity, so idle ones spread too.
+constexpr double kNominalReplicaCapacity = 2000;
+
+}  // namespace
 
 Assignment::Assignment(const Fleet& fleet)
-    : fleet_(fleet), replicas_(fleet.vswitches.size()), hosts_by_site_(fleet.site_rtts_ms.size()) {
+    : fleet_(fleet),
+      replicas_(fleet.vswitches.size()),
+      primary_counts_(fleet.switches.size()),
+      replica_counts_(fleet.switches.size()),
+      hosts_by_site_(fleet.site_rtts_ms.size()) {
   for (Index host = 0; host < fleet.switches.size(); ++host) {
     usages_.push_back(fleet.switches[host].background);
+    for (const Resource resource : kResources) {
+      if (const double capacity = fleet.switches[host].capacity[resource]; capacity != kInfinity) {
+        largest_capacity_[resource] = std::max(largest_capacity_[resource], capacity);
+      }
+    }
     if (fleet.switches[host].accepts_replicas()) {
       hosts_by_site_[fleet.switches[host].site].push_back(host);
     }
@@ -44,11 +51,21 @@ void Assignment::set_replica(Index vswitch, size_t replica_index, Index host) {
   Index& current = replicas_[vswitch][replica_index];
   if (current != kNoIndex) {
     usages_[current] = usages_[current] - load;
+    primary_counts_[current] -= replica_index == 0 ? 1 : 0;
+    --replica_counts_[current];
   }
   if (host != kNoIndex) {
     usages_[host] = usages_[host] + load;
+    primary_counts_[host] += replica_index == 0 ? 1 : 0;
+    ++replica_counts_[host];
   }
   current = host;
+}
+
+void Assignment::promote_backup(Index vswitch, size_t replica_index) {
+  const Index primary = replicas_[vswitch].front();
+  set_replica(vswitch, 0, replicas_[vswitch][replica_index]);
+  set_replica(vswitch, replica_index, primary);
 }
 
 bool Assignment::is_machine_free(Index vswitch, size_t replica_index, Index host) const {
@@ -70,21 +87,41 @@ bool Assignment::has_capacity(Index host, const Load& load, const Load& max_util
   });
 }
 
+double Assignment::compute_cost(Index vswitch, size_t replica_index, Index host) const {
+  Load usage = usages_[host];
+  int primary_count = primary_counts_[host];
+  int replica_count = replica_counts_[host];
+  const std::vector<Index>& replicas = replicas_[vswitch];
+  if (const auto own = std::ranges::find(replicas, host); own != replicas.end()) {
+    usage = usage - fleet_.vswitches[vswitch].get_load(own - replicas.begin());
+    primary_count -= own == replicas.begin() ? 1 : 0;
+    --replica_count;
+  }
+  double cost = (2 * replica_count + 1 + (replica_index == 0 ? 2 * primary_count + 1 : 0)) /
+                (kNominalReplicaCapacity * kNominalReplicaCapacity);
+  const Load& load = fleet_.vswitches[vswitch].get_load(replica_index);
+  for (const Resource resource : kResources) {
+    cost += (2 * usage[resource] + load[resource]) * load[resource] /
+            (fleet_.switches[host].capacity[resource] * largest_capacity_[resource]);
+  }
+  return cost;
+}
+
 Index Assignment::find_target(Index vswitch, size_t replica_index, Index site,
                               const Load& max_utilization,
                               std::span<const Index> excluded_hosts) const {
   const Load& load = fleet_.vswitches[vswitch].get_load(replica_index);
   Index target = kNoIndex;
-  double lowest_utilization = kInfinity;
+  std::pair lowest_rank(true, kInfinity);
   for (const Index host : hosts_by_site_[site]) {
-    const double utilization =
-        compute_utilization(usages_[host] + load, fleet_.switches[host].capacity);
-    if (utilization < lowest_utilization && host != replicas_[vswitch][replica_index] &&
+    const std::pair rank(fleet_.switches[host].is_standby && replica_counts_[host] == 0,
+                         compute_cost(vswitch, replica_index, host));
+    if (rank < lowest_rank && host != replicas_[vswitch][replica_index] &&
         has_capacity(host, load, max_utilization) &&
         is_machine_free(vswitch, replica_index, host) &&
         std::ranges::count(excluded_hosts, host) == 0) {
       target = host;
-      lowest_utilization = utilization;
+      lowest_rank = rank;
     }
   }
   return target;

@@ -6,9 +6,6 @@
 
 namespace zinnia::planner {
 
-// The highest ratio of `usage` to `capacity` among the resources.
-double compute_utilization(const Load& usage, const Load& capacity);
-
 // A tentative placement of every replica, with the resulting load of each switch. It starts as the
 // fleet's present placement.
 class Assignment {
@@ -24,12 +21,18 @@ class Assignment {
   // An entry of kNoIndex is a replica that has no switch yet.
   void set_replicas(Index vswitch, std::vector<Index> replicas);
   void set_replica(Index vswitch, size_t replica_index, Index host);
+  // Exchanges the switches of the primary and of a backup.
+  void promote_backup(Index vswitch, size_t replica_index);
 
   // Whether no other replica of `vswitch` is on the machine of `host`.
   bool is_machine_free(Index vswitch, size_t replica_index, Index host) const;
   // Whether `host` stays within `max_utilization` of each resource that `load` increases.
   bool has_capacity(Index host, const Load& load, const Load& max_utilization) const;
-  // Returns the least utilized switch of `site` that can take the replica, or kNoIndex.
+  // What the replica adds to the sum of the squared utilizations of `host`, taken without any
+  // replica of `vswitch`. The sum over all switches is lowest when every resource is used evenly.
+  double compute_cost(Index vswitch, size_t replica_index, Index host) const;
+  // Returns the switch of `site` that can take the replica at the lowest cost, or kNoIndex. An
+  // empty switch on standby comes last.
   Index find_target(Index vswitch, size_t replica_index, Index site, const Load& max_utilization,
                     std::span<const Index> excluded_hosts = {}) const;
 
@@ -40,6 +43,10 @@ class Assignment {
   const Fleet& fleet_;
   std::vector<std::vector<Index>> replicas_;
   std::vector<Load> usages_;
+  std::vector<int> primary_counts_;
+  std::vector<int> replica_counts_;
+  // Of each resource, among the switches that limit it.
+  Load largest_capacity_{{1, 1, 1, 1}};
   std::vector<std::vector<Index>> hosts_by_site_;
 };
 

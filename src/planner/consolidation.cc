@@ -7,10 +7,13 @@
 #include <utility>
 
 #include "base/sort_by_key.h"
+#include "planner/machine_loss.h"
 #include "planner/site_packer.h"
 
 namespace zinnia::planner {
 namespace {
+
+constexpr size_t kMaxSpareCount = 2;
 
 struct SiteReplicas {
   std::vector<Replica> movable;
@@ -46,24 +49,24 @@ class Consolidation {
 
   Plan build_plan(Index selected_site) {
     for (Index site = 0; site < sites_.size(); ++site) {
-      if (selected_site == kNoIndex || site == selected_site) {
-        pack_site(site);
+      if (selected_site != kNoIndex && site != selected_site) {
+        continue;
+      }
+      std::vector<Index> kept = consolidate_site(site);
+      std::ranges::sort(kept);
+      for (const Index host : assignment_.get_hosts(site)) {
+        const Switch& candidate = fleet_.switches[host];
+        const bool is_kept = std::ranges::binary_search(kept, host);
+        if (is_kept && (candidate.is_standby || candidate.was_vacated)) {
+          plan_.activated_switches.push_back(host);
+        } else if (!is_kept && !candidate.is_standby) {
+          plan_.vacated_switches.push_back(host);
+        }
       }
     }
-    Plan plan{.moves = assignment_.list_moves()};
-    std::vector<bool> is_used(fleet_.switches.size());
-    for (Index vswitch = 0; vswitch < fleet_.vswitches.size(); ++vswitch) {
-      for (const Index host : assignment_.get_replicas(vswitch)) {
-        is_used[host] = true;
-      }
-    }
-    for (Index host = 0; host < fleet_.switches.size(); ++host) {
-      if (!is_used[host] && fleet_.switches[host].accepts_replicas() &&
-          (selected_site == kNoIndex || fleet_.switches[host].site == selected_site)) {
-        plan.vacated_switches.push_back(host);
-      }
-    }
-    return plan;
+    std::ranges::sort(plan_.vacated_switches);
+    plan_.moves = assignment_.list_moves();
+    return plan_;
   }
 
  private:
@@ -71,22 +74,19 @@ class Consolidation {
   // the switch's usable capacity.
   void classify_replicas(Index index, std::vector<Load>& fixed_loads) {
     const VSwitch& vswitch = fleet_.vswitches[index];
-    const bool can_move =
-        !vswitch.is_pinned && std::ranges::all_of(vswitch.replicas, [&](Index host) {
-          return fleet_.switches[host].is_available;
-        });
+    const bool can_move = fleet_.can_move(index);
     for (Index replica_index = 0; replica_index < vswitch.replicas.size(); ++replica_index) {
       const Index host = vswitch.replicas[replica_index];
       const Load& load = vswitch.get_load(replica_index);
+      SiteReplicas& site = sites_[fleet_.switches[host].site];
       is_occupied_[host] = true;
       if (!can_move || fleet_.switches[host].is_cordoned ||
           compute_utilization(load, limits_[host]) > 1) {
         is_required_[host] = true;
         fixed_loads[host] = fixed_loads[host] + load;
-        continue;
+      } else {
+        site.movable.push_back({index, replica_index, host, load});
       }
-      SiteReplicas& site = sites_[fleet_.switches[host].site];
-      site.movable.push_back({index, replica_index, host, load});
       site.machine_count = std::max<size_t>(
           site.machine_count, std::ranges::count_if(vswitch.replicas, [&](Index other) {
             return fleet_.switches[other].site == fleet_.switches[host].site &&
@@ -95,65 +95,119 @@ class Consolidation {
     }
   }
 
-  // Returns `count` of `hosts`, the earliest first, with at most `machine_limit` on each machine.
-  // The limit rises if too few switches qualify.
-  std::vector<Index> select_hosts(std::vector<Index> hosts, size_t count,
-                                  size_t machine_limit) const {
-    std::map<Index, size_t> counts_by_machine;
-    std::map<Index, size_t> ranks;
-    for (const Index host : hosts) {
-      const size_t position = ++counts_by_machine[fleet_.switches[host].machine];
-      ranks[host] = is_required_[host] ? 0 : std::max(position, machine_limit);
-    }
-    sort_by_key(hosts, [&](Index host) { return ranks[host]; });
-    hosts.resize(count);
+  // The order in which switches are kept: the required ones, and then the machines take turns. A
+  // machine holds one replica of each vswitch, and the reserve must cover the largest machine.
+  std::vector<Index> rank_hosts(Index site, const Load& total, const Load& largest_limit) const {
+    std::vector<Index> hosts = assignment_.get_hosts(site);
+    sort_by_key(hosts, [&](Index host) {
+      return std::tuple(!is_required_[host], compute_utilization(total, limits_[host]),
+                        !is_occupied_[host], fleet_.switches[host].is_standby,
+                        -compute_utilization(assignment_.get_usage(host), largest_limit));
+    });
+    interleave_machines(
+        hosts, std::ranges::count_if(hosts, [&](Index host) { return is_required_[host]; }));
     return hosts;
   }
 
-  void pack_site(Index site) {
-    std::vector<Index> hosts = assignment_.get_hosts(site);
-    if (sites_[site].movable.empty()) {
-      return;
+  // Leaves the first `fixed_count` of `hosts` in front.
+  void interleave_machines(std::vector<Index>& hosts, size_t fixed_count) const {
+    std::map<Index, size_t> counts_by_machine;
+    std::map<Index, size_t> ranks;
+    for (size_t index = 0; index < hosts.size(); ++index) {
+      const size_t position = ++counts_by_machine[fleet_.switches[hosts[index]].machine];
+      ranks[hosts[index]] = index < fixed_count ? 0 : position;
+    }
+    sort_by_key(hosts, [&](Index host) { return ranks[host]; });
+  }
+
+  // In a large site the last 1% would cost most of the time, and steps of 1% bound the attempts.
+  static size_t get_next_count(size_t count) { return count + 1 + count / 100; }
+
+  // The shortest prefix of `hosts` with enough machines and summed capacity to lose one machine.
+  size_t compute_min_count(Index site, std::span<const Index> hosts, const Load& total) const {
+    const size_t machine_count =
+        std::min(sites_[site].machine_count + 1, count_machines(fleet_, hosts));
+    const auto is_needed = [&](const Index& host) {
+      const std::span earlier(hosts.data(), &host);
+      return earlier.empty() || is_required_[host] ||
+             count_machines(fleet_, earlier) < machine_count ||
+             (machine_count > 1 &&
+              !has_machine_reserve(fleet_, earlier, total, fleet_.max_utilization));
+    };
+    return std::ranges::partition_point(hosts, is_needed) - hosts.begin();
+  }
+
+  // Packs onto the shortest possible prefix of `hosts` from `count` on, or onto the occupied
+  // switches if they are fewer, which it moves to the front. Returns its length, or else zero.
+  size_t pack_prefix(SitePacker& packer, std::vector<Index>& hosts, size_t count) const {
+    std::vector<Index> occupied_first = hosts;
+    sort_by_key(occupied_first, [&](Index host) { return !is_occupied_[host]; });
+    const size_t occupied_count =
+        std::ranges::count_if(hosts, [&](Index host) { return is_occupied_[host]; });
+    for (bool has_tried_occupied = false; count <= hosts.size(); count = get_next_count(count)) {
+      if (count > occupied_count && !std::exchange(has_tried_occupied, true) &&
+          packer.pack_replicas(std::span(occupied_first).first(occupied_count))) {
+        hosts = std::move(occupied_first);
+        interleave_machines(hosts, occupied_count);
+        return occupied_count;
+      }
+      if (packer.pack_replicas(std::span(hosts).first(count))) {
+        return count;
+      }
+    }
+    return 0;
+  }
+
+  // An even packing may leave no gap for a large replica, so up to kMaxSpareCount of the first
+  // `packed_count` of `hosts` are emptied.
+  bool pack_for_machine_loss(SitePacker& packer, std::span<const Index> hosts,
+                             size_t packed_count) {
+    for (size_t spare_count = 0; spare_count <= std::min(kMaxSpareCount, packed_count - 1);
+         ++spare_count) {
+      packer.restore_origins();
+      if (packer.pack_replicas(hosts.first(packed_count - spare_count)) &&
+          find_critical_machine(fleet_, assignment_, hosts) == kNoIndex) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // Returns the switches that stay in service. Spare ones among them are empty.
+  std::vector<Index> consolidate_site(Index site) {
+    if (sites_[site].machine_count == 0) {
+      return {};
     }
     Load total{};
     Load largest_limit{};
-    for (const Index host : hosts) {
+    for (const Index host : assignment_.get_hosts(site)) {
       total = total + assignment_.get_usage(host);
       for (const Resource resource : kResources) {
         largest_limit[resource] = std::max(largest_limit[resource], limits_[host][resource]);
       }
     }
-    sort_by_key(hosts, [&](Index host) {
-      return std::tuple(!is_required_[host], compute_utilization(total, limits_[host]),
-                        !is_occupied_[host],
-                        -compute_utilization(assignment_.get_usage(host), largest_limit));
-    });
-    std::vector<Index> occupied_hosts;
-    std::ranges::copy_if(hosts, std::back_inserter(occupied_hosts),
-                         [&](Index host) { return is_occupied_[host]; });
-    const size_t machine_count = sites_[site].machine_count;
-    const size_t lower_bound = std::max(
-        {machine_count, static_cast<size_t>(std::ceil(compute_utilization(total, largest_limit))),
-         static_cast<size_t>(
-             std::ranges::count_if(hosts, [&](Index host) { return is_required_[host]; }))});
-
+    std::vector<Index> hosts = rank_hosts(site, total, largest_limit);
     SitePacker packer(assignment_, limits_, std::move(sites_[site].movable), largest_limit);
-    bool has_tried_occupied_hosts = false;
-    // In a large site the last 1% would cost most of the time, and steps of 1% bound the attempts.
-    for (size_t count = std::min(lower_bound + lower_bound / 100, hosts.size());
-         count <= hosts.size(); count += 1 + count / 100) {
-      if (count >= occupied_hosts.size() && !std::exchange(has_tried_occupied_hosts, true) &&
-          packer.pack_replicas(occupied_hosts)) {
-        return;
-      }
-      // A machine holds one replica of each vswitch, so further switches on it would be idle. The
-      // second attempt moves more, and has the fewest anti-affinity conflicts.
-      const size_t machine_limit = std::max<size_t>(count / machine_count, 1);
-      if (packer.pack_replicas(select_hosts(hosts, count, machine_limit)) ||
-          (machine_limit > 1 && packer.pack_replicas(select_hosts(hosts, count, 1)))) {
-        return;
+    const size_t packed_count = pack_prefix(packer, hosts, compute_min_count(site, hosts, total));
+    size_t count = packed_count == 0
+                       ? hosts.size()
+                       : std::max(packed_count, compute_min_count(site, hosts, total));
+    if (find_critical_machine(fleet_, assignment_, std::span(hosts).first(count)) != kNoIndex) {
+      while (count < hosts.size() &&
+             !pack_for_machine_loss(packer, std::span(hosts).first(count), packed_count)) {
+        count = get_next_count(count);
       }
     }
+    if (count < hosts.size()) {
+      hosts.resize(count);
+      return hosts;
+    }
+    packer.restore_origins();
+    if (const Index machine = find_critical_machine(fleet_, assignment_, hosts);
+        machine != kNoIndex) {
+      plan_.critical_machines.push_back(machine);
+    }
+    return hosts;
   }
 
   const Fleet& fleet_;
@@ -163,6 +217,7 @@ class Consolidation {
   std::vector<bool> is_occupied_;
   std::vector<bool> is_required_;
   std::vector<Load> limits_;
+  Plan plan_;
 };
 
 }  // namespace

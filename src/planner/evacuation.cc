@@ -2,20 +2,25 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "base/sort_by_key.h"
-#include "planner/assignment.h"
+#include "planner/machine_loss.h"
 
 namespace zinnia::planner {
 namespace {
 
-// CPU estimates are too coarse to block a drain.
-constexpr Load kFullUtilization{{1, 1, 1, kInfinity}};
+// A backup's tables are already in use, so it is promoted at up to this multiple of the lowest
+// cost.
+constexpr double kPromotionCostRatio = 1.05;
 
 class Evacuation {
  public:
-  Evacuation(const Fleet& fleet, std::span<const Index> evacuated_switches)
+  Evacuation(const Fleet& fleet, std::span<const Index> evacuated_switches,
+             const EvacuationOptions& options)
       : fleet_(fleet),
+        allow_degraded_(options.allow_degraded),
+        full_utilization_(options.allow_overload ? kOverloadUtilization : kFullUtilization),
         assignment_(fleet),
         is_evacuated_(fleet.switches.size()),
         sites_by_distance_(fleet.site_rtts_ms.size()) {
@@ -24,23 +29,32 @@ class Evacuation {
     }
   }
 
-  Plan build_plan(bool allow_degraded) {
+  Plan build_plan() {
     Plan plan;
     for (const Index vswitch : list_affected_vswitches()) {
       const std::vector<Index>& replicas = fleet_.vswitches[vswitch].replicas;
       const size_t replica_count = std::max<size_t>(replicas.size(), 2);
       if (!place_vswitch(vswitch, replica_count) &&
-          !(allow_degraded && replica_count > 2 && place_vswitch(vswitch, 2))) {
+          !(allow_degraded_ && replica_count > 2 && place_vswitch(vswitch, 2))) {
         assignment_.set_replicas(vswitch, replicas);
         plan.unplaced_vswitches.push_back(vswitch);
       }
     }
     plan.moves = assignment_.list_moves();
+    std::set<Index> sites;
+    for (const Move& move : plan.moves) {
+      sites.insert(fleet_.switches[move.replicas.front()].site);
+    }
+    for (const Index site : sites) {
+      const Index machine = find_critical_machine(fleet_, assignment_, assignment_.get_hosts(site));
+      if (machine != kNoIndex) {
+        plan.critical_machines.push_back(machine);
+      }
+    }
     return plan;
   }
 
  private:
-  // Largest first, because small vswitches fit into what is left.
   std::vector<Index> list_affected_vswitches() const {
     std::vector<Index> affected;
     for (Index index = 0; index < fleet_.vswitches.size(); ++index) {
@@ -50,11 +64,7 @@ class Evacuation {
         affected.push_back(index);
       }
     }
-    sort_by_key(affected, [&](Index index) {
-      const VSwitch& vswitch = fleet_.vswitches[index];
-      return -compute_utilization(vswitch.primary_load,
-                                  fleet_.switches[vswitch.replicas.front()].capacity);
-    });
+    sort_largest_first(fleet_, affected, [&](Index host) { return is_evacuated_[host]; });
     return affected;
   }
 
@@ -88,15 +98,14 @@ class Evacuation {
       }
       if (place_replicas(index, replica_count, site, fleet_.max_utilization,
                          vswitch.avoided_switches) ||
-          place_replicas(index, replica_count, site, kFullUtilization, vswitch.avoided_switches) ||
-          place_replicas(index, replica_count, site, kFullUtilization, {})) {
+          place_replicas(index, replica_count, site, full_utilization_, vswitch.avoided_switches) ||
+          place_replicas(index, replica_count, site, full_utilization_, {})) {
         return true;
       }
     }
     return false;
   }
 
-  // The replicas of the vswitch must be unassigned.
   Index choose_promoted_backup(Index index, Index site, const Load& max_utilization,
                                std::span<const Index> avoided) const {
     const VSwitch& vswitch = fleet_.vswitches[index];
@@ -106,34 +115,51 @@ class Evacuation {
           std::ranges::count(avoided, host) == 0 &&
           assignment_.has_capacity(host, vswitch.primary_load, max_utilization) &&
           (best == kNoIndex ||
-           assignment_.get_usage(host)[kPackets] < assignment_.get_usage(best)[kPackets])) {
+           assignment_.compute_cost(index, 0, host) < assignment_.compute_cost(index, 0, best))) {
         best = host;
       }
     }
     return best;
   }
 
+  // Assigns `primary` and the backups that can stay. Returns the index of the first missing backup.
+  size_t keep_replicas(Index index, size_t replica_count, Index site, Index primary) {
+    const VSwitch& vswitch = fleet_.vswitches[index];
+    std::vector<Index> replicas{primary};
+    std::ranges::copy_if(vswitch.replicas, std::back_inserter(replicas), [&](Index host) {
+      return host != primary && !is_evacuated_[host] && fleet_.switches[host].is_available &&
+             !(vswitch.site_diversity && fleet_.switches[host].site == site);
+    });
+    const size_t kept_count = std::min(replicas.size(), replica_count);
+    replicas.resize(replica_count, kNoIndex);
+    assignment_.set_replicas(index, std::move(replicas));
+    return kept_count;
+  }
+
+  // A promotion needs a new backup, so it copies as much as a primary on a new switch.
+  Index choose_primary(Index index, size_t replica_count, Index site, const Load& max_utilization,
+                       std::span<const Index> avoided) {
+    assignment_.set_replicas(index, std::vector(replica_count, kNoIndex));
+    const Index backup = choose_promoted_backup(index, site, max_utilization, avoided);
+    keep_replicas(index, replica_count, site, kNoIndex);
+    const Index other = assignment_.find_target(index, 0, site, max_utilization, avoided);
+    if (backup == kNoIndex || other == kNoIndex) {
+      return std::min(backup, other);
+    }
+    const bool is_promoted = fleet_.switches[other].is_standby ||
+                             assignment_.compute_cost(index, 0, backup) <=
+                                 kPromotionCostRatio * assignment_.compute_cost(index, 0, other);
+    return is_promoted ? backup : other;
+  }
+
   bool place_replicas(Index index, size_t replica_count, Index site, const Load& max_utilization,
                       std::span<const Index> avoided) {
     const VSwitch& vswitch = fleet_.vswitches[index];
-    assignment_.set_replicas(index, std::vector(replica_count, kNoIndex));
     Index primary = vswitch.replicas.front();
     if (is_evacuated_[primary]) {
-      primary = choose_promoted_backup(index, site, max_utilization, avoided);
+      primary = choose_primary(index, replica_count, site, max_utilization, avoided);
     }
-    assignment_.set_replica(index, 0, primary);
-    size_t next_index = 1;
-    for (const Index host : vswitch.replicas) {
-      if (next_index < replica_count && host != primary && !is_evacuated_[host] &&
-          fleet_.switches[host].is_available &&
-          !(vswitch.site_diversity && fleet_.switches[host].site == site)) {
-        assignment_.set_replica(index, next_index++, host);
-      }
-    }
-    if (primary == kNoIndex) {
-      primary = assignment_.find_target(index, 0, site, max_utilization, avoided);
-      assignment_.set_replica(index, 0, primary);
-    }
+    size_t next_index = keep_replicas(index, replica_count, site, primary);
     for (const Index backup_site : get_sites_by_distance(site)) {
       while (primary != kNoIndex && next_index < replica_count &&
              !(vswitch.site_diversity && backup_site == site)) {
@@ -141,7 +167,8 @@ class Evacuation {
             assignment_.find_target(index, next_index, backup_site, max_utilization, avoided);
         if (host == kNoIndex) {
           // A remote backup would add a WAN round trip to commits, which costs more than headroom.
-          host = assignment_.find_target(index, next_index, backup_site, kFullUtilization, avoided);
+          host =
+              assignment_.find_target(index, next_index, backup_site, full_utilization_, avoided);
         }
         if (host == kNoIndex) {
           break;
@@ -153,6 +180,8 @@ class Evacuation {
   }
 
   const Fleet& fleet_;
+  bool allow_degraded_;
+  Load full_utilization_;
   Assignment assignment_;
   std::vector<bool> is_evacuated_;
   // Each is filled on first use.
@@ -162,8 +191,8 @@ class Evacuation {
 }  // namespace
 
 Plan plan_evacuation(const Fleet& fleet, std::span<const Index> evacuated_switches,
-                     bool allow_degraded) {
-  return Evacuation(fleet, evacuated_switches).build_plan(allow_degraded);
+                     const EvacuationOptions& options) {
+  return Evacuation(fleet, evacuated_switches, options).build_plan();
 }
 
 }  // namespace zinnia::planner

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <string>
 #include <vector>
@@ -33,6 +34,10 @@ struct Load : std::array<double, kResources.size()> {
   }
 };
 
+// The share of each capacity beyond which a switch is overloaded, and the same without a CPU limit.
+inline constexpr Load kFullUtilization{{1, 1, 1, 0.95}};
+inline constexpr Load kOverloadUtilization{{1, 1, 1, kInfinity}};
+
 struct Switch {
   Index site = 0;
   Index machine = 0;
@@ -43,8 +48,13 @@ struct Switch {
   bool is_available = true;
   // Takes no new replica and no new primary role.
   bool is_cordoned = false;
+  // Takes a replica only if no other switch of its site has headroom for it.
+  bool is_standby = false;
+  // Is on standby, or has left it by a restart since the last spread.
+  bool was_vacated = false;
 
   bool accepts_replicas() const { return is_available && !is_cordoned; }
+  bool is_in_service() const { return accepts_replicas() && !is_standby; }
 };
 
 struct VSwitch {
@@ -54,6 +64,8 @@ struct VSwitch {
   Load backup_load{};
   // Must stay as it is, for example during a move. Its load still counts.
   bool is_pinned = false;
+  // Has just been rebalanced, and must not move again to relieve a hotspot.
+  bool is_in_cooldown = false;
   // Keeps the backups outside the primary's site.
   bool site_diversity = false;
   // If set, the only site to which the primary may move.
@@ -61,8 +73,10 @@ struct VSwitch {
   // The primary may move only to sites within `max_rtt_ms` of all `gateway_sites`.
   double max_rtt_ms = kInfinity;
   std::vector<Index> gateway_sites;
-  // Switches to which a move has failed. An evacuation uses them last.
+  // Switches to which a move has failed. An evacuation uses them last, and a spread never.
   std::vector<Index> avoided_switches;
+  // If not empty, `replicas` before a drain or a repair. kNoIndex stands for no preference.
+  std::vector<Index> home;
 
   const Load& get_load(size_t replica_index) const {
     return replica_index == 0 ? primary_load : backup_load;
@@ -76,6 +90,9 @@ struct Fleet {
   std::vector<std::vector<double>> site_rtts_ms;
   // The usable share of each capacity. The rest is headroom for failover.
   Load max_utilization{{0.8, 0.8, 0.8, 0.7}};
+
+  // Whether the vswitch is not pinned and all its switches are available.
+  bool can_move(Index vswitch) const;
 };
 
 struct Move {
@@ -87,13 +104,26 @@ struct Move {
 struct Plan {
   // At most one per vswitch, in the order in which they should start.
   std::vector<Move> moves;
-  // Of a consolidation: the switches that accept replicas and hold none afterwards.
+  // Of a consolidation: the switches that it puts on standby, and those that it takes off standby.
   std::vector<Index> vacated_switches;
+  std::vector<Index> activated_switches;
   // Of an evacuation: the vswitches, pinned ones excepted, for which no valid replica set exists.
   std::vector<Index> unplaced_vswitches;
   // Of a rebalance: the switches that stay above the threshold.
   std::vector<Index> remaining_hotspots;
+  // Of a rebalance or a spread: the vswitches that move towards their home, sorted.
+  std::vector<Index> returned_vswitches;
+  // Of an evacuation or a consolidation: per site, a machine whose loss would overload a switch.
+  std::vector<Index> critical_machines;
 };
+
+// Orders vswitches by the share of a switch that their moving replica uses, because small ones fit
+// into what is left. `is_vacated` tells whether a switch loses its primaries.
+void sort_largest_first(const Fleet& fleet, std::vector<Index>& vswitches,
+                        const std::function<bool(Index)>& is_vacated);
+// The highest ratio of `usage` to `capacity` among the resources.
+double compute_utilization(const Load& usage, const Load& capacity);
+bool exceeds_limit(const Load& usage, const Load& capacity, const Load& max_utilization);
 
 // Replaces each entry with the length of the shortest path, which estimates unmeasured pairs.
 void complete_site_rtts(std::vector<std::vector<double>>& site_rtts_ms);

@@ -11,6 +11,10 @@ namespace {
 
 using Selection = std::vector<const Candidate*>;
 
+// Among switches whose CPU loads are this close, the replica counts decide.
+constexpr double kCpuLevelWidth = 0.1;
+constexpr double kMinCpuDemand = 0.005;
+
 absl::Status check_capacity(const Candidate& candidate, Resources demand) {
   if (candidate.holds_replica) {
     demand.flows = 0;
@@ -31,6 +35,26 @@ absl::Status check_capacity(const Candidate& candidate, Resources demand) {
     }
   }
   return absl::OkStatus();
+}
+
+enum class Fit : uint8_t { kWithHeadroom, kOnStandby, kWithoutHeadroom, kOverloaded };
+
+Fit classify_fit(const Candidate& candidate, const Resources& demand,
+                 const planner::Load& max_utilization) {
+  const planner::Load usage = convert_usage(candidate.usage) + convert_usage(demand);
+  const planner::Load capacity = convert_capacity(candidate.capacity);
+  if (planner::exceeds_limit(usage, capacity, planner::kFullUtilization)) {
+    return Fit::kOverloaded;
+  }
+  if (planner::exceeds_limit(usage, capacity, max_utilization)) {
+    return Fit::kWithoutHeadroom;
+  }
+  return candidate.is_standby ? Fit::kOnStandby : Fit::kWithHeadroom;
+}
+
+// Zero for a vswitch without CPU load, such as a new one: all of them would go to the same switch.
+double get_cpu_level(const Candidate& candidate, const Resources& demand) {
+  return demand.cpu < kMinCpuDemand ? 0 : std::floor(candidate.usage.cpu / kCpuLevelWidth);
 }
 
 const Candidate* find_on_machine(const Selection& selection, const std::string& machine) {
@@ -75,9 +99,11 @@ absl::Status choose_primary(const PlacementRequest& request, std::span<const Can
                find_on_machine(selection, candidate.machine) == nullptr &&
                check_capacity(candidate, request.demand).ok();
       },
-      [](const Candidate& candidate) {
-        return std::tie(candidate.primary_count, candidate.usage.packets_per_s,
-                        candidate.replica_count, candidate.name);
+      [&](const Candidate& candidate) {
+        return std::tuple(classify_fit(candidate, request.demand, request.max_utilization),
+                          candidate.primary_count, candidate.usage.cpu,
+                          candidate.usage.packets_per_s, candidate.replica_count,
+                          std::string_view(candidate.name));
       });
   if (primary == nullptr) {
     return absl::ResourceExhaustedError(
@@ -99,11 +125,13 @@ const Candidate* choose_backup(const PlacementRequest& request,
                check_capacity(candidate, get_backup_demand(request.demand)).ok();
       },
       [&](const Candidate& candidate) {
-        return std::tuple<bool, bool, bool, double, size_t, uint64_t, const std::string&>(
+        return std::tuple(
             candidate.site != primary_site, !candidate.holds_replica, candidate.is_primary,
             // Whole milliseconds, so that jitter does not decide between equally distant sites.
-            std::floor(candidate.rtt_ms), candidate.replica_count, candidate.usage.flows,
-            candidate.name);
+            std::floor(candidate.rtt_ms),
+            classify_fit(candidate, get_backup_demand(request.demand), request.max_utilization),
+            get_cpu_level(candidate, request.demand), candidate.replica_count,
+            candidate.usage.flows, std::string_view(candidate.name));
       });
 }
 
@@ -113,6 +141,7 @@ Resources& Resources::operator+=(const Resources& other) {
   flows += other.flows;
   packets_per_s += other.packets_per_s;
   memory_bytes += other.memory_bytes;
+  cpu += other.cpu;
   return *this;
 }
 
@@ -120,11 +149,25 @@ void Resources::raise_to(const Resources& other) {
   flows = std::max(flows, other.flows);
   packets_per_s = std::max(packets_per_s, other.packets_per_s);
   memory_bytes = std::max(memory_bytes, other.memory_bytes);
+  cpu = std::max(cpu, other.cpu);
 }
 
 Resources get_backup_demand(Resources demand) {
   demand.packets_per_s = 0;
+  demand.cpu *= kBackupCpuShare;
   return demand;
+}
+
+planner::Load convert_usage(const Resources& usage) {
+  return {{static_cast<double>(usage.flows), static_cast<double>(usage.packets_per_s),
+           static_cast<double>(usage.memory_bytes), usage.cpu}};
+}
+
+planner::Load convert_capacity(const Resources& capacity) {
+  planner::Load load = convert_usage(capacity);
+  std::ranges::replace(load, 0.0, planner::kInfinity);
+  load[planner::kCpu] = 1;
+  return load;
 }
 
 absl::StatusOr<std::vector<std::string>> plan_placement(const PlacementRequest& request,

@@ -7,13 +7,20 @@
 #include <string>
 #include <vector>
 
+#include "planner/fleet.h"
+
 namespace zinnia {
+
+// The CPU time that a backup spends on a packet's log record, relative to the primary's packet.
+inline constexpr double kBackupCpuShare = 0.25;
 
 struct Resources {
   uint64_t flows = 0;
   // Charged to the primary only.
   uint64_t packets_per_s = 0;
   uint64_t memory_bytes = 0;
+  // A share of the packet thread.
+  double cpu = 0;
 
   Resources& operator+=(const Resources& other);
   // Sets each field to the maximum of itself and that of `other`.
@@ -22,6 +29,9 @@ struct Resources {
 
 // Returns what a backup of a vswitch with `demand` consumes.
 Resources get_backup_demand(Resources demand);
+planner::Load convert_usage(const Resources& usage);
+// A zero field of `capacity` is unlimited, and the CPU capacity is always 1.
+planner::Load convert_capacity(const Resources& capacity);
 
 // A switch that can host the vswitch being placed.
 struct Candidate {
@@ -40,6 +50,8 @@ struct Candidate {
   bool holds_replica = false;
   // Has no effect on validity. Among holders of a replica, the current primary is chosen last.
   bool is_primary = false;
+  // Chosen only if no other switch at its distance has headroom.
+  bool is_standby = false;
 };
 
 struct PlacementRequest {
@@ -53,6 +65,9 @@ struct PlacementRequest {
   size_t backup_count = 2;
   // Keeps the backups that the planner chooses outside the primary's site.
   bool site_diversity = false;
+  // Switches that would exceed it are chosen last. CPU load never prevents a placement, because a
+  // missing backup is worse than a delay.
+  planner::Load max_utilization = planner::Fleet().max_utilization;
 };
 
 // Returns switch names on distinct machines: the primary, then at least one backup. The result has

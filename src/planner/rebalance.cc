@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/sort_by_key.h"
-#include "planner/assignment.h"
+#include "planner/home_return.h"
 
 namespace zinnia::planner {
 namespace {
@@ -24,9 +24,7 @@ class Rebalance {
       : fleet_(fleet), assignment_(fleet), vswitches_by_switch_(fleet.switches.size()) {
     for (Index index = 0; index < fleet.vswitches.size(); ++index) {
       const VSwitch& vswitch = fleet.vswitches[index];
-      if (!vswitch.is_pinned && std::ranges::all_of(vswitch.replicas, [&](Index host) {
-            return fleet.switches[host].is_available;
-          })) {
+      if (fleet.can_move(index) && !vswitch.is_in_cooldown) {
         for (const Index host : vswitch.replicas) {
           vswitches_by_switch_[host].push_back(index);
         }
@@ -35,6 +33,7 @@ class Rebalance {
   }
 
   Plan build_plan(double hot_utilization, Index site) {
+    std::vector<Index> returned = return_replicas(fleet_, site, assignment_);
     std::vector<Index> hotspots;
     for (Index host = 0; host < fleet_.switches.size(); ++host) {
       if (fleet_.switches[host].is_available &&
@@ -54,7 +53,9 @@ class Rebalance {
     }
     std::erase_if(hotspots,
                   [&](Index host) { return assignment_.get_utilization(host) <= hot_utilization; });
-    return {.moves = assignment_.list_moves(), .remaining_hotspots = std::move(hotspots)};
+    return {.moves = assignment_.list_moves(),
+            .remaining_hotspots = std::move(hotspots),
+            .returned_vswitches = std::move(returned)};
   }
 
  private:

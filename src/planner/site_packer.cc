@@ -41,11 +41,15 @@ bool SitePacker::pack_replicas(std::span<const Index> hosts) {
     }
   }
   if (!is_packed) {
-    for (const Replica& replica : replicas_) {
-      assignment_.set_replica(replica.vswitch, replica.replica_index, replica.origin);
-    }
+    restore_origins();
   }
   return is_packed;
+}
+
+void SitePacker::restore_origins() {
+  for (const Replica& replica : replicas_) {
+    assignment_.set_replica(replica.vswitch, replica.replica_index, replica.origin);
+  }
 }
 
 bool SitePacker::place_replicas() {

@@ -24,6 +24,7 @@ class SitePacker {
   // Assigns every replica to one of `hosts` within its limit. If that fails, restores the original
   // placement and returns false.
   bool pack_replicas(std::span<const Index> hosts);
+  void restore_origins();
 
  private:
   struct Bin {

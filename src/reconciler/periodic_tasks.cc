@@ -15,20 +15,87 @@ namespace {
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kCheckpointInterval = 60s;
 constexpr int64_t kSecondsPerDay = 86'400;
-// A daily consolidation that cannot start within this time is left out, rather than run by day.
-constexpr int64_t kMaxConsolidationDelayS = 3600;
+// A daily operation that cannot start within this time is left out.
+constexpr int64_t kMaxScheduleDelayS = 3600;
+constexpr Duration kLoadCheckInterval = 2s;
+// The CPU averages include a consolidation's copies for this long.
+constexpr Duration kLoadSettlingTime = 10s;
+constexpr Duration kReturnCheckInterval = 10s;
+// A switch that fails again within this time has caused no copy.
+constexpr Duration kReturnDelay = 60s;
+// The least period of automatic operations of one kind and site.
+constexpr int64_t kAutomaticPeriodS = 30;
 
-void start_daily_consolidation(Step& step, const proto::PlannerSettings& settings) {
-  const std::optional<int> time_of_day_s = parse_time_of_day(settings.consolidate_at());
-  const int64_t elapsed_s = static_cast<int64_t>(step.unix_time_s) - time_of_day_s.value_or(0);
-  if (!time_of_day_s || elapsed_s < 0 || elapsed_s % kSecondsPerDay >= kMaxConsolidationDelayS) {
-    return;
-  }
+// Returns a request without a kind, whose key is the same throughout one period.
+proto::OperationRequest make_periodic_request(const Step& step, const std::string& name,
+                                              int64_t period_s) {
   proto::OperationRequest request;
   request.set_idempotency_key(
-      fmt::format("scheduled-consolidation-{}", elapsed_s / kSecondsPerDay));
-  request.mutable_consolidate();
-  create_operation(step, request).IgnoreError();
+      fmt::format("{}-{}", name, static_cast<int64_t>(step.unix_time_s) / period_s * period_s));
+  return request;
+}
+
+// Does nothing if the step already has writes, or if the request is refused.
+void start_operation(Step& step, const proto::OperationRequest& request) {
+  if (!step.has_writes() && !create_operation(step, request).ok()) {
+    step.writes.clear();
+  }
+}
+
+void start_daily_operations(Step& step, const proto::PlannerSettings& settings) {
+  for (const bool is_spread : {false, true}) {
+    const std::optional<int> time_of_day_s =
+        parse_time_of_day(is_spread ? settings.spread_at() : settings.consolidate_at());
+    const int64_t elapsed_s = static_cast<int64_t>(step.unix_time_s) - time_of_day_s.value_or(0);
+    if (time_of_day_s && elapsed_s >= 0 && elapsed_s % kSecondsPerDay < kMaxScheduleDelayS) {
+      proto::OperationRequest request;
+      request.set_idempotency_key(fmt::format(
+          "scheduled-{}-{}", is_spread ? "spread" : "consolidation", elapsed_s / kSecondsPerDay));
+      is_spread ? request.mutable_spread() : request.mutable_consolidate();
+      start_operation(step, request);
+    }
+  }
+}
+
+void start_automatic_spread(Step& step, PeriodicTimers& timers) {
+  if (step.store.get_fleet().standby().empty() ||
+      !step.has_elapsed(timers.consolidating_at, kLoadSettlingTime) ||
+      !step.has_elapsed(timers.load_checked_at, kLoadCheckInterval)) {
+    return;
+  }
+  for (const std::string& site : list_sites_to_spread(step)) {
+    proto::OperationRequest request =
+        make_periodic_request(step, "automatic-spread-" + site, kAutomaticPeriodS);
+    request.mutable_spread()->set_site(site);
+    if (!step.has_writes() && !plan_request(step, request).moves.empty()) {
+      start_operation(step, request);
+    }
+  }
+  if (!step.has_writes()) {
+    timers.load_checked_at = step.now;
+  }
+}
+
+void start_automatic_return(Step& step, PeriodicTimers& timers) {
+  if (!step.has_elapsed(timers.return_checked_at, kReturnCheckInterval)) {
+    return;
+  }
+  proto::OperationRequest request =
+      make_periodic_request(step, "automatic-return", kAutomaticPeriodS);
+  request.mutable_rebalance();
+  const auto is_displaced = [](const proto::StoreRecord* record) {
+    return !record->vswitch().home_switches().empty();
+  };
+  const bool can_return =
+      std::ranges::any_of(step.store.list_records(kVSwitchPrefix), is_displaced) &&
+      plan_request(step, request).has_returns;
+  timers.returnable_since = can_return ? std::min(timers.returnable_since, step.now) : kNever;
+  if (step.has_elapsed(timers.returnable_since, kReturnDelay)) {
+    start_operation(step, request);
+  }
+  if (!step.has_writes()) {
+    timers.return_checked_at = step.now;
+  }
 }
 
 void start_periodic_rebalance(Step& step, const proto::PlannerSettings& settings,
@@ -39,15 +106,12 @@ void start_periodic_rebalance(Step& step, const proto::PlannerSettings& settings
       !step.has_elapsed(timers.balanced_at, std::max<Duration>(interval, kSilenceTimeout))) {
     return;
   }
-  proto::OperationRecord trial;
-  proto::OperationRequest& request = *trial.mutable_view()->mutable_request();
-  request.set_idempotency_key(
-      fmt::format("scheduled-rebalance-{}",
-                  static_cast<int64_t>(step.unix_time_s) / interval.count() * interval.count()));
+  proto::OperationRequest request =
+      make_periodic_request(step, "scheduled-rebalance", interval.count());
   request.mutable_rebalance();
   if (has_hotspot(step.state, settings.hot_utilization()) &&
-      !plan_operation(step, trial).moves.empty()) {
-    create_operation(step, request).IgnoreError();
+      !plan_request(step, request).moves.empty()) {
+    start_operation(step, request);
   }
   if (!step.has_writes()) {
     timers.balanced_at = step.now;
@@ -61,13 +125,23 @@ void run_periodic_tasks(Step& step, PeriodicTimers& timers, bool is_elected) {
   if (timers.started_at == kNever) {
     timers = {step.now, step.now, step.now};
   }
-  if (!step.store.get_indexes().running_planned_operation_ids.empty()) {
+  const std::set<uint64_t>& running_ids = step.store.get_indexes().running_planned_operation_ids;
+  for (const uint64_t id : running_ids) {
     timers.balanced_at = step.now;
-  } else if (is_elected && step.has_elapsed(timers.started_at, kSilenceTimeout)) {
+    timers.returnable_since = kNever;
+    if (step.store.find_operation(id)->view().request().has_consolidate()) {
+      timers.consolidating_at = step.now;
+    }
+  }
+  if (is_elected && step.has_elapsed(timers.started_at, kSilenceTimeout)) {
     const proto::PlannerSettings settings = get_settings(step.store);
-    start_daily_consolidation(step, settings);
-    if (!step.has_writes()) {
+    start_automatic_spread(step, timers);
+    if (running_ids.empty()) {
+      start_daily_operations(step, settings);
       start_periodic_rebalance(step, settings, timers);
+      if (settings.auto_return()) {
+        start_automatic_return(step, timers);
+      }
     }
   }
   // Any replica may write the checkpoint, because it may have seen a peak that the others missed.

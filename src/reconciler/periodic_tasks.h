@@ -1,7 +1,7 @@
 #pragma once
 
-// Work that starts by itself: the daily consolidation, continuous rebalancing and the checkpoint of
-// peak loads.
+// Work that starts by itself: the daily consolidation and spread, a spread under rising load, the
+// return of displaced replicas, continuous rebalancing and the checkpoint of peak loads.
 
 #include "reconciler/state/step.h"
 
@@ -12,6 +12,11 @@ struct PeriodicTimers {
   Time checkpointed_at = kNever;
   // When a rebalance was last found to be unnecessary, or another operation was running.
   Time balanced_at = kNever;
+  Time consolidating_at = Time::min();
+  Time load_checked_at = Time::min();
+  Time return_checked_at = Time::min();
+  // Since when every check has found replicas that can return to their home.
+  Time returnable_since = kNever;
 };
 
 // Only the elected replica starts operations. Their idempotency keys name the day or the interval,

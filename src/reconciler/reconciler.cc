@@ -7,6 +7,7 @@
 #include "reconciler/distributor.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
+#include "reconciler/fleet/site_prober.h"
 #include "reconciler/requests/request_queue.h"
 #include "reconciler/requests/views.h"
 #include "reconciler/scheduler.h"
@@ -82,8 +83,11 @@ struct Reconciler::Components {
   }
 
   void handle_switch_change(const RecordChange& change) {
-    const proto::Hello& identity = change.after->switch_record().identity();
-    state.observations.expect_session(identity.incarnation(), time);
+    const proto::Hello& identity =
+        change.after ? change.after->switch_record().identity() : proto::Hello::default_instance();
+    if (change.after) {
+      state.observations.expect_session(identity.incarnation(), time);
+    }
     if (!change.before) {
       return;
     }
@@ -92,7 +96,9 @@ struct Reconciler::Components {
     if (session != nullptr && former != identity.incarnation()) {
       if (session->connection) {
         refuse_connection(*session->connection,
-                          "a later process has registered as switch " + identity.name());
+                          change.after
+                              ? "a later process has registered as switch " + identity.name()
+                              : "the switch was deleted");
       }
       state.observations.erase_session(former);
     }
@@ -100,7 +106,7 @@ struct Reconciler::Components {
 
   void handle_changes(std::span<const RecordChange> changes) {
     for (const RecordChange& change : changes) {
-      if (change.after && change.after->has_switch_record()) {
+      if (change.key.starts_with(kSwitchPrefix)) {
         handle_switch_change(change);
       }
       scheduler.handle_record_change(change);
@@ -154,6 +160,7 @@ struct Reconciler::Components {
   Scheduler scheduler{state, options, committer};
   RequestQueue requests{state, options, committer};
   Distributor distributor{state};
+  SiteProber site_prober{state, options};
   std::vector<OutgoingMessage> refusals;
   bool has_snapshot = false;
   std::string store_error;
@@ -221,10 +228,11 @@ void Reconciler::handle_switch_message(ConnectionId connection, const proto::Swi
     return;
   }
   core.state.observations.record_message(connection, message, core.time);
+  const Session& session = *core.state.observations.find_connection(connection);
   if (message.has_load()) {
-    core.state.load_history.record_report(
-        core.state.store, *core.state.observations.find_connection(connection), message.load());
+    core.state.load_history.record_report(core.state.store, session, message.load());
   }
+  core.state.load_history.record_rtts(core.state.store, session, message.probed_rtts_ns());
   core.scheduler.handle_report(message);
   if (is_new) {
     core.distributor.synchronize_connection(connection);
@@ -261,6 +269,7 @@ ReconcilerOutput Reconciler::poll(Time now) {
     core.state.observations.expire_silent_sessions(core.time);
     core.scheduler.handle_liveness_changes(core.state.observations.take_liveness_changes());
     core.committer.release_transactions(core.time);
+    core.site_prober.send_probes(core.time, output.messages);
     core.scheduler.run_tasks(core.time, unix_time_s);
     core.requests.run_requests(core.time, unix_time_s);
     if (core.distributor.assign_barrier(core.committer.get_next_barrier())) {

@@ -28,6 +28,13 @@ std::string describe_selector(const proto::SwitchSelector& selector) {
   return selector.site().empty() ? "switch " + selector.name() : "site " + selector.site();
 }
 
+const std::string& get_site_scope(const proto::OperationRequest& request) {
+  if (request.has_spread()) {
+    return request.spread().site();
+  }
+  return request.has_rebalance() ? request.rebalance().site() : request.consolidate().site();
+}
+
 std::string format_request(const proto::OperationRequest& request) {
   if (request.has_cordon() || request.has_uncordon()) {
     return request.has_cordon() ? "cordon " + format_selector(request.cordon())
@@ -35,12 +42,16 @@ std::string format_request(const proto::OperationRequest& request) {
   }
   if (request.has_drain()) {
     return "drain " + format_selector(request.drain().of()) +
-           (request.drain().allow_degraded() ? " --allow-degraded" : "");
+           (request.drain().allow_degraded() ? " --allow-degraded" : "") +
+           (request.drain().allow_overload() ? " --allow-overload" : "");
   }
-  if (request.has_rebalance() || request.has_consolidate()) {
-    const std::string site = request.rebalance().site() + request.consolidate().site();
-    return (request.has_rebalance() ? "rebalance" : "consolidate") +
+  if (request.has_rebalance() || request.has_consolidate() || request.has_spread()) {
+    const std::string& site = get_site_scope(request);
+    return proto::OperationRequest::descriptor()->FindFieldByNumber(request.kind_case())->name() +
            (site.empty() ? "" : " --site " + site);
+  }
+  if (request.kind_case() == proto::OperationRequest::kDeleteSwitch) {
+    return "delete switch " + request.delete_switch();
   }
   if (request.has_configure()) {
     return "settings " + request.configure().ShortDebugString();

@@ -15,5 +15,7 @@ std::string describe_selector(const proto::SwitchSelector& selector);
 
 // Returns the arguments of the `zinnia` command that sends `request`.
 std::string format_request(const proto::OperationRequest& request);
+// The site of a rebalance, consolidation or spread. Empty selects every site.
+const std::string& get_site_scope(const proto::OperationRequest& request);
 
 }  // namespace zinnia

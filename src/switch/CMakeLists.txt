@@ -2,3 +2,4 @@ find_package(CLI11 REQUIRED)
 zinnia_add_library(switch zinnia_node zinnia_spec zinnia_transport absl::flat_hash_map
                    absl::random_random)
 zinnia_add_program(zinnia-switch zinnia_switch CLI11::CLI11)
+zinnia_define_version(switch_daemon.cc)

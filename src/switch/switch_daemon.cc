@@ -35,6 +35,7 @@ using ConnectionId = ControllerSession::ConnectionId;
 proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_options) {
   proto::Hello hello;
   hello.set_protocol_version(kControlProtocolVersion);
+  hello.set_version(ZINNIA_VERSION);
   hello.set_name(options.name);
   hello.set_site(options.site);
   hello.set_machine(options.machine);

@@ -2,6 +2,7 @@
 #include <Cbc_C_Interface.h>
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -20,6 +21,29 @@ struct Cost {
   int copy_count = 0;
 };
 
+// The switches that must remain after the loss of any machine.
+double count_required_survivors(const Fleet& fleet) {
+  Load total{};
+  for (const VSwitch& vswitch : fleet.vswitches) {
+    total = total + vswitch.primary_load + vswitch.backup_load + vswitch.backup_load;
+  }
+  return std::max(3.0, std::ceil(compute_utilization(total, fleet.switches[0].capacity) /
+                                 fleet.max_utilization[kFlows]));
+}
+
+using Row = std::map<int, double>;
+
+void add_constraint(Cbc_Model* model, const Row& row, char sense, double bound) {
+  std::vector<int> columns;
+  std::vector<double> coefficients;
+  for (const auto& [column, coefficient] : row) {
+    columns.push_back(column);
+    coefficients.push_back(coefficient);
+  }
+  Cbc_addRow(model, "", static_cast<int>(row.size()), columns.data(), coefficients.data(), sense,
+             bound);
+}
+
 // Columns: whether each switch is used, then for each vswitch and switch whether the switch holds
 // the primary and whether it holds a backup. Returns nullopt if no packing exists.
 std::optional<Cost> solve_consolidation(const Fleet& fleet) {
@@ -30,17 +54,7 @@ std::optional<Cost> solve_consolidation(const Fleet& fleet) {
     Cbc_addCol(model.get(), "", 0, 1, cost, 1, 0, nullptr, nullptr);
     return column_count++;
   };
-  using Row = std::map<int, double>;
-  const auto add_row = [&](const Row& row, char sense, double bound) {
-    std::vector<int> columns;
-    std::vector<double> coefficients;
-    for (const auto& [column, coefficient] : row) {
-      columns.push_back(column);
-      coefficients.push_back(coefficient);
-    }
-    Cbc_addRow(model.get(), "", static_cast<int>(row.size()), columns.data(), coefficients.data(),
-               sense, bound);
-  };
+  const auto add_row = std::bind_front(add_constraint, model.get());
   std::map<std::pair<int, Resource>, Row> capacity_rows;
   const int switch_count = static_cast<int>(fleet.switches.size());
   for (int host = 0; host < switch_count; ++host) {
@@ -72,6 +86,13 @@ std::optional<Cost> solve_consolidation(const Fleet& fleet) {
   }
   for (const auto& [key, row] : capacity_rows) {
     add_row(row, 'L', 0);
+  }
+  for (Index machine = 0; machine <= fleet.switches.back().machine; ++machine) {
+    Row survivors;
+    for (int host = 0; host < switch_count; ++host) {
+      survivors[host] = fleet.switches[host].machine != machine ? 1 : 0;
+    }
+    add_row(survivors, 'G', count_required_survivors(fleet));
   }
   Cbc_solve(model.get());
   if (Cbc_isProvenInfeasible(model.get()) != 0) {

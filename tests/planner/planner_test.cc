@@ -6,6 +6,7 @@
 #include "planner/evacuation.h"
 #include "planner/random_fleet.h"
 #include "planner/rebalance.h"
+#include "planner/spread.h"
 
 namespace zinnia::planner {
 namespace {
@@ -49,7 +50,7 @@ Plan evacuate_switches(Fleet fleet, const std::vector<Index>& hosts) {
   for (const Index host : hosts) {
     fleet.switches[host].is_cordoned = true;
   }
-  return plan_evacuation(fleet, hosts, false);
+  return plan_evacuation(fleet, hosts);
 }
 
 TEST(ConsolidationTest, ReachesTheBoundWithValidReplicaSetsAndIsStable) {
@@ -79,14 +80,123 @@ TEST(ConsolidationTest, ReachesTheBoundWithValidReplicaSetsAndIsStable) {
 TEST(ConsolidationTest, KeepsPinnedVSwitchesAndPacksAroundThem) {
   Fleet fleet = make_small_fleet({0, 0, 0, 0, 0, 0});
   fleet.vswitches = {{.replicas = {0, 1, 2}}, {.replicas = {3, 4, 5}, .is_pinned = true}};
-  EXPECT_THAT(plan_consolidation(fleet).vacated_switches, ElementsAre(0, 1, 2));
+  EXPECT_THAT(plan_consolidation(fleet).vacated_switches, ElementsAre(1, 2));
 }
 
-TEST(EvacuationTest, EmptiesAMachineByPromotions) {
+TEST(ConsolidationTest, EveryVSwitchCanBeProtectedAgainAfterTheLossOfAnyMachine) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Fleet fleet = make_random_fleet({.machines_per_site = 6,
+                                     .switches_per_machine = 3,
+                                     .vswitch_count = 60,
+                                     .utilization = 0.02 * static_cast<double>(seed + 1)},
+                                    seed);
+    const Plan plan = plan_consolidation(fleet);
+    EXPECT_GE(plan.vacated_switches.size(), 4U) << seed;
+    apply_plan(plan, fleet);
+    for (const Index host : plan.vacated_switches) {
+      fleet.switches[host].is_available = false;
+    }
+    for (Index host = 0; host < fleet.switches.size(); host += 3) {
+      EXPECT_THAT(evacuate_switches(fleet, {host, host + 1, host + 2}).unplaced_vswitches,
+                  IsEmpty())
+          << seed;
+    }
+  }
+}
+
+TEST(ConsolidationTest, TakesASpareMachineOffStandby) {
+  Fleet fleet = make_small_fleet({0, 0, 0, 0, 0});
+  fleet.switches[3].is_standby = fleet.switches[4].is_standby = true;
+  fleet.vswitches = {{.replicas = {0, 1, 2}}};
+  const Plan plan = plan_consolidation(fleet);
+  EXPECT_THAT(plan.moves, IsEmpty());
+  EXPECT_THAT(plan.activated_switches, ElementsAre(3));
+}
+
+// 12 switches on 6 machines with 240 uneven vswitches, whose CPU load exceeds their other loads.
+Fleet make_busy_site(uint64_t seed) {
+  Fleet fleet = make_random_fleet({.machines_per_site = 6, .vswitch_count = 240}, seed);
+  for (VSwitch& vswitch : fleet.vswitches) {
+    vswitch.primary_load[kCpu] = 1.3 * vswitch.primary_load[kPackets] / kTestCapacity;
+    vswitch.backup_load[kCpu] = vswitch.primary_load[kCpu] / 4;
+  }
+  return fleet;
+}
+
+// The highest CPU load over the mean of `host_count` switches.
+double compute_cpu_imbalance(const Fleet& fleet, int host_count) {
+  const Assignment assignment(fleet);
+  double total = 0;
+  double highest = 0;
+  for (Index host = 0; host < fleet.switches.size(); ++host) {
+    total += assignment.get_usage(host)[kCpu];
+    highest = std::max(highest, assignment.get_usage(host)[kCpu]);
+  }
+  return highest / (total / host_count);
+}
+
+TEST(EvacuationTest, SpreadsTheLoadEvenlyAlthoughAllBackupsAreOnTwoSwitches) {
+  Fleet fleet = make_small_fleet(std::vector<Index>(11));
+  for (Index index = 0; index < 220; ++index) {
+    fleet.vswitches.push_back({.replicas = {index % 11, (index + 1) % 11, (index + 2) % 11},
+                               .primary_load = {{0, 0, 0, 0.01}},
+                               .backup_load = {{0, 0, 0, 0.0025}}});
+  }
+  const Plan plan = evacuate_switches(fleet, {0});
+  EXPECT_THAT(plan.moves, SizeIs(60));
+  apply_plan(plan, fleet);
+  EXPECT_LT(compute_cpu_imbalance(fleet, 10), 1.05);
+}
+
+TEST(SpreadTest, EvensAConsolidatedSiteAndIsStable) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Fleet fleet = make_busy_site(seed);
+    apply_plan(plan_consolidation(fleet), fleet);
+    EXPECT_GT(compute_cpu_imbalance(fleet, 12), 1.3) << seed;
+    apply_plan(plan_spread(fleet), fleet);
+    EXPECT_TRUE(has_distinct_machines(fleet));
+    EXPECT_LT(compute_cpu_imbalance(fleet, 12), 1.15) << seed;
+    EXPECT_THAT(plan_spread(fleet).moves, IsEmpty()) << seed;
+  }
+}
+
+TEST(SpreadTest, MovesBackupsToTheNearestPermittedSite) {
+  Fleet fleet = make_small_fleet({0, 0, 1, 1, 2, 2});
+  fleet.vswitches = {{.replicas = {0, 2, 3}}};
+  EXPECT_THAT(plan_spread(fleet).moves.at(0).replicas, ElementsAre(0, 1, 4));
+  fleet.vswitches[0].site_diversity = true;
+  EXPECT_THAT(plan_spread(fleet).moves.at(0).replicas, ElementsAre(0, 4, 5));
+}
+
+TEST(RebalanceTest, ReturnsReplicasToTheirHomeOrElseToItsSite) {
+  Fleet fleet = make_small_fleet({0, 0, 0, 1, 1});
+  fleet.vswitches = {{.replicas = {3, 4}, .home = {0, 1}}};
+  EXPECT_THAT(plan_rebalance(fleet, 0.85).moves.at(0).replicas, ElementsAre(0, 1));
+  fleet.switches[0].is_available = false;
+  EXPECT_THAT(plan_rebalance(fleet, 0.85).moves.at(0).replicas,
+              ::testing::UnorderedElementsAre(1, 2));
+  fleet.switches[1].is_cordoned = fleet.switches[2].is_cordoned = true;
+  EXPECT_THAT(plan_rebalance(fleet, 0.85).moves, IsEmpty());
+}
+
+TEST(RebalanceTest, TakesASwitchOnStandbyOnlyIfNoOtherHasHeadroom) {
+  Fleet fleet = make_small_fleet({0, 0, 0, 0});
+  fleet.switches[1].background[kCpu] = 0.6;
+  fleet.switches[2].is_standby = true;
+  fleet.switches[3].background[kCpu] = 0.2;
+  fleet.vswitches.assign(2, {.replicas = {0, 1}, .primary_load = {{0, 0, 0, 0.45}}});
+  EXPECT_THAT(plan_rebalance(fleet, 0.85).moves.at(0).replicas, ElementsAre(3, 1));
+  fleet.switches[3].background[kCpu] = 0.3;
+  EXPECT_THAT(plan_rebalance(fleet, 0.85).moves.at(0).replicas, ElementsAre(2, 1));
+}
+
+TEST(EvacuationTest, EmptiesAMachineWithOneCopyPerVSwitch) {
   Fleet fleet = make_random_fleet({.machines_per_site = 8, .vswitch_count = 200}, 1);
   const Plan plan = evacuate_switches(fleet, {0, 1});
   for (const Move& move : plan.moves) {
-    EXPECT_THAT(fleet.vswitches[move.vswitch].replicas, ::testing::Contains(move.replicas[0]));
+    EXPECT_THAT(move.replicas,
+                ::testing::Contains(::testing::AnyOfArray(fleet.vswitches[move.vswitch].replicas))
+                    .Times(2));
   }
   apply_plan(plan, fleet);
   EXPECT_TRUE(has_distinct_machines(fleet));

@@ -64,7 +64,8 @@ inline void apply_plan(const Plan& plan, Fleet& fleet) {
   }
 }
 
-// Per site, the larger of the usable capacities that each resource needs and of three machines.
+// Per site, the larger of the usable capacities that each resource needs and of three machines,
+// both after the loss of one machine.
 inline size_t compute_lower_bound(const Fleet& fleet) {
   std::vector<Load> totals(fleet.site_rtts_ms.size());
   for (const VSwitch& vswitch : fleet.vswitches) {
@@ -73,10 +74,13 @@ inline size_t compute_lower_bound(const Fleet& fleet) {
       total = total + vswitch.get_load(index);
     }
   }
+  const double machines_per_site =
+      (fleet.switches.back().machine + 1.0) / static_cast<double>(totals.size());
   double bound = 0;
   for (const Load& total : totals) {
-    bound += std::max(3.0, std::ceil(std::max(total[kFlows], total[kPackets]) /
-                                     (fleet.max_utilization[kFlows] * kTestCapacity)));
+    const double count = std::ceil(std::max(total[kFlows], total[kPackets]) /
+                                   (fleet.max_utilization[kFlows] * kTestCapacity));
+    bound += std::max(4.0, count + std::ceil(count / (machines_per_site - 1)));
   }
   return static_cast<size_t>(bound);
 }

@@ -39,6 +39,10 @@ struct FakeSwitch {
   std::set<std::string> missing_paths;
   // Entries reported for each replica.
   uint64_t flow_count = 0;
+  // The CPU load of each primary, which then has 100,000 packets/s. A backup takes a quarter.
+  double primary_cpu = 0;
+  // The results of RTT probes, by the peer's site. Probes to other sites get none.
+  std::map<std::string, Duration> site_rtts;
 
   std::map<uint64_t, proto::Placement> placements;
   std::map<uint64_t, proto::VSwitchConfig> configs;
@@ -56,6 +60,9 @@ struct FakeSwitch {
   bool has_new_log_record = false;
   std::string refusal;
   std::string predecessor;
+  std::set<uint64_t> probed_addresses;
+  uint64_t busy_ns = 0;
+  std::map<uint64_t, uint64_t> packet_counts;
 
   // By replica index.
   std::map<size_t, ConnectionId> connections;

@@ -37,9 +37,33 @@ auto find_changes(const google::protobuf::RepeatedPtrField<Status>& previous,
   return statuses;
 }
 
+void add_second_of_load(FakeSwitch& fake) {
+  for (const auto& [id, status] : fake.statuses) {
+    const bool is_primary =
+        std::ranges::count(status.replicas(), proto::ReplicaStatus::ROLE_PRIMARY,
+                           &proto::ReplicaStatus::role) != 0;
+    fake.packet_counts[id] += is_primary ? 100'000 : 0;
+    fake.busy_ns += static_cast<uint64_t>(fake.primary_cpu * (is_primary ? 1e9 : 0.25e9));
+  }
+}
+
+void add_probe_results(const std::map<std::string, FakeSwitch>& switches, const FakeSwitch& fake,
+                       proto::SwitchMessage& message) {
+  for (const auto& [site, rtt] : fake.site_rtts) {
+    for (const auto& [name, peer] : switches) {
+      if (peer.hello.site() == site && fake.probed_addresses.contains(peer.hello.address())) {
+        (*message.mutable_probed_rtts_ns())[peer.hello.address()] = rtt.count();
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage& message) const {
+  for (const proto::RttProbe& probe : message.rtt_probes()) {
+    fake.probed_addresses.insert(probe.address());
+  }
   const auto apply_forwarding = [&](const auto& entries) {
     for (const proto::ForwardingEntry& entry : entries) {
       proto::ForwardingEntry& known = fake.forwarding[entry.endpoint_id()];
@@ -129,6 +153,9 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
   const proto::SwitchMessage state = build_report(fake);
   const std::string state_bytes = state.SerializeAsString();
   const bool is_load_due = now % 1s == 0s;
+  if (is_load_due && fake.primary_cpu > 0) {
+    add_second_of_load(fake);
+  }
   for (const auto& [index, connection] : fake.connections) {
     const bool is_new = !fake.reports.contains(connection);
     if (!replicas[index].is_running ||
@@ -151,7 +178,16 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
       proto::EndpointStatistics& endpoint = *message.mutable_load()->add_endpoints();
       endpoint.set_endpoint_id(id);
       endpoint.set_entry_count(fake.flow_count);
+      endpoint.set_packets_in(fake.packet_counts[id]);
     }
+    if (fake.primary_cpu > 0 && is_load_due) {
+      message.mutable_load()->set_time_ns(now.count());
+      message.mutable_load()->set_busy_ns(fake.busy_ns);
+      message.mutable_load()->set_thread_cpu_ns(fake.busy_ns);
+    } else if (fake.primary_cpu > 0) {
+      message.clear_load();
+    }
+    add_probe_results(switches, fake, message);
     const auto start = read_thread_cpu_time();
     replicas[index].core->handle_switch_message(connection, message, now);
     (is_load_due ? load_report_time : controller_time) += read_thread_cpu_time() - start;

@@ -1,7 +1,4 @@
-#include <fmt/format.h>
-#include <google/protobuf/text_format.h>
-
-#include "reconciler/fake_cluster.h"
+#include "reconciler/fleet_fixture.h"
 
 namespace zinnia::testing {
 namespace {
@@ -15,57 +12,6 @@ using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::Not;
 using ::testing::SizeIs;
-
-class FleetTest : public FakeCluster {
- protected:
-  FleetTest() { tick = 20ms; }
-
-  static proto::OperationRequest parse_request(const std::string& text) {
-    proto::OperationRequest request;
-    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
-    return request;
-  }
-  OperationView run_operation(const std::string& text) {
-    return wait_for_operation(start_operation(parse_request(text)));
-  }
-  std::string get_refusal(const std::string& text) {
-    return send_request(parse_request(text)).status.ToString();
-  }
-  OperationView run_dry(const std::string& text, size_t replica_index = 0) {
-    const ApiResponse response =
-        send_request(parse_request("dry_run: true " + text), replica_index);
-    EXPECT_EQ(response.status, absl::OkStatus());
-    return response.status.ok() ? std::get<OperationView>(response.body) : OperationView();
-  }
-  int count_moves(MoveView::State state) {
-    const proto::MoveList list = get_core().list_moves();
-    return static_cast<int>(std::ranges::count(list.moves(), state, &MoveView::state));
-  }
-  void set_flow_counts(uint64_t flow_count) {
-    for (auto& [name, fake] : switches) {
-      fake.flow_count = flow_count;
-    }
-    run_for(2s);
-  }
-  void set_copies_finish(bool finishes_copies) {
-    for (auto& [name, fake] : switches) {
-      fake.finishes_copies = finishes_copies;
-    }
-  }
-  // Restarts s1 to s5 and adds switches up to `switch_count`, with slice acme spread over them.
-  void create_spread_slice(int switch_count, int vswitch_count, uint64_t flow_capacity) {
-    for (int index = 1; index <= switch_count; ++index) {
-      start_switch(fmt::format("s{}", index), "east", flow_capacity);
-    }
-    run_for(1s);
-    proto::SliceSpec spec = make_spec(vswitch_count);
-    for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
-      vswitch.clear_initial_switch();
-      vswitch.clear_initial_backups();
-    }
-    create_slice(spec);
-  }
-};
 
 TEST_F(FleetTest, ACordonKeepsNewReplicasAwayAndLeavesPresentOnes) {
   create_slice();
@@ -189,7 +135,7 @@ TEST_F(FleetTest, ADryRunChangesNothingAndStandbySwitchesStayEmpty) {
   EXPECT_EQ(count_commits(), commit_count);
   EXPECT_GT(plan.estimated_duration_s(), 0);
   const OperationView view = run_operation("consolidate {}");
-  ASSERT_THAT(view.safe_to_stop(), SizeIs(3));
+  ASSERT_THAT(view.safe_to_stop(), SizeIs(2));
   EXPECT_EQ(view.moves_size(), plan.moves_size());
   EXPECT_THAT(run_operation("consolidate {}").moves(), IsEmpty());
   proto::SliceSpec spec = make_spec(1, "other");
@@ -204,7 +150,7 @@ TEST_F(FleetTest, ADryRunChangesNothingAndStandbySwitchesStayEmpty) {
   start_switch(view.safe_to_stop(0));
   run_for(1s);
   EXPECT_FALSE(get_core().get_switch(view.safe_to_stop(0))->standby());
-  EXPECT_EQ(run_operation("uncordon { standby: true }").detail(), "switches uncordoned: 2");
+  EXPECT_EQ(run_operation("uncordon { standby: true }").detail(), "switches uncordoned: 1");
 }
 
 TEST_F(FleetTest, ThePeakSurvivesARestartOfEveryControllerUntilItsWindowEnds) {
@@ -217,9 +163,9 @@ TEST_F(FleetTest, ThePeakSurvivesARestartOfEveryControllerUntilItsWindowEnds) {
     start_replica(index);
   }
   run_for(10s);
-  EXPECT_THAT(run_dry("consolidate {}").safe_to_stop(), SizeIs(3));
+  EXPECT_THAT(run_dry("consolidate {}").safe_to_stop(), SizeIs(2));
   run_for(70s);
-  EXPECT_THAT(run_dry("consolidate {}").safe_to_stop(), SizeIs(6));
+  EXPECT_THAT(run_dry("consolidate {}").safe_to_stop(), SizeIs(5));
 }
 
 TEST_F(FleetTest, TheDailyConsolidationRunsOnce) {
@@ -232,7 +178,7 @@ TEST_F(FleetTest, TheDailyConsolidationRunsOnce) {
   run_for(15s);
   const proto::OperationList list = get_core().list_operations();
   ASSERT_THAT(list.operations(), SizeIs(2));
-  EXPECT_THAT(list.operations(1).safe_to_stop(), SizeIs(3));
+  EXPECT_THAT(list.operations(1).safe_to_stop(), SizeIs(2));
 }
 
 TEST_F(FleetTest, ContinuousRebalancingRelievesAHotspotOnce) {
@@ -353,6 +299,8 @@ TEST_P(RollbackTest, FollowsADrainOfTheTarget) {
 }
 
 TEST_P(RollbackTest, ConsolidationPutsNoSourceOnStandbyThatAVSwitchReturnsTo) {
+  start_switch("s6");
+  run_for(100ms);
   const uint64_t consolidation_id = start_operation(parse_request("consolidate {}"));
   run_for(2s);
   stop_move();

@@ -20,9 +20,11 @@ void add_load(Candidate& candidate, const Resources& demand, bool is_primary) {
   ++candidate.replica_count;
 }
 
-absl::Status check_in_service(const ClusterState& state, const std::string& name) {
+absl::Status check_in_service(const ClusterState& state, const std::string& name,
+                              bool allows_standby) {
   const proto::Hello& identity = state.get_identity(name);
-  return is_in_service(state.store, identity)
+  return (allows_standby ? !is_cordoned(state.store, identity)
+                         : is_in_service(state.store, identity))
              ? absl::OkStatus()
              : absl::FailedPreconditionError(
                    fmt::format("switch {} is {}; `zinnia uncordon` returns it to service", name,
@@ -58,6 +60,11 @@ absl::Status check_host_switch(const ClusterState& state, const std::string& nam
   return absl::OkStatus();
 }
 
+Resources get_capacity(const proto::Hello& identity) {
+  return {identity.capacity().flows(), identity.capacity().packets_per_s(),
+          identity.capacity().memory_bytes()};
+}
+
 Candidate ReplicaSelector::make_candidate(const proto::Placement& placement,
                                           const std::string& name) const {
   const proto::Hello& identity = state_.get_identity(name);
@@ -67,8 +74,8 @@ Candidate ReplicaSelector::make_candidate(const proto::Placement& placement,
   candidate.name = name;
   candidate.site = identity.site();
   candidate.machine = identity.machine();
-  candidate.capacity = {identity.capacity().flows(), identity.capacity().packets_per_s(),
-                        identity.capacity().memory_bytes()};
+  candidate.capacity = get_capacity(identity);
+  candidate.is_standby = reservation == nullptr && is_on_standby(state_.store, identity);
   candidate.holds_replica = find_member(placement.current(), incarnation) != nullptr;
   candidate.is_primary = get_primary(placement.current()).incarnation() == incarnation;
   for (const EndpointId id :
@@ -96,7 +103,7 @@ bool ReplicaSelector::is_selectable(const proto::VSwitchRecord& vswitch,
     return !state_.is_lagging(placement, *member) &&
            !state_.is_path_broken(get_primary(placement.current()), *member);
   }
-  if (!is_in_service(state_.store, state_.get_identity(name))) {
+  if (is_cordoned(state_.store, state_.get_identity(name))) {
     return false;
   }
   // A restarted switch lacks the keys to answer probes that are meant for its predecessor. Those
@@ -153,38 +160,47 @@ std::vector<Candidate> ReplicaSelector::collect_candidates(const proto::VSwitchR
   return candidates;
 }
 
-absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_replicas(
-    const proto::VSwitchRecord& vswitch, PlacementRequest request) {
+absl::Status ReplicaSelector::check_named_switches(const proto::ReplicaSet& current,
+                                                   const PlacementRequest& request,
+                                                   bool allows_standby) const {
   absl::Status status;
   if (!request.primary.empty()) {
     status.Update(check_host_switch(state_, request.primary));
   }
-  const proto::ReplicaSet& current = vswitch.placement().current();
   if (!request.primary.empty() && request.primary != get_primary(current).switch_name() &&
       request.primary != exempt_switch_) {
-    status.Update(check_in_service(state_, request.primary));
+    status.Update(check_in_service(state_, request.primary, allows_standby));
   }
   for (const std::string& name : request.required_backups) {
     // A member that stays learns of the new set from the log, so it need not be connected.
     if (find_member(current, state_.get_identity(name).incarnation()) == nullptr) {
       status.Update(check_host_switch(state_, name));
-      status.Update(check_in_service(state_, name));
+      status.Update(check_in_service(state_, name, allows_standby));
     }
   }
-  if (!status.ok()) {
+  return status;
+}
+
+absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_replicas(
+    const proto::VSwitchRecord& vswitch, PlacementRequest request) {
+  if (absl::Status status = check_named_switches(vswitch.placement().current(), request, true);
+      !status.ok()) {
     return status;
   }
   request.demand = state_.get_demand(vswitch.placement());
+  request.max_utilization = get_utilization_limits(get_settings(state_.store));
   auto names = plan_placement(request, collect_candidates(vswitch, request));
-  if (names.ok()) {
-    for (const std::string& name : *names) {
-      add_load(reservations_[name], request.demand, name == names->front());
-    }
-  } else if (absl::IsResourceExhausted(names.status()) &&
-             !state_.store.get_fleet().standby().empty()) {
-    return absl::ResourceExhaustedError(
-        fmt::format("{}; `zinnia uncordon --standby` returns the switches on standby to service",
-                    std::string(names.status().message())));
+  if (!names.ok()) {
+    return names;
+  }
+  const std::string& site = state_.get_identity(names->front()).site();
+  if (!vswitch.has_placement() && state_.load_history.has_pending_rtt(site) &&
+      names->size() > 1 + request.required_backups.size() &&
+      state_.get_identity(names->back()).site() != site) {
+    return absl::AbortedError("the RTTs from site " + site + " are being measured");
+  }
+  for (const std::string& name : *names) {
+    add_load(reservations_[name], request.demand, name == names->front());
   }
   return names;
 }
@@ -193,10 +209,12 @@ absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_move_replicas(
     const proto::VSwitchRecord& vswitch, const std::string& target,
     const google::protobuf::RepeatedPtrField<std::string>& backups) {
   const proto::SliceSpec& spec = state_.store.get_slice_of(vswitch).spec();
-  return select_replicas(vswitch, {.primary = target,
-                                   .required_backups = {backups.begin(), backups.end()},
-                                   .backup_count = spec.backups(),
-                                   .site_diversity = spec.site_diversity()});
+  const PlacementRequest request{.primary = target,
+                                 .required_backups = {backups.begin(), backups.end()},
+                                 .backup_count = spec.backups(),
+                                 .site_diversity = spec.site_diversity()};
+  const absl::Status status = check_named_switches(vswitch.placement().current(), request, false);
+  return status.ok() ? select_replicas(vswitch, request) : status;
 }
 
 }  // namespace zinnia::reconciler

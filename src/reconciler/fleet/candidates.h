@@ -8,6 +8,8 @@ namespace zinnia::reconciler {
 // Checks that a switch is registered, connected and not a gateway.
 absl::Status check_host_switch(const ClusterState& state, const std::string& name);
 
+Resources get_capacity(const proto::Hello& identity);
+
 // Collects the planner's input from the cluster state. Each result counts as load in later calls,
 // so that the vswitches of one request are planned against each other.
 class ReplicaSelector {
@@ -20,15 +22,20 @@ class ReplicaSelector {
   // Accepts `name` as a requested primary although it is cordoned or on standby.
   void exempt_from_cordon(std::string name) { exempt_switch_ = std::move(name); }
 
-  // Returns the primary's name, then the backups'. `vswitch` is empty for a new vswitch.
+  // Returns the primary's name, then the backups'. `vswitch` is empty for a new vswitch, for which
+  // the result is kAborted while it depends on an RTT that is being measured. The result may
+  // include switches on standby: see claim_switches().
   absl::StatusOr<std::vector<std::string>> select_replicas(const proto::VSwitchRecord& vswitch,
                                                            PlacementRequest request);
-  // The same, for a move to `target`. If `backups` is empty the planner chooses them.
+  // The same, for a move to `target`. If `backups` is empty the planner chooses them. Refuses a
+  // named switch on standby, which the operator may be about to stop.
   absl::StatusOr<std::vector<std::string>> select_move_replicas(
       const proto::VSwitchRecord& vswitch, const std::string& target,
       const google::protobuf::RepeatedPtrField<std::string>& backups);
 
  private:
+  absl::Status check_named_switches(const proto::ReplicaSet& current,
+                                    const PlacementRequest& request, bool allows_standby) const;
   Candidate make_candidate(const proto::Placement& placement, const std::string& name) const;
   bool is_selectable(const proto::VSwitchRecord& vswitch, const PlacementRequest& request,
                      const std::string& name) const;

@@ -27,6 +27,11 @@ constexpr Duration kUnplaceableTimeout = 5s;
 constexpr Duration kVacateTimeout = 90s;
 constexpr uint32_t kMaxReplanCount = 10;
 
+// A lower value gets the free slots first.
+int get_priority(const proto::OperationRequest& request) {
+  return request.has_drain() ? 0 : 1 + static_cast<int>(request.has_consolidate());
+}
+
 // One evaluation of a running operation.
 class OperationStep {
  public:
@@ -56,7 +61,8 @@ class OperationStep {
     if (operation_.cancel_requested()) {
       finish_operation(OperationView::STATE_CANCELLED, "cancelled by request");
     } else if (!has_pending_moves || step_.has_elapsed(timers_.idle_since, kBlockedPlanTimeout)) {
-      request_.has_rebalance() ? conclude_rebalance() : conclude_evacuation();
+      request_.has_rebalance() || request_.has_spread() ? conclude_rebalance()
+                                                        : conclude_evacuation();
     }
     return false;
   }
@@ -93,7 +99,9 @@ class OperationStep {
       return false;
     }
     OperationPlan plan = plan_operation(step_, operation_);
-    if (plan.moves.empty() && !request_.has_consolidate()) {
+    const bool cannot_start = request_.has_drain() && !plan.blockers.empty() &&
+                              step_.store.list_move_ids(operation_).empty();
+    if (cannot_start || (plan.moves.empty() && !request_.has_consolidate())) {
       timers_.planned_at = step_.now;
       timers_.planner_blockers = std::move(plan.blockers);
       return false;
@@ -105,7 +113,7 @@ class OperationStep {
     return true;
   }
 
-  // A vswitch that has just been rebalanced is pinned, so a new plan chooses other vswitches.
+  // Also for a spread. A rebalanced vswitch has a cooldown, so a new plan chooses other vswitches.
   void conclude_rebalance() {
     const bool is_complete =
         std::ranges::all_of(operation_.plan(), [&](const proto::PlannedMove& move) {
@@ -125,11 +133,12 @@ class OperationStep {
     } else if (operation_.replan_count() >= kMaxReplanCount) {
       blockers.push_back(fmt::format("moves still fail after {} plans", kMaxReplanCount + 1));
     }
-    set_blockers(
-        blockers.empty()
-            ? finish_operation(OperationView::STATE_SUCCEEDED, "no hotspot is left")
-            : finish_operation(OperationView::STATE_FAILED, "some hotspots cannot be relieved"),
-        blockers);
+    const char* success = request_.has_spread() ? "the load is spread" : "no hotspot is left";
+    const char* failure =
+        request_.has_spread() ? "some moves failed" : "some hotspots cannot be relieved";
+    set_blockers(blockers.empty() ? finish_operation(OperationView::STATE_SUCCEEDED, success)
+                                  : finish_operation(OperationView::STATE_FAILED, failure),
+                 blockers);
   }
 
   bool holds_current_replica(const std::string& name) const {
@@ -216,16 +225,15 @@ void run_executor(Step& step, ExecutorTimers& timers) {
   for (const uint64_t id : ids) {
     operations.push_back(step.store.find_operation(id));
   }
-  // The field numbers of the request kinds are in order of priority: drain, rebalance, consolidate.
   sort_by_key(operations, [](const proto::OperationRecord* operation) {
-    return std::pair(operation->view().request().kind_case(), operation->created_at_s());
+    return std::pair(get_priority(operation->view().request()), operation->created_at_s());
   });
-  auto waiting_kind = proto::OperationRequest::kConfigure;
+  int waiting_priority = std::numeric_limits<int>::max();
   for (const proto::OperationRecord* operation : operations) {
-    const auto kind = operation->view().request().kind_case();
+    const int priority = get_priority(operation->view().request());
     if (OperationStep(step, *operation, timers.operations[operation->view().id()])
-            .advance_operation(waiting_kind < kind)) {
-      waiting_kind = std::min(waiting_kind, kind);
+            .advance_operation(waiting_priority < priority)) {
+      waiting_priority = std::min(waiting_priority, priority);
     }
     if (step.has_writes()) {
       return;

@@ -1,7 +1,7 @@
 #pragma once
 
-// Runs drains, rebalances and consolidations. All their progress is in the store, so any replica
-// can take the next step.
+// Runs drains, rebalances, consolidations and spreads. All their progress is in the store, so any
+// replica can take the next step.
 
 #include "reconciler/state/step.h"
 

@@ -6,7 +6,9 @@
 
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/registration.h"
 #include "reconciler/requests/dispatch.h"
+#include "spec/request_text.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -46,15 +48,19 @@ void estimate_cost(const ClusterState& state, proto::OperationRecord& operation)
 
 // Two operations that optimize the same switches would undo each other's moves.
 absl::Status check_optimization(const Step& step, const OperationRequest& request) {
-  const std::string& site =
-      request.has_rebalance() ? request.rebalance().site() : request.consolidate().site();
+  const std::string& site = get_site_scope(request);
   if (!site.empty() && step.store.get_indexes().switches_by_site.get_values(site).empty()) {
     return absl::NotFoundError(fmt::format("no switch is in site \"{}\"", site));
   }
   for (const uint64_t id : step.store.get_indexes().running_planned_operation_ids) {
-    if (!request.dry_run() && !step.store.find_operation(id)->view().request().has_drain()) {
-      return absl::FailedPreconditionError(fmt::format(
-          "operation {} is already rebalancing or consolidating; wait for it or cancel it", id));
+    const OperationRequest& other = step.store.find_operation(id)->view().request();
+    const std::string& other_site = get_site_scope(other);
+    if (!request.dry_run() && !other.has_drain() &&
+        (site.empty() || other_site.empty() || site == other_site)) {
+      return absl::FailedPreconditionError(
+          fmt::format("operation {} is already rebalancing, consolidating or spreading; wait for "
+                      "it or cancel it",
+                      id));
     }
   }
   return absl::OkStatus();
@@ -81,6 +87,12 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
   // The write makes concurrent requests conflict, so that each sees the others.
   step.edit_record(kFleetKey).mutable_fleet();
   OperationPlan plan = plan_operation(step, operation);
+  // A drain that cannot fit moves nothing. The executor plans it again for a few seconds.
+  if (request.has_drain() && !plan.blockers.empty()) {
+    plan.moves.Clear();
+    plan.warnings.clear();
+  }
+  view.mutable_warnings()->Assign(plan.warnings.begin(), plan.warnings.end());
   std::ranges::move(plan.blockers, std::back_inserter(blockers));
   set_blockers(view, blockers);
   install_plan(step, operation, std::move(plan));
@@ -103,6 +115,10 @@ absl::Status start_fleet_operation(Step& step, proto::OperationRecord& operation
   if (request.has_configure()) {
     return update_settings(step, request.configure());
   }
+  if (request.kind_case() == OperationRequest::kDeleteSwitch) {
+    view.set_detail(fmt::format("deletes switch {}", request.delete_switch()));
+    return delete_switch(step, request.delete_switch());
+  }
   const auto names = request.has_cordon() ? cordon_switches(step, request.cordon())
                                           : uncordon_switches(step, request.uncordon());
   if (names.ok()) {
@@ -117,6 +133,9 @@ void install_plan(Step& step, proto::OperationRecord& operation, OperationPlan p
     const std::vector<std::string> former(operation.vacated_switches().begin(),
                                           operation.vacated_switches().end());
     update_standby(step, former, plan.vacated_switches);
+  }
+  if (!plan.activated_switches.empty()) {
+    update_standby(step, plan.activated_switches, {});
   }
   if (plan.moves.size() > kMaxPlanSize) {
     plan.moves.DeleteSubrange(kMaxPlanSize, plan.moves.size() - kMaxPlanSize);

@@ -6,8 +6,8 @@
 
 namespace zinnia::reconciler {
 
-// `operation` is the step's new record, with its ID and request. A cordon, uncordon or configure
-// finishes in the step's transaction; a drain, rebalance or consolidation gets its first plan.
+// `operation` is the step's new record, with its ID and request. A drain, rebalance, consolidation
+// or spread gets its first plan. The others finish in the step's transaction.
 absl::Status start_fleet_operation(Step& step, proto::OperationRecord& operation);
 
 // Makes `plan` the current plan of `operation`, which is a record of the step.

@@ -14,6 +14,8 @@ using NameList = google::protobuf::RepeatedPtrField<std::string>;
 
 constexpr uint32_t kMaxConcurrentMoves = 1024;
 constexpr int kMaxSiteRttCount = 20'000;
+// CPU load is noisy and not additive, so its limit is this far below max_utilization.
+constexpr double kCpuMargin = 0.1;
 
 proto::FleetRecord& edit_fleet(Step& step) { return *step.edit_record(kFleetKey).mutable_fleet(); }
 
@@ -57,8 +59,15 @@ absl::Status validate_settings(const proto::PlannerSettings& settings) {
         fmt::format("hot_utilization ({}) must exceed max_utilization ({}), or moves oscillate",
                     settings.hot_utilization(), settings.max_utilization())));
   }
-  if (!settings.consolidate_at().empty() && !parse_time_of_day(settings.consolidate_at())) {
-    status.Update(absl::InvalidArgumentError("consolidate_at must be HH:MM in UTC, or empty"));
+  for (const auto& [field, value] : {std::pair("consolidate_at", settings.consolidate_at()),
+                                     std::pair("spread_at", settings.spread_at())}) {
+    if (!value.empty() && !parse_time_of_day(value)) {
+      status.Update(
+          absl::InvalidArgumentError(fmt::format("{} must be HH:MM in UTC, or off", field)));
+    }
+  }
+  if (!settings.spread_at().empty() && settings.spread_at() == settings.consolidate_at()) {
+    status.Update(absl::InvalidArgumentError("spread_at must differ from consolidate_at"));
   }
   return status;
 }
@@ -72,6 +81,8 @@ proto::PlannerSettings apply_default_settings(const proto::PlannerSettings& over
   settings.set_hot_utilization(0.85);
   settings.set_peak_window_s(86'400);
   settings.set_consolidate_at("");
+  settings.set_spread_at("");
+  settings.set_auto_return(true);
   settings.set_rebalance_interval_s(0);
   settings.MergeFrom(overrides);
   return settings;
@@ -83,9 +94,17 @@ proto::PlannerSettings get_settings(const StoreCache& store) {
   return apply_default_settings(store.get_fleet().settings());
 }
 
+planner::Load get_utilization_limits(const proto::PlannerSettings& settings) {
+  const double limit = settings.max_utilization();
+  return {{limit, limit, limit, limit - kCpuMargin}};
+}
+
 absl::Status update_settings(Step& step, const proto::PlannerSettings& changes) {
   proto::PlannerSettings& settings = *edit_fleet(step).mutable_settings();
   settings.MergeFrom(changes);
+  if (changes.spread_at() == "off") {
+    settings.set_spread_at("");
+  }
   std::map<std::pair<std::string, std::string>, double> rtts_ms;
   for (const proto::PlannerSettings::SiteRtt& entry : settings.site_rtts()) {
     if (!validate_name(entry.from()).ok() || !validate_name(entry.to()).ok() ||
@@ -130,6 +149,11 @@ bool is_on_standby(const StoreCache& store, const proto::Hello& identity) {
   const auto entry = std::ranges::lower_bound(standby, identity.name(), {},
                                               &proto::FleetRecord::Standby::switch_name);
   return entry != standby.end() && entry->incarnation() == identity.incarnation();
+}
+
+bool was_vacated(const StoreCache& store, const std::string& name) {
+  return std::ranges::binary_search(store.get_fleet().standby(), name, {},
+                                    &proto::FleetRecord::Standby::switch_name);
 }
 
 bool is_in_service(const StoreCache& store, const proto::Hello& identity) {
@@ -231,6 +255,21 @@ void update_standby(Step& step, std::span<const std::string> removed,
     entry.set_switch_name(name);
     entry.set_incarnation(incarnation);
   }
+}
+
+void claim_switches(Step& step, std::span<const std::string> names) {
+  step.require_unchanged(kFleetKey);
+  for (const std::string& name : names) {
+    if (is_on_standby(step.store, step.state.get_identity(name))) {
+      update_standby(step, {&name, 1}, {});
+      step.events.push_back(fmt::format("switch {} leaves standby for a replica", name));
+    }
+  }
+}
+
+void erase_switch_policy(Step& step, const std::string& name) {
+  update_standby(step, {&name, 1}, {});
+  update_name(*edit_fleet(step).mutable_cordoned_switches(), name, false);
 }
 
 }  // namespace zinnia::reconciler

@@ -8,6 +8,8 @@ namespace zinnia::reconciler {
 
 // With defaults applied.
 proto::PlannerSettings get_settings(const StoreCache& store);
+// The usable share of each resource. That of the CPU is lower than max_utilization.
+planner::Load get_utilization_limits(const proto::PlannerSettings& settings);
 // Merges `changes` into the stored settings, unless the result is invalid.
 absl::Status update_settings(Step& step, const proto::PlannerSettings& changes);
 // Seconds since midnight of HH:MM, or nullopt for any other text.
@@ -15,6 +17,8 @@ std::optional<int> parse_time_of_day(const std::string& text);
 
 bool is_cordoned(const StoreCache& store, const proto::Hello& identity);
 bool is_on_standby(const StoreCache& store, const proto::Hello& identity);
+// Whether the switch is on standby, or has left it by a restart since the last spread.
+bool was_vacated(const StoreCache& store, const std::string& name);
 // Whether the switch is neither cordoned nor on standby.
 bool is_in_service(const StoreCache& store, const proto::Hello& identity);
 
@@ -30,5 +34,10 @@ absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
 // Takes the switches `removed` off standby, then puts `added` on standby.
 void update_standby(Step& step, std::span<const std::string> removed,
                     std::span<const std::string> added);
+// Part of every transaction that places replicas on `names`. It ends their standby, and conflicts
+// with a cordon or a deletion that commits first.
+void claim_switches(Step& step, std::span<const std::string> names);
+// Removes the cordon and the standby that name the switch itself.
+void erase_switch_policy(Step& step, const std::string& name);
 
 }  // namespace zinnia::reconciler

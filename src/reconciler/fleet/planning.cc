@@ -8,33 +8,21 @@
 #include "planner/consolidation.h"
 #include "planner/evacuation.h"
 #include "planner/rebalance.h"
+#include "planner/spread.h"
+#include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "spec/request_text.h"
 
 namespace zinnia::reconciler {
 namespace {
 
 using planner::Load;
 
-// The CPU time that a backup spends on a packet's log record, relative to the primary's packet.
-constexpr double kBackupCpuShare = 0.25;
-// CPU load is noisy and not additive, so its limit is this far below max_utilization.
-constexpr double kCpuMargin = 0.1;
+// A consolidation uses this share of the CPU limit, because it knows only the present CPU load and
+// exceeding the limit starts a spread.
+constexpr double kConsolidatedCpuShare = 0.7;
 // A rebalance does not move a vswitch again within this time, whatever the measurements say.
 constexpr double kRebalanceCooldownS = 300;
-
-Load convert_resources(const Resources& resources) {
-  return {{static_cast<double>(resources.flows), static_cast<double>(resources.packets_per_s),
-           static_cast<double>(resources.memory_bytes), 0}};
-}
-
-Load get_capacity(const proto::Hello& identity) {
-  const proto::SwitchCapacity& capacity = identity.capacity();
-  Load load =
-      convert_resources({capacity.flows(), capacity.packets_per_s(), capacity.memory_bytes()});
-  std::ranges::replace(load, 0.0, planner::kInfinity);
-  load[planner::kCpu] = 1;
-  return load;
-}
 
 // A spike, such as that of a state copy, counts as just under `hot_utilization`.
 double get_cpu_load(const Session& session, double hot_utilization) {
@@ -50,45 +38,114 @@ class FleetSnapshot {
         operation_(operation),
         request_(operation.view().request()),
         settings_(get_settings(step.store)) {
-    const double limit = settings_.max_utilization();
-    fleet_.max_utilization = {{limit, limit, limit, limit - kCpuMargin}};
+    fleet_.max_utilization = get_utilization_limits(settings_);
+    if (request_.has_consolidate()) {
+      fleet_.max_utilization[planner::kCpu] *= kConsolidatedCpuShare;
+    }
     add_switches();
     for (const proto::StoreRecord* record : step.store.list_records(kVSwitchPrefix)) {
       add_vswitch(record->vswitch());
     }
     add_site_rtts();
-    if (!request_.has_consolidate()) {
-      attribute_cpu_load();
+    if (request_.has_rebalance()) {
+      add_background_cpu_load();
+    }
+    if (operation.view().id() != 0) {
+      avoid_failed_targets();
     }
   }
 
-  OperationPlan build_plan() {
-    planner::Plan plan;
-    OperationPlan result;
-    if (request_.has_drain()) {
-      avoid_failed_targets();
-      plan = planner::plan_evacuation(fleet_, vacated_hosts_, request_.drain().allow_degraded());
-      result.vacated_switches.assign(operation_.vacated_switches().begin(),
-                                     operation_.vacated_switches().end());
-    } else if (request_.has_rebalance()) {
-      plan = planner::plan_rebalance(fleet_, settings_.hot_utilization(),
-                                     find_site(request_.rebalance().site()));
-    } else {
-      plan = planner::plan_consolidation(fleet_, find_site(request_.consolidate().site()));
+  std::vector<std::string> list_sites_to_spread() const {
+    const double hot = settings_.hot_utilization();
+    std::vector<std::string> names;
+    for (const planner::Index site : planner::list_sites_to_spread(
+             fleet_, {{hot, hot, hot, fleet_.max_utilization[planner::kCpu]}})) {
+      names.push_back(get_name(sites_, site));
     }
+    return names;
+  }
+
+  OperationPlan build_plan() {
+    const planner::Plan plan = run_planner();
+    OperationPlan result{.has_returns = !plan.returned_vswitches.empty()};
     const planner::Assignment before(fleet_);
     for (const planner::Move& move : plan.moves) {
       const proto::Placement& placement = vswitches_[move.vswitch]->placement();
       proto::PlannedMove& planned = *result.moves.Add();
       planned.set_vswitch_id(placement.vswitch_id());
       planned.set_epoch(placement.current().epoch());
-      planned.set_reason(describe_reason(before, move));
+      planned.set_reason(std::ranges::binary_search(plan.returned_vswitches, move.vswitch)
+                             ? "returns displaced replicas"
+                             : describe_reason(before, move));
       for (const planner::Index host : move.replicas) {
         planned.add_switches(identities_[host]->name());
       }
     }
+    add_standby_changes(plan, result);
+    add_findings(plan, before, result);
+    return result;
+  }
+
+ private:
+  using NameIndexes = std::map<std::string, planner::Index>;
+
+  planner::Plan run_planner() const {
+    if (request_.has_drain()) {
+      return planner::plan_evacuation(
+          fleet_, vacated_hosts_,
+          {request_.drain().allow_degraded(), request_.drain().allow_overload()});
+    }
+    const std::string& name = get_site_scope(request_);
+    const planner::Index site = find_index(sites_, name);
+    if (!name.empty() && site == planner::kNoIndex) {
+      return {};
+    }
+    const planner::Index scope = name.empty() ? planner::kNoIndex : site;
+    if (request_.has_rebalance()) {
+      return planner::plan_rebalance(fleet_, settings_.hot_utilization(), scope);
+    }
+    return request_.has_spread() ? planner::plan_spread(fleet_, scope)
+                                 : planner::plan_consolidation(fleet_, scope);
+  }
+
+  bool is_spread_site(const std::string& site) const {
+    return request_.has_spread() &&
+           (request_.spread().site().empty() || request_.spread().site() == site);
+  }
+
+  void add_standby_changes(const planner::Plan& plan, OperationPlan& result) const {
+    if (request_.has_drain()) {
+      result.vacated_switches.assign(operation_.vacated_switches().begin(),
+                                     operation_.vacated_switches().end());
+    }
     for (const planner::Index host : plan.vacated_switches) {
       result.vacated_switches.push_back(identities_[host]->name());
+    }
+    for (const planner::Index host : plan.activated_switches) {
+      result.activated_switches.push_back(identities_[host]->name());
+    }
+    std::vector<std::string> stopped;
+    for (size_t host = 0; host < identities_.size(); ++host) {
+      if (fleet_.switches[host].was_vacated && is_spread_site(identities_[host]->site())) {
+        (fleet_.switches[host].is_available ? result.activated_switches : stopped)
+            .push_back(identities_[host]->name());
+      }
+    }
+    if (!stopped.empty()) {
+      result.warnings.push_back(fmt::format(
+          "switches that stay on standby until they are started: {}", fmt::join(stopped, ", ")));
+    }
+  }
+
+  void add_findings(const planner::Plan& plan, const planner::Assignment& before,
+                    OperationPlan& result) const {
+    if (!plan.unplaced_vswitches.empty() &&
+        planner::plan_evacuation(fleet_, vacated_hosts_, {request_.drain().allow_degraded(), true})
+            .unplaced_vswitches.empty()) {
+      result.blockers.push_back(fmt::format(
+          "the remaining switches would exceed {:.0f}% of their CPU; add switches, or pass "
+          "--allow-overload",
+          100 * planner::kFullUtilization[planner::kCpu]));
     }
     for (const planner::Index vswitch : plan.unplaced_vswitches) {
       result.blockers.push_back(fmt::format(
@@ -101,22 +158,28 @@ class FleetSnapshot {
                       "been moved",
                       describe_utilization(before, host)));
     }
-    return result;
+    for (const planner::Index machine : plan.critical_machines) {
+      result.warnings.push_back(
+          fmt::format("afterwards, the loss of machine {} would overload the rest of its site",
+                      get_name(machines_, machine)));
+    }
   }
 
- private:
-  static planner::Index intern_name(std::map<std::string, planner::Index>& indexes,
-                                    const std::string& name) {
+  static planner::Index intern_name(NameIndexes& indexes, const std::string& name) {
     return indexes.try_emplace(name, indexes.size()).first->second;
   }
 
-  planner::Index find_site(const std::string& name) {
-    return name.empty() ? planner::kNoIndex : sites_.at(name);
+  static planner::Index find_index(const NameIndexes& indexes, const std::string& name) {
+    const planner::Index* index = find_value(indexes, name);
+    return index != nullptr ? *index : planner::kNoIndex;
+  }
+
+  static const std::string& get_name(const NameIndexes& indexes, planner::Index index) {
+    return std::ranges::find(indexes, index, &NameIndexes::value_type::second)->first;
   }
 
   void add_switches() {
     const auto& vacated = operation_.vacated_switches();
-    std::map<std::string, planner::Index> machines;
     for (const proto::StoreRecord* record : step_.store.list_records(kSwitchPrefix)) {
       const proto::Hello& identity = record->switch_record().identity();
       const proto::Member process = step_.state.make_member(identity.name());
@@ -127,14 +190,22 @@ class FleetSnapshot {
       hosts_[identity.name()] = identities_.size();
       identities_.push_back(&identity);
       // A consolidation may reconsider the switches that it has put on standby itself.
-      const bool is_withheld =
-          is_vacated ? request_.has_drain() : is_on_standby(step_.store, identity);
+      const bool is_standby =
+          !is_vacated && is_on_standby(step_.store, identity) && !is_spread_site(identity.site());
+      // A switch on standby that has replicas is still being emptied.
+      const bool is_withheld = is_vacated ? request_.has_drain()
+                                          : is_standby && !step_.store.get_indexes()
+                                                               .vswitches_by_incarnation
+                                                               .get_values(identity.incarnation())
+                                                               .empty();
       fleet_.switches.push_back(
           {.site = intern_name(sites_, identity.site()),
-           .machine = intern_name(machines, identity.machine()),
-           .capacity = get_capacity(identity),
+           .machine = intern_name(machines_, identity.machine()),
+           .capacity = convert_capacity(get_capacity(identity)),
            .is_available = step_.state.get_liveness(process) == Liveness::kAlive,
-           .is_cordoned = identity.gateway() || is_withheld || is_cordoned(step_.store, identity)});
+           .is_cordoned = identity.gateway() || is_withheld || is_cordoned(step_.store, identity),
+           .is_standby = is_standby,
+           .was_vacated = was_vacated(step_.store, identity.name())});
     }
   }
 
@@ -147,15 +218,20 @@ class FleetSnapshot {
       vswitch.replicas.push_back(hosts_.at(member->switch_name()));
       vswitch.is_pinned |= step_.state.is_gone(*member) && !request_.has_drain();
     }
-    vswitch.is_pinned |= !is_idle(record) || !fleet_.switches[vswitch.replicas[0]].is_available ||
-                         (request_.has_rebalance() && record.rebalanced_at_s() != 0 &&
-                          step_.unix_time_s < record.rebalanced_at_s() + kRebalanceCooldownS);
+    vswitch.is_pinned |= !is_idle(record) || !fleet_.switches[vswitch.replicas[0]].is_available;
+    vswitch.is_in_cooldown = record.rebalanced_at_s() != 0 &&
+                             step_.unix_time_s < record.rebalanced_at_s() + kRebalanceCooldownS;
+    for (const std::string& name : record.home_switches()) {
+      vswitch.home.push_back(find_index(hosts_, name));
+    }
     Resources demand = step_.state.get_demand(placement);
     if (request_.has_consolidate()) {
-      demand.raise_to(step_.state.load_history.get_peak(step_.store, placement.vswitch_id()));
+      Resources peak = step_.state.load_history.get_peak(step_.store, placement.vswitch_id());
+      peak.cpu = 0;
+      demand.raise_to(peak);
     }
-    vswitch.primary_load = convert_resources(demand);
-    vswitch.backup_load = convert_resources(get_backup_demand(demand));
+    vswitch.primary_load = convert_usage(demand);
+    vswitch.backup_load = convert_usage(get_backup_demand(demand));
 
     const proto::SliceSpec& slice = step_.store.get_slice_of(record).spec();
     vswitch.site_diversity = slice.site_diversity();
@@ -175,10 +251,10 @@ class FleetSnapshot {
     }
   }
 
-  // Only a drain moves replicas between sites.
+  // Only a drain and a spread choose among sites.
   void add_site_rtts() {
     fleet_.site_rtts_ms.resize(sites_.size());
-    if (request_.has_drain()) {
+    if (request_.has_drain() || request_.has_spread()) {
       for (const auto& [from_name, from] : sites_) {
         fleet_.site_rtts_ms[from].resize(sites_.size());
         for (const auto& [to_name, to] : sites_) {
@@ -190,33 +266,16 @@ class FleetSnapshot {
     }
   }
 
-  // Divides each switch's measured CPU load among its replicas in proportion to their packets.
-  void attribute_cpu_load() {
-    std::vector<double> packet_rates(fleet_.switches.size());
-    for (const planner::VSwitch& vswitch : fleet_.vswitches) {
-      for (size_t index = 0; index < vswitch.replicas.size(); ++index) {
-        packet_rates[vswitch.replicas[index]] +=
-            vswitch.primary_load[planner::kPackets] * (index == 0 ? 1 : kBackupCpuShare);
-      }
-    }
-    std::vector<double> cpu_loads(fleet_.switches.size());
-    for (size_t host = 0; host < cpu_loads.size(); ++host) {
+  // Preemption makes a switch hot too, although no vswitch is charged for it.
+  void add_background_cpu_load() {
+    const planner::Assignment assignment(fleet_);
+    for (planner::Index host = 0; host < identities_.size(); ++host) {
       const Session* session =
           step_.state.observations.find_session(identities_[host]->incarnation());
       if (session != nullptr && !identities_[host]->gateway()) {
-        cpu_loads[host] = get_cpu_load(*session, settings_.hot_utilization());
-      }
-      fleet_.switches[host].background[planner::kCpu] = cpu_loads[host];
-    }
-    for (planner::VSwitch& vswitch : fleet_.vswitches) {
-      const planner::Index primary = vswitch.replicas.front();
-      const double cpu_load = cpu_loads[primary] * vswitch.primary_load[planner::kPackets] /
-                              std::max(packet_rates[primary], 1.0);
-      vswitch.primary_load[planner::kCpu] = cpu_load;
-      vswitch.backup_load[planner::kCpu] = cpu_load * kBackupCpuShare;
-      for (size_t index = 0; index < vswitch.replicas.size(); ++index) {
-        fleet_.switches[vswitch.replicas[index]].background[planner::kCpu] -=
-            vswitch.get_load(index)[planner::kCpu];
+        fleet_.switches[host].background[planner::kCpu] =
+            get_cpu_load(*session, settings_.hot_utilization()) -
+            assignment.get_usage(host)[planner::kCpu];
       }
     }
   }
@@ -231,7 +290,7 @@ class FleetSnapshot {
         names.push_back(view.target());
         for (const std::string& name : names) {
           if (name != view.source() && std::ranges::count(view.former_backups(), name) == 0) {
-            avoided[move.vswitch_id()].push_back(hosts_.at(name));
+            avoided[move.vswitch_id()].push_back(find_index(hosts_, name));
           }
         }
       }
@@ -262,6 +321,9 @@ class FleetSnapshot {
     if (request_.has_rebalance()) {
       return "relieves " + describe_utilization(before, host);
     }
+    if (request_.has_spread()) {
+      return "spreads from " + describe_utilization(before, host);
+    }
     return fmt::format("{} switch {}", request_.has_drain() ? "drains" : "consolidates from",
                        identities_[host]->name());
   }
@@ -273,8 +335,9 @@ class FleetSnapshot {
   planner::Fleet fleet_;
   std::vector<const proto::Hello*> identities_;
   std::vector<const proto::VSwitchRecord*> vswitches_;
-  std::map<std::string, planner::Index> hosts_;
-  std::map<std::string, planner::Index> sites_;
+  NameIndexes hosts_;
+  NameIndexes machines_;
+  NameIndexes sites_;
   std::vector<planner::Index> vacated_hosts_;
 };
 
@@ -284,6 +347,16 @@ OperationPlan plan_operation(const Step& step, const proto::OperationRecord& ope
   return FleetSnapshot(step, operation).build_plan();
 }
 
+OperationPlan plan_request(const Step& step, const proto::OperationRequest& request) {
+  proto::OperationRecord operation;
+  *operation.mutable_view()->mutable_request() = request;
+  return plan_operation(step, operation);
+}
+
+std::vector<std::string> list_sites_to_spread(const Step& step) {
+  return FleetSnapshot(step, proto::OperationRecord::default_instance()).list_sites_to_spread();
+}
+
 bool has_hotspot(const ClusterState& state, double hot_utilization) {
   return std::ranges::any_of(state.observations.get_sessions(), [&](const auto& entry) {
     const Session& session = entry.second;
@@ -291,10 +364,11 @@ bool has_hotspot(const ClusterState& state, double hot_utilization) {
     for (const auto& [id, load] : session.loads) {
       total += load.resources;
     }
-    Load usage = convert_resources(total);
+    Load usage = convert_usage(total);
     usage[planner::kCpu] = get_cpu_load(session, hot_utilization);
     return session.reachable && !session.identity.gateway() &&
-           planner::compute_utilization(usage, get_capacity(session.identity)) > hot_utilization;
+           planner::compute_utilization(usage, convert_capacity(get_capacity(session.identity))) >
+               hot_utilization;
   });
 }
 

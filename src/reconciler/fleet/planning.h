@@ -10,14 +10,24 @@ struct OperationPlan {
   google::protobuf::RepeatedPtrField<proto::PlannedMove> moves;
   // Sorted.
   std::vector<std::string> vacated_switches;
+  // They leave standby when the plan is installed.
+  std::vector<std::string> activated_switches;
   // Vswitches that a drain cannot place, or hotspots that a rebalance cannot relieve.
   std::vector<std::string> blockers;
+  std::vector<std::string> warnings;
+  // Whether a move returns displaced replicas.
+  bool has_returns = false;
 };
 
-// Plans a drain, rebalance or consolidation from the present state. For a drain, and for a
+// Plans a drain, rebalance, consolidation or spread from the present state. For a drain, and for a
 // consolidation that is planned again, `operation` lists the switches that it has cordoned or put
 // on standby.
 OperationPlan plan_operation(const Step& step, const proto::OperationRecord& operation);
+// The first plan of a rebalance or a spread.
+OperationPlan plan_request(const Step& step, const proto::OperationRequest& request);
+
+// The consolidated sites whose load has outgrown their switches in service.
+std::vector<std::string> list_sites_to_spread(const Step& step);
 
 // Whether a connected switch is above `hot_utilization`. Much cheaper than a plan.
 bool has_hotspot(const ClusterState& state, double hot_utilization);

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/address.h"
+#include "reconciler/fleet/blockers.h"
+#include "reconciler/fleet/fleet_policy.h"
 #include "spec/slice_validation.h"
 
 namespace zinnia::reconciler {
@@ -65,6 +67,33 @@ void register_switch(Step& step, const std::string& name) {
                                       format_address({session.identity.address()})));
     return;
   }
+}
+
+absl::Status delete_switch(Step& step, const std::string& name) {
+  if (step.store.find_switch(name) == nullptr) {
+    return absl::NotFoundError(fmt::format("unknown switch \"{}\"", name));
+  }
+  if (step.state.is_reachable(step.state.make_member(name))) {
+    return absl::FailedPreconditionError(
+        fmt::format("switch {0} is connected; run `zinnia drain {0}` and stop it first", name));
+  }
+  // A member without a switch record would count as restarted, although it may have its memory.
+  std::vector<std::string> blockers;
+  add_blockers(step.state, name, blockers);
+  for (const proto::StoreRecord* record : step.store.list_records(kVSwitchPrefix)) {
+    if (std::ranges::count(list_named_members(record->vswitch().placement()), name,
+                           &proto::Member::switch_name) != 0) {
+      blockers.push_back(fmt::format("vswitch {} has not replaced switch {}",
+                                     step.store.get_full_name(record->vswitch()), name));
+    }
+  }
+  if (!blockers.empty()) {
+    return absl::FailedPreconditionError("cannot delete a switch in use: " + blockers.front());
+  }
+  erase_switch_policy(step, name);
+  step.erase_record(make_key(kSwitchPrefix, name));
+  step.events.push_back(fmt::format("switch {} is deleted", name));
+  return absl::OkStatus();
 }
 
 }  // namespace zinnia::reconciler

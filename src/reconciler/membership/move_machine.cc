@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "reconciler/fleet/candidates.h"
+#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/home_switches.h"
 #include "reconciler/membership/move_failure.h"
 #include "reconciler/timeouts.h"
 
@@ -290,6 +292,7 @@ void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
     const std::string& name = member.switch_name();
     const proto::Member* kept = find_member(current, member.incarnation());
     if (kept == nullptr) {
+      claim_switches(vswitch.step, {&name, 1});
       proto::Learner learner;
       *learner.mutable_member() = member;
       *learner.mutable_snapshot_source() = choose_snapshot_source(vswitch, edited, member);
@@ -370,8 +373,12 @@ void record_handoff(const VSwitchStep& vswitch) {
     return;
   }
   const proto::ReplicaSet& pending = vswitch.placement.pending();
+  const proto::MoveRecord* move = find_started_move(vswitch);
+  if (move != nullptr) {
+    update_home_switches(vswitch.state.store, *move, vswitch.placement, vswitch.edit_record());
+  }
   vswitch.install_replica_set(pending, Placement::ORIGIN_HANDOFF);
-  if (const proto::MoveRecord* move = find_started_move(vswitch)) {
+  if (move != nullptr) {
     finish_if_committed(vswitch, *move, pending.epoch());
   }
 }

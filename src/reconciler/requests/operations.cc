@@ -138,8 +138,8 @@ absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequ
   }
   if (request.kind_case() == proto::OperationRequest::KIND_NOT_SET) {
     return absl::InvalidArgumentError(
-        "an operation needs one of move, cordon, uncordon, drain, rebalance, consolidate and "
-        "configure");
+        "an operation needs one of move, cordon, uncordon, drain, rebalance, consolidate, spread, "
+        "delete_switch and configure");
   }
   if (request.has_move() && (request.move().slice().empty() || request.move().to().empty())) {
     return absl::InvalidArgumentError("an operation needs move.slice and move.to");

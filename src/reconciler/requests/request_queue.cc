@@ -187,6 +187,10 @@ void RequestQueue::handle_result(RequestId id, TransactionOutcome outcome) {
 
 void RequestQueue::run_request(RequestId id, Request& request, Step step) {
   absl::Status status = evaluate_request(step, request);
+  if (absl::IsAborted(status)) {
+    // The placement waits for a measurement, and the next poll evaluates the request again.
+    return;
+  }
   status.Update(check_placement_writes(step));
   if (!status.ok() || !step.has_writes() || is_dry_run(request.body)) {
     complete_request(id, status, step.has_writes() ? &step : nullptr);

@@ -189,6 +189,7 @@ std::vector<proto::AttachmentView> build_attachment_views(const ClusterState& st
 proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hello& identity) {
   proto::SwitchView view;
   view.set_name(identity.name());
+  view.set_version(identity.version());
   view.set_site(identity.site());
   view.set_machine(identity.machine());
   view.set_address(format_address({identity.address()}));

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "reconciler/fleet/candidates.h"
+#include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/slice_adoption.h"
@@ -138,15 +139,14 @@ absl::Status create_vswitch(Step& step, ReplicaSelector& selector, const proto::
     request.site = step.state.get_identity(slice.spec().attachments(0).gateway()).site();
   }
   auto names = selector.select_replicas({}, request);
-  if (!names.ok() && request.site != spec.site()) {
+  if (!names.ok() && !absl::IsAborted(names.status()) && request.site != spec.site()) {
     request.site = spec.site();
     names = selector.select_replicas({}, request);
   }
   if (!names.ok()) {
     return add_field_path(names.status(), path);
   }
-  // A cordon that commits first must prevent the placement.
-  step.require_unchanged(kFleetKey);
+  claim_switches(step, *names);
   proto::VSwitchRecord& record = step.edit_vswitch(slice.vswitches(index).id());
   proto::Placement& placement = *record.mutable_placement();
   record.set_slice_name(slice.spec().name());

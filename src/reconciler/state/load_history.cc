@@ -46,18 +46,30 @@ void LoadHistory::record_report(const StoreCache& store, const Session& session,
       peaks_[{id, period_end_s_}].raise_to(load.resources);
     }
   }
+  record_rtts(store, session, report.peer_rtts_ns());
+}
+
+void LoadHistory::record_rtts(const StoreCache& store, const Session& session,
+                              const google::protobuf::Map<uint64_t, uint64_t>& rtts_ns) {
   // The lowest sample of a report is the least affected by queueing.
-  std::map<std::string, uint64_t> rtts_ns;
-  for (const auto& [address, rtt_ns] : report.peer_rtts_ns()) {
+  std::map<std::string, uint64_t> site_rtts_ns;
+  for (const auto& [address, rtt_ns] : rtts_ns) {
     const auto& sites = store.get_indexes().sites_by_address.get_values(address);
     if (!sites.empty() && sites.begin()->first != session.identity.site()) {
-      uint64_t& lowest_ns = rtts_ns.try_emplace(sites.begin()->first, rtt_ns).first->second;
+      uint64_t& lowest_ns = site_rtts_ns.try_emplace(sites.begin()->first, rtt_ns).first->second;
       lowest_ns = std::min(lowest_ns, rtt_ns);
     }
   }
-  for (const auto& [site, rtt_ns] : rtts_ns) {
+  for (const auto& [site, rtt_ns] : site_rtts_ns) {
     site_rtts_ms_[std::minmax(site, session.identity.site())] = static_cast<double>(rtt_ns) / 1e6;
+    set_rtt_pending(site, session.identity.site(), false);
   }
+}
+
+void LoadHistory::set_rtt_pending(const std::string& first, const std::string& second,
+                                  bool is_pending) {
+  pending_rtts_.update(first, second, is_pending);
+  pending_rtts_.update(second, first, is_pending);
 }
 
 Resources LoadHistory::get_peak(const StoreCache& store, EndpointId id) const {

@@ -14,6 +14,9 @@ class LoadHistory {
   // Call after `session` has recorded `report`.
   void record_report(const StoreCache& store, const Session& session,
                      const proto::LoadReport& report);
+  // `rtts_ns` is indexed by tunnel address.
+  void record_rtts(const StoreCache& store, const Session& session,
+                   const google::protobuf::Map<uint64_t, uint64_t>& rtts_ns);
 
   // The highest load of the window, per resource, including the store's checkpoint.
   Resources get_peak(const StoreCache& store, EndpointId id) const;
@@ -22,6 +25,11 @@ class LoadHistory {
   // The operator's setting, or else the latest measurement, or else infinity.
   double get_site_rtt_ms(const StoreCache& store, const std::string& first,
                          const std::string& second) const;
+  // Marks a pair of sites whose first measurement is under way.
+  void set_rtt_pending(const std::string& first, const std::string& second, bool is_pending);
+  bool has_pending_rtt(const std::string& site) const {
+    return !pending_rtts_.get_values(site).empty();
+  }
 
  private:
   // A vswitch and the Unix time at which a period ends.
@@ -35,6 +43,7 @@ class LoadHistory {
   std::map<PeakKey, Resources> peaks_;
   // By sorted pair of sites.
   std::map<std::pair<std::string, std::string>, double> site_rtts_ms_;
+  Index<std::string, std::string> pending_rtts_;
 };
 
 }  // namespace zinnia::reconciler

@@ -8,11 +8,14 @@ namespace {
 // Reports that queued during a stall follow each other closely, and would measure the burst.
 constexpr uint64_t kMinLoadIntervalNs = 500'000'000;
 constexpr double kCpuAverageWeight = 0.4;
+// CPU time beyond this is not caused by the packets, but for example by a state copy.
+constexpr double kMaxCpuPerPacketS = 50e-6;
 
-void record_load(Session& session, const proto::LoadReport& report) {
+// Returns false if the report is ignored.
+bool record_load(Session& session, const proto::LoadReport& report) {
   if (session.report_time_ns != 0 && report.time_ns() > session.report_time_ns &&
       report.time_ns() - session.report_time_ns < kMinLoadIntervalNs) {
-    return;
+    return false;
   }
   const bool has_interval =
       session.report_time_ns != 0 && report.time_ns() > session.report_time_ns;
@@ -39,10 +42,22 @@ void record_load(Session& session, const proto::LoadReport& report) {
   session.cpu_utilization = compute_rate(session.busy_ns, report.busy_ns()) / 1e9;
   session.average_cpu_utilization +=
       kCpuAverageWeight * (session.cpu_utilization - session.average_cpu_utilization);
+  const double work = std::min(session.cpu_utilization,
+                               compute_rate(session.thread_cpu_ns, report.thread_cpu_ns()) / 1e9);
+  session.average_work += kCpuAverageWeight * (work - session.average_work);
+  session.thread_cpu_ns = report.thread_cpu_ns();
   session.report_time_ns = report.time_ns();
   session.busy_ns = report.busy_ns();
   session.drops = report.drops();
   session.memory_bytes = report.memory_bytes();
+  return true;
+}
+
+bool is_primary(const Session& session, EndpointId id) {
+  const proto::VSwitchStatus* status = find_value(session.vswitches, id);
+  return status != nullptr &&
+         std::ranges::count(status->replicas(), proto::ReplicaStatus::ROLE_PRIMARY,
+                            &proto::ReplicaStatus::role) != 0;
 }
 
 template <typename Status>
@@ -96,14 +111,40 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
   if (!message.predecessor().empty() && session.predecessors.insert(message.predecessor()).second) {
     changes_.incarnations.insert(session.identity.incarnation());
   }
-  if (message.has_load()) {
-    record_load(session, message.load());
+  if (message.has_load() && record_load(session, message.load())) {
+    attribute_cpu_load(session);
   }
   for (const proto::VSwitchStatus& status : message.vswitches()) {
     record_status(session, session.vswitches, status.vswitch_id(), status);
+    if (status.removed()) {
+      packet_rates_.erase(status.vswitch_id());
+    }
   }
   for (const proto::AttachmentStatus& status : message.attachments()) {
     record_status(session, session.attachments, status.attachment_id(), status);
+  }
+}
+
+// Divides the switch's CPU load among its replicas in proportion to their packets.
+void Observations::attribute_cpu_load(Session& session) {
+  double total_packets_per_s = 0;
+  for (const auto& [id, load] : session.loads) {
+    const auto packets_per_s = static_cast<double>(load.resources.packets_per_s);
+    total_packets_per_s += packets_per_s;
+    if (is_primary(session, id)) {
+      packet_rates_[id] = packets_per_s;
+    } else if (const double* primary_rate = find_value(packet_rates_, id)) {
+      total_packets_per_s += kBackupCpuShare * *primary_rate;
+    }
+  }
+  session.average_packets_per_s +=
+      kCpuAverageWeight * (total_packets_per_s - session.average_packets_per_s);
+  // The cost of a packet falls as the rate rises, so it is not extrapolated to a higher rate.
+  const double cpu_per_packet_s = std::min(
+      session.average_work / std::max({session.average_packets_per_s, total_packets_per_s, 1.0}),
+      kMaxCpuPerPacketS);
+  for (auto& [id, load] : session.loads) {
+    load.resources.cpu = cpu_per_packet_s * static_cast<double>(load.resources.packets_per_s);
   }
 }
 

@@ -36,11 +36,16 @@ struct Session {
   std::map<EndpointId, EndpointLoad> loads;
   uint64_t report_time_ns = 0;
   uint64_t busy_ns = 0;
+  uint64_t thread_cpu_ns = 0;
   google::protobuf::Map<std::string, uint64_t> drops;
   uint64_t memory_bytes = 0;
   double cpu_utilization = 0;
   // An exponential average over a few reports.
   double average_cpu_utilization = 0;
+  // Averaged likewise: the CPU load without preemption, and the packet rate that causes it, in
+  // which a backup's packets count with kBackupCpuShare.
+  double average_work = 0;
+  double average_packets_per_s = 0;
 };
 
 // The switches whose reachability or suspicions changed, and the addresses that this concerns.
@@ -75,6 +80,7 @@ class Observations {
  private:
   void set_reachable(Session& session, bool reachable, Time now);
   void update_suspicions(Session& session);
+  void attribute_cpu_load(Session& session);
 
   HashedOrderedMap<Session> sessions_;
   absl::flat_hash_map<ConnectionId, Session*> connections_;
@@ -83,6 +89,8 @@ class Observations {
   // last_heard of each reachable session.
   std::set<std::pair<Time, IncarnationId>> silence_queue_;
   LivenessChanges changes_;
+  // Of each vswitch, as last reported by a primary.
+  absl::flat_hash_map<EndpointId, double> packet_rates_;
 };
 
 }  // namespace zinnia::reconciler

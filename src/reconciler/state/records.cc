@@ -104,7 +104,8 @@ bool is_finished(const proto::OperationRecord& operation) {
 
 bool is_planned(const proto::OperationRecord& operation) {
   const proto::OperationRequest& request = operation.view().request();
-  return request.has_drain() || request.has_rebalance() || request.has_consolidate();
+  return request.has_drain() || request.has_rebalance() || request.has_consolidate() ||
+         request.has_spread();
 }
 
 bool is_idle(const proto::VSwitchRecord& vswitch) {

@@ -64,7 +64,7 @@ proto::ReplicaSet get_deciding_set(const proto::VSwitchRecord& vswitch);
 bool is_handoff_possible(const proto::Placement& placement);
 bool is_finished(const proto::MoveRecord& move);
 bool is_finished(const proto::OperationRecord& operation);
-// Whether the operation is a drain, a rebalance or a consolidation.
+// Whether the operation is a drain, a rebalance, a consolidation or a spread.
 bool is_planned(const proto::OperationRecord& operation);
 // Whether the vswitch has no unfinished move and no recovery.
 bool is_idle(const proto::VSwitchRecord& vswitch);

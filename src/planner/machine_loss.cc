@@ -1,0 +1,136 @@
+#include "planner/machine_loss.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace zinnia::planner {
+namespace {
+
+// A replacement goes to the best of this many switches, and further only if none has capacity.
+constexpr size_t kTargetSampleSize = 32;
+
+// Simulates the repairs that follow the loss of one machine.
+class MachineLoss {
+ public:
+  MachineLoss(const Fleet& fleet, const Assignment& assignment, std::span<const Index> hosts,
+              Index machine)
+      : fleet_(fleet), assignment_(assignment), hosts_(hosts), machine_(machine) {}
+
+  // Returns false if the new replica or the primary role overloads every possible switch.
+  bool repair_vswitch(Index index) {
+    const VSwitch& vswitch = fleet_.vswitches[index];
+    std::vector<Index> replicas = assignment_.get_replicas(index);
+    const auto is_lost = [&](Index host) { return fleet_.switches[host].machine == machine_; };
+    const bool needs_primary = is_lost(replicas.front());
+    std::erase_if(replicas, is_lost);
+    Index replacement = choose_replacement(index, vswitch.get_load(needs_primary ? 0 : 1));
+    if (needs_primary && replacement != kNoIndex &&
+        predict_utilization(replacement, vswitch.primary_load) > 1) {
+      replacement = choose_replacement(index, vswitch.backup_load);
+    }
+    if (replacement != kNoIndex) {
+      replicas.push_back(replacement);
+      if (!add_load(replacement, vswitch.backup_load)) {
+        return false;
+      }
+    }
+    const Load role_load = vswitch.primary_load - vswitch.backup_load;
+    const auto get_rank = [&](Index host) { return predict_utilization(host, role_load); };
+    return !needs_primary || replicas.empty() ||
+           add_load(std::ranges::min(replicas, {}, get_rank), role_load);
+  }
+
+ private:
+  // Relative to kFullUtilization, among the resources that `load` increases.
+  double predict_utilization(Index host, const Load& load) const {
+    Load usage = assignment_.get_usage(host) + load;
+    if (const auto added = added_loads_.find(host); added != added_loads_.end()) {
+      usage = usage + added->second;
+    }
+    for (const Resource resource : kResources) {
+      usage[resource] = load[resource] > 0 ? usage[resource] / kFullUtilization[resource] : 0;
+    }
+    return compute_utilization(usage, fleet_.switches[host].capacity);
+  }
+
+  bool add_load(Index host, const Load& load) {
+    const bool fits = predict_utilization(host, load) <= 1;
+    added_loads_[host] = added_loads_[host] + load;
+    return fits;
+  }
+
+  Index choose_replacement(Index vswitch, const Load& load) {
+    std::pair best(kInfinity, kNoIndex);
+    for (size_t count = 0; count < hosts_.size() && (count < kTargetSampleSize || best.first > 1);
+         ++count) {
+      const Index host = hosts_[next_host_index_++ % hosts_.size()];
+      if (assignment_.is_machine_free(vswitch, kNoIndex, host)) {
+        best = std::min(best, {predict_utilization(host, load), host});
+      }
+    }
+    return best.second;
+  }
+
+  const Fleet& fleet_;
+  const Assignment& assignment_;
+  std::span<const Index> hosts_;
+  Index machine_;
+  std::map<Index, Load> added_loads_;
+  size_t next_host_index_ = 0;
+};
+
+}  // namespace
+
+size_t count_machines(const Fleet& fleet, std::span<const Index> hosts) {
+  std::set<Index> machines;
+  for (const Index host : hosts) {
+    machines.insert(fleet.switches[host].machine);
+  }
+  return machines.size();
+}
+
+bool has_machine_reserve(const Fleet& fleet, std::span<const Index> hosts, const Load& total,
+                         const Load& max_utilization) {
+  return std::ranges::all_of(kResources, [&](Resource resource) {
+    std::map<Index, double> limits_by_machine;
+    double sum = 0;
+    double largest = 0;
+    for (const Index host : hosts) {
+      // The bound keeps the sums finite.
+      const double limit =
+          std::min(max_utilization[resource] * fleet.switches[host].capacity[resource],
+                   2 * std::max(total[resource], 0.0));
+      sum += limit;
+      largest = std::max(largest, limits_by_machine[fleet.switches[host].machine] += limit);
+    }
+    return total[resource] <= sum - largest;
+  });
+}
+
+Index find_critical_machine(const Fleet& fleet, const Assignment& assignment,
+                            std::span<const Index> hosts) {
+  std::vector<bool> is_listed(fleet.switches.size());
+  for (const Index host : hosts) {
+    is_listed[host] = true;
+  }
+  std::map<Index, std::vector<Index>> vswitches_by_machine;
+  for (Index vswitch = 0; vswitch < fleet.vswitches.size(); ++vswitch) {
+    for (const Index host : assignment.get_replicas(vswitch)) {
+      if (is_listed[host]) {
+        vswitches_by_machine[fleet.switches[host].machine].push_back(vswitch);
+      }
+    }
+  }
+  for (auto& [machine, vswitches] : vswitches_by_machine) {
+    sort_largest_first(fleet, vswitches,
+                       [&](Index host) { return fleet.switches[host].machine == machine; });
+    MachineLoss loss(fleet, assignment, hosts, machine);
+    if (!std::ranges::all_of(vswitches, [&](Index index) { return loss.repair_vswitch(index); })) {
+      return machine;
+    }
+  }
+  return kNoIndex;
+}
+
+}  // namespace zinnia::planner

@@ -1,0 +1,165 @@
+#include "planner/spread.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "planner/home_return.h"
+#include "planner/machine_loss.h"
+
+namespace zinnia::planner {
+namespace {
+
+// A replica moves only if that lowers its cost below this share, so that noise moves nothing.
+constexpr double kMaxCostRatio = 0.9;
+// A site counts as nearer only if its RTT is lower by this share and by this time.
+constexpr double kMaxRttRatio = 0.7;
+constexpr double kMinRttGainMs = 1;
+constexpr int kMaxPassCount = 16;
+
+class Spread {
+ public:
+  Spread(const Fleet& fleet, Index site) : fleet_(fleet), assignment_(fleet), site_(site) {}
+
+  Plan build_plan() {
+    Plan plan{.returned_vswitches = return_replicas(fleet_, site_, assignment_)};
+    std::vector<Index> vswitches;
+    for (Index index = 0; index < fleet_.vswitches.size(); ++index) {
+      if (fleet_.can_move(index)) {
+        vswitches.push_back(index);
+        move_backups_nearer(index);
+      }
+    }
+    sort_largest_first(fleet_, vswitches, [](Index) { return true; });
+    bool has_changed = true;
+    for (int pass = 0; pass < kMaxPassCount && has_changed; ++pass) {
+      has_changed = false;
+      for (const Index index : vswitches) {
+        has_changed |= relocate_replica(index) || exchange_roles(index);
+      }
+    }
+    plan.moves = assignment_.list_moves();
+    return plan;
+  }
+
+ private:
+  Index get_site(Index host) const { return fleet_.switches[host].site; }
+  bool is_selected(Index host) const { return site_ == kNoIndex || get_site(host) == site_; }
+
+  Index find_target(Index index, size_t replica, Index site, const Load& max_utilization) const {
+    return assignment_.find_target(index, replica, site, max_utilization,
+                                   fleet_.vswitches[index].avoided_switches);
+  }
+
+  void move_backups_nearer(Index index) {
+    const std::vector<Index>& replicas = assignment_.get_replicas(index);
+    const Index origin = get_site(replicas.front());
+    const std::vector<double>& rtts_ms = fleet_.site_rtts_ms[origin];
+    for (size_t backup = 1; backup < replicas.size() && is_selected(replicas.front()); ++backup) {
+      for (Index site = 0; site < rtts_ms.size() && get_site(replicas[backup]) != origin; ++site) {
+        const double rtt_ms = rtts_ms[get_site(replicas[backup])];
+        const bool is_nearer = site == origin
+                                   ? !fleet_.vswitches[index].site_diversity
+                                   : rtt_ms != kInfinity && rtts_ms[site] < kMaxRttRatio * rtt_ms &&
+                                         rtts_ms[site] < rtt_ms - kMinRttGainMs;
+        const Index target =
+            is_nearer ? find_target(index, backup, site, fleet_.max_utilization) : kNoIndex;
+        if (target != kNoIndex) {
+          assignment_.set_replica(index, backup, target);
+        }
+      }
+    }
+  }
+
+  // Moves the replica that gains most, and returns whether there is one.
+  bool relocate_replica(Index index) {
+    const std::vector<Index>& replicas = assignment_.get_replicas(index);
+    std::tuple<double, size_t, Index> best{0, 0, kNoIndex};
+    for (size_t replica = 0; replica < replicas.size(); ++replica) {
+      const Index host = replicas[replica];
+      const Index target = is_selected(host)
+                               ? find_target(index, replica, get_site(host), kOverloadUtilization)
+                               : kNoIndex;
+      if (target != kNoIndex) {
+        const double gain = kMaxCostRatio * assignment_.compute_cost(index, replica, host) -
+                            assignment_.compute_cost(index, replica, target);
+        best = std::max(best, {gain, replica, target});
+      }
+    }
+    const auto [gain, replica, target] = best;
+    if (target != kNoIndex) {
+      assignment_.set_replica(index, replica, target);
+    }
+    return target != kNoIndex;
+  }
+
+  bool exchange_roles(Index index) {
+    const VSwitch& vswitch = fleet_.vswitches[index];
+    const std::vector<Index>& replicas = assignment_.get_replicas(index);
+    const Index primary = replicas.front();
+    const auto compute_role_cost = [&](Index host) {
+      return assignment_.compute_cost(index, 0, host) - assignment_.compute_cost(index, 1, host);
+    };
+    for (size_t backup = 1; backup < replicas.size() && is_selected(primary); ++backup) {
+      const Index host = replicas[backup];
+      if (fleet_.switches[host].accepts_replicas() && get_site(host) == get_site(primary) &&
+          compute_role_cost(host) < kMaxCostRatio * compute_role_cost(primary) &&
+          assignment_.has_capacity(host, vswitch.primary_load - vswitch.backup_load,
+                                   kOverloadUtilization)) {
+        assignment_.promote_backup(index, backup);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  const Fleet& fleet_;
+  Assignment assignment_;
+  Index site_;
+};
+
+}  // namespace
+
+Plan plan_spread(const Fleet& fleet, Index site) { return Spread(fleet, site).build_plan(); }
+
+std::vector<Index> list_sites_to_spread(const Fleet& fleet, const Load& max_utilization) {
+  std::vector<bool> has_oversized_replica(fleet.switches.size());
+  for (const VSwitch& vswitch : fleet.vswitches) {
+    for (size_t index = 0; index < vswitch.replicas.size(); ++index) {
+      const Index host = vswitch.replicas[index];
+      if (exceeds_limit(vswitch.get_load(index), fleet.switches[host].capacity,
+                        fleet.max_utilization)) {
+        has_oversized_replica[host] = true;
+      }
+    }
+  }
+  std::set<Index> consolidated_sites;
+  for (const Switch& host : fleet.switches) {
+    if (host.was_vacated && !host.is_cordoned) {
+      consolidated_sites.insert(host.site);
+    }
+  }
+  const Assignment assignment(fleet);
+  std::vector<Index> sites;
+  for (const Index site : consolidated_sites) {
+    std::vector<Index> hosts = assignment.get_hosts(site);
+    Load total{};
+    bool has_hotspot = false;
+    for (const Index host : hosts) {
+      total = total + assignment.get_usage(host);
+      has_hotspot |=
+          !has_oversized_replica[host] &&
+          exceeds_limit(assignment.get_usage(host), fleet.switches[host].capacity, max_utilization);
+    }
+    const bool can_add_reserve =
+        count_machines(fleet, hosts) > 1 &&
+        std::erase_if(hosts, [&](Index host) { return fleet.switches[host].was_vacated; }) > 0;
+    if (has_hotspot ||
+        (can_add_reserve && !has_machine_reserve(fleet, hosts, total, max_utilization))) {
+      sites.push_back(site);
+    }
+  }
+  return sites;
+}
+
+}  // namespace zinnia::planner
