@@ -51,7 +51,7 @@ void measure_evacuation(benchmark::State& state) {
     fleet.switches[host].is_cordoned = true;
     hosts.push_back(host);
   }
-  measure_planner(state, [&] { return plan_evacuation(fleet, hosts, false); });
+  measure_planner(state, [&] { return plan_evacuation(fleet, hosts); });
 }
 
 void add_fleet_sizes(benchmark::internal::Benchmark* benchmark) {
