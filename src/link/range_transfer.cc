@@ -92,12 +92,15 @@ void RangeClient::handle_segment(const RangeHeader& header, const Segment& segme
   if (header.range.is_empty()) {
     is_exhausted_ = true;
     next_offset_ = 0;
+    download_.reset();
     return;
   }
   if (header.range.begin < request_.range.begin || header.range.end > request_.range.end) {
     return;
   }
-  if (download_ == nullptr) {
+  // A holder that had given up starts again, perhaps with less.
+  if (download_ == nullptr || header.range.begin > download_->stream.get_position() ||
+      header.range.end != download_->end) {
     download_ = std::make_unique<Download>(transfers_.slice_.local.allocator, header.range);
   }
   download_->stream.handle_segment(download_->stream.get_sender(0, holder_), segment, {}, now);
@@ -130,15 +133,14 @@ void RangeClient::store_records(Time now) {
   }
 }
 
-void RangeClient::send_request(const LinkStreamId& stream, Time now) {
-  SliceContext& slice = transfers_.slice_;
-  retry_.record_attempt(now, 2 * slice.estimate_rtt(holder_));
+// Returns false if the holder has been asked for every hole.
+bool RangeClient::select_range(const LinkStreamId& stream) {
   const std::span<const ByteRange> holes = queue_->get_holes();
   const auto hole = std::ranges::upper_bound(holes, next_offset_, {}, &ByteRange::end);
   if (hole == holes.end()) {
     is_exhausted_ = true;
     next_offset_ = 0;
-    return;
+    return false;
   }
   // An unanswered request keeps its ID, so that a slow answer still counts.
   const ByteRange range{std::max(hole->begin, next_offset_), holes.back().end};
@@ -148,8 +150,7 @@ void RangeClient::send_request(const LinkStreamId& stream, Time now) {
     request_ = {stream, ++transfers_.last_request_id_, range};
     transfers_.clients_[request_.request_id] = this;
   }
-  slice.get_writer(holder_).send_message(MessageType::kRangeRequest, view_object(request_),
-                                         view_object(prefix_));
+  return true;
 }
 
 Time RangeClient::run(const LinkStreamId& stream, Address holder, Time now) {
@@ -164,7 +165,15 @@ Time RangeClient::run(const LinkStreamId& stream, Address holder, Time now) {
     store_records(now);
   }
   if (retry_.is_due(now)) {
-    send_request(stream, now);
+    SliceContext& slice = transfers_.slice_;
+    retry_.record_attempt(now, 2 * slice.estimate_rtt(holder_));
+    // A repeated request does not disturb a transfer that is only slow.
+    const bool is_unfinished = download_ != nullptr && stream == request_.stream &&
+                               download_->stream.get_position() < download_->end;
+    if (is_unfinished || select_range(stream)) {
+      slice.get_writer(holder_).send_message(MessageType::kRangeRequest, view_object(request_),
+                                             view_object(prefix_));
+    }
   }
   return retry_.get_deadline();
 }

@@ -87,7 +87,7 @@ class RangeClient {
 
   void handle_segment(const RangeHeader& header, const Segment& segment, Time now);
   void store_records(Time now);
-  void send_request(const LinkStreamId& stream, Time now);
+  bool select_range(const LinkStreamId& stream);
 
   RangeTransfers& transfers_;
   std::shared_ptr<SparseQueue> queue_;

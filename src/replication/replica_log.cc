@@ -183,6 +183,7 @@ void ReplicaLog::apply_handoff(const proto::Handoff& handoff) {
 
 bool ReplicaLog::apply_record(Bytes record, Time now) {
   commit(position_);
+  state_.get_store().set_undo_recording(false);
   ByteReader reader(record);
   const auto header = reader.read_object<RecordHeader>();
   const Time clock(int64_t{header.clock_ns});
