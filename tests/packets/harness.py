@@ -16,7 +16,8 @@ import time
 import urllib.error
 import urllib.request
 
-from scapy.layers.l2 import Ether
+from scapy.layers.inet6 import ICMPv6ND_NA
+from scapy.layers.l2 import ARP, Ether
 
 TIMEOUT_S = 60
 # Explicit addresses keep Scapy from resolving any on the host's network.
@@ -46,10 +47,21 @@ def serialize_frame(packet):
     return bytes(packet if isinstance(packet, (bytes, Ether)) else ETHERNET / packet)
 
 
-class Attachment:
-    """The client of one stream attachment."""
+def get_announced_address(frame):
+    """Returns the address in a gratuitous ARP or unsolicited advertisement to all hosts."""
+    packet = Ether(frame)
+    if ARP in packet and packet.dst == "ff:ff:ff:ff:ff:ff" and packet.psrc == packet.pdst:
+        return packet.psrc
+    if ICMPv6ND_NA in packet and packet.dst == "33:33:00:00:00:01" and not packet.S:
+        return packet.tgt
+    return None
 
-    def __init__(self, path):
+
+class Attachment:
+    """The client of one stream attachment, which is routed if it has `addresses`."""
+
+    def __init__(self, path, addresses=()):
+        self.gateway_addresses = {address.partition("/")[0] for address in addresses}
         self.socket = socket.socket(socket.AF_UNIX)
         self.socket.settimeout(TIMEOUT_S)
         self.socket.connect(str(path))
@@ -59,9 +71,16 @@ class Attachment:
         frames = map(serialize_frame, packets)
         self.socket.sendall(b"".join(struct.pack("!I", len(frame)) + frame for frame in frames))
 
-    def receive_frame(self):
+    def receive_any_frame(self):
         (size,) = struct.unpack("!I", self.reader.read(4))
         return self.reader.read(size)
+
+    def receive_frame(self):
+        """Skips only the gateway's announcements of its own addresses, which follow a timer."""
+        frame = self.receive_any_frame()
+        while self.gateway_addresses and get_announced_address(frame) in self.gateway_addresses:
+            frame = self.receive_any_frame()
+        return frame
 
     def receive_packet(self):
         return Ether(self.receive_frame())
@@ -106,7 +125,8 @@ class Slice:
         self.wait_until_protected()
         for attachment in self.spec["attachments"]:
             if "stream" in attachment and attachment["name"] not in self.attachments:
-                self.attachments[attachment["name"]] = Attachment(self.get_socket_path(attachment))
+                self.attachments[attachment["name"]] = Attachment(self.get_socket_path(attachment),
+                                                                  attachment.get("addresses", ()))
 
     def get_socket_path(self, attachment):
         return self.cluster.directory / f"{self.spec['name']}-{attachment['name']}"

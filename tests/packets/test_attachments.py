@@ -9,7 +9,7 @@ from scapy.layers.inet6 import (ICMPv6ND_NA, ICMPv6NDOptDstLLAddr, ICMPv6PacketT
 from scapy.layers.l2 import ARP, Dot1Q
 from scapy.layers.vxlan import VXLAN
 
-from harness import ETHERNET, TIMEOUT_S, wait_until
+from harness import ETHERNET, TIMEOUT_S, get_announced_address, wait_until
 from nat_support import HOST, ONE_PORT, POOL, SERVER, make_udp
 from routing_support import REPLY_ETHERNET, make_error
 
@@ -116,6 +116,12 @@ def test_a_routed_vxlan_attachment_has_the_mtu_of_the_remote_device(create_slice
     with tenant.expect_drops("not_for_gateway"):
         peer.send_datagram(bytes(VXLAN(flags="Instance", vni=1))
                            + bytes(REPLY_ETHERNET / Dot1Q(vlan=5) / make_udp(SERVER, 53, HOST)))
+
+
+def test_an_idle_routed_attachment_sends_only_repeated_announcements(create_slice):
+    tenant = create_slice(FIREWALL, attachments=[{"name": "lan"}, dict(ROUTED_WAN)])
+    addresses = [get_announced_address(tenant.wan.receive_any_frame()) for _ in range(4)]
+    assert addresses == ["192.0.2.254", "2001:db8::fe"] * 2
 
 
 def test_the_mtu_is_reported_through_a_nat(create_slice):
