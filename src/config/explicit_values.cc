@@ -42,7 +42,7 @@ const std::map<std::string_view, std::string_view>& get_omission_effects() {
       {"AttachmentSpec.addresses", "bridge every frame"},
       {"AttachmentSpec.mac_address", kUseDefault},
       {"AttachmentSpec.mtu", kUseDefault},
-      {"StreamAttachment.peers", "accept the address of the first client"},
+      {"StreamAttachment.peers", "accept the first client of a loopback socket"},
       {"VxlanAttachment.listen", "listen on every address"},
       {"VxlanAttachment.mtu", kUseDefault},
       {"VSwitchSpec.site", "allow every site"},

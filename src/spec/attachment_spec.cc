@@ -212,6 +212,19 @@ absl::StatusOr<std::vector<IpPrefix>> parse_stream_peers(const proto::StreamAtta
   return peers;
 }
 
+absl::Status require_stream_peers(const proto::StreamAttachment& spec) {
+  constexpr uint32_t kLoopbackNetwork = 127;
+  const absl::StatusOr<ListenAddress> address = parse_listen_address(spec.listen());
+  if (!address.ok() || !address->unix_path.empty() || !spec.peers().empty() ||
+      address->tcp_address.get_ip() >> 24 == kLoopbackNetwork) {
+    return absl::OkStatus();
+  }
+  return make_error("stream.peers",
+                    fmt::format("required, because any host that connects to {} first would get "
+                                "the tenant's traffic; list the tenant's addresses",
+                                spec.listen()));
+}
+
 absl::StatusOr<RoutingConfig> parse_routing_config(const proto::AttachmentSpec& spec,
                                                    uint64_t attachment_id) {
   RoutingConfig config;

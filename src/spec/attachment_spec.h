@@ -32,6 +32,9 @@ struct VxlanConfig {
 absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::VxlanAttachment& spec);
 
 absl::StatusOr<std::vector<IpPrefix>> parse_stream_peers(const proto::StreamAttachment& spec);
+// Fails for a TCP socket that other machines can reach and that has no peers. It is not part of
+// parse_claim(), because a stored slice of release 0.1.0 may lack them and must keep running.
+absl::Status require_stream_peers(const proto::StreamAttachment& spec);
 
 using MacAddress = std::array<uint8_t, 6>;
 

@@ -113,6 +113,9 @@ class SliceValidator {
     } else if (const auto conflict = claims_[attachment.gateway()].add_claim(*claim, path)) {
       add_field_error(*conflict);
     }
+    if (const absl::Status status = require_stream_peers(attachment.stream()); !status.ok()) {
+      add_field_error(std::string(status.message()));
+    }
     if (const auto routing = parse_routing_config(attachment, 0); !routing.ok()) {
       add_field_error(std::string(routing.status().message()));
     }

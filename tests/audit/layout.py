@@ -80,7 +80,8 @@ def build_slice_spec(layout: Layout, tenant: Tenant) -> dict:
         "attachments": [
             {"name": name, "gateway": gateway,
              "stream": {"listen": f"{socket.gethostbyname(layout.machines[gateway].address)}:"
-                                  f"{port}"}}
+                                  f"{port}",
+                        "peers": [socket.gethostbyname(layout.machines[tenant.client].address)]}}
             for name, gateway, port in zip(("clients", "servers"), tenant.gateways, tenant.ports)],
         "vswitches": [{"name": name, "functions": [function]}
                       for name, function in zip(VSWITCHES, functions)],

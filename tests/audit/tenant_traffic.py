@@ -28,6 +28,7 @@ UNSOLICITED_SOURCE = encode_endpoint("198.51.100.99", 999)
 
 class TenantTraffic:
     def __init__(self, layout: Layout, tenant: Tenant, path: Path):
+        self._source_address = (layout.machines[tenant.client].address, 0)
         self._tenant = tenant
         self._addresses = [(layout.machines[gateway].address, port)
                            for gateway, port in zip(tenant.gateways, tenant.ports)]
@@ -139,7 +140,8 @@ class TenantTraffic:
 
     def _connect(self, side: int) -> None:
         try:
-            stream = socket.create_connection(self._addresses[side], timeout=0.5)
+            stream = socket.create_connection(self._addresses[side], timeout=0.5,
+                                              source_address=self._source_address)
         except OSError:
             return
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

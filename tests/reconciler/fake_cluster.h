@@ -55,6 +55,8 @@ struct FakeSwitch {
   std::map<uint64_t, proto::SliceKeys> keys;
   std::vector<proto::ControllerMessage> inbox;
   size_t message_count = 0;
+  // Every message so far, serialized, if FakeCluster::records_messages is set.
+  std::string received_bytes;
   // Entries in ControllerMessage.forwarding.
   size_t forwarding_count = 0;
   bool has_new_log_record = false;
@@ -137,6 +139,7 @@ class FakeCluster : public ::testing::Test {
   Duration tick = 1ms;
   // Runs a switch only when it has input. Changes to its fields then take up to a second.
   bool skips_idle_switches = false;
+  bool records_messages = false;
   // CPU time inside the reconcilers: for periodic load reports, and for everything else.
   Duration load_report_time{};
   Duration controller_time{};

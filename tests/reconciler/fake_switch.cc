@@ -77,6 +77,9 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
       fake.keys[slice_id] = keys;
     }
   };
+  if (records_messages) {
+    message.AppendToString(&fake.received_bytes);
+  }
   apply_forwarding(message.forwarding());
   if (!message.predecessor().empty()) {
     fake.predecessor = message.predecessor();

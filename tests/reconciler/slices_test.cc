@@ -180,6 +180,81 @@ TEST_F(SliceTest, UpdatesCoalesceWhileAConnectionIsBlocked) {
             switches["s5"].hello.address());
 }
 
+TEST_F(SliceTest, AnExposedStreamWithoutPeersIsRefusedButAStoredOneRunsAndIsReported) {
+  proto::SliceSpec spec = make_spec();
+  proto::StreamAttachment& stream = *spec.mutable_attachments(0)->mutable_stream();
+  stream.set_listen("192.0.2.1:7001");
+  expect_refusal(spec, "attachments[0].stream.peers: required");
+  stream.add_peers("192.0.2.7");
+  create_slice(spec);
+  // Release 0.1.0 stored these records without the field.
+  for (const StateEvent& entry : store.read_snapshot()) {
+    proto::StoreRecord record;
+    record.ParseFromString(entry.value.value_or(""));
+    if (record.has_slice()) {
+      auto& attachment = *record.mutable_slice()->mutable_spec()->mutable_attachments(0);
+      attachment.mutable_stream()->clear_peers();
+    } else if (record.has_attachment()) {
+      auto& attachment = *record.mutable_attachment()->mutable_update()->mutable_spec();
+      attachment.mutable_stream()->clear_peers();
+    } else {
+      continue;
+    }
+    store.commit_transaction({.writes = {{entry.key, record.SerializeAsString()}}});
+  }
+  disconnect_switch("gw1");
+  const FakeSwitch& gateway = start_switch("gw1");
+  run_for(3s);
+  ASSERT_EQ(gateway.attachments.size(), 1U);
+  EXPECT_TRUE(gateway.attachments.begin()->second.spec().stream().peers().empty());
+  EXPECT_EQ(get_core().get_slice("acme")->health(), proto::HEALTH_PROTECTED);
+  EXPECT_THAT(get_core().get_cluster_status().problems(),
+              ElementsAre(HasSubstr("acme/" + spec.attachments(0).name() + ": stream.peers")));
+
+  EXPECT_EQ(apply_spec(spec), ApplyReply::OUTCOME_UPDATED);
+  run_for(100ms);
+  EXPECT_THAT(get_core().get_cluster_status().problems(), ElementsAre());
+}
+
+TEST_F(SliceTest, KeysReachOnlyTheSwitchesThatServeTheSlice) {
+  records_messages = true;
+  // s4, s5 and gw3 get messages too, for another slice.
+  start_switch("gw3");
+  proto::SliceSpec other = make_spec(1, "other");
+  other.mutable_attachments(0)->set_gateway("gw3");
+  other.mutable_vswitches(0)->set_initial_backups(0, "s4");
+  other.mutable_vswitches(0)->set_initial_backups(1, "s5");
+  ASSERT_EQ(apply_spec(other), ApplyReply::OUTCOME_CREATED);
+  create_slice();
+  const auto list_recipients_of_newest_key = [&] {
+    run_for(15s);
+    const std::string secret = read_slice().keys().keys().rbegin()->secret();
+    std::vector<std::string> names;
+    for (const auto& [name, fake] : switches) {
+      if (fake.received_bytes.find(secret) != std::string::npos) {
+        names.push_back(name);
+      }
+    }
+    return names;
+  };
+  EXPECT_THAT(list_recipients_of_newest_key(), ElementsAre("gw1", "gw2", "s1", "s2", "s3"));
+
+  wait_for_operation(start_operation(make_move("s4")));
+  EXPECT_THAT(list_recipients_of_newest_key(), ElementsAre("gw1", "gw2", "s1", "s2", "s3", "s4"));
+  ASSERT_THAT(read_members(), ElementsAre("s4", "s2", "s3"));
+
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(0)->set_gateway("gw3");
+  ASSERT_EQ(apply_spec(spec), ApplyReply::OUTCOME_UPDATED);
+  ASSERT_EQ(send_request(RotateKeyRequest{"acme"}).status, absl::OkStatus());
+  // A new connection gets the full desired state.
+  for (const char* name : {"gw1", "s1", "s5"}) {
+    disconnect_switch(name);
+    connect_switch(name);
+  }
+  EXPECT_THAT(list_recipients_of_newest_key(), ElementsAre("gw2", "gw3", "s2", "s3", "s4"));
+}
+
 TEST_F(SliceTest, UnknownStoreFormatStopsDecisions) {
   proto::StoreRecord record;
   record.set_format_version(3);

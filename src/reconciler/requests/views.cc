@@ -302,6 +302,13 @@ proto::ClusterStatus build_cluster_status(const ClusterState& state) {
                                       attachment.detail()));
     }
   }
+  for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
+    const proto::AttachmentSpec& spec = record->attachment().update().spec();
+    if (const absl::Status error = require_stream_peers(spec.stream()); !error.ok()) {
+      status.add_problems(fmt::format("attachment {}/{}: {}", record->attachment().slice_name(),
+                                      spec.name(), std::string(error.message())));
+    }
+  }
   if (const int excess = status.problems_size() - kMaxListedProblems; excess > 0) {
     status.mutable_problems()->DeleteSubrange(kMaxListedProblems, excess);
     status.add_problems(fmt::format("and {} more", excess));
