@@ -35,6 +35,11 @@ The most recent log is not always the best survivor. A primary of a set of two t
 controllers would be named, and could never get a backup. Replicas that are cut off from a live sender are
 left out first. That equals a lost answer, so it is safe whenever the rest suffice.
 
+The simulator found three mistakes that the reconciler's fake switches could not show. A survivor's learner was
+told to copy from a fenced backup, which never serves. A learner was named survivor although it lacked the
+outputs. And a repair chose two dead switches in turn, for an outage of 2.4 s, because their only observer had
+stopped probing them: a long suspicion now counts until the suspect sends a report.
+
 One case that version 1 recovered now waits: a primary that loses both backups *and* a gateway. Version 1 had no
 elections, so a live primary was proof enough. Now the backups may have released packets through that gateway.
 
@@ -57,7 +62,8 @@ Applying its file again allocated new IDs, so the duplicate could not open its p
 every drain. Sending whole specifications and keys in the Hello would adopt it without the file, but makes
 switches a source of configuration and secrets, and each Hello as large as all their rules. Instead each
 placement carries only names and IDs, which the switch already echoes. The operator's file supplies the rest.
-The slice gets a new key and its attachments a new link generation, which drops the packets under way once.
+The slice gets a new key. A first version also gave its attachments a new link generation, and lost 11 packets
+in one run; the generation now comes from the primary's report.
 
 ## The upgrade
 

@@ -94,11 +94,14 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
     if (update.config().version() > fake.configs[id].version()) {
       fake.configs[id] = update.config();
     }
+    EXPECT_EQ(update.has_keys(), reconciler::find_named_member(
+                                     update.placement(), fake.hello.incarnation()) != nullptr);
     apply_keys(update.placement().slice_id(), update.keys());
     apply_forwarding(update.neighbors());
   }
   for (const proto::AttachmentUpdate& update : message.attachments()) {
     if (update.deleted() || update.incarnation() != fake.hello.incarnation()) {
+      EXPECT_FALSE(update.has_keys());
       fake.attachments.erase(update.attachment_id());
     } else {
       fake.attachments[update.attachment_id()] = update;

@@ -221,6 +221,19 @@ TEST_F(RecoveryTest, LossOfTheSurvivorLeavesTheOtherMemberAbleToContinue) {
   expect_recovery("s1");
 }
 
+TEST_F(RecoveryTest, LearnerOfALostSurvivorContinuesOnlyWithStateLost) {
+  use_one_backup();
+  switches["s2"].appends_handoff = false;
+  lose_switch("s1");
+  ASSERT_TRUE(wait_for_phase(Placement::PHASE_ARMED));
+  EXPECT_EQ(read_placement().learners(0).snapshot_source().switch_name(), "s2");
+  start_switch("s2");
+  run_for(10s);
+  EXPECT_THAT(get_core().get_slice("acme")->vswitches(0).detail(), HasSubstr("machine-s1"));
+  start_switch("s1");
+  expect_recovery("s3", 2);
+}
+
 TEST_F(RecoveryTest, UndecidedHandoffNeedsThePendingSetOrTheNeighbors) {
   use_one_backup();
   const uint64_t id = arm_remote_move();

@@ -102,8 +102,7 @@ TEST_F(ControllerFaultTest, SliceThatARestoredBackupLacksIsAdoptedWithItsFlows) 
   ASSERT_OK(lab->wait_until_recovered());
   EXPECT_EQ(read_vswitch().id(), before.vswitches(0).id());
   EXPECT_EQ(run_cli({"drain", "s1"}).exit_code, 0);
-  ASSERT_OK(wait_for_traffic());
-  check_traffic();
+  EXPECT_EQ(check_traffic(), 0);
 }
 
 TEST_F(ControllerFaultTest, MinorityRefusesMovesWhileNewFlowsWork) {
@@ -124,9 +123,9 @@ TEST_F(ControllerFaultTest, MinorityRefusesMovesWhileNewFlowsWork) {
   EXPECT_EQ(check_traffic(), 0);
 }
 
-TEST_F(ControllerFaultTest, SealedReplicasResumeWhileTheMajorityIsLost) {
+TEST_F(ControllerFaultTest, PausedReplicasResumeWhileTheMajorityIsLost) {
   ASSERT_OK(start_traffic());
-  // The answer of one backup is no quorum, so the recovery stays at its seal.
+  // One backup alone allows no recovery.
   get_cluster().pause_node("s2");
   get_cluster().pause_node("s1");
   ASSERT_OK(wait_for_vswitch([](const proto::VSwitchView& view) {

@@ -26,8 +26,16 @@ std::string describe_recovery(const ClusterState& state, const proto::VSwitchRec
   for (const std::string& name : decide_recovery(state, vswitch, evidence).awaited_switches) {
     names.push_back(state.describe_switch(name));
   }
+  if (!names.empty()) {
+    return fmt::format("recovering; waiting for {}", fmt::join(names, ", "));
+  }
+  for (const proto::Member& member : placement.current().members()) {
+    if (state.get_liveness(member) != Liveness::kAlive) {
+      names.push_back(state.describe_switch(member.switch_name()));
+    }
+  }
   return names.empty() ? "recovering"
-                       : fmt::format("recovering; waiting for {}", fmt::join(names, ", "));
+                       : fmt::format("recovering from the loss of {}", fmt::join(names, ", "));
 }
 
 Diagnosis diagnose_missing_primary(const ClusterState& state, const Placement& placement) {
@@ -116,7 +124,14 @@ Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord
   }
   const bool has_handed_off = state.is_handoff_observed(placement);
   const proto::ReplicaStatus& primary = state.get_primary_status(placement);
-  if (is_recovering(placement) || primary.lacks_majority() ||
+  const bool lacks_majority =
+      primary.replica_id() != 0
+          ? primary.lacks_majority()
+          : std::ranges::any_of(placement.current().members(), [&](const proto::Member& member) {
+              return state.is_reachable(member) &&
+                     state.get_replica_status(placement, member).lacks_majority();
+            });
+  if (is_recovering(placement) || lacks_majority ||
       (!has_handed_off && assess_majority(state, vswitch) >= Majority::kDoubtful)) {
     return {proto::HEALTH_UNAVAILABLE, describe_recovery(state, vswitch)};
   }

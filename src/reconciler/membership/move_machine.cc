@@ -87,7 +87,7 @@ const proto::Member& choose_snapshot_source(const VSwitchStep& vswitch,
   MemberList sources = list_backups(vswitch.placement.current());
   std::erase_if(sources, [&](const proto::Member* backup) {
     // A fenced backup does not have the survivor's log.
-    return vswitch.placement.fence_epoch() > vswitch.placement.current().epoch() ||
+    return is_recovering(vswitch.placement) ||
            !state.is_backup_healthy(vswitch.placement, *backup) ||
            state.is_path_broken(*backup, learner);
   });

@@ -72,11 +72,21 @@ class FencedReplicas {
     return state.get_replica_status(placement, member);
   }
 
-  // Of equal logs, the first in the placement. Positions are current only after a fence.
+  // A learner's answer limits what may have committed, but it may lack outputs that a survivor
+  // needs.
+  bool has_been_member(const proto::Member& member) const {
+    const ReplicaId id = member.replica_id();
+    return (has_replica(get_voting_set(record), id) && !lacks_handoff(get_status(member))) ||
+           has_replica(record.previous_set(), id) ||
+           (record.has_superseded_set() && id == get_primary(placement.current()).replica_id());
+  }
+
+  // Learners come last, and of equal logs the first in the placement wins. Positions are current
+  // only after a fence.
   const proto::Member* find_latest_log() const {
     const auto latest = std::ranges::max_element(members_, {}, [&](const proto::Member* member) {
       const ReplicaStatus& status = get_status(*member);
-      return std::tuple(get_log_view(status),
+      return std::tuple(has_been_member(*member), get_log_view(status),
                         evidence == Evidence::kFenced ? status.log_position() : 0,
                         status.is_log_author());
     });
@@ -96,11 +106,10 @@ class FencedReplicas {
     // A later epoch than the current set's is an earlier survivor's, or unknown after a restore.
     const bool covers_current = epoch > placement.current().epoch()
                                     ? record.has_superseded_set()
-                                    : intersects_majorities(get_voting_set());
-    // A survivor commits nothing, and hands off only to replicas that hold its log.
-    const bool covers_previous = !lacks_handoff(get_status(latest)) ||
-                                 record.previous_set().members_size() == 1 ||
-                                 intersects_majorities(record.previous_set());
+                                    : intersects_majorities(get_voting_set(record));
+    const bool covers_previous =
+        !lacks_handoff(get_status(latest)) ||
+        (epoch >= record.previous_set().epoch() && intersects_majorities(record.previous_set()));
     return covers_previous && covers_current &&
            (!may_have_handed_off() || intersects_majorities(placement.pending()));
   }
@@ -115,7 +124,7 @@ class FencedReplicas {
       const ReplicaId id = member->replica_id();
       if (!state.is_gone(*member) && !has_answered(*member) &&
           (state.is_reachable(*member) || needs_former_member ||
-           has_replica(placement.current(), id) || has_replica(get_voting_set(), id) ||
+           has_replica(placement.current(), id) || has_replica(get_voting_set(record), id) ||
            (needs_pending && has_replica(placement.pending(), id)))) {
         names.insert(member->switch_name());
       }
@@ -140,10 +149,6 @@ class FencedReplicas {
                      placement.version();
   }
 
-  const proto::ReplicaSet& get_voting_set() const {
-    return record.has_superseded_set() ? record.superseded_set() : placement.current();
-  }
-
   bool intersects_majorities(const proto::ReplicaSet& set) const {
     return intersects_every_majority(set, std::ranges::count_if(members_, [&](const auto* member) {
                                        return has_replica(set, member->replica_id());
@@ -154,12 +159,15 @@ class FencedReplicas {
     if (!is_handoff_possible(placement) || state.is_handoff_refused(placement)) {
       return false;
     }
-    return !intersects_majorities(get_deciding_set(record)) ||
-           std::ranges::any_of(members_, [&](const proto::Member* member) {
-             const ReplicaStatus& status = get_status(*member);
-             return std::max(status.log_epoch(), status.undecided_epoch()) >=
-                    placement.pending().epoch();
-           });
+    // A survivor decides its handoff alone.
+    const bool is_source_fenced =
+        record.has_superseded_set()
+            ? std::ranges::count(members_, &get_primary(placement.current())) != 0
+            : intersects_majorities(placement.current());
+    return !is_source_fenced || std::ranges::any_of(members_, [&](const proto::Member* member) {
+      const ReplicaStatus& status = get_status(*member);
+      return std::max(status.log_epoch(), status.undecided_epoch()) >= placement.pending().epoch();
+    });
   }
 
   MemberList members_;
@@ -177,7 +185,7 @@ class NeighborProof {
   // Adds the vswitch, and the neighbors on whose survivors it depends, to the decision's group.
   Result prove_survivor(const FencedReplicas& replicas) {
     const proto::Member* survivor = replicas.find_latest_log();
-    if (survivor == nullptr) {
+    if (survivor == nullptr || !replicas.has_been_member(*survivor)) {
       return Result::kRefuted;
     }
     decision_.group[replicas.placement.vswitch_id()] = survivor;

@@ -106,7 +106,7 @@ void VSwitchStep::install_replica_set(const proto::ReplicaSet& set,
   *edited.mutable_current() = set;
   edited.set_origin(origin);
   edited.clear_survivor_id();
-  *edit_record().mutable_previous_set() = get_deciding_set(record);
+  *edit_record().mutable_previous_set() = get_voting_set(record);
   edit_record().clear_superseded_set();
 }
 

@@ -204,6 +204,8 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
     if (absl::Status status = check_attachment(step.store, spec, index); !status.ok()) {
       return status;
     }
+    adopt_attachment(step, *running, slice.attachment_ids(index),
+                     spec.attachments(index).gateway());
     write_attachment(step, compiled, index);
   }
   ReplicaSelector selector(step.state);

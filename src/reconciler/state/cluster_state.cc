@@ -77,7 +77,10 @@ Liveness ClusterState::get_liveness(const proto::Member& member) const {
                               observations.find_session(reporter)->identity.address());
       });
   if (is_reachable(member)) {
-    return is_suspected ? Liveness::kSuspected : Liveness::kAlive;
+    return is_suspected || observations.has_unrefuted_suspicion(
+                               *observations.find_session(member.incarnation()))
+               ? Liveness::kSuspected
+               : Liveness::kAlive;
   }
   return is_suspected ? Liveness::kUnresponsive : Liveness::kDisconnected;
 }

@@ -159,19 +159,29 @@ void Observations::set_reachable(Session& session, bool reachable, Time now) {
     session.reachable = reachable;
     changes_.incarnations.insert(incarnation);
   }
-  update_suspicions(session);
+  update_suspicions(session, now);
 }
 
-void Observations::update_suspicions(Session& session) {
-  std::set<uint64_t> suspicions;
+bool Observations::has_unrefuted_suspicion(const Session& session) const {
+  const Time* since = find_value(long_suspicions_, session.identity.address());
+  return since != nullptr && session.last_heard <= *since;
+}
+
+void Observations::update_suspicions(Session& session, Time now) {
+  std::map<uint64_t, Time> suspicions;
   if (session.reachable) {
-    const auto& addresses = session.reported_suspicions.addresses();
-    suspicions.insert(addresses.begin(), addresses.end());
+    for (const uint64_t address : session.reported_suspicions.addresses()) {
+      const Time* since = find_value(session.suspicions, address);
+      suspicions[address] = since != nullptr ? *since : now;
+    }
   }
   const auto record_difference = [&](const auto& left, const auto& right, bool suspected) {
-    for (const uint64_t address : left) {
+    for (const auto& [address, since] : left) {
       if (!right.contains(address)) {
         suspecting_by_address_.update(address, session.identity.incarnation(), suspected);
+        if (since + kMemberFailureTimeout <= now) {
+          long_suspicions_[address] = since;
+        }
         changes_.addresses.insert(address);
         changes_.incarnations.insert(session.identity.incarnation());
       }
@@ -191,6 +201,7 @@ void Observations::close_connection(ConnectionId connection, Time now) {
 
 void Observations::erase_session(const IncarnationId& incarnation) {
   if (const Session* session = find_session(incarnation)) {
+    long_suspicions_.erase(session->identity.address());
     incarnations_by_name_.update(session->identity.name(), incarnation, false);
     sessions_.erase_value(incarnation);
   }

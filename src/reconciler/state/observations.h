@@ -28,8 +28,8 @@ struct Session {
   Time last_heard{};
   std::map<EndpointId, proto::VSwitchStatus> vswitches;
   std::map<EndpointId, proto::AttachmentStatus> attachments;
-  // Suspected addresses. Empty while the switch is unreachable.
-  std::set<uint64_t> suspicions;
+  // When each suspected address was first reported. Empty while the switch is unreachable.
+  std::map<uint64_t, Time> suspicions;
   // The last list reported, which becomes valid again when a silent switch resumes.
   proto::Suspicions reported_suspicions;
 
@@ -75,17 +75,22 @@ class Observations {
   // The processes that have connected under a switch name.
   const std::set<IncarnationId>& get_incarnations(const std::string& name) const;
   const std::set<IncarnationId>& get_suspecting_switches(uint64_t address) const;
+  // Whether the process has been silent since the start of a long suspicion. That also ends when
+  // the reporter stops probing, seconds before a dead switch counts as unreachable.
+  bool has_unrefuted_suspicion(const Session& session) const;
   const auto& get_sessions() const { return sessions_.get_entries(); }
 
  private:
   void set_reachable(Session& session, bool reachable, Time now);
-  void update_suspicions(Session& session);
+  void update_suspicions(Session& session, Time now);
   void attribute_cpu_load(Session& session);
 
   HashedOrderedMap<Session> sessions_;
   absl::flat_hash_map<ConnectionId, Session*> connections_;
   Index<std::string, IncarnationId> incarnations_by_name_;
   Index<uint64_t, IncarnationId> suspecting_by_address_;
+  // The start of the last suspicion of each address that ended after kMemberFailureTimeout or more.
+  std::map<uint64_t, Time> long_suspicions_;
   // last_heard of each reachable session.
   std::set<std::pair<Time, IncarnationId>> silence_queue_;
   LivenessChanges changes_;

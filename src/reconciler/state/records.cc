@@ -80,12 +80,8 @@ bool is_fenced(const proto::Placement& placement) {
   return is_recovering(placement) && placement.survivor_id() == 0;
 }
 
-proto::ReplicaSet get_deciding_set(const proto::VSwitchRecord& vswitch) {
-  proto::ReplicaSet set = vswitch.placement().current();
-  if (vswitch.has_superseded_set()) {
-    set.mutable_members()->DeleteSubrange(1, set.members_size() - 1);
-  }
-  return set;
+const proto::ReplicaSet& get_voting_set(const proto::VSwitchRecord& vswitch) {
+  return vswitch.has_superseded_set() ? vswitch.superseded_set() : vswitch.placement().current();
 }
 
 bool is_handoff_possible(const proto::Placement& placement) {

@@ -58,8 +58,8 @@ const proto::Member* find_named_member(const proto::Placement& placement,
 bool is_recovering(const proto::Placement& placement);
 // Whether it is recovering and has no survivor yet.
 bool is_fenced(const proto::Placement& placement);
-// The set that commits the next handoff: a survivor alone, or else the current set.
-proto::ReplicaSet get_deciding_set(const proto::VSwitchRecord& vswitch);
+// The members that could commit in the current epoch. A recovery edits placement.current.
+const proto::ReplicaSet& get_voting_set(const proto::VSwitchRecord& vswitch);
 // Whether the source may have appended the handoff to placement.pending.
 bool is_handoff_possible(const proto::Placement& placement);
 bool is_finished(const proto::MoveRecord& move);
