@@ -4,6 +4,7 @@
 
 #include "link/wire.h"
 #include "switch/switch_daemon.h"
+#include "transport/cpu_features.h"
 #include "transport/daemon.h"
 
 namespace zinnia {
@@ -102,7 +103,10 @@ int run_program(int argument_count, char** arguments) {
     return app.exit(error) == 0 ? 0 : kUsageExitCode;
   }
   initialize_daemon(options.name, log_format);
-  const absl::Status status = run_switch(options);
+  absl::Status status = check_cpu_features();
+  if (status.ok()) {
+    status = run_switch(options);
+  }
   if (!status.ok()) {
     spdlog::error("{}", std::string(status.message()));
   }

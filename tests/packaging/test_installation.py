@@ -1,5 +1,6 @@
 """The Debian package and `cmake --install` give programs that work outside the checkout."""
 
+import configparser
 import os
 import pathlib
 import re
@@ -64,6 +65,14 @@ def test_units_and_example_configuration_use_known_options(prefix, unit, config)
     used = set(re.findall(r"--[a-z-]+", f"{command} {options}"))
     assert used <= set(re.findall(r"--[a-z-]+", usage))
     assert set(re.findall(r"(--[a-z-]+) \S+ REQUIRED", usage)) <= used
+
+
+@pytest.mark.parametrize("name", ["zinnia-controller.service", "zinnia-switch@.service"])
+def test_units_restart_without_limit(prefix, name):
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(prefix / "lib/systemd/system" / name)
+    assert unit["Unit"]["StartLimitIntervalSec"] == "0"
+    assert unit["Service"]["Restart"] == "always"
 
 
 @pytest.mark.parametrize(("line", "expected"), [("zinnia dr", "drain"),
