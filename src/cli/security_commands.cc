@@ -15,7 +15,10 @@ constexpr uint64_t kMaxDays = 36'500;
 
 struct PkiOptions {
   std::string ca_directory;
+  std::string previous_ca_directory;
+  std::vector<std::string> ca_directories;
   std::string directory;
+  std::vector<std::string> directories;
   std::string role;
   std::string name;
   std::vector<std::string> hosts;
@@ -42,19 +45,26 @@ absl::Status run_init(const PkiOptions& options, ApiClient& /*client*/, Console&
       console);
 }
 
-absl::Status run_issue(const PkiOptions& options, ApiClient& /*client*/, Console& console) {
+absl::StatusOr<Principal> parse_principal(const PkiOptions& options) {
   const std::optional<Role> role = parse_role(options.role);
   if (!role) {
     return absl::InvalidArgumentError(
         fmt::format("ROLE must be controller, switch, operator, read-only or tenant, not \"{}\"",
                     options.role));
   }
+  return Principal{*role, options.name};
+}
+
+absl::Status run_issue(const PkiOptions& options, ApiClient& /*client*/, Console& console) {
+  const absl::StatusOr<Principal> principal = parse_principal(options);
+  if (!principal.ok()) {
+    return principal.status();
+  }
   const auto authority = CertificateAuthority::load_authority(options.ca_directory);
   return print_on_success(
-      authority.ok()
-          ? authority->issue_certificate({*role, options.name}, options.hosts, options.directory,
-                                         {.days = static_cast<int>(options.days)})
-          : authority.status(),
+      authority.ok() ? authority->issue_certificate(*principal, options.hosts, options.directory,
+                                                    {.days = static_cast<int>(options.days)})
+                     : authority.status(),
       fmt::format("wrote the certificate of {} {} to {}, valid for {} days", options.role,
                   options.name, options.directory, options.days),
       console);
@@ -62,11 +72,53 @@ absl::Status run_issue(const PkiOptions& options, ApiClient& /*client*/, Console
 
 absl::Status run_renew(const PkiOptions& options, ApiClient& /*client*/, Console& console) {
   const auto authority = CertificateAuthority::load_authority(options.ca_directory);
+  const auto previous = CertificateAuthority::load_authority(
+      options.previous_ca_directory.empty() ? options.ca_directory : options.previous_ca_directory);
+  if (!authority.ok() || !previous.ok()) {
+    return authority.ok() ? previous.status() : authority.status();
+  }
+  absl::Status status;
+  for (const std::string& directory : options.directories) {
+    status.Update(print_on_success(
+        authority->renew_certificate(directory, *previous,
+                                     {.days = static_cast<int>(options.days)}),
+        fmt::format("renewed {}/{} for {} days", directory, kCertificateFile, options.days),
+        console));
+  }
+  return status;
+}
+
+absl::Status run_trust(const PkiOptions& options, ApiClient& /*client*/, Console& console) {
+  std::vector<CertificateAuthority> authorities;
+  for (const std::string& ca_directory : options.ca_directories) {
+    auto authority = CertificateAuthority::load_authority(ca_directory);
+    if (!authority.ok()) {
+      return authority.status();
+    }
+    authorities.push_back(*std::move(authority));
+  }
+  absl::Status status;
+  for (const std::string& directory : options.directories) {
+    status.Update(print_on_success(CertificateAuthority::write_trust(authorities, directory),
+                                   "wrote the authorities and revocations to " + directory,
+                                   console));
+  }
+  return status;
+}
+
+absl::Status run_revoke(const PkiOptions& options, ApiClient& /*client*/, Console& console) {
+  const absl::StatusOr<Principal> principal = parse_principal(options);
+  const auto authority = CertificateAuthority::load_authority(options.ca_directory);
+  absl::Status status = principal.ok() ? authority.status() : principal.status();
+  if (status.ok() && !options.path.empty()) {
+    status = authority->import_certificate(*principal, options.path);
+  }
   return print_on_success(
-      authority.ok() ? authority->renew_certificate(options.directory,
-                                                    {.days = static_cast<int>(options.days)})
-                     : authority.status(),
-      fmt::format("renewed {}/{} for {} days", options.directory, kCertificateFile, options.days),
+      status.ok() ? authority->revoke_certificates(*principal) : status,
+      fmt::format("revoked the certificates of {} {}; they are accepted until you run `zinnia pki "
+                  "trust` on {} TLS directory",
+                  options.role, options.name,
+                  options.role == "controller" ? "every" : "each controller's"),
       console);
 }
 
@@ -115,11 +167,9 @@ absl::Status run_rotation(const RotationOptions& options, ApiClient& client, Con
   return status;
 }
 
-}  // namespace
-
-void add_security_commands(CommandTable& commands) {
+void add_pki_commands(CommandTable& commands) {
   const auto options = std::make_shared<PkiOptions>();
-  CLI::App& group = commands.add_group("pki", "Create and renew certificates");
+  CLI::App& group = commands.add_group("pki", "Create, renew and revoke certificates");
   const auto add_command = [&](const char* name, const char* description, auto* run) -> CLI::App& {
     return commands.add_command(name, description,
                                 {bind_options(run, options), /*needs_endpoints=*/false}, &group);
@@ -129,28 +179,51 @@ void add_security_commands(CommandTable& commands) {
   add_integer_option(init, "--days", options->ca_days, 1, kMaxDays, "Lifetime (default: 3650)");
 
   CLI::App& issue = add_command("issue", "Create a private key and its certificate", run_issue);
-  issue.add_option("role", options->role, "controller, switch, operator, read-only or tenant")
-      ->required();
-  issue.add_option("name", options->name, "The daemon's --name, the user, or the tenant's slice")
-      ->check(make_name_validator())
-      ->required();
+  CLI::App& revoke =
+      add_command("revoke", "Revoke all certificates issued so far to a name", run_revoke);
+  for (CLI::App* command : {&issue, &revoke}) {
+    command->add_option("role", options->role, "controller, switch, operator, read-only or tenant")
+        ->required();
+    command
+        ->add_option("name", options->name, "The daemon's --name, the user, or the tenant's slice")
+        ->check(make_name_validator())
+        ->required();
+  }
+  revoke.add_option("--certificate", options->path, "A tls.crt of which the CA has no record");
   issue.add_option("--host", options->hosts, "An IP address or DNS name of the controller")
       ->allow_extra_args(false)
       ->delimiter(',');
   CLI::App& renew = add_command("renew", "Extend a certificate, keeping its key", run_renew);
   CLI::App& exporter = add_command("export", "Write a PKCS#12 file for a browser", run_export);
-  for (CLI::App* command : {&issue, &renew, &exporter}) {
+  for (CLI::App* command : {&issue, &exporter}) {
     command->add_option("directory", options->directory, "The TLS directory")->required();
   }
-  for (CLI::App* command : {&issue, &renew}) {
+  CLI::App& trust =
+      add_command("trust", "Set the CAs and revocations of TLS directories", run_trust);
+  trust.add_option("--ca", options->ca_directories, "A CA to trust; repeat it for a rotation")
+      ->allow_extra_args(false)
+      ->required();
+  for (CLI::App* command : {&renew, &trust}) {
+    command->add_option("directory", options->directories, "The TLS directories")->required();
+  }
+  for (CLI::App* command : {&issue, &renew, &revoke}) {
     command->add_option("--ca", options->ca_directory, "Directory from `zinnia pki init`")
         ->required();
+  }
+  renew.add_option("--previous-ca", options->previous_ca_directory,
+                   "The CA that issued the certificate, if it is not --ca");
+  for (CLI::App* command : {&issue, &renew}) {
     add_integer_option(*command, "--days", options->days, 1, kMaxDays, "Lifetime (default: 365)");
   }
   exporter.add_option("file", options->path, "File to write")->required();
   exporter.add_option("--password-file", options->password_path, "File that holds the password")
       ->required();
+}
 
+}  // namespace
+
+void add_security_commands(CommandTable& commands) {
+  add_pki_commands(commands);
   const auto rotation = std::make_shared<RotationOptions>();
   CLI::App& rotate =
       commands.add_command("rotate-key", "Replace a slice's tunnel key, without packet loss",

@@ -2,16 +2,15 @@
 
 #include <absl/strings/ascii.h>
 #include <arpa/inet.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/pem.h>
 #include <openssl/pkcs12.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
+
+#include "tls/pki_file.h"
 
 namespace zinnia {
 namespace {
@@ -20,40 +19,65 @@ namespace fs = std::filesystem;
 
 constexpr char kControllerCaKeyFile[] = "ca.key";
 constexpr char kClientCaKeyFile[] = "client-ca.key";
+// Subdirectories of a CA directory, with one file per certificate.
+constexpr char kIssuedDirectory[] = "issued";
+constexpr char kRevokedDirectory[] = "revoked";
 
-enum class FileKind { kPublic, kSecret };
+using Certificates = std::vector<OpenSslPointer<X509>>;
 
-// Makes the file appear complete or not at all. A secret is private to its owner and never replaces
-// an existing file.
-template <typename Writer>
-absl::Status write_file(const fs::path& path, FileKind kind, Writer write_contents) {
-  std::error_code ignored;
-  fs::create_directories(path.parent_path(), ignored);
-  std::string temporary_path = path.string() + ".XXXXXX";
-  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
-  const OpenSslPointer<BIO> file(descriptor < 0 ? nullptr : BIO_new_fd(descriptor, BIO_CLOSE));
-  const bool is_secret = kind == FileKind::kSecret;
-  const bool is_written = file && write_contents(file.get()) == 1 &&
-                          fchmod(descriptor, is_secret ? 0600 : 0644) == 0 &&
-                          (is_secret ? link : rename)(temporary_path.c_str(), path.c_str()) == 0;
-  const std::string cause = std::generic_category().message(errno);
-  unlink(temporary_path.c_str());
-  return is_written ? absl::OkStatus()
-                    : absl::FailedPreconditionError(
-                          fmt::format("cannot write {}: {}", path.string(), cause));
+absl::Status record_certificate(const X509* certificate, const fs::path& directory) {
+  const uint64_t serial = decode_serial(X509_get0_serialNumber(certificate));
+  return write_certificates({certificate}, directory / fmt::format("{:016x}.crt", serial));
 }
 
-absl::Status write_certificate(const X509* certificate, const fs::path& path) {
-  return write_file(path, FileKind::kPublic,
-                    [&](BIO* file) { return PEM_write_bio_X509(file, certificate); });
+// Appends the recorded certificates for which `is_selected` is true.
+template <typename Predicate>
+absl::Status find_certificates(const fs::path& directory, Predicate is_selected,
+                               Certificates& certificates) {
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    if (entry.path().extension() != ".crt") {
+      continue;
+    }
+    auto certificate = read_certificate(entry.path());
+    if (!certificate.ok()) {
+      return certificate.status();
+    }
+    if (is_selected(certificate->get())) {
+      certificates.push_back(*std::move(certificate));
+    }
+  }
+  return !error || error == std::errc::no_such_file_or_directory
+             ? absl::OkStatus()
+             : absl::ErrnoToStatus(error.value(), "cannot list " + directory.string());
+}
+
+bool has_same_key(const X509* first, const X509* second) {
+  return EVP_PKEY_eq(X509_get0_pubkey(first), X509_get0_pubkey(second)) == 1;
+}
+
+bool contains_certificate(const fs::path& path, const X509* certificate) {
+  const auto certificates = read_certificates(path);
+  return certificates.ok() && std::ranges::any_of(*certificates, [&](const auto& other) {
+           return X509_cmp(other.get(), certificate) == 0;
+         });
+}
+
+// Authorities have equal names, so a verifier selects the issuer by this extension.
+bool set_authority_key_id(X509* certificate, X509* issuer) {
+  const std::unique_ptr<AUTHORITY_KEYID, decltype(&AUTHORITY_KEYID_free)> identifier(
+      AUTHORITY_KEYID_new(), AUTHORITY_KEYID_free);
+  identifier->keyid = ASN1_OCTET_STRING_dup(X509_get0_subject_key_id(issuer));
+  return X509_add1_ext_i2d(certificate, NID_authority_key_identifier, identifier.get(), 0,
+                           X509V3_ADD_REPLACE) == 1;
 }
 
 absl::Status write_key_pair(const KeyPair& pair, const fs::path& certificate_path,
                             const fs::path& key_path) {
-  const absl::Status status = write_file(key_path, FileKind::kSecret, [&](BIO* file) {
+  const absl::Status status = write_pki_file(key_path, FileKind::kSecret, [&](BIO* file) {
     return PEM_write_bio_PrivateKey(file, pair.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
-  return status.ok() ? write_certificate(pair.certificate.get(), certificate_path) : status;
+  return status.ok() ? write_certificates({pair.certificate.get()}, certificate_path) : status;
 }
 
 absl::Status sign_certificate(X509* certificate, const KeyPair& issuer, ValidityPeriod period) {
@@ -65,6 +89,8 @@ absl::Status sign_certificate(X509* certificate, const KeyPair& issuer, Validity
           nullptr &&
       X509_time_adj_ex(X509_getm_notAfter(certificate), period.days, 0, nullptr) != nullptr &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) == 1 &&
+      (certificate == issuer.certificate.get() ||
+       set_authority_key_id(certificate, issuer.certificate.get())) &&
       X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0;
   return is_signed ? absl::OkStatus()
                    : absl::InternalError("cannot sign a certificate: " + take_openssl_error());
@@ -89,9 +115,6 @@ absl::StatusOr<KeyPair> create_key_pair(const Fields& subject, Fields extensions
   X509V3_CTX context{};
   X509V3_set_ctx(&context, signer.certificate.get(), certificate, nullptr, nullptr, 0);
   extensions.emplace_back(NID_subject_key_identifier, "hash");
-  if (issuer != nullptr) {
-    extensions.emplace_back(NID_authority_key_identifier, "keyid");
-  }
   for (const auto& [id, value] : extensions) {
     X509_EXTENSION* extension = X509V3_EXT_nconf_nid(nullptr, &context, id, value.c_str());
     is_valid &= extension != nullptr && X509_add_ext(certificate, extension, -1) == 1;
@@ -131,7 +154,7 @@ absl::StatusOr<CertificateAuthority> CertificateAuthority::create_authority(
         std::tuple("Zinnia client CA", kClientCaFile, kClientCaKeyFile)}) {
     const auto pair = create_key_pair({{NID_commonName, name}},
                                       {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                                       {NID_key_usage, "critical,keyCertSign"}},
+                                       {NID_key_usage, "critical,keyCertSign,cRLSign"}},
                                       nullptr, period);
     absl::Status status =
         pair.ok() ? write_key_pair(*pair, directory / certificate_file, directory / key_file)
@@ -151,6 +174,7 @@ absl::StatusOr<CertificateAuthority> CertificateAuthority::load_authority(
     return controller.ok() ? client.status() : controller.status();
   }
   CertificateAuthority authority;
+  authority.directory_ = directory;
   authority.controller_issuer_ = *std::move(controller);
   authority.client_issuer_ = *std::move(client);
   return authority;
@@ -181,28 +205,127 @@ absl::Status CertificateAuthority::issue_certificate(const Principal& principal,
       pair.ok() ? write_key_pair(*pair, directory / kCertificateFile, directory / kPrivateKeyFile)
                 : pair.status();
   if (status.ok()) {
-    status = write_certificate(controller_issuer_.certificate.get(), directory / kControllerCaFile);
+    status = record_certificate(pair->certificate.get(), directory_ / kIssuedDirectory);
   }
-  if (status.ok() && is_controller) {
-    status = write_certificate(client_issuer_.certificate.get(), directory / kClientCaFile);
-  }
-  return status;
+  return status.ok() ? write_trust({this, 1}, directory) : status;
+}
+
+bool CertificateAuthority::has_issued(X509* certificate) const {
+  const std::optional<Principal> principal = get_principal(certificate);
+  return principal && X509_verify(certificate, get_issuer(principal->role).key.get()) == 1;
 }
 
 absl::Status CertificateAuthority::renew_certificate(const fs::path& directory,
+                                                     const CertificateAuthority& previous,
                                                      ValidityPeriod period) const {
   const fs::path path = directory / kCertificateFile;
+  const auto owner = read_certificate(path);
+  if (!owner.ok()) {
+    return owner.status();
+  }
+  X509* certificate = owner->get();
+  const std::optional<Principal> principal = get_principal(certificate);
+  if (!principal || !previous.has_issued(certificate)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{} was not issued by the CA in {}; to change its CA, name the former with --previous-ca",
+        path.string(), previous.directory_.string()));
+  }
+  if (previous.directory_ != directory_ &&
+      !contains_certificate(directory / kControllerCaFile, controller_issuer_.certificate.get())) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} does not trust the CA in {} yet; first run `zinnia pki trust` with both CAs on every "
+        "TLS directory",
+        directory.string(), directory_.string()));
+  }
+  Certificates revoked;
+  absl::Status status = find_certificates(previous.directory_ / kRevokedDirectory,
+                                          std::bind_front(has_same_key, certificate), revoked);
+  if (!revoked.empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the key of {} is revoked; create a new one with `zinnia pki issue`", path.string()));
+  }
+  // The former certificate stays valid, and version 0.1.0 did not record it.
+  status.Update(record_certificate(certificate, previous.directory_ / kIssuedDirectory));
+  status.Update(sign_certificate(certificate, get_issuer(principal->role), period));
+  if (status.ok()) {
+    status = record_certificate(certificate, directory_ / kIssuedDirectory);
+  }
+  return status.ok() ? write_certificates({certificate}, path) : status;
+}
+
+absl::Status CertificateAuthority::import_certificate(const Principal& principal,
+                                                      const fs::path& path) const {
   const auto certificate = read_certificate(path);
   if (!certificate.ok()) {
     return certificate.status();
   }
-  const std::optional<Principal> principal = get_principal(certificate->get());
-  if (!principal || X509_verify(certificate->get(), get_issuer(principal->role).key.get()) != 1) {
-    return absl::InvalidArgumentError(path.string() + " was not issued by this CA");
+  if (get_principal(certificate->get()) != principal || !has_issued(certificate->get())) {
+    return absl::InvalidArgumentError(fmt::format("{} was not issued to {} {} by the CA in {}",
+                                                  path.string(), get_role_name(principal.role),
+                                                  principal.name, directory_.string()));
   }
-  const absl::Status status =
-      sign_certificate(certificate->get(), get_issuer(principal->role), period);
-  return status.ok() ? write_certificate(certificate->get(), path) : status;
+  return record_certificate(certificate->get(), directory_ / kIssuedDirectory);
+}
+
+absl::Status CertificateAuthority::revoke_certificates(const Principal& principal) const {
+  Certificates certificates;
+  absl::Status status = find_certificates(
+      directory_ / kIssuedDirectory,
+      [&](const X509* certificate) { return get_principal(certificate) == principal; },
+      certificates);
+  if (status.ok() && certificates.empty()) {
+    return absl::NotFoundError(fmt::format(
+        "the CA in {} has no record of {} {}; if it issued that certificate, pass a copy with "
+        "--certificate",
+        directory_.string(), get_role_name(principal.role), principal.name));
+  }
+  for (const auto& certificate : certificates) {
+    status.Update(record_certificate(certificate.get(), directory_ / kRevokedDirectory));
+  }
+  return status;
+}
+
+absl::Status CertificateAuthority::write_trust(std::span<const CertificateAuthority> authorities,
+                                               const fs::path& directory) {
+  const auto own = read_certificate(directory / kCertificateFile);
+  if (!own.ok()) {
+    return own.status();
+  }
+  if (std::ranges::none_of(authorities,
+                           [&](auto& other) { return other.has_issued(own->get()); })) {
+    return absl::FailedPreconditionError(fmt::format(
+        "no --ca issued the certificate in {}; add its CA, or first run `zinnia pki renew`",
+        directory.string()));
+  }
+  const auto is_controller = [](const X509* certificate) {
+    const std::optional<Principal> principal = get_principal(certificate);
+    return principal && principal->role == Role::kController;
+  };
+  const auto write_files = [&](Role role, const char* ca_file, const char* crl_file) {
+    const auto is_selected = [&](const X509* certificate) {
+      return is_controller(certificate) == (role == Role::kController);
+    };
+    std::vector<const X509*> issuers;
+    Certificates revoked;
+    absl::Status status;
+    for (const CertificateAuthority& authority : authorities) {
+      issuers.push_back(authority.get_issuer(role).certificate.get());
+      status.Update(
+          find_certificates(authority.directory_ / kRevokedDirectory, is_selected, revoked));
+    }
+    // An existing list is emptied, not deleted: a running etcd refuses all peers without its file.
+    if (std::error_code ignored;
+        status.ok() && (!revoked.empty() || fs::exists(directory / crl_file, ignored))) {
+      status =
+          write_revocation_list(revoked, authorities[0].get_issuer(role), directory / crl_file);
+    }
+    return status.ok() ? write_certificates(issuers, directory / ca_file) : status;
+  };
+  absl::Status status = write_files(Role::kController, kControllerCaFile, kControllerCrlFile);
+  if (is_controller(own->get())) {
+    status.Update(write_files(Role::kSwitch, kClientCaFile, kClientCrlFile));
+  }
+  return status;
 }
 
 absl::Status export_pkcs12(const fs::path& directory, const fs::path& path,
@@ -218,8 +341,8 @@ absl::Status export_pkcs12(const fs::path& directory, const fs::path& path,
   if (!bundle) {
     return absl::InternalError("cannot build the PKCS#12 file: " + take_openssl_error());
   }
-  return write_file(path, FileKind::kSecret,
-                    [&](BIO* file) { return i2d_PKCS12_bio(file, bundle.get()); });
+  return write_pki_file(path, FileKind::kSecret,
+                        [&](BIO* file) { return i2d_PKCS12_bio(file, bundle.get()); });
 }
 
 }  // namespace zinnia

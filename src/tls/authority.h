@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "tls/certificate.h"
@@ -24,16 +25,29 @@ class CertificateAuthority {
   absl::Status issue_certificate(const Principal& principal, const std::vector<std::string>& hosts,
                                  const std::filesystem::path& directory,
                                  ValidityPeriod period) const;
-  // Atomically replaces the certificate in `directory`. The private key is neither read nor
-  // changed.
+  // Atomically replaces the certificate in `directory`, which `previous` issued, with one from this
+  // authority. The private key is neither read nor changed.
   absl::Status renew_certificate(const std::filesystem::path& directory,
-                                 ValidityPeriod period) const;
+                                 const CertificateAuthority& previous, ValidityPeriod period) const;
+
+  // Adds the certificate of `principal` in `path` to this authority's record of issued ones.
+  absl::Status import_certificate(const Principal& principal,
+                                  const std::filesystem::path& path) const;
+  // Revokes every recorded certificate of `principal`. It takes effect through write_trust().
+  absl::Status revoke_certificates(const Principal& principal) const;
+  // Makes the TLS directory `directory` trust exactly `authorities`, with their revocations. Fails
+  // unless one of them issued the directory's own certificate.
+  static absl::Status write_trust(std::span<const CertificateAuthority> authorities,
+                                  const std::filesystem::path& directory);
 
  private:
   const KeyPair& get_issuer(Role role) const {
     return role == Role::kController ? controller_issuer_ : client_issuer_;
   }
 
+  bool has_issued(X509* certificate) const;
+
+  std::filesystem::path directory_;
   KeyPair controller_issuer_;
   KeyPair client_issuer_;
 };

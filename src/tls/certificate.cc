@@ -48,7 +48,7 @@ void OpenSslDeleter::operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
 void OpenSslDeleter::operator()(SSL* session) const { SSL_free(session); }
 void OpenSslDeleter::operator()(SSL_CTX* context) const { SSL_CTX_free(context); }
 void OpenSslDeleter::operator()(X509* certificate) const { X509_free(certificate); }
-void OpenSslDeleter::operator()(X509_STORE* store) const { X509_STORE_free(store); }
+void OpenSslDeleter::operator()(X509_CRL* list) const { X509_CRL_free(list); }
 
 std::string_view get_role_name(Role role) { return kRoleNames.at(static_cast<size_t>(role)); }
 
@@ -66,6 +66,39 @@ std::string take_openssl_error() {
 
 absl::StatusOr<OpenSslPointer<X509>> read_certificate(const std::filesystem::path& path) {
   return read_pem_file<X509>(path, "a certificate", PEM_read_bio_X509);
+}
+
+absl::StatusOr<std::vector<OpenSslPointer<X509>>> read_certificates(
+    const std::filesystem::path& path) {
+  if (const auto first = read_certificate(path); !first.ok()) {
+    return first.status();
+  }
+  const OpenSslPointer<BIO> file(BIO_new_file(path.c_str(), "re"));
+  std::vector<OpenSslPointer<X509>> certificates;
+  while (X509* certificate = PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr)) {
+    certificates.emplace_back(certificate);
+  }
+  if (certificates.empty() || ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE) {
+    return absl::InvalidArgumentError(fmt::format("cannot read certificate {} of {}: {}",
+                                                  certificates.size() + 1, path.string(),
+                                                  take_openssl_error()));
+  }
+  ERR_clear_error();
+  return certificates;
+}
+
+uint64_t decode_serial(const ASN1_INTEGER* serial) {
+  uint64_t value = 0;
+  ERR_set_mark();
+  ASN1_INTEGER_get_uint64(&value, serial);
+  ERR_pop_to_mark();
+  return value;
+}
+
+int64_t get_expiry_unix_time_s(const X509* certificate) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  return timegm(&time);
 }
 
 absl::StatusOr<KeyPair> read_key_pair(const std::filesystem::path& certificate_path,

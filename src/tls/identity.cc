@@ -5,17 +5,32 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <fstream>
+#include <sstream>
+
+#include "base/clock.h"
+
 namespace zinnia {
 namespace {
 
 constexpr size_t kIncarnationHashSize = 4;
+// Limits the file reads of a controller with thousands of sessions.
+constexpr Duration kMaxContentsAge = 250ms;
+// Longer than the interval between two scrapes.
+constexpr Duration kPeerRetention = 300s;
 
-absl::Status add_authority(X509_STORE* store, const std::filesystem::path& path) {
-  const auto certificate = read_certificate(path);
-  if (certificate.ok()) {
-    X509_STORE_add_cert(store, certificate->get());
+// Modification times do not reveal every change: copy programs can preserve them.
+std::string read_file_bytes(const std::filesystem::path& directory) {
+  std::string bytes;
+  for (const char* name : {kCertificateFile, kPrivateKeyFile, kControllerCaFile, kClientCaFile,
+                           kControllerCrlFile, kClientCrlFile}) {
+    std::ostringstream contents;
+    std::error_code ignored;
+    contents << std::filesystem::exists(directory / name, ignored)
+             << std::ifstream(directory / name).rdbuf();
+    bytes += contents.view();
   }
-  return certificate.status();
+  return bytes;
 }
 
 absl::Status check_validity_period(const X509* certificate, const std::filesystem::path& path) {
@@ -37,32 +52,129 @@ absl::StatusOr<TlsIdentityPointer> TlsIdentity::load_directory(
   TlsIdentityPointer identity(new TlsIdentity());
   identity->directory_ = std::filesystem::absolute(directory);
   const std::filesystem::path path = directory / kCertificateFile;
-  std::error_code ignored;
-  identity->certificate_time_ = std::filesystem::last_write_time(path, ignored);
-  auto key_pair = read_key_pair(path, directory / kPrivateKeyFile);
-  if (!key_pair.ok()) {
-    return key_pair.status();
+  const auto certificate = read_certificate(path);
+  if (!certificate.ok()) {
+    return certificate.status();
   }
-  const std::optional<Principal> principal = zinnia::get_principal(key_pair->certificate.get());
+  const std::optional<Principal> principal = zinnia::get_principal(certificate->get());
   if (!principal) {
     return absl::InvalidArgumentError(path.string() + " has no Zinnia role in its subject's OU");
   }
   identity->principal_ = *principal;
-  identity->key_pair_ = *std::move(key_pair);
-  identity->controller_authority_.reset(X509_STORE_new());
-  identity->client_authority_.reset(X509_STORE_new());
-  absl::Status status = check_validity_period(identity->key_pair_.certificate.get(), path);
-  status.Update(
-      add_authority(identity->controller_authority_.get(), directory / kControllerCaFile));
-  if (principal->role == Role::kController) {
-    status.Update(add_authority(identity->client_authority_.get(), directory / kClientCaFile));
-  }
+  identity->file_bytes_ = read_file_bytes(directory);
+  absl::Status status = identity->load_contents();
+  status.Update(check_validity_period(certificate->get(), path));
   return status.ok() ? absl::StatusOr<TlsIdentityPointer>(identity) : status;
 }
 
-bool TlsIdentity::has_host(const std::string& host) {
+absl::Status TlsIdentity::load_contents() {
+  auto key_pair = read_key_pair(directory_ / kCertificateFile, directory_ / kPrivateKeyFile);
+  auto controller_trust =
+      Trust::load_files(directory_ / kControllerCaFile, directory_ / kControllerCrlFile);
+  auto client_trust =
+      principal_.role == Role::kController
+          ? Trust::load_files(directory_ / kClientCaFile, directory_ / kClientCrlFile)
+          : Trust();
+  absl::Status status = key_pair.status();
+  status.Update(controller_trust.status());
+  status.Update(client_trust.status());
+  if (!status.ok()) {
+    return status;
+  }
+  if (zinnia::get_principal(key_pair->certificate.get()) != principal_) {
+    return absl::InvalidArgumentError(fmt::format("{} no longer belongs to {} {}",
+                                                  (directory_ / kCertificateFile).string(),
+                                                  get_role_name(principal_.role), principal_.name));
+  }
+  contents_ = std::make_shared<Contents>(
+      Contents{*std::move(key_pair), *std::move(controller_trust), *std::move(client_trust),
+               contents_ ? contents_->version + 1 : 1});
+  return absl::OkStatus();
+}
+
+std::shared_ptr<const TlsIdentity::Contents> TlsIdentity::get_contents(Duration max_age) {
   const std::scoped_lock lock(mutex_);
-  X509* certificate = key_pair_.certificate.get();
+  if (const Time now = read_clock(); now >= examination_time_ + max_age) {
+    examination_time_ = now;
+    std::string bytes = read_file_bytes(directory_);
+    if (bytes != file_bytes_ || !reload_status_.ok()) {
+      file_bytes_ = std::move(bytes);
+      reload_status_ = load_contents();
+    }
+  }
+  return contents_;
+}
+
+absl::Status TlsIdentity::get_reload_status() {
+  get_contents();
+  const std::scoped_lock lock(mutex_);
+  return reload_status_;
+}
+
+std::string TlsIdentity::get_controller_trust_fingerprint() {
+  return get_contents()->controller_trust.compute_fingerprint();
+}
+
+template <Trust TlsIdentity::Contents::* kTrust>
+int TlsIdentity::verify_peer(X509_STORE_CTX* context, void* self) {
+  TlsIdentity& identity = *static_cast<TlsIdentity*>(self);
+  if (!(*identity.get_contents().*kTrust).verify_certificate(context)) {
+    return 0;
+  }
+  const X509* certificate = X509_STORE_CTX_get0_cert(context);
+  if (const std::optional<Principal> peer = zinnia::get_principal(certificate)) {
+    const std::scoped_lock lock(identity.mutex_);
+    identity.peers_[*peer] = {get_expiry_unix_time_s(certificate), read_clock()};
+  }
+  return 1;
+}
+
+bool TlsIdentity::check_session(const SSL* session, uint64_t& checked_version) {
+  const auto contents = get_contents(kMaxContentsAge);
+  X509* certificate = SSL_get0_peer_certificate(session);
+  if (const std::optional<Principal> peer = zinnia::get_principal(certificate)) {
+    const std::scoped_lock lock(mutex_);
+    const PeerRecord record{get_expiry_unix_time_s(certificate)};
+    peers_.try_emplace(*peer, record).first->second.last_seen_time = read_clock();
+  }
+  if (std::exchange(checked_version, contents->version) == contents->version) {
+    return true;
+  }
+  const X509* presented = SSL_get_certificate(session);
+  const bool is_replaced = SSL_is_server(session) == 0 && presented != nullptr &&
+                           X509_cmp(presented, contents->key_pair.certificate.get()) != 0;
+  // The handshake has verified the peer against the first version.
+  return !is_replaced &&
+         (contents->version == 1 || contents->client_trust.is_trusted(certificate) ||
+          contents->controller_trust.is_trusted(certificate));
+}
+
+std::vector<CertificateExpiry> TlsIdentity::list_expiries() {
+  const auto contents = get_contents();
+  std::vector<CertificateExpiry> expiries;
+  for (const auto& [file, trust] : {std::pair(kControllerCaFile, &contents->controller_trust),
+                                    std::pair(kClientCaFile, &contents->client_trust)}) {
+    CertificateExpiry earliest{kAuthorityRole, file, INT64_MAX};
+    for (const auto& authority : trust->get_authorities()) {
+      earliest.unix_time_s =
+          std::min(earliest.unix_time_s, get_expiry_unix_time_s(authority.get()));
+    }
+    expiries.push_back(earliest);
+  }
+  const Time now = read_clock();
+  const std::scoped_lock lock(mutex_);
+  peers_[principal_] = {get_expiry_unix_time_s(contents->key_pair.certificate.get()), now};
+  std::erase_if(peers_,
+                [&](auto& item) { return item.second.last_seen_time + kPeerRetention < now; });
+  for (const auto& [peer, record] : peers_) {
+    expiries.push_back({get_role_name(peer.role), peer.name, record.expiry_unix_time_s});
+  }
+  return expiries;
+}
+
+bool TlsIdentity::has_host(const std::string& host) {
+  const auto contents = get_contents();
+  X509* certificate = contents->key_pair.certificate.get();
   return X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
          X509_check_host(certificate, host.c_str(), 0, 0, nullptr) == 1;
 }
@@ -70,8 +182,11 @@ bool TlsIdentity::has_host(const std::string& host) {
 void TlsIdentity::configure_context(SSL_CTX* context, TlsPurpose purpose) {
   SSL_CTX_set_min_proto_version(
       context, purpose == TlsPurpose::kStoreClient ? TLS1_2_VERSION : TLS1_3_VERSION);
-  SSL_CTX_set1_cert_store(
-      context, (purpose == TlsPurpose::kServer ? client_authority_ : controller_authority_).get());
+  SSL_CTX_set_cert_verify_callback(context,
+                                   purpose == TlsPurpose::kServer
+                                       ? &verify_peer<&Contents::client_trust>
+                                       : &verify_peer<&Contents::controller_trust>,
+                                   this);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   // A resumed session would skip the check of the peer's certificate.
@@ -96,18 +211,9 @@ OpenSslPointer<SSL> TlsIdentity::create_session(TlsPurpose purpose) {
 }
 
 bool TlsIdentity::install_certificate(SSL* session) {
-  const std::scoped_lock lock(mutex_);
-  std::error_code error;
-  const auto time = std::filesystem::last_write_time(directory_ / kCertificateFile, error);
-  if (!error && time != certificate_time_) {
-    // While a copy into the directory is incomplete, the previous certificate stays in use.
-    auto renewed = read_key_pair(directory_ / kCertificateFile, directory_ / kPrivateKeyFile);
-    if (renewed.ok() && zinnia::get_principal(renewed->certificate.get()) == principal_) {
-      key_pair_ = *std::move(renewed);
-      certificate_time_ = time;
-    }
-  }
-  return SSL_use_cert_and_key(session, key_pair_.certificate.get(), key_pair_.key.get(), nullptr,
+  const auto contents = get_contents();
+  const KeyPair& pair = contents->key_pair;
+  return SSL_use_cert_and_key(session, pair.certificate.get(), pair.key.get(), nullptr,
                               /*override=*/1) == 1;
 }
 

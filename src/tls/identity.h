@@ -1,9 +1,11 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <mutex>
 
-#include "tls/certificate.h"
+#include "base/time.h"
+#include "tls/trust.h"
 
 namespace zinnia {
 
@@ -18,8 +20,17 @@ enum class TlsPurpose {
   kStoreServer,
 };
 
-// The contents of a TLS directory. Thread-safe. Each handshake uses the certificate that is in the
-// directory at that moment. Peers are verified by authority and subject, not by address.
+inline constexpr std::string_view kAuthorityRole = "authority";
+
+struct CertificateExpiry {
+  std::string_view role;
+  std::string name;  // for an authority, its file
+  int64_t unix_time_s = 0;
+};
+
+// The contents of a TLS directory. Thread-safe. Each handshake uses the files that are in the
+// directory at that moment, or the last valid ones. Peers are verified by authority and subject,
+// not by address.
 class TlsIdentity {
  public:
   // Fails unless the certificate is within its validity period.
@@ -36,18 +47,46 @@ class TlsIdentity {
   // The session must not outlive this object.
   OpenSslPointer<SSL> create_session(TlsPurpose purpose);
 
+  // False if the established `session` must be closed: its peer is no longer trusted, or it is a
+  // client's and the own certificate was replaced. Call it about once a second, with the same
+  // `checked_version`, which starts at zero.
+  bool check_session(const SSL* session, uint64_t& checked_version);
+
+  // The authorities, the own certificate, and those of the peers of the last minutes.
+  std::vector<CertificateExpiry> list_expiries();
+  // An error while the directory's current files are invalid.
+  absl::Status get_reload_status();
+  // Changes with the contents of ca.crt and ca.crl.
+  std::string get_controller_trust_fingerprint();
+
  private:
+  struct Contents {
+    KeyPair key_pair;
+    Trust controller_trust;
+    Trust client_trust;  // empty except in a controller
+    uint64_t version = 1;
+  };
+  struct PeerRecord {
+    int64_t expiry_unix_time_s = 0;
+    Time last_seen_time{};
+  };
+
   TlsIdentity() = default;
   bool install_certificate(SSL* session);
+  absl::Status load_contents();
+  // Reloads the directory if it has changed and was last examined over `max_age` ago.
+  std::shared_ptr<const Contents> get_contents(Duration max_age = {});
+  template <Trust Contents::* kTrust>
+  static int verify_peer(X509_STORE_CTX* context, void* self);
 
   std::filesystem::path directory_;
   Principal principal_{};
-  OpenSslPointer<X509_STORE> controller_authority_;
-  // Empty except in a controller.
-  OpenSslPointer<X509_STORE> client_authority_;
   std::mutex mutex_;
-  KeyPair key_pair_;
-  std::filesystem::file_time_type certificate_time_;
+  std::shared_ptr<const Contents> contents_;
+  std::string file_bytes_;  // of all files, before the last load
+  Time examination_time_{};
+  absl::Status reload_status_;
+  std::map<Principal, PeerRecord> peers_;
   // By TlsPurpose.
   std::array<OpenSslPointer<SSL_CTX>, 4> contexts_;
 };

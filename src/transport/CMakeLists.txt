@@ -1,5 +1,5 @@
 find_package(Boost 1.81 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
-zinnia_add_library(transport zinnia_base zinnia_tls Boost::headers spdlog::spdlog Threads::Threads)
+zinnia_add_library(transport absl::random_random zinnia_base zinnia_tls Boost::headers spdlog::spdlog Threads::Threads)
 target_link_libraries(zinnia_transport PRIVATE nlohmann_json::nlohmann_json)

@@ -1,11 +1,25 @@
 #include "transport/stream.h"
 
+#include <absl/random/random.h>
+
 namespace zinnia {
+namespace {
+
+// The interval is random, so that a switch does not close all of its connections at once.
+constexpr int kMinCheckIntervalMs = 500;
+constexpr int kMaxCheckIntervalMs = 1500;
+
+}  // namespace
 
 Stream::Stream(Socket socket, TlsIdentityPointer identity, OpenSslPointer<SSL> session)
     : socket_(std::move(socket)),
       identity_(std::move(identity)),
-      tls_(session ? std::make_unique<TlsStream>(socket_, session.release()) : nullptr) {}
+      tls_(session ? std::make_unique<TlsStream>(socket_, session.release()) : nullptr),
+      check_timer_(std::make_shared<boost::asio::steady_timer>(socket_.get_executor())) {
+  if (tls_) {
+    schedule_session_check();
+  }
+}
 
 Stream::~Stream() = default;
 
@@ -17,6 +31,26 @@ void Stream::start_handshake(TlsPurpose purpose,
   }
   tls_ = std::make_unique<TlsStream>(socket_, identity_->create_session(purpose).release());
   tls_->async_handshake(TlsStream::client, std::move(callback));
+  schedule_session_check();
+}
+
+void Stream::schedule_session_check() {
+  thread_local absl::InsecureBitGen random;
+  check_timer_->expires_after(1ms *
+                              absl::Uniform(random, kMinCheckIntervalMs, kMaxCheckIntervalMs));
+  check_timer_->async_wait(
+      [this, timer = std::weak_ptr(check_timer_)](boost::system::error_code error) {
+        if (error || timer.expired() || !socket_.is_open()) {
+          return;
+        }
+        const SSL* session = tls_->native_handle();
+        if (SSL_get0_peer_certificate(session) == nullptr ||
+            identity_->check_session(session, checked_version_)) {
+          schedule_session_check();
+        } else {
+          std::ignore = socket_.shutdown(Socket::shutdown_both, error);
+        }
+      });
 }
 
 std::optional<Principal> Stream::get_peer_principal() const {

@@ -2,6 +2,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <memory>
 
@@ -9,7 +10,8 @@
 
 namespace zinnia {
 
-// An Asio stream over TCP, with or without TLS. It must outlive its pending operations.
+// An Asio stream over TCP, with or without TLS. It must outlive its pending operations. It shuts
+// its socket down when TlsIdentity::check_session() fails.
 class Stream {
  public:
   using Socket = boost::asio::ip::tcp::socket;
@@ -64,9 +66,13 @@ class Stream {
  private:
   using TlsStream = boost::asio::ssl::stream<Socket&>;
 
+  void schedule_session_check();
+
   Socket socket_;
   TlsIdentityPointer identity_;
   std::unique_ptr<TlsStream> tls_;
+  std::shared_ptr<boost::asio::steady_timer> check_timer_;
+  uint64_t checked_version_ = 0;
 };
 
 }  // namespace zinnia

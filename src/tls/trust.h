@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+
+#include "tls/certificate.h"
+
+namespace zinnia {
+
+// The authorities that are accepted for one class of peers, and the certificates that they revoked.
+class Trust {
+ public:
+  // `crl_path` need not exist. Like `ca_path` it is local configuration, so its signature and dates
+  // are not checked; etcd treats it in the same way.
+  static absl::StatusOr<Trust> load_files(const std::filesystem::path& ca_path,
+                                          const std::filesystem::path& crl_path);
+
+  const std::vector<OpenSslPointer<X509>>& get_authorities() const { return authorities_; }
+  // Equal for equal authorities and revocations.
+  std::string compute_fingerprint() const;
+
+  // Verifies the certificate in `context`, and leaves the cause of a failure there.
+  bool verify_certificate(X509_STORE_CTX* context) const;
+  // Like verify_certificate(), but ignores the validity periods.
+  bool is_trusted(X509* certificate) const;
+
+ private:
+  std::vector<OpenSslPointer<X509>> authorities_;
+  std::set<uint64_t> revoked_serials_;
+};
+
+}  // namespace zinnia
