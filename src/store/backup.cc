@@ -1,6 +1,7 @@
 #include "store/backup.h"
 
 #include <fmt/format.h>
+#include <openssl/sha.h>
 
 #include <boost/crc.hpp>
 
@@ -43,6 +44,16 @@ std::string encode_backup(const Snapshot& snapshot) {
                      {"checksum", compute_checksum(contents)},
                      {"entries", std::move(entries)}};
   return file.dump() + "\n";
+}
+
+std::string compute_digest(const std::vector<Entry>& entries) {
+  std::string input;
+  for (const Entry& entry : entries) {
+    input += fmt::format("{}:{}:", entry.key.size(), entry.value.size()) + entry.key + entry.value;
+  }
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const uint8_t*>(input.data()), input.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
 absl::StatusOr<Snapshot> decode_backup(std::string_view contents) {

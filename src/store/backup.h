@@ -13,6 +13,9 @@ namespace zinnia::kv {
 // The store's own keys are left out. The format has a version and a checksum.
 std::string encode_backup(const Snapshot& snapshot);
 
+// SHA-256 of the keys and values, in hexadecimal.
+std::string compute_digest(const std::vector<Entry>& entries);
+
 absl::StatusOr<Snapshot> decode_backup(std::string_view contents);
 
 }  // namespace zinnia::kv

@@ -106,4 +106,11 @@ std::vector<EtcdMember> decode_members(const Json& response) {
   return members;
 }
 
+std::vector<std::string> decode_alarms(const Json& status) {
+  const std::string errors = get_field(status, "errors").dump();
+  std::vector<std::string> alarms = {"NOSPACE", "CORRUPT"};
+  std::erase_if(alarms, [&](const auto& name) { return errors.find(name) == std::string::npos; });
+  return alarms;
+}
+
 }  // namespace zinnia::kv

@@ -53,5 +53,7 @@ struct EtcdMember {
 };
 
 std::vector<EtcdMember> decode_members(const Json& response);
+// The distinct alarm names in a response from kStatusPath.
+std::vector<std::string> decode_alarms(const Json& status);
 
 }  // namespace zinnia::kv

@@ -32,7 +32,7 @@ std::vector<std::string> build_arguments(const EtcdConfig& config) {
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=5m",
       "--snapshot-count=10000",
-      "--quota-backend-bytes=8589934592",
+      fmt::format("--quota-backend-bytes={}", config.quota_bytes),
       // One more than the limit, for the comparison of the generation.
       fmt::format("--max-txn-ops={}", kMaxTransactionOperations + 1),
       fmt::format("--max-request-bytes={}", kMaxTransactionBytes + (1 << 20)),
@@ -50,9 +50,11 @@ std::vector<std::string> build_arguments(const EtcdConfig& config) {
                         prefix + "key-file=" + (directory / kPrivateKeyFile).string(),
                         prefix + "trusted-ca-file=" + (directory / kControllerCaFile).string(),
                         prefix + "client-cert-auth"});
+      if (std::filesystem::exists(directory / kControllerCrlFile)) {
+        arguments.push_back((prefix == "--" ? "--client-" : prefix) +
+                            "crl-file=" + (directory / kControllerCrlFile).string());
+      }
     }
-    // A peer's source address may be that of a proxy or of another interface.
-    arguments.emplace_back("--experimental-peer-skip-client-san-verification");
   }
   arguments.insert(arguments.end(), config.extra_arguments.begin(), config.extra_arguments.end());
   return arguments;
@@ -73,6 +75,32 @@ std::vector<std::string> build_arguments(const EtcdConfig& config) {
     execve(program, arguments, environment);
   }
   _exit(127);
+}
+
+// Returns the process ID, or -1 with errno set.
+pid_t start_child(const std::filesystem::path& program, std::vector<std::string> arguments,
+                  const std::filesystem::path& log_file) {
+  std::vector<char*> pointers;
+  pointers.reserve(arguments.size() + 1);
+  for (std::string& argument : arguments) {
+    pointers.push_back(argument.data());
+  }
+  pointers.push_back(nullptr);
+  const pid_t parent_id = getpid();
+  const pid_t process_id = fork();
+  if (process_id == 0) {
+    execute_child(program.c_str(), pointers.data(), log_file.c_str(), parent_id);
+  }
+  return process_id;
+}
+
+// etcd 3.6 removed the prefix "experimental-" from its flags, and 3.7 refuses the former names.
+std::string select_flag_name(const std::filesystem::path& program, const std::string& name) {
+  const pid_t process_id = start_child(program, {"etcd", "--" + name, "--version"}, "/dev/null");
+  int wait_status = -1;
+  while (process_id > 0 && waitpid(process_id, &wait_status, 0) < 0 && errno == EINTR) {
+  }
+  return (wait_status == 0 ? "--" : "--experimental-") + name;
 }
 
 }  // namespace
@@ -96,19 +124,13 @@ absl::StatusOr<std::unique_ptr<EtcdProcess>> EtcdProcess::start_process(const Et
     return program.status();
   }
   std::vector<std::string> arguments = build_arguments(config);
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) {
-    pointers.push_back(argument.data());
+  if (config.tls) {
+    // A peer's source address may be that of a proxy or of another interface.
+    arguments.push_back(select_flag_name(*program, "peer-skip-client-san-verification"));
   }
-  pointers.push_back(nullptr);
-  const pid_t parent_id = getpid();
-  const pid_t process_id = fork();
+  const pid_t process_id = start_child(*program, std::move(arguments), config.log_file);
   if (process_id < 0) {
     return absl::ErrnoToStatus(errno, "cannot start etcd");
-  }
-  if (process_id == 0) {
-    execute_child(program->c_str(), pointers.data(), config.log_file.c_str(), parent_id);
   }
   return std::make_unique<EtcdProcess>(process_id);
 }

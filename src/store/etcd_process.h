@@ -13,6 +13,9 @@
 
 namespace zinnia::kv {
 
+// etcd raises NOSPACE when its database, with the history of its keys, reaches this size.
+inline constexpr uint64_t kDefaultQuotaBytes = uint64_t{8} << 30;
+
 struct EtcdConfig {
   std::string name;
   std::filesystem::path data_directory;
@@ -22,6 +25,7 @@ struct EtcdConfig {
   HostPort peer_address;
   std::vector<std::string> extra_arguments;  // override the standard ones
   TlsIdentityPointer tls;
+  uint64_t quota_bytes = kDefaultQuotaBytes;
 };
 
 absl::StatusOr<std::filesystem::path> find_etcd_program();

@@ -68,7 +68,8 @@ MemberStatus decode_member_status(const Json& status, const Json& member_list) {
   const uint64_t leader_id = get_unsigned(status, "leader");
   MemberStatus result{.is_leader = member_id == leader_id,
                       .term = get_unsigned(status, "raftTerm"),
-                      .revision = get_header_revision(status)};
+                      .revision = get_header_revision(status),
+                      .alarms = decode_alarms(status)};
   for (const EtcdMember& member : decode_members(member_list)) {
     if (member.id == member_id) {
       result.member_name = member.name;

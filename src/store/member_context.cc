@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "store/backup.h"
 #include "store/blocking_calls.h"
 
 namespace zinnia::kv {
@@ -12,14 +13,18 @@ namespace {
 
 constexpr std::string_view kReportPath = "/v1/report";
 constexpr std::string_view kMembershipPath = "/v1/membership";
+constexpr std::string_view kTailPath = "/v1/log-tail";
+constexpr std::string_view kDigestPath = "/v1/digest";
 constexpr Duration kMembershipTimeout = 2s;
+constexpr Duration kDigestTimeout = 10s;
+constexpr size_t kMaxTailBytes = 64 << 20;
 
 }  // namespace
 
 MemberContext::MemberContext(SupervisorOptions options, std::unique_ptr<MemberStorage> storage)
     : options_(std::move(options)),
       storage_(std::move(storage)),
-      etcd_client_(io_context_, options_.client_listen, options_.tls),
+      etcd_client_(io_context_, {.endpoints = {options_.client_listen}, .tls = options_.tls}),
       status_{.description = "starting"} {
   report_.name = options_.name;
   for (const ClusterMember& member : options_.cluster) {
@@ -79,7 +84,9 @@ ClusterView MemberContext::poll_peers() {
 
 absl::StatusOr<Json> MemberContext::call_etcd(std::string_view path, const Json& body,
                                               Duration timeout) {
-  return await_response(io_context_, etcd_client_, path, body, timeout);
+  return await_result<Json>(io_context_, [&](JsonCallback callback) {
+    etcd_client_.post_request(path, body, timeout, std::move(callback));
+  });
 }
 
 absl::StatusOr<Json> MemberContext::call_membership(const std::string& peer_name,
@@ -90,6 +97,72 @@ absl::StatusOr<Json> MemberContext::call_membership(const std::string& peer_name
       kMembershipTimeout);
 }
 
+absl::StatusOr<LogTail> MemberContext::fetch_log_tail(const std::string& peer_name,
+                                                      const StoredLog& source, uint64_t index) {
+  const auto response = await_response(io_context_, peer_clients_.at(peer_name), kTailPath,
+                                       {{"cluster_id", source.cluster.id},
+                                        {"last_term", source.position.term},
+                                        {"last_index", source.position.index},
+                                        {"index", index}},
+                                       kLoadTimeout);
+  if (!response.ok()) {
+    return response.status();
+  }
+  LogTail tail;
+  for (const Json& entry : get_field(*response, "entries")) {
+    tail.push_back(get_bytes(entry, "data"));
+  }
+  return tail;
+}
+
+absl::StatusOr<Json> MemberContext::handle_tail_request(const Json& body) const try {
+  const LogPosition position{get_unsigned(body, "last_term"), get_unsigned(body, "last_index")};
+  if (report_.phase != MemberPhase::kWaiting || position != best_log_.log.position ||
+      get_unsigned(body, "cluster_id") != best_log_.log.cluster.id) {
+    return absl::FailedPreconditionError(options_.name + " no longer offers that log");
+  }
+  const auto tail = read_log_tail(best_log_.directory, get_unsigned(body, "index"), kMaxTailBytes);
+  if (!tail) {
+    return absl::OutOfRangeError("the data is too far behind the log of " + options_.name);
+  }
+  Json entries = Json::array();
+  for (const std::string& data : *tail) {
+    entries.push_back({{"data", encode_bytes(data)}});
+  }
+  return Json{{"entries", std::move(entries)}};
+} catch (const std::runtime_error& error) {
+  return absl::DataLossError(error.what());
+}
+
+absl::StatusOr<std::string> MemberContext::read_digest(const std::string& member_name,
+                                                       const StoreVersion& version) {
+  const Json body = {{"cluster_id", version.cluster_id}, {"revision", version.revision}};
+  const auto response = await_result<Json>(io_context_, [&](JsonCallback callback) {
+    if (member_name == options_.name) {
+      handle_digest_request(body, std::move(callback));
+    } else {
+      peer_clients_.at(member_name)
+          .post_request(kDigestPath, body, kDigestTimeout, std::move(callback));
+    }
+  });
+  if (!response.ok()) {
+    return response.status();
+  }
+  return get_string(*response, "digest");
+}
+
+void MemberContext::handle_digest_request(const Json& body, JsonCallback callback) {
+  etcd_client_.read_pages(
+      "", {get_unsigned(body, "cluster_id"), 0, get_integer(body, "revision")},
+      [callback = std::move(callback)](const absl::StatusOr<Snapshot>& snapshot) {
+        if (snapshot.ok()) {
+          callback(Json{{"digest", compute_digest(snapshot->entries)}});
+        } else {
+          callback(snapshot.status());
+        }
+      });
+}
+
 void MemberContext::handle_request(const std::string& path, const Json& body,
                                    JsonCallback callback) {
   const std::string operation = get_string(body, "operation");
@@ -98,6 +171,10 @@ void MemberContext::handle_request(const std::string& path, const Json& body,
                                   operation == "promote" || operation == "remove");
   if (path == kReportPath) {
     callback(encode_report(report_));
+  } else if (path == kTailPath) {
+    callback(handle_tail_request(body));
+  } else if (path == kDigestPath) {
+    handle_digest_request(body, std::move(callback));
   } else if (!is_membership_request) {
     callback(absl::UnimplementedError("unknown path or operation"));
   } else if (report_.phase != MemberPhase::kVoting ||
@@ -109,14 +186,29 @@ void MemberContext::handle_request(const std::string& path, const Json& body,
   }
 }
 
+void MemberContext::load_best_log() {
+  best_log_ = storage_->find_best_log();
+  report_.stored_log = best_log_.log;
+  report_.corruption = best_log_.summary.corruption;
+  if (!report_.corruption.empty()) {
+    spdlog::warn("store member {}: {}", options_.name, report_.corruption);
+  }
+}
+
+bool MemberContext::has_trust_changed() const {
+  return options_.tls && options_.tls->get_controller_trust_fingerprint() != trust_fingerprint_;
+}
+
 EtcdConfig MemberContext::create_etcd_config() {
+  trust_fingerprint_ = options_.tls ? options_.tls->get_controller_trust_fingerprint() : "";
   return {.name = options_.name,
           .data_directory = storage_->create_member_directory(),
           .log_file = storage_->get_log_file(),
           .client_listen = options_.client_listen,
           .peer_listen = *options_.peer_listen,
           .peer_address = get_member(options_.name).peer_address,
-          .tls = options_.tls};
+          .tls = options_.tls,
+          .quota_bytes = options_.quota_bytes};
 }
 
 absl::Status MemberContext::get_exit_error() const {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <string>
 
+#include "store/etcd_client.h"
 #include "store/etcd_process.h"
 #include "store/http_client.h"
 #include "store/member_policy.h"
@@ -16,6 +17,8 @@
 namespace zinnia::kv {
 
 inline constexpr Duration kRequestTimeout = 1s;
+// For a request whose duration grows with the size of the store.
+inline constexpr Duration kLoadTimeout = 60s;
 inline constexpr Duration kStartPollInterval = 20ms;
 
 // An etcd child process and its data directory.
@@ -55,21 +58,39 @@ class MemberContext {
   absl::StatusOr<Json> call_membership(const std::string& peer_name, std::string_view operation,
                                        const Json& body);
 
+  // Returns the entries above `index` of `source`, the stored log of the waiting `peer_name`. The
+  // error is OUT_OF_RANGE if that log cannot supply them.
+  absl::StatusOr<LogTail> fetch_log_tail(const std::string& peer_name, const StoredLog& source,
+                                         uint64_t index);
+  // Returns the digest of all keys at `version` in the database of the voter `member_name`.
+  absl::StatusOr<std::string> read_digest(const std::string& member_name,
+                                          const StoreVersion& version);
+
+  // Reads the disk, and updates the report.
+  void load_best_log();
+  const MemberStorage::BestLog& get_best_log() const { return best_log_; }
+
+  // Whether etcd's authorities or revocations have changed since create_etcd_config().
+  bool has_trust_changed() const;
   // The configuration of this member's etcd, with a new, empty data directory.
   EtcdConfig create_etcd_config();
   absl::Status get_exit_error() const;
 
  private:
   void handle_request(const std::string& path, const Json& body, JsonCallback callback);
+  absl::StatusOr<Json> handle_tail_request(const Json& body) const;
+  void handle_digest_request(const Json& body, JsonCallback callback);
 
   SupervisorOptions options_;
   std::unique_ptr<MemberStorage> storage_;
   EventLoop loop_;
   boost::asio::io_context& io_context_ = loop_.get_context();
-  HttpClient etcd_client_;
+  EtcdClient etcd_client_;
   std::map<std::string, HttpClient> peer_clients_;
   std::unique_ptr<Acceptor> acceptor_;
   MemberReport report_;
+  MemberStorage::BestLog best_log_;
+  std::string trust_fingerprint_;
   mutable std::mutex status_mutex_;
   SupervisorStatus status_;
 };

@@ -1,21 +1,30 @@
 #include "store/member_creation.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/random/random.h>
 #include <fmt/format.h>
 
+#include "base/clock.h"
+#include "store/backup.h"
 #include "store/blocking_calls.h"
 #include "store/etcd_client.h"
 
 namespace zinnia::kv {
 namespace {
 
-constexpr Duration kLoadTimeout = 60s;
+// A corrupted database can keep etcd from either serving or exiting.
+constexpr Duration kStartTimeout = 300s;
 
 // Returns the response to a first linearizable read.
 absl::StatusOr<Json> wait_until_serving(MemberContext& context, const EtcdConfig& config,
                                         EtcdProcess& process) {
   HttpClient client(context.get_io_context(), config.client_listen, config.tls);
+  const auto deadline = read_clock() + kStartTimeout;
   while (!context.is_stopped() && process.is_running()) {
+    if (read_clock() > deadline) {
+      return absl::DeadlineExceededError(
+          fmt::format("etcd did not serve within {} s", kStartTimeout / 1s));
+    }
     auto response = await_response(context.get_io_context(), client, kRangePath,
                                    {{"key", encode_bytes(kGenerationKey)}}, kRequestTimeout);
     if (response.ok()) {
@@ -61,16 +70,42 @@ absl::Status write_entries(MemberContext& context, const std::vector<Entry>& ent
   return absl::OkStatus();
 }
 
+// Reads the keys of the only voter of a cluster, without the store's own.
+absl::StatusOr<std::vector<Entry>> read_entries(MemberContext& context, const EtcdConfig& config,
+                                                EtcdProcess& process) {
+  const auto response = wait_until_serving(context, config, process);
+  if (!response.ok()) {
+    return response.status();
+  }
+  EtcdClient client(context.get_io_context(),
+                    {.endpoints = {config.client_listen}, .tls = config.tls});
+  auto snapshot = await_result<Snapshot>(context.get_io_context(), [&](auto callback) {
+    client.read_pages("", {get_cluster_id(*response), 0, get_header_revision(*response)}, callback);
+  });
+  if (!snapshot.ok()) {
+    return snapshot.status();
+  }
+  remove_reserved_entries(snapshot->entries);
+  return std::move(snapshot->entries);
+}
+
 }  // namespace
 
-absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context,
-                                                  const std::filesystem::path& directory) {
+absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context, const LogTail& tail) {
   EtcdConfig config = context.create_etcd_config();
+  const absl::Cleanup delete_copy = [&] {
+    std::error_code ignored;
+    std::filesystem::remove_all(config.data_directory, ignored);
+  };
   // The only voter cannot lose an election, so short timers just end its first one sooner.
   config.extra_arguments = {"--force-new-cluster", "--heartbeat-interval=5",
                             "--election-timeout=50"};
-  const uint64_t cluster_id = absl::Uniform<uint64_t>(absl::BitGen());
-  copy_for_export(directory, config.data_directory, cluster_id);
+  try {
+    copy_for_export(context.get_best_log().directory, tail, config.data_directory,
+                    absl::Uniform<uint64_t>(absl::BitGen()));
+  } catch (const std::runtime_error& error) {
+    return absl::DataLossError(error.what());
+  }
   if (absl::Status status = assign_private_addresses(context, config); !status.ok()) {
     return status;
   }
@@ -78,20 +113,7 @@ absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context,
   if (!process.ok()) {
     return process.status();
   }
-  const auto response = wait_until_serving(context, config, **process);
-  if (!response.ok()) {
-    return response.status();
-  }
-  EtcdClient client(context.get_io_context(),
-                    {.endpoints = {config.client_listen}, .tls = config.tls});
-  auto snapshot = await_result<Snapshot>(context.get_io_context(), [&](auto callback) {
-    client.read_pages("", {cluster_id, 0, get_header_revision(*response)}, callback);
-  });
-  if (!snapshot.ok()) {
-    return snapshot.status();
-  }
-  remove_reserved_entries(snapshot->entries);
-  return std::move(snapshot->entries);
+  return read_entries(context, config, **process);
 }
 
 absl::StatusOr<RunningMember> create_cluster(MemberContext& context,
@@ -114,6 +136,13 @@ absl::StatusOr<RunningMember> create_cluster(MemberContext& context,
   }
   if (absl::Status status = write_entries(context, entries); !status.ok()) {
     return status;
+  }
+  const auto stored_entries = read_entries(context, config, **process);
+  if (!stored_entries.ok()) {
+    return stored_entries.status();
+  }
+  if (compute_digest(*stored_entries) != compute_digest(entries)) {
+    return absl::DataLossError("the new store returns other keys than were written to it");
   }
   context.get_storage().mark_complete(config.data_directory, report.cluster);
   report.member_id = get_member_id(*response);

@@ -6,11 +6,11 @@
 
 namespace zinnia::kv {
 
-// Returns the keys that result from applying the whole log in `directory`, which is not modified.
-absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context,
-                                                  const std::filesystem::path& directory);
+// Returns the keys that result from applying this member's best log and then `tail`. The member's
+// directory is not modified.
+absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context, const LogTail& tail);
 
-// Starts the only voter of the report's cluster and writes `entries` to it.
+// Starts the only voter of the report's cluster, writes `entries` to it and reads them back.
 absl::StatusOr<RunningMember> create_cluster(MemberContext& context,
                                              const std::vector<Entry>& entries);
 

@@ -2,14 +2,17 @@
 
 #include <absl/random/random.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <csignal>
 #include <thread>
 
 #include "base/clock.h"
+#include "store/backup.h"
 #include "store/member_creation.h"
 #include "store/member_join.h"
+#include "store/member_maintenance.h"
 
 namespace zinnia::kv {
 namespace {
@@ -50,6 +53,7 @@ class MemberLifecycle {
       report_.phase = MemberPhase::kStarting;
       report_.member_id = 0;
       report_.has_quorum = false;
+      report_.is_verified = false;
       context_.set_status({.description = "retrying: " + std::string(status.message())});
       context_.wait_for(retry_delay_);
       retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
@@ -58,10 +62,9 @@ class MemberLifecycle {
 
  private:
   absl::Status run_attempt() {
-    const MemberStorage& storage = context_.get_storage();
-    storage.limit_log_size();
-    best_log_ = storage.find_best_log();
-    report_.stored_log = best_log_.log;
+    context_.get_storage().limit_log_size();
+    context_.load_best_log();
+    report_.export_summary = {};
     report_.cluster = {};
     report_.attempt_id = absl::Uniform<uint64_t>(absl::BitGen());
     report_.phase = MemberPhase::kWaiting;
@@ -76,9 +79,11 @@ class MemberLifecycle {
     backup_.reset();
     has_voted_ = true;
     retry_delay_ = kMinRetryDelay;
-    storage.delete_other_directories(member->directory);
-    absl::Status status = supervise_voter(*member->process);
-    if (context_.is_stopped()) {
+    report_.needs_restart = false;
+    report_.problems.clear();
+    exported_entries_.clear();
+    absl::Status status = supervise_voter(*member);
+    if (context_.is_stopped() || report_.needs_restart) {
       stop_gracefully(*member->process);
     }
     return status;
@@ -97,7 +102,9 @@ class MemberLifecycle {
       if (decision.action == Action::kCreate) {
         return create_member(view, decision.cluster);
       }
-      if (decision.action == Action::kWait) {
+      if (decision.action == Action::kExport) {
+        export_source(decision);
+      } else if (decision.action == Action::kWait) {
         join_deadline = read_clock() + kDeferralTimeout;
       } else if (!has_prior_joiner(view) || read_clock() > join_deadline) {
         report_.phase = MemberPhase::kJoining;
@@ -106,6 +113,36 @@ class MemberLifecycle {
       }
     }
     return absl::CancelledError("the supervisor is stopping");
+  }
+
+  // Applies the highest log to this member's own data, so that all members' results are comparable.
+  // Leaves the report unchanged if the holder of that log does not answer.
+  void export_source(const Decision& decision) {
+    const MemberStorage::BestLog& own = context_.get_best_log();
+    ExportSummary summary{.source = decision.source,
+                          .is_from_log = own.summary.first_index == 1,
+                          .is_verified = own.is_verified};
+    if (own.log.cluster == decision.source.cluster && report_.corruption.empty()) {
+      const absl::StatusOr<LogTail> tail =
+          own.log == decision.source
+              ? LogTail()
+              : context_.fetch_log_tail(decision.sponsor_name, decision.source,
+                                        own.summary.commit_index);
+      if (!tail.ok() && !absl::IsOutOfRange(tail.status())) {
+        return;
+      }
+      auto entries = tail.ok() ? export_entries(context_, *tail) : tail.status();
+      if (entries.ok()) {
+        exported_entries_ = *std::move(entries);
+        summary.digest = compute_digest(exported_entries_);
+        spdlog::info("store member {}: exported {} keys with digest {:.16}", report_.name,
+                     exported_entries_.size(), summary.digest);
+      } else {
+        spdlog::warn("store member {}: cannot export its keys: {}", report_.name,
+                     std::string(entries.status().message()));
+      }
+    }
+    report_.export_summary = summary;
   }
 
   absl::StatusOr<RunningMember> create_member(const ClusterView& view,
@@ -120,14 +157,10 @@ class MemberLifecycle {
       report_.cluster.generation = std::max(cluster.generation, backup_->generation + 1);
       return create_cluster(context_, backup_->entries);
     }
-    if (best_log_.log.is_empty()) {
+    if (report_.stored_log.is_empty()) {
       return create_cluster(context_, {});
     }
-    const auto entries = export_entries(context_, best_log_.directory);
-    if (!entries.ok()) {
-      return entries.status();
-    }
-    return create_cluster(context_, *entries);
+    return create_cluster(context_, exported_entries_);
   }
 
   std::vector<EtcdMember> list_members() {
@@ -144,18 +177,25 @@ class MemberLifecycle {
                .ok();
   }
 
-  absl::Status supervise_voter(EtcdProcess& process) {
+  absl::Status supervise_voter(const RunningMember& member) {
+    MemberMaintenance maintenance(context_, member.directory);
     auto stall_start = read_clock();
-    while (!context_.is_stopped() && process.is_running()) {
+    while (!context_.is_stopped() && member.process->is_running()) {
       context_.get_storage().limit_log_size();
       const auto read = context_.call_etcd(kRangePath, {{"key", encode_bytes(kGenerationKey)}});
       report_.has_quorum = read.ok();
       if (read.ok()) {
         const bool is_open = read->contains("kvs") || open_to_clients();
-        context_.set_status(
-            {is_open, fmt::format("{} generation {}",
-                                  is_open ? "voting in" : "waiting for more voters to open",
-                                  report_.cluster.generation)});
+        if (absl::Status status = is_open ? maintenance.run_due_tasks() : absl::OkStatus();
+            !status.ok()) {
+          return status;
+        }
+        context_.set_status({is_open,
+                             fmt::format("{} generation {}",
+                                         is_open ? "voting in" : "waiting for more voters to open",
+                                         report_.cluster.generation),
+                             {},
+                             maintenance.list_problems()});
         stall_start = read_clock();
         context_.wait_for(is_open ? kVoterPollInterval : kStartPollInterval);
         continue;
@@ -186,7 +226,7 @@ class MemberLifecycle {
   MemberContext& context_;
   MemberReport& report_;
   std::optional<Snapshot> backup_;
-  MemberStorage::BestLog best_log_;
+  std::vector<Entry> exported_entries_;
   Duration retry_delay_ = kMinRetryDelay;
   bool has_voted_ = false;
 };

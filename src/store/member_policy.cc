@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 namespace zinnia::kv {
 namespace {
@@ -11,6 +12,8 @@ using Action = Decision::Action;
 
 // Ten times the longest election timeout.
 constexpr Duration kMaxStallDuration = 10s;
+// A restarted member cannot join voters that do not trust its new certificate yet.
+constexpr Duration kMaxRestartDeferral = 30s;
 
 Decision decide_to_wait(std::string description) { return {Action::kWait, std::move(description)}; }
 
@@ -35,13 +38,69 @@ bool is_forced(const std::vector<MemberReport>& reports, uint64_t cluster_id) {
          });
 }
 
+// Returns the first member with the best confirmed export, or an error that says what to wait for.
+absl::StatusOr<std::string> select_exporter(const std::vector<MemberReport>& reports,
+                                            const StoredLog& source) {
+  // An export from a log alone outranks any number of databases.
+  std::map<std::string, std::pair<size_t, size_t>> votes_by_digest;
+  std::vector<std::string> names;
+  for (const MemberReport& report : reports) {
+    const ExportSummary& summary = report.export_summary;
+    if (summary.source != source) {
+      return absl::UnavailableError(fmt::format("waiting for {} to export its keys", report.name));
+    }
+    if (!summary.digest.empty()) {
+      auto& [log_count, database_count] = votes_by_digest[summary.digest];
+      log_count += summary.is_from_log ? 1 : 0;
+      database_count += !summary.is_from_log && summary.is_verified ? 1 : 0;
+      names.push_back(report.name);
+    }
+  }
+  if (names.empty()) {
+    return absl::DataLossError(
+        "no replica can read a current database; repair the cause in store/etcd.log and restart "
+        "the replicas, or restore a backup");
+  }
+  const auto get_votes = [](const auto& item) { return item.second; };
+  const auto best = std::ranges::max_element(votes_by_digest, {}, get_votes);
+  if (std::ranges::count(votes_by_digest, best->second, get_votes) > 1) {
+    return absl::DataLossError(fmt::format(
+        "the databases of {} differ, so one is corrupted; restore a backup, or move the directory "
+        "`store` away on the replica with the faulty disk",
+        fmt::join(names, ", ")));
+  }
+  return std::ranges::find(reports, best->first,
+                           [](const MemberReport& report) { return report.export_summary.digest; })
+      ->name;
+}
+
+// `holder` has the highest intact log.
+Decision decide_rebuild(const MemberReport& self, const std::vector<MemberReport>& reports,
+                        const MemberReport& holder, const ClusterIdentity& cluster) {
+  const StoredLog& log = holder.stored_log;
+  const std::string source_text =
+      fmt::format("generation {}, term {}, index {}", log.cluster.generation, log.position.term,
+                  log.position.index);
+  if (self.export_summary.source != log) {
+    return {Action::kExport, "exporting the keys of " + source_text, holder.name, {}, log};
+  }
+  const absl::StatusOr<std::string> exporter = select_exporter(reports, log);
+  if (!exporter.ok()) {
+    return decide_to_wait(std::string(exporter.status().message()));
+  }
+  if (*exporter != self.name) {
+    return decide_to_wait(fmt::format("waiting for {} to rebuild the store", *exporter));
+  }
+  return {Action::kCreate, "rebuilding the store from " + source_text, "", cluster};
+}
+
 // Decides when no reachable member has a quorum. `reports` includes this member's own.
 Decision decide_creation(const ClusterView& view, std::vector<MemberReport> reports,
                          uint64_t unix_time_s) {
   std::ranges::sort(reports, {}, &MemberReport::name);
   // max_element() returns the first maximum, so all members agree on the creator.
   const MemberReport& creator = *std::ranges::max_element(reports, {}, [](const auto& report) {
-    return std::pair(report.stored_log, !report.backup_id.empty());
+    return std::tuple(report.corruption.empty(), report.stored_log, !report.backup_id.empty());
   });
   const StoredLog& log = creator.stored_log;
   for (const MemberReport& report : reports) {
@@ -51,6 +110,13 @@ Decision decide_creation(const ClusterView& view, std::vector<MemberReport> repo
     }
   }
   for (const MemberReport& report : reports) {
+    if (!report.corruption.empty() && (&report == &creator || log < report.stored_log)) {
+      return decide_to_wait(fmt::format(
+          "{0} may hold the only copy of acknowledged writes, but {1}; start every replica. If "
+          "this persists, restore a backup, or discard those writes by moving the directory "
+          "`store` away on {0}",
+          report.name, report.corruption));
+    }
     if (!report.backup_id.empty() && !log.is_empty()) {
       return decide_to_wait(fmt::format(
           "{} has --store-restore, but the data directory of {} is not empty; empty it, or remove "
@@ -65,7 +131,7 @@ Decision decide_creation(const ClusterView& view, std::vector<MemberReport> repo
                                      fmt::join(missing_names, ", "))
                        : describe_force(missing_names, log.cluster.id));
   }
-  if (creator.name != view.self.name) {
+  if (log.is_empty() && creator.name != view.self.name) {
     return decide_to_wait(fmt::format("waiting for {} to create the store", creator.name));
   }
   ClusterIdentity cluster{
@@ -80,10 +146,7 @@ Decision decide_creation(const ClusterView& view, std::vector<MemberReport> repo
             cluster.backup_id.empty() ? "creating the store" : "restoring the store from a backup",
             "", cluster};
   }
-  return {Action::kCreate,
-          fmt::format("rebuilding the store from generation {}, term {}, index {}",
-                      log.cluster.generation, log.position.term, log.position.index),
-          "", cluster};
+  return decide_rebuild(view.self, reports, creator, cluster);
 }
 
 }  // namespace
@@ -115,6 +178,9 @@ Decision decide_start(const ClusterView& view, uint64_t unix_time_s) {
     return decide_creation(view, std::move(reports), unix_time_s);
   }
   // Joining deletes this member's data.
+  if (view.self.stored_log.cluster == kUnknownCluster) {
+    return decide_to_wait(view.self.corruption + "; move the directory `store` away to join");
+  }
   if (sponsor->cluster.generation < view.self.stored_log.cluster.generation) {
     return decide_to_wait(fmt::format(
         "{} runs store generation {}, but this replica holds generation {}; stop the "
@@ -134,6 +200,13 @@ bool is_creation_confirmed(const ClusterView& before, const ClusterView& after) 
   return std::ranges::equal(before.peers, after.peers, [](const auto& first, const auto& second) {
     return second.phase == MemberPhase::kWaiting && first.attempt_id == second.attempt_id;
   });
+}
+
+bool can_restart_voter(const ClusterView& view, Duration wait_duration) {
+  const bool is_next = std::ranges::all_of(view.peers, [&](const MemberReport& peer) {
+    return peer.has_quorum && (!peer.needs_restart || view.self.name < peer.name);
+  });
+  return list_unreachable_names(view).empty() && (is_next || wait_duration > kMaxRestartDeferral);
 }
 
 bool is_cluster_stalled(const ClusterView& view) {

@@ -16,13 +16,15 @@ struct ClusterView {
 };
 
 struct Decision {
-  enum class Action { kWait, kJoin, kCreate };
+  enum class Action { kWait, kJoin, kExport, kCreate };
 
   Action action = Action::kWait;
   std::string description;
-  std::string sponsor_name;  // kJoin: the voter that changes the membership
+  // kJoin: the voter that changes the membership. kExport: the member that holds `source`.
+  std::string sponsor_name;
   // kJoin: the cluster to join. kCreate: the cluster to create, without its ID.
   ClusterIdentity cluster;
+  StoredLog source;  // kExport: the highest log
 };
 
 std::vector<std::string> list_unreachable_names(const ClusterView& view);
@@ -40,6 +42,10 @@ bool is_creation_confirmed(const ClusterView& before, const ClusterView& after);
 // Stopping is always safe, but costs a rebuild if the quorum could have returned.
 bool should_stop_voter(const ClusterView& view, const std::vector<EtcdMember>& members,
                        Duration stall_duration);
+
+// True if a voter that has needed a restart for `wait_duration` may stop now. Voters restart one at
+// a time, in name order, and never while a member is unreachable.
+bool can_restart_voter(const ClusterView& view, Duration wait_duration);
 
 // True if all members answer, none has a quorum, and one of them needs a quorum to join.
 bool is_cluster_stalled(const ClusterView& view);

@@ -1,5 +1,7 @@
 #include "store/member_report.h"
 
+#include <boost/crc.hpp>
+
 #include "store/etcd_json.h"
 
 namespace zinnia::kv {
@@ -7,8 +9,10 @@ namespace zinnia::kv {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterIdentity, generation, id, required_voter_count, backup_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredLog, cluster, position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportSummary, source, digest, is_from_log, is_verified)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, name, member_names, phase, attempt_id, stored_log,
-                                   cluster, member_id, has_quorum, force_token, backup_id)
+                                   cluster, member_id, has_quorum, force_token, backup_id,
+                                   corruption, export_summary, is_verified, needs_restart, problems)
 
 namespace {
 
@@ -17,6 +21,13 @@ constexpr uint64_t kFormatVersion = 1;
 Json add_version(Json json) {
   json["version"] = kFormatVersion;
   return json;
+}
+
+uint32_t compute_checksum(const ClusterIdentity& identity) {
+  const std::string text = Json(identity).dump();
+  boost::crc_32_type crc;
+  crc.process_bytes(text.data(), text.size());
+  return crc.checksum();
 }
 
 template <typename T>
@@ -33,16 +44,30 @@ std::optional<T> decode_versioned(const Json& json) {
 
 }  // namespace
 
-Json encode_identity(const ClusterIdentity& identity) { return add_version(identity); }
+Json encode_identity(const ClusterIdentity& identity) {
+  Json json = add_version(identity);
+  json["checksum"] = compute_checksum(identity);
+  return json;
+}
 
 std::optional<ClusterIdentity> decode_identity(const Json& json) {
-  return decode_versioned<ClusterIdentity>(json);
+  const auto identity = decode_versioned<ClusterIdentity>(json);
+  // Version 0.1.0 wrote no checksum.
+  const bool is_corrupted = identity && json.contains("checksum") &&
+                            get_unsigned(json, "checksum") != compute_checksum(*identity);
+  return is_corrupted ? std::nullopt : identity;
 }
 
 Json encode_report(const MemberReport& report) { return add_version(report); }
 
 std::optional<MemberReport> decode_report(const Json& json) {
-  return decode_versioned<MemberReport>(json);
+  Json report = {{"corruption", ""},
+                 {"export_summary", ExportSummary()},
+                 {"is_verified", false},
+                 {"needs_restart", false},
+                 {"problems", Json::array()}};
+  report.merge_patch(json);
+  return decode_versioned<MemberReport>(report);
 }
 
 }  // namespace zinnia::kv

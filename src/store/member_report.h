@@ -25,6 +25,9 @@ struct ClusterIdentity {
   auto operator<=>(const ClusterIdentity&) const = default;
 };
 
+// Replaces an identity that cannot be read. It is higher than all others.
+inline const ClusterIdentity kUnknownCluster = {.generation = UINT64_MAX, .id = UINT64_MAX};
+
 struct StoredLog {
   ClusterIdentity cluster;
   LogPosition position;
@@ -33,9 +36,20 @@ struct StoredLog {
   auto operator<=>(const StoredLog&) const = default;
 };
 
+// The result of applying the highest log to one member's own data, for a rebuild.
+struct ExportSummary {
+  StoredLog source;
+  // Of the keys and values. Empty if the member's data is absent, unreadable or too old.
+  std::string digest;
+  // No database took part, so checksums covered every input.
+  bool is_from_log = false;
+  // As MemberReport::is_verified, when the member stopped.
+  bool is_verified = true;
+};
+
 enum class MemberPhase {
   kStarting,  // no etcd runs, and the disk has not been read
-  kWaiting,   // no etcd runs, and none will under this `attempt_id`
+  kWaiting,   // no member runs, and none will under this `attempt_id`
   kCreating,  // about to create a cluster, or loading its contents
   kJoining,   // being added to `cluster`, or a learner in it
   kVoting,    // a voter of `cluster`
@@ -53,6 +67,16 @@ struct MemberReport {
   bool has_quorum = false;
   std::string force_token;
   std::string backup_id;  // not empty: the member was started to restore that backup
+
+  // The fields below are optional in the encoding.
+  // Not empty: `stored_log` is unusable, and is an upper bound of what the member held.
+  std::string corruption;
+  ExportSummary export_summary;
+  // A majority has confirmed the running member's keys, and no voter contradicted. Until then its
+  // database may be a copy of a corrupted one.
+  bool is_verified = false;
+  bool needs_restart = false;  // true until the member votes again
+  std::vector<std::string> problems;
 };
 
 // Both decoders return nullopt for malformed input and for other format versions.

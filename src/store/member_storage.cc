@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr char kDirectoryPrefix[] = "member-";
 constexpr char kIdentityFile[] = "cluster.json";
+constexpr char kUnverifiedFile[] = "unverified";
 constexpr uintmax_t kMaxLogSize = 16 << 20;
 
 void sync_path(const fs::path& path) {
@@ -86,13 +87,14 @@ MemberStorage::BestLog MemberStorage::find_best_log() const {
     }
     const auto cluster = decode_identity(
         nlohmann::json::parse(std::ifstream(identity_file), nullptr, /*allow_exceptions=*/false));
+    LogSummary summary = read_log_summary(directory);
     if (!cluster) {
-      throw std::runtime_error(fmt::format(
-          "{} is unreadable, corrupted or of another format version", identity_file.string()));
+      summary.corruption = fmt::format("{} is unreadable, corrupted or of another format version",
+                                       identity_file.string());
     }
-    const StoredLog log{*cluster, read_log_position(directory)};
-    if (best.log < log) {
-      best = {log, directory};
+    const StoredLog log{cluster.value_or(kUnknownCluster), summary.position};
+    if (best.log < log || (best.log == log && summary.corruption.empty())) {
+      best = {log, directory, summary, !fs::exists(directory / kUnverifiedFile)};
     }
   }
   return best;
@@ -108,6 +110,8 @@ fs::path MemberStorage::create_member_directory() const {
 }
 
 void MemberStorage::mark_complete(const fs::path& directory, const ClusterIdentity& cluster) const {
+  std::ofstream(directory / kUnverifiedFile).close();
+  sync_path(directory / kUnverifiedFile);
   const fs::path temporary_file = directory / "cluster.tmp";
   std::ofstream output(temporary_file);
   output << encode_identity(cluster) << '\n';
@@ -122,7 +126,8 @@ void MemberStorage::mark_complete(const fs::path& directory, const ClusterIdenti
   }
 }
 
-void MemberStorage::delete_other_directories(const fs::path& directory) const {
+void MemberStorage::mark_verified(const fs::path& directory) const {
+  fs::remove(directory / kUnverifiedFile);
   for (const fs::path& other : list_member_directories(root_)) {
     if (other != directory) {
       delete_directory(other);

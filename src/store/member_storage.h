@@ -11,12 +11,14 @@ namespace zinnia::kv {
 
 // The directory DATA_DIRECTORY/store, with one etcd data directory for each identity that the
 // member has had. A directory counts only once it is marked complete, and is deleted only when a
-// later one has become a voter's. I/O errors throw, except in open_storage().
+// later one is a voter's and has been verified. I/O errors throw, except in open_storage().
 class MemberStorage {
  public:
   struct BestLog {
     StoredLog log;
     std::filesystem::path directory;
+    LogSummary summary;
+    bool is_verified = false;
   };
 
   // Creates and locks the directory.
@@ -32,12 +34,14 @@ class MemberStorage {
   std::filesystem::path get_log_file() const { return root_ / "etcd.log"; }
   void limit_log_size() const;
 
-  // Returns the highest log. Deletes directories that were never marked complete.
+  // Returns the highest log, or a corrupted one that may be the highest. Deletes directories that
+  // were never marked complete.
   BestLog find_best_log() const;
   std::filesystem::path create_member_directory() const;
   // Records durably that `directory` holds at least the initial contents of `cluster`.
   void mark_complete(const std::filesystem::path& directory, const ClusterIdentity& cluster) const;
-  void delete_other_directories(const std::filesystem::path& directory) const;
+  // Records that the other members have confirmed `directory`, and deletes all other directories.
+  void mark_verified(const std::filesystem::path& directory) const;
 
  private:
   std::filesystem::path root_;

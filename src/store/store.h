@@ -97,6 +97,8 @@ struct MemberStatus {
   uint64_t term = 0;
   Revision revision = 0;
   std::vector<std::string> voter_names;
+  // Such as NOSPACE. The store refuses writes while it has one.
+  std::vector<std::string> alarms;
 };
 
 template <typename T>

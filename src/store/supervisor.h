@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/time.h"
+#include "store/etcd_process.h"
 #include "tls/identity.h"
 #include "transport/host_port.h"
 
@@ -38,14 +40,19 @@ struct SupervisorOptions {
   // --store-restore: a file from encode_backup(). Used only if all members' disks are empty.
   std::filesystem::path restore_file;
   TlsIdentityPointer tls;
+  uint64_t quota_bytes = kDefaultQuotaBytes;
+  // Between two comparisons of a voter's keys with those of the others.
+  Duration comparison_interval = 300s;
 };
 
 struct SupervisorStatus {
   bool is_voter = false;
   // For the operator, such as "waiting for c2, c3 ...".
   std::string description;
-  // Members whose supervisors did not answer. Empty with a quorum, when they are not polled.
+  // Members whose supervisors did not answer. Empty with a quorum.
   std::vector<std::string> unreachable_names;
+  // Of all reachable members. Empty without a quorum.
+  std::vector<std::string> problems;
 };
 
 // Runs this replica's etcd member as a child process, from its own thread. A member that has

@@ -1,159 +1,161 @@
 #include "store/write_ahead_log.h"
 
-#include <algorithm>
-#include <boost/crc.hpp>
-#include <fstream>
-#include <functional>
-#include <set>
-#include <vector>
+#include <fmt/format.h>
 
-#include "zinnia/etcd_log.pb.h"
+#include <algorithm>
+#include <fstream>
+
+#include "store/log_segment.h"
 
 namespace zinnia::kv {
 namespace {
 
 namespace fs = std::filesystem;
 using proto::etcd::Record;
-using Crc32c = boost::crc_optimal<32, 0x1EDC6F41, 0xFFFFFFFF, 0xFFFFFFFF, true, true>;
 
-// A record is preceded by 8 bytes: its size in the low 56 bits, and above them a flag and the size
-// of the padding to a multiple of 8.
-constexpr int kPaddingShift = 56;
-constexpr uint64_t kPaddingFlag = 0x80;
-constexpr uint64_t kMaxRecordSize = 64 << 20;
-
-// Returns the state whose checksum() is `checksum`. Boost takes the remainder in reverse bit order.
-Crc32c resume_checksum(uint32_t checksum) {
-  uint32_t remainder = 0;
-  for (int bit = 0; bit < 32; ++bit) {
-    remainder = remainder << 1 | (~checksum >> bit & 1);
-  }
-  return Crc32c(remainder);
-}
-
-std::set<fs::path> list_segments(const fs::path& data_directory) {
-  std::set<fs::path> segments;
-  const fs::path directory = data_directory / "member/wal";
-  if (fs::exists(directory)) {
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      if (entry.path().extension() == ".wal") {
-        segments.insert(entry.path());
-      }
-    }
-  }
-  return segments;
-}
-
-void visit_records(const fs::path& data_directory,
-                   const std::function<void(const fs::path&, Record&)>& visit) {
-  Crc32c crc;
-  for (const fs::path& segment : list_segments(data_directory)) {
-    std::ifstream input;
-    input.exceptions(std::ios::failbit);
-    input.open(segment, std::ios::binary);
-    input.exceptions(std::ios::badbit);
-    uint64_t header = 0;
-    // A segment is preallocated with zeros.
-    while (input.read(reinterpret_cast<char*>(&header), sizeof(header)) && header != 0) {
-      const uint64_t size = header & ((uint64_t{1} << kPaddingShift) - 1);
-      std::string bytes(std::min(size, kMaxRecordSize), '\0');
-      Record record;
-      if (!input.read(bytes.data(), static_cast<std::streamsize>(bytes.size())) ||
-          !record.ParseFromString(bytes)) {
-        return;
-      }
-      input.ignore(static_cast<std::streamsize>(header >> kPaddingShift & 7));
-      if (record.type() == Record::TYPE_CHECKSUM) {
-        crc = resume_checksum(record.checksum());
-      }
-      crc.process_bytes(record.data().data(), record.data().size());
-      if (crc.checksum() != record.checksum()) {
-        return;
-      }
-      visit(segment, record);
-    }
-  }
-}
+constexpr LogPosition kUnknownPosition = {UINT64_MAX, UINT64_MAX};
 
 template <typename Message>
-Message parse_data(const Record& record) {
+Message parse_data(const std::string& data) {
   Message message;
-  message.ParseFromString(record.data());
+  message.ParseFromString(data);
   return message;
 }
 
-class LogSummary {
+[[noreturn]] void throw_corruption(const std::string& description) {
+  throw std::runtime_error(description);
+}
+
+// No checksum covers a record's type, so this also checks that the records form a valid Raft log.
+class LogScanner {
  public:
-  void add_record(const Record& record) {
+  void add_record(const fs::path& segment, const Record& record) {
+    bool is_valid =
+        Record::Type_IsValid(record.type()) && record.type() != Record::TYPE_UNSPECIFIED;
     if (record.type() == Record::TYPE_ENTRY) {
-      // An entry replaces all earlier ones with an equal or higher index.
-      const auto entry = parse_data<proto::etcd::Entry>(record);
-      last_entry_ = {entry.term(), entry.index()};
+      is_valid = add_entry(parse_data<proto::etcd::Entry>(record.data()));
     } else if (record.type() == Record::TYPE_HARD_STATE) {
-      state_ = parse_data<proto::etcd::HardState>(record);
+      is_valid = set_commit_index(parse_data<proto::etcd::HardState>(record.data()).commit_index());
     } else if (record.type() == Record::TYPE_SNAPSHOT) {
-      const auto snapshot = parse_data<proto::etcd::Snapshot>(record);
-      snapshots_.push_back({snapshot.term(), snapshot.index()});
+      const auto snapshot = parse_data<proto::etcd::Snapshot>(record.data());
+      snapshot_ = std::max(snapshot_, {snapshot.term(), snapshot.index()});
+    }
+    if (!is_valid) {
+      add_corruption(
+          fmt::format("{} is corrupted after entry {}", segment.string(), summary_.position.index));
     }
   }
 
-  LogPosition get_position() const {
-    LogPosition position = last_entry_;
-    for (const LogPosition& snapshot : snapshots_) {
-      // etcd ignores a snapshot above the commit index, because its installation did not finish.
-      if (snapshot.index <= state_.commit_index()) {
-        position = std::max(position, snapshot);
-      }
+  void add_corruption(const std::string& description) {
+    is_position_known_ = false;
+    if (summary_.corruption.empty()) {
+      summary_.corruption = description;
     }
-    return position;
   }
 
-  proto::etcd::HardState build_committed_state() const {
-    proto::etcd::HardState state;
-    state.set_term(std::max(state_.term(), get_position().term));
-    state.set_commit_index(get_position().index);
-    return state;
+  LogSummary get_summary() const {
+    LogSummary summary = summary_;
+    summary.position = is_position_known_ ? summary.position : kUnknownPosition;
+    return summary;
   }
 
  private:
-  LogPosition last_entry_;
-  proto::etcd::HardState state_;
-  std::vector<LogPosition> snapshots_;
-};
+  bool add_entry(const proto::etcd::Entry& entry) {
+    // A hard state that is read as an entry has a member ID or zero as its term.
+    if (entry.term() == 0 || entry.term() > UINT32_MAX || entry.index() < summary_.first_index) {
+      return false;
+    }
+    if (entry.index() > summary_.position.index + 1) {
+      // etcd deletes old segments, so the first entry may have any index.
+      if (summary_.position.index != 0 && summary_.corruption.empty()) {
+        return false;
+      }
+      summary_.first_index = entry.index();
+    }
+    // An entry replaces all earlier ones with an equal or higher index.
+    terms_.resize(entry.index() - summary_.first_index);
+    terms_.push_back(entry.term());
+    summary_.position = {entry.term(), entry.index()};
+    is_position_known_ = true;
+    return true;
+  }
 
-void write_record(std::ostream& output, Crc32c& crc, Record& record) {
-  crc.process_bytes(record.data().data(), record.data().size());
-  record.set_checksum(crc.checksum());
-  std::string bytes = record.SerializeAsString();
-  const uint64_t padding = -bytes.size() % 8;
-  const uint64_t header =
-      bytes.size() | (padding != 0 ? (kPaddingFlag | padding) << kPaddingShift : 0);
-  bytes.append(padding, '\0');
-  output.write(reinterpret_cast<const char*>(&header), sizeof(header)) << bytes;
-}
+  bool set_commit_index(uint64_t index) {
+    summary_.commit_index = index;
+    // A leader's snapshot replaces the log, but only once the commit index has reached it.
+    if (snapshot_.index >= summary_.first_index && snapshot_.index <= index &&
+        (snapshot_.index > summary_.position.index ||
+         terms_.at(snapshot_.index - summary_.first_index) != snapshot_.term)) {
+      terms_.clear();
+      summary_.first_index = snapshot_.index + 1;
+      summary_.position = snapshot_;
+    }
+    // A segment starts with a hard state, which may refer to the entries of deleted segments.
+    return index <= summary_.position.index || summary_.position.index == 0;
+  }
+
+  LogSummary summary_;
+  std::vector<uint64_t> terms_;  // of the entries from `first_index` on
+  LogPosition snapshot_;
+  bool is_position_known_ = true;
+};
 
 }  // namespace
 
-LogPosition read_log_position(const fs::path& data_directory) {
-  LogSummary summary;
-  visit_records(data_directory,
-                [&](const fs::path&, Record& record) { summary.add_record(record); });
-  return summary.get_position();
+LogSummary read_log_summary(const fs::path& data_directory) {
+  LogScanner scanner;
+  try {
+    visit_records(data_directory, {std::bind_front(&LogScanner::add_record, &scanner),
+                                   std::bind_front(&LogScanner::add_corruption, &scanner)});
+  } catch (const std::runtime_error& error) {
+    scanner.add_corruption(error.what());
+  }
+  return scanner.get_summary();
 }
 
-void copy_for_export(const fs::path& source, const fs::path& destination, uint64_t new_id) {
+std::optional<LogTail> read_log_tail(const fs::path& data_directory, uint64_t index,
+                                     size_t max_bytes) {
+  LogScanner scanner;
+  LogTail tail;
+  const auto add_record = [&](const fs::path& segment, const Record& record) {
+    scanner.add_record(segment, record);
+    const uint64_t last_index = scanner.get_summary().position.index;
+    if (record.type() == Record::TYPE_ENTRY && last_index > index) {
+      tail.resize(std::min<uint64_t>(tail.size(), last_index - index - 1));
+      tail.push_back(record.data());
+    }
+  };
+  visit_records(data_directory, {add_record, throw_corruption});
+  size_t byte_count = 0;
+  for (const std::string& entry : tail) {
+    byte_count += entry.size();
+  }
+  if (scanner.get_summary().first_index > index + 1 || byte_count > max_bytes) {
+    return std::nullopt;
+  }
+  return tail;
+}
+
+void copy_for_export(const fs::path& source, const LogTail& tail, const fs::path& destination,
+                     uint64_t new_id) {
+  const LogSummary summary = read_log_summary(source);
+  if (!summary.corruption.empty()) {
+    throw_corruption(summary.corruption);
+  }
+  const bool needs_database = summary.first_index > 1;
   fs::create_directories(destination / "member/wal");
-  fs::copy(source / "member/snap", destination / "member/snap");
+  if (needs_database) {
+    fs::copy(source / "member/snap", destination / "member/snap");
+  }
   proto::etcd::Metadata metadata;
   metadata.set_member_id(new_id);
   metadata.set_cluster_id(new_id);
 
-  LogSummary summary;
   Crc32c crc;
   std::ofstream output;
   output.exceptions(std::ios::failbit | std::ios::badbit);
   fs::path open_segment;
-  visit_records(source, [&](const fs::path& segment, Record& record) {
+  const auto copy_record = [&](const fs::path& segment, Record& record) {
     if (segment != open_segment) {
       if (output.is_open()) {
         output.close();
@@ -161,16 +163,32 @@ void copy_for_export(const fs::path& source, const fs::path& destination, uint64
       output.open(destination / "member/wal" / segment.filename(), std::ios::binary);
       open_segment = segment;
     }
-    summary.add_record(record);
     if (record.type() == Record::TYPE_METADATA) {
       record.set_data(metadata.SerializeAsString());
     }
+    if (needs_database || record.type() != Record::TYPE_SNAPSHOT ||
+        parse_data<proto::etcd::Snapshot>(record.data()).index() == 0) {
+      write_record(output, crc, record);
+    }
+  };
+  visit_records(source, {copy_record, throw_corruption});
+
+  const auto append_record = [&](Record::Type type, const std::string& data) {
+    Record record;
+    record.set_type(type);
+    record.set_data(data);
     write_record(output, crc, record);
-  });
-  Record state;
-  state.set_type(Record::TYPE_HARD_STATE);
-  state.set_data(summary.build_committed_state().SerializeAsString());
-  write_record(output, crc, state);
+  };
+  LogPosition position = summary.position;
+  for (const std::string& data : tail) {
+    append_record(Record::TYPE_ENTRY, data);
+    const auto entry = parse_data<proto::etcd::Entry>(data);
+    position = {entry.term(), entry.index()};
+  }
+  proto::etcd::HardState state;
+  state.set_term(position.term);
+  state.set_commit_index(position.index);
+  append_record(Record::TYPE_HARD_STATE, state.SerializeAsString());
   output.close();
 }
 

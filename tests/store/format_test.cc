@@ -48,6 +48,13 @@ TEST(BackupTest, KeepsBinaryEntriesAndDetectsDamage) {
               HasSubstr("version 2"));
 }
 
+TEST(MemberReportTest, RefusesAnIdentityWithAChangedGeneration) {
+  auto json = encode_identity({.generation = 4, .id = 77});
+  EXPECT_TRUE(decode_identity(json));
+  json["generation"] = 5;
+  EXPECT_FALSE(decode_identity(json));
+}
+
 TEST(MemberReportTest, RefusesOtherVersionsAndMissingFields) {
   Json json = encode_report({.name = "c1", .attempt_id = UINT64_MAX});
   EXPECT_EQ(decode_report(Json::parse(json.dump()))->attempt_id, UINT64_MAX);

@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "store/backup.h"
@@ -217,6 +218,75 @@ TEST_F(SupervisorTest, RestoresABackupOnlyOntoEmptyDisks) {
   start_members({0});
   const Generation generation = read_snapshot(0).generation;
   EXPECT_GT(generation, 1);
+  expect_recovery(generation);
+}
+
+TEST_F(SupervisorTest, ReplacesARunningVoterWithACorruptedDatabase) {
+  configure_members(3);
+  members[0].options.comparison_interval = 0s;
+  start_members(list_indexes());
+  wait_for_voters(list_indexes());
+  std::filesystem::path database;
+  std::string contents;
+  const std::string value = "10.0.1.0/24";
+  write_value(0, "test/a", value);
+  wait_until("verified members, and the commit of the database", [&] {
+    bool is_verified = true;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+      is_verified &= entry.path().filename() != "unverified";
+      if (entry.path().filename() == "db" &&
+          entry.path().string().starts_with(members[0].options.data_directory.string())) {
+        database = entry.path();
+      }
+    }
+    contents = (std::ostringstream() << std::ifstream(database).rdbuf()).str();
+    return is_verified && contents.find(value) != std::string::npos;
+  });
+  const uint64_t old_identity = get_identity(0);
+  for (size_t offset = contents.find(value); offset != std::string::npos;
+       offset = contents.find(value, offset + 1)) {
+    std::fstream(database).seekp(static_cast<std::streamoff>(offset)) << "10.0.3.0/24";
+  }
+  // etcd serves its latest writes from memory until the next one.
+  wait_until("a new identity", [&] {
+    write_value(1, "other", "");
+    return get_identity(0) != old_identity;
+  });
+  EXPECT_EQ(read_contents(0), (Contents{{"test/a", value}}));
+}
+
+TEST_F(SupervisorTest, DiscardsHistoryThatFillsTheQuota) {
+  configure_members(3);
+  for (Member& member : members) {
+    member.options.quota_bytes = 8 << 20;
+  }
+  start_members(list_indexes());
+  wait_for_voters(list_indexes());
+  for (char filler = 'a'; filler <= 'l'; ++filler) {
+    write_value(0, "test/a", std::string(1 << 20, filler));
+  }
+  write_value(0, "test/a", "1");
+  expect_recovery(0);
+}
+
+TEST_F(SupervisorTest, ReportsCurrentKeysThatFillTheQuota) {
+  configure_members(1);
+  members[0].options.quota_bytes = (1 << 20) + (64 << 10);
+  start_members({0});
+  write_value(0, "test/a", std::string(1 << 20, 'a'));
+  const Generation generation = read_snapshot(0).generation;
+  // etcd updates the size that it compares with the quota only when it commits its database.
+  wait_until("a refused write", [&] {
+    const Write write{"other", std::string(1 << 16, 'b')};
+    return absl::IsResourceExhausted(commit_transaction(0, {generation, {}, {write}}).error);
+  });
+  wait_until("a problem", [&] { return !members[0].supervisor->get_status().problems.empty(); });
+  EXPECT_THAT(members[0].supervisor->get_status().problems,
+              ElementsAre(HasSubstr("the current keys take")));
+  EXPECT_THAT(get_member_status(0)->alarms, ElementsAre("NOSPACE"));
+  EXPECT_EQ(commit_transaction(0, {generation, {}, {{"test/a", std::nullopt}}}).outcome,
+            Outcome::kSuccess);
+  write_value(0, "test/a", "1");
   expect_recovery(generation);
 }
 

@@ -1,0 +1,146 @@
+#include "store/member_maintenance.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/clock.h"
+
+namespace zinnia::kv {
+namespace {
+
+constexpr std::string_view kAlarmPath = "/v3/maintenance/alarm";
+constexpr Duration kRunInterval = 1s;
+constexpr Duration kRetryInterval = 5s;
+// Above this share of the quota, the alarm would return at once.
+constexpr uint64_t kMaxUsagePercent = 90;
+
+}  // namespace
+
+absl::Status MemberMaintenance::run_due_tasks() {
+  if (read_clock() < next_run_time_) {
+    return absl::OkStatus();
+  }
+  MemberReport& report = context_.get_report();
+  if (read_clock() >= next_compaction_time_) {
+    const absl::Status status = free_space();
+    space_problem_ = status.ok() ? "" : "cannot free space: " + std::string(status.message());
+  }
+  if (!report.needs_restart && context_.has_trust_changed()) {
+    report.needs_restart = true;
+    trust_change_time_ = read_clock();
+  }
+  const ClusterView view = context_.poll_peers();
+  peers_ = view.peers;
+  if (report.needs_restart && can_restart_voter(view, read_clock() - trust_change_time_)) {
+    return absl::AbortedError("the trusted authorities or the revoked controllers have changed");
+  }
+  absl::Status status =
+      read_clock() < next_comparison_time_ ? absl::OkStatus() : compare_contents(view);
+  report.problems.clear();
+  const std::string trust_problem =
+      report.needs_restart
+          ? "has not loaded the changed ca.crt or ca.crl; it does once every replica votes"
+          : "";
+  for (const std::string& problem : {comparison_problem_, space_problem_, trust_problem}) {
+    if (!problem.empty()) {
+      report.problems.push_back(fmt::format("store member {} {}", report.name, problem));
+    }
+  }
+  next_run_time_ = read_clock() + kRunInterval;
+  return status;
+}
+
+std::vector<std::string> MemberMaintenance::list_problems() const {
+  std::vector<std::string> problems = context_.get_report().problems;
+  for (const MemberReport& peer : peers_) {
+    if (peer.phase == MemberPhase::kVoting) {
+      problems.insert(problems.end(), peer.problems.begin(), peer.problems.end());
+    } else if (peer.needs_restart) {
+      problems.push_back(fmt::format("store member {} is restarting", peer.name));
+    }
+  }
+  return problems;
+}
+
+absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
+  next_comparison_time_ = read_clock() + kRetryInterval;
+  const auto read = context_.call_etcd(kRangePath, {{"key", encode_bytes(kGenerationKey)}});
+  if (!read.ok()) {
+    return absl::OkStatus();
+  }
+  const StoreVersion version{get_cluster_id(*read), 0, get_header_revision(*read)};
+  const auto own_digest = context_.read_digest(view.self.name, version);
+  if (!own_digest.ok()) {
+    return absl::OkStatus();
+  }
+  std::map<std::string, std::vector<std::string>> names_by_digest;
+  std::map<std::string, size_t> verified_counts;
+  names_by_digest[*own_digest].push_back(view.self.name);
+  for (const MemberReport& peer : view.peers) {
+    if (!peer.has_quorum) {
+      continue;
+    }
+    if (const auto digest = context_.read_digest(peer.name, version); digest.ok()) {
+      names_by_digest[*digest].push_back(peer.name);
+      verified_counts[*digest] += peer.is_verified ? 1 : 0;
+    }
+  }
+  const size_t majority = view.self.member_names.size() / 2 + 1;
+  comparison_problem_.clear();
+  if (names_by_digest.extract(*own_digest).mapped().size() >= majority && names_by_digest.empty()) {
+    context_.get_report().is_verified = true;
+    context_.get_storage().mark_verified(directory_);
+    next_comparison_time_ = read_clock() + context_.get_options().comparison_interval;
+    return absl::OkStatus();
+  }
+  for (const auto& [digest, names] : names_by_digest) {
+    comparison_problem_ =
+        fmt::format("holds other keys than {}, so a database is corrupted", fmt::join(names, ", "));
+    if (verified_counts[digest] >= majority) {
+      return absl::DataLossError("this member " + comparison_problem_);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status MemberMaintenance::free_space() {
+  auto status = context_.call_etcd(kStatusPath, Json::object());
+  if (!status.ok() || std::ranges::count(decode_alarms(*status), "NOSPACE") == 0) {
+    return absl::OkStatus();
+  }
+  next_compaction_time_ = read_clock() + kRetryInterval;
+  spdlog::warn("the store raised NOSPACE at {} bytes; compacting and defragmenting",
+               get_unsigned(*status, "dbSize"));
+  // This fails if another member has compacted to the same revision. The size below decides.
+  std::ignore = context_.call_etcd("/v3/kv/compaction",
+                                   {{"revision", get_header_revision(*status)}, {"physical", true}},
+                                   kLoadTimeout);
+  status = context_.call_etcd("/v3/maintenance/defragment", Json::object(), kLoadTimeout);
+  if (status.ok()) {
+    status = context_.call_etcd(kStatusPath, Json::object());
+  }
+  if (!status.ok()) {
+    return status.status();
+  }
+  const uint64_t quota_bytes = context_.get_options().quota_bytes;
+  if (const uint64_t size = get_unsigned(*status, "dbSize");
+      size > quota_bytes / 100 * kMaxUsagePercent) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the current keys take {} bytes, and the quota is {}", size, quota_bytes));
+  }
+  const auto list = context_.call_etcd(kAlarmPath, {{"action", "GET"}, {"alarm", "NOSPACE"}});
+  if (!list.ok()) {
+    return list.status();
+  }
+  // An alarm outlasts the member that raised it. A member that is still full raises a new one.
+  absl::Status result;
+  for (Json alarm : get_field(*list, "alarms")) {
+    alarm["action"] = "DEACTIVATE";
+    result.Update(context_.call_etcd(kAlarmPath, alarm).status());
+  }
+  return result;
+}
+
+}  // namespace zinnia::kv
