@@ -14,6 +14,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No controller reaches a store quorum, so no vswitch can fail over.
+      - alert: ZinniaStoreAlarm
+        expr: max(zinnia_store_alarms) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The store refuses writes after an etcd alarm, which `zinnia status` names.
+      - alert: ZinniaCertificateExpiring
+        expr: min by (role, name) (zinnia_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.role }} {{ $labels.name }} expires within 30 days."
       - alert: ZinniaSwitchDown
         expr: >-
           max by (switch, site) (zinnia_switch_connected) == 0

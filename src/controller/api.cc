@@ -11,6 +11,7 @@
 #include "config/json_message.h"
 #include "controller/api_support.h"
 #include "controller/backup_file.h"
+#include "controller/certificate_status.h"
 #include "controller/dashboard.h"
 #include "controller/loop_call.h"
 #include "controller/openapi.h"
@@ -255,6 +256,17 @@ proto::ClusterStatus Api::build_status() {
       status.add_problems(fmt::format("controller {} is unreachable", name));
     }
   }
+  for (const std::string& alarm : member.value_or(kv::MemberStatus()).alarms) {
+    status.add_store_alarms(alarm);
+    status.add_problems(fmt::format("the store refuses writes: etcd raised the alarm {}", alarm));
+  }
+  const auto add_problems = [target = status.mutable_problems()](const auto& problems) {
+    target->Add(problems.begin(), problems.end());
+  };
+  add_problems(options_.list_store_problems());
+  if (options_.tls) {
+    add_problems(list_certificate_problems(*options_.tls, options_.replica_name));
+  }
   // The controllers' own problems come first, because they put the others in doubt.
   std::ranges::rotate(*status.mutable_problems(),
                       status.mutable_problems()->begin() + other_problem_count);
@@ -381,12 +393,13 @@ Api::Reply Api::write_backup() {
         absl::StrCat("cannot read the store from a quorum: ", snapshot.status().message())));
   }
   const std::string contents = kv::encode_backup(*snapshot);
-  if (absl::Status status = write_backup_file(options_.backup_path, contents); !status.ok()) {
-    return status;
+  const auto path = write_backup_files(options_.data_directory, *snapshot, contents);
+  if (!path.ok()) {
+    return path.status();
   }
   proto::BackupReply reply;
   reply.set_controller(options_.replica_name);
-  reply.set_path(options_.backup_path.string());
+  reply.set_path(path->string());
   reply.set_size_bytes(contents.size());
   return create_reply(reply);
 }

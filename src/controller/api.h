@@ -15,9 +15,12 @@ struct ApiOptions {
   std::string replica_name;
   // Every configured replica. Empty with an external store.
   std::vector<std::string> cluster_names;
-  std::filesystem::path backup_path;
+  std::filesystem::path data_directory;
+  TlsIdentityPointer tls;
   // Returns what this replica's store member is doing, or nothing. Thread-safe.
   std::function<std::string()> describe_store;
+  // Thread-safe.
+  std::function<std::vector<std::string>()> list_store_problems;
 };
 
 // The handlers of the HTTP API in api.proto. They run on HTTP threads and block on the event loop.

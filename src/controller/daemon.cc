@@ -86,6 +86,9 @@ absl::Status check_peer_host(const kv::SupervisorOptions& options) {
 // A partition looks like lost members, so API clients never get the log's --store-force-rebuild
 // token: using it during a partition would create a second store.
 std::string describe_store(const kv::SupervisorStatus& status) {
+  if (!status.problems.empty()) {
+    return absl::StrJoin(status.problems, "; ");
+  }
   return status.unreachable_names.empty()
              ? status.description
              : absl::StrCat("waiting for ", absl::StrJoin(status.unreachable_names, ", "),
@@ -130,8 +133,13 @@ absl::Status run_controller(const ControllerFlags& flags) {
 
   ApiOptions api_options{
       .replica_name = flags.name,
-      .backup_path = std::filesystem::absolute(flags.data_directory) / "store.backup",
-      .describe_store = [&] { return supervisor ? describe_store(supervisor->get_status()) : ""; }};
+      .data_directory = std::filesystem::absolute(flags.data_directory),
+      .tls = *tls,
+      .describe_store = [&] { return supervisor ? describe_store(supervisor->get_status()) : ""; },
+      .list_store_problems =
+          [&] {
+            return supervisor ? supervisor->get_status().problems : std::vector<std::string>();
+          }};
   for (const kv::ClusterMember& member : settings->supervisor.cluster) {
     api_options.cluster_names.push_back(member.name);
   }

@@ -74,6 +74,8 @@ Snapshot take_snapshot(Controller& controller) {
 void add_controllers(const proto::ClusterStatus& status, FamilySet& set) {
   set.add_sample("store_quorum", "Whether the scraped controller reaches a store quorum.", {},
                  status.quorum());
+  set.add_sample("store_alarms", "The number of etcd alarms, each of which blocks all writes.", {},
+                 status.store_alarms_size());
   set.add_sample("problems", "The number of problems that `zinnia status` lists.", {},
                  status.problems_size());
   for (const proto::ClusterStatus::Controller& replica : status.controllers()) {
@@ -218,10 +220,14 @@ void add_slice(const proto::SliceView& slice, uint64_t flow_limit, const LoadReg
 }  // namespace
 
 std::string format_metrics(EventLoop& loop, Controller& controller,
-                           const proto::ClusterStatus& status) {
+                           const proto::ClusterStatus& status, const TlsIdentityPointer& tls) {
   Snapshot snapshot = run_on_loop(loop, [&] { return take_snapshot(controller); });
   FamilySet set;
   add_controllers(status, set);
+  for (const auto& expiry : tls ? tls->list_expiries() : std::vector<CertificateExpiry>()) {
+    set.add_sample("certificate_expiry_timestamp_seconds", "When a certificate in use expires.",
+                   {{"role", std::string(expiry.role)}, {"name", expiry.name}}, expiry.unix_time_s);
+  }
   for (const proto::SwitchView& view : snapshot.switches.switches()) {
     add_switch(view, set);
   }

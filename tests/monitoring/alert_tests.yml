@@ -62,3 +62,29 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: A move paused its vswitch for over 100 ms.}
+
+  - name: a certificate alerts from 30 days before its expiry
+    interval: 1m
+    input_series:
+      - series: 'zinnia_certificate_expiry_timestamp_seconds{role="switch",name="s1"}'
+        values: 2592300x10
+    alert_rule_test:
+      - {alertname: ZinniaCertificateExpiring, eval_time: 4m, exp_alerts: []}
+      - alertname: ZinniaCertificateExpiring
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, role: switch, name: s1}
+            exp_annotations: {summary: The certificate of switch s1 expires within 30 days.}
+
+  - name: only a store alarm that persists alerts
+    interval: 1m
+    input_series:
+      - {series: zinnia_store_alarms, values: 0 1 0 1 1}
+    alert_rule_test:
+      - {alertname: ZinniaStoreAlarm, eval_time: 1m, exp_alerts: []}
+      - alertname: ZinniaStoreAlarm
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: The store refuses writes after an etcd alarm, which `zinnia status` names.

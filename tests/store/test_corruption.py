@@ -1,0 +1,155 @@
+"""A corrupted file on one controller never changes or removes an acknowledged write."""
+
+import concurrent.futures
+import mmap
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+
+from controller_group import NAMES, ControllerGroup
+from harness import wait_until
+
+KEY = "test/rule"
+VALUE = "allow 10.0.1.0/24"
+DATABASE = "member/snap/db"
+LOG = "member/wal/*.wal"
+
+
+def flip_bit(path, text):
+    """Turns 10.0.1.0 into 10.0.3.0 in each occurrence of `text`: stale pages hold some too."""
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as contents:
+        assert contents.find(text.encode()) >= 0
+        while (offset := contents.find(text.encode())) >= 0:
+            contents[offset + len(text) - len("1.0/24")] ^= 2
+
+
+def assert_rebuild_waits(group, cause):
+    directories = [path for name in NAMES for path in group.list_member_directories(name)]
+    group.start_controllers(*NAMES)
+    group.wait_for_log(cause, "voting in generation")
+    assert all(cause in group.read_log(name) for name in NAMES)
+    assert cause in group.send_request("c1", "api", "/v1/status")
+    assert all(path.exists() for path in directories)
+
+
+def assert_rebuild_keeps(group, value):
+    group.start_controllers(*NAMES)
+    group.wait_for_voters()
+    assert group.read_values(KEY) == [value] * 3
+    group.wait_for_verification()
+
+
+@pytest.fixture(name="group")
+def start_group(tmp_path):
+    with ControllerGroup(tmp_path) as group:
+        group.start_controllers(*NAMES)
+        group.wait_for_voters()
+        yield group
+    shutil.rmtree(tmp_path)
+
+
+@pytest.fixture(scope="module", name="aged_directory")
+def create_aged_store(tmp_path_factory):
+    """Returns data directories in which only the databases hold KEY, and no log does."""
+    with ControllerGroup(tmp_path_factory.mktemp("aged")) as group:
+        group.start_controllers(*NAMES)
+        group.wait_for_voters()
+        group.write_value("c1", KEY, VALUE)
+        # After more entries than --snapshot-count, members join through a snapshot.
+        with concurrent.futures.ThreadPoolExecutor(32) as pool:
+            list(pool.map(lambda _: group.write_value("c1", "test/filler", ""), range(10100)))
+        for name in NAMES:
+            group.stop_controllers(name)
+            group.start_controllers(name)
+            group.wait_for_voters()
+        group.wait_for_verification()
+    assert all(VALUE.encode() not in group.find_file(name, LOG).read_bytes() for name in NAMES)
+    yield group.directory
+    shutil.rmtree(group.directory)
+
+
+@pytest.fixture(name="aged_group")
+def copy_aged_store(aged_directory, tmp_path):
+    subprocess.run(["cp", "-aT", "--sparse=always", aged_directory, tmp_path], check=True)
+    with ControllerGroup(tmp_path) as group:
+        yield group
+    shutil.rmtree(tmp_path)
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_two_databases_outvote_a_corrupted_one(aged_group, name):
+    flip_bit(aged_group.find_file(name, DATABASE), VALUE)
+    assert_rebuild_keeps(aged_group, VALUE)
+
+
+def test_rebuild_skips_databases_that_do_not_open(aged_group):
+    for name in ("c1", "c2"):
+        os.truncate(aged_group.find_file(name, DATABASE), 100)
+    assert_rebuild_keeps(aged_group, VALUE)
+
+
+def test_rebuild_waits_if_the_only_two_databases_differ(aged_group):
+    flip_bit(aged_group.find_file("c1", DATABASE), VALUE)
+    shutil.rmtree(aged_group.directory / "c3")
+    assert_rebuild_waits(aged_group, "the databases of c1, c2 differ")
+    aged_group.stop_controllers(*NAMES)
+    shutil.rmtree(aged_group.directory / "c1")
+    assert_rebuild_keeps(aged_group, VALUE)
+
+
+def keep_one_current_disk(group):
+    """Leaves KEY on c1 alone: c2 is empty and c3 is stale."""
+    group.stop_controllers("c3")
+    group.write_value("c1", KEY, VALUE)
+    group.stop_controllers("c1", "c2")
+    shutil.rmtree(group.directory / "c2")
+
+
+def test_corrupted_database_of_the_only_current_disk(group):
+    keep_one_current_disk(group)
+    flip_bit(group.find_file("c1", DATABASE), VALUE)
+    assert_rebuild_keeps(group, VALUE)
+    # The stale member has confirmed the result, by applying the end of the log of c1.
+    assert re.search("exported .* digest .*", group.read_log("c1"))[0] in group.read_log("c3")
+
+
+def test_corrupted_log_of_the_only_current_disk(group):
+    keep_one_current_disk(group)
+    flip_bit(group.find_file("c1", LOG), VALUE)
+    assert_rebuild_waits(group, "c1 may hold the only copy of acknowledged writes")
+
+
+def test_corrupted_log_is_ignored_if_another_is_as_long(group):
+    group.write_value("c1", KEY, VALUE)
+    group.write_value("c1", "test/later", "")
+    group.stop_controllers("c1")
+    group.write_value("c2", "test/last", "")
+    group.stop_controllers("c2", "c3")
+    flip_bit(group.find_file("c1", LOG), VALUE)
+    assert_rebuild_keeps(group, VALUE)
+
+
+def test_member_with_a_corrupted_log_joins_a_quorum(group):
+    group.write_value("c1", KEY, VALUE)
+    group.stop_controllers("c1")
+    flip_bit(group.find_file("c1", LOG), VALUE)
+    group.start_controllers("c1")
+    group.wait_for_voters()
+    assert group.read_values(KEY) == [VALUE] * 3
+
+
+def test_joining_member_keeps_its_directory_while_a_voter_differs(group):
+    group.write_value("c1", KEY, VALUE)
+    database = group.find_file("c1", DATABASE)
+    wait_until(lambda: VALUE.encode() in database.read_bytes(), "the commit of the database")
+    flip_bit(database, VALUE)
+    group.stop_controllers("c2")
+    (directory,) = group.list_member_directories("c2")
+    group.start_controllers("c2")
+    group.wait_for_voters()
+    assert directory.exists()
+    wait_until(lambda: "holds other keys than" in group.send_request("c3", "api", "/v1/status"),
+               "a problem in the status")
