@@ -29,7 +29,7 @@ std::vector<std::string> list_certificate_problems(TlsIdentity& tls,
   std::erase_if(expiries, [&](const auto& expiry) {
     return expiry.unix_time_s > (now + kExpiryWarningPeriod) / 1s;
   });
-  std::ranges::stable_sort(expiries, {}, &CertificateExpiry::unix_time_s);
+  std::ranges::sort(expiries, {}, &CertificateExpiry::unix_time_s);
   for (size_t index = 0; index < std::min(expiries.size(), kMaxListedCount); ++index) {
     const CertificateExpiry& expiry = expiries[index];
     problems.push_back(fmt::format(

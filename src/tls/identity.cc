@@ -4,6 +4,7 @@
 #include <openssl/sha.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
+#include <spdlog/spdlog.h>
 
 #include <fstream>
 #include <sstream>
@@ -99,7 +100,13 @@ std::shared_ptr<const TlsIdentity::Contents> TlsIdentity::get_contents(Duration 
     std::string bytes = read_file_bytes(directory_);
     if (bytes != file_bytes_ || !reload_status_.ok()) {
       file_bytes_ = std::move(bytes);
-      reload_status_ = load_contents();
+      const absl::Status previous_status = std::exchange(reload_status_, load_contents());
+      if (reload_status_.ok()) {
+        spdlog::debug("reloaded the TLS directory {}", directory_.string());
+      } else if (reload_status_ != previous_status) {
+        spdlog::warn("keeping the former contents of the TLS directory: {}",
+                     std::string(reload_status_.message()));
+      }
     }
   }
   return contents_;
