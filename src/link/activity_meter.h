@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "base/time.h"
 
@@ -19,12 +20,18 @@ class ActivityMeter {
   // Other work whose delay adds to that of packets.
   void add_urgent_work() { has_urgent_work_ = true; }
 
+  // Counts a slice that has input, once per window. The caller keeps `last_window` for each slice.
+  void add_slice(Time& last_window) {
+    slice_count_ += std::exchange(last_window, window_start_) != window_start_ ? 1 : 0;
+  }
+
   // Called after each poll.
   void update_window(Time now) {
     if (const Duration elapsed = now - window_start_; elapsed >= kWindow) {
       is_bulk_ = packet_count_ * kMaxBulkPacketInterval >= elapsed;
       had_urgent_work_ = has_urgent_work_;
       has_urgent_work_ = false;
+      active_slice_count_ = std::exchange(slice_count_, 0);
       packet_count_ = 0;
       window_start_ = now;
     }
@@ -32,6 +39,9 @@ class ActivityMeter {
 
   // True from 2M packets/s. Batches are then long, so that a wake-up adds little to their delay.
   bool is_bulk() const { return is_bulk_; }
+
+  // How many slices had input in the last window.
+  int get_active_slice_count() const { return active_slice_count_; }
 
   // False if the last window had only work that does not justify spinning, such as the log of a
   // primary with bulk traffic.
@@ -43,6 +53,8 @@ class ActivityMeter {
 
   Time window_start_{};
   int64_t packet_count_ = 0;
+  int slice_count_ = 0;
+  int active_slice_count_ = 0;
   bool is_bulk_ = false;
   bool has_urgent_work_ = false;
   bool had_urgent_work_ = false;

@@ -23,6 +23,7 @@ FrameDispatcher::FrameDispatcher(SwitchContext& context, const EndpointRegistry&
                                  RttProber& rtt_prober, DropCounters& drops)
     : inbox_(context.outbox, context.monitor, *this, drops),
       scheduler_(context.scheduler),
+      activity_(context.activity),
       endpoints_(endpoints),
       rtt_prober_(rtt_prober),
       drops_(drops) {}
@@ -73,6 +74,7 @@ void FrameDispatcher::prefetch_slice(HostedSlice& slice, Time now) {
     return;
   }
   state.working_set.prefetch_lines();
+  activity_.add_slice(state.activity_window);
   state.prefetch_serial = ++prefetch_count_;
   state.expiry = now + kCacheLifetime;
   if (poll_count_ >= state.turn_end) {

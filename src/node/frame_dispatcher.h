@@ -45,6 +45,7 @@ class FrameDispatcher final : private Inbox::Receiver {
 
   Inbox inbox_;
   Scheduler& scheduler_;
+  ActivityMeter& activity_;
   const EndpointRegistry& endpoints_;
   RttProber& rtt_prober_;
   DropCounters& drops_;

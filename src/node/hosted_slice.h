@@ -18,6 +18,8 @@ struct SliceCacheState {
   ByteVector waiting_sections;
   WorkingSet working_set;
   uint32_t prefetch_count = 0;
+  // See ActivityMeter::add_slice().
+  Time activity_window = Time::min();
 };
 
 // The endpoints of one slice on one switch. A message is dispatched only within the slice whose key

@@ -42,8 +42,7 @@ PacketLoop::PacketLoop(const SwitchOptions& options, const NodeOptions& node_opt
       tasks_(poller_),
       tunnel_(std::move(tunnel)),
       spin_policy_(std::chrono::microseconds(options.poll_us)),
-      batch_interval_(
-          std::chrono::microseconds(options.is_gateway ? options.batch_interval_us : 0)),
+      batch_policy_(std::chrono::microseconds(options.batch_interval_us), options.is_gateway),
       node_(node_options, *this, pages) {
   if (options.send_cpu.has_value()) {
     send_thread_.emplace(tunnel_, *options.send_cpu);
@@ -104,11 +103,10 @@ Time PacketLoop::process_batch() {
   return has_tasks ? now_ : std::min(deadline, next_tick_time_);
 }
 
-// Interrupt moderation: a thread that starts a batch whenever there is input spends its whole core
-// on system calls. See journal/cpu-per-packet.md.
 Time PacketLoop::pace_batches(Time now, Time deadline) {
-  const Duration remainder = std::min(deadline, now_ + batch_interval_) - now;
-  if (!node_.get_activity().is_bulk() || remainder < kMinPacingSleep || drain_time_ != now_) {
+  const Duration remainder =
+      batch_policy_.get_next_start(node_.get_activity(), now_, deadline) - now;
+  if (remainder < kMinPacingSleep || drain_time_ != now_) {
     return now;
   }
   std::this_thread::sleep_for(remainder);
@@ -116,7 +114,8 @@ Time PacketLoop::pace_batches(Time now, Time deadline) {
 }
 
 void PacketLoop::wait_for_work(Time now, Time deadline) {
-  const Time spin_end = node_.get_activity().is_urgent()
+  const ActivityMeter& activity = node_.get_activity();
+  const Time spin_end = activity.is_urgent() && !batch_policy_.is_shared(activity)
                             ? std::min(deadline, now + spin_policy_.get_spin_duration(now))
                             : now;
   while (now < spin_end) {

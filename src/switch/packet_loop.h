@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "switch/attachment.h"
+#include "switch/batch_policy.h"
 #include "switch/page_pool.h"
 #include "switch/send_thread.h"
 #include "switch/spin_policy.h"
@@ -49,7 +50,7 @@ class PacketLoop final : private Host {
   void read_tunnel();
   // Processes one batch of input. Returns the next deadline.
   Time process_batch();
-  // Sleeps for the rest of the batch interval under bulk traffic. Returns the time afterwards.
+  // Sleeps until the BatchPolicy allows the next batch. Returns the time afterwards.
   Time pace_batches(Time now, Time deadline);
   void wait_for_work(Time now, Time deadline);
 
@@ -74,8 +75,7 @@ class PacketLoop final : private Host {
   // The TAP device that each attachment last had open, in this or an earlier process.
   absl::flat_hash_map<EndpointId, std::string> opened_tap_names_;
   SpinPolicy spin_policy_;
-  // Zero unless the switch is a gateway.
-  Duration batch_interval_;
+  BatchPolicy batch_policy_;
   Time now_{};
   // The start of the last batch that emptied the tunnel socket.
   Time drain_time_{};

@@ -11,7 +11,7 @@ namespace zinnia {
 namespace {
 
 constexpr uint32_t kFlowsPerSlice = 1000;
-constexpr size_t kTurnCount = 10'000;
+constexpr Duration kDuration = 400ms;
 
 void replay_turns(WideFabric::Machine& primary, std::span<WideFabric::Turn> turns) {
   for (WideFabric::Turn& turn : turns) {
@@ -31,8 +31,10 @@ void replay_turns(WideFabric::Machine& primary, std::span<WideFabric::Turn> turn
 
 void measure_thin_slices(benchmark::State& state) {
   const auto slice_count = static_cast<size_t>(state.range(0));
-  const size_t packets_per_turn = state.range(1) * WideFabric::kTurnDuration / 1s;
   WideFabric fabric(slice_count, get_allocator());
+  fabric.turn_duration = state.range(2) * 1us;
+  const size_t packets_per_turn = state.range(1) * fabric.turn_duration / 1s;
+  const size_t turn_count = kDuration / fabric.turn_duration;
   for (size_t slice = 0; slice < slice_count; ++slice) {
     for (uint32_t flow = 0; flow < kFlowsPerSlice; ++flow) {
       fabric.send_packet(WideFabric::kInside, slice, flow);
@@ -43,7 +45,7 @@ void measure_thin_slices(benchmark::State& state) {
   fabric.run_until_idle();
   const size_t setup_turn_count = fabric.primary_turns.size();
   std::mt19937 random(1);
-  for (size_t turn = 0; turn < kTurnCount; ++turn) {
+  for (size_t turn = 0; turn < turn_count; ++turn) {
     for (size_t index = 0; index < packets_per_turn; ++index) {
       const size_t slice = random() % slice_count;
       fabric.send_packet(index % 2, slice, random() % kFlowsPerSlice);
@@ -59,7 +61,7 @@ void measure_thin_slices(benchmark::State& state) {
     primary.is_output_discarded = true;
     replay_turns(primary, std::span(turns).first(setup_turn_count));
     costs_ns.push_back(measure_replay_ns(primary, std::span(turns).subspan(setup_turn_count)) /
-                       static_cast<double>(kTurnCount * packets_per_turn));
+                       static_cast<double>(turn_count * packets_per_turn));
     const proto::LoadReport report = primary.node.build_load_report(0);
     for (size_t slice = 0; slice < slice_count; ++slice) {
       const auto& sides = fabric.machines;
@@ -76,8 +78,13 @@ void measure_thin_slices(benchmark::State& state) {
   state.counters["median_ns"] = costs_ns[costs_ns.size() / 2];
 }
 
-// The arguments are the slice count and the total packets per second.
-BENCHMARK(measure_thin_slices)->Args({200, 100'000})->Args({200, 1'000'000})->Iterations(7);
+// The arguments are the slice count, the total packets per second and the microseconds per poll.
+BENCHMARK(measure_thin_slices)
+    ->Args({200, 100'000, 40})
+    ->Args({200, 1'000'000, 40})
+    ->Args({200, 800'000, 300})
+    ->Args({200, 800'000, 1000})
+    ->Iterations(7);
 
 }  // namespace
 }  // namespace zinnia

@@ -163,7 +163,7 @@ bool WideFabric::run_turn() {
     has_work |= machine.deadline <= now_ ||
                 !std::ranges::all_of(machine.outputs, &std::vector<ByteVector>::empty);
   }
-  now_ += kTurnDuration;
+  now_ += turn_duration;
   return has_work;
 }
 

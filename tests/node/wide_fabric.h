@@ -13,7 +13,6 @@ class WideFabric {
  public:
   // The first two are also the sides of a slice.
   enum NodeIndex : size_t { kInside, kOutside, kPrimary, kBackup, kSecondBackup, kNodeCount };
-  static constexpr Duration kTurnDuration = 40us;
 
   // A node whose output stays in these members.
   struct Machine final : Host {
@@ -51,6 +50,7 @@ class WideFabric {
   // True if every packet of `slice` has left the opposite gateway once and in order.
   bool has_delivered_all(size_t slice) const;
 
+  Duration turn_duration = 40us;
   std::deque<Machine> machines;
   std::vector<Turn> primary_turns;
 
