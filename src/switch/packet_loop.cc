@@ -24,6 +24,7 @@ constexpr size_t kBytesPerBatch = 256 * 1024;
 // batch reads far enough to reach the newest acknowledgements.
 constexpr Duration kStallThreshold = 5ms;
 constexpr size_t kMaxAggregatesPerBatch = 4096;
+constexpr Duration kMaxClockLag = 100us;
 // A shorter sleep costs more CPU time than it saves.
 constexpr Duration kMinPacingSleep = 20us;
 
@@ -61,12 +62,13 @@ void PacketLoop::run() {
   prctl(PR_SET_TIMERSLACK, 1);
   now_ = read_clock();
   while (true) {
+    batch_start_ = now_;
     const Time deadline = process_batch();
     if (is_stopped_) {
       return;
     }
     const Time batch_end = read_clock();
-    busy_time_ += std::max(batch_end - now_ - kFixedBatchCost, Duration::zero());
+    busy_time_ += std::max(batch_end - batch_start_ - kFixedBatchCost, Duration::zero());
     wait_for_work(pace_batches(batch_end, deadline), deadline);
     // The clock is read before the tunnel socket, so the node has every datagram that arrived
     // before `now_` even if this thread is preempted in between.
@@ -80,12 +82,18 @@ void PacketLoop::read_tunnel() {
   size_t byte_count = 0;
   const auto handle_datagram = [&](MutableBytes datagram) {
     byte_count += datagram.size();
+    // An arrival time from before a preemption would shorten the path's minimum round-trip time.
+    if (const Time now = read_clock(); now - now_ > kMaxClockLag) {
+      now_ = now;
+    }
     node_.handle_datagram(datagram, now_);
   };
   for (size_t count = 0;
        count < kMaxAggregatesPerBatch && (is_stalled || byte_count < kBytesPerBatch);
        count += kAggregatesPerRead) {
-    if (tunnel_.receive_datagrams(kAggregatesPerRead, handle_datagram)) {
+    const Time read_time = now_;
+    if (tunnel_.receive_datagrams(kAggregatesPerRead, handle_datagram) &&
+        now_ - read_time < kStallThreshold) {
       drain_time_ = now_;
       return;
     }
@@ -105,8 +113,8 @@ Time PacketLoop::process_batch() {
 
 Time PacketLoop::pace_batches(Time now, Time deadline) {
   const Duration remainder =
-      batch_policy_.get_next_start(node_.get_activity(), now_, deadline) - now;
-  if (remainder < kMinPacingSleep || drain_time_ != now_) {
+      batch_policy_.get_next_start(node_.get_activity(), batch_start_, deadline) - now;
+  if (remainder < kMinPacingSleep || drain_time_ != now_ || deadline <= now_) {
     return now;
   }
   std::this_thread::sleep_for(remainder);

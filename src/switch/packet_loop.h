@@ -76,8 +76,9 @@ class PacketLoop final : private Host {
   absl::flat_hash_map<EndpointId, std::string> opened_tap_names_;
   SpinPolicy spin_policy_;
   BatchPolicy batch_policy_;
+  Time batch_start_{};
   Time now_{};
-  // The start of the last batch that emptied the tunnel socket.
+  // When the tunnel socket was last empty.
   Time drain_time_{};
   Time next_tick_time_{};
   Duration busy_time_{};
