@@ -3,8 +3,6 @@ description: >
   Moves a firewall and meter with 100,000 live flows three times under load, beside a second tenant.
   Fits 2 cores.
 topology:
-  # Nine processes share as few as two cores, so a switch may go unscheduled for a while.
-  failure_timeout_ms: 2000
   sites:
     - name: core
       machines:

@@ -6,7 +6,6 @@ description: >
 # The switches' wake-ups fill every core, so a live switch can be silent for far more than 30 ms. Their
 # nice values keep CPU time for the controllers and the generator.
 topology:
-  failure_timeout_ms: 2000
   sites:
     - name: core
       count: 4

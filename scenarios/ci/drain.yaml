@@ -1,7 +1,6 @@
 version: 1
 description: A small drain.yaml, after a cordon, an uncordon, a dry run and a cancelled drain.
 topology:
-  failure_timeout_ms: 20000
   sites:
     - name: core
       machines:

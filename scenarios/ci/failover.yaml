@@ -2,7 +2,6 @@ version: 1
 description: Silent losses of the primary's machine and of a backup's.
 topology:
   switch_rtt_ms: 2
-  failure_timeout_ms: 2000
   sites:
     - name: core
       machines:

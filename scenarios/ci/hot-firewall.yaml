@@ -1,7 +1,6 @@
 version: 1
 description: hot-firewall.yaml at a hundredth of its load, with a meter.
 topology:
-  failure_timeout_ms: 20000
   sites:
     - name: core
       machines:

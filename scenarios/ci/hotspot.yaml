@@ -1,7 +1,6 @@
 version: 1
 description: A small hotspot.yaml, in which the flow capacity makes the switch hot at any speed.
 topology:
-  failure_timeout_ms: 20000
   sites:
     - name: core
       machines:

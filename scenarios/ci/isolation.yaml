@@ -2,7 +2,6 @@ version: 1
 description: >
   isolation.yaml with 6 tenants and 10 moves.
 topology:
-  failure_timeout_ms: 20000
   sites:
     - name: core
       machines:

@@ -1,7 +1,6 @@
 version: 1
 description: move-10m.yaml with 200000 flows.
 topology:
-  failure_timeout_ms: 20000
   sites:
     - name: core
       machines:

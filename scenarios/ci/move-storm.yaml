@@ -3,7 +3,6 @@ description: >
   100 random moves, also of adjacent vswitches at once, with cancellations, under 1% loss and
   late and reordered controller updates.
 topology:
-  failure_timeout_ms: 20000
   sites:
     - name: core
       machines:

@@ -21,6 +21,7 @@ tenants:
           initial_switch: e1
           functions:
             - meter: {idle_timeout_s: 600}
+            - firewall: {rules: [{action: allow, from: inside}], timeouts: {udp_s: 600, icmp_s: 600}}
         - name: b
           initial_switch: w1
           functions:

@@ -1,7 +1,6 @@
 version: 1
 description: A small nightly.yaml, with 33 switch processes in 3 sites.
 topology:
-  failure_timeout_ms: 20000
   sites:
     - name: site
       count: 3

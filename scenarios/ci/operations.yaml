@@ -3,7 +3,6 @@ description: >
   Every kind of operation on tenants with identical addresses: moves of adjacent vswitches at once, a
   cancellation, an update, and the deletion and creation of a slice.
 topology:
-  failure_timeout_ms: 20000
   sites:
     - name: core
       machines:

@@ -2,7 +2,6 @@ version: 1
 description: Partial and one-way partitions of the primary. Traffic must resume during each.
 topology:
   switch_rtt_ms: 2
-  failure_timeout_ms: 250
   sites:
     - name: core
       machines:

@@ -2,7 +2,6 @@ version: 1
 description: Pauses and a controller's death during moves, none of which may cost a packet.
 topology:
   switch_rtt_ms: 2
-  failure_timeout_ms: 20000
   sites:
     - name: core
       machines:

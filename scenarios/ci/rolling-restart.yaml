@@ -1,7 +1,6 @@
 version: 1
 description: The rolling upgrade of docs/runbooks.md, under load. Every controller and switch restarts.
 topology:
-  failure_timeout_ms: 20000
   sites:
     - name: core
       machines:

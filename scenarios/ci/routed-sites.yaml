@@ -3,7 +3,6 @@ description: >
   Clients in three edge sites reach load-balanced servers through a router, while the router, the
   load balancer and one site's firewall move.
 topology:
-  failure_timeout_ms: 20000
   sites:
     - name: core
       machines:

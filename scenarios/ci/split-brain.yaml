@@ -2,7 +2,6 @@ version: 1
 description: Partitions and restarts during moves. A minority must refuse moves, and traffic must flow.
 topology:
   switch_rtt_ms: 2
-  failure_timeout_ms: 2000
   sites:
     - name: core
       machines:

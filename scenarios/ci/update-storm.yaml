@@ -3,7 +3,6 @@ description: >
   300 moves among 100 switches. One switch gets its updates late, and the controller beside the
   store's leader restarts during the moves.
 topology:
-  failure_timeout_ms: 20000
   sites:
     - name: site
       count: 4

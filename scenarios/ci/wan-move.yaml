@@ -3,7 +3,6 @@ description: >
   A firewall, a NAT and a load balancer in series, with the other functions beside them, over RTTs
   of 2 to 30 ms. 3 moves between two sites that are 20 ms apart lengthen and shorten the path.
 topology:
-  failure_timeout_ms: 20000
   controllers: {machines: [near-host1, near-host2, far-host1]}
   sites:
     - {name: branch, machines: [{name: branch-edge, switches: [{name: gw1, gateway: true}]}]}

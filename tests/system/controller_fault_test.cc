@@ -129,7 +129,8 @@ TEST_F(ControllerFaultTest, PausedReplicasResumeWhileTheMajorityIsLost) {
   get_cluster().pause_node("s2");
   get_cluster().pause_node("s1");
   ASSERT_OK(wait_for_vswitch([](const proto::VSwitchView& view) {
-    return view.detail() == "recovering; waiting for s1 on machine host1, s2 on machine host2";
+    return view.health() == proto::HEALTH_UNAVAILABLE &&
+           view.detail().ends_with("; waiting for s1 on machine host1, s2 on machine host2");
   }));
   get_cluster().pause_node("c2");
   get_cluster().pause_node("c3");

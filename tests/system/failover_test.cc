@@ -1,4 +1,4 @@
-// Crashes, pauses and partitions of switches. Only a lost primary may cost packets.
+// Crashes, pauses and partitions of switches. No fault of one machine may cost a packet.
 #include <gmock/gmock.h>
 
 #include "system/armed_update_gate.h"
@@ -35,7 +35,7 @@ TEST_F(FailoverTest, TargetHandlesNoPacketDuringASlowCopyAndAKillKeepsEveryFlow)
   get_cluster().kill_node("s4");
   ASSERT_OK(wait_for_vswitch(
       [](const auto& view) { return view.primary() == "s5" && is_protected_without(view, "s4"); }));
-  check_traffic();
+  EXPECT_EQ(check_traffic(), 0);
 }
 
 TEST_F(FailoverTest, FormerPrimaryRegainsAuthorityOnlyThroughAMove) {
@@ -57,7 +57,7 @@ TEST_F(FailoverTest, FormerPrimaryRegainsAuthorityOnlyThroughAMove) {
     EXPECT_EQ(read_vswitch().epoch(), before.epoch());
     ASSERT_OK(move_vswitch("s1"));
   }
-  check_traffic();
+  EXPECT_EQ(check_traffic(), 0);
 }
 
 TEST_F(FailoverTest, PausedBackupsRaiseAnAlarmAndAreReplacedWithoutLoss) {
@@ -87,7 +87,7 @@ TEST_F(FailoverTest, PrimaryThatReachesOnlyItsBackupsIsReplaced) {
   get_cluster().get_network().partition_nodes({"s1"}, {"gw1", "gw2", "c1", "c2", "c3"});
   ASSERT_OK(wait_for_vswitch([](const auto& view) { return view.primary() != "s1"; }));
   ASSERT_OK(wait_for_traffic());
-  check_traffic();
+  EXPECT_EQ(check_traffic(), 0);
 }
 
 TEST_F(FailoverTest, LossOfTwoMachinesWaitsUntilAnOperatorAcceptsStateLoss) {
@@ -96,7 +96,8 @@ TEST_F(FailoverTest, LossOfTwoMachinesWaitsUntilAnOperatorAcceptsStateLoss) {
   get_cluster().kill_node("s2");
   get_cluster().kill_node("s1");
   ASSERT_OK(wait_for_vswitch([](const VSwitchView& view) {
-    return view.detail() == "recovering; waiting for s1 on machine host1, s2 on machine host2";
+    return view.health() == proto::HEALTH_UNAVAILABLE &&
+           view.detail().ends_with("; waiting for s1 on machine host1, s2 on machine host2");
   }));
   EXPECT_THAT(run_cli({"recover", "acme"}).error, HasSubstr("--accept-state-loss"));
   ASSERT_EQ(run_cli({"recover", "acme/edge", "--accept-state-loss"}).exit_code, 0);
@@ -143,7 +144,7 @@ TEST_P(SplitBrainTest, PrimaryAndOneControllerAreCutOffWhileGatewaysReachThem) {
   get_cluster().get_network().remove_rule(rule_id);
   ASSERT_OK(wait_for_operation(*id));
   ASSERT_OK(lab->wait_until_recovered());
-  check_traffic();
+  EXPECT_EQ(check_traffic(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -44,7 +44,6 @@ class ScenarioTest : public ProgramTest {
                                    const std::string& fields, int expected_exit_code) {
     const std::string text = absl::Substitute(R"(
 topology:
-  failure_timeout_ms: 20000
   sites:
     - name: core
       machines:

@@ -38,6 +38,9 @@ tenants:
 
 const auto is_in_west = AnyOf("w1", "w2", "w3");
 
+constexpr char kWaitingDetail[] =
+    "waiting for e1 on machine east-host1, e2 on machine east-host2, e3 on machine east-host3";
+
 class SiteLossTest : public FaultTest {
  protected:
   absl::Status start_sites(bool has_site_diversity) {
@@ -52,7 +55,7 @@ class SiteLossTest : public FaultTest {
       get_cluster().pause_node(name);
     }
     return wait_for_vswitch([](const VSwitchView& view) {
-      return view.primary() != "e1" || view.detail().starts_with("recovering");
+      return view.primary() != "e1" || ::testing::Value(view.detail(), HasSubstr(kWaitingDetail));
     });
   }
   void resume_east_site() {
@@ -79,8 +82,7 @@ TEST_F(SiteLossTest, WithoutSiteDiversityTheVSwitchWaitsAndLosesNothingIfTheSite
   ASSERT_OK(lose_east_site());
   const VSwitchView waiting = read_vswitch();
   EXPECT_EQ(waiting.health(), proto::HEALTH_UNAVAILABLE);
-  EXPECT_THAT(waiting.detail(), HasSubstr("waiting for e1 on machine east-host1, e2 on machine "
-                                          "east-host2, e3 on machine east-host3"));
+  EXPECT_THAT(waiting.detail(), HasSubstr(kWaitingDetail));
   resume_east_site();
   ASSERT_OK(lab->wait_until_recovered());
   EXPECT_EQ(check_traffic(), 0);
