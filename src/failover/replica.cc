@@ -187,7 +187,8 @@ void Replica::step_down() {
 
 // A backlog is left to the successor, so that one sender orders all bytes of a link.
 void Replica::drain_outputs(std::unique_ptr<Primary> primary, Time now) {
-  if (log_.get_view().term == 0 ? log_.are_outputs_in_flight() : !primary->has_backlog()) {
+  const proto::Handoff* handoff = log_.get_final_handoff();
+  if (handoff != nullptr ? handoff->transmitted_ends().empty() : !primary->has_backlog()) {
     primary->stop_receiving();
     draining_primary_ = std::move(primary);
     drain_deadline_ = now + kMaxRetryInterval;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "link/link_header.h"
 #include "link/slice_context.h"
 
 namespace zinnia {

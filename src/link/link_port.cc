@@ -14,7 +14,8 @@ constexpr uint64_t kSendsPerRoundTrip = 3;
 
 std::optional<LinkMessage> parse_link_message(MessageType type, Bytes body) {
   ByteReader reader(body);
-  const auto header = reader.read_object<LinkHeader>();
+  const LinkHeader header = type == MessageType::kLinkAck ? reader.read_object<LinkAckHeader>().link
+                                                          : read_link_header(reader);
   const auto build_message = [&](const auto& content) -> std::optional<LinkMessage> {
     if (!content.has_value()) {
       return std::nullopt;
@@ -25,7 +26,6 @@ std::optional<LinkMessage> parse_link_message(MessageType type, Bytes body) {
     case MessageType::kLinkData:
       return build_message(parse_segment(reader));
     case MessageType::kLinkAck:
-      reader.read_bytes(sizeof(LinkAckHeader) - sizeof(LinkHeader));
       return build_message(parse_ack(reader));
     default:
       return build_message(parse_skip(reader));

@@ -93,9 +93,9 @@ void LinkReceiver::hand_off() {
   if (sender_.from_view.epoch != 0) {
     LinkHeader header = sender_;
     header.to_view = successor.view;
-    stream_.forward_unread(
-        {slice_.get_writer(successor.address), MessageType::kLinkData, view_object(header)},
-        kMaxRelayBytes);
+    stream_.forward_unread({slice_.get_writer(successor.address), MessageType::kLinkData,
+                            EncodedLinkHeader(header).get_bytes()},
+                           kMaxRelayBytes);
   }
   if (const Location peer = slice_.forwarding.get_location(end_.peer_id); peer.view.epoch != 0) {
     slice_.send_redirect(peer.address, end_.id);

@@ -3,10 +3,8 @@
 namespace zinnia {
 namespace {
 
-// How much is sent above a hole that the receiver lacks. Older bytes go first, so it is little
-// unless the hole is already on its way.
-constexpr uint64_t kMaxBytesAboveHole = uint64_t{32} << 10;
-constexpr uint64_t kMaxBytesAboveHoleInFlight = kMinRetention;
+// How much is sent above a hole until the receiver has said whether it lacks that hole.
+constexpr uint64_t kMaxBytesAboveHole = uint64_t{16} << 10;
 
 // From this many unanswered probes on, each one also asks the receiver's other replicas.
 constexpr uint32_t kMinQueryProbeCount = 2;
@@ -71,15 +69,39 @@ void LinkSender::restart_stream(uint64_t offset) {
   range_.begin = offset;
 }
 
+void LinkSender::assume_in_flight(uint64_t offset) {
+  in_flight_end_ = std::clamp(offset, in_flight_end_, get_cursor());
+  in_flight_deadline_ = kNever;
+}
+
+uint64_t LinkSender::find_transmitted_end() const {
+  uint64_t end = peer_committed_;
+  const uint64_t limit = stream_.get_next_offset();
+  if (!queue_->overlaps_hole({end, limit})) {
+    while (end < limit && end + queue_->get_bytes().read_record_size(end) <= limit) {
+      end += queue_->get_bytes().read_record_size(end);
+    }
+  }
+  return end;
+}
+
 void LinkSender::follow_peer() {
   if (const Location peer = slice_.forwarding.get_location(end_.peer_id); peer.view > peer_.view) {
     // What the former receiver held without committing it may be gone.
+    const bool is_handoff = peer.view.term == 1 || peer_.view.epoch == 0;
     peer_ = peer;
     peer_received_ = peer_committed_;
     has_peer_answered_ = false;
     probe_timer_ = {};
     unanswered_probe_count_ = 0;
-    range_.begin = UINT64_MAX;
+    // After a handoff it is relayed. Sending it again is faster, unless the path is the bottleneck.
+    if (const uint64_t end = is_handoff && has_backlog() ? find_transmitted_end() : 0) {
+      assume_in_flight(end);
+    } else {
+      range_.begin = UINT64_MAX;
+      in_flight_end_ = is_handoff ? in_flight_end_ : 0;
+      in_flight_deadline_ = kNever;
+    }
   }
   align_stream();
 }
@@ -88,7 +110,9 @@ void LinkSender::align_stream() {
   // After a handoff, the replica that shares the queue trims it too.
   peer_committed_ = std::max(peer_committed_, queue_->get_begin());
   peer_received_ = std::max(peer_received_, peer_committed_);
-  uint64_t offset = peer_committed_;
+  // A stream that has transmitted those bytes itself goes on repairing their losses.
+  uint64_t offset = range_.begin < in_flight_end_ ? std::max(peer_committed_, range_.begin)
+                                                  : std::max(peer_committed_, in_flight_end_);
   for (const ByteRange& hole : queue_->get_holes()) {
     if (hole.end > peer_received_) {
       break;
@@ -112,6 +136,9 @@ void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
     is_stalled_ = false;
   }
   if (header.link.from_view == peer_.view && header.link.to_view == end_.view) {
+    if (in_flight_end_ != 0 && (ack.header.received > peer_received_ || !has_peer_answered_)) {
+      in_flight_deadline_ = now + 2 * (slice_.estimate_rtt(peer_.address) + kMinRetryInterval);
+    }
     peer_received_ = std::max(peer_received_, ack.header.received);
     has_peer_answered_ = true;
     unanswered_probe_count_ = 0;
@@ -134,12 +161,26 @@ uint64_t LinkSender::get_send_limit() const {
   if (!is_behind_hole()) {
     return limit;
   }
-  return std::min(limit,
-                  range_.begin + (hole_state_ == HoleState::kInFlight ? kMaxBytesAboveHoleInFlight
-                                                                      : kMaxBytesAboveHole));
+  const bool may_have_hole = !has_peer_answered_ && in_flight_end_ == 0;
+  return std::min(limit, range_.begin + (may_have_hole ? kMaxBytesAboveHole : 0));
+}
+
+void LinkSender::verify_in_flight(Time now) {
+  // A partly transmitted record may follow.
+  if (peer_committed_ <= in_flight_end_ && !is_drained() && now < in_flight_deadline_) {
+    return;
+  }
+  if (now >= in_flight_deadline_) {
+    range_.begin = UINT64_MAX;
+  }
+  in_flight_end_ = 0;
+  in_flight_deadline_ = kNever;
 }
 
 Time LinkSender::transmit(Time now) {
+  if (in_flight_end_ != 0 && is_end_committed_) {
+    verify_in_flight(now);
+  }
   const bool has_inherited_bytes = queue_->get_begin() < inherited_end_;
   if (is_drained()) {
     if (!has_inherited_bytes && stream_.is_idle(0)) {
@@ -153,16 +194,16 @@ Time LinkSender::transmit(Time now) {
   if (!is_end_committed_ || peer_.view.epoch == 0 || peer_.generation != end_.peer_generation) {
     return kNever;
   }
-  const LinkHeader header = end_.build_header(peer_.view, slice_.local);
+  const EncodedLinkHeader header(end_.build_header(peer_.view, slice_.local));
   const StreamRoute route{slice_.get_writer(peer_.address), MessageType::kLinkData,
-                          view_object(header)};
+                          header.get_bytes()};
   const Time probe_deadline = has_inherited_bytes ? probe_inherited_bytes(route, now) : kNever;
   const uint64_t limit = std::max(get_send_limit(), range_.begin);
   if (stream_.transmit(route, limit, now)) {
     counters_.retransmitted_bytes += stream_.take_retransmitted_bytes();
   }
   query_location(std::max(unanswered_probe_count_, stream_.get_unanswered_probe_count()));
-  return std::min(probe_deadline, stream_.get_deadline(limit, now));
+  return std::min({probe_deadline, in_flight_deadline_, stream_.get_deadline(limit, now)});
 }
 
 // The stream asks only about bytes that it has sent itself.

@@ -10,8 +10,6 @@ inline constexpr Duration kLinkStallTimeout = 2s;
 
 // What a new primary expects of the holes in its output.
 enum class HoleState : uint8_t {
-  // The predecessor has transmitted them, so new packets need not wait.
-  kInFlight,
   kOpen,
   // Their input is gone, and only another replica can supply them.
   kUnrebuildable,
@@ -32,6 +30,12 @@ class LinkSender {
   const LinkEnd& get_end() const { return end_; }
   void set_end(const LinkEnd& end);
   void set_retention_limit(uint64_t byte_count) { retention_limit_ = allowed_size_ = byte_count; }
+
+  // The stream below the record boundary `offset` is on its way by another route. It is not sent
+  // again, and later packets do not wait for it, unless the receiver stops making progress.
+  void assume_in_flight(uint64_t offset);
+  // A record boundary below which everything has been transmitted.
+  uint64_t find_transmitted_end() const;
 
   void set_hole_state(HoleState state) { hole_state_ = state; }
   HoleState get_hole_state() const { return hole_state_; }
@@ -108,7 +112,8 @@ class LinkSender {
   // Moves `stream_` to the first range that the receiver lacks and this sender holds.
   void align_stream();
   uint64_t get_send_limit() const;
-  bool is_behind_hole() const { return peer_received_ < range_.begin; }
+  void verify_in_flight(Time now);
+  bool is_behind_hole() const { return std::max(peer_received_, in_flight_end_) < range_.begin; }
   Time probe_inherited_bytes(const StreamRoute& route, Time now);
   void query_location(uint32_t unanswered_count);
 
@@ -128,6 +133,9 @@ class LinkSender {
   uint64_t peer_received_;
   // The end of the predecessor's packets.
   uint64_t inherited_end_;
+  // Zero unless assume_in_flight() holds.
+  uint64_t in_flight_end_ = 0;
+  Time in_flight_deadline_ = kNever;
   // What `stream_` may read. It ends at UINT64_MAX unless a hole follows.
   ByteRange range_;
   // The first record since `end_` changed. A successor must know to which generation packets went,

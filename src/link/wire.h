@@ -88,9 +88,9 @@ struct [[gnu::packed]] SliceSectionHeader {
 };
 
 enum class MessageType : uint16_t {
-  kLinkData = 1,     // LinkHeader, SegmentHeader, bytes
+  kLinkData = 1,     // EncodedLinkHeader, SegmentHeader, bytes
   kLinkAck,          // LinkAckHeader, AckHeader, AckRange...
-  kLinkSkip,         // LinkHeader, Skip
+  kLinkSkip,         // EncodedLinkHeader, Skip
   kRedirect,         // Redirect
   kLocationQuery,    // LocationQuery
   kRangeRequest,     // RangeHeader, LogPrefix

@@ -101,9 +101,9 @@ void HostedVSwitch::handle_link_message(const LinkMessage& message, Time now) {
 void HostedVSwitch::relay_segment(LinkHeader header, const Segment& segment,
                                   const Location& location, Time now) {
   header.to_view = location.view;
-  forward_segment(
-      {context_.slice.get_writer(location.address), MessageType::kLinkData, view_object(header)},
-      segment);
+  forward_segment({context_.slice.get_writer(location.address), MessageType::kLinkData,
+                   EncodedLinkHeader(header).get_bytes()},
+                  segment);
   if (const std::pair redirect(header.origin, now); redirect != last_redirect_) {
     last_redirect_ = redirect;
     context_.slice.send_redirect(header.origin, context_.id);

@@ -15,7 +15,7 @@ constexpr size_t kEndpointsPerReportStep = 16;
 uint64_t compute_machine_id(const std::string& machine) {
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(view_string(machine).data(), machine.size(), digest.data());
-  return load<uint64_t>(digest.data());
+  return load<uint16_t>(digest.data());
 }
 
 }  // namespace

@@ -6,6 +6,8 @@ namespace {
 // A deferred voter gets one send per interval, or one whenever this many bytes nearly fill it.
 constexpr Duration kDeferredSendInterval = 1ms;
 constexpr uint64_t kMaxDeferredBytes = 48 << 10;
+// No commit waits for a learner, and its path may be narrow.
+constexpr Duration kLearnerSendInterval = 8ms;
 
 }  // namespace
 
@@ -114,16 +116,19 @@ void LogShipper::update_commit_deadline(Time now) {
 }
 
 Time LogShipper::advance_limit(Follower& follower, Time now) {
-  const uint64_t byte_count = log_.get_position() - follower.limit;
-  if (byte_count == 0) {
+  const bool is_voter = follower.is_voter();
+  const uint64_t end = is_hedging_ && !is_voter ? log_.get_commit_position() : log_.get_position();
+  if (end <= follower.limit) {
     return kNever;
   }
-  const Time deadline = std::min(follower.limit_time + kDeferredSendInterval, commit_deadline_);
-  if (is_hedging_ && follower.is_voter() && follower.id != fastest_voter_id_ &&
-      byte_count < kMaxDeferredBytes && now < deadline) {
+  const Time deadline =
+      is_voter ? std::min(follower.limit_time + kDeferredSendInterval, commit_deadline_)
+               : follower.limit_time + kLearnerSendInterval;
+  if (is_hedging_ && follower.id != fastest_voter_id_ && end - follower.limit < kMaxDeferredBytes &&
+      now < deadline) {
     return deadline;
   }
-  follower.limit = log_.get_position();
+  follower.limit = end;
   follower.limit_time = now;
   return kNever;
 }
@@ -144,7 +149,8 @@ void LogShipper::send_start(Follower& follower, const LogDataHeader& header, Tim
 Time LogShipper::transmit_to(Follower& follower, Time now) {
   Time deadline = advance_limit(follower, now);
   const uint64_t commit_position = log_.get_commit_position();
-  const bool awaits_commit = !follower.is_voter() && follower.announced_commit < commit_position;
+  const bool awaits_commit =
+      !follower.is_voter() && follower.announced_commit < std::min(commit_position, follower.limit);
   if (!follower.needs_start && !awaits_commit && follower.stream.is_idle(follower.limit)) {
     return deadline;
   }

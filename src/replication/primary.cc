@@ -30,7 +30,7 @@ Primary::Primary(const VSwitchContext& context, ReplicaLog& log)
 void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
                          std::vector<Address> holders, Time now) {
   view_ = {replica_set.epoch(), replica_set.term()};
-  const bool are_outputs_in_flight = log_.are_outputs_in_flight();
+  const proto::Handoff* handoff = log_.get_final_handoff();
   if (log_.get_undecided_handoff() != nullptr) {
     log_.resume_handoff(view_);
     update_ports(now);
@@ -44,11 +44,14 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
 
   // Outputs in flight are normally freed within two hops, and then nothing need be fetched.
   Duration delay{};
-  for (const auto& port : ports_) {
-    port->get_sender().set_hole_state(are_outputs_in_flight ? HoleState::kInFlight
-                                                            : HoleState::kOpen);
-    const Location peer = context_.slice.forwarding.get_location(port->get_end().peer_id);
-    if (are_outputs_in_flight) {
+  for (size_t port = 0; port < ports_.size(); ++port) {
+    LinkSender& sender = ports_[port]->get_sender();
+    sender.set_hole_state(HoleState::kOpen);
+    if (handoff != nullptr && std::cmp_less(port, handoff->transmitted_ends_size())) {
+      sender.assume_in_flight(handoff->transmitted_ends(static_cast<int>(port)));
+    } else if (handoff != nullptr) {
+      sender.assume_in_flight(sender.get_cursor());
+      const Location peer = context_.slice.forwarding.get_location(sender.get_end().peer_id);
       delay = std::max(delay, 2 * (context_.slice.estimate_rtt(peer.address) + kMinRetryInterval));
     }
   }
@@ -153,7 +156,11 @@ void Primary::append_barrier(Time now) {
 void Primary::append_handoff(const proto::ReplicaSet& replica_set, Time now) {
   proto::Handoff handoff;
   *handoff.mutable_replica_set() = replica_set;
-  handoff.set_has_backlog(has_backlog());
+  if (has_backlog()) {
+    for (const auto& port : ports_) {
+      handoff.add_transmitted_ends(port->get_sender().find_transmitted_end());
+    }
+  }
   log_.append_handoff(handoff, now);
 }
 

@@ -177,7 +177,8 @@ void ReplicaLog::apply_handoff(const proto::Handoff& handoff) {
   set_primary(replica_set, replica_set.planned_primary_id());
   state_.set_replica_set(std::move(replica_set));
   history_.add_view({handoff.replica_set().epoch(), 0}, position_, bytes_.get_begin());
-  drained_handoff_end_ = handoff.has_backlog() ? UINT64_MAX : position_;
+  last_handoff_ = handoff;
+  handoff_end_ = position_;
   context_.control_task.wake();
 }
 

@@ -44,8 +44,10 @@ class ReplicaLog {
   const ReplicaState::Metadata& get_committed_metadata() const;
   // Null unless the log ends with a handoff that is not known to be committed.
   const proto::Handoff* get_undecided_handoff() const { return undecided_handoff_.get(); }
-  // The last record is a handoff whose writer transmits all of its outputs.
-  bool are_outputs_in_flight() const { return position_ == drained_handoff_end_; }
+  // Null unless the log ends with a committed handoff.
+  const proto::Handoff* get_final_handoff() const {
+    return position_ == handoff_end_ ? &last_handoff_ : nullptr;
+  }
 
   // The outputs that this replica may give to a primary whose log contains `prefix`.
   RangeSource find_outputs(const LinkStreamId& stream, const LogPrefix& prefix) const;
@@ -96,8 +98,9 @@ class ReplicaLog {
   UndoLog::Mark undo_mark_ = 0;
   InlineQueue<UncommittedRecord, 2> uncommitted_;
   std::unique_ptr<proto::Handoff> undecided_handoff_;
-  uint64_t drained_handoff_end_ = UINT64_MAX;
   ViewHistory history_;
+  proto::Handoff last_handoff_;
+  uint64_t handoff_end_ = UINT64_MAX;
 };
 
 }  // namespace zinnia
