@@ -223,7 +223,7 @@ absl::StatusOr<proto::ApplyReply> ApiClient::apply_slice(const proto::SliceSpec&
   // The check has its own path and method, so that a controller without it cannot apply `slice`.
   return parse_reply<proto::ApplyReply>(send_request(
       dry_run ? "POST" : "PUT", get_slice_target(slice.name()) + (dry_run ? "/check" : ""),
-      format_json_message(slice)));
+      format_json_message(slice, JsonLayout::kRequest)));
 }
 
 absl::Status ApiClient::delete_slice(std::string_view name) {
@@ -258,7 +258,7 @@ absl::StatusOr<proto::OperationView> ApiClient::start_operation(proto::Operation
     request.set_idempotency_key(generate_idempotency_key());
   }
   return parse_reply<proto::OperationView>(
-      send_request("POST", "/v1/operations", format_json_message(request)));
+      send_request("POST", "/v1/operations", format_json_message(request, JsonLayout::kRequest)));
 }
 
 absl::StatusOr<proto::OperationList> ApiClient::list_operations() {
@@ -286,24 +286,26 @@ absl::StatusOr<proto::EventList> ApiClient::list_events(std::string_view cursor,
 absl::StatusOr<proto::Trace> ApiClient::trace_frame(std::string_view slice,
                                                     const proto::TraceRequest& request) {
   return parse_reply<proto::Trace>(
-      send_request("POST", get_slice_target(slice) + "/trace", format_json_message(request)));
+      send_request("POST", get_slice_target(slice) + "/trace",
+                   format_json_message(request, JsonLayout::kRequest)));
 }
 
 absl::StatusOr<proto::CaptureReply> ApiClient::read_capture(std::string_view slice,
                                                             const proto::CaptureRequest& request) {
   return parse_reply<proto::CaptureReply>(
-      send_request("POST", get_slice_target(slice) + "/capture", format_json_message(request)));
+      send_request("POST", get_slice_target(slice) + "/capture",
+                   format_json_message(request, JsonLayout::kRequest)));
 }
 
 absl::Status ApiClient::acknowledge_state_loss(const proto::AcknowledgeRequest& request) {
   return send_request("POST", get_slice_target(request.slice()) + "/acknowledge",
-                      format_json_message(request))
+                      format_json_message(request, JsonLayout::kRequest))
       .status();
 }
 
 absl::Status ApiClient::force_recovery(const proto::RecoverRequest& request) {
   return send_request("POST", get_slice_target(request.slice()) + "/recover",
-                      format_json_message(request))
+                      format_json_message(request, JsonLayout::kRequest))
       .status();
 }
 

@@ -101,7 +101,7 @@ absl::Status check_object(const Struct& object, const Descriptor& type, const st
 std::string format_json_message(const google::protobuf::Message& message, JsonLayout layout) {
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
-  options.always_print_primitive_fields = true;
+  options.always_print_primitive_fields = layout != JsonLayout::kRequest;
   options.add_whitespace = layout == JsonLayout::kIndented;
   std::string text;
   const auto status = google::protobuf::util::MessageToJsonString(message, &text, options);

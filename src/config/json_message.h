@@ -9,7 +9,8 @@
 
 namespace zinnia {
 
-enum class JsonLayout { kCompact, kIndented };
+// kRequest is compact and omits default values, so that a server need not know unused fields.
+enum class JsonLayout { kCompact, kIndented, kRequest };
 
 // A server rejects unknown fields in requests, and the values that explicit_values.h forbids. A
 // client ignores both in replies, so that it works with a server of another version.
