@@ -50,3 +50,22 @@ The corrected lab on the data plane of 0.1.0, one run each, on 32 cores that oth
 The skipped entry at first went unnoticed in `ci/drain`. That drain promotes existing backups and copies only to new
 ones, so the damaged copies never served. The scenario now makes each of them the primary once. In general, a
 black-box client cannot see damage in a backup that is never promoted.
+
+## Proxies
+
+One `links` entry sent every channel of every process through proxies with two tunnel threads, and each aggregate took
+a global lock. Now only the processes and channels that a link or an event can affect have proxies, each switch's proxy
+has a thread, and a path without a rule takes no lock. A switch advertises one address to all peers, so the traffic
+inside a site that has a link still passes through its proxies.
+
+Median one-way delay at 400,000 IMIX packets/s through a firewall and a NAT inside one linked site, with the switches of
+0.1.0. The runs alternated at a load average of 90, so they rank the versions but give no capacity:
+
+| Lab | Three runs, ms |
+|---|---|
+| 0.1.0 | 28.3, 14.9, 39.8 |
+| New proxies | 16.0, 12.1, 16.0 |
+| No link | 11.3, 11.5, 8.9 |
+
+That comparison first failed to start: requests listed every field with its default value, and a controller of 0.1.0
+refuses fields that it does not know. Requests now omit default values.

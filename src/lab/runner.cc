@@ -111,8 +111,11 @@ class Runner {
     traffic::Window window = plan_last_steady_window({});
     while (true) {
       ZINNIA_RETURN_IF_ERROR(lab_.sleep_for(window.begin - workload_.get_time()));
+      // Control windows behind a backlog are void, so the run does not wait for all of them.
+      const Time end =
+          recent_max_delay_.load() > kSettlingTime ? std::min(window.end, deadline) : window.end;
       ZINNIA_RETURN_IF_ERROR(
-          measure_cpu_usage(std::max(window.end, workload_.get_time() + kMinSteadyTime)));
+          measure_cpu_usage(std::max(end, workload_.get_time() + kMinSteadyTime)));
       window = plan_last_steady_window(workload_.collect_medians());
       observations_.replicas = slice_monitor.get_history();
       const Time now = workload_.get_time();
