@@ -94,6 +94,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.function }} of {{ $labels.slice }} uses over 80% of its ports."
+      - alert: ZinniaFunctionFault
+        # The series first appears with a positive value, which increase() does not see.
+        expr: >-
+          max by (slice, endpoint) (increase(zinnia_drops_total{reason="function_fault"}[1h]) > 0 or
+          (zinnia_drops_total{reason="function_fault"} unless zinnia_drops_total offset 1h))
+        labels: {severity: critical}
+        annotations:
+          summary: "A packet crashed a function of {{ $labels.slice }}/{{ $labels.endpoint }}."
       - alert: ZinniaDropsAtLimit
         expr: >-
           max by (slice, endpoint, reason) (rate(zinnia_drops_total{reason=~

@@ -24,7 +24,7 @@ class Function {
   // packets but is neither in the tables nor ready after configure().
   virtual void copy_derived_state(const Function& /*original*/) {}
 
-  // A function may return false only if it changes no byte of a packet that it forwards.
+  // A function may return false only if it changes no byte of a packet that it receives.
   virtual bool edits_frames() const { return true; }
 
   // Forwards every packet that it does not drop or consume.

@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "base/check.h"
 #include "function/firewall/firewall.h"
 #include "function/function_chain.h"
 #include "function/load_balancer/load_balancer.h"
@@ -136,6 +137,12 @@ absl::Status Pipeline::apply_config(const proto::VSwitchConfig& config) {
   chain_->get_reassembler().set_limits(config.limits());
   chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
   return absl::OkStatus();
+}
+
+void Pipeline::recreate_functions(const proto::VSwitchConfig& config, DropCounters& drops) {
+  stages_.clear();
+  chain_ = std::make_unique<FunctionChain>(store_, drops);
+  ZINNIA_CHECK(apply_config(config).ok());
 }
 
 std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,

@@ -46,12 +46,16 @@ class Pipeline {
   // previous configuration stays.
   absl::Status apply_config(const proto::VSwitchConfig& config);
 
+  // Replaces everything but the tables, after a call that did not finish. `config` is the current
+  // configuration.
+  void recreate_functions(const proto::VSwitchConfig& config, DropCounters& drops);
+
   // Processes at most kMaxBatchSize frames that arrived on `port`, and may edit them in place. The
   // result is in order, and valid until the next call while `frames` are.
   std::span<const Output> process_frames(uint32_t port, std::span<const MutableBytes> frames,
                                          Time clock);
 
-  // False if process_frames() leaves every frame that it forwards as it was.
+  // False if process_frames() leaves every frame as it was.
   bool edits_frames() const { return edits_frames_; }
 
   // Runs a step of Function::run_preparation_step() if one is due. A follower calls it when

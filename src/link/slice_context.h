@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
+
 #include "base/drop_counters.h"
+#include "base/function_guard.h"
 #include "link/activity_meter.h"
 #include "link/forwarding_table.h"
 #include "link/peer_monitor.h"
@@ -20,6 +23,8 @@ struct SwitchContext {
   // See NodeOptions.
   uint64_t machine_id = 0;
   size_t max_literal_batch_bytes = 0;
+  // Required by a primary.
+  FunctionGuard* guard = nullptr;
   ActivityMeter activity;
   // Scratch space for the running task.
   RecordBatch batch;
@@ -51,10 +56,18 @@ struct SliceContext {
         .send_message(MessageType::kRedirect, view_object(forwarding.build_redirect(endpoint_id)));
   }
 
+  // Empty if there is none.
+  ByteRange get_quarantine(const LinkStreamId& stream) const {
+    const auto entry = quarantines.find(stream);
+    return entry == quarantines.end() ? ByteRange{} : entry->second;
+  }
+
   SwitchContext& local;
   SliceCipher cipher;
   ForwardingTable forwarding;
   TaskGroup tasks;
+  // The latest Quarantine of each stream.
+  std::map<LinkStreamId, ByteRange> quarantines;
 };
 
 // The traffic counters of one endpoint on one switch.

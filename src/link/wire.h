@@ -105,6 +105,7 @@ enum class MessageType : uint16_t {
   kSnapshotRequest,  // SnapshotHeader, SnapshotRequest
   kSnapshotData,     // SnapshotHeader, SegmentHeader, bytes
   kSnapshotAck,      // SnapshotHeader, AckHeader, AckRange...
+  kQuarantine,       // Quarantine
 };
 
 struct MessageHeader {
@@ -215,6 +216,12 @@ struct ByteRange {
 
   bool is_empty() const { return begin >= end; }
   bool operator==(const ByteRange&) const = default;
+};
+
+// Input whose processing stopped the sender. Its successor drops it without running a function.
+struct Quarantine {
+  LinkStreamId stream;
+  ByteRange range;
 };
 
 struct RangeHeader {

@@ -65,7 +65,15 @@ absl::Status trace_frame(const EndpointRegistry& endpoints, const proto::TraceQu
         fmt::format("the switch is not the primary of vswitch {}", query.vswitch_id()));
   }
   const ReplicaState& state = replica->get_log().get_state();
-  return state.get_pipeline().trace_frame(state.get_config(), query, state.get_clock(now), hop);
+  FunctionGuard& guard = *endpoints.find_slice_of(query.vswitch_id())->get_context().local.guard;
+  absl::Status status = absl::InternalError("the traced packet crashed a function");
+  if (guard.run_guarded(query.vswitch_id(), [&] {
+        status =
+            state.get_pipeline().trace_frame(state.get_config(), query, state.get_clock(now), hop);
+      }) == FunctionGuard::Outcome::kFatalFault) {
+    guard.stop_process([] {});
+  }
+  return status;
 }
 
 absl::Status read_capture(const EndpointRegistry& endpoints, const proto::CaptureQuery& query,

@@ -4,6 +4,7 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/function_guard.h"
 #include "base/protocol.h"
 #include "link/plaintext_datagrams.h"
 #include "zinnia/control.pb.h"
@@ -22,10 +23,8 @@ enum class EgressResult {
 // Everything that a Node does to the outside. The daemon implements it with sockets and the
 // simulator with queues. No method may block or call back into the node, except
 // for Node::count_ingress_drop().
-class Host {
+class Host : public FunctionGuard {
  public:
-  virtual ~Host() = default;
-
   // Sends `datagrams`, which holds consecutive datagrams of `datagram_size` bytes of which only the
   // last may be shorter: at most 64 datagrams and 65,000 bytes, as UDP_SEGMENT takes them. The host
   // may drop them.

@@ -50,6 +50,11 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
     case MessageType::kRedirect:
       context_.forwarding.apply_redirect(reader.read_object<Redirect>());
       return !reader.has_failed();
+    case MessageType::kQuarantine: {
+      const auto [stream, range] = reader.read_object<Quarantine>();
+      context_.quarantines[stream] = range;
+      return !reader.has_failed();
+    }
     case MessageType::kLocationQuery:
       return handle_location_query(reader, now);
     case MessageType::kLinkAck:

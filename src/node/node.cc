@@ -37,7 +37,8 @@ class Node::Implementation {
                  outbox_,
                  monitor_,
                  compute_machine_id(options.machine),
-                 options.max_literal_batch_bytes},
+                 options.max_literal_batch_bytes,
+                 &host},
         endpoints_(context_, host, report_),
         rtt_prober_(scheduler_, monitor_, options.incarnation, report_),
         dispatcher_(context_, endpoints_, rtt_prober_, drops_) {}

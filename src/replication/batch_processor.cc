@@ -24,7 +24,6 @@ Time BatchProcessor::process_turn(Time now) {
   literals_.clear();
   const Time settlement_deadline = retention_.select_literals(literals_, now);
   const Time clock = log_.get_state().get_clock(now);
-  Pipeline& pipeline = log_.get_state().get_pipeline();
   bool has_more_input = false;
   is_blocked_ = {};
   for (uint32_t port = 0; port < ports_.size(); ++port) {
@@ -34,11 +33,11 @@ Time BatchProcessor::process_turn(Time now) {
       is_blocked_[port] = true;
     }
   }
-  if (pipeline.get_next_timer(clock) <= clock) {
-    queue_outputs(pipeline.run_timers(clock), {}, now);
+  if (pipeline_.get_next_timer(clock) <= clock) {
+    queue_outputs(pipeline_.run_timers(clock), {}, now);
   }
   append_record(now);
-  const Time next_timer = has_more_input ? clock : pipeline.get_next_timer(clock);
+  const Time next_timer = has_more_input ? clock : pipeline_.get_next_timer(clock);
   return std::min(settlement_deadline, next_timer == kNever ? kNever : now + (next_timer - clock));
 }
 
@@ -51,38 +50,46 @@ bool BatchProcessor::process_port(uint32_t port, Time clock, Time now) {
   RecordBatch& batch = context_.slice.local.batch;
   size_t packet_count = 0;
   size_t byte_count = 0;
-  while (packet_count < kPacketsPerTurn && byte_count < kBytesPerTurn &&
-         receiver.peek_packets(kMaxBatchSize, batch)) {
-    process_batch(port, batch, clock, now);
+  // Recreating the functions is slow, so a fault ends the turn.
+  const auto has_budget = [&, fault_count = pipeline_.get_fault_count()] {
+    return packet_count < kPacketsPerTurn && byte_count < kBytesPerTurn &&
+           pipeline_.get_fault_count() == fault_count;
+  };
+  while (has_budget() &&
+         receiver.peek_packets(pipeline_.get_batch_limit(port, receiver.get_cursor()), batch) &&
+         process_batch(port, batch, clock, now)) {
     packet_count += batch.bodies.size();
     byte_count += batch.bytes.size();
     receiver.consume_batch(batch);
   }
   context_.counters.packets_in += packet_count;
   context_.counters.bytes_in += byte_count - packet_count * kRecordHeaderSize;
-  return packet_count >= kPacketsPerTurn || byte_count >= kBytesPerTurn;
+  return !has_budget();
 }
 
-void BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time clock, Time now) {
+bool BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time clock, Time now) {
   SwitchContext& local = context_.slice.local;
-  Pipeline& pipeline = log_.get_state().get_pipeline();
   const LinkReceiver& receiver = ports_[port]->get_receiver();
   const bool is_literal =
       receiver.is_input_unprotected() || batch.bytes.size() <= local.max_literal_batch_bytes;
   local.record.clear();
-  if (!is_literal && pipeline.edits_frames()) {
+  if (log_.get_state().get_pipeline().edits_frames()) {
     append_bytes(local.record, batch.bytes);
   }
-  const std::span<const Pipeline::Output> outputs =
-      pipeline.process_frames(port, batch.bodies, clock);
+  const std::optional<GuardedPipeline::Outputs> outputs =
+      pipeline_.process_batch(port, receiver.get_cursor(), batch, local.record, clock);
+  if (!outputs.has_value()) {
+    return false;
+  }
   if (is_literal) {
-    queue_outputs(outputs, {port, receiver.get_cursor(), batch.bytes}, now);
-    return;
+    queue_outputs(*outputs, {port, receiver.get_cursor(), batch.bytes}, now);
+    return true;
   }
   RecipeWriter recipe(local.recipes, log_.get_state().get_links()[port].serial,
                       receiver.get_cursor(), batch.bytes, local.record);
-  queue_outputs(outputs, {port, receiver.get_cursor(), batch.bytes, &recipe}, now);
+  queue_outputs(*outputs, {port, receiver.get_cursor(), batch.bytes, &recipe}, now);
   recipe.finish_recipe();
+  return true;
 }
 
 // Most outputs are records of the input that were edited in place, and a run of them takes one

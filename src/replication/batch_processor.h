@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/guarded_pipeline.h"
 #include "replication/output_recipe.h"
 #include "replication/output_retention.h"
 
@@ -15,7 +16,11 @@ class BatchProcessor {
  public:
   BatchProcessor(const VSwitchContext& context, ReplicaLog& log, const LinkPorts& ports,
                  OutputRetention& retention)
-      : context_(context), log_(log), ports_(ports), retention_(retention) {}
+      : context_(context),
+        log_(log),
+        ports_(ports),
+        retention_(retention),
+        pipeline_(context, log.get_state()) {}
 
   // Processes a bounded amount of input, timers and unsettled outputs into at most one record.
   // Returns when there is more to do without new input or room.
@@ -38,7 +43,8 @@ class BatchProcessor {
     return ports_.size() != 2 || ports_[1 - input_port]->get_sender().has_room();
   }
   bool process_port(uint32_t port, Time clock, Time now);
-  void process_batch(uint32_t port, const RecordBatch& batch, Time clock, Time now);
+  // Returns false if `batch` stays in the input.
+  bool process_batch(uint32_t port, const RecordBatch& batch, Time clock, Time now);
   void queue_outputs(std::span<const Pipeline::Output> outputs, const Input& input, Time now);
   void queue_run(std::span<const Pipeline::Output> run, Bytes records, const Input& input,
                  Time now);
@@ -51,6 +57,7 @@ class BatchProcessor {
   OutputRetention& retention_;
   std::vector<LiteralHeader> literals_;
   std::array<bool, 2> is_blocked_{};
+  GuardedPipeline pipeline_;
 };
 
 }  // namespace zinnia

@@ -55,7 +55,8 @@ class StateStore {
   UndoLog::Mark get_undo_mark() const { return undo_log_.get_mark(); }
   // Makes the changes before `mark` final.
   void commit_changes(UndoLog::Mark mark);
-  // Reverts the changes since `mark`, all of which write_changes() has taken.
+  // Reverts the changes since `mark`. Slots that write_changes() has not taken stay in its next
+  // output.
   void undo_changes(UndoLog::Mark mark);
 
   bool has_changes() const;

@@ -81,12 +81,14 @@ class Table {
 
   // find_entry() must have reported `key` as absent. Returns false if the table holds 4 GiB.
   Reference insert_entry(const Key& key, uint32_t hash, const Value& value, Tick deadline) {
+    // An invalid argument must fault before the index has a slot without a key.
+    const Entry content{key, value, deadline};
     const Slot slot = table_.insert_slot(hash, deadline);
     if (slot == kNoSlot) {
       return {};
     }
     Entry* entry = get_entry(slot);
-    *entry = {key, value, deadline};
+    *entry = content;
     return {entry, slot};
   }
 

@@ -1,5 +1,6 @@
 #include "switch/packet_loop.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
@@ -27,6 +28,10 @@ constexpr size_t kMaxAggregatesPerBatch = 4096;
 constexpr Duration kMaxClockLag = 100us;
 // A shorter sleep costs more CPU time than it saves.
 constexpr Duration kMinPacingSleep = 20us;
+
+constexpr Duration kFaultLogInterval = 1s;
+// Nothing acknowledges the notice of a stopping process.
+constexpr int kNoticeCopyCount = 8;
 
 long count_preemptions() {
   rusage usage{};
@@ -60,11 +65,13 @@ void PacketLoop::run() {
   prctl(PR_SET_NAME, "zinnia-packet");
   // The default slack would delay every deadline by up to 50 us.
   prctl(PR_SET_TIMERSLACK, 1);
+  guard_ = std::make_unique<FaultGuard>();
   now_ = read_clock();
   while (true) {
     batch_start_ = now_;
     const Time deadline = process_batch();
     if (is_stopped_) {
+      guard_.reset();
       return;
     }
     const Time batch_end = read_clock();
@@ -158,11 +165,41 @@ void PacketLoop::complete_load_report(proto::LoadReport& report) const {
 }
 
 void PacketLoop::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
+  if (send_mode_ == SendMode::kDiscard) {
+    return;
+  }
   tunnel_.send_or_drop_datagrams(destination, datagrams, datagram_size);
 }
 
 bool PacketLoop::defer_datagrams(const PlaintextDatagrams& datagrams) {
-  return send_thread_.has_value() && send_thread_->defer_datagrams(datagrams);
+  return send_mode_ == SendMode::kNormal && send_thread_.has_value() &&
+         send_thread_->defer_datagrams(datagrams);
+}
+
+FunctionGuard::Outcome PacketLoop::run_guarded(EndpointId vswitch_id,
+                                               absl::FunctionRef<void()> call) {
+  const Outcome outcome = guard_->run_call(call);
+  guarded_vswitch_id_ = vswitch_id;
+  if (outcome == Outcome::kContainedFault && now_ >= next_fault_log_time_) {
+    next_fault_log_time_ = now_ + kFaultLogInterval;
+    spdlog::error("a function of vswitch {} crashed, and the call is undone: {}", vswitch_id,
+                  guard_->describe_fault());
+  }
+  return outcome;
+}
+
+void PacketLoop::stop_process(absl::FunctionRef<void()> send_notice) {
+  // The fault may have left a lock of the allocator held.
+  alarm(1);
+  send_mode_ = SendMode::kDiscard;
+  send_notice();
+  send_mode_ = SendMode::kDirect;
+  for (int copy = 0; copy < kNoticeCopyCount; ++copy) {
+    send_notice();
+  }
+  spdlog::critical("stopping: a function of vswitch {} crashed and may have corrupted memory: {}",
+                   guarded_vswitch_id_, guard_->describe_fault());
+  std::abort();
 }
 
 absl::Status PacketLoop::open_attachment(EndpointId id, const proto::AttachmentSpec& spec) {

@@ -5,6 +5,7 @@
 #include "node/node.h"
 #include "switch/attachment.h"
 #include "switch/batch_policy.h"
+#include "switch/fault_guard.h"
 #include "switch/page_pool.h"
 #include "switch/send_thread.h"
 #include "switch/spin_policy.h"
@@ -60,6 +61,8 @@ class PacketLoop final : private Host {
   void close_attachment(EndpointId id) override;
   EgressResult write_egress(EndpointId id, Bytes records) override;
   void send_report(proto::SwitchMessage message) override;
+  Outcome run_guarded(EndpointId vswitch_id, absl::FunctionRef<void()> call) override;
+  void stop_process(absl::FunctionRef<void()> send_notice) override;
 
   Handlers handlers_;
   PagePool& pages_;
@@ -83,6 +86,13 @@ class PacketLoop final : private Host {
   Time next_tick_time_{};
   Duration busy_time_{};
   bool is_stopped_ = false;
+  // Exists during run().
+  std::unique_ptr<FaultGuard> guard_;
+  EndpointId guarded_vswitch_id_ = 0;
+  Time next_fault_log_time_{};
+  // The last two are the steps of stop_process().
+  enum class SendMode { kNormal, kDiscard, kDirect };
+  SendMode send_mode_ = SendMode::kNormal;
   Node node_;
 };
 

@@ -161,7 +161,7 @@ void run_message_input(Bytes input) {
 // type, and the quotient is the number of earlier messages of that type.
 class MessageEditor {
  public:
-  static constexpr auto kMessageTypeCount = static_cast<size_t>(MessageType::kSnapshotAck);
+  static constexpr auto kMessageTypeCount = static_cast<size_t>(MessageType::kQuarantine);
 
   explicit MessageEditor(Bytes input) : steps_(parse_steps(input)) {}
 
@@ -219,8 +219,8 @@ class MessageEditor {
   std::set<MessageType> seen_types_;
 };
 
-// Runs a move, a failover in which outputs are rebuilt, and one in which they are lost. The first
-// byte selects the phase in which the edits start.
+// Runs a move, a failover in which outputs are rebuilt, one in which they are lost, and a fatal
+// fault. The first byte selects the phase in which the edits start.
 void run_failover_input(Bytes input) {
   ByteReader reader(input);
   const int first_phase = reader.read_object<uint8_t>() % 3;
@@ -261,6 +261,11 @@ void run_failover_input(Bytes input) {
     fabric.is_paused[std::exchange(silent_node, 0)] = false;
     fabric.run_for(100ms);
   }
+  fabric.select_outcome = [outcome = FunctionGuard::Outcome::kFatalFault]() mutable {
+    return std::exchange(outcome, FunctionGuard::Outcome::kCompleted);
+  };
+  fabric.packet_interval = 5ms;
+  fabric.run_for(50ms);
   if (input.empty()) {
     editor.check_coverage();
   }
@@ -292,6 +297,6 @@ std::vector<ByteVector> make_message_seeds() {
 
 const FuzzTarget kDatagramsTarget = {"datagrams", run_datagram_input, make_datagram_seeds, 20000};
 const FuzzTarget kMessagesTarget = {"messages", run_message_input, make_message_seeds, 500};
-const FuzzTarget kFailoversTarget = {"failovers", run_failover_input, make_failover_seeds, 500};
+const FuzzTarget kFailoversTarget = {"failovers", run_failover_input, make_failover_seeds, 200};
 
 }  // namespace zinnia::fuzz

@@ -34,6 +34,20 @@ tests:
             exp_annotations: {summary: acme/edge lost its state within the last hour.}
       - {alertname: ZinniaStateLost, eval_time: 65m, exp_alerts: []}
 
+  - name: the first and each later function fault alert for an hour
+    interval: 1m
+    input_series:
+      - series: 'zinnia_drops_total{slice="acme",endpoint="edge",reason="function_fault"}'
+        values: _x5 1x100 2x10
+    alert_rule_test:
+      - alertname: ZinniaFunctionFault
+        eval_time: 6m
+        exp_alerts: &function_fault
+          - exp_labels: {severity: critical, slice: acme, endpoint: edge}
+            exp_annotations: {summary: A packet crashed a function of acme/edge.}
+      - {alertname: ZinniaFunctionFault, eval_time: 70m, exp_alerts: []}
+      - {alertname: ZinniaFunctionFault, eval_time: 110m, exp_alerts: *function_fault}
+
   - name: held ports count as used
     interval: 1m
     input_series:

@@ -17,6 +17,8 @@ constexpr SliceId kSliceId = 9;
 constexpr EndpointId kVSwitchId = 10;
 constexpr size_t kSourceAddressOffset = 26;
 
+struct ProcessExit : std::exception {};
+
 template <typename Message>
 Message parse_text(const std::string& text) {
   Message message;
@@ -109,6 +111,25 @@ class TestFabric::Machine : public Host {
     }
     if (message.has_suspicions()) {
       suspicions = message.suspicions();
+    }
+  }
+
+  Outcome run_guarded(EndpointId, absl::FunctionRef<void()> call) override {
+    call();
+    return fabric_.select_outcome();
+  }
+
+  void stop_process(absl::FunctionRef<void()> send_notice) override {
+    send_notice();
+    throw ProcessExit();
+  }
+
+  Time poll_node(Time now) {
+    try {
+      return node.poll(now);
+    } catch (const ProcessExit&) {
+      fabric_.is_paused[index_] = true;
+      return kNever;
     }
   }
 
@@ -270,7 +291,7 @@ void TestFabric::run_step(Time limit) {
       machine.deadline = now_;
     }
     if (!is_paused[node] && machine.deadline <= now_) {
-      const Time deadline = machine.node.poll(get_clock(node));
+      const Time deadline = machine.poll_node(get_clock(node));
       machine.deadline = deadline == kNever ? kNever : now_ + (deadline - get_clock(node));
     }
   }

@@ -81,6 +81,10 @@ class TestFabric {
   // Until resume_egress().
   std::set<EndpointId> blocked_attachments;
   std::function<void(EndpointId id, Bytes frame)> egress_observer;
+  // Decides the outcome of a guarded call after it has run. A node that stops is paused.
+  std::function<FunctionGuard::Outcome()> select_outcome = [] {
+    return FunctionGuard::Outcome::kCompleted;
+  };
   // Datagrams for a paused node wait.
   std::array<bool, kNodeCount> is_paused{};
   // Returns false to drop a datagram.

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "replication/replica_state.h"
+
+namespace zinnia {
+
+// Runs a primary's functions so that a packet which crashes one ends at this switch. After a
+// contained fault the call is undone, and its packets are retried one at a time. After any other,
+// the other replicas are told which input to drop, and the process ends.
+class GuardedPipeline {
+ public:
+  using Outputs = std::span<const Pipeline::Output>;
+
+  GuardedPipeline(const VSwitchContext& context, ReplicaState& state)
+      : context_(context), state_(state) {}
+
+  // The packet limit of a batch that starts at `offset` in the input of `port`.
+  size_t get_batch_limit(uint32_t port, uint64_t offset) const;
+
+  // `original` is a copy of `batch.bytes`, or empty if the functions edit nothing. Returns nullopt
+  // if the packets must be offered again.
+  std::optional<Outputs> process_batch(uint32_t port, uint64_t offset, const RecordBatch& batch,
+                                       Bytes original, Time clock);
+
+  Outputs run_timers(Time clock);
+  Time get_next_timer(Time clock) const {
+    return std::max(state_.get_pipeline().get_next_timer(clock), timer_retry_time_);
+  }
+
+  uint64_t get_fault_count() const { return fault_count_; }
+
+ private:
+  // Returns false, with the tables and counters as before, if `call` has faulted. It processes
+  // `input`, which is empty for timers.
+  bool run_or_undo(const Quarantine& input, absl::FunctionRef<void()> call);
+  void send_quarantine(const Quarantine& input) const;
+
+  const VSwitchContext& context_;
+  ReplicaState& state_;
+  // For each input stream, the end of its latest batch with a contained fault.
+  std::map<LinkStreamId, uint64_t> retry_ends_;
+  Time timer_retry_time_ = Time::min();
+  uint64_t fault_count_ = 0;
+  DropCounters former_drops_;
+};
+
+}  // namespace zinnia
