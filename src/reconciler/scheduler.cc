@@ -216,7 +216,8 @@ void Scheduler::run_task(const std::string& key, Time now, double unix_time_s) {
         }
       };
       task.is_waiting = true;
-      committer_.submit_step(step, {.on_result = on_result, .on_retry = resume});
+      committer_.submit_step(step, {.on_result = on_result, .on_retry = resume},
+                             key.starts_with(kVSwitchPrefix));
     }
   }
   task.wakeup = step.wakeup;

@@ -9,6 +9,10 @@ constexpr Duration kStoreRetryDelay = 100ms;
 constexpr uint64_t kIdBlockSize = 10'000;
 // More than the largest slice needs.
 constexpr uint64_t kMinReservedIds = 1'000;
+// Shared steps wait at most this long for the result of the previous shared transaction.
+constexpr Duration kMaxSharingDelay = 10ms;
+// Keeps a shared transaction within the store's operation limit.
+constexpr size_t kMaxSharedComparisons = 256;
 
 }  // namespace
 
@@ -16,7 +20,7 @@ Step Committer::create_step(Time now, double unix_time_s) const {
   return {state_, now, unix_time_s, next_id_};
 }
 
-bool Committer::submit_step(Step& step, Callbacks callbacks) {
+bool Committer::submit_step(Step& step, Callbacks callbacks, bool can_share) {
   if (step.next_id > end_id_) {
     steps_without_ids_.push_back(std::move(callbacks.on_retry));
     return false;
@@ -28,22 +32,52 @@ bool Committer::submit_step(Step& step, Callbacks callbacks) {
     }
   }
   next_id_ = step.next_id;
+  if (open_shared_id_ != 0 && can_share &&
+      pending_.at(open_shared_id_).comparisons.size() >= kMaxSharedComparisons) {
+    send_transaction(std::exchange(open_shared_id_, 0));
+  }
+  const uint64_t id = can_share && open_shared_id_ != 0 ? open_shared_id_ : ++last_transaction_id_;
+  for (const auto& [key, record] : step.writes) {
+    writers_[key] = id;
+  }
+  Pending& pending = pending_[id];
+  pending.comparisons.merge(step.comparisons);
+  pending.writes.merge(step.writes);
+  std::ranges::move(step.events, std::back_inserter(pending.events));
+  pending.callbacks.push_back(std::move(callbacks));
+  if (can_share) {
+    open_shared_id_ = id;
+  } else {
+    send_transaction(id);
+  }
+  return true;
+}
+
+void Committer::send_transaction(uint64_t transaction_id) {
+  const Pending& pending = pending_.at(transaction_id);
   StateTransaction& transaction = output_.transactions.emplace_back();
-  transaction.id = ++last_transaction_id_;
-  for (const auto& [key, revision] : step.comparisons) {
+  transaction.id = transaction_id;
+  for (const auto& [key, revision] : pending.comparisons) {
     transaction.comparisons.push_back({make_key(kStateKeyPrefix, key), revision});
   }
-  for (const auto& [key, record] : step.writes) {
+  for (const auto& [key, record] : pending.writes) {
     transaction.writes.push_back(
         {make_key(kStateKeyPrefix, key),
          record ? std::optional(record->SerializeAsString()) : std::nullopt});
-    writers_[key] = transaction.id;
   }
-  pending_[transaction.id] = {.comparisons = std::move(step.comparisons),
-                              .writes = std::move(step.writes),
-                              .events = std::move(step.events),
-                              .callbacks = std::move(callbacks)};
-  return true;
+}
+
+Time Committer::send_shared_transaction(Time now) {
+  if (open_shared_id_ == 0) {
+    return kNever;
+  }
+  if (pending_.contains(sent_shared_id_) && now < shared_sent_at_ + kMaxSharingDelay) {
+    return shared_sent_at_ + kMaxSharingDelay;
+  }
+  sent_shared_id_ = std::exchange(open_shared_id_, 0);
+  shared_sent_at_ = now;
+  send_transaction(sent_shared_id_);
+  return kNever;
 }
 
 void Committer::handle_result(uint64_t transaction_id, TransactionOutcome outcome, int64_t revision,
@@ -60,11 +94,16 @@ void Committer::handle_result(uint64_t transaction_id, TransactionOutcome outcom
   if (pending == nullptr || failed_ids_.contains(transaction_id)) {
     return;
   }
+  const auto report_result = [&] {
+    for (const Callbacks& callbacks : pending->callbacks) {
+      callbacks.on_result(outcome);
+    }
+  };
   if (outcome != TransactionOutcome::kSuccess) {
     // Evaluating the step again before the cache changes would give the same transaction.
     pending->retry_at = now + kStoreRetryDelay;
     failed_ids_.insert(transaction_id);
-    pending->callbacks.on_result(outcome);
+    report_result();
     return;
   }
   std::vector<RecordChange> changes;
@@ -76,7 +115,7 @@ void Committer::handle_result(uint64_t transaction_id, TransactionOutcome outcom
   }
   handle_changes_(changes);
   std::ranges::move(pending->events, std::back_inserter(output_.events));
-  pending->callbacks.on_result(outcome);
+  report_result();
   release_transaction(transaction_id);
 }
 
@@ -86,7 +125,9 @@ void Committer::release_transaction(uint64_t transaction_id) {
     writers_.erase(key);
   }
   if (failed_ids_.erase(transaction_id) != 0) {
-    node.mapped().callbacks.on_retry();
+    for (const Callbacks& callbacks : node.mapped().callbacks) {
+      callbacks.on_retry();
+    }
   }
   for (const auto& retry_step : node.mapped().blocked_steps) {
     retry_step();
@@ -94,6 +135,7 @@ void Committer::release_transaction(uint64_t transaction_id) {
 }
 
 void Committer::abandon_transactions(Time now) {
+  open_shared_id_ = 0;
   for (const auto& [transaction_id, pending] : pending_) {
     handle_result(transaction_id, TransactionOutcome::kUnknown, 0, now);
   }
@@ -172,6 +214,7 @@ void Committer::reserve_ids(Time now) {
 void Committer::flush_output(Time now, ReconcilerOutput& output) {
   reserve_ids(now);
   start_barrier(now);
+  output.deadline = std::min(output.deadline, send_shared_transaction(now));
   output.transactions = std::exchange(output_.transactions, {});
   output.events = std::exchange(output_.events, {});
   output.deadline = std::min(output.deadline, barrier_retry_at_);

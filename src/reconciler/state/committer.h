@@ -22,8 +22,9 @@ class Committer {
   Step create_step(Time now, double unix_time_s) const;
   // Starts the step's transaction. If the step overlaps an unresolved transaction of this replica,
   // or used more IDs than are reserved, it is dropped, on_retry runs later, and the result is
-  // false.
-  bool submit_step(Step& step, Callbacks callbacks);
+  // false. With `can_share`, the step may commit or fail together with other such steps. See
+  // journal/reconciler-transactions.md.
+  bool submit_step(Step& step, Callbacks callbacks, bool can_share = false);
   void handle_result(uint64_t transaction_id, TransactionOutcome outcome, int64_t revision,
                      Time now);
   // After a snapshot, revisions of earlier transactions may belong to another store generation.
@@ -45,13 +46,17 @@ class Committer {
     std::map<std::string, int64_t> comparisons;
     std::map<std::string, std::shared_ptr<proto::StoreRecord>> writes;
     std::vector<std::string> events;
-    Callbacks callbacks;
+    // One for each step.
+    std::vector<Callbacks> callbacks;
     // The on_retry of the steps that this transaction blocks.
     std::vector<std::function<void()>> blocked_steps;
     // After a failure, when to retry even if no compared key has changed in the cache.
     Time retry_at = kNever;
   };
 
+  void send_transaction(uint64_t transaction_id);
+  // Returns when to call it again.
+  Time send_shared_transaction(Time now);
   void release_transaction(uint64_t transaction_id);
   void start_barrier(Time now);
   void reserve_ids(Time now);
@@ -65,6 +70,10 @@ class Committer {
   std::set<uint64_t> failed_ids_;
   // The unresolved transaction that writes each key.
   std::map<std::string, uint64_t> writers_;
+  // The shared transaction that still takes steps, and the one sent before it. Zero if none.
+  uint64_t open_shared_id_ = 0;
+  uint64_t sent_shared_id_ = 0;
+  Time shared_sent_at_{};
 
   uint64_t requested_barrier_ = 0;
   uint64_t started_barrier_ = 0;
