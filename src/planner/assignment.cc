@@ -108,14 +108,15 @@ double Assignment::compute_cost(Index vswitch, size_t replica_index, Index host)
 }
 
 Index Assignment::find_target(Index vswitch, size_t replica_index, Index site,
-                              const Load& max_utilization,
-                              std::span<const Index> excluded_hosts) const {
+                              const Load& max_utilization, std::span<const Index> excluded_hosts,
+                              const std::function<double(Index)>& get_cost_factor) const {
   const Load& load = fleet_.vswitches[vswitch].get_load(replica_index);
   Index target = kNoIndex;
   std::pair lowest_rank(true, kInfinity);
   for (const Index host : hosts_by_site_[site]) {
-    const std::pair rank(fleet_.switches[host].is_standby && replica_counts_[host] == 0,
-                         compute_cost(vswitch, replica_index, host));
+    const std::pair rank(
+        fleet_.switches[host].is_standby && replica_counts_[host] == 0,
+        compute_cost(vswitch, replica_index, host) * (get_cost_factor ? get_cost_factor(host) : 1));
     if (rank < lowest_rank && host != replicas_[vswitch][replica_index] &&
         has_capacity(host, load, max_utilization) &&
         is_machine_free(vswitch, replica_index, host) &&

@@ -34,7 +34,8 @@ class Assignment {
   // Returns the switch of `site` that can take the replica at the lowest cost, or kNoIndex. An
   // empty switch on standby comes last.
   Index find_target(Index vswitch, size_t replica_index, Index site, const Load& max_utilization,
-                    std::span<const Index> excluded_hosts = {}) const;
+                    std::span<const Index> excluded_hosts = {},
+                    const std::function<double(Index)>& get_cost_factor = {}) const;
 
   // One move for each changed vswitch. Sites take turns, so that consecutive moves can run at once.
   std::vector<Move> list_moves() const;

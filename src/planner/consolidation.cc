@@ -120,7 +120,7 @@ class Consolidation {
     sort_by_key(hosts, [&](Index host) { return ranks[host]; });
   }
 
-  // In a large site the last 1% would cost most of the time, and steps of 1% bound the attempts.
+  // Steps of 1% bound the number of attempts.
   static size_t get_next_count(size_t count) { return count + 1 + count / 100; }
 
   // The shortest prefix of `hosts` with enough machines and summed capacity to lose one machine.
@@ -144,6 +144,8 @@ class Consolidation {
     sort_by_key(occupied_first, [&](Index host) { return !is_occupied_[host]; });
     const size_t occupied_count =
         std::ranges::count_if(hosts, [&](Index host) { return is_occupied_[host]; });
+    // In a large site the last 1% would cost most of the time.
+    count = std::min(count + count / 100, hosts.size());
     for (bool has_tried_occupied = false; count <= hosts.size(); count = get_next_count(count)) {
       if (count > occupied_count && !std::exchange(has_tried_occupied, true) &&
           packer.pack_replicas(std::span(occupied_first).first(occupied_count))) {

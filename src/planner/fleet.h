@@ -38,6 +38,10 @@ struct Load : std::array<double, kResources.size()> {
 inline constexpr Load kFullUtilization{{1, 1, 1, 0.95}};
 inline constexpr Load kOverloadUtilization{{1, 1, 1, kInfinity}};
 
+// A switch's primaries prefer to share this many backup switches, because each peer costs
+// datagrams. Fewer would concentrate its load after a failover. See journal/backup-peers.md.
+inline constexpr size_t kPreferredPeerCount = 4;
+
 struct Switch {
   Index site = 0;
   Index machine = 0;

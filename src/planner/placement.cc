@@ -14,6 +14,9 @@ using Selection = std::vector<const Candidate*>;
 // Among switches whose CPU loads are this close, the replica counts decide.
 constexpr double kCpuLevelWidth = 0.1;
 constexpr double kMinCpuDemand = 0.005;
+// A backup peer is preferred until it has this multiple of another switch's replicas, plus a slack.
+constexpr double kPeerReplicaRatio = 1.5;
+constexpr double kPeerReplicaSlack = 4;
 
 absl::Status check_capacity(const Candidate& candidate, Resources demand) {
   if (candidate.holds_replica) {
@@ -114,6 +117,20 @@ absl::Status choose_primary(const PlacementRequest& request, std::span<const Can
   return absl::OkStatus();
 }
 
+BackupPeer get_backup_peer(const Candidate& primary, const Candidate& backup) {
+  const auto entry = primary.backup_peers.find(backup.name);
+  return entry != primary.backup_peers.end() ? entry->second : BackupPeer();
+}
+
+// The primary's own backups count twice, which spreads them over its peers.
+double weigh_replica_count(const Candidate& primary, const Candidate& backup) {
+  const size_t shared_count = get_backup_peer(primary, backup).backup_count;
+  const auto count = static_cast<double>(backup.replica_count + shared_count);
+  return shared_count > 0 || primary.backup_peers.size() < planner::kPreferredPeerCount
+             ? count
+             : kPeerReplicaRatio * count + kPeerReplicaSlack;
+}
+
 const Candidate* choose_backup(const PlacementRequest& request,
                                std::span<const Candidate> candidates, const Selection& selection) {
   const std::string& primary_site = selection.front()->site;
@@ -130,8 +147,9 @@ const Candidate* choose_backup(const PlacementRequest& request,
             // Whole milliseconds, so that jitter does not decide between equally distant sites.
             std::floor(candidate.rtt_ms),
             classify_fit(candidate, get_backup_demand(request.demand), request.max_utilization),
-            get_cpu_level(candidate, request.demand), candidate.replica_count,
-            candidate.usage.flows, std::string_view(candidate.name));
+            get_cpu_level(candidate, request.demand),
+            weigh_replica_count(*selection.front(), candidate), candidate.usage.flows,
+            std::string_view(candidate.name));
       });
 }
 
@@ -150,6 +168,12 @@ void Resources::raise_to(const Resources& other) {
   packets_per_s = std::max(packets_per_s, other.packets_per_s);
   memory_bytes = std::max(memory_bytes, other.memory_bytes);
   cpu = std::max(cpu, other.cpu);
+}
+
+void Candidate::add_backup_peer(const std::string& backup, bool is_successor) {
+  BackupPeer& peer = backup_peers[backup];
+  ++peer.backup_count;
+  peer.successor_count += is_successor ? 1 : 0;
 }
 
 Resources get_backup_demand(Resources demand) {
@@ -199,6 +223,13 @@ absl::StatusOr<std::vector<std::string>> plan_placement(const PlacementRequest& 
         fmt::format("no connected switch outside {} has capacity for a backup of primary {}",
                     request.site_diversity ? "site " + primary.site : "machine " + primary.machine,
                     primary.name));
+  }
+  // The first backup of a new vswitch is its successor. Otherwise one switch could inherit all.
+  if (selection.size() == 3 && request.required_backups.empty() &&
+      get_backup_peer(*selection[0], *selection[2]).successor_count <
+          get_backup_peer(*selection[0], *selection[1]).successor_count &&
+      selection[1]->site == selection[2]->site) {
+    std::swap(selection[1], selection[2]);
   }
   std::vector<std::string> names;
   for (const Candidate* candidate : selection) {

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -33,6 +34,11 @@ planner::Load convert_usage(const Resources& usage);
 // A zero field of `capacity` is unlimited, and the CPU capacity is always 1.
 planner::Load convert_capacity(const Resources& capacity);
 
+struct BackupPeer {
+  size_t backup_count = 0;
+  size_t successor_count = 0;
+};
+
 // A switch that can host the vswitch being placed.
 struct Candidate {
   std::string name;
@@ -52,6 +58,11 @@ struct Candidate {
   bool is_primary = false;
   // Chosen only if no other switch at its distance has headroom.
   bool is_standby = false;
+  // The switches that hold the backups of its primaries.
+  std::map<std::string, BackupPeer> backup_peers;
+
+  // `is_successor` marks the backup that wins an election between equal logs.
+  void add_backup_peer(const std::string& backup, bool is_successor);
 };
 
 struct PlacementRequest {

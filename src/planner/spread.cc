@@ -1,6 +1,7 @@
 #include "planner/spread.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <tuple>
 
@@ -15,11 +16,14 @@ constexpr double kMaxCostRatio = 0.9;
 // A site counts as nearer only if its RTT is lower by this share and by this time.
 constexpr double kMaxRttRatio = 0.7;
 constexpr double kMinRttGainMs = 1;
+// The share by which each excess backup peer raises the cost of a target.
+constexpr double kExcessPeerPenalty = 0.3;
 constexpr int kMaxPassCount = 16;
 
 class Spread {
  public:
-  Spread(const Fleet& fleet, Index site) : fleet_(fleet), assignment_(fleet), site_(site) {}
+  Spread(const Fleet& fleet, Index site)
+      : fleet_(fleet), assignment_(fleet), site_(site), peer_counts_(fleet.switches.size()) {}
 
   Plan build_plan() {
     Plan plan{.returned_vswitches = return_replicas(fleet_, site_, assignment_)};
@@ -31,11 +35,16 @@ class Spread {
       }
     }
     sort_largest_first(fleet_, vswitches, [](Index) { return true; });
+    for (Index index = 0; index < fleet_.vswitches.size(); ++index) {
+      count_peers(index, 1);
+    }
     bool has_changed = true;
     for (int pass = 0; pass < kMaxPassCount && has_changed; ++pass) {
       has_changed = false;
       for (const Index index : vswitches) {
+        count_peers(index, -1);
         has_changed |= relocate_replica(index) || exchange_roles(index);
+        count_peers(index, 1);
       }
     }
     plan.moves = assignment_.list_moves();
@@ -46,9 +55,33 @@ class Spread {
   Index get_site(Index host) const { return fleet_.switches[host].site; }
   bool is_selected(Index host) const { return site_ == kNoIndex || get_site(host) == site_; }
 
+  void count_peers(Index index, int change) {
+    const std::vector<Index>& replicas = assignment_.get_replicas(index);
+    std::map<Index, int>& counts = peer_counts_[replicas.front()];
+    for (size_t backup = 1; backup < replicas.size(); ++backup) {
+      counts[replicas[backup]] += change;
+    }
+    std::erase_if(counts, [](const auto& entry) { return entry.second == 0; });
+  }
+
+  // The peers beyond kPreferredPeerCount that the primary's switch gains with `replica` on `host`.
+  int count_excess_peers(Index index, size_t replica, Index host) const {
+    const std::vector<Index>& replicas = assignment_.get_replicas(index);
+    const std::map<Index, int>& counts = peer_counts_[replica == 0 ? host : replicas.front()];
+    int excess = 0;
+    for (size_t backup = 1; backup < replicas.size() && counts.size() >= kPreferredPeerCount;
+         ++backup) {
+      excess += counts.contains(backup == replica ? host : replicas[backup]) ? 0 : 1;
+    }
+    return excess;
+  }
+
   Index find_target(Index index, size_t replica, Index site, const Load& max_utilization) const {
     return assignment_.find_target(index, replica, site, max_utilization,
-                                   fleet_.vswitches[index].avoided_switches);
+                                   fleet_.vswitches[index].avoided_switches, [&](Index host) {
+                                     return 1 + kExcessPeerPenalty *
+                                                    count_excess_peers(index, replica, host);
+                                   });
   }
 
   void move_backups_nearer(Index index) {
@@ -116,6 +149,8 @@ class Spread {
   const Fleet& fleet_;
   Assignment assignment_;
   Index site_;
+  // By the switches of primary and backup, the number of vswitches.
+  std::vector<std::map<Index, int>> peer_counts_;
 };
 
 }  // namespace

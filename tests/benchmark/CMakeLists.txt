@@ -10,8 +10,8 @@ endforeach()
 target_sources(function_benchmark PRIVATE routing_benchmark.cc)
 target_sources(node_benchmark PRIVATE ../node/wide_fabric.cc)
 
-add_executable(move_cost_benchmark move_cost_benchmark.cc ../reconciler/fake_cluster.cc ../reconciler/fake_replication.cc
-               ../reconciler/fake_switch.cc)
+add_executable(move_cost_benchmark move_cost_benchmark.cc ../reconciler/fake_cluster.cc
+               ../reconciler/fake_replication.cc ../reconciler/fake_switch.cc)
 set_target_properties(move_cost_benchmark PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_include_directories(move_cost_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace zinnia {
 namespace {
 
@@ -48,6 +50,44 @@ TEST_F(PlacementTest, ChargesStateToEveryReplicaAndPacketsToThePrimary) {
   EXPECT_THAT(plan_names({.demand = {50, 11}}), ElementsAre("a1", "c", "b"));
   EXPECT_THAT(plan_names({.demand = {51, 11}}), ElementsAre("a1", "c", "d"));
   EXPECT_THAT(get_error({.demand = {51, 11}, .primary = "c"}), HasSubstr("11 packets/s"));
+}
+
+TEST_F(PlacementTest, PrefersHeadroomThenStandbyAndNeverRefusesForCpuLoad) {
+  const PlacementRequest request{.demand = {.cpu = 0.4}, .primary = "a1", .backup_count = 1};
+  candidates[2].usage.cpu = 0.5;
+  EXPECT_THAT(plan_names(request), ElementsAre("a1", "c"));
+  candidates[3].is_standby = true;
+  EXPECT_THAT(plan_names(request), ElementsAre("a1", "b"));
+  candidates[2].usage.cpu = 0.9;
+  EXPECT_THAT(plan_names(request), ElementsAre("a1", "c"));
+  EXPECT_THAT(plan_names({.demand = request.demand, .primary = "a1"}), ElementsAre("a1", "c", "b"));
+}
+
+TEST_F(PlacementTest, ManyVSwitchesShareFewBackupPeersAndStayEven) {
+  candidates.clear();
+  for (int index = 0; index < 12; ++index) {
+    candidates.push_back({std::to_string(index), "east", std::to_string(index / 2)});
+  }
+  std::mt19937 random(1);
+  for (int count = 0; count < 240; ++count) {
+    const std::vector<std::string> names = plan_names({});
+    Candidate& primary = candidates[std::stoi(names.front())];
+    ++primary.primary_count;
+    primary.add_backup_peer(names[1], true);
+    primary.add_backup_peer(names[2], false);
+    const uint64_t flow_count = random() % 1000;
+    for (const std::string& name : names) {
+      ++candidates[std::stoi(name)].replica_count;
+      candidates[std::stoi(name)].usage.flows += flow_count;
+    }
+  }
+  for (const Candidate& candidate : candidates) {
+    EXPECT_LE(candidate.backup_peers.size(), 5U);
+    EXPECT_LE(candidate.replica_count, 66U);
+    for (const auto& [name, peer] : candidate.backup_peers) {
+      EXPECT_LE(peer.successor_count, candidate.primary_count / 3);
+    }
+  }
 }
 
 TEST_F(PlacementTest, AcceptsOneBackupButNotNone) {

@@ -69,7 +69,8 @@ TEST_F(DailyCycleTest, ANewSliceTakesASwitchOnStandby) {
   proto::SliceSpec spec = make_spec(1, "other");
   spec.mutable_vswitches(0)->clear_initial_backups();
   EXPECT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
-  EXPECT_THAT(get_core().get_slice("other")->vswitches(0).backups(), ElementsAre("s2", "s5"));
+  EXPECT_THAT(get_core().get_slice("other")->vswitches(0).backups(),
+              UnorderedElementsAre("s2", "s5"));
   EXPECT_EQ(count_standby_switches(), 0);
 }
 

@@ -87,6 +87,14 @@ Candidate ReplicaSelector::make_candidate(const proto::Placement& placement,
                get_primary(other.current()).incarnation() == incarnation ||
                    get_primary(other.pending()).incarnation() == incarnation);
     }
+    if (id != placement.vswitch_id() && get_primary(other.current()).incarnation() == incarnation) {
+      const MemberList backups = list_backups(other.current());
+      for (const proto::Member* backup : backups) {
+        candidate.add_backup_peer(
+            backup->switch_name(),
+            backup == std::ranges::min(backups, {}, &proto::Member::replica_id));
+      }
+    }
   }
   return candidate;
 }
