@@ -92,6 +92,19 @@ TEST_F(RecoveryTest, PauseOf200MillisecondsInASetOfTwoChangesNothing) {
   EXPECT_EQ(read_placement().version(), version);
 }
 
+TEST_F(RecoveryTest, OutdatedReportOfATargetCausesNoFence) {
+  use_one_backup();
+  switches["s3"].finishes_copies = false;
+  start_operation(make_move("s3"));
+  run_for(100ms);
+  // One controller replica hears no more from the target, and still counts it as connected.
+  switches["s3"].connections.erase(0);
+  switches["s3"].finishes_copies = true;
+  run_for(5s);
+  EXPECT_EQ(read_members()[0], "s3");
+  EXPECT_EQ(read_placement().current().epoch(), 2U);
+}
+
 TEST_F(RecoveryTest, PrimaryThatOnlyTheControllersReachIsNotTheSurvivor) {
   use_one_backup();
   for (const char* name : {"gw1", "gw2", "s2", "s3", "s4", "s5"}) {

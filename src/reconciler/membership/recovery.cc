@@ -88,8 +88,8 @@ void name_survivor(const VSwitchStep& vswitch, const proto::Member& survivor) {
   }
   for (const proto::Member* member : list_replicas(placement)) {
     const proto::ReplicaStatus& status = vswitch.state.get_replica_status(placement, *member);
-    const bool is_incomplete =
-        status.replica_id() != 0 && status.role() == proto::ReplicaStatus::ROLE_LEARNER;
+    const bool is_incomplete = status.fence_epoch() == placement.fence_epoch() &&
+                               status.role() == proto::ReplicaStatus::ROLE_LEARNER;
     if (member != &survivor && (!has_replica(placement.current(), member->replica_id()) ||
                                 is_incomplete || member->incarnation() == survivor.incarnation())) {
       vswitch.retire_member(*member);

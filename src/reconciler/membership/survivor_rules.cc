@@ -353,8 +353,8 @@ Majority assess_majority(const ClusterState& state, const proto::VSwitchRecord& 
   };
   const auto cannot_commit = [&](const proto::Member& member) {
     const ReplicaStatus& status = replicas.get_status(member);
+    // An earlier report may predate the member's copy or its handoff.
     const bool has_reported =
-        status.replica_id() != 0 ||
         state.get_switch_status(placement, member).placement_version() >= placement.version();
     return state.is_gone(member) || is_isolated(member) || state.is_lagging(placement, member) ||
            (state.is_reachable(member) && has_reported &&
