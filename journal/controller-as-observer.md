@@ -32,8 +32,9 @@ may hold uncommitted input from a term that the first one's recovery discarded. 
 ranges of views that its recoveries discarded.
 
 The most recent log is not always the best survivor. A primary of a set of two that reaches only the
-controllers would be named, and could never get a backup. Replicas that are cut off from a live sender are
-left out first. That equals a lost answer, so it is safe whenever the rest suffice.
+controllers would be named, and could never get a backup. Replicas that are cut off from every live sender are
+left out first. That equals a lost answer, so it is safe whenever the rest suffice. One such sender was enough
+at first. Two adjacent sets on the same two switches then swapped survivors repeatedly while that path was cut.
 
 The simulator found three mistakes that the reconciler's fake switches could not show. A survivor's learner was
 told to copy from a fenced backup, which never serves. A learner was named survivor although it lacked the

@@ -56,16 +56,21 @@ class FencedReplicas {
     });
   }
 
-  // Ignores the replicas that are cut off from a sender, and returns whether there were any. That
-  // equals a lost answer, so it is safe.
+  // Ignores the replicas that are cut off from every sender, and returns whether there were any.
+  // That equals a lost answer, so it is safe. A broken path between two replicas' own switches does
+  // not show which is the isolated one.
   bool ignore_isolated_replicas() {
-    const std::vector<proto::Member> senders = state.list_senders(record);
-    return 0 != std::erase_if(members_, [&](const proto::Member* member) {
-             return std::ranges::any_of(senders, [&](const proto::Member& sender) {
-               return state.get_liveness(sender) == Liveness::kAlive &&
-                      state.is_path_broken(sender, *member);
-             });
-           });
+    std::vector<proto::Member> senders = state.list_senders(record);
+    std::erase_if(senders, [&](const proto::Member& sender) {
+      return state.get_liveness(sender) != Liveness::kAlive ||
+             find_named_member(placement, sender.incarnation()) != nullptr;
+    });
+    const auto is_isolated = [&](const proto::Member* member) {
+      return std::ranges::all_of(senders, [&](const proto::Member& sender) {
+        return state.is_path_broken(sender, *member);
+      });
+    };
+    return !senders.empty() && std::erase_if(members_, is_isolated) != 0;
   }
 
   const ReplicaStatus& get_status(const proto::Member& member) const {
