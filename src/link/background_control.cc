@@ -79,7 +79,9 @@ void BackgroundControl::handle_delivery(const Delivery& delivery, Time now) {
 }
 
 double BackgroundControl::get_growth_per_rtt() const {
-  const double max_growth = window_ * (is_probing() ? kMaxProbedGrowthShare : kMaxGrowthShare);
+  // Many small windows may grow at once on one link, and their bursts are too short to measure it.
+  const bool is_measured = is_probing() && window_ >= 4 * kMinInitialWindow;
+  const double max_growth = window_ * (is_measured ? kMaxProbedGrowthShare : kMaxGrowthShare);
   if (slow_round_count_ == 0 && !is_probing()) {
     return max_growth;
   }

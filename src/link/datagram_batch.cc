@@ -36,8 +36,9 @@ void DatagramBatch::start_datagram() {
 void DatagramBatch::start_frame(const FrameHeader& header, const FrameKey* key) {
   finish_frame();
   frames_.push_back({key, static_cast<uint32_t>(size_), 0});
-  store(append_to_frame(sizeof(header)).data(), header);
-  frame_slice_id_ = header.slice_id;
+  std::memcpy(append_to_frame(header.get_wire_size()).data(), &header, header.get_wire_size());
+  frame_slice_id_ = header.type == FrameHeader::Type::kSlice ? header.slice_id : kAnySlice;
+  text_begin_ = size_;
 }
 
 void DatagramBatch::finish_frame() {
@@ -46,7 +47,7 @@ void DatagramBatch::finish_frame() {
   }
   PlaintextDatagrams::Frame& frame = frames_.back();
   store(page_ + frame.begin + offsetof(FrameHeader, size),
-        static_cast<uint32_t>(size_ - frame.begin - sizeof(FrameHeader)));
+        static_cast<uint16_t>(size_ - text_begin_));
   size_ += kTagSize;
   frame.size = static_cast<uint32_t>(size_ - frame.begin);
   section_begin_ = 0;

@@ -4,6 +4,8 @@
 
 namespace zinnia {
 
+inline constexpr SliceId kAnySlice = UINT64_MAX;
+
 // Lays out frames and sections in a page, as consecutive datagrams of one size for one send. The
 // caller checks get_room() before it adds anything.
 class DatagramBatch {
@@ -21,7 +23,7 @@ class DatagramBatch {
   void start_datagram();
   // `key` is null for a frame that stays on this switch. The batch sets `header.size`.
   void start_frame(const FrameHeader& header, const FrameKey* key);
-  // FrameHeader::slice_id of the open frame, or zero.
+  // The open frame's slice, kAnySlice for a session frame, or zero if none is open.
   SliceId get_frame_slice_id() const { return frame_slice_id_; }
 
   // The free bytes of the current datagram, after the open frame's tag.
@@ -52,6 +54,8 @@ class DatagramBatch {
   size_t size_ = 0;
   size_t datagram_end_ = 0;
   SliceId frame_slice_id_ = 0;
+  // The end of the open frame's header.
+  size_t text_begin_ = 0;
   SliceId section_slice_id_ = 0;
   // The end of the open section's header, or zero.
   size_t section_begin_ = 0;

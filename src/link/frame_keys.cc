@@ -55,7 +55,8 @@ Tag run_gcm(aes_gcm_enc_dec_t function, const FrameKey& key, Address destination
   gcm_context_data context;
   Tag tag{};
   function(&key.gcm, &context, text.data(), text.data(), text.size(), iv.data(),
-           view_object(associated_data).data(), sizeof(associated_data), tag.data(), tag.size());
+           view_object(associated_data).data(),
+           sizeof(associated_data) - sizeof(frame) + frame.get_wire_size(), tag.data(), tag.size());
   return tag;
 }
 
@@ -74,11 +75,24 @@ std::shared_ptr<const FrameKey> share_frame_key(const FrameKey& key) {
   return key.shared_from_this();
 }
 
+FrameHeader read_frame_header(ByteReader& reader) {
+  FrameHeader header{reader.read_object<uint64_t>(), reader.read_object<FrameHeader::Type>(),
+                     reader.read_object<uint16_t>()};
+  if (header.type == FrameHeader::Type::kSlice) {
+    header.key_id = reader.read_object<uint32_t>();
+    header.slice_id = reader.read_object<SliceId>();
+    header.incarnation = reader.read_object<Incarnation>();
+  }
+  return header;
+}
+
 void encrypt_frame(const FrameKey& key, Address destination, const DatagramHeader& datagram,
                    MutableBytes frame) {
-  const auto header = load<FrameHeader>(frame.data());
-  store(frame.last(kTagSize).data(), run_gcm(get_manager()->gcm128_enc, key, destination, datagram,
-                                             header, frame.subspan(sizeof(header), header.size)));
+  ByteReader reader(frame);
+  const FrameHeader header = read_frame_header(reader);
+  store(frame.last(kTagSize).data(),
+        run_gcm(get_manager()->gcm128_enc, key, destination, datagram, header,
+                frame.subspan(header.get_wire_size(), header.size)));
 }
 
 const FrameKey& SendKeys::select_key(uint64_t nonce) {

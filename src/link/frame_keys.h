@@ -26,6 +26,9 @@ struct FrameKey;
 // Keeps `key` valid after its SendKeys have replaced it or were destroyed.
 std::shared_ptr<const FrameKey> share_frame_key(const FrameKey& key);
 
+// Returns a header of Type::kPadding at the end of a datagram.
+FrameHeader read_frame_header(ByteReader& reader);
+
 // `frame` is a FrameHeader, the plaintext and room for the tag.
 void encrypt_frame(const FrameKey& key, Address destination, const DatagramHeader& datagram,
                    MutableBytes frame);

@@ -5,7 +5,7 @@ namespace zinnia {
 void Inbox::handle_datagram(MutableBytes datagram, Time now) {
   ByteReader reader(datagram);
   ReceivedFrame frame{outbox_.get_address(), reader.read_object<DatagramHeader>(),
-                      reader.read_object<FrameHeader>()};
+                      read_frame_header(reader)};
   if (!datagram.empty() && datagram.front() != kTunnelVersion) {
     drops_.count_drop(proto::DROP_REASON_TUNNEL_VERSION);
     return;
@@ -13,9 +13,7 @@ void Inbox::handle_datagram(MutableBytes datagram, Time now) {
   outbox_.set_time(now);
   const Address sender = Address::from_parts(frame.datagram.ip, frame.datagram.port);
   bool is_authentic = false;
-  has_messages_ = false;
-  probe_.reset();
-  // Padding reads as a frame of slice zero.
+  summary_ = {frame.datagram};
   do {
     const MutableBytes remainder = datagram.last(reader.get_remaining().size());
     frame.body = remainder.first(reader.read_bytes(frame.header.size + kTagSize).size());
@@ -23,7 +21,7 @@ void Inbox::handle_datagram(MutableBytes datagram, Time now) {
       drops_.count_drop(proto::DROP_REASON_TUNNEL_MALFORMED);
       return;
     }
-    const proto::DropReason reason = frame.header.slice_id == FrameHeader::kSession
+    const proto::DropReason reason = frame.header.type == FrameHeader::Type::kSession
                                          ? handle_session_frame(sender, frame, now)
                                          : handle_slice_frame(sender, frame, now);
     if (reason == proto::DROP_REASON_UNSPECIFIED) {
@@ -31,16 +29,16 @@ void Inbox::handle_datagram(MutableBytes datagram, Time now) {
     } else {
       drops_.count_drop(reason);
     }
-    frame.header = reader.read_object<FrameHeader>();
-  } while (frame.header.slice_id != 0);
+    frame.header = read_frame_header(reader);
+  } while (frame.header.type != FrameHeader::Type::kPadding);
   if (is_authentic) {
-    monitor_.handle_datagram(sender, frame.datagram, has_messages_, probe_, now);
+    monitor_.handle_datagram(sender, summary_, now);
   }
 }
 
 void Inbox::handle_local_sections(Time now) {
   outbox_.deliver_local_sections([&](Bytes sections) {
-    handle_sections(FrameHeader::kSession, {outbox_.get_address(), 0}, sections, now);
+    handle_sections(kAnySlice, {outbox_.get_address(), 0}, sections, now);
   });
 }
 
@@ -53,8 +51,8 @@ proto::DropReason Inbox::handle_session_frame(Address sender, const ReceivedFram
   const proto::DropReason reason = session->receive_keys.decrypt_frame(frame);
   if (reason == proto::DROP_REASON_UNSPECIFIED) {
     session->is_confirmed = true;
-    handle_sections(FrameHeader::kSession, {sender, session->id},
-                    frame.body.first(frame.header.size), now);
+    summary_.incarnation = session->peer_incarnation;
+    handle_sections(kAnySlice, {sender, session->id}, frame.body.first(frame.header.size), now);
   }
   return reason;
 }
@@ -73,6 +71,7 @@ proto::DropReason Inbox::handle_slice_frame(Address sender, const ReceivedFrame&
   if (reader.has_failed() || !outbox_.handle_offer(sender, *cipher, offer, frame.header)) {
     return proto::DROP_REASON_TUNNEL_MALFORMED;
   }
+  summary_.incarnation = frame.header.incarnation;
   handle_sections(frame.header.slice_id, {sender, 0}, reader.get_remaining(), now);
   return proto::DROP_REASON_UNSPECIFIED;
 }
@@ -84,14 +83,14 @@ void Inbox::handle_sections(SliceId frame_slice_id, const SectionOrigin& origin,
     const Bytes body = reader.read_bytes(header.size);
     const bool is_probe = header.slice_id == SliceSectionHeader::kProbe;
     if (reader.has_failed() || (is_probe && body.size() < sizeof(PeerProbe)) ||
-        (frame_slice_id != FrameHeader::kSession && header.slice_id != frame_slice_id)) {
+        (frame_slice_id != kAnySlice && header.slice_id != frame_slice_id)) {
       drops_.count_drop(proto::DROP_REASON_TUNNEL_MALFORMED);
       return;
     }
     if (is_probe) {
-      probe_ = load<PeerProbe>(body.data());
+      summary_.probe = load<PeerProbe>(body.data());
     } else {
-      has_messages_ = true;
+      summary_.has_messages = true;
       receiver_.handle_section(header.slice_id, origin, body, now);
     }
   }

@@ -43,7 +43,7 @@ class Inbox {
   // Each returns DROP_REASON_UNSPECIFIED if the frame is authentic and new.
   proto::DropReason handle_session_frame(Address sender, const ReceivedFrame& frame, Time now);
   proto::DropReason handle_slice_frame(Address sender, const ReceivedFrame& frame, Time now);
-  // `frame_slice_id` is FrameHeader::slice_id.
+  // `frame_slice_id` is kAnySlice unless a slice frame carried them.
   void handle_sections(SliceId frame_slice_id, const SectionOrigin& origin, Bytes sections,
                        Time now);
 
@@ -51,9 +51,8 @@ class Inbox {
   PeerMonitor& monitor_;
   Receiver& receiver_;
   DropCounters& drops_;
-  // What the datagram being handled contains.
-  bool has_messages_ = false;
-  std::optional<PeerProbe> probe_;
+  // Of the datagram being handled.
+  DatagramSummary summary_{};
 };
 
 }  // namespace zinnia

@@ -85,11 +85,11 @@ void InteractiveControl::reduce_for_loss(const Round& round, double target_windo
   const bool has_queue = get_rtt().get_smoothed() > get_base_rtt() + kTargetDelay / 4;
   const auto window = static_cast<double>(window_);
   const double min_window = has_queue ? 0 : std::min<double>(window, kMinWindowWithoutQueue);
-  // An unvalidated window may be many times too large for a narrow link, so halving is too slow.
+  // An unvalidated window may be many times too large for a narrow link, so it drops at once.
   const bool is_overloaded = has_queue || round.lost_bytes > round.delivered_bytes;
-  const double lower_bound = is_overloaded ? 0 : window / 2;
-  set_window(
-      std::max(min_window, std::clamp(target_window, lower_bound, window * kLossReductionFactor)));
+  const double reduced =
+      std::min(window * kLossReductionFactor, is_overloaded ? target_window : window);
+  set_window(std::max(min_window, reduced));
 }
 
 Duration InteractiveControl::get_target_delay() const {

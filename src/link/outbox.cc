@@ -7,13 +7,14 @@
 namespace zinnia {
 namespace {
 
-constexpr size_t kFrameOverhead = sizeof(FrameHeader) + kTagSize;
+constexpr size_t kSessionFrameOverhead = offsetof(FrameHeader, key_id) + kTagSize;
+constexpr size_t kSliceFrameOverhead = sizeof(FrameHeader) + sizeof(SessionOffer) + kTagSize;
 constexpr size_t kMessageOverhead = sizeof(SliceSectionHeader) + sizeof(MessageHeader);
 constexpr size_t kMinProbeSize =
-    sizeof(DatagramHeader) + kFrameOverhead + sizeof(SliceSectionHeader) + sizeof(PeerProbe);
+    sizeof(DatagramHeader) + kSessionFrameOverhead + sizeof(SliceSectionHeader) + sizeof(PeerProbe);
 
 // The worst case is a slice frame after an empty session frame.
-static_assert(sizeof(DatagramHeader) + 2 * kFrameOverhead + sizeof(SessionOffer) +
+static_assert(sizeof(DatagramHeader) + kSessionFrameOverhead + kSliceFrameOverhead +
                   kMessageOverhead + kMaxUnsplitMessageSize <=
               kMinDatagramSize);
 
@@ -24,10 +25,8 @@ uint64_t get_key_prefix(const PublicKey& key) { return load<uint64_t>(key.data()
 Outbox::Outbox(const Options& options, PageAllocator& allocator, Sink sink,
                DeferringSink deferring_sink)
     : address_(options.address),
-      header_{.version = kTunnelVersion,
-              .port = address_.get_port(),
-              .ip = address_.get_ip(),
-              .incarnation = options.incarnation},
+      incarnation_(options.incarnation),
+      header_{.version = kTunnelVersion, .port = address_.get_port(), .ip = address_.get_ip()},
       max_datagram_size_(options.max_datagram_size),
       allocator_(allocator),
       sink_(std::move(sink)),
@@ -46,7 +45,7 @@ Outbox::~Outbox() {
 Tunnel& Outbox::get_tunnel(Address address) {
   std::unique_ptr<Tunnel>& tunnel = tunnels_[address];
   if (tunnel == nullptr) {
-    tunnel = std::make_unique<Tunnel>(address, max_datagram_size_);
+    tunnel = std::make_unique<Tunnel>(address, incarnation_, max_datagram_size_);
     if (tunnel_listener_ && address != address_) {
       tunnel_listener_(*tunnel);
     }
@@ -97,6 +96,7 @@ bool Outbox::handle_offer(Address sender, const SliceCipher& cipher, const Sessi
     }
     // Unsent frames refer to the former session's key.
     send_batch(tunnel);
+    session->peer_incarnation = frame.incarnation;
     tunnel.session = std::move(session);
   }
   const bool is_new_proof =
@@ -152,7 +152,7 @@ void Outbox::deliver_local_sections(absl::FunctionRef<void(Bytes sections)> hand
     const MutableBytes datagram = local_batches_.front();
     local_batches_.pop_front();
     handler(datagram.first(datagram.size() - kTagSize)
-                .subspan(sizeof(DatagramHeader) + sizeof(FrameHeader)));
+                .subspan(sizeof(DatagramHeader) + kSessionFrameOverhead - kTagSize));
     allocator_.free_page(datagram.data());
   }
 }
@@ -186,13 +186,13 @@ void Outbox::start_datagram(Tunnel& tunnel) {
 void Outbox::start_session_frame(Tunnel& tunnel) {
   const uint64_t nonce = next_nonce_++;
   tunnel.batch.start_frame(
-      {FrameHeader::kSession, nonce},
+      {nonce, FrameHeader::Type::kSession},
       tunnel.address == address_ ? nullptr : &tunnel.session->send_keys.select_key(nonce));
 }
 
 void Outbox::reserve_session_frame(Tunnel& tunnel, size_t size) {
-  const bool is_open = tunnel.batch.get_frame_slice_id() == FrameHeader::kSession;
-  if (tunnel.batch.get_room() < size + (is_open ? 0 : kFrameOverhead)) {
+  const bool is_open = tunnel.batch.get_frame_slice_id() == kAnySlice;
+  if (tunnel.batch.get_room() < size + (is_open ? 0 : kSessionFrameOverhead)) {
     start_datagram(tunnel);
   } else if (!is_open) {
     start_session_frame(tunnel);
@@ -202,11 +202,12 @@ void Outbox::reserve_session_frame(Tunnel& tunnel, size_t size) {
 void Outbox::start_slice_frame(const SliceBinding& binding, const SliceCipher& cipher, size_t size,
                                bool needs_reply) {
   Tunnel& tunnel = *binding.tunnel;
-  if (tunnel.batch.get_room() < kFrameOverhead + sizeof(SessionOffer) + size) {
+  if (tunnel.batch.get_room() < kSliceFrameOverhead + size) {
     start_datagram(tunnel);
   }
   const uint64_t nonce = next_nonce_++;
-  tunnel.batch.start_frame({cipher.get_slice_id(), nonce, cipher.get_send_key_id()},
+  tunnel.batch.start_frame({nonce, FrameHeader::Type::kSlice, 0, cipher.get_send_key_id(),
+                            cipher.get_slice_id(), incarnation_},
                            &cipher.get_send_keys().select_key(nonce));
   const bool has_proof = tunnel.session != nullptr && binding.session_id == tunnel.session->id;
   store(tunnel.batch.append_to_frame(sizeof(SessionOffer)).data(),

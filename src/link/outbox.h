@@ -14,7 +14,8 @@ namespace zinnia {
 
 // What all slices share for one peer address. It lasts as long as the Outbox.
 struct Tunnel {
-  Tunnel(Address address, size_t max_datagram_size) : address(address), path(max_datagram_size) {}
+  Tunnel(Address address, const Incarnation& local_incarnation, size_t max_datagram_size)
+      : address(address), path(local_incarnation, max_datagram_size) {}
 
   bool has_confirmed_session() const { return session != nullptr && session->is_confirmed; }
 
@@ -113,6 +114,7 @@ class Outbox {
   void send_batch(Tunnel& tunnel);
 
   Address address_;
+  Incarnation incarnation_;
   DatagramHeader header_;
   size_t max_datagram_size_;
   PageAllocator& allocator_;

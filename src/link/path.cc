@@ -26,6 +26,10 @@ uint32_t hash_incarnation(const Incarnation& incarnation) {
 
 }  // namespace
 
+Path::Path(const Incarnation& local_incarnation, size_t max_datagram_size)
+    : mtu_search_(max_datagram_size),
+      local_incarnation_hash_(hash_incarnation(local_incarnation)) {}
+
 uint64_t Path::add_datagram(Time now) {
   if (sent_datagrams_.size() == kMaxTrackedCount) {
     report_delivery(remove_datagrams(kMaxTrackedCount - 1), {.arrived_share = 0}, now);
@@ -46,7 +50,6 @@ void Path::request_ack(AckRequest request, Time now) {
 }
 
 void Path::complete_header(DatagramHeader& header, Time now) {
-  local_incarnation_hash_ = hash_incarnation(header.incarnation);
   header.ack_request = std::exchange(next_request_, AckRequest::kNone);
   header.ack = next_ack_;
   header.ack.delay_us = static_cast<uint32_t>(
@@ -55,17 +58,16 @@ void Path::complete_header(DatagramHeader& header, Time now) {
   ack_deadline_ = kNever;
 }
 
-void Path::handle_header(const DatagramHeader& header, Time now) {
-  record_arrival(header, now);
-  handle_ack(header, now);
+void Path::handle_header(const DatagramHeader& header, const Incarnation& sender, Time now) {
+  record_arrival(header, sender, now);
+  handle_ack(header, sender, now);
   if (task_ != nullptr) {
     task_->wake();
   }
 }
 
-void Path::record_arrival(const DatagramHeader& header, Time now) {
-  if (const uint32_t hash = hash_incarnation(header.incarnation);
-      hash != next_ack_.incarnation_hash) {
+void Path::record_arrival(const DatagramHeader& header, const Incarnation& sender, Time now) {
+  if (const uint32_t hash = hash_incarnation(sender); hash != next_ack_.incarnation_hash) {
     next_ack_ = {.incarnation_hash = hash, .highest_number = header.number - 1};
   }
   const auto advance = static_cast<int32_t>(header.number - next_ack_.highest_number);
@@ -86,7 +88,7 @@ void Path::record_arrival(const DatagramHeader& header, Time now) {
   }
 }
 
-void Path::handle_ack(const DatagramHeader& header, Time now) {
+void Path::handle_ack(const DatagramHeader& header, const Incarnation& sender, Time now) {
   const PathAck& ack = header.ack;
   const uint32_t count = ack.highest_number - static_cast<uint32_t>(acked_number_);
   if (ack.incarnation_hash != local_incarnation_hash_ || count == 0 ||
@@ -98,8 +100,8 @@ void Path::handle_ack(const DatagramHeader& header, Time now) {
   }
   acked_number_ += count;
   last_ack_time_ = now;
-  if (incarnation_ != header.incarnation) {
-    incarnation_ = header.incarnation;
+  if (incarnation_ != sender) {
+    incarnation_ = sender;
     acked_missing_count_ = 0;
     send_loss_ = receive_loss_ = {};
   }

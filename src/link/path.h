@@ -23,7 +23,7 @@ class Path {
   // The longest wait for a datagram that can carry an acknowledgement.
   static constexpr Duration kMaxAckDelay = 1ms;
 
-  explicit Path(size_t max_datagram_size) : mtu_search_(max_datagram_size) {}
+  Path(const Incarnation& local_incarnation, size_t max_datagram_size);
   Path(const Path&) = delete;
   Path& operator=(const Path&) = delete;
 
@@ -43,7 +43,7 @@ class Path {
   void complete_header(DatagramHeader& header, Time now);
 
   // Takes the header of an authentic datagram that is no replay.
-  void handle_header(const DatagramHeader& header, Time now);
+  void handle_header(const DatagramHeader& header, const Incarnation& sender, Time now);
 
   // When an acknowledgement must leave in a datagram of its own.
   Time get_ack_deadline() const { return ack_deadline_; }
@@ -99,8 +99,8 @@ class Path {
   SentDatagram remove_datagrams(size_t remaining_count);
   void report_delivery(const SentDatagram& sum, Delivery delivery, Time now);
 
-  void record_arrival(const DatagramHeader& header, Time now);
-  void handle_ack(const DatagramHeader& header, Time now);
+  void record_arrival(const DatagramHeader& header, const Incarnation& sender, Time now);
+  void handle_ack(const DatagramHeader& header, const Incarnation& sender, Time now);
 
   Scheduler* scheduler_ = nullptr;
   Task* task_ = nullptr;
@@ -128,7 +128,7 @@ class Path {
   AckRequest next_request_ = AckRequest::kNone;
   Time last_ack_time_ = Time::min();
   uint32_t acked_missing_count_ = 0;
-  uint32_t local_incarnation_hash_ = 0;
+  uint32_t local_incarnation_hash_;
   std::optional<Incarnation> incarnation_;
 
   PathAck next_ack_{};

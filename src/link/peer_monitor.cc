@@ -117,15 +117,9 @@ std::vector<std::pair<Address, Duration>> PeerMonitor::list_rtts() const {
   return rtts;
 }
 
-void PeerMonitor::handle_datagram(Address sender, const DatagramHeader& header, bool has_messages,
-                                  const std::optional<PeerProbe>& probe, Time now) {
+void PeerMonitor::handle_datagram(Address sender, const DatagramSummary& datagram, Time now) {
   Peer& peer = *find_peer(sender);
-  if (!probe.has_value() || probe->type != PeerProbe::Type::kMtuRequest) {
-    peer.prober.handle_header(header, has_messages, now);
-  }
-  if (probe.has_value()) {
-    peer.prober.handle_probe(*probe, now);
-  }
+  peer.prober.handle_datagram(datagram, now);
   publish_state(peer);
 }
 

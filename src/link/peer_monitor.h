@@ -47,9 +47,8 @@ class PeerMonitor {
   // Returns true once after each change of get_suspects().
   bool take_suspects_change() { return std::exchange(have_suspects_changed_, false); }
 
-  // For the Inbox: an authentic datagram, which may have `has_messages` of slices, and its probe.
-  void handle_datagram(Address sender, const DatagramHeader& header, bool has_messages,
-                       const std::optional<PeerProbe>& probe, Time now);
+  // For the Inbox.
+  void handle_datagram(Address sender, const DatagramSummary& datagram, Time now);
 
  private:
   struct Peer;

@@ -34,13 +34,22 @@ void PeerProber::remove_cipher(const SliceCipher& cipher) {
   ciphers_.erase(std::ranges::find(ciphers_, &cipher));
 }
 
-void PeerProber::handle_header(const DatagramHeader& header, bool has_messages, Time now) {
+void PeerProber::handle_datagram(const DatagramSummary& datagram, Time now) {
+  if (!datagram.probe.has_value() || datagram.probe->type != PeerProbe::Type::kMtuRequest) {
+    handle_header(datagram, now);
+  }
+  if (datagram.probe.has_value()) {
+    handle_probe(*datagram.probe, now);
+  }
+}
+
+void PeerProber::handle_header(const DatagramSummary& datagram, Time now) {
   const Time overdue_time = path_.get_overdue_time();
   const uint64_t acked_number = path_.get_acked_number();
-  const bool is_same_process = path_.get_incarnation() == header.incarnation;
-  path_.handle_header(header, now);
-  peer_stall_ = header.stall_us * 1us;
-  if (has_messages && now != last_message_time_) {
+  const bool is_same_process = path_.get_incarnation() == datagram.incarnation;
+  path_.handle_header(datagram.header, datagram.incarnation, now);
+  peer_stall_ = datagram.header.stall_us * 1us;
+  if (datagram.has_messages && now != last_message_time_) {
     const bool is_steady = last_message_time_ > now - kDefaultFailureTimeout;
     steady_batch_count_ = is_steady ? std::min(steady_batch_count_ + 1, kSteadyBatchCount) : 0;
     last_message_time_ = now;

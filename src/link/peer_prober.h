@@ -18,6 +18,15 @@ enum class PathState : uint8_t {
   kUnreachable,
 };
 
+// An authentic datagram that is no replay.
+struct DatagramSummary {
+  DatagramHeader header;
+  Incarnation incarnation{};
+  // It has a section of a slice.
+  bool has_messages = false;
+  std::optional<PeerProbe> probe;
+};
+
 // Sends one tunnel's probes and lone acknowledgements, and decides its PathState.
 //
 // Silence is the sum of the planned intervals between unanswered probes rather than a span of time,
@@ -39,8 +48,7 @@ class PeerProber {
   void remove_cipher(const SliceCipher& cipher);
   bool is_watched() const { return !ciphers_.empty(); }
 
-  void handle_header(const DatagramHeader& header, bool has_messages, Time now);
-  void handle_probe(const PeerProbe& probe, Time now);
+  void handle_datagram(const DatagramSummary& datagram, Time now);
   void request_proof(Time now);
 
   // Sends what is due, and returns the next deadline.
@@ -57,6 +65,9 @@ class PeerProber {
     // Set once a later datagram is acknowledged.
     Time loss_time = kNever;
   };
+
+  void handle_header(const DatagramSummary& datagram, Time now);
+  void handle_probe(const PeerProbe& probe, Time now);
 
   // Each sends what is due, and returns its next deadline.
   Time probe_liveness(Time now);

@@ -14,6 +14,8 @@ struct Session {
   PublicKey peer_key;
   SendKeys send_keys;
   ReceiveKeys receive_keys;
+  // As the first offer stated it.
+  Incarnation peer_incarnation{};
   // The peer is known to have the keys too.
   bool is_confirmed = false;
 };

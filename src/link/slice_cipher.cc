@@ -31,7 +31,7 @@ std::optional<Secret> SliceCipher::derive_sender_secret(uint32_t key_id,
 }
 
 proto::DropReason SliceCipher::decrypt_frame(const ReceivedFrame& frame) {
-  const std::pair sender(frame.header.key_id, frame.datagram.incarnation);
+  const std::pair sender(frame.header.key_id, frame.header.incarnation);
   if (const auto known = receive_keys_.find(sender); known != receive_keys_.end()) {
     return known->second.decrypt_frame(frame);
   }

@@ -38,16 +38,20 @@ std::optional<Skip> parse_skip(ByteReader reader) {
 }
 
 MutableBytes append_segment(const StreamRoute& route, uint64_t offset, uint64_t max_size,
-                            uint32_t serial, uint64_t record, bool allows_lazy_ack) {
+                            uint32_t serial, uint64_t record, SegmentMode mode) {
+  const uint64_t min_size =
+      mode == SegmentMode::kRepair
+          ? kMaxUnsplitMessageSize - route.header.size() - sizeof(SegmentHeader)
+          : kMinSplitSize;
   const MutableBytes body = route.writer.append_message(
-      route.type, route.header, sizeof(SegmentHeader) + std::min(max_size, kMinSplitSize),
+      route.type, route.header, sizeof(SegmentHeader) + std::min(max_size, min_size),
       sizeof(SegmentHeader) + max_size);
   const MutableBytes room = body.subspan(sizeof(SegmentHeader));
   const bool has_record = record >= offset && record - offset < room.size();
   store(body.data(), SegmentHeader{offset, serial,
                                    has_record ? static_cast<uint16_t>(record - offset)
                                               : SegmentHeader::kNoRecord,
-                                   static_cast<uint16_t>(allows_lazy_ack)});
+                                   static_cast<uint16_t>(mode == SegmentMode::kLazyAck)});
   return room;
 }
 

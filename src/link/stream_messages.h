@@ -36,10 +36,19 @@ std::optional<Segment> parse_segment(ByteReader reader);
 std::optional<Ack> parse_ack(ByteReader reader);
 std::optional<Skip> parse_skip(ByteReader reader);
 
+enum class SegmentMode {
+  kNormal,
+  // Sets SegmentHeader::allows_lazy_ack.
+  kLazyAck,
+  // Avoids a split, because the loss of either part would need the whole segment again.
+  kRepair,
+};
+
 // Appends a segment message with room for up to `max_size` stream bytes, and returns that room.
 // `record` is the offset of the first record that starts at or above `offset`, if that is known.
 MutableBytes append_segment(const StreamRoute& route, uint64_t offset, uint64_t max_size,
-                            uint32_t serial, uint64_t record, bool allows_lazy_ack = false);
+                            uint32_t serial, uint64_t record,
+                            SegmentMode mode = SegmentMode::kNormal);
 
 // Sends `segment` again, split as the datagram size requires.
 void forward_segment(const StreamRoute& route, const Segment& segment);

@@ -164,9 +164,8 @@ void StreamSender::send_due_bytes(const StreamRoute& route, uint64_t limit, Time
 }
 
 uint64_t StreamSender::write_segment(const StreamRoute& route, uint64_t begin, uint64_t end,
-                                     uint64_t& record, bool allows_lazy_ack, Time now) {
-  const MutableBytes room =
-      append_segment(route, begin, end - begin, ++serial_, record, allows_lazy_ack);
+                                     uint64_t& record, SegmentMode mode, Time now) {
+  const MutableBytes room = append_segment(route, begin, end - begin, ++serial_, record, mode);
   path_->add_stream_bytes(traffic_class_, room.size(), now);
   queue_.read(begin, room);
   const uint64_t segment_end = begin + room.size();
@@ -188,7 +187,8 @@ uint64_t StreamSender::send_new_bytes(const StreamRoute& route, uint64_t limit, 
   while (next_offset_ < limit && next_offset_ - first_offset < budget) {
     const uint64_t record = next_record_;
     const uint64_t end =
-        write_segment(route, next_offset_, limit, next_record_, allows_lazy_ack, now);
+        write_segment(route, next_offset_, limit, next_record_,
+                      allows_lazy_ack ? SegmentMode::kLazyAck : SegmentMode::kNormal, now);
     segments_.push_back({next_offset_, end, record, now, serial_});
     bytes_in_flight_ += end - next_offset_;
     next_offset_ = end;
@@ -228,7 +228,7 @@ uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, 
 uint64_t StreamSender::retransmit(const StreamRoute& route, SentSegment& segment, Time now) {
   uint64_t record = segment.record;
   for (uint64_t offset = segment.begin; offset < segment.end;) {
-    offset = write_segment(route, offset, segment.end, record, false, now);
+    offset = write_segment(route, offset, segment.end, record, SegmentMode::kRepair, now);
   }
   segment.serial = serial_;
   segment.sent_at = now;

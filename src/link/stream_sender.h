@@ -69,7 +69,7 @@ class StreamSender {
   void send_due_bytes(const StreamRoute& route, uint64_t limit, Time now);
   // Returns the end of the segment.
   uint64_t write_segment(const StreamRoute& route, uint64_t begin, uint64_t end, uint64_t& record,
-                         bool allows_lazy_ack, Time now);
+                         SegmentMode mode, Time now);
   uint64_t send_new_bytes(const StreamRoute& route, uint64_t limit, uint64_t budget, Time now);
   uint64_t repair_losses(const StreamRoute& route, uint64_t budget, Time now);
   uint64_t retransmit(const StreamRoute& route, SentSegment& segment, Time now);

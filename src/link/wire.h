@@ -47,7 +47,6 @@ struct DatagramHeader {
   // The sender's advertised address.
   uint16_t port;
   uint32_t ip;
-  Incarnation incarnation;
   // Counts the sender's datagrams to this destination. Unused in an MTU probe.
   uint32_t number;
   // How long the sender's thread has recently stalled.
@@ -55,16 +54,23 @@ struct DatagramHeader {
   PathAck ack;
 };
 
+// A session frame ends before `key_id`, and the omitted fields count as zero.
 struct FrameHeader {
-  static constexpr SliceId kSession = UINT64_MAX;
+  enum class Type : uint16_t { kPadding, kSession, kSlice };
 
-  // The slice whose key `key_id` encrypts the frame, or kSession.
-  SliceId slice_id;
+  size_t get_wire_size() const {
+    return type == Type::kSlice ? sizeof(FrameHeader) : offsetof(FrameHeader, key_id);
+  }
+
   // Counts all frames of the sending process.
   uint64_t nonce;
-  uint32_t key_id;
+  Type type;
   // Of the encrypted bytes, without the tag.
-  uint32_t size;
+  uint16_t size;
+  // These three and the nonce determine the key of a slice frame.
+  uint32_t key_id;
+  SliceId slice_id;
+  Incarnation incarnation;
 };
 
 using PublicKey = std::array<uint8_t, 32>;

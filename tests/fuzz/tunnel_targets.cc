@@ -10,8 +10,6 @@
 namespace zinnia::fuzz {
 namespace {
 
-constexpr size_t kHeadersSize = sizeof(DatagramHeader) + sizeof(FrameHeader);
-
 uint64_t count_drops(const TestFabric& fabric, size_t node) {
   uint64_t total = 0;
   for (const proto::LoadReport report = fabric.get_load_report(node);
@@ -93,13 +91,14 @@ ByteVector edit_datagram(Address destination, Bytes datagram,
                          const std::function<void(ByteVector&)>& edit_text) {
   const auto header = load<DatagramHeader>(datagram.data());
   const Address source = Address::from_parts(header.ip, header.port);
-  auto frame = load<FrameHeader>(&datagram[sizeof(header)]);
-  const bool is_session = frame.slice_id == FrameHeader::kSession;
-  SliceCipher cipher(frame.slice_id, header.incarnation);
+  ByteReader reader(datagram.subspan(sizeof(header)));
+  FrameHeader frame = read_frame_header(reader);
+  const bool is_session = frame.type == FrameHeader::Type::kSession;
+  SliceCipher cipher(frame.slice_id, frame.incarnation);
   cipher.update_keys(TestFabric::create_keys());
   ByteVector text;
-  append_bytes(text, datagram.subspan(kHeadersSize, frame.size + kTagSize));
-  const Bytes later_frames = datagram.subspan(kHeadersSize + text.size());
+  append_bytes(text, reader.read_bytes(frame.size + kTagSize));
+  const Bytes later_frames = reader.get_remaining();
   const ReceivedFrame received{destination, header, frame, text};
   auto receive_keys = get_session(destination, source).receive_keys;
   const proto::DropReason reason =
@@ -110,11 +109,11 @@ ByteVector edit_datagram(Address destination, Bytes datagram,
   const size_t kept_size = is_session ? 0 : sizeof(PublicKey);
   ByteVector edited(text.begin() + static_cast<ptrdiff_t>(kept_size), text.end());
   edit_text(edited);
-  frame.size = static_cast<uint32_t>(kept_size + edited.size());
+  frame.size = static_cast<uint16_t>(kept_size + edited.size());
 
   ByteVector result;
   append_object(result, header);
-  append_object(result, frame);
+  append_bytes(result, view_object(frame).first(frame.get_wire_size()));
   append_bytes(result, Bytes(text).first(kept_size));
   append_bytes(result, edited);
   result.resize(result.size() + kTagSize);
@@ -237,8 +236,8 @@ void run_failover_input(Bytes input) {
     if (phase < first_phase) {
       return true;
     }
-    const bool is_session =
-        load<FrameHeader>(&datagram[sizeof(DatagramHeader)]).slice_id == FrameHeader::kSession;
+    ByteReader reader(datagram.subspan(sizeof(DatagramHeader)));
+    const bool is_session = read_frame_header(reader).type == FrameHeader::Type::kSession;
     const size_t prefix_size = is_session ? 0 : sizeof(SessionOffer) - sizeof(PublicKey);
     fabric.inject_datagram(
         to, edit_datagram(TestFabric::get_address(to), datagram,

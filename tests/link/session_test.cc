@@ -10,7 +10,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
 
-constexpr SliceId kSession = FrameHeader::kSession;
+constexpr SliceId kSession = 0;
 
 class SessionTest : public testing::Test {
  protected:
@@ -29,7 +29,7 @@ class SessionTest : public testing::Test {
     network.run_for(5ms);
     std::vector<SliceId> frame_ids;
     for (ByteReader reader(Bytes(datagram).subspan(sizeof(DatagramHeader))); !reader.is_empty();) {
-      const auto frame = reader.read_object<FrameHeader>();
+      const FrameHeader frame = read_frame_header(reader);
       reader.read_bytes(frame.size + kTagSize);
       frame_ids.push_back(frame.slice_id);
     }
@@ -154,7 +154,7 @@ TEST(FrameKeysTest, KeyChangesAtItsUsageLimitAndReorderedFramesStillDecrypt) {
   SendKeys send_keys({});
   ReceiveKeys receive_keys({});
   const auto transfer_frame = [&](const FrameKey& key, uint64_t nonce) {
-    const FrameHeader header{kSession, nonce};
+    const FrameHeader header{nonce, FrameHeader::Type::kSlice};
     ByteVector frame(sizeof(header) + kTagSize);
     store(frame.data(), header);
     encrypt_frame(key, {}, {}, frame);

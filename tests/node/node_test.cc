@@ -428,8 +428,8 @@ TEST(Node, CountsReplayedAndAlteredDatagrams) {
   fabric.inject_datagram(2, original);
   fabric.inject_datagram(5, original);
   fabric.inject_datagram(1, ByteVector(original.begin(), original.end() - 1));
-  // The version, the incarnation, the slice ID and the tag.
-  for (const size_t index : {size_t{0}, size_t{8}, sizeof(DatagramHeader), original.size() - 1}) {
+  // The version, the sender's address, the nonce and the tag.
+  for (const size_t index : {size_t{0}, size_t{4}, sizeof(DatagramHeader), original.size() - 1}) {
     ByteVector altered = original;
     altered[index] ^= 2;
     fabric.inject_datagram(1, altered);
