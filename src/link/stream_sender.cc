@@ -279,7 +279,7 @@ uint64_t StreamSender::count_sendable_bytes(uint64_t limit) const {
   }
   const uint64_t window = get_window();
   return std::min(limit - next_offset_,
-                  window - std::min(window, bytes_in_flight_ + receiver_backlog_));
+                  window - std::min(window, std::max(bytes_in_flight_, receiver_backlog_)));
 }
 
 Time StreamSender::get_deadline(uint64_t limit, Time now) const {

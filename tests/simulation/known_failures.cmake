@@ -3,9 +3,6 @@
 set(known_failures
     simulation.SeededSample
     simulation.MovesAddNoLoss
-    simulation.Failover.PauseBehindABacklogLosesNothing
-    simulation.PlannedMove.BacklogDrainsWithoutAMove
-    simulation.PlannedMove.KeepsABacklog
     simulation.PlannedMove.RepeatedMovesDoNotDelayABacklog
 )
 set_tests_properties(${known_failures} PROPERTIES SKIP_RETURN_CODE 1)
