@@ -26,3 +26,4 @@ shared machine, one run each:
 **Not done.** No replica changes its site. That forgoes merging nearly empty sites, which each keep
 three switches, and in return never lengthens a tenant's path. Headroom is a fixed share: reserving
 the packets of every possible promotion would need a bound of its own.
+A [reserve for the loss of a machine](standby-and-machine-reserve.md) came later.

@@ -49,3 +49,24 @@ that the simulated switches share. Records, sessions, tasks and outboxes are now
 Both versions ran at the same time on a loaded machine. The gain is 10 to 20% at every size, so the
 searches were not the cause of the growth, as had been guessed. Most of the growth comes before 2,000 switches,
 where the messages per move rise from 14 to 23 and then stay; their share of the time was not measured.
+
+## Shared transactions
+
+A planned move took four transactions after its start: armed, handoff, committed and cleanup. The steps of different
+vswitches now share one transaction, which collects them while the previous shared one is in flight, for at most 10 ms.
+A lone step is not delayed. A conflict fails all of them, and each is evaluated again.
+
+In `move_cost_benchmark` with 200 switches, whose moves run in lockstep, transactions per move fell from 4.05 to 0.33.
+The reconcilers' own time did not change (1.1 to 1.6 ms before, 1.3 to 1.7 ms after).
+
+On real processes: 120 small vswitches on 12 switches, machines drained in turn, alternating runs under a load average
+of 90. CPU times are of all three replicas over the whole run, of which about 6 s and 8 s are start-up.
+
+| Drains | Their time, s: before, after | Controllers' CPU, s | etcd's CPU, s |
+|---|---|---|---|
+| 12 | 38.2, 20.4 | 46.6, 32.2 | 48.2, 34.5 |
+| 6 | 18.2, 12.6 | 25.2, 21.8 | 26.4, 21.8 |
+| 6 | 14.3, 13.5 | 20.9, 19.5 | 22.2, 21.5 |
+
+Every pair improved, by 3 to 47%; the noise allows no better figure. In a profile afterwards, the reconciler's polls were
+16% of a controller's time. About 40% went to views and JSON for the lab, which polls every slice and the operation.

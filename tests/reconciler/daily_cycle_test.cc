@@ -4,13 +4,6 @@
 namespace zinnia::testing {
 namespace {
 
-using proto::OperationView;
-using ::testing::Contains;
-using ::testing::Each;
-using ::testing::ElementsAre;
-using ::testing::HasSubstr;
-using ::testing::IsEmpty;
-using ::testing::SizeIs;
 using ::testing::UnorderedElementsAre;
 
 class DailyCycleTest : public FleetTest {

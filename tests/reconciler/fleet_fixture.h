@@ -7,6 +7,14 @@
 
 namespace zinnia::testing {
 
+using proto::OperationView;
+using ::testing::Contains;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
 class FleetTest : public FakeCluster {
  protected:
   FleetTest() { tick = 20ms; }
@@ -16,18 +24,17 @@ class FleetTest : public FakeCluster {
     EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
     return request;
   }
-  proto::OperationView run_operation(const std::string& text) {
+  OperationView run_operation(const std::string& text) {
     return wait_for_operation(start_operation(parse_request(text)));
   }
   std::string get_refusal(const std::string& text) {
     return send_request(parse_request(text)).status.ToString();
   }
-  proto::OperationView run_dry(const std::string& text, size_t replica_index = 0) {
+  OperationView run_dry(const std::string& text, size_t replica_index = 0) {
     const ApiResponse response =
         send_request(parse_request("dry_run: true " + text), replica_index);
     EXPECT_EQ(response.status, absl::OkStatus());
-    return response.status.ok() ? std::get<proto::OperationView>(response.body)
-                                : proto::OperationView();
+    return response.status.ok() ? std::get<OperationView>(response.body) : OperationView();
   }
   int count_moves(proto::MoveView::State state) {
     const proto::MoveList list = get_core().list_moves();

@@ -4,14 +4,7 @@ namespace zinnia::testing {
 namespace {
 
 using proto::MoveView;
-using proto::OperationView;
-using ::testing::Contains;
-using ::testing::Each;
-using ::testing::ElementsAre;
-using ::testing::HasSubstr;
-using ::testing::IsEmpty;
 using ::testing::Not;
-using ::testing::SizeIs;
 
 TEST_F(FleetTest, ACordonKeepsNewReplicasAwayAndLeavesPresentOnes) {
   create_slice();
@@ -92,6 +85,14 @@ TEST_F(FleetTest, AnOperationSurvivesEachControllerAndKeepsItsLimit) {
     start_replica(index);
   }
   EXPECT_THAT(wait_for_operation(id).moves(), SizeIs(12));
+}
+
+TEST_F(FleetTest, ConcurrentMovesShareTransactions) {
+  create_slice(make_spec(24));
+  run_operation("configure { max_moves_per_switch: 24 }");
+  const size_t commit_count = count_commits();
+  EXPECT_THAT(run_operation("drain { of { name: 's1' } }").moves(), SizeIs(24));
+  EXPECT_LT(count_commits() - commit_count, 24U);
 }
 
 TEST_F(FleetTest, CancellingStopsRunningAndPendingMovesUnderPerSwitchLimits) {
