@@ -6,10 +6,9 @@ namespace zinnia {
 
 using Members = google::protobuf::RepeatedPtrField<proto::Member>;
 
-// The newest instructions of the controller for one vswitch.
+// The newest instructions of the controller for one vswitch. VSwitchContext has the configuration.
 struct DesiredVSwitch {
   proto::Placement placement;
-  proto::VSwitchConfig config;
 };
 
 // Returns null if there is no such member.

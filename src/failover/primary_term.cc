@@ -8,6 +8,9 @@ using proto::Placement;
 // Input waits at its sender once a commit is this much later than two round trips, which bounds
 // what a deposed primary must undo.
 constexpr Duration kMaxCommitLateness = 2ms;
+// A follower that has not compiled a new configuration after this long probably has no controller.
+constexpr Duration kConfigTimeout = 500ms;
+constexpr Duration kConfigPollInterval = 2ms;
 
 }  // namespace
 
@@ -63,13 +66,43 @@ void PrimaryTerm::add_pending_followers(const Placement& placement, Time now) {
   }
 }
 
+bool PrimaryTerm::have_followers_compiled(uint64_t config_version) const {
+  return std::ranges::all_of(list_named_members(desired_.placement), [&](const auto* member) {
+    return !shipper_->has_follower(member->replica_id()) ||
+           shipper_->get_progress(member->replica_id()).config_version >= config_version ||
+           get_path_state(context_.slice, *member) == PathState::kUnreachable;
+  });
+}
+
+// A follower that meets a configuration in the log before its control thread has compiled it stalls
+// its packet thread. The first one arrives with the update that creates each replica.
+void PrimaryTerm::update_config(Time now) {
+  const uint64_t version = context_.get_desired_config_version();
+  const uint64_t logged_version = log_.get_state().get_config().version();
+  if (version > logged_version && log_.get_undecided_handoff() == nullptr) {
+    config_deadline_ = std::min(config_deadline_, now + kConfigTimeout);
+    if (logged_version != 0 && now < config_deadline_ && !have_followers_compiled(version)) {
+      if (config_poll_time_ == kNever || now >= config_poll_time_) {
+        config_poll_time_ = now + kConfigPollInterval;
+        primary_->append_barrier(now);
+      }
+      return;
+    }
+    primary_->apply_config(*context_.configs.back(), now);
+  }
+  config_deadline_ = config_poll_time_ = kNever;
+}
+
 void PrimaryTerm::apply_instructions(Time now) {
   const Placement& placement = desired_.placement;
   const proto::ReplicaSet& pending = placement.pending();
   const bool is_moving =
       pending.epoch() > header_.view.epoch &&
       header_.view.epoch == (is_alone_ ? placement.fence_epoch() : placement.current().epoch());
-  if (is_moving) {
+  update_config(now);
+  // A new learner has compiled only the newest configuration, so its log starts with that. Those of
+  // an earlier term join at once, while the log that they lack is still held.
+  if (is_moving && (config_deadline_ == kNever || shipper_->get_commit_position() == 0)) {
     add_pending_followers(placement, now);
   }
   if (log_.get_undecided_handoff() != nullptr) {
@@ -78,10 +111,6 @@ void PrimaryTerm::apply_instructions(Time now) {
   shipper_->retain_followers(pending.members());
   shipper_->set_hedging(!is_moving || placement.phase() != Placement::PHASE_ARMED);
   const ReplicaState& state = log_.get_state();
-  if (desired_.config.version() > std::max(config_version_, state.get_config().version())) {
-    config_version_ = desired_.config.version();
-    primary_->apply_config(desired_.config, now);
-  }
   if (is_moving && placement.phase() == Placement::PHASE_ABORTING &&
       pending.epoch() > state.get_metadata().refused_epoch) {
     primary_->refuse_epoch(pending.epoch(), now);
@@ -178,8 +207,8 @@ Time PrimaryTerm::run_control(Time now) {
   if (log_.get_undecided_handoff() != nullptr) {
     return kNever;
   }
-  return std::min(gate_ != nullptr ? gate_->survey_paths(now) : kNever,
-                  transfer_.run(*shipper_, gate_ == nullptr, now));
+  return std::min({config_poll_time_, gate_ != nullptr ? gate_->survey_paths(now) : kNever,
+                   transfer_.run(*shipper_, gate_ == nullptr, now)});
 }
 
 ReplicaId PrimaryTerm::get_ready_successor_id() const {

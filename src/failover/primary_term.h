@@ -40,6 +40,8 @@ class PrimaryTerm {
 
  private:
   void apply_instructions(Time now);
+  bool have_followers_compiled(uint64_t config_version) const;
+  void update_config(Time now);
   void add_pending_followers(const proto::Placement& placement, Time now);
   bool takes_input(Time now) const;
   void run_handoff_gate(Time now);
@@ -57,8 +59,10 @@ class PrimaryTerm {
   std::unique_ptr<HandoffGate> gate_;
   uint64_t last_series_ = 0;
   TransferPolicy transfer_;
-  // The highest version that this term has tried to apply.
-  uint64_t config_version_ = 0;
+  // While a new configuration waits for the followers: when it is applied regardless, and when
+  // they are next polled. Otherwise kNever.
+  Time config_deadline_ = kNever;
+  Time config_poll_time_ = kNever;
   // When the handoff that started this term was appended, until the first commit.
   Time handoff_time_ = kNever;
   Duration handoff_pause_{};

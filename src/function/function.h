@@ -1,5 +1,7 @@
 #pragma once
 
+#include <any>
+
 #include "function/packet_batch.h"
 #include "zinnia/slice.pb.h"
 
@@ -15,14 +17,10 @@ class Function {
   // vswitch's configuration. It must not write entries.
   virtual void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) = 0;
 
-  // Work that follows from configure() and is too long for one call. It runs in bounded steps on
-  // every replica, must not write entries, and must not affect what happens to packets.
-  virtual bool is_prepared() const { return true; }
-  virtual void run_preparation_step() {}
-
-  // For a trace: takes from `original`, which has the same type and configuration, whatever affects
-  // packets but is neither in the tables nor ready after configure().
-  virtual void copy_derived_state(const Function& /*original*/) {}
+  // Precedes each configure(), with what compile_config() has derived from `spec` on another
+  // thread. Work that grows with `spec` belongs there. `compiled` is valid until the next call
+  // returns.
+  virtual void use_compiled(const std::any& /*compiled*/) {}
 
   // A function may return false only if it changes no byte of a packet that it receives.
   virtual bool edits_frames() const { return true; }

@@ -1,13 +1,9 @@
 #include "function/pipeline.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <array>
-#include <set>
 #include <utility>
 
-#include "base/check.h"
 #include "function/firewall/firewall.h"
 #include "function/function_chain.h"
 #include "function/load_balancer/load_balancer.h"
@@ -15,16 +11,9 @@
 #include "function/nat/nat.h"
 #include "function/policer/policer.h"
 #include "function/router/router.h"
-#include "function/router/router_settings.h"
-#include "function/validation.h"
 
 namespace zinnia {
 namespace {
-
-// A flow cursor has 8 bits for the stage, 8 for the table index and 32 for the slot.
-constexpr int kMaxFunctionCount = 255;
-
-constexpr Duration kPreparationStepInterval = 100us;
 
 // A Function object has the members that each batch reads within about this size.
 constexpr size_t kHotFunctionBytes = 768;
@@ -49,50 +38,6 @@ std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, State
   return nullptr;
 }
 
-absl::Status validate_ports(const proto::VSwitchConfig& config) {
-  const proto::RouterSpec* router = find_router(config);
-  if (std::ranges::count_if(config.functions(), &proto::FunctionSpec::has_router) !=
-      (router != nullptr ? 1 : 0)) {
-    return absl::InvalidArgumentError("a router must be the last function");
-  }
-  if (router != nullptr && !is_route_table_valid(config.route_table(), router->ports_size())) {
-    return absl::InvalidArgumentError("route_table is not a result of compile_routes()");
-  }
-  std::set<std::string_view> unused_names = {"inside", "outside"};
-  if (router != nullptr) {
-    unused_names.clear();
-    for (const proto::RouterPort& port : router->ports()) {
-      unused_names.insert(port.name());
-    }
-  }
-  for (const proto::Port& port : config.ports()) {
-    if (unused_names.erase(port.name()) == 0) {
-      return absl::InvalidArgumentError(
-          fmt::format("port \"{}\" is repeated, or is not a port of the functions", port.name()));
-    }
-  }
-  return absl::OkStatus();
-}
-
-absl::Status validate_config(const proto::VSwitchConfig& config) {
-  if (config.functions_size() > kMaxFunctionCount) {
-    return absl::InvalidArgumentError(fmt::format("{} functions exceed the limit of {}",
-                                                  config.functions_size(), kMaxFunctionCount));
-  }
-  std::set<uint64_t> ids;
-  for (const proto::FunctionSpec& spec : config.functions()) {
-    if (const std::optional<FunctionError> error = validate_function(spec)) {
-      return absl::InvalidArgumentError(
-          fmt::format("function {}: {}: {}", spec.id(), error->path, error->message));
-    }
-    if (!ids.insert(spec.id()).second || spec.id() == Reassembler::kTableOwnerId) {
-      return absl::InvalidArgumentError(
-          fmt::format("function ID {} is repeated or reserved", spec.id()));
-    }
-  }
-  return validate_ports(config);
-}
-
 }  // namespace
 
 Pipeline::Pipeline(StateStore& store, DropCounters& drops)
@@ -101,9 +46,16 @@ Pipeline::Pipeline(StateStore& store, DropCounters& drops)
 Pipeline::~Pipeline() = default;
 
 absl::Status Pipeline::apply_config(const proto::VSwitchConfig& config) {
-  if (absl::Status status = validate_config(config); !status.ok()) {
-    return status;
+  absl::StatusOr<ConfigPointer> compiled = compile_config(config);
+  if (!compiled.ok()) {
+    return compiled.status();
   }
+  install_config(*std::move(compiled));
+  return absl::OkStatus();
+}
+
+void Pipeline::install_config(ConfigPointer compiled) {
+  const proto::VSwitchConfig& config = compiled->spec;
   std::vector<Stage> previous = std::exchange(stages_, {});
   for (const proto::FunctionSpec& spec : config.functions()) {
     Stage& stage = stages_.emplace_back(Stage{spec.id(), spec.name(), spec.kind_case(), nullptr});
@@ -123,6 +75,7 @@ absl::Status Pipeline::apply_config(const proto::VSwitchConfig& config) {
     if (function == nullptr) {
       function = create_function(config.functions(index), store_);
     }
+    function->use_compiled(compiled->functions[index]);
     function->configure(config.functions(index), config);
     functions.push_back(function.get());
   }
@@ -132,17 +85,16 @@ absl::Status Pipeline::apply_config(const proto::VSwitchConfig& config) {
       side_ports[static_cast<size_t>(*side)] = index;
     }
   }
-  next_preparation_ = std::ranges::all_of(functions, &Function::is_prepared) ? kNever : Time{};
   edits_frames_ = std::ranges::any_of(functions, &Function::edits_frames);
   chain_->get_reassembler().set_limits(config.limits());
   chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
-  return absl::OkStatus();
+  config_ = std::move(compiled);
 }
 
-void Pipeline::recreate_functions(const proto::VSwitchConfig& config, DropCounters& drops) {
+void Pipeline::recreate_functions(DropCounters& drops) {
   stages_.clear();
   chain_ = std::make_unique<FunctionChain>(store_, drops);
-  ZINNIA_CHECK(apply_config(config).ok());
+  install_config(config_);
 }
 
 std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,
@@ -151,29 +103,13 @@ std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,
   return chain_->process_frames(port, frames, clock);
 }
 
-void Pipeline::prepare_functions(Time clock) {
-  if (clock < next_preparation_) {
-    return;
-  }
-  next_preparation_ = kNever;
-  for (const Stage& stage : stages_) {
-    if (!stage.function->is_prepared()) {
-      stage.function->run_preparation_step();
-      next_preparation_ = clock + kPreparationStepInterval;
-      return;
-    }
-  }
-}
-
 std::span<const Pipeline::Output> Pipeline::run_timers(Time clock) {
-  prepare_functions(clock);
   store_.expire_entries(clock);
   return chain_->run_timers(clock);
 }
 
 Time Pipeline::get_next_timer(Time clock) const {
-  Time next = std::min(
-      {store_.get_next_expiry(), chain_->get_reassembler().get_next_expiry(), next_preparation_});
+  Time next = std::min(store_.get_next_expiry(), chain_->get_reassembler().get_next_expiry());
   for (const Stage& stage : stages_) {
     next = std::min(next, stage.function->get_next_timer());
   }

@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/drop_counters.h"
 #include "base/time.h"
+#include "function/compiled_config.h"
 #include "state/state_store.h"
 #include "zinnia/inspection.pb.h"
 #include "zinnia/slice.pb.h"
@@ -41,14 +42,14 @@ class Pipeline {
   ~Pipeline();
 
   // Every replica calls this at the same log position. It creates and drops tables and writes no
-  // entries. Ports are named "inside" and "outside", or are those of a router, whose routes
-  // compile_routes() has replaced. Function IDs are distinct. On error the
-  // previous configuration stays.
+  // entries.
+  void install_config(ConfigPointer compiled);
+  // Compiles and installs `config`. On error the previous configuration stays.
   absl::Status apply_config(const proto::VSwitchConfig& config);
 
   // Replaces everything but the tables, after a call that did not finish. `config` is the current
   // configuration.
-  void recreate_functions(const proto::VSwitchConfig& config, DropCounters& drops);
+  void recreate_functions(DropCounters& drops);
 
   // Processes at most kMaxBatchSize frames that arrived on `port`, and may edit them in place. The
   // result is in order, and valid until the next call while `frames` are.
@@ -57,10 +58,6 @@ class Pipeline {
 
   // False if process_frames() leaves every frame as it was.
   bool edits_frames() const { return edits_frames_; }
-
-  // Runs a step of Function::run_preparation_step() if one is due. A follower calls it when
-  // convenient, so that it is prepared when it becomes the primary. run_timers() includes it.
-  void prepare_functions(Time clock);
 
   // Runs a bounded step of expiry and of the functions' timers.
   std::span<const Output> run_timers(Time clock);
@@ -78,9 +75,8 @@ class Pipeline {
       google::protobuf::RepeatedPtrField<proto::FunctionStatistics>& statistics) const;
 
   // Runs a second instance of the functions on an overlay of the tables, so nothing changes.
-  // `config` is the current configuration. Fills in the stages, outputs and drops of `hop`.
-  absl::Status trace_frame(const proto::VSwitchConfig& config, const proto::TraceQuery& query,
-                           Time clock, proto::TraceHop& hop) const;
+  // Fills in the stages, outputs and drops of `hop`.
+  absl::Status trace_frame(const proto::TraceQuery& query, Time clock, proto::TraceHop& hop) const;
 
   void list_hot_memory(WorkingSet& set) const;
 
@@ -93,9 +89,10 @@ class Pipeline {
   };
 
   StateStore& store_;
+  // The functions refer to its parts.
+  ConfigPointer config_ = std::make_shared<CompiledConfig>();
   std::vector<Stage> stages_;
   std::unique_ptr<FunctionChain> chain_;
-  Time next_preparation_ = kNever;
   bool edits_frames_ = false;
 };
 

@@ -48,19 +48,16 @@ void record_changes(const Function& function, proto::FunctionStatistics& statist
 
 }  // namespace
 
-absl::Status Pipeline::trace_frame(const proto::VSwitchConfig& config,
-                                   const proto::TraceQuery& query, Time clock,
+absl::Status Pipeline::trace_frame(const proto::TraceQuery& query, Time clock,
                                    proto::TraceHop& hop) const {
   HeapPageAllocator allocator;
   StateStore overlay(allocator, store_);
   DropCounters drops;
   Pipeline copy(overlay, drops);
-  if (absl::Status status = copy.apply_config(config); !status.ok()) {
-    return status;
-  }
+  copy.install_config(config_);
+  const proto::VSwitchConfig& config = config_->spec;
   std::vector<proto::FunctionStatistics> statistics(stages_.size());
   for (size_t index = 0; index < stages_.size(); ++index) {
-    copy.stages_[index].function->copy_derived_state(*stages_[index].function);
     merge_statistics(*stages_[index].function, statistics[index]);
     merge_statistics(*copy.stages_[index].function, statistics[index]);
   }

@@ -31,6 +31,24 @@ std::string describe_health(const proto::SliceView& slice) {
   return text;
 }
 
+void add_filler_rules(uint32_t rule_count, proto::SliceSpec& slice) {
+  proto::FirewallSpec filler;
+  for (uint32_t index = 0; index < rule_count; ++index) {
+    proto::FirewallRule& rule = *filler.add_rules();
+    rule.set_action(proto::FirewallRule::ACTION_DROP);
+    rule.add_source(absl::StrCat("240.", index / 128, ".", index % 128 * 2, ".0/24"));
+    rule.add_destination_ports(absl::StrCat(1 + index % 443, "-", 1024 + index));
+  }
+  for (proto::VSwitchSpec& vswitch : *slice.mutable_vswitches()) {
+    for (proto::FunctionSpec& function : *vswitch.mutable_functions()) {
+      if (function.has_firewall()) {
+        auto& rules = *function.mutable_firewall()->mutable_rules();
+        rules.MergeFrom(std::exchange(rules, filler.rules()));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Lab>> Lab::start_lab(Scenario scenario, ClusterOptions options) {
@@ -106,8 +124,13 @@ proto::SliceSpec Lab::assign_sockets(proto::SliceSpec slice) {
 
 absl::StatusOr<proto::ApplyReply> Lab::apply_slice(const proto::SliceSpec& slice,
                                                    const std::string& controller) {
-  auto reply = fetch_value([&](ApiClient& api) { return api.apply_slice(assign_sockets(slice)); },
-                           controller);
+  proto::SliceSpec spec = assign_sockets(slice);
+  for (const proto::Tenant& tenant : scenario_.tenants) {
+    if (tenant.slice().name() == slice.name()) {
+      add_filler_rules(tenant.filler_rule_count(), spec);
+    }
+  }
+  auto reply = fetch_value([&](ApiClient& api) { return api.apply_slice(spec); }, controller);
   if (!reply.ok()) {
     return absl::Status(reply.status().code(), absl::StrCat("cannot apply slice ", slice.name(),
                                                             ": ", reply.status().message()));

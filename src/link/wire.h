@@ -297,6 +297,8 @@ struct FollowerStatus {
   State state;
   // Rises whenever the follower may have discarded bytes that it had acknowledged as received.
   uint32_t session;
+  // The newest configuration that its switch has compiled.
+  uint64_t config_version;
 };
 
 struct LogAckHeader {

@@ -69,7 +69,7 @@ absl::Status trace_frame(const EndpointRegistry& endpoints, const proto::TraceQu
   absl::Status status = absl::InternalError("the traced packet crashed a function");
   if (guard.run_guarded(query.vswitch_id(), [&] {
         status =
-            state.get_pipeline().trace_frame(state.get_config(), query, state.get_clock(now), hop);
+            state.get_pipeline().trace_frame(query, state.get_clock(now), hop);
       }) == FunctionGuard::Outcome::kFatalFault) {
     guard.stop_process([] {});
   }

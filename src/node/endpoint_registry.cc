@@ -89,7 +89,8 @@ void EndpointRegistry::remove_endpoint(EndpointId id, bool is_deleted) {
   }
 }
 
-void EndpointRegistry::apply_update(const proto::VSwitchUpdate& update, Time now) {
+void EndpointRegistry::apply_update(const proto::VSwitchUpdate& update, Time now,
+                                    ConfigPointer config) {
   const proto::Placement& placement = update.placement();
   const EndpointId id = placement.vswitch_id();
   const SliceId slice_id = placement.slice_id();
@@ -109,7 +110,7 @@ void EndpointRegistry::apply_update(const proto::VSwitchUpdate& update, Time now
           std::make_unique<HostedVSwitch>(slice->get_context(), slice->get_transfers(), id,
                                           register_endpoint(id, slice_id), reclaimer_, report_);
     }
-    slice->find_vswitch(id)->apply_update(update, now);
+    slice->find_vswitch(id)->apply_update(update, std::move(config), now);
   }
 }
 

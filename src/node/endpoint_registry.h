@@ -23,7 +23,7 @@ class EndpointRegistry {
   // Changes of status are appended to `report`.
   EndpointRegistry(SwitchContext& context, Host& host, proto::SwitchMessage& report);
 
-  void apply_update(const proto::VSwitchUpdate& update, Time now);
+  void apply_update(const proto::VSwitchUpdate& update, Time now, ConfigPointer config = nullptr);
   void apply_update(const proto::AttachmentUpdate& update);
 
   void count_drop(EndpointId id, proto::DropReason reason);

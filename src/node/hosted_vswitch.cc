@@ -3,6 +3,9 @@
 namespace zinnia {
 namespace {
 
+// Bounds the memory of a replica whose log has stopped.
+constexpr size_t kMaxConfigCount = 8;
+
 // Returns the IDs under which `placement` names this process, ascending.
 std::set<ReplicaId> list_replica_ids(const proto::Placement& placement,
                                      const Incarnation& incarnation) {
@@ -42,15 +45,30 @@ bool HostedVSwitch::is_named(const proto::Placement& placement, const Incarnatio
          !list_replica_ids(placement, incarnation).empty();
 }
 
-void HostedVSwitch::apply_update(const proto::VSwitchUpdate& update, Time now) {
+void HostedVSwitch::apply_update(const proto::VSwitchUpdate& update, ConfigPointer config,
+                                 Time now) {
   desired_.placement = update.placement();
-  if (update.config().version() > desired_.config.version()) {
-    desired_.config = update.config();
+  const uint64_t known_version = context_.get_desired_config_version();
+  if (config == nullptr && update.config().version() > known_version) {
+    config = compile_config(update.config()).value_or(nullptr);
+  }
+  if (config != nullptr && config->spec.version() > known_version) {
+    context_.configs.push_back(std::move(config));
   }
   update_replicas(now);
   // A fence must hold before the next message is handled.
   control_task_.set_deadline(run_control(now));
   task_.wake();
+}
+
+void HostedVSwitch::remove_obsolete_configs() {
+  const uint64_t logged_version =
+      replicas_.empty() ? 0 : replicas_.back()->get_log().get_state().get_config().version();
+  std::vector<ConfigPointer>& configs = context_.configs;
+  while (configs.size() > kMaxConfigCount ||
+         (configs.size() > 1 && configs.front()->spec.version() <= logged_version)) {
+    configs.erase(configs.begin());
+  }
 }
 
 void HostedVSwitch::update_replicas(Time now) {
@@ -163,6 +181,7 @@ Time HostedVSwitch::run(Time now) {
 }
 
 Time HostedVSwitch::run_control(Time now) {
+  remove_obsolete_configs();
   status_.Clear();
   status_.set_vswitch_id(context_.id);
   status_.set_slice_id(context_.slice.cipher.get_slice_id());

@@ -17,8 +17,9 @@ class HostedVSwitch {
   // True if `placement` gives this process any role.
   static bool is_named(const proto::Placement& placement, const Incarnation& incarnation);
 
-  // The placement in `update` is at least as new as the last.
-  void apply_update(const proto::VSwitchUpdate& update, Time now);
+  // The placement in `update` is at least as new as the last. `config` replaces its
+  // configuration, and may be null.
+  void apply_update(const proto::VSwitchUpdate& update, ConfigPointer config, Time now);
   void handle_forwarding_change(EndpointId endpoint_id);
 
   void handle_link_message(const LinkMessage& message, Time now);
@@ -47,6 +48,7 @@ class HostedVSwitch {
   void list_hot_memory(WorkingSet& set) const;
 
  private:
+  void remove_obsolete_configs();
   void update_replicas(Time now);
   void relay_segment(LinkHeader header, const Segment& segment, const Location& location, Time now);
   Time run(Time now);

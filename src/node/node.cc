@@ -43,15 +43,17 @@ class Node::Implementation {
         rtt_prober_(scheduler_, monitor_, options.incarnation, report_),
         dispatcher_(context_, endpoints_, rtt_prober_, drops_) {}
 
-  void handle_control(const proto::ControllerMessage& message, Time now) {
+  void handle_control(const proto::ControllerMessage& message, Time now,
+                      std::span<const ConfigPointer> configs) {
     outbox_.set_time(now);
     if (!message.predecessor().empty()) {
       proto::SwitchMessage answer;
       answer.set_predecessor(message.predecessor());
       host_.send_report(std::move(answer));
     }
-    for (const proto::VSwitchUpdate& update : message.vswitches()) {
-      endpoints_.apply_update(update, now);
+    for (int index = 0; index < message.vswitches_size(); ++index) {
+      endpoints_.apply_update(message.vswitches(index), now,
+                              configs.empty() ? nullptr : configs[index]);
     }
     for (const proto::AttachmentUpdate& update : message.attachments()) {
       endpoints_.apply_update(update);
@@ -155,8 +157,9 @@ Node::Node(const NodeOptions& options, Host& host, PageAllocator& allocator)
 
 Node::~Node() = default;
 
-void Node::handle_control(const proto::ControllerMessage& message, Time now) {
-  implementation_->handle_control(message, now);
+void Node::handle_control(const proto::ControllerMessage& message, Time now,
+                          std::span<const ConfigPointer> configs) {
+  implementation_->handle_control(message, now, configs);
 }
 
 void Node::handle_datagram(MutableBytes datagram, Time now) {

@@ -4,6 +4,7 @@
 
 #include "base/page_allocator.h"
 #include "base/time.h"
+#include "function/compiled_config.h"
 #include "link/activity_meter.h"
 #include "link/path_timeouts.h"
 #include "node/host.h"
@@ -43,8 +44,10 @@ class Node {
   Node& operator=(const Node&) = delete;
   ~Node();
 
-  // Applies the updates in `message`. Its queries go to answer_query().
-  void handle_control(const proto::ControllerMessage& message, Time now);
+  // Applies the updates in `message`. Its queries go to answer_query(). Unless `configs` is empty,
+  // it replaces the configuration of each of `message.vswitches`, which this call would compile.
+  void handle_control(const proto::ControllerMessage& message, Time now,
+                      std::span<const ConfigPointer> configs = {});
 
   // Takes one datagram (not a GRO aggregate) and decrypts it in place.
   void handle_datagram(MutableBytes datagram, Time now);

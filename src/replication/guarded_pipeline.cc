@@ -61,7 +61,7 @@ bool GuardedPipeline::run_or_undo(const Quarantine& input, absl::FunctionRef<voi
   }
   if (outcome == Outcome::kFatalFault || guard.run_guarded(context_.id, [&] {
         state_.get_store().undo_changes(mark);
-        state_.get_pipeline().recreate_functions(state_.get_config(), drops);
+        state_.get_pipeline().recreate_functions(drops);
       }) != Outcome::kCompleted) {
     guard.stop_process([&] { send_quarantine(input); });
   }

@@ -71,7 +71,7 @@ void LogFollower::stop_following() {
 
 void LogFollower::send_ack(const ReplicaHeader& header, FollowerStatus::State state, Bytes ack,
                            Address destination) const {
-  const LogAckHeader ack_header{header, {state, session_}};
+  const LogAckHeader ack_header{header, {state, session_, context_.get_desired_config_version()}};
   context_.slice.get_writer(destination)
       .send_message(MessageType::kLogAck, view_object(ack_header), ack);
 }

@@ -63,7 +63,7 @@ void LogShipper::pass_on_handoff() {
 
 void LogShipper::handle_ack(const LogAckHeader& header, const Ack& ack, Time now) {
   using enum FollowerStatus::State;
-  const auto [state, session] = header.status;
+  const auto [state, session, config_version] = header.status;
   Follower* follower = find_follower(header.replica.from_replica);
   if (follower == nullptr || header.replica.view != view_ || session < follower->session) {
     return;
@@ -87,6 +87,7 @@ void LogShipper::handle_ack(const LogAckHeader& header, const Ack& ack, Time now
   follower->stream.handle_ack(ack, now);
   Progress& progress = follower->progress;
   progress.position = std::clamp(ack.header.consumed, progress.position, log_.get_position());
+  progress.config_version = std::max(progress.config_version, config_version);
   progress.is_complete |= state == kComplete;
   const uint64_t position = std::min(ack.header.received, log_.get_position());
   if (progress.is_complete && position >= follower->start.sync_position &&

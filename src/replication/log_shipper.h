@@ -20,6 +20,8 @@ class LogShipper {
     // The end of the committed records that the follower has applied.
     uint64_t position = 0;
     bool is_complete = false;
+    // See FollowerStatus.
+    uint64_t config_version = 0;
   };
 
   LogShipper(const VSwitchContext& context, ReplicaId replica_id, ReplicaLog& log,

@@ -69,11 +69,11 @@ proto::Checkpoint Primary::build_checkpoint() const {
   return checkpoint;
 }
 
-void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now) {
+void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
+                                const proto::VSwitchConfig* config) {
   const ReplicaState& state = log_.get_state();
   const ForwardingTable& forwarding = context_.slice.forwarding;
-  for (const auto& port :
-       (checkpoint.has_config() ? checkpoint.config() : state.get_config()).ports()) {
+  for (const auto& port : (config != nullptr ? *config : state.get_config()).ports()) {
     const uint32_t peer_generation = forwarding.get_location(port.peer_id()).generation;
     ReplicaState::Link link;
     for (size_t index = 0; index < state.get_links().size(); ++index) {
@@ -132,14 +132,14 @@ void Primary::update_ports(Time now) {
   }
 }
 
-void Primary::apply_config(const proto::VSwitchConfig& config, Time now) {
+void Primary::apply_config(const CompiledConfig& config, Time now) {
   proto::Checkpoint checkpoint = build_checkpoint();
-  *checkpoint.mutable_config() = config;
-  append_checkpoint(std::move(checkpoint), now);
+  checkpoint.set_config(config.serialized_spec);
+  append_checkpoint(std::move(checkpoint), now, &config.spec);
 }
 
 void Primary::start_learner_log(Time now) {
-  apply_config(log_.get_state().get_config(), now);
+  apply_config(*log_.get_state().get_metadata().config, now);
   retention_.forget_literals(now);
 }
 

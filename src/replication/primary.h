@@ -18,8 +18,8 @@ class Primary {
   void start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
                   std::vector<Address> holders, Time now);
 
-  // Each of these appends one record. An invalid configuration is ignored.
-  void apply_config(const proto::VSwitchConfig& config, Time now);
+  // Each of these appends one record.
+  void apply_config(const CompiledConfig& config, Time now);
   void start_learner_log(Time now);
   void refuse_epoch(Epoch epoch, Time now);
   void append_barrier(Time now);
@@ -66,8 +66,9 @@ class Primary {
  private:
   // Returns the logged metadata, without configuration and links.
   proto::Checkpoint build_checkpoint() const;
-  // Adds the links of `checkpoint`, or of the current configuration, and appends it.
-  void append_checkpoint(proto::Checkpoint checkpoint, Time now);
+  // Adds the links of `config`, or if that is null of the current one, and appends `checkpoint`.
+  void append_checkpoint(proto::Checkpoint checkpoint, Time now,
+                         const proto::VSwitchConfig* config = nullptr);
   // Makes the ports match the logged links.
   void update_ports(Time now);
   void log_peer_changes(Time now);

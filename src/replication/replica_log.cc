@@ -216,7 +216,6 @@ bool ReplicaLog::apply_record(Bytes record, Time now) {
   }
   position_ = end;
   state_.set_clock(clock, now);
-  state_.get_pipeline().prepare_functions(clock);
   return true;
 }
 

@@ -40,20 +40,33 @@ void set_primary(proto::ReplicaSet& replica_set, ReplicaId primary_id) {
   }
 }
 
+ConfigPointer ReplicaState::resolve_config(const std::string& serialized_spec) const {
+  if (serialized_spec.empty() || serialized_spec == metadata_.config->serialized_spec) {
+    return metadata_.config;
+  }
+  for (const ConfigPointer& config : context_.configs) {
+    if (config->serialized_spec == serialized_spec) {
+      return config;
+    }
+  }
+  // No controller has sent this version to this switch, so the packet thread must compile it.
+  proto::VSwitchConfig spec;
+  return spec.ParseFromString(serialized_spec) ? compile_config(std::move(spec)).value_or(nullptr)
+                                               : nullptr;
+}
+
 bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
-  const bool has_new_config =
-      checkpoint.has_config() && checkpoint.config().version() != get_config().version();
-  if (checkpoint.replica_set().members().empty() ||
-      checkpoint.links_size() !=
-          (has_new_config ? checkpoint.config() : get_config()).ports_size() ||
-      !std::ranges::all_of(
-          checkpoint.links(),
-          [](const auto& link) { return are_valid_offsets(link.freed(), link.output_cursor()); }) ||
-      (has_new_config && !pipeline_.apply_config(checkpoint.config()).ok())) {
+  const ConfigPointer config = resolve_config(checkpoint.config());
+  if (config == nullptr || checkpoint.replica_set().members().empty() ||
+      checkpoint.links_size() != config->spec.ports_size() ||
+      !std::ranges::all_of(checkpoint.links(), [](const auto& link) {
+        return are_valid_offsets(link.freed(), link.output_cursor());
+      })) {
     return false;
   }
-  if (has_new_config) {
-    metadata_.config.reset(checkpoint.release_config());
+  if (config != metadata_.config) {
+    pipeline_.install_config(config);
+    metadata_.config = config;
     reclaim_dropped_tables();
   }
   std::vector<Link> links;
@@ -129,7 +142,7 @@ void ReplicaState::restore(const RestorePoint& point) {
   store_->undo_changes(point.mark);
   if (point.metadata != nullptr) {
     if (point.metadata->config != metadata_.config) {
-      ZINNIA_CHECK(pipeline_.apply_config(*point.metadata->config).ok());
+      pipeline_.install_config(point.metadata->config);
       reclaim_dropped_tables();
     }
     metadata_ = *point.metadata;

@@ -29,7 +29,7 @@ class ReplicaState {
 
   // Everything except the tables and the clock.
   struct Metadata {
-    std::shared_ptr<const proto::VSwitchConfig> config = std::make_shared<proto::VSwitchConfig>();
+    ConfigPointer config = std::make_shared<CompiledConfig>();
     // Its first member wrote the last record, or after a handoff is the planned primary.
     proto::ReplicaSet replica_set;
     uint32_t generation = 0;
@@ -56,7 +56,7 @@ class ReplicaState {
   Pipeline& get_pipeline() { return pipeline_; }
   const Pipeline& get_pipeline() const { return pipeline_; }
   const Metadata& get_metadata() const { return metadata_; }
-  const proto::VSwitchConfig& get_config() const { return *metadata_.config; }
+  const proto::VSwitchConfig& get_config() const { return metadata_.config->spec; }
   const proto::ReplicaSet& get_replica_set() const { return metadata_.replica_set; }
   const std::vector<Link>& get_links() const { return metadata_.links; }
   // Returns null if the link has been removed or reset.
@@ -84,6 +84,9 @@ class ReplicaState {
   void list_hot_memory(WorkingSet& set) const;
 
  private:
+  // Returns null if `serialized_spec` is invalid.
+  ConfigPointer resolve_config(const std::string& serialized_spec) const;
+
   const VSwitchContext& context_;
   std::shared_ptr<StateStore> store_;
   Pipeline pipeline_;

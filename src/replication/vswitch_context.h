@@ -1,5 +1,6 @@
 #pragma once
 
+#include "function/compiled_config.h"
 #include "link/range_transfer.h"
 #include "replication/state_reclaimer.h"
 
@@ -7,6 +8,10 @@ namespace zinnia {
 
 // What the parts of one vswitch on one switch share.
 struct VSwitchContext {
+  uint64_t get_desired_config_version() const {
+    return configs.empty() ? 0 : configs.back()->spec.version();
+  }
+
   SliceContext& slice;
   RangeTransfers& transfers;
   EndpointId id;
@@ -16,6 +21,8 @@ struct VSwitchContext {
   Task& task;
   // Changes roles and reports the status. It is woken by whatever may affect either.
   Task& control_task;
+  // From the controller, ascending by version: the newest, and those that the log may still bring.
+  std::vector<ConfigPointer> configs;
 };
 
 }  // namespace zinnia

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "switch/config_compiler.h"
 #include "switch/controller_session.h"
 #include "switch/packet_loop.h"
 #include "switch/page_arena.h"
@@ -105,8 +106,10 @@ class SwitchDaemon {
                   },
               .on_message =
                   [this, index](ConnectionId id, proto::ControllerMessage message) {
-                    packet_loop_->post_task([this, index, id, message = std::move(message)] {
-                      handle_message(index, id, message);
+                    auto configs = compiler_.take_configs(message);
+                    packet_loop_->post_task([this, index, id, message = std::move(message),
+                                             configs = std::move(configs)] {
+                      handle_message(index, id, message, configs);
                     });
                   },
           },
@@ -158,10 +161,11 @@ class SwitchDaemon {
   }
 
   void handle_message(size_t session_index, ConnectionId id,
-                      const proto::ControllerMessage& message) {
+                      const proto::ControllerMessage& message,
+                      std::span<const ConfigPointer> configs) {
     Node& node = packet_loop_->get_node();
     packet_loop_->record_former_tap_devices(message);
-    node.handle_control(message, packet_loop_->get_time());
+    node.handle_control(message, packet_loop_->get_time(), configs);
     for (const proto::Query& query : message.queries()) {
       proto::SwitchEnvelope envelope;
       proto::QueryReply& reply = *envelope.mutable_reply();
@@ -196,6 +200,7 @@ class SwitchDaemon {
           log_send_failures(failure_count, error);
           arena_.return_pages(surplus);
           release_memory();
+          compiler_.free_unused_configs();
         });
     return true;
   }
@@ -230,6 +235,7 @@ class SwitchDaemon {
   // State of the control thread.
   EventLoop control_loop_;
   PageArena arena_;
+  ConfigCompiler compiler_;
   std::vector<std::unique_ptr<ControllerSession>> sessions_;
   uint64_t logged_send_failure_count_ = 0;
   // State of the packet thread.

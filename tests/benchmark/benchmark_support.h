@@ -75,9 +75,6 @@ inline uint32_t pick_flow(uint64_t& counter, uint32_t flow_count) {
 struct Replica {
   explicit Replica(const proto::VSwitchConfig& config) {
     pipeline.apply_config(config).IgnoreError();
-    for (int step = 0; step < 1000; ++step) {
-      pipeline.prepare_functions(step * 1ms);
-    }
   }
 
   StateStore store{get_allocator()};

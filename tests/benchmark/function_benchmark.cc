@@ -367,21 +367,20 @@ BENCHMARK(measure_nat_exhaustion)->Iterations(1);
 // Argument: rule count.
 void measure_configuration(benchmark::State& state) {
   const proto::VSwitchConfig config = make_config(state.range(0));
-  CallTimer configure_timer;
-  CallTimer step_timer;
+  CallTimer compile_timer;
+  CallTimer install_timer;
+  Replica replica({});
+  // As in a switch, the thread that compiles a configuration frees it.
+  ConfigPointer compiled;
   while (state.KeepRunning()) {
-    Replica replica({});
-    configure_timer.time_call([&] { replica.pipeline.apply_config(config).IgnoreError(); });
-    Time clock = 0s;
-    do {
-      step_timer.time_call([&] { replica.pipeline.prepare_functions(clock); });
-      clock = replica.pipeline.get_next_timer(clock);
-    } while (clock != kNever);
+    const ConfigPointer former = compiled;
+    compile_timer.time_call([&] { compiled = *compile_config(config); });
+    install_timer.time_call([&] { replica.pipeline.install_config(compiled); });
   }
-  configure_timer.report_calls(state, "configure", state.iterations());
-  step_timer.report_calls(state, "step", state.iterations());
+  compile_timer.report_calls(state, "compile", state.iterations());
+  install_timer.report_calls(state, "install", state.iterations());
 }
-BENCHMARK(measure_configuration)->Arg(1)->Arg(1000)->Iterations(100);
+BENCHMARK(measure_configuration)->Arg(1)->Arg(3500)->Iterations(100);
 
 }  // namespace
 }  // namespace zinnia

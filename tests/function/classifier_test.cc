@@ -63,10 +63,8 @@ TEST(ClassifierTest, AgreesWithALinearScan) {
   for (const size_t rule_count : {0, 1, 64, 65, 1000}) {
     std::vector<Rule> rules(rule_count);
     std::ranges::generate(rules, [&] { return make_rule(random); });
-    Classifier classifier(rules);
+    const Classifier classifier(rules);
     for (int round = 0; round < 2000; ++round) {
-      // The first rounds run between the steps of the build.
-      classifier.run_build_step();
       const std::string network = random() % 2 == 0 ? "0.0.0." : "::";
       const FrameSpec spec{.protocol = random() % 2 == 0 ? kProtocolTcp : kProtocolUdp,
                            .source = network + std::to_string(random() % 42),
@@ -82,11 +80,8 @@ TEST(ClassifierTest, AgreesWithALinearScan) {
       PacketView view;
       ASSERT_EQ(view.parse_frame(frame), ParseResult::kOk);
       ASSERT_EQ(classifier.find_rule(view, side), expected);
-      if (classifier.is_built()) {
-        results.insert(expected);
-      }
+      results.insert(expected);
     }
-    ASSERT_TRUE(classifier.is_built());
   }
   EXPECT_GT(results.size(), 128) << "the packets must reach rules in several words";
 }
@@ -110,9 +105,7 @@ TEST(ClassifierTest, EveryCombinationOfWildcardsAgreesWithALinearScan) {
     rule.destinations = has_field[3] ? make_prefixes() : rule.destinations;
     rule.source_ports.resize(has_field[4] ? 1 : 0, {1, 1});
     rule.destination_ports.resize(has_field[5] ? 1 : 0, {1, 1});
-    Classifier classifier({rule});
-    classifier.run_build_step();
-    ASSERT_TRUE(classifier.is_built());
+    const Classifier classifier({rule});
     for (int values = 0; values < 128; ++values) {
       const std::bitset<7> bits(values);
       const size_t family = bits[6] ? 2 : 0;

@@ -83,7 +83,7 @@ class LoadBalancerTest : public testing::Test {
   std::set<int> live_hosts_ = {1, 2};
 };
 
-TEST_F(LoadBalancerTest, WeightsApplyBeforeAndAfterTheMaglevTableIsComplete) {
+TEST_F(LoadBalancerTest, WeightsApplyBeforeAndAfterTheFirstTimer) {
   ASSERT_TRUE(
       vswitch_
           .configure(fmt::format(

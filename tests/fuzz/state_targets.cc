@@ -71,7 +71,7 @@ std::vector<ByteVector> make_all_seeds(Factory make_seed) {
 ByteVector make_log_seed(uint8_t selector, uint8_t conversation_index) {
   LogReplica primary;
   auto checkpoint = parse_text<proto::Checkpoint>("replica_set { epoch: 1 term: 1 members {} }");
-  *checkpoint.mutable_config() = get_config(selector);
+  checkpoint.set_config(get_config(selector).SerializeAsString());
   checkpoint.add_links()->set_serial(1);
   checkpoint.add_links()->set_serial(2);
   check_invariant(primary.log.append_checkpoint(checkpoint, 0s), "the checkpoint is valid");

@@ -17,6 +17,8 @@ class FunctionFaultTest : public testing::Test {
         ports { name: "inside" addresses: "10.255.0.1/8" }
         ports { name: "outside" addresses: "192.0.2.254/24" } } })");
     fabric.publish_placement();
+    fabric.packets_per_interval = 0;
+    fabric.run_for(10ms);
     fabric.egress_observer = [](EndpointId, Bytes frame) { ASSERT_EQ(frame[kTtlOffset], 63); };
     fabric.packets_per_interval = 5;
     fabric.run_for(100ms);

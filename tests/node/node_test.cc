@@ -282,12 +282,12 @@ TEST(Node, TargetThatMissedEveryUpdateSinceItsOwnHandoffLosesNothing) {
 TEST(Node, DeposedPrimaryUndoesAConfigurationChange) {
   TestFabric fabric;
   fabric.run_for(10ms);
-  fabric.filter = [](size_t from, size_t, Bytes) { return from != 1; };
-  fabric.run_for(200us);
-  // The new function ID drops the table.
+  // The new function ID drops the table. The primary waits 500 ms for its backups to compile it.
   fabric.set_config("functions { id: 2 meter {} }");
   publish_placement_to(fabric, {1});
-  fabric.run_for(1ms);
+  fabric.run_for(500ms - 200us);
+  fabric.filter = [](size_t from, size_t, Bytes) { return from != 1; };
+  fabric.run_for(200us + 1ms);
   ASSERT_EQ(fabric.get_status(1).config_version(), 2);
   ASSERT_THAT(fabric.get_statistics(1).entry_count(),
               testing::AllOf(testing::Gt(0), testing::Lt(30)));

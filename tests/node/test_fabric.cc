@@ -225,7 +225,9 @@ void TestFabric::publish_placement() {
   proto::VSwitchUpdate& update = *message.add_vswitches();
   *update.mutable_placement() = placement;
   *update.mutable_keys() = create_keys();
-  *update.mutable_config() = config_;
+  if (published_config == nullptr || published_config->spec.version() != config_.version()) {
+    published_config = *compile_config(config_);
+  }
   for (const proto::Port& port : config_.ports()) {
     *update.add_neighbors() = create_entry(port.peer_id(), 1, get_address(0));
   }
@@ -241,8 +243,8 @@ void TestFabric::publish_placement() {
     }
   }
   for (size_t node = 0; node < kNodeCount; ++node) {
-    if (!is_paused[node]) {
-      machines_[node]->node.handle_control(message, get_clock(node));
+    if (!is_paused[node] && !lacks_controller[node]) {
+      machines_[node]->node.handle_control(message, get_clock(node), {&published_config, 1});
       machines_[node]->deadline = now_;
     }
   }
@@ -409,6 +411,11 @@ bool TestFabric::name_survivor(size_t node) {
   placement.set_survivor_id(get_status(node).replica_id());
   publish_placement();
   return run_until([&] { return get_status(node).role() == ReplicaStatus::ROLE_PRIMARY; });
+}
+
+ConfigPointer TestFabric::get_config(size_t node) const {
+  const Replica& replica = *machines_[node]->node.find_vswitch(kVSwitchId)->get_replica();
+  return replica.get_log().get_state().get_metadata().config;
 }
 
 uint64_t TestFabric::compute_digest(size_t node) const {

@@ -50,6 +50,7 @@ class TestFabric {
   const proto::ReplicaStatus& get_status(size_t node) const;
   const proto::Suspicions& get_suspicions(size_t node) const;
   proto::EndpointStatistics get_statistics(size_t node) const;
+  ConfigPointer get_config(size_t node) const;
   uint64_t compute_digest(size_t node) const;
   proto::LoadReport get_load_report(size_t node) const;
   const ActivityMeter& get_activity(size_t node) const;
@@ -87,6 +88,10 @@ class TestFabric {
   };
   // Datagrams for a paused node wait.
   std::array<bool, kNodeCount> is_paused{};
+  // publish_placement() skips these nodes too.
+  std::array<bool, kNodeCount> lacks_controller{};
+  // The object that publish_placement() last gave to the nodes.
+  ConfigPointer published_config;
   // Returns false to drop a datagram.
   std::function<bool(size_t from, size_t to, Bytes datagram)> filter;
   uint32_t sent_count = 0;

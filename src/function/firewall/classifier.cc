@@ -8,21 +8,6 @@
 namespace zinnia {
 namespace {
 
-// Prefixes, port ranges and interval boundaries per build step.
-constexpr size_t kBuildStepBudget = 256;
-
-bool matches_endpoint(std::span<const IpPrefix> prefixes, std::span<const PortRange> ranges,
-                      bool is_ipv6, absl::uint128 address, uint16_t port) {
-  const auto contains_port = [&](PortRange range) {
-    return range.first <= port && port <= range.last;
-  };
-  const auto contains_address = [&](const IpPrefix& prefix) {
-    return prefix.is_ipv6 == is_ipv6 && prefix.first <= address && address <= prefix.last;
-  };
-  return (ranges.empty() || std::ranges::any_of(ranges, contains_port)) &&
-         (prefixes.empty() || std::ranges::any_of(prefixes, contains_address));
-}
-
 uint16_t combine_side_and_protocol(Side side, uint8_t protocol) {
   return static_cast<int>(side) << 8 | protocol;
 }
@@ -38,20 +23,16 @@ void Classifier::Field<Value>::add_range(uint32_t rule_index, Value first, Value
 }
 
 template <typename Value>
-bool Classifier::Field<Value>::build_rows(size_t word_count, size_t& budget) {
-  if (interval_starts_.empty()) {
-    interval_starts_.push_back(0);
-    rows_.reserve((boundaries_.size() + 1) * word_count);
-    rows_.resize(word_count);
-    depths_.resize(word_count * 64);
-    for (const uint32_t rule_index : std::exchange(wildcard_rules_, {})) {
-      rows_[rule_index / 64] |= uint64_t{1} << (rule_index % 64);
-    }
+void Classifier::Field<Value>::build_rows(size_t word_count) {
+  interval_starts_.push_back(0);
+  rows_.reserve((boundaries_.size() + 1) * word_count);
+  rows_.resize(word_count);
+  for (const uint32_t rule_index : std::exchange(wildcard_rules_, {})) {
+    rows_[rule_index / 64] |= uint64_t{1} << (rule_index % 64);
   }
-  for (; !boundaries_.empty(); boundaries_.pop(), --budget) {
-    if (budget == 0) {
-      return false;
-    }
+  // A rule's ranges may overlap, so this counts those that contain the current interval.
+  std::vector<int32_t> depths(word_count * 64);
+  for (; !boundaries_.empty(); boundaries_.pop()) {
     const Boundary& boundary = boundaries_.top();
     if (boundary.value != interval_starts_.back()) {
       interval_starts_.push_back(boundary.value);
@@ -61,12 +42,10 @@ bool Classifier::Field<Value>::build_rows(size_t word_count, size_t& budget) {
     }
     const uint64_t bit = uint64_t{1} << (boundary.rule_index % 64);
     uint64_t& word = rows_[rows_.size() - word_count + boundary.rule_index / 64];
-    depths_[boundary.rule_index] += boundary.depth_change;
-    word = depths_[boundary.rule_index] > 0 ? word | bit : word & ~bit;
+    depths[boundary.rule_index] += boundary.depth_change;
+    word = depths[boundary.rule_index] > 0 ? word | bit : word & ~bit;
   }
   boundaries_ = {};
-  depths_ = std::vector<int32_t>();
-  return true;
 }
 
 template <typename Value>
@@ -102,7 +81,18 @@ void Classifier::EndpointFields::add_rule(uint32_t rule_index, std::span<const I
 }
 
 Classifier::Classifier(std::vector<Rule> rules)
-    : rules_(std::move(rules)), word_count_((rules_.size() + 63) / 64) {}
+    : rules_(std::move(rules)), word_count_((rules_.size() + 63) / 64) {
+  for (uint32_t index = 0; index < rules_.size(); ++index) {
+    add_rule(index);
+    indexes_by_identity_.emplace(rules_[index].identity, index);
+  }
+  side_and_protocol_.build_rows(word_count_);
+  for (EndpointFields* fields : {&source_, &destination_}) {
+    fields->ipv4_address.build_rows(word_count_);
+    fields->ipv6_address.build_rows(word_count_);
+    fields->port.build_rows(word_count_);
+  }
+}
 
 void Classifier::add_rule(uint32_t index) {
   const Rule& rule = rules_[index];
@@ -127,50 +117,12 @@ void Classifier::add_rule(uint32_t index) {
   destination_.add_rule(index, rule.destinations, rule.destination_ports);
 }
 
-void Classifier::run_build_step() {
-  size_t budget = kBuildStepBudget;
-  for (; added_rule_count_ < rules_.size(); ++added_rule_count_) {
-    if (budget == 0) {
-      return;
-    }
-    add_rule(added_rule_count_);
-    const Rule& rule = rules_[added_rule_count_];
-    budget -= std::min(budget, 2 + rule.sources.size() + rule.destinations.size() +
-                                   rule.source_ports.size() + rule.destination_ports.size());
-  }
-  const auto build_endpoint = [&](EndpointFields& fields) {
-    return fields.ipv4_address.build_rows(word_count_, budget) &&
-           fields.ipv6_address.build_rows(word_count_, budget) &&
-           fields.port.build_rows(word_count_, budget);
-  };
-  is_built_ = side_and_protocol_.build_rows(word_count_, budget) && build_endpoint(source_) &&
-              build_endpoint(destination_);
-}
-
-[[gnu::noinline]] std::optional<size_t> Classifier::scan_rules(const PacketView& view,
-                                                               Side side) const {
-  const bool is_ipv6 = view.get_network_protocol() == NetworkProtocol::kIpv6;
-  const auto load_address = [&](const uint8_t* address) {
-    return is_ipv6 ? load_be128(address) : absl::uint128(load_be32(address));
-  };
-  const absl::uint128 source = load_address(view.get_source_address());
-  const absl::uint128 destination = load_address(view.get_destination_address());
-  const uint16_t source_port = view.has_ports() ? view.get_source_port() : 0;
-  const uint16_t destination_port = view.has_ports() ? view.get_destination_port() : 0;
-  const auto match = std::ranges::find_if(rules_, [&](const Rule& rule) {
-    return rule.side.value_or(side) == side &&
-           matches_endpoint(rule.destinations, rule.destination_ports, is_ipv6, destination,
-                            destination_port) &&
-           matches_endpoint(rule.sources, rule.source_ports, is_ipv6, source, source_port) &&
-           (rule.protocols.empty() || std::ranges::count(rule.protocols, view.get_protocol()) != 0);
-  });
-  return match == rules_.end() ? std::nullopt : std::optional<size_t>(match - rules_.begin());
+std::optional<uint32_t> Classifier::find_identity(uint64_t identity) const {
+  const auto entry = indexes_by_identity_.find(identity);
+  return entry == indexes_by_identity_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 std::optional<size_t> Classifier::find_rule(const PacketView& view, Side side) const {
-  if (!is_built_) {
-    return scan_rules(view, side);
-  }
   const auto find_address_row = [&](const EndpointFields& fields, const uint8_t* address) {
     return view.get_network_protocol() == NetworkProtocol::kIpv4
                ? fields.ipv4_address.find_row(load_be32(address), word_count_)

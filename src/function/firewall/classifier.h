@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <optional>
 #include <queue>
@@ -14,14 +16,11 @@ namespace zinnia {
 // that admit its value; the lowest bit of their intersection is the answer.
 class Classifier {
  public:
-  Classifier() = default;
-  // Does no work that grows with `rules`. Until is_built(), find_rule() scans them.
   explicit Classifier(std::vector<Rule> rules);
 
   const std::vector<Rule>& get_rules() const { return rules_; }
-  bool is_built() const { return is_built_; }
-  // Does a bounded part of the work that remains until is_built().
-  void run_build_step();
+  // Returns the index of the first rule with this Rule::identity.
+  std::optional<uint32_t> find_identity(uint64_t identity) const;
 
   // Returns the index of the rule for an IP packet that came from `side`.
   std::optional<size_t> find_rule(const PacketView& view, Side side) const;
@@ -35,8 +34,8 @@ class Classifier {
     void add_range(uint32_t rule_index, Value first, Value last);
     // Makes rule `rule_index` admit every value.
     void add_wildcard(uint32_t rule_index) { wildcard_rules_.push_back(rule_index); }
-    // Follows the additions. Returns true if the rows are complete, and otherwise zeroes `budget`.
-    bool build_rows(size_t word_count, size_t& budget);
+    // Follows the additions.
+    void build_rows(size_t word_count);
     const uint64_t* find_row(Value value, size_t word_count) const;
 
    private:
@@ -51,8 +50,6 @@ class Classifier {
     // The state of build_rows(). The lowest value is on top.
     std::priority_queue<Boundary> boundaries_;
     std::vector<uint32_t> wildcard_rules_;
-    // A rule's ranges may overlap, so this counts those that contain the current interval.
-    std::vector<int32_t> depths_;
 
     std::vector<Value> interval_starts_;
     // One bit vector per interval.
@@ -69,11 +66,9 @@ class Classifier {
   };
 
   void add_rule(uint32_t index);
-  std::optional<size_t> scan_rules(const PacketView& view, Side side) const;
 
   std::vector<Rule> rules_;
-  uint32_t added_rule_count_ = 0;
-  bool is_built_ = false;
+  absl::flat_hash_map<uint64_t, uint32_t> indexes_by_identity_;
   size_t word_count_ = 0;
   // The side in bit 8 and the protocol below it.
   Field<uint16_t> side_and_protocol_;

@@ -19,17 +19,13 @@ Firewall::Firewall(StateStore& store, uint64_t id)
           [this](PacketBatch& batch, const Packet& packet) { return apply_rules(batch, packet); }),
       rule_counters_(store, id) {}
 
+void Firewall::use_compiled(const std::any& compiled) {
+  classifier_ = std::any_cast<Classifier>(&compiled);
+  rule_counters_.invalidate_entries();
+}
+
 void Firewall::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   filter_.get_limiter().set_limits(config.limits());
-  std::vector<Rule> rules;
-  parse_rules(spec.firewall(), &rules);
-  if (rules != classifier_.get_rules()) {
-    classifier_ = Classifier(std::move(rules));
-    rule_counters_.invalidate_entries();
-  }
-  // One step completes a short list of rules.
-  classifier_.run_build_step();
-
   // The defaults are those of Linux connection tracking.
   const proto::FirewallTimeouts& timeouts = spec.firewall().timeouts();
   filter_.set_settings({
@@ -48,20 +44,20 @@ void Firewall::configure(const proto::FunctionSpec& spec, const proto::VSwitchCo
 
 void Firewall::process_batch(PacketBatch& batch) {
   filter_.filter_batch<IpVersions::kBoth>(batch, 0);
-  rule_counters_.write_counts(classifier_.get_rules());
+  rule_counters_.write_counts(classifier_->get_rules());
 }
 
 void Firewall::run_timer(PacketBatch& batch) {
-  rule_counters_.update_entries(classifier_.get_rules());
+  rule_counters_.update_entries(*classifier_);
   next_counter_update_ = batch.get_clock() + kCounterUpdateInterval;
 }
 
 proto::DropReason Firewall::apply_rules(PacketBatch& batch, const Packet& packet) {
-  const std::optional<size_t> index = classifier_.find_rule(packet.view, batch.get_side());
+  const std::optional<size_t> index = classifier_->find_rule(packet.view, batch.get_side());
   if (!index) {
     return proto::DROP_REASON_POLICY;
   }
-  const Rule& rule = classifier_.get_rules()[*index];
+  const Rule& rule = classifier_->get_rules()[*index];
   rule_counters_.add_packet(*index);
   if (rule.action == proto::FirewallRule::ACTION_REJECT &&
       reply_limiter_.admit_error(packet.view, batch.get_clock())) {
@@ -84,7 +80,7 @@ bool Firewall::describe_entry(uint8_t table_index, const uint8_t* entry, proto::
 void Firewall::read_statistics(proto::FunctionStatistics& statistics) const {
   statistics.set_flow_count(filter_.get_flow_count());
   (*statistics.mutable_counters())["flows_created"] = filter_.get_created_flow_count();
-  rule_counters_.read_counts(classifier_.get_rules(), statistics);
+  rule_counters_.read_counts(classifier_->get_rules(), statistics);
 }
 
 }  // namespace zinnia

@@ -15,8 +15,7 @@ class Firewall final : public Function {
   Firewall(StateStore& store, uint64_t id);
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
-  bool is_prepared() const override { return classifier_.is_built(); }
-  void run_preparation_step() override { classifier_.run_build_step(); }
+  void use_compiled(const std::any& compiled) override;
   bool edits_frames() const override { return false; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
@@ -34,8 +33,7 @@ class Firewall final : public Function {
   Time next_counter_update_{};
   // Limits the answers of reject rules, RSTs included.
   IcmpRateLimiter reply_limiter_;
-  // Last, because it is large and only new flows read it.
-  Classifier classifier_;
+  const Classifier* classifier_ = nullptr;
 };
 
 }  // namespace zinnia

@@ -16,8 +16,7 @@ inline constexpr int kMaxRuleCount = 4096;
 // Prefixes and port ranges of all rules together.
 inline constexpr int kMaxRuleValueCount = 16384;
 
-// A parsed FirewallRule. An empty list matches everything. Short lists are inline, because the
-// packet thread parses the rules.
+// A parsed FirewallRule. An empty list matches everything.
 struct Rule {
   bool operator==(const Rule&) const = default;
 

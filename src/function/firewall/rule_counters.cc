@@ -7,7 +7,6 @@
 namespace zinnia {
 namespace {
 
-// Each entry may cost a scan of the rules.
 constexpr size_t kMaxUpdatesPerStep = 8;
 
 }  // namespace
@@ -41,18 +40,17 @@ void RuleCounters::read_counts(std::span<const Rule> rules,
   }
 }
 
-void RuleCounters::update_entries(std::span<const Rule> rules) {
+void RuleCounters::update_entries(const Classifier& classifier) {
   std::vector<uint64_t> keys;
   update_cursor_ = table_.scan_entries(update_cursor_, kMaxUpdatesPerStep,
                                        [&](const auto& entry) { keys.push_back(entry.key); });
   for (const uint64_t key : keys) {
     const auto entry = table_.find_entry(key, table_.compute_hash(key), 0);
-    const auto index =
-        static_cast<uint32_t>(std::ranges::find(rules, key, &Rule::identity) - rules.begin());
-    if (entry && index == rules.size()) {
+    const std::optional<uint32_t> index = classifier.find_identity(key);
+    if (entry && !index.has_value()) {
       table_.erase_entry(entry);
     } else if (entry && index != entry->value.rule_index) {
-      table_.update_entry(entry, {entry->value.packet_count, index}, kNoDeadline);
+      table_.update_entry(entry, {entry->value.packet_count, *index}, kNoDeadline);
     }
   }
 }

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "function/firewall/rule.h"
+#include "function/firewall/classifier.h"
 #include "state/table.h"
 
 namespace zinnia {
@@ -29,7 +29,7 @@ class RuleCounters {
   void invalidate_entries() { update_cursor_ = 0; }
   bool is_current() const { return update_cursor_ == kNoSlot || table_.get_entry_count() == 0; }
   // Erases the counts of removed rules and renumbers the others, in a bounded step.
-  void update_entries(std::span<const Rule> rules);
+  void update_entries(const Classifier& classifier);
 
  private:
   struct [[gnu::packed]] Count {

@@ -26,31 +26,24 @@ BackendPool::BackendPool(StateStore& store, uint64_t function_id)
     : records_(store, {function_id, kFirstAuxiliaryTableIndex}),
       flow_counts_(store, {function_id, kFirstAuxiliaryTableIndex + 1}) {}
 
-void BackendPool::set_services(std::vector<ServiceSettings> services, Side backend_side) {
-  backend_side_ = backend_side;
-  std::vector<Service> previous = std::exchange(services_, {});
-  services_.reserve(services.size());
-  backend_endpoints_.clear();
+BackendPool::CompiledServices BackendPool::compile_services(const proto::LoadBalancerSpec& spec) {
+  std::vector<ServiceSettings> services;
+  parse_services(spec, services);
+  CompiledServices compiled;
   for (ServiceSettings& settings : services) {
     for (const BackendSettings& backend : settings.backends) {
-      backend_endpoints_.emplace(backend.address, settings.protocol);
+      compiled.backend_endpoints.emplace(backend.address, settings.protocol);
     }
     MaglevTable maglev(settings.backends);
-    const auto same = std::ranges::find(previous, settings.id,
-                                        [](const Service& other) { return other.settings.id; });
-    if (same != previous.end() && same->maglev.has_same_backends(maglev)) {
-      maglev = std::move(same->maglev);
-    }
-    services_.push_back({std::move(settings), std::move(maglev)});
+    compiled.services.push_back({std::move(settings), std::move(maglev)});
   }
-  needs_synchronization_ = true;
-  needs_build_step_ = true;
+  return compiled;
 }
 
-void BackendPool::copy_maglev_tables(const BackendPool& original) {
-  for (size_t index = 0; index < services_.size(); ++index) {
-    services_[index].maglev = original.services_[index].maglev;
-  }
+void BackendPool::set_services(const CompiledServices& compiled) {
+  services_ = compiled.services;
+  backend_endpoints_ = &compiled.backend_endpoints;
+  needs_synchronization_ = true;
 }
 
 void BackendPool::write_record(Records::Reference record, const BackendRecord& value) {
@@ -187,7 +180,8 @@ void BackendPool::update_removed_backends(Tick now) {
   }
 }
 
-BackendPool::Service* BackendPool::find_service(const SocketAddress& address, uint8_t protocol) {
+const BackendPool::Service* BackendPool::find_service(const SocketAddress& address,
+                                                      uint8_t protocol) const {
   const auto service = std::ranges::find_if(services_, [&](const Service& candidate) {
     const ServiceSettings& settings = candidate.settings;
     return settings.address.port == address.port && settings.protocol == protocol &&
@@ -237,20 +231,12 @@ void BackendPool::run_timer(PacketBatch& batch) {
     }
     update_removed_backends(now);
     backends_to_sweep_ = find_records([](const auto& value) { return value.needs_sweep != 0; });
-  } else if (needs_build_step_) {
-    const auto service = std::ranges::find_if(
-        services_, [](const Service& candidate) { return candidate.maglev.needs_build_step(); });
-    needs_build_step_ = service != services_.end();
-    if (needs_build_step_) {
-      service->maglev.run_build_step();
-    }
   }
 }
 
 Time BackendPool::get_next_timer() const {
-  return needs_synchronization_ || needs_build_step_
-             ? Time::zero()
-             : std::min(next_check_, get_tick_time(next_drain_deadline_));
+  return needs_synchronization_ ? Time::zero()
+                                : std::min(next_check_, get_tick_time(next_drain_deadline_));
 }
 
 void BackendPool::finish_sweep(std::span<const uint64_t> backend_ids, Time clock) {

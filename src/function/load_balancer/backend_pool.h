@@ -59,12 +59,21 @@ class BackendPool {
     MaglevTable maglev;
   };
 
+  struct CompiledServices {
+    std::vector<Service> services;
+    // With the protocol of their service.
+    absl::flat_hash_set<std::pair<SocketAddress, uint8_t>> backend_endpoints;
+  };
+
+  // `spec` is valid.
+  static CompiledServices compile_services(const proto::LoadBalancerSpec& spec);
+
   // Uses the first two auxiliary table indexes of `function_id`.
   BackendPool(StateStore& store, uint64_t function_id);
 
-  void set_services(std::vector<ServiceSettings> services, Side backend_side);
-  // `original` has the same configuration.
-  void copy_maglev_tables(const BackendPool& original);
+  // `compiled` outlives its use.
+  void set_services(const CompiledServices& compiled);
+  void set_backend_side(Side side) { backend_side_ = side; }
   // Creates and retires records after set_services(). Call it before any other use of the records.
   void synchronize_records(Time clock) {
     if (needs_synchronization_) {
@@ -73,14 +82,14 @@ class BackendPool {
   }
 
   // Returns the service with this address and protocol, or null.
-  Service* find_service(const SocketAddress& address, uint8_t protocol);
+  const Service* find_service(const SocketAddress& address, uint8_t protocol) const;
   bool is_service_address(Bytes address) const;
   // True if a service of `protocol` has a configured backend with this address and port.
   bool is_backend_endpoint(const SocketAddress& address, uint8_t protocol) const {
-    return backend_endpoints_.contains({address, protocol});
+    return backend_endpoints_->contains({address, protocol});
   }
   // Returns null if the service refuses new flows.
-  const BackendSettings* select_backend(Service& service, uint32_t flow_hash, Tick now);
+  const BackendSettings* select_backend(const Service& service, uint32_t flow_hash, Tick now);
 
   Records::Reference find_record(uint64_t backend_id, Tick now) {
     return records_.find_entry(backend_id, records_.compute_hash(backend_id), now);
@@ -102,7 +111,7 @@ class BackendPool {
   // health check and the backend has stopped answering its clients.
   bool track_silence(Records::Reference record, bool is_from_client, Tick now);
 
-  // Runs a bounded step of health checks, drain deadlines and Maglev table construction.
+  // Runs a bounded step of health checks and drain deadlines.
   void run_timer(PacketBatch& batch);
   Time get_next_timer() const;
 
@@ -124,7 +133,7 @@ class BackendPool {
   std::vector<uint64_t> find_records(absl::FunctionRef<bool(const BackendRecord&)> matches) const;
   // Returns null if the service of `record` is removed.
   const ServiceSettings* find_settings(const BackendRecord& record) const;
-  const BackendSettings* select_by_health(Service& service, uint32_t flow_hash,
+  const BackendSettings* select_by_health(const Service& service, uint32_t flow_hash,
                                           BackendHealth health, Tick now);
   void run_checks(PacketBatch& batch);
   void run_check(PacketBatch& batch, const ServiceSettings& service, uint64_t backend_id);
@@ -136,14 +145,13 @@ class BackendPool {
 
   Records records_;
   Table<FlowCountKey, uint32_t> flow_counts_;
-  std::vector<Service> services_;
-  absl::flat_hash_set<std::pair<SocketAddress, uint8_t>> backend_endpoints_;
+  std::span<const Service> services_;
+  const decltype(CompiledServices::backend_endpoints)* backend_endpoints_ = nullptr;
   Side backend_side_ = Side::kInside;
 
   // The remaining members are derived from the configuration and the records. On a replica that
   // becomes primary again, old values only make the timer run early.
   bool needs_synchronization_ = false;
-  bool needs_build_step_ = false;
   Time next_check_ = kNever;
   Tick next_drain_deadline_ = kNoDeadline;
   std::vector<uint64_t> backends_to_sweep_;

@@ -10,7 +10,8 @@ constexpr int kMaglevAttemptCount = 8;
 
 }  // namespace
 
-const BackendSettings* BackendPool::select_backend(Service& service, uint32_t flow_hash, Tick now) {
+const BackendSettings* BackendPool::select_backend(const Service& service, uint32_t flow_hash,
+                                                   Tick now) {
   const BackendSettings* backend = nullptr;
   for (const BackendHealth health : {BackendHealth::kHealthy, BackendHealth::kUnknown}) {
     backend = backend != nullptr ? backend : select_by_health(service, flow_hash, health, now);
@@ -22,13 +23,13 @@ const BackendSettings* BackendPool::select_backend(Service& service, uint32_t fl
 
 // The Maglev table ignores health, so that a change of health rebuilds nothing and moves only the
 // share of the backend that changed.
-const BackendSettings* BackendPool::select_by_health(Service& service, uint32_t flow_hash,
+const BackendSettings* BackendPool::select_by_health(const Service& service, uint32_t flow_hash,
                                                      BackendHealth health, Tick now) {
   const std::vector<BackendSettings>& backends = service.settings.backends;
   const auto is_eligible = [&](const BackendSettings& backend) {
     return !backend.is_draining && find_record(backend.id, now)->value.health == health;
   };
-  for (int attempt = 0; attempt < kMaglevAttemptCount && service.maglev.is_complete(); ++attempt) {
+  for (int attempt = 0; attempt < kMaglevAttemptCount && !service.maglev.is_empty(); ++attempt) {
     const BackendSettings& backend =
         backends[service.maglev.get_backend(mix_hash(flow_hash, attempt))];
     if (is_eligible(backend)) {

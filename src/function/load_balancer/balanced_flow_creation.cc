@@ -14,7 +14,8 @@ constexpr uint32_t kSourcePortAttemptCount = 64;
 
 template <size_t kAddressSize>
 auto BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, const Key& key,
-                                            BackendPool::Service& service) -> std::optional<Value> {
+                                            const BackendPool::Service& service)
+    -> std::optional<Value> {
   const uint32_t hash = key.compute_hash(service.settings.id);
   const BackendSettings* backend =
       context_.affinity.find_backend(service.settings, key.source, context_.pool, context_.now);
@@ -122,12 +123,12 @@ auto BalancedFlows<kAddressSize>::allocate_partner(const Key& key, const SocketA
   return std::nullopt;
 }
 
-template auto BalancedFlows<4>::open_flow(PacketBatch&, Packet&, const Key&, BackendPool::Service&)
-    -> std::optional<Value>;
+template auto BalancedFlows<4>::open_flow(PacketBatch&, Packet&, const Key&,
+                                          const BackendPool::Service&) -> std::optional<Value>;
 template auto BalancedFlows<4>::open_direct_flow(PacketBatch&, Packet&, const Key&)
     -> std::optional<Value>;
-template auto BalancedFlows<16>::open_flow(PacketBatch&, Packet&, const Key&, BackendPool::Service&)
-    -> std::optional<Value>;
+template auto BalancedFlows<16>::open_flow(PacketBatch&, Packet&, const Key&,
+                                           const BackendPool::Service&) -> std::optional<Value>;
 template auto BalancedFlows<16>::open_direct_flow(PacketBatch&, Packet&, const Key&)
     -> std::optional<Value>;
 

@@ -188,7 +188,7 @@ void BalancedFlows<kAddressSize>::process_unknown_packet(PacketBatch& batch, Pac
   const PacketView& view = packet.view;
   const bool is_tcp = view.get_protocol() == kProtocolTcp;
   BackendPool& pool = context_.pool;
-  BackendPool::Service* service =
+  const BackendPool::Service* service =
       pool.find_service({key.destination, key.get_destination_port()}, key.get_protocol());
   if (view.is_icmp() && view.get_icmp_kind() == IcmpKind::kError &&
       translate_error(batch, packet)) {

@@ -160,7 +160,7 @@ class BalancedFlows {
   void handle_ended_flow(PacketBatch& batch, Packet& packet, Reference entry);
   // These two return the new flow's value, or nullopt if the packet is dropped or passes unchanged.
   std::optional<Value> open_flow(PacketBatch& batch, Packet& packet, const Key& key,
-                                 BackendPool::Service& service);
+                                 const BackendPool::Service& service);
   // For a packet with ports that has no flow and is not for a service address.
   std::optional<Value> open_direct_flow(PacketBatch& batch, Packet& packet, const Key& key);
   // Creates both entries of the flow that `view`, with `key`, opens. Returns the limit that refuses

@@ -22,9 +22,7 @@ void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwit
   context_.timeouts = {
       get_timeout(timeouts.tcp_opening_s(), 60s), get_timeout(timeouts.tcp_established_s(), 900s),
       get_timeout(timeouts.tcp_closing_s(), 120s), get_timeout(timeouts.udp_s(), 120s)};
-  std::vector<ServiceSettings> services;
-  parse_services(settings, services);
-  context_.pool.set_services(std::move(services), context_.backend_side);
+  context_.pool.set_backend_side(context_.backend_side);
 }
 
 void LoadBalancer::process_batch(PacketBatch& batch) {

@@ -19,8 +19,8 @@ class LoadBalancer final : public Function {
         ipv6_flows_(context_, store, {id, 1}) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
-  void copy_derived_state(const Function& original) override {
-    context_.pool.copy_maglev_tables(dynamic_cast<const LoadBalancer&>(original).context_.pool);
+  void use_compiled(const std::any& compiled) override {
+    context_.pool.set_services(std::any_cast<const BackendPool::CompiledServices&>(compiled));
   }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;

@@ -28,8 +28,7 @@ uint64_t compute_id(uint64_t seed, const SocketAddress& address) {
   return uint64_t{hash_words(seed)} << 32 | hash_words(~seed);
 }
 
-// Parses one service, and keeps the first error. Paths are formatted only for errors, because this
-// also runs on packet threads.
+// Parses one service, and keeps the first error.
 class ServiceParser {
  public:
   ServiceParser(const proto::Service& spec, ServiceSettings& service) {

@@ -80,15 +80,8 @@ Nat::Nat(StateStore& store, uint64_t id)
   });
 }
 
-void Nat::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
+void Nat::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchConfig& config) {
   ipv6_filter_.get_limiter().set_limits(config.limits());
-  std::string serialized_spec = spec.nat().SerializeAsString();
-  if (serialized_spec == serialized_spec_) {
-    return;
-  }
-  serialized_spec_ = std::move(serialized_spec);
-  settings_ = {};
-  parse_nat_settings(spec.nat(), settings_);
   ipv6_filter_.set_settings(settings_.make_filter_settings());
   remote_masks_[0] = NatEndpoint(
       settings_.filtering == proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT ? 0 : ~uint32_t{0},

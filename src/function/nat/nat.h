@@ -19,6 +19,9 @@ class Nat final : public Function {
  public:
   Nat(StateStore& store, uint64_t id);
 
+  void use_compiled(const std::any& compiled) override {
+    settings_ = std::any_cast<const NatSettings&>(compiled);
+  }
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
@@ -74,8 +77,6 @@ class Nat final : public Function {
   Reference find_session(Side side, const NatSessionKey& key);
   void defer_error(const PacketView& syn, const NatSessionKey& key);
 
-  // The serialized NatSpec, to skip parsing when it is unchanged.
-  std::string serialized_spec_;
   NatSettings settings_;
   // The parts of a remote endpoint that belong to the session's key: for UDP and ICMP, and for TCP.
   std::array<NatEndpoint, 2> remote_masks_{};

@@ -80,9 +80,6 @@ bool is_route_table_valid(const proto::RouteTable& table, size_t port_count) {
 template <typename Address>
 void RangeLookup<Address>::load_ranges(const proto::RouteTable::Ranges& ranges) {
   targets_ = ranges.targets();
-  if (starts_ == ranges.starts()) {
-    return;
-  }
   starts_ = ranges.starts();
   // The first range starts at zero, which in IPv6 is far from every other start.
   const size_t range_count = targets_.size();

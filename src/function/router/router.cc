@@ -35,8 +35,6 @@ void add_error_sources(const proto::RouterPort& port, std::array<ByteVector, 2>&
 
 void Router::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   const proto::RouterSpec& router = spec.router();
-  ipv4_ranges_.load_ranges(config.route_table().ipv4());
-  ipv6_ranges_.load_ranges(config.route_table().ipv6());
   icmp_sender_ =
       router.has_icmp_errors_per_s() ? IcmpSender(router.icmp_errors_per_s()) : IcmpSender();
   ErrorSources default_sources;
@@ -92,8 +90,8 @@ void Router::route_packets(PacketBatch& batch, std::span<Packet> packets) {
   // The IPv6 targets follow the IPv4 ones.
   std::array<RouteTarget, kMaxRouteLookupCount> targets;
   std::array<const RouteTarget*, 2> next_targets = {targets.data(), targets.data() + ipv4_count};
-  ipv4_ranges_.find_targets({ipv4_addresses.data(), ipv4_count}, targets.data());
-  ipv6_ranges_.find_targets({ipv6_addresses.data(), ipv6_count}, targets.data() + ipv4_count);
+  routes_->ipv4.find_targets({ipv4_addresses.data(), ipv4_count}, targets.data());
+  routes_->ipv6.find_targets({ipv6_addresses.data(), ipv6_count}, targets.data() + ipv4_count);
   for (Packet& packet : packets) {
     if (packet.is_removed) {
       continue;

@@ -13,6 +13,14 @@ namespace zinnia {
 // of the configuration.
 class Router final : public Function {
  public:
+  struct Routes {
+    RangeLookup<uint32_t> ipv4;
+    RangeLookup<absl::uint128> ipv6;
+  };
+
+  void use_compiled(const std::any& compiled) override {
+    routes_ = std::any_cast<Routes>(&compiled);
+  }
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void process_batch(PacketBatch& batch) override;
   bool describe_entry(uint8_t /*table_index*/, const uint8_t* /*entry*/,
@@ -37,8 +45,7 @@ class Router final : public Function {
   void reject_packet(PacketBatch& batch, Packet& packet, proto::DropReason reason, IcmpError error,
                      uint32_t mtu = 0);
 
-  RangeLookup<uint32_t> ipv4_ranges_;
-  RangeLookup<absl::uint128> ipv6_ranges_;
+  const Routes* routes_ = nullptr;
   // Indexed by RouteTarget.
   std::vector<Port> ports_;
   // Indexed like VSwitchConfig.ports.

@@ -27,7 +27,7 @@ const proto::RouterSpec* find_router(const VSwitch& vswitch) {
 }
 
 // If `config` has a router, which must be valid, replaces its routes by `config.route_table`.
-// Pipeline::apply_config() requires this form.
+// compile_config() requires this form.
 void compile_routes(proto::VSwitchConfig& config);
 
 }  // namespace zinnia

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <any>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "zinnia/slice.pb.h"
+
+namespace zinnia {
+
+// A valid configuration with every structure that is derived from it. It never changes, so one
+// thread can build it and another use it. See journal/rule-updates.md.
+struct CompiledConfig {
+  proto::VSwitchConfig spec;
+  // The encoding of `spec`, as the log holds it.
+  std::string serialized_spec;
+  // For Function::use_compiled(), one for each of `spec.functions`.
+  std::vector<std::any> functions;
+};
+
+using ConfigPointer = std::shared_ptr<const CompiledConfig>;
+
+// Ports are named "inside" and "outside", or are those of a router, whose routes compile_routes()
+// has replaced. Function IDs are distinct. A large `spec` takes tens of milliseconds.
+absl::StatusOr<ConfigPointer> compile_config(proto::VSwitchConfig spec);
+
+}  // namespace zinnia
