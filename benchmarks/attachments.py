@@ -110,7 +110,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as name:
         directory = pathlib.Path(name)
         cluster = lab.Cluster(options.binary_directory.resolve(), directory, *settings,
-                              failure_timeout_ms=2000, mtu=options.mtu)
+                              mtu=options.mtu)
         for kind in options.kinds:
             for offloads in options.offloads:
                 figures |= measure_kind(cluster, directory, kind, offloads == "on", options)

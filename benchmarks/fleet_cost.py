@@ -89,13 +89,12 @@ def print_figures(title: str, figures: dict[str, float]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--switches", type=int, nargs="+", default=[200, 2000])
-    parser.add_argument("--failure-timeout-ms", type=int, default=2000)
     options = parser.parse_args()
     os.environ.setdefault("ZINNIA_BINARY_DIRECTORY", str(ROOT / "build/bin"))
     for switch_count in options.switches:
         print(f"{switch_count} switches", flush=True)
         with tempfile.TemporaryDirectory(prefix="zinnia-") as directory:
-            fleet = support.Fleet(pathlib.Path(directory), switch_count, options.failure_timeout_ms)
+            fleet = support.Fleet(pathlib.Path(directory), switch_count)
             try:
                 print_figures("per second without slices", measure_idle_rates(fleet))
                 fleet.create_slices(switch_count // support.VSWITCHES_PER_SLICE)

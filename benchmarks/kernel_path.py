@@ -71,7 +71,7 @@ class ZinniaFirewall:
         self.cpus = [get_cpu(allowed_cpus, index) for index in (0, 1, 2, 5, 6)]
         self.cluster = lab.Cluster(
             binary_directory, directory, {"cpus": "0-4", "cpus_per_switch": 1},
-            {"cpus": "5-6", "cpus_per_switch": 1}, failure_timeout_ms=2000,
+            {"cpus": "5-6", "cpus_per_switch": 1},
             controllers={"count": 1, "cpus": str(CONTROL_CPU_INDEX)})
         lab.create_path(self.cluster, "peer", client, server, [FIREWALL] + [NAT] * has_nat,
                         limits={"packets_per_s": 5e6, "flows": 1e6})

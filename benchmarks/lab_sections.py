@@ -1,7 +1,6 @@
 """The sections of suite.py that run scenarios of zinnia-lab."""
 
 import argparse
-import dataclasses
 import json
 import re
 from collections.abc import Callable
@@ -9,6 +8,7 @@ from typing import Any
 
 import functions
 import run
+from event_scenarios import EventScenario
 from summary import Figure, Summary, describe_failure
 
 Spec = dict[str, Any]
@@ -19,72 +19,6 @@ LOSSLESS_HOLD_S = 30
 QUICK_SEARCH_HOLD_S = 3
 RATE_STEP = 0.9
 MAX_HOLD_TRIAL_COUNT = 4
-
-
-@dataclasses.dataclass(frozen=True)
-class ReportFigure:
-    """`field` of a report, less its field `control` if that is set, times `scale`."""
-
-    figure: Figure
-    field: str
-    control: str | None = None
-    scale: float = 1e-3
-
-    def compute_value(self, report: Spec) -> float:
-        def read_field(path: str) -> float:
-            group, field = path.split(".")
-            return float(report[group][field])
-
-        control_value = 0 if self.control is None else read_field(self.control)
-        return (read_field(self.field) - control_value) * self.scale
-
-
-def list_move_figures(max_excess_ms: float | None) -> list[ReportFigure]:
-    return [ReportFigure(Figure("Median move's worst excess delay, ms", max_excess_ms),
-                         "excess_us.move_max_median"),
-            ReportFigure(Figure("Its control, ms"), "excess_us.control_max_median")]
-
-
-def make_bystander_figure(max_increase_ms: float) -> ReportFigure:
-    return ReportFigure(Figure("Bystanders' p99 above the control's, ms", max_increase_ms),
-                        "excess_us.bystander_worst_second_p99",
-                        "excess_us.control_bystander_worst_second_p99")
-
-
-@dataclasses.dataclass(frozen=True)
-class EventScenario:
-    figures: list[ReportFigure]
-    # The runs, and the moves or faults of each, without --full.
-    quick_run_count: int
-    quick_repeat_count: int
-
-
-MOVE_SCENARIOS = {
-    "hot-firewall": EventScenario([
-        *list_move_figures(1),
-        ReportFigure(Figure("Worst move above the control's worst, ms", 5), "excess_us.move_max",
-                     "excess_us.control_max"),
-        make_bystander_figure(0.5),
-        ReportFigure(Figure("Steady one-way p99, ms", 1), "steady.one_way_p99_us"),
-        ReportFigure(Figure("Steady one-way median, ms"), "steady.one_way_p50_us"),
-        ReportFigure(Figure("Duration of a move, s", 2), "moves.median_duration_s", scale=1),
-    ], 3, 20),
-    "move-10k": EventScenario(list_move_figures(1), 3, 5),
-    "move-10m": EventScenario(list_move_figures(1), 1, 4),
-    "wan-move": EventScenario([
-        *list_move_figures(23),
-        ReportFigure(Figure("Worst move's excess delay, ms"), "excess_us.move_max")], 1, 10),
-    "wan-copy": EventScenario([make_bystander_figure(2)], 2, 2),
-}
-FAILOVER_SCENARIOS = {
-    "failover": EventScenario([
-        ReportFigure(Figure(label, target), f"faults.{field}", scale=1)
-        for label, target, field in [
-            ("Median outage after a primary's loss, ms", 50, "outage_median_ms"),
-            ("Longest outage, ms", 100, "outage_max_ms"),
-            ("Longest wait after a backup's loss, ms", None, "backup_outage_max_ms"),
-            ("Packets lost with a backup", 0, "backup_lost")]], 2, 10),
-}
 LOSSLESS_FIGURES = {"throughput": Figure("Lossless rate, M packets/s", at_least=6),
                     "flow-setup": Figure("Lossless rate, M new flows/s", at_least=2)}
 

@@ -17,27 +17,20 @@ from typing import Any
 
 import yaml
 
+from event_scenarios import EVENT_SCENARIOS
 from summary import describe_failure
 
 ROOT = pathlib.Path(__file__).resolve().parents[1]
-MOVE_FIGURES = [
-    "excess_us.move_max_median", "excess_us.move_max", "excess_us.control_max_median",
-    "excess_us.control_max", "moves.median_duration_s"]
-BYSTANDER_FIGURES = [
-    "excess_us.bystander_worst_second_p99", "excess_us.control_bystander_worst_second_p99"]
-DELAY_FIGURES = ["steady.one_way_p50_us", "steady.one_way_p99_us"]
+COMMON_FIGURES = [
+    "excess_us.move_max", "excess_us.control_max", "moves.median_duration_s", "moves.elections",
+    "steady.one_way_p50_us", "steady.one_way_p99_us"]
 RATE_FIGURES = [
     "search.highest_lossless_rate", "load.packets_per_s", "steady.packets_per_primary_core_s",
     "steady.packets_per_total_core_s", "steady.bytes_per_firewall_entry"]
-# The report fields of each scenario, besides DELAY_FIGURES.
+# The report fields of each scenario, besides COMMON_FIGURES.
 FIGURES = {
-    "hot-firewall": MOVE_FIGURES + BYSTANDER_FIGURES,
-    "move-10k": MOVE_FIGURES,
-    "move-10m": MOVE_FIGURES,
-    "wan-move": MOVE_FIGURES,
-    "wan-copy": MOVE_FIGURES + BYSTANDER_FIGURES,
-    "failover": ["faults.outage_median_ms", "faults.outage_max_ms", "faults.backup_outage_max_ms",
-                 "faults.backup_lost"],
+    **{name: [field for item in scenario.figures for field in (item.field, item.control) if field]
+       for name, scenario in EVENT_SCENARIOS.items()},
     "throughput": RATE_FIGURES,
     "flow-setup": RATE_FIGURES,
 }
@@ -109,7 +102,7 @@ def measure_scenario(name: str, options: argparse.Namespace) -> bool:
         if failure := describe_failure(report):
             failures.append(f"seed {seed}: {failure}")
             continue
-        for figure in FIGURES[name] + DELAY_FIGURES:
+        for figure in dict.fromkeys(FIGURES[name] + COMMON_FIGURES):
             group, field = figure.split(".")
             if field in report.get(group, {}):
                 values[figure].append(report[group][field])

@@ -29,11 +29,10 @@ def main() -> None:
     parser.add_argument("host_count", type=int)
     parser.add_argument("packets_per_s", type=int, help="of each tenant")
     parser.add_argument("--mtu", type=int, default=1400)
-    parser.add_argument("--failure-timeout-ms", type=int, default=2000)
     options = parser.parse_args()
     print(json.dumps({
         "topology": {
-            "mtu": options.mtu, "failure_timeout_ms": options.failure_timeout_ms,
+            "mtu": options.mtu,
             "sites": [{"name": "site", "machines": [{
                 "name": "host", "count": options.host_count,
                 "switches": [{"name": "s"}, {"name": "gw", "gateway": True}]}]}]},

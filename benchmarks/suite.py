@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs the data plane's benchmarks on this machine and prints each figure beside its target.
 
-Needs 32 idle cores, and root for the sections `attachments` and `peer`. All sections take under 30
-minutes. Exits with 1 if a run was invalid or broke a promise; a missed target is only reported.
+Needs 32 idle cores, and root for the sections `attachments` and `peer`.
+Exits with 1 if a run was invalid or broke a promise; a missed target is only reported.
 """
 
 import argparse
@@ -12,20 +12,22 @@ import sys
 import time
 from collections.abc import Callable
 
+import event_scenarios
 import kernel_sections
 import lab_sections
 import run
-from lab_sections import Session
+from lab_sections import Session, measure_events
 
 # In the order in which they run: `peer` uses the rates that `lossless` finds.
 SECTIONS: dict[str, Callable[[Session], None]] = {
-    "moves": lambda session: lab_sections.measure_events(session, lab_sections.MOVE_SCENARIOS),
-    "failover": lambda session: lab_sections.measure_events(
-        session, lab_sections.FAILOVER_SCENARIOS),
+    "moves": lambda session: measure_events(session, event_scenarios.MOVE_SCENARIOS),
+    "load": lambda session: measure_events(session, event_scenarios.LOAD_SCENARIOS),
+    "failover": lambda session: measure_events(session, event_scenarios.FAILOVER_SCENARIOS),
     "lossless": lab_sections.measure_lossless_rates,
     "peer": kernel_sections.measure_peer,
     "attachments": kernel_sections.measure_attachments,
     "functions": lab_sections.measure_functions,
+    "long": lambda session: measure_events(session, event_scenarios.LONG_SCENARIOS),
 }
 ROOT_SECTIONS = ["peer", "attachments"]
 
@@ -35,7 +37,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("sections", nargs="*", metavar="SECTION",
                         help=f"default: {' '.join(SECTIONS)}")
     parser.add_argument("--full", action="store_true", help="run every scenario unshortened and "
-                        "three times, and hold every trial of a search for 30 s: about 100 minutes")
+                        "three times, and hold every trial of a search for 30 s")
     parser.add_argument("--runs", type=int, help="runs per figure (default: 1 to 3, by its cost)")
     parser.add_argument("--output-directory", type=pathlib.Path,
                         default=run.ROOT / "build/benchmark",

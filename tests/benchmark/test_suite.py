@@ -15,10 +15,10 @@ import kernel_sections
 import lab_sections
 import run
 import suite
+from event_scenarios import EVENT_SCENARIOS
 from summary import Figure, Summary
 
 BINARY_DIRECTORY = pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"])
-EVENT_SCENARIOS = lab_sections.MOVE_SCENARIOS | lab_sections.FAILOVER_SCENARIOS
 
 
 def make_report(p99_us=1000, delivered=100, violations=(), **packets):

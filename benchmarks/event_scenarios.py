@@ -1,0 +1,127 @@
+"""The scenarios with a fixed load, and the figures and targets of each."""
+
+import dataclasses
+from typing import Any
+
+from summary import Figure
+
+
+@dataclasses.dataclass(frozen=True)
+class ReportFigure:
+    """`field` of a report, less its field `control` if that is set, times `scale`."""
+
+    figure: Figure
+    field: str
+    control: str | None = None
+    scale: float = 1e-3
+
+    def compute_value(self, report: dict[str, Any]) -> float:
+        def read_field(path: str) -> float:
+            group, field = path.split(".")
+            return float(report[group][field])
+
+        control_value = 0 if self.control is None else read_field(self.control)
+        return (read_field(self.field) - control_value) * self.scale
+
+
+@dataclasses.dataclass(frozen=True)
+class EventScenario:
+    figures: list[ReportFigure]
+    # The runs, and the moves or faults of each, without --full. None keeps the file's events.
+    quick_run_count: int = 1
+    quick_repeat_count: int | None = None
+
+
+# By field: its group in the report, its label, and the factor that converts to the label's unit.
+FIELDS = {
+    "move_max_median": ("excess_us", "Median move's worst excess delay, ms", 1e-3),
+    "control_max_median": ("excess_us", "Its control, ms", 1e-3),
+    "move_max": ("excess_us", "Worst move's excess delay, ms", 1e-3),
+    "one_way_p99_us": ("steady", "Steady one-way p99, ms", 1e-3),
+    "one_way_p50_us": ("steady", "Steady one-way median, ms", 1e-3),
+    "worst_delay_ms": ("packets", "Worst one-way delay, ms", 1),
+    "median_delay_ms": ("packets", "Median one-way delay, ms", 1),
+    "lost": ("packets", "Lost packets", 1),
+    "cross_tenant": ("packets", "Packets in another tenant's slice", 1),
+    "median_duration_s": ("moves", "Duration of a move, s", 1),
+    "wall_time_s": ("moves", "Duration of all moves, s", 1),
+    "committed": ("moves", "Committed moves", 1),
+    "aborted": ("moves", "Aborted moves", 1),
+    "unfinished": ("moves", "Unfinished moves", 1),
+    "unrequested": ("moves", "Unrequested moves", 1),
+    "outage_median_ms": ("faults", "Median outage after a primary's loss, ms", 1),
+    "outage_max_ms": ("faults", "Longest outage, ms", 1),
+    "backup_outage_max_ms": ("faults", "Longest wait after a backup's loss, ms", 1),
+    "reprotection_max_s": ("faults", "Protected again after, s", 1),
+    "safe_to_stop_s": ("placement", "Safe to stop after, s", 1),
+    "switches_after": ("placement", "Switches in use", 1),
+    "lower_bound": ("placement", "Their lower bound", 1),
+}
+
+
+def list_figures(**maximums: float | None) -> list[ReportFigure]:
+    """Each keyword is a key of FIELDS. A value of None reports the figure without a target."""
+    figures = []
+    for field, maximum in maximums.items():
+        group, label, scale = FIELDS[field]
+        figures.append(ReportFigure(Figure(label, maximum), f"{group}.{field}", scale=scale))
+    return figures
+
+
+def make_worst_move_figure(max_increase_ms: float) -> ReportFigure:
+    return ReportFigure(Figure("Worst move above the control's worst, ms", max_increase_ms),
+                        "excess_us.move_max", "excess_us.control_max")
+
+
+def make_bystander_figure(max_increase_ms: float) -> ReportFigure:
+    return ReportFigure(Figure("Bystanders' p99 above the control's, ms", max_increase_ms),
+                        "excess_us.bystander_worst_second_p99",
+                        "excess_us.control_bystander_worst_second_p99")
+
+
+MEDIAN_MOVE_FIGURES = list_figures(move_max_median=0.5, control_max_median=None)
+MOVE_SCENARIOS = {
+    "hot-firewall": EventScenario([
+        *MEDIAN_MOVE_FIGURES, make_worst_move_figure(2), make_bystander_figure(0.5),
+        *list_figures(one_way_p99_us=1, one_way_p50_us=None, median_duration_s=1)], 3, 20),
+    "move-10k": EventScenario(MEDIAN_MOVE_FIGURES, 3, 5),
+    "move-10m": EventScenario(MEDIAN_MOVE_FIGURES, 1, 4),
+    "wan-move": EventScenario(
+        list_figures(move_max_median=None, control_max_median=None, move_max=23), 1, 10),
+    "wan-copy": EventScenario([make_bystander_figure(2)], 2, 2),
+    "move-with-backlog": EventScenario(list_figures(worst_delay_ms=1300)),
+    "repeated-moves-with-backlog": EventScenario(list_figures(worst_delay_ms=1300)),
+    "move-to-unreachable-target": EventScenario(list_figures(committed=0, worst_delay_ms=50)),
+}
+LOAD_SCENARIOS = {
+    "peak-drain": EventScenario([
+        make_worst_move_figure(3),
+        *list_figures(worst_delay_ms=25, safe_to_stop_s=3, one_way_p99_us=5),
+        ReportFigure(Figure("Thousand packets per second of all cores", at_least=150),
+                     "steady.packets_per_total_core_s")]),
+    "drain": EventScenario([make_worst_move_figure(3), *list_figures(safe_to_stop_s=1)]),
+    "wan-drain": EventScenario(list_figures(move_max=12, safe_to_stop_s=3.5)),
+    "wan-copy-jitter": EventScenario(list_figures(median_duration_s=1.5)),
+    "controller-partition": EventScenario(list_figures(unrequested=0, median_delay_ms=3)),
+    "nearest-backups": EventScenario(list_figures(median_delay_ms=10, worst_delay_ms=50)),
+    "thin-slices": EventScenario(list_figures(one_way_p99_us=5)),
+}
+FAILOVER_SCENARIOS = {
+    "failover": EventScenario(list_figures(
+        outage_median_ms=20, outage_max_ms=50, backup_outage_max_ms=None, lost=0), 2, 10),
+    "peak-crash": EventScenario(list_figures(outage_max_ms=50)),
+    "crash-300-primaries": EventScenario(list_figures(outage_max_ms=50, reprotection_max_s=5)),
+    "isolated-site": EventScenario(list_figures(worst_delay_ms=50)),
+    "deposed-primary": EventScenario(list_figures(worst_delay_ms=150)),
+    "lossy-primary": EventScenario(list_figures(worst_delay_ms=500)),
+    "pause-with-backlog": EventScenario(list_figures(worst_delay_ms=1400)),
+}
+LONG_SCENARIOS = {
+    "move-storm": EventScenario(list_figures(unfinished=0, committed=None, aborted=None)),
+    "isolation": EventScenario(list_figures(cross_tenant=0, lost=0)),
+    "split-brain": EventScenario(list_figures(lost=0, outage_max_ms=None)),
+    "daily-cycle": EventScenario(list_figures(reprotection_max_s=5, worst_delay_ms=60)),
+    "nightly": EventScenario(
+        list_figures(move_max=100, wall_time_s=60, switches_after=None, lower_bound=None)),
+}
+EVENT_SCENARIOS = MOVE_SCENARIOS | LOAD_SCENARIOS | FAILOVER_SCENARIOS | LONG_SCENARIOS
