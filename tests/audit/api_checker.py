@@ -8,6 +8,10 @@ from outcome_checker import OutcomeChecker, list_vswitches
 from verdict import Verdict
 
 
+def get_epoch_and_term(vswitch: dict) -> tuple[int, int]:
+    return int(vswitch["epoch"]), int(vswitch["term"])
+
+
 class ApiChecker:
     def __init__(self, layout: Layout, client: str, calls: list[dict], faults: list[Fault]):
         self.verdict = Verdict()
@@ -48,22 +52,26 @@ class ApiChecker:
              "end": call["end"] + TIME_TOLERANCE_S}
             for call in other_calls if "slices" in call["reply"]], key=lambda call: call["end"])
         read_ends = [call["end"] for call in reads]
-        replica_sets: dict[tuple, tuple] = {}
+        replica_sets: dict[tuple, list] = {}
+        primaries: dict[tuple, str] = {}
         versions: dict[tuple, tuple] = {}
-        # For each read in order of completion, the highest epochs that any read had returned.
-        highest_epochs: list[dict] = [{}]
+        # For each read in order of completion, the highest (epoch, term) any read had returned.
+        highest_views: list[dict] = [{}]
         for index, call in enumerate(reads):
             vswitches = list_vswitches(call)
             origin = f"from {call['controller']} at {call['end']:.3f}"
-            preceding = highest_epochs[bisect.bisect_left(read_ends, call["start"], hi=index)]
-            for key, epoch in preceding.items():
-                if key not in vswitches or int(vswitches[key]["epoch"]) < epoch:
-                    report("stale_read", f"{key} {origin} is below epoch {epoch}")
-            highest = dict(highest_epochs[-1])
+            preceding = highest_views[bisect.bisect_left(read_ends, call["start"], hi=index)]
+            for key, earlier in preceding.items():
+                if key not in vswitches or get_epoch_and_term(vswitches[key]) < earlier:
+                    report("stale_read", f"{key} {origin} is below (epoch, term) {earlier}")
+            highest = dict(highest_views[-1])
             for key, view in vswitches.items():
-                highest[key] = max(highest.get(key, 0), int(view["epoch"]))
-                members = (view["primary"], *sorted(view["backups"]))
-                if replica_sets.setdefault((key, view["epoch"]), members) != members:
+                epoch, term = get_epoch_and_term(view)
+                highest[key] = max(highest.get(key, (0, 0)), (epoch, term))
+                members = sorted((view["primary"], *view["backups"]))
+                if primaries.setdefault((key, epoch, term), view["primary"]) != view["primary"]:
+                    report("primaries_differ", f"{key} {origin}: {view}")
+                if replica_sets.setdefault((key, epoch), members) != members:
                     report("replica_sets_differ", f"{key} {origin}: {view}")
                 if len(set(members)) < len(members):
                     report("replicas_share_machine", f"{key} {origin}: {view}")
@@ -73,7 +81,7 @@ class ApiChecker:
                 version = (view["generation"], view["config_version"])
                 if int(version[1]) and versions.setdefault(key, version) != version:
                     report("configuration_changed", f"{key} {origin}: {view}")
-            highest_epochs.append(highest)
+            highest_views.append(highest)
         self.verdict.counts["location_reads"] = len(self._reads)
 
     def _check_minorities(self) -> None:

@@ -9,8 +9,6 @@ from placement_history import PlacementHistory
 
 # Covers the clock offset between machines and the monitor's heartbeat interval.
 TIME_TOLERANCE_S = 0.15
-# A takeover from a paused or isolated primary is recorded at most this long after the fault.
-TAKEOVER_TOLERANCE_S = 2.0
 # A silence that a pause or crash covers, to within this time, is not a partition.
 SILENCE_TOLERANCE_S = 0.5
 
@@ -74,60 +72,17 @@ def list_undisturbed_intervals(faults: list[Fault]) -> list[tuple[float, float]]
     return [*intervals, (start, math.inf)]
 
 
-def find_last_contact(silences: list[Fault], switches: set[str], source: str, destination: str,
-                      time: float) -> float:
-    """The last moment up to `time` at which `source` reached `destination`, over any `switches`."""
-    cut_at = {(silence.peer, silence.machine): silence.start for silence in silences
-              if silence.start <= time <= silence.end}
-    pending = {name: time if name == source else -math.inf for name in switches}
-    while (sender := max(pending, key=pending.get)) != destination:
-        contact = pending.pop(sender)
-        for name in pending:
-            pending[name] = max(pending[name], min(contact, cut_at.get((sender, name), time)))
-    return pending[destination]
-
-
 class TenantFaults:
     """The faults, related to where the API showed one tenant's vswitches at the time."""
 
     def __init__(self, layout: Layout, tenant: Tenant, faults: list[Fault],
                  placements: PlacementHistory):
         self._tenant = tenant
-        self._placements = placements
-        self._switches = {machine.name for machine in layout.machines.values()
-                          if machine.role in ("host", "gateway")}
         self._faults = [
             fault for fault in faults
-            if fault.list_machines() <= self._placements.find_switches(fault.start, fault.end)
+            if fault.list_machines() <= placements.find_switches(fault.start, fault.end)
             | {tenant.client}]
         self._undisturbed = list_undisturbed_intervals(self._faults)
-        silences = [fault for fault in faults if fault.kind == "silence"]
-        # By sending side: (fault, failed primary, last send time of a packet that it can hold).
-        self._failures = [
-            [(fault, primary,
-              find_last_contact(silences, self._switches, gateway, primary, fault.start))
-             for fault in self._faults for primary in self._list_failed_primaries(fault)]
-            for gateway in tenant.gateways]
-
-    def _list_failed_primaries(self, fault: Fault) -> set[str]:
-        """A primary that survives the fault loses packets only if another switch takes over."""
-        if not fault.list_machines() <= self._switches:
-            return set()
-        if fault.kind == "crash":
-            return {fault.machine}
-        return fault.list_machines() & self._placements.find_replaced_primaries(
-            fault.start - TAKEOVER_TOLERANCE_S, fault.end + TAKEOVER_TOLERANCE_S)
-
-    def find_loss_cause(self, side: int, sent_at: float, overtaken_at: float) -> Fault | None:
-        """Finds the failure of a primary that can have held the packet when the fault began.
-
-        `overtaken_at` is when a later packet from the same `side` arrived.
-        """
-        for fault, primary, last_contact in self._failures[side]:
-            if (sent_at - TIME_TOLERANCE_S <= last_contact and fault.overlaps(sent_at, overtaken_at)
-                    and primary in self._placements.find_primaries(sent_at, fault.start)):
-                return fault
-        return None
 
     def find_gateway_crashes(self) -> list[Fault]:
         return [fault for fault in self._faults

@@ -31,7 +31,8 @@ def find_unused_address() -> str:
 
 
 class LocalAudit:
-    def __init__(self, directory: Path, hosts: list[str], targets: list[str]):
+    def __init__(self, directory: Path, hosts: list[str], targets: list[str],
+                 switch_arguments: list[str]):
         """The client moves vswitches to `targets` at random, and drains them."""
         self.directory = directory
         self._pause_times: dict[str, float] = {}
@@ -47,8 +48,7 @@ class LocalAudit:
             [Tenant(f"tenant{number}", number, "client", ["gateway0", "gateway1"],
                     [7000 + number, 7010 + number], targets) for number in range(2)],
             packets_per_s=1000, drains={"client": targets},
-            # The scheduler can stall one process, and only an injected fault exempts a loss.
-            switch_arguments=["--failure-timeout-ms", "20000", "--poll-us", "0"])
+            switch_arguments=["--poll-us", "0", *switch_arguments])
         write_layout(self.layout, directory, Path(os.environ["ZINNIA_BINARY_DIRECTORY"]) / "zinnia")
         self.injections: list[Injection] = []
         self.api = ApiClient(self.layout, None, directory / "tls" / "client")

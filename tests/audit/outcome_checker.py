@@ -71,6 +71,9 @@ class OutcomeChecker:
               for (name, _), vswitch in vswitches.items() if name == move["slice"]))
         if actual in reasons:
             self.verdict.counts[f"move_outcomes_{reasons[actual]}"] += 1
+        elif (actual and int(vswitches[key]["term"]) > 1
+              and reasons.keys() & set(vswitches[key]["backups"])):
+            self.verdict.counts["move_outcomes_elected"] += 1
         elif any(fault.overlaps(start - FAILOVER_TOLERANCE_S, read["end"])
                  and primary in fault.list_machines()
                  and fault.list_machines() - {primary} <= switches

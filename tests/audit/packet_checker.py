@@ -124,9 +124,6 @@ class PacketChecker:
                                if start <= overtaken_at and sent.time <= end]:
                 self.verdict.counts["packets_lost_in_gateway_crash"] += 1
                 self._check_delay(sent, min(crash_times))
-            elif cause := self._faults.find_loss_cause(sent.side, sent.time, overtaken_at):
-                self.verdict.counts[f"packets_lost_in_{cause.kind}"] += 1
-                self._check_delay(sent, cause.start)
             else:
                 self._report("lost", f"{sent}, overtaken at {overtaken_at:.3f}")
 

@@ -14,12 +14,6 @@ def list_moves(calls: list[dict]) -> list[dict]:
                  for move in call["reply"].get("moves", [])}.values())
 
 
-def list_move_primaries(move: dict) -> set[str]:
-    """The target of a move that ended before it was armed was never a primary."""
-    was_armed = move["armed_at_s"] or move["state"] not in ("STATE_ABORTED", "STATE_CANCELLED")
-    return {move["source"], move["target"]} if was_armed else {move["source"]}
-
-
 class PlacementHistory:
     def __init__(self, tenant: Tenant, calls: list[dict]):
         self._gateways = set(tenant.gateways)
@@ -47,23 +41,9 @@ class PlacementHistory:
         return ([view for read in self._reads[max(first, 0):last + 1] for view in read[2]],
                 self._moves_by_range[first, last])
 
-    def find_primaries(self, start: float, end: float) -> set[str]:
-        views, moves = self._select_answers(start, end)
-        return {view["primary"] for view in views}.union(*map(list_move_primaries, moves))
-
     def find_switches(self, start: float, end: float) -> set[str]:
         """Returns the gateways, and every replica of the interval, learners included."""
         views, moves = self._select_answers(start, end)
         return self._gateways.union(
             *((view["primary"], *view["backups"]) for view in views),
             *((move["source"], move["target"], *move["backups"]) for move in moves))
-
-    def find_replaced_primaries(self, start: float, end: float) -> set[str]:
-        """Returns the primaries of each vswitch that had more than one in the interval."""
-        views, moves = self._select_answers(start, end)
-        primaries: dict[str, set[str]] = {}
-        for view in views:
-            primaries.setdefault(view["name"], set()).add(view["primary"])
-        for move in moves:
-            primaries.setdefault(move["vswitch"], set()).update(list_move_primaries(move))
-        return set().union(*(names for names in primaries.values() if len(names) > 1))

@@ -13,8 +13,8 @@ COPY_BYTES_PER_S = 10_000
 
 @pytest.fixture
 def start_audit(tmp_path, request):
-    def start(hosts: list[str], targets: list[str]) -> LocalAudit:
-        audit = LocalAudit(tmp_path, hosts, targets)
+    def start(hosts: list[str], targets: list[str], *switch_arguments: str) -> LocalAudit:
+        audit = LocalAudit(tmp_path, hosts, targets, list(switch_arguments))
         request.addfinalizer(audit.kill_all)
         audit.start()
         return audit
@@ -46,7 +46,8 @@ def test_moves_and_crashes_keep_every_promise(start_audit):
 def test_commits_after_an_unrecorded_handoff_survive_a_pause_of_the_new_replicas(start_audit):
     hosts = [f"host{index}" for index in range(9)]
     old_set, new_set, other_set = hosts[:3], hosts[3:6], hosts[6:]
-    audit = start_audit(hosts, [])
+    # The source must stay the primary while it is paused.
+    audit = start_audit(hosts, [], "--failure-timeout-ms", "20000")
     audit.wait_for_operations(0)
 
     def request_move(vswitch: str, replica_set: list[str], **options) -> str:

@@ -30,7 +30,7 @@ def make_call(time, reply, status=200, body=None):
 
 
 def make_read(time, generation="1", health="HEALTH_PROTECTED", **changes):
-    vswitch = {"name": "nat", "primary": "s1", "backups": ["s2", "s3"], "epoch": "2",
+    vswitch = {"name": "nat", "primary": "s1", "backups": ["s2", "s3"], "epoch": "2", "term": "1",
                "config_version": "1", "state_lost_at_s": 0, **changes}
     return make_call(time, {"slices": [
         {"name": "acme", "generation": generation, "health": health, "vswitches": [vswitch]}]})
@@ -46,11 +46,6 @@ def make_operation(time, state="SUCCEEDED", move_state="COMMITTED", to="s1", id=
     return make_call(time, {"id": id, "request": {"move": {"to": to}}, "state": f"STATE_{state}",
                             "moves": [make_move(time, move_state, to, id)], **changes},
                      body={"idempotency_key": "key"})
-
-
-def make_partition(start, end, side):
-    return [Fault("silence", machine, start, end, peer) for machine in ROLES for peer in ROLES
-            if (machine in side) != (peer in side)]
 
 
 def make_events():
@@ -74,9 +69,9 @@ def make_flows(**changes):
         {**entry, "vswitch": "balancer", "source": NAT_POOL[0], "source_port": 40000}]
 
 
-def find_packet_violations(events, flows=None, faults=(), calls=None):
-    """By default the API shows a failover from s1 to s2 between times 10 and 16."""
-    calls = calls or [make_read(10), make_read(16, primary="s2", backups=["s3"])]
+def find_packet_violations(events, flows=None, faults=()):
+    """The API shows a failover from s1 to s2 between times 10 and 16."""
+    calls = [make_read(10), make_read(16, primary="s2", backups=["s1", "s3"], term="2")]
     checker = PacketChecker(TENANT, TenantFaults(LAYOUT, TENANT, list(faults),
                                                  PlacementHistory(TENANT, calls)))
     checker.check_events(events)
@@ -84,11 +79,11 @@ def find_packet_violations(events, flows=None, faults=(), calls=None):
     return set(checker.verdict.violations)
 
 
-def find_loss_violations(faults, **arguments):
+def find_loss_violations(faults):
     """The packet that was sent at time 12 is lost, and the next one arrives at 13.01."""
     events = make_events()
     del events[3]
-    return find_packet_violations(events, faults=faults, **arguments)
+    return find_packet_violations(events, faults=faults)
 
 
 def find_api_violations(calls, faults=(), other_calls=()):
@@ -143,48 +138,18 @@ def test_reordering_a_shared_port_and_an_empty_record_are_rejected():
 
 
 @pytest.mark.parametrize("fault, is_cause", [
-    (Fault("crash", "s1", 12.0, 13), True),
-    (Fault("pause", "s1", 12.0, 13), True),
     (Fault("crash", "gw", 11.5, 12.5), True),
-    (Fault("silence", "gw", 12.0, 13, "s1"), True),
-    (Fault("silence", "gw", 11, 13, "s1"), False),
-    (Fault("crash", "s1", 11.5, 13), False),
-    (Fault("crash", "s1", 13.5, 14), False),
-    (Fault("crash", "s3", 12.0, 13), False),
+    (Fault("crash", "gw", 10.5, 11.5), False),
+    (Fault("crash", "gw", 13.5, 14), False),
     (Fault("pause", "gw", 12.0, 13), False),
+    (Fault("crash", "s1", 12.0, 13), False),
+    (Fault("pause", "s1", 12.0, 13), False),
+    (Fault("silence", "gw", 12.0, 13, "s1"), False),
+    (Fault("crash", "s3", 12.0, 13), False),
     (Fault("crash", "c1", 12.0, 13), False),
-    (Fault("silence", "s4", 12.0, 13, "s1"), False),
-    (Fault("silence", "c1", 12.0, 13, "s1"), False),
-    (Fault("silence", "client", 12.0, 13, "s1"), False),
 ])
-def test_only_a_fault_that_can_hit_the_packet_exempts_its_loss(fault, is_cause):
+def test_only_a_crash_of_its_gateway_exempts_the_loss_of_a_packet(fault, is_cause):
     assert find_loss_violations([fault]) == (set() if is_cause else {"lost"})
-
-
-@pytest.mark.parametrize("kind, peer, violations", [
-    ("crash", "", set()), ("pause", "", {"lost"}), ("silence", "gw", {"lost"})])
-def test_a_primary_that_survives_and_is_not_replaced_loses_nothing(kind, peer, violations):
-    assert find_loss_violations([Fault(kind, "s1", 12.0, 13, peer)],
-                                calls=[make_read(10), make_read(16)]) == violations
-
-
-def test_a_crash_beyond_a_partition_does_not_exempt_the_backlog_before_it():
-    crash = Fault("crash", "s1", 12.5, 12.8)
-    assert find_loss_violations([crash, *make_partition(11, 13, {"gw", "s4"})]) == {"lost"}
-    assert not find_loss_violations([crash, *make_partition(11, 12.3, {"gw", "s4"})])
-    # The packet can have reached s1 through another switch.
-    assert not find_loss_violations([crash, Fault("silence", "s1", 11, 13, "gw")])
-
-
-@pytest.mark.parametrize("move, violations", [
-    (make_move(12, source="s1", to="s4"), set()),
-    (make_move(12, "ABORTED", source="s1", to="s4", armed_at_s=12), set()),
-    (make_move(12, "ABORTED", source="s1", to="s4"), {"lost"}),
-    (make_move(5, source="s1", to="s4"), {"lost"}),
-])
-def test_only_a_current_and_armed_move_makes_its_target_a_primary(move, violations):
-    calls = [make_read(10), make_operation(12, moves=[move]), make_read(16)]
-    assert find_loss_violations([Fault("crash", "s4", 12.0, 13)], calls=calls) == violations
 
 
 @pytest.mark.parametrize("faults, violations", [
@@ -202,10 +167,8 @@ def test_a_fault_exempts_only_the_part_of_a_delay_that_it_covers(faults, violati
 
 def test_a_later_crash_does_not_exempt_a_stalled_link():
     events = make_events()[:-1]
-    assert not find_packet_violations(events, faults=[Fault("crash", "s2", 16, 17)])
-    for machine in ("s2", "gw"):
-        crash = Fault("crash", machine, 18, 19)
-        assert find_packet_violations(events, faults=[crash]) == {"delayed"}
+    assert not find_packet_violations(events, faults=[Fault("crash", "gw", 16, 17)])
+    assert find_packet_violations(events, faults=[Fault("crash", "gw", 18, 19)]) == {"delayed"}
 
 
 @pytest.mark.parametrize("fault, injection, is_cause", [
@@ -222,10 +185,13 @@ def test_a_later_crash_does_not_exempt_a_stalled_link():
     (Fault("pause", "s1", 12.0, 13), Injection("pause", ["s1"], 12, 13), True),
     (Fault("pause", "s1", 12.0, 13), Injection("pause", ["s2"], 12, 13), False),
 ])
-def test_only_an_injected_fault_exempts_a_loss(fault, injection, is_cause):
-    assert not find_loss_violations([fault])
-    assert find_loss_violations(select_injected_faults([fault], [injection])) == (
-        set() if is_cause else {"lost"})
+def test_only_an_injected_fault_exempts_a_delay(fault, injection, is_cause):
+    """The first packet is sent at time 11 and arrives at 13.5."""
+    events = make_events()
+    events[1] = events[1]._replace(time=13.5)
+    assert not find_packet_violations(events, faults=[fault])
+    assert find_packet_violations(events, faults=select_injected_faults([fault], [injection])) == (
+        set() if is_cause else {"delayed"})
 
 
 def test_an_exit_and_an_injection_without_effect_are_rejected():
@@ -257,7 +223,9 @@ def test_a_modified_flow_table_is_rejected(rule, flows):
 
 @pytest.mark.parametrize("rule, calls", [
     ("stale_read", [make_read(2, epoch="1")]),
-    ("replica_sets_differ", [make_read(2, primary="s4")]),
+    ("stale_read", [make_read(2, term="2"), make_read(3)]),
+    ("replica_sets_differ", [make_read(2, primary="s4", term="2")]),
+    ("primaries_differ", [make_read(2, primary="s2", backups=["s1", "s3"])]),
     ("replicas_share_machine", [make_read(2, epoch="3", primary="s2")]),
     ("state_lost", [make_read(2, state_lost_at_s=1.5)]),
     ("configuration_changed", [make_read(2, generation="2")]),
@@ -282,7 +250,7 @@ def test_a_modified_answer_is_rejected(rule, calls):
 @pytest.mark.parametrize("other_call, violations", [
     (make_read(2, epoch="1"), {"stale_read"}),
     (make_read(1.15, epoch="1"), set()),
-    (make_read(0, primary="s4"), {"replica_sets_differ"}),
+    (make_read(0, backups=["s2", "s4"]), {"replica_sets_differ"}),
 ])
 def test_the_reads_of_all_clients_must_agree(other_call, violations):
     assert find_api_violations([], other_calls=[other_call]) == violations
@@ -325,6 +293,13 @@ def test_an_operation_starts_with_the_first_request_for_its_key(key, other_time,
 def test_only_a_concurrent_failure_of_the_target_exempts_another_location(fault, is_cause):
     calls = [make_operation(20, to="s4"), make_read(21)]
     assert find_api_violations(calls, [fault]) == (set() if is_cause else {"wrong_location"})
+
+
+@pytest.mark.parametrize("target, term, violations", [
+    ("s2", "2", set()), ("s2", "1", {"wrong_location"}), ("s4", "2", {"wrong_location"})])
+def test_an_election_may_make_the_target_a_backup(target, term, violations):
+    calls = [make_operation(2, to=target), make_read(3, term=term)]
+    assert find_api_violations(calls) == violations
 
 
 @pytest.mark.parametrize("start, end, is_cause", [
