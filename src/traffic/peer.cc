@@ -163,6 +163,9 @@ bool Peer::send_if_established(uint32_t flow, PacketKind kind, uint32_t size, Ti
 }
 
 uint8_t* Peer::queue_frame(Packet& packet, uint32_t flow, Time time) {
+  if (has_written_records_) {
+    return nullptr;
+  }
   uint8_t* frame = connection_.append_frame(packet.frame_size);
   if (frame == nullptr) {
     sender_.set_dropped(sender_.dropped() + 1);
@@ -345,6 +348,7 @@ void Peer::add_progress(Progress& progress) const {
 Duration Peer::take_max_delay() { return std::exchange(max_delay_ticks_, 0) * kTick; }
 
 void Peer::write_records(uint64_t unsent_count, proto::TrafficResults& results) {
+  has_written_records_ = true;
   proto::SenderRecord& sender = *results.add_senders() = sender_;
   sender.set_dropped(sender.dropped() + unsent_count);
   sender.set_new_flows(new_flow_count_);

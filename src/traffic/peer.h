@@ -75,7 +75,8 @@ class Peer {
   virtual void add_progress(Progress& progress) const;
   Duration take_max_delay();
   Time get_delivered_send_time() const { return tracker_.get_newest_send_time(); }
-  // `unsent_count` frames remain in the connection's queue.
+  // `unsent_count` frames remain in the connection's queue. The peer then sends nothing more: its
+  // receiver's records may be written later, and would count a late reply as corrupted.
   void write_records(uint64_t unsent_count, proto::TrafficResults& results);
   void write_medians(proto::ReceiverRecord& record);
   std::optional<FlowTotals> get_flow_totals(const Tuple& tuple);
@@ -157,6 +158,7 @@ class Peer {
   DelayRecorder delays_;
   proto::ReceiverRecord receiver_;
   uint32_t max_delay_ticks_ = 0;
+  bool has_written_records_ = false;
 };
 
 }  // namespace zinnia::traffic

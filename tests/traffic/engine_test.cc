@@ -434,6 +434,17 @@ TEST_F(EngineTest, SeparateSidesMergeTheirResults) {
   EXPECT_EQ(compute_verdict(results).probed, 440);
 }
 
+TEST_F(EngineTest, PacketsThatArriveAfterTheCollectionAreLostAndNotCorrupted) {
+  start_relay(kBasicProfile, nullptr);
+  const auto servers = connect_engine(tenants_, {.run_clients = false});
+  const auto clients = connect_engine(tenants_, {.run_servers = false});
+  proto::TrafficResults results = servers->collect_results();
+  EXPECT_NE(clients->warm_up(500ms), absl::OkStatus());
+  results.MergeFrom(clients->collect_results());
+  const Verdict verdict = compute_verdict(results);
+  EXPECT_EQ(list_violations(verdict), (Violations{{"lost", verdict.sent}}));
+}
+
 TEST_F(EngineTest, RunIsInvalidIfPacketsNeverReachTheSocket) {
   start_relay(kBasicProfile, nullptr);
   relay_.reset();
