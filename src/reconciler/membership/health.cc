@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/stalled_links.h"
@@ -13,10 +14,25 @@ namespace {
 
 using proto::Placement;
 
+// "recovering", followed by the failed members. Naming a survivor makes some of them retiring.
+std::string describe_failed_members(const ClusterState& state, const Placement& placement) {
+  std::set<std::string> names;
+  for (const auto* members : {&placement.current().members(), &placement.retiring()}) {
+    for (const proto::Member& member : *members) {
+      if (state.get_liveness(member) != Liveness::kAlive) {
+        names.insert(state.describe_switch(member.switch_name()));
+      }
+    }
+  }
+  return names.empty() ? "recovering"
+                       : fmt::format("recovering from the loss of {}", fmt::join(names, ", "));
+}
+
 std::string describe_recovery(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   const Placement& placement = vswitch.placement();
   if (placement.survivor_id() != 0 && state.is_reachable(get_primary(placement.current()))) {
-    return fmt::format("recovering; switch {} holds the state and {}",
+    return fmt::format("{}; switch {} holds the state and {}",
+                       describe_failed_members(state, placement),
                        get_primary(placement.current()).switch_name(),
                        placement.has_pending() ? "is copying it to its backups"
                                                : "needs a backup on another machine");
@@ -29,13 +45,7 @@ std::string describe_recovery(const ClusterState& state, const proto::VSwitchRec
   if (!names.empty()) {
     return fmt::format("recovering; waiting for {}", fmt::join(names, ", "));
   }
-  for (const proto::Member& member : placement.current().members()) {
-    if (state.get_liveness(member) != Liveness::kAlive) {
-      names.push_back(state.describe_switch(member.switch_name()));
-    }
-  }
-  return names.empty() ? "recovering"
-                       : fmt::format("recovering from the loss of {}", fmt::join(names, ", "));
+  return describe_failed_members(state, placement);
 }
 
 Diagnosis diagnose_missing_primary(const ClusterState& state, const Placement& placement) {
