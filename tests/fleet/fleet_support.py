@@ -32,10 +32,9 @@ def read_cpu_seconds(process_ids):
 class Fleet(Cluster):
     """Sites of one gateway and 24 switches, each on a machine of its own."""
 
-    def __init__(self, directory, switch_count, failure_timeout_ms):
+    def __init__(self, directory, switch_count):
         self.site_count = switch_count // SWITCHES_PER_SITE
         super().__init__(directory, json.dumps({"topology": {
-            "failure_timeout_ms": failure_timeout_ms,
             "sites": [{"name": "site", "count": self.site_count, "machines": [
                 {"name": "host", "count": HOSTS_PER_SITE, "switches": [{"name": "s"}]},
                 {"name": "edge", "switches": [{"name": "gw", "gateway": True}]}]}]}}))

@@ -16,7 +16,6 @@ from harness import TIMEOUT_S, start_child, wait_until
 BENCHMARKS = pathlib.Path(__file__).resolve().parents[2] / "benchmarks"
 SCENARIO = """
 topology:
-  failure_timeout_ms: 10000
   sites:
     - name: core
       machines:

@@ -16,7 +16,7 @@ SCENARIO_PATH = pathlib.Path(__file__).parents[2] / "scenarios/ci/update-storm.y
 @pytest.fixture(name="fleet")
 def start_fleet():
     with tempfile.TemporaryDirectory(prefix="zinnia-") as directory:
-        fleet = Fleet(pathlib.Path(directory), 4 * SWITCHES_PER_SITE, failure_timeout_ms=20_000)
+        fleet = Fleet(pathlib.Path(directory), 4 * SWITCHES_PER_SITE)
         yield fleet
         fleet.stop_processes()
 

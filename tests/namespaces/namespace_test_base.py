@@ -25,7 +25,7 @@ class NamespaceTest(unittest.TestCase):
         cls.host_cpus = [cpus[cpu_index]]
         cls.cluster = lab.Cluster(
             pathlib.Path(sys.argv[1]).resolve(), cls.directory, {"poll_us": 0},
-            {"poll_us": 0, "cpus": str(cpu_index)}, failure_timeout_ms=3000)
+            {"poll_us": 0, "cpus": str(cpu_index)})
         cls.addClassCleanup(lab.run_command,
                             [str(cls.cluster.binary_directory / "zinnia-lab"), "down"])
 

@@ -24,7 +24,6 @@ TIMEOUT_S = 60
 ETHERNET = Ether(src="02:00:00:00:00:01", dst="02:00:00:00:00:02")
 SCENARIO = """
 topology:
-  failure_timeout_ms: 1000
   sites:
     - name: core
       machines:

@@ -31,11 +31,11 @@ ArmedUpdateGate::~ArmedUpdateGate() {
   thread_.join();
 }
 
-AddressRouter ArmedUpdateGate::route_updates_of(std::string switch_name) {
-  return [this, name = std::move(switch_name)](Service service, const NodeSpec* client,
-                                               const NodeSpec&, const std::string& address) {
-    return service == Service::kSwitchControl && client->name == name ? add_route(address)
-                                                                      : address;
+AddressRouter ArmedUpdateGate::route_updates_of(NodeNames switch_names) {
+  return [this, names = std::move(switch_names)](Service service, const NodeSpec* client,
+                                                 const NodeSpec&, const std::string& address) {
+    return service == Service::kSwitchControl && names.contains(client->name) ? add_route(address)
+                                                                              : address;
   };
 }
 

@@ -11,15 +11,15 @@
 
 namespace zinnia::lab {
 
-// A TCP proxy between a switch and its controllers. On each connection it holds the first armed
+// A TCP proxy between switches and their controllers. On each connection it holds the first armed
 // placement, and all that follows it, until release_updates().
 class ArmedUpdateGate {
  public:
   ArmedUpdateGate() = default;
   ~ArmedUpdateGate();
 
-  // Routes the control connections of `switch_name` through the gate.
-  AddressRouter route_updates_of(std::string switch_name);
+  // Routes the control connections of `switch_names` through the gate.
+  AddressRouter route_updates_of(NodeNames switch_names);
 
   bool is_holding_update() const { return holding_; }
   void release_updates() { released_ = true; }

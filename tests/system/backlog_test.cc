@@ -11,7 +11,6 @@ namespace {
 // its links the smallest retention, 4 MiB.
 constexpr const char* kScenario = R"(
 topology:
-  failure_timeout_ms: 500
   sites:
     - name: core
       machines:
@@ -70,7 +69,7 @@ TEST_F(BacklogTest, RefusedPacketsAreCountedExactlyAndAnotherSliceLosesNothing) 
   EXPECT_EQ(read_vswitch().health(), proto::HEALTH_UNAVAILABLE);
   // Only `other` can deliver now.
   ASSERT_OK(wait_for_deliveries(500));
-  EXPECT_EQ(lab->get_api().get_slice("other")->health(), proto::HEALTH_PROTECTED);
+  ASSERT_OK(lab->wait_until_protected("other"));
 
   ASSERT_EQ(run_cli({"uncordon", "s4"}).exit_code, 0);
   ASSERT_OK(lab->wait_until_protected("acme"));

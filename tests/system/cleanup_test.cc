@@ -22,7 +22,6 @@ using ::testing::Pair;
 constexpr Duration kTimeout = 120s;
 constexpr const char* kScenario = R"(
 topology:
-  failure_timeout_ms: 600000
   sites:
     - name: core
       machines:

@@ -107,6 +107,15 @@ absl::Status ClusterTest::wait_for_move_state(uint64_t operation_id, proto::Move
   });
 }
 
+absl::Status ClusterTest::wait_for_primaries(const std::vector<std::string>& expected) {
+  return lab->wait_until([&]() -> absl::Status {
+    ZINNIA_ASSIGN_OR_RETURN(const proto::SliceView view, lab->get_api().get_slice("acme"));
+    return std::ranges::equal(view.vswitches(), expected, {}, &proto::VSwitchView::primary)
+               ? absl::OkStatus()
+               : absl::UnavailableError(view.ShortDebugString());
+  });
+}
+
 absl::Status ClusterTest::wait_for_deliveries(uint64_t count, Duration timeout) {
   const uint64_t expected = workload->get_progress().delivered + count;
   return wait_until(

@@ -20,8 +20,8 @@ extern const std::string kFirewallWithMeter;
 extern const std::string kChain;
 
 // A cluster of switches s1 to s5, a switch `small` with room for 100 flows, gateways gw1 and gw2,
-// and the slice `acme` with kFlowCount open flows. Its failure timeout outlasts any test, so a
-// paused switch is not replaced.
+// and the slice `acme` with kFlowCount open flows. With the default failure timeout, a busy
+// machine causes elections at any time.
 class ClusterTest : public ProgramTest {
  protected:
   void TearDown() override;
@@ -48,6 +48,9 @@ class ClusterTest : public ProgramTest {
   absl::StatusOr<uint64_t> start_move(const std::string& target, uint64_t copy_bytes_per_s);
   // Waits until the operation's first move is in `state`.
   absl::Status wait_for_move_state(uint64_t operation_id, proto::MoveView::State state);
+  // Waits until the vswitches of `acme` have these primaries. After a wrong suspicion, the planned
+  // primary takes over again by itself.
+  absl::Status wait_for_primaries(const std::vector<std::string>& expected);
   // Waits until `count` more packets have arrived.
   absl::Status wait_for_deliveries(uint64_t count, Duration timeout = 120s);
   // Waits until the slice's flow count has reached the controllers.
@@ -56,7 +59,7 @@ class ClusterTest : public ProgramTest {
   void expect_clean_traffic(uint64_t meter_count);
 
   // Parts of the scenario, in YAML, for start_cluster().
-  std::string topology_options = "failure_timeout_ms: 600000";
+  std::string topology_options;
   std::string traffic_options;
   // Between the clocks of consecutive machines.
   int clock_offset_s = 0;

@@ -6,6 +6,9 @@ namespace {
 
 class CommitTest : public ClusterTest {
  protected:
+  // The primary must stay on s1, and a paused backup must not be replaced.
+  CommitTest() { topology_options = "failure_timeout_ms: 600000"; }
+
   // Waits until the primary has processed at least `count` packets in all.
   absl::Status wait_for_processing(uint64_t count) {
     return lab->wait_until([&]() -> absl::Status {

@@ -28,6 +28,7 @@ TEST_F(ControllerFaultTest, RestartsWithCurrentOldAndEmptyDisksKeepEveryMove) {
   for (const auto& [name, target] : {std::pair{"c1", "s4"}, {"c2", "s5"}, {"c3", "s1"}}) {
     SCOPED_TRACE(name);
     ASSERT_OK(move_vswitch(target));
+    const uint64_t epoch = read_vswitch().epoch();
     if (name == kControllers[1]) {
       ASSERT_OK(get_cluster().restore_disk(name));
     }
@@ -35,7 +36,8 @@ TEST_F(ControllerFaultTest, RestartsWithCurrentOldAndEmptyDisksKeepEveryMove) {
     ASSERT_OK(lab->wait_until_recovered());
     const auto slice = lab->get_api(name).get_slice("acme");
     ASSERT_OK(slice);
-    EXPECT_EQ(slice->vswitches(0).primary(), target);
+    EXPECT_EQ(slice->vswitches(0).epoch(), epoch);
+    ASSERT_OK(wait_for_primaries({target}));
   }
   EXPECT_EQ(lab->get_api("c2").list_operations()->operations_size(), 3);
   EXPECT_EQ(check_traffic(), 0);
@@ -75,7 +77,7 @@ TEST_F(ControllerFaultTest, RestoreOfABackupOlderThanMovesAndARestartLosesNothin
   }
   ASSERT_OK(lab->wait_until_recovered());
   EXPECT_EQ(lab->get_api().list_operations()->operations_size(), 0);
-  EXPECT_EQ(read_vswitch().primary(), "s4");
+  ASSERT_OK(wait_for_primaries({"s4"}));
   EXPECT_EQ(read_vswitch().epoch(), epoch);
   ASSERT_OK(move_vswitch("s1"));
   EXPECT_EQ(check_traffic(), 0);
@@ -119,11 +121,12 @@ TEST_F(ControllerFaultTest, MinorityRefusesMovesWhileNewFlowsWork) {
   get_cluster().resume_node("c2");
   get_cluster().resume_node("c3");
   ASSERT_OK(lab->wait_until_recovered());
-  EXPECT_EQ(read_vswitch().primary(), "s1");
+  ASSERT_OK(wait_for_primaries({"s1"}));
   EXPECT_EQ(check_traffic(), 0);
 }
 
 TEST_F(ControllerFaultTest, PausedReplicasResumeWhileTheMajorityIsLost) {
+  prevent_wrong_suspicions();
   ASSERT_OK(start_traffic());
   // One backup alone allows no recovery.
   get_cluster().pause_node("s2");
@@ -140,7 +143,7 @@ TEST_F(ControllerFaultTest, PausedReplicasResumeWhileTheMajorityIsLost) {
   get_cluster().resume_node("c2");
   get_cluster().resume_node("c3");
   ASSERT_OK(lab->wait_until_recovered());
-  EXPECT_EQ(read_vswitch().primary(), "s1");
+  ASSERT_OK(wait_for_primaries({"s1"}));
   ASSERT_OK(move_vswitch("s4"));
   EXPECT_EQ(check_traffic(), 0);
 }
@@ -152,7 +155,7 @@ class ControllerKillTest : public FaultTest, public ::testing::WithParamInterfac
 };
 
 TEST_P(ControllerKillTest, AMoveCommitsWhicheverPhaseItDiesIn) {
-  ASSERT_OK(start_traffic(gate.route_updates_of("s1")));
+  ASSERT_OK(start_traffic(gate.route_updates_of({"s1", "s2", "s3"})));
   for (const auto& [state, target] : {std::pair{MoveView::STATE_ARMED, "s4"},
                                       {MoveView::STATE_QUEUED, "s5"},
                                       {MoveView::STATE_COPYING, "s1"},
@@ -168,7 +171,7 @@ TEST_P(ControllerKillTest, AMoveCommitsWhicheverPhaseItDiesIn) {
     ASSERT_OK(wait_for_move_state(*id, MoveView::STATE_COMMITTED));
     ASSERT_OK(get_cluster().restart_node(GetParam()));
     ASSERT_OK(lab->wait_until_recovered());
-    EXPECT_EQ(read_vswitch().primary(), target);
+    ASSERT_OK(wait_for_primaries({target}));
   }
   EXPECT_EQ(check_traffic(), 0);
 }

@@ -1,6 +1,8 @@
 // Crashes, pauses and partitions of switches. No fault of one machine may cost a packet.
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "system/armed_update_gate.h"
 #include "system/fault_test_base.h"
 
@@ -53,7 +55,7 @@ TEST_F(FailoverTest, FormerPrimaryRegainsAuthorityOnlyThroughAMove) {
     }
     ASSERT_OK(lab->wait_until_recovered());
     ASSERT_OK(wait_for_traffic());
-    EXPECT_EQ(read_vswitch().primary(), before.primary());
+    EXPECT_NE(read_vswitch().primary(), "s1");
     EXPECT_EQ(read_vswitch().epoch(), before.epoch());
     ASSERT_OK(move_vswitch("s1"));
   }
@@ -62,13 +64,23 @@ TEST_F(FailoverTest, FormerPrimaryRegainsAuthorityOnlyThroughAMove) {
 
 TEST_F(FailoverTest, PausedBackupsRaiseAnAlarmAndAreReplacedWithoutLoss) {
   traffic_options = "new_flows_per_s: 400";
+  prevent_wrong_suspicions();
   ASSERT_OK(start_traffic());
+  // The cordons delay the replacement, which would end the alarm between two reads.
+  for (const char* name : {"s4", "s5", "small"}) {
+    ASSERT_EQ(run_cli({"cordon", name}).exit_code, 0);
+  }
   get_cluster().pause_node("s2");
   get_cluster().pause_node("s3");
   ASSERT_OK(wait_for_vswitch([](const VSwitchView& view) {
     return view.health() == proto::HEALTH_UNAVAILABLE &&
-           ::testing::Value(view.detail(), HasSubstr("s2 on machine host2"));
+           ::testing::Value(view.detail(), ::testing::AllOf(HasSubstr("needs a backup"),
+                                                            HasSubstr("s2 on machine host2"),
+                                                            HasSubstr("s3 on machine host3")));
   }));
+  for (const char* name : {"s4", "s5"}) {
+    ASSERT_EQ(run_cli({"uncordon", name}).exit_code, 0);
+  }
   ASSERT_OK(wait_for_replacement("s2"));
   ASSERT_OK(wait_for_replacement("s3"));
   EXPECT_EQ(read_vswitch().primary(), "s1");
@@ -91,6 +103,7 @@ TEST_F(FailoverTest, PrimaryThatReachesOnlyItsBackupsIsReplaced) {
 }
 
 TEST_F(FailoverTest, LossOfTwoMachinesWaitsUntilAnOperatorAcceptsStateLoss) {
+  prevent_wrong_suspicions();
   ASSERT_OK(start_traffic());
   EXPECT_EQ(run_cli({"recover", "acme", "--accept-state-loss"}).exit_code, 4);
   get_cluster().kill_node("s2");
@@ -107,6 +120,24 @@ TEST_F(FailoverTest, LossOfTwoMachinesWaitsUntilAnOperatorAcceptsStateLoss) {
   ASSERT_OK(wait_for_deliveries(1000));
 }
 
+// Each parameter is the delay between the end of the pause and the crash.
+class SuccessorCrashTest : public FailoverTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(SuccessorCrashTest, CrashAfterAPauseOfThePrimaryLosesNothing) {
+  ASSERT_OK(start_traffic());
+  ASSERT_OK(wait_for_primaries({"s1"}));
+  get_cluster().pause_node("s1");
+  std::this_thread::sleep_for(60ms);
+  get_cluster().resume_node("s1");
+  std::this_thread::sleep_for(GetParam() * 1ms);
+  // Of two equal logs, that of the first backup wins the election.
+  get_cluster().kill_node("s2");
+  ASSERT_OK(wait_for_replacement("s2"));
+  EXPECT_EQ(check_traffic(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(DelaysInMs, SuccessorCrashTest, ::testing::Values(0, 30));
+
 enum class Isolation { kBothWays, kOneWay, kPause };
 
 class SplitBrainTest
@@ -119,7 +150,7 @@ class SplitBrainTest
 // A second writer would duplicate or reorder packets, lose flows or make the meter inexact.
 TEST_P(SplitBrainTest, PrimaryAndOneControllerAreCutOffWhileGatewaysReachThem) {
   const auto [state, isolation] = GetParam();
-  ASSERT_OK(start_traffic(gate.route_updates_of("s1")));
+  ASSERT_OK(start_traffic(gate.route_updates_of({"s1", "s2", "s3"})));
   if (state != MoveView::STATE_ARMED) {
     gate.release_updates();
   }

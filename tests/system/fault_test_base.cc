@@ -5,10 +5,12 @@
 namespace zinnia::lab {
 
 FaultTest::FaultTest() {
-  topology_options = "failure_timeout_ms: 500\n  emulate_network: true";
+  topology_options = "emulate_network: true";
   clock_offset_s = 3600;
   traffic_options = "new_flows_per_s: 100";
 }
+
+void FaultTest::prevent_wrong_suspicions() { topology_options += "\n  failure_timeout_ms: 1000"; }
 
 absl::Status FaultTest::start_traffic(const AddressRouter& route_address) {
   ZINNIA_RETURN_IF_ERROR(start_cluster(kFirewallWithMeter, route_address));

@@ -9,12 +9,15 @@ inline const std::vector<std::string> kControllers{"c1", "c2", "c3"};
 // Stretches the copy of the firewall and the meter to about 2 s.
 inline constexpr uint64_t kSlowCopyBytesPerS = 150'000;
 
-// A ClusterTest with failure detection, an emulated network and a steady rate of new flows. The
+// A ClusterTest with an emulated network and a steady rate of new flows. The
 // switches' clocks differ by more than the flows' timeouts.
 class FaultTest : public ClusterTest {
  protected:
   FaultTest();
 
+  // Call before the start of a test that fails two members, whose outcome depends on which member
+  // is the primary.
+  void prevent_wrong_suspicions();
   // Starts a cluster with the firewall and the meter, and its traffic.
   absl::Status start_traffic(const AddressRouter& route_address = {});
   Cluster& get_cluster() { return lab->get_cluster(); }
@@ -27,7 +30,7 @@ class FaultTest : public ClusterTest {
   absl::Status wait_for_traffic();
   // Ends the traffic. No flow state may be lost, and no packet duplicated or reordered. Returns the
   // number of lost packets.
-  uint64_t check_traffic();
+  [[nodiscard]] uint64_t check_traffic();
 };
 
 }  // namespace zinnia::lab

@@ -6,6 +6,9 @@ namespace {
 
 class HandoffTest : public ClusterTest {
  protected:
+  // Only the handoff may change the primary, although s1 is paused for seconds.
+  HandoffTest() { topology_options = "failure_timeout_ms: 600000"; }
+
   // Succeeds only after the handoff: until then s1 is the primary, and nothing passes without it.
   absl::Status check_traffic_flows_without_source() {
     lab->get_cluster().pause_node("s1");
@@ -20,7 +23,7 @@ class HandoffTest : public ClusterTest {
 };
 
 TEST_F(HandoffTest, AnArmedMoveCompletesWithEveryControllerPaused) {
-  ASSERT_OK(start_cluster(kFirewallWithMeter, gate.route_updates_of("s1")));
+  ASSERT_OK(start_cluster(kFirewallWithMeter, gate.route_updates_of({"s1"})));
   workload->start_traffic();
   const auto id = start_move("s4", 0);
   ASSERT_OK(id);

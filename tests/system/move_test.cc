@@ -5,7 +5,6 @@
 namespace zinnia::lab {
 namespace {
 
-using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
 // A copy at this rate outlasts any test.
@@ -18,15 +17,6 @@ class MoveTest : public ClusterTest {
     EXPECT_EQ(operation.state(), proto::OperationView::STATE_SUCCEEDED) << operation.DebugString();
     EXPECT_EQ(operation.moves_size(), move_count);
     ASSERT_OK(wait_for_deliveries(200));
-  }
-
-  std::vector<std::string> read_primaries() {
-    std::vector<std::string> primaries;
-    const proto::SliceView slice = read_slice();
-    for (const proto::VSwitchView& vswitch : slice.vswitches()) {
-      primaries.push_back(vswitch.primary());
-    }
-    return primaries;
   }
 
   // The slice's generation, then each vswitch's configuration version.
@@ -46,7 +36,7 @@ TEST_F(MoveTest, TheMeterIsExactAcrossMovesToNewFormerAndBackupSwitches) {
   workload->start_traffic();
   for (const char* target : {"s4", "s1", "s4", "s2", "s5"}) {
     expect_committed_move("acme/edge", target, 1);
-    EXPECT_THAT(read_primaries(), ElementsAre(target));
+    ASSERT_OK(wait_for_primaries({target}));
   }
   expect_clean_traffic(1);
 }
@@ -58,7 +48,7 @@ TEST_F(MoveTest, MovingOneVSwitchOfASeriesChangesNoConfiguration) {
   expect_committed_move("acme/count", "s4", 1);
   expect_committed_move("acme/filter", "s4", 1);
   expect_committed_move("acme/count", "s5", 1);
-  EXPECT_THAT(read_primaries(), ElementsAre("s4", "s5", "s1"));
+  ASSERT_OK(wait_for_primaries({"s4", "s5", "s1"}));
   EXPECT_EQ(read_config_versions(), versions);
   expect_clean_traffic(2);
 }
@@ -68,7 +58,7 @@ TEST_F(MoveTest, AWholeSliceMoves) {
   workload->start_traffic();
   for (const char* target : {"s4", "s5"}) {
     expect_committed_move("acme", target, 3);
-    EXPECT_THAT(read_primaries(), ElementsAre(target, target, target));
+    ASSERT_OK(wait_for_primaries({target, target, target}));
   }
   expect_clean_traffic(2);
 }
@@ -83,7 +73,7 @@ TEST_F(MoveTest, ACancelledMoveLeavesTheSliceInPlaceAndMovable) {
   const ProgramResult result = run_cli({"cancel", std::to_string(*id)});
   EXPECT_EQ(result.exit_code, 0) << result.error;
   ASSERT_OK(wait_for_move_state(*id, proto::MoveView::STATE_CANCELLED));
-  EXPECT_THAT(read_primaries(), ElementsAre("s1"));
+  ASSERT_OK(wait_for_primaries({"s1"}));
   expect_committed_move("acme", "s4", 1);
   expect_clean_traffic(1);
 }
@@ -99,7 +89,7 @@ TEST_F(MoveTest, AnUnknownFullOrGatewayTargetIsRefusedBeforeAnyCopy) {
     EXPECT_THAT(result.error, HasSubstr(cause));
   }
   EXPECT_EQ(query_cli<proto::MoveList>({"get", "moves"}).moves_size(), 0);
-  EXPECT_THAT(read_primaries(), ElementsAre("s1"));
+  ASSERT_OK(wait_for_primaries({"s1"}));
 }
 
 }  // namespace

@@ -14,7 +14,6 @@ using ::testing::HasSubstr;
 
 constexpr const char* kScenarioTemplate = R"(
 topology:
-  failure_timeout_ms: 500
   controllers: {machines: [east-host1, west-host1, edge-host]}
   sites:
     - {name: east, machines: [{name: east-host, count: 3, switches: [{name: e}]}]}
@@ -74,7 +73,7 @@ TEST_F(SiteLossTest, SiteDiversityKeepsEveryFlow) {
   ASSERT_OK(lose_east_site());
   ASSERT_OK(wait_for_vswitch([](const VSwitchView& view) { return view.primary() != "e1"; }));
   EXPECT_THAT(read_vswitch().primary(), is_in_west);
-  check_traffic();
+  EXPECT_EQ(check_traffic(), 0);
 }
 
 TEST_F(SiteLossTest, WithoutSiteDiversityTheVSwitchWaitsAndLosesNothingIfTheSiteReturns) {

@@ -72,6 +72,8 @@ TEST_F(SliceTest, CreatingAndDeletingANeighborDisturbsNothing) {
 }
 
 TEST_F(SliceTest, TheCliShowsSwitchesAndFlows) {
+  // The primary must stay on s1.
+  topology_options = "failure_timeout_ms: 600000";
   ASSERT_OK(start_cluster(kFirewall));
   EXPECT_EQ(query_cli<proto::ClusterStatus>({"status"}).connected_switch_count(), 8);
   EXPECT_EQ(query_cli<proto::SwitchList>({"get", "switches"}).switches_size(), 8);

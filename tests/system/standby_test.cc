@@ -29,7 +29,7 @@ TEST_F(StandbyTest, TwoLossesInTurnUseARunningStandbySwitch) {
   ASSERT_OK(replace_primary());
   ASSERT_OK(replace_primary());
   EXPECT_FALSE(query_cli<proto::SwitchView>({"get", "switch", "s5"}).standby());
-  check_traffic();
+  EXPECT_EQ(check_traffic(), 0);
 }
 
 TEST_F(StandbyTest, OneLossIsRepairedWithEveryStandbySwitchStopped) {
