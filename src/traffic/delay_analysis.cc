@@ -90,6 +90,38 @@ uint32_t compute_baseline_median(const proto::DelayRecord& record, const Window&
              : get_bin_maximum(*std::ranges::min_element(record.histogram_bins()));
 }
 
+// Calls visit(interval start, median ticks) for each interval from `earliest` on, until it returns
+// false. Records with only the medians give the same calls as complete ones.
+template <typename Visit>
+void visit_medians(const proto::DelayRecord& record, Time earliest, Visit visit) {
+  const auto& intervals = record.histogram_intervals();
+  auto interval =
+      std::lower_bound(intervals.begin(), intervals.end(), earliest / kHistogramInterval);
+  for (; interval != intervals.end();
+       interval = std::upper_bound(interval, intervals.end(), *interval)) {
+    const Time begin = *interval * kHistogramInterval;
+    if (!visit(begin, sum_bins(record, begin, begin + 1ns).get_percentile(0.5))) {
+      return;
+    }
+  }
+}
+
+// Over the intervals in `window`, or over all of them for a stream that started later.
+uint32_t compute_median_of_medians(const proto::DelayRecord& record, const Window& window) {
+  Histogram medians;
+  bool started_in_window = false;
+  visit_medians(record, window.begin + kHistogramInterval - 1ns, [&](Time begin, uint32_t ticks) {
+    if (begin + kHistogramInterval <= window.end) {
+      started_in_window = true;
+    } else if (started_in_window) {
+      return false;
+    }
+    medians.add_delay(ticks, 1);
+    return true;
+  });
+  return medians.get_percentile(0.5);
+}
+
 // Histograms of excess delay, one for each second of a window.
 class SecondHistograms {
  public:
@@ -188,7 +220,8 @@ ExcessAnalysis::ExcessAnalysis(const proto::TrafficResults& results, const Basel
   for (const proto::ReceiverRecord& receiver : results.receivers()) {
     const proto::StreamId& id = receiver.stream();
     streams_.push_back({&receiver, senders[id.SerializeAsString()],
-                        compute_baseline_median(receiver.delays(), baseline.window)});
+                        compute_baseline_median(receiver.delays(), baseline.window),
+                        compute_median_of_medians(receiver.delays(), baseline.window)});
     std::ranges::copy_if(baseline.additions, std::back_inserter(streams_.back().additions),
                          [&](const AddedPropagation& addition) {
                            return addition.path == id.path() &&
@@ -258,18 +291,15 @@ Time ExcessAnalysis::find_recovery_time(Time earliest) const {
   Time recovery_time = earliest;
   for (const Stream& stream : streams_) {
     const proto::DelayRecord& delays = stream.receiver->delays();
-    const auto& intervals = delays.histogram_intervals();
-    for (auto interval =
-             std::lower_bound(intervals.begin(), intervals.end(), earliest / kHistogramInterval);
-         interval != intervals.end();
-         interval = std::upper_bound(interval, intervals.end(), *interval)) {
-      const Time begin = *interval * kHistogramInterval;
-      const Duration median = sum_bins(delays, begin, begin + 1ns).get_percentile(0.5) * kTick;
-      if (median <= stream.get_baseline_ticks(begin) * kTick * 5 / 4 + 1ms) {
-        break;
+    const uint32_t usual_ticks = stream.interval_median_ticks;
+    visit_medians(delays, earliest, [&](Time begin, uint32_t ticks) {
+      const uint32_t added_ticks = stream.get_baseline_ticks(begin) - stream.median_ticks;
+      if (ticks * kTick <= (usual_ticks + added_ticks) * kTick * 5 / 4 + 1ms) {
+        return false;
       }
       recovery_time = std::max(recovery_time, begin + kHistogramInterval);
-    }
+      return true;
+    });
   }
   return recovery_time;
 }

@@ -71,6 +71,8 @@ class ExcessAnalysis {
     const proto::ReceiverRecord* receiver = nullptr;
     const proto::SenderRecord* sender = nullptr;
     uint32_t median_ticks = 0;
+    // The median of the intervals' medians, which find_recovery_time() compares them with.
+    uint32_t interval_median_ticks = 0;
     std::vector<AddedPropagation> additions;
   };
 

@@ -68,6 +68,17 @@ TEST(DelayRecorderTest, BinsAreContiguousAndWithinThreePercent) {
   }
 }
 
+TEST(RecoveryTimeTest, StreamWithJitterThatStartsAfterTheBaselineRecoversFromItsBacklog) {
+  proto::TrafficResults results;
+  add_stream(results, 0, [](Time time) -> std::optional<Duration> {
+    if (time < 2s) {
+      return std::nullopt;
+    }
+    return time < 4s ? 500ms : time % 1ms == 0s ? 100us : 5ms;
+  });
+  EXPECT_EQ(ExcessAnalysis(results, {.window = {0s, 1s}}).find_recovery_time(3s), 4s);
+}
+
 TEST(SequenceTrackerTest, PacketAfterALongGapIsNotADuplicate) {
   constexpr uint64_t kModulus = 1U << kSequenceBits;
   SequenceTracker tracker;
