@@ -1,5 +1,7 @@
 #include "replication/output_recovery.h"
 
+#include "replication/record_end.h"
+
 namespace zinnia {
 
 OutputRecovery::OutputRecovery(const VSwitchContext& context, ReplicaLog& log,
@@ -50,12 +52,13 @@ void OutputRecovery::collect_recipes() {
   const ByteQueue& bytes = log_.get_bytes();
   ByteVector& record = context_.slice.local.record;
   for (uint64_t position = log_.get_recipe_floor(); position < prefix_.position;
-       position += kRecordHeaderSize + record.size()) {
-    record.resize(bytes.read_record_size(position) - kRecordHeaderSize);
-    bytes.read(position + kRecordHeaderSize, record);
+       position += record.size()) {
+    record.resize(find_record_end(bytes, position, prefix_.position) - position);
+    bytes.read(position, record);
     ByteReader reader(record);
+    reader.read_bytes(kRecordHeaderSize);
     if (reader.read_object<RecordHeader>().type == RecordType::kBatch) {
-      add_recipes(parse_batch(reader)->recipes);
+      add_recipes(parse_batch(reader).value_or(BatchRecord{}).recipes);
     }
   }
   for (auto& [serial, input] : inputs_) {

@@ -1,5 +1,7 @@
 #include "replication/output_retention.h"
 
+#include "replication/record_end.h"
+
 namespace zinnia {
 namespace {
 
@@ -116,7 +118,7 @@ Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time
     }
     uint64_t end = known.begin;
     while (end < std::min({known.end, output.unsettled_end, known.begin + kLiteralBytesPerTurn})) {
-      end += queue.get_bytes().read_record_size(end);
+      end = find_record_end(queue.get_bytes(), end, known.end);
     }
     literals.push_back({port, static_cast<uint32_t>(end - known.begin), known.begin});
     output.literal_end = end;

@@ -272,6 +272,16 @@ void run_failover_input(Bytes input) {
 
 std::vector<ByteVector> make_failover_seeds() {
   std::vector<ByteVector> seeds(1);
+  // Record lengths in the input from which outputs are rebuilt, and in the log.
+  for (const MessageType type : {MessageType::kRangeData, MessageType::kLogData}) {
+    const size_t header_size =
+        type == MessageType::kRangeData ? sizeof(RangeHeader) : sizeof(LogDataHeader);
+    ByteVector& seed = seeds.emplace_back(1, 1);
+    for (size_t index = 0; index < 4; ++index) {
+      append_step(seed, index * MessageEditor::kMessageTypeCount + static_cast<size_t>(type) - 1,
+                  ByteVector{static_cast<uint8_t>(header_size + sizeof(SegmentHeader)), 0, 2, 1});
+    }
+  }
   for (uint8_t type = 0; type < MessageEditor::kMessageTypeCount; ++type) {
     for (uint8_t offset = 8; offset < 112; offset += 8) {
       append_step(seeds.emplace_back(1, offset), type,
