@@ -35,7 +35,9 @@ bool Replica::handle_message(MessageType type, Bytes body, Address sender, Time 
 }
 
 bool Replica::admit_message(const ReplicaHeader& header, Address sender) {
-  if (header.view.epoch < std::max<Epoch>(desired_.placement.fence_epoch(), 1)) {
+  // A checkpoint stores 32 bits of the term.
+  if (header.view.term > UINT32_MAX ||
+      header.view.epoch < std::max<Epoch>(desired_.placement.fence_epoch(), 1)) {
     return false;
   }
   if (election_.is_past(header.view)) {
