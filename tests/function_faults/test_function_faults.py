@@ -47,7 +47,8 @@ def wait_for_log(cluster, switch, text):
 def test_a_contained_fault_drops_only_its_packet(cluster, create_slice, payload, cause):
     tenant = create_slice(METER)
     primary = tenant.get_vswitch()["primary"]
-    packets = [create_packet(port, b"valid" if port % 20 else payload) for port in range(1001, 1100)]
+    packets = [create_packet(port, b"valid" if port % 20 else payload)
+               for port in range(1001, 1100)]
     valid_packets = [packet for packet in packets if packet.load != payload]
     with tenant.expect_drops("function_fault", 4):
         tenant.lan.send_packets(*packets)
