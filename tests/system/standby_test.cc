@@ -19,7 +19,8 @@ class StandbyTest : public FaultTest {
   }
   proto::OperationView consolidate_site() {
     EXPECT_EQ(wait_for_load_report(), absl::OkStatus());
-    return query_cli<proto::OperationView>({"consolidate"});
+    EXPECT_EQ(run_cli({"consolidate"}).exit_code, 0);
+    return lab->get_api().list_operations().value().operations(0);
   }
 };
 
