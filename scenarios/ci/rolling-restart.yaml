@@ -1,16 +1,16 @@
 version: 1
-description: The rolling upgrade of docs/runbooks.md, under load. Every controller and switch restarts.
+description: The rolling upgrade of docs/runbooks.md, under load. Every process restarts.
 topology:
   sites:
     - name: core
       machines:
         - {name: host, count: 4, switches: [{name: s, count: 2}]}
-        - {name: edge, switches: [{name: gw, gateway: true}]}
+        - {name: edge, count: 2, switches: [{name: gw, gateway: true}]}
 tenants:
   - count: 4
     slice:
       name: tenant
-      attachments: [{name: lan, gateway: gw}, {name: wan, gateway: gw}]
+      attachments: [{name: lan, site: core}, {name: wan, site: core}]
       vswitches:
         - name: filter
           functions:
@@ -35,3 +35,9 @@ events:
   - {name: drain4, after: uncordon3, when_protected: true, operation: {drain: {of: {machine: host4}}}}
   - {name: restart4, after: drain4, when_protected: true, restart: {target: {name: s8}, scope: machine}}
   - {name: uncordon4, after: restart4, when_protected: true, operation: {uncordon: {machine: host4}}}
+  - {name: drain5, after: uncordon4, when_protected: true, operation: {drain: {of: {machine: edge1}}}}
+  - {name: restart5, after: drain5, when_protected: true, restart: {target: {name: gw1}, scope: machine}}
+  - {name: uncordon5, after: restart5, when_protected: true, operation: {uncordon: {machine: edge1}}}
+  - {name: drain6, after: uncordon5, when_protected: true, operation: {drain: {of: {machine: edge2}}}}
+  - {name: restart6, after: drain6, when_protected: true, restart: {target: {name: gw2}, scope: machine}}
+  - {name: uncordon6, after: restart6, when_protected: true, operation: {uncordon: {machine: edge2}}}

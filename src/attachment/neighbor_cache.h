@@ -40,6 +40,11 @@ class NeighborCache {
   void learn_address(const HostAddress& neighbor, const MacAddress& mac_address, bool may_create,
                      Time now);
 
+  // The most recently used bindings, in at most 600 bytes, for learn_entries() at another gateway.
+  std::string encode_recent_entries() const;
+  void learn_entries(Bytes encoded, Time now);
+  void drop_waiting_frames();
+
   // Repeats requests and ends resolutions that have failed.
   void run_timers(Time now);
   Time get_deadline() const {

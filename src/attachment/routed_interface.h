@@ -47,6 +47,8 @@ class RoutedInterface {
   // removes what it has written, and may append what it could not write.
   ByteVector& get_output() { return output_; }
 
+  NeighborCache& get_neighbors() { return neighbors_; }
+
  private:
   bool is_own_address(const HostAddress& address) const;
   bool is_proxied(const HostAddress& address) const;

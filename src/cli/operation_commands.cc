@@ -66,9 +66,10 @@ void add_move_command(CommandTable& commands) {
     return run_operation(options->operation, client, console);
   };
   CLI::App& move = commands.add_command(
-      "move", "Move a slice or a vswitch to another switch while traffic flows", {run_move});
+      "move", "Move a slice, a vswitch or an attachment to another switch while traffic flows",
+      {run_move});
   add_vswitch_argument(move, *request->mutable_slice(), *request->mutable_vswitch());
-  move.add_option("--to", *request->mutable_to(), "The new primary")
+  move.add_option("--to", *request->mutable_to(), "The new primary or gateway")
       ->type_name("SWITCH")
       ->required()
       ->check(make_name_validator());

@@ -66,10 +66,10 @@ absl::StatusOr<std::vector<SliceDocument>> load_slice_files(const std::vector<st
     }
     for (int index = 0; index < document.spec.attachments_size(); ++index) {
       const proto::AttachmentSpec& attachment = document.spec.attachments(index);
-      if (const auto conflict = claims[attachment.gateway()].add_claim(
-              *parse_claim(attachment), fmt::format("slice \"{}\"", document.spec.name()))) {
+      if (const auto conflict = add_named_claims(
+              claims, attachment, fmt::format("slice \"{}\"", document.spec.name()))) {
         return document.source.locate_error(absl::InvalidArgumentError(fmt::format(
-            "attachments[{}].{} at gateway {}", index, *conflict, attachment.gateway())));
+            "attachments[{}].{} at gateway {}", index, conflict->description, conflict->gateway)));
       }
     }
   }

@@ -150,9 +150,10 @@ void print_slice_details(const proto::DescribeSliceOutput& description, Console&
          view.active_move_id() == 0 ? "" : to_string(view.active_move_id()), view.detail()});
   }
   console.print_section("Vswitches", vswitches);
-  std::vector<Row> attachments{{"NAME", "GATEWAY", "READY", "DETAIL"}};
+  std::vector<Row> attachments{{"NAME", "GATEWAY", "STANDBYS", "READY", "DETAIL"}};
   for (const proto::AttachmentView& view : slice.attachments()) {
-    attachments.push_back({view.name(), view.gateway(), format_bool(view.ready()), view.detail()});
+    attachments.push_back({view.name(), view.gateway(), absl::StrJoin(view.standbys(), ","),
+                           format_bool(view.ready()), view.detail()});
   }
   console.print_section("Attachments", attachments);
   if (description.has_statistics()) {

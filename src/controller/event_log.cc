@@ -90,15 +90,21 @@ void add_vswitch_events(const proto::VSwitchRecord& vswitch, const std::string& 
   }
 }
 
-void add_stalled_link_events(const proto::AttachmentRecord& attachment,
-                             std::vector<ImpliedEvent>& events) {
+void add_attachment_events(const proto::AttachmentRecord& attachment,
+                           std::vector<ImpliedEvent>& events) {
   const proto::AttachmentSpec& spec = attachment.update().spec();
   for (const std::string& stalled_path : attachment.stalled_paths()) {
-    proto::ClusterEvent& event =
-        add_event(events, "LinkStalled", stalled_path,
-                  fmt::format("{}/{}: {}", attachment.slice_name(), spec.name(), stalled_path));
-    event.set_slice(attachment.slice_name());
-    event.set_switch_name(spec.gateway());
+    add_event(events, "LinkStalled", stalled_path,
+              fmt::format("{}/{}: {}", attachment.slice_name(), spec.name(), stalled_path));
+  }
+  if (attachment.takeover_count() != 0) {
+    add_event(events, "GatewayTakeover", attachment.takeover_count(),
+              fmt::format("{}/{}: gateway {} has taken over from {}", attachment.slice_name(),
+                          spec.name(), spec.gateway(), attachment.replaced_gateway()));
+  }
+  for (ImpliedEvent& implied : events) {
+    implied.event.set_slice(attachment.slice_name());
+    implied.event.set_switch_name(spec.gateway());
   }
 }
 
@@ -142,7 +148,7 @@ std::vector<ImpliedEvent> list_implied_events(const proto::StoreRecord& record,
   } else if (record.has_vswitch()) {
     add_vswitch_events(record.vswitch(), vswitch_name, events);
   } else if (record.has_attachment()) {
-    add_stalled_link_events(record.attachment(), events);
+    add_attachment_events(record.attachment(), events);
   } else if (record.has_move()) {
     add_move_event(record.move(), events);
   } else if (record.has_operation()) {

@@ -208,7 +208,8 @@ Time PrimaryTerm::run_control(Time now) {
     return kNever;
   }
   return std::min({config_poll_time_, gate_ != nullptr ? gate_->survey_paths(now) : kNever,
-                   transfer_.run(*shipper_, gate_ == nullptr, now)});
+                   transfer_.run(*shipper_, gate_ == nullptr, now),
+                   transfer_.get_successor_id() == 0 ? arbiter_.run(*primary_, now) : kNever});
 }
 
 ReplicaId PrimaryTerm::get_ready_successor_id() const {

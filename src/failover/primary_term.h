@@ -1,5 +1,6 @@
 #pragma once
 
+#include "failover/gateway_arbiter.h"
 #include "failover/handoff_gate.h"
 #include "failover/transfer_policy.h"
 #include "replication/primary.h"
@@ -19,6 +20,9 @@ class PrimaryTerm {
   void handle_log_ack(const LogAckHeader& header, const Ack& ack, Time now);
   void handle_link_message(const LinkMessage& message, Time now);
   void handle_survey_reply(const ReplicaHeader& header, ByteReader reader);
+  void handle_gateway_message(const proto::GatewayMessage& message, Time now) {
+    arbiter_.handle_message(message, now);
+  }
 
   // Both return the next deadline. run() handles packets and the log.
   Time run(Time now);
@@ -59,6 +63,7 @@ class PrimaryTerm {
   std::unique_ptr<HandoffGate> gate_;
   uint64_t last_series_ = 0;
   TransferPolicy transfer_;
+  GatewayArbiter arbiter_{context_, log_};
   // While a new configuration waits for the followers: when it is applied regardless, and when
   // they are next polled. Otherwise kNever.
   Time config_deadline_ = kNever;

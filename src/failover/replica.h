@@ -39,7 +39,7 @@ class Replica {
   const ReplicaLog& get_log() const { return log_; }
   const SnapshotExchange& get_snapshots() const { return snapshots_; }
   // Null unless the role is primary.
-  const PrimaryTerm* get_term() const { return term_.get(); }
+  PrimaryTerm* get_term() const { return term_.get(); }
   proto::ReplicaStatus build_status() const;
 
   void list_hot_memory(WorkingSet& set) const;

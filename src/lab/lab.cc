@@ -8,6 +8,7 @@
 #include "config/scalar_text.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
+#include "spec/attachment_spec.h"
 
 namespace zinnia::lab {
 namespace {
@@ -116,7 +117,8 @@ proto::SliceSpec Lab::assign_sockets(proto::SliceSpec slice) {
   for (proto::AttachmentSpec& attachment : *slice.mutable_attachments()) {
     if (!attachment.has_tap() && !attachment.has_vxlan() && attachment.stream().listen().empty()) {
       attachment.mutable_stream()->set_listen(
-          cluster_->get_attachment_socket(slice.name(), attachment.name()));
+          cluster_->get_attachment_socket(slice.name(), attachment.name()) +
+          (is_movable(attachment) ? ".{gateway}" : ""));
     }
   }
   return slice;

@@ -36,6 +36,9 @@ class PatternResolver {
           resolve_pattern("gateway", NodeSpec::Kind::kGateway, &NodeSpec::name,
                           *slice.mutable_attachments(index)->mutable_gateway(),
                           absl::StrCat(path, ".attachments[", index, "].gateway")));
+      ZINNIA_RETURN_IF_ERROR(
+          resolve_gateways(*slice.mutable_attachments(index),
+                           absl::StrCat(path, ".attachments[", index, "].gateways")));
     }
     for (int index = 0; index < slice.vswitches_size(); ++index) {
       proto::VSwitchSpec& vswitch = *slice.mutable_vswitches(index);
@@ -54,6 +57,22 @@ class PatternResolver {
     std::vector<std::string> names;
     size_t use_count = 0;
   };
+
+  // A pattern stands for all its matches, of which each in turn comes first.
+  absl::Status resolve_gateways(proto::AttachmentSpec& attachment, const std::string& path) {
+    for (const std::string& pattern : std::exchange(*attachment.mutable_gateways(), {})) {
+      std::string first = pattern;
+      ZINNIA_RETURN_IF_ERROR(
+          resolve_pattern("gateway", NodeSpec::Kind::kGateway, &NodeSpec::name, first, path));
+      attachment.add_gateways(first);
+      for (const std::string& name : matches_[{"gateway", pattern}].names) {
+        if (name != first) {
+          attachment.add_gateways(name);
+        }
+      }
+    }
+    return absl::OkStatus();
+  }
 
   absl::Status resolve_pattern(const std::string& noun, NodeSpec::Kind kind,
                                std::string NodeSpec::* field, std::string& pattern,

@@ -1,10 +1,12 @@
 #include "lab/workload.h"
 
+#include <absl/strings/str_join.h>
 #include <algorithm>
 
 #include "lab/firewall_check.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
+#include "spec/attachment_spec.h"
 #include "spec/slice_defaults.h"
 
 namespace zinnia::lab {
@@ -16,12 +18,26 @@ bool is_deleted_by_event(const Scenario& scenario, const std::string& slice) {
   });
 }
 
+// Returns the socket of each gateway of `attachment`, separated by commas.
+std::string list_sockets(const proto::AttachmentSpec& attachment,
+                         const std::vector<NodeSpec>& nodes) {
+  std::vector<std::string> sockets;
+  for (const NodeSpec& node : nodes) {
+    if (node.kind == NodeSpec::Kind::kGateway &&
+        (node.site == attachment.site() ||
+         std::ranges::count(attachment.gateways(), node.name) != 0)) {
+      sockets.push_back(localize_spec(attachment, node.name).stream().listen());
+    }
+  }
+  return sockets.empty() ? attachment.stream().listen() : absl::StrJoin(sockets, ",");
+}
+
 proto::TenantTraffic make_tenant_traffic(uint32_t id, const proto::Tenant& tenant,
-                                         const proto::SliceSpec& slice) {
+                                         const proto::SliceSpec& slice,
+                                         const std::vector<NodeSpec>& nodes) {
   const auto find_socket = [&](const std::string& name) {
-    return std::ranges::find(slice.attachments(), name, &proto::AttachmentSpec::name)
-        ->stream()
-        .listen();
+    return list_sockets(*std::ranges::find(slice.attachments(), name, &proto::AttachmentSpec::name),
+                        nodes);
   };
   proto::TenantTraffic traffic;
   traffic.set_id(id);
@@ -191,7 +207,8 @@ absl::StatusOr<std::shared_ptr<Workload::Group>> Workload::open_group(
     const uint32_t id = ids_by_slice_[tenant->slice().name()] = ++last_tenant_id_;
     group->tenants_by_id[id] = tenant;
     initial_placements_.push_back({id, view, {tenant->paths().begin(), tenant->paths().end()}});
-    traffic.push_back(make_tenant_traffic(id, *tenant, lab_.assign_sockets(tenant->slice())));
+    traffic.push_back(make_tenant_traffic(id, *tenant, lab_.assign_sockets(tenant->slice()),
+                                          lab_.get_cluster().get_nodes()));
   }
   const Scenario& scenario = lab_.get_scenario();
   ZINNIA_ASSIGN_OR_RETURN(

@@ -17,6 +17,11 @@ std::vector<Address> ForwardingTable::list_members(EndpointId endpoint_id) const
   return entry == memberships_.end() ? std::vector<Address>() : entry->second.addresses;
 }
 
+bool ForwardingTable::is_movable_attachment(EndpointId endpoint_id) const {
+  const auto entry = memberships_.find(endpoint_id);
+  return entry != memberships_.end() && entry->second.is_movable_attachment;
+}
+
 void ForwardingTable::update_location(EndpointId endpoint_id, const Location& location) {
   if (location.view > get_location(endpoint_id).view) {
     locations_[endpoint_id] = location;
@@ -41,7 +46,10 @@ void ForwardingTable::apply_entry(const proto::ForwardingEntry& entry) {
     membership.addresses.push_back({address});
   }
   membership.fence.version = entry.version();
-  if (std::exchange(membership.fence.epoch, entry.fence_epoch()) != entry.fence_epoch()) {
+  const bool was_movable =
+      std::exchange(membership.is_movable_attachment, entry.is_movable_attachment());
+  if (std::exchange(membership.fence.epoch, entry.fence_epoch()) != entry.fence_epoch() ||
+      was_movable != entry.is_movable_attachment()) {
     listener_(entry.endpoint_id());
   }
 }

@@ -35,6 +35,7 @@ class ForwardingTable {
   Fence get_fence(EndpointId endpoint_id) const;
   // The switches that may become the endpoint's primary.
   std::vector<Address> list_members(EndpointId endpoint_id) const;
+  bool is_movable_attachment(EndpointId endpoint_id) const;
 
   void update_location(EndpointId endpoint_id, const Location& location);
   void apply_redirect(const Redirect& redirect);
@@ -49,6 +50,7 @@ class ForwardingTable {
   struct Membership {
     Fence fence;
     std::vector<Address> addresses;
+    bool is_movable_attachment = false;
   };
 
   absl::flat_hash_map<EndpointId, Location> locations_;

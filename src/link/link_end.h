@@ -38,6 +38,8 @@ struct LinkEnd {
 };
 
 inline constexpr uint64_t kMinRetention = uint64_t{4} << 20;
+// More than any link retains. It bounds the memory that a malformed message could claim.
+inline constexpr uint64_t kMaxRetainedBytes = uint64_t{8} << 30;
 
 // The bytes that may wait at an ingress or at a router's port: half a second at the contracted
 // rate.

@@ -112,6 +112,7 @@ enum class MessageType : uint16_t {
   kSnapshotData,     // SnapshotHeader, SegmentHeader, bytes
   kSnapshotAck,      // SnapshotHeader, AckHeader, AckRange...
   kQuarantine,       // Quarantine
+  kGateway,          // proto::GatewayMessage
 };
 
 struct MessageHeader {

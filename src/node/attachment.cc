@@ -1,6 +1,7 @@
 #include "node/attachment.h"
 
 #include "attachment/records.h"
+#include "node/attachment_role.h"
 
 namespace zinnia {
 namespace {
@@ -28,18 +29,22 @@ std::string serialize_port(proto::AttachmentSpec spec) {
   spec.clear_proxy_prefixes();
   spec.clear_mac_address();
   spec.clear_mtu();
+  spec.set_site(is_movable(spec) ? "any" : "");
+  spec.clear_gateways();
   return spec.SerializeAsString();
 }
 
 }  // namespace
 
-Attachment::Attachment(SliceContext& slice, EndpointId id, EndpointCounters& counters, Host& host,
-                       proto::SwitchMessage& report)
+Attachment::Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
+                       EndpointCounters& counters, Host& host, proto::SwitchMessage& report)
     : slice_(slice),
+      transfers_(transfers),
       id_(id),
       counters_(counters),
       host_(host),
       report_(report),
+      end_{.id = id},
       captures_(slice.local.scheduler),
       task_(
           slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); },
@@ -62,19 +67,68 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
     byte_limit_ = create_limit(static_cast<double>(limits_.bits_per_s()) / 8,
                                kMinBurstPackets * kMaxPacketSize);
   }
-  update_link({update.port().link_id(),
-               id_,
-               update.port().peer_id(),
-               0,
-               update.generation(),
-               {update.epoch(), 0}});
+  if (!is_movable(spec_)) {
+    role_.reset();
+  } else if (role_ == nullptr) {
+    role_ = std::make_unique<AttachmentRole>(*this, transfers_, version_);
+  }
+  set_port(update.port(), version_);
+  const View view{update.epoch(), update.term()};
+  if (role_ == nullptr ||
+      (!update.is_observed() && may_start_view(view) &&
+       std::ranges::equal(view_string(update.incarnation()), slice_.local.incarnation))) {
+    start_view(view, update.generation());
+  } else if (link_ != nullptr) {
+    update_link();
+  }
+  if (role_ != nullptr) {
+    role_->follow_location();
+    role_->apply_update(update);
+  }
   task_.wake();
 }
 
-void Attachment::update_link(LinkEnd end) {
-  has_peer_change_ = false;
+void Attachment::set_port(const proto::Port& port, uint64_t version) {
+  if (version >= port_version_) {
+    port_version_ = version;
+    end_.link_id = port.link_id();
+    end_.peer_id = port.peer_id();
+  }
+}
+
+bool Attachment::may_start_view(const View& view) const {
+  return view > end_.view && view >= slice_.forwarding.get_location(id_).view;
+}
+
+void Attachment::start_view(const View& view, uint32_t generation) {
+  end_.view = view;
+  end_.generation = generation;
+  update_link();
+  if (role_ != nullptr) {
+    role_->handle_activation();
+  }
+  if (!interface_.has_value()) {
+    update_routing();
+  }
+}
+
+std::unique_ptr<LinkPort> Attachment::take_link() {
+  if (interface_.has_value()) {
+    interface_->get_neighbors().drop_waiting_frames();
+    interface_.reset();
+  }
   is_report_due_ = true;
+  return std::move(link_);
+}
+
+void Attachment::update_link() {
+  is_report_due_ = true;
+  LinkEnd end = end_;
   end.peer_generation = slice_.forwarding.get_location(end.peer_id).generation;
+  if (link_ != nullptr && link_->get_end().peer_id == end.peer_id) {
+    // The source of a handoff may have known a later one.
+    end.peer_generation = std::max(end.peer_generation, link_->get_end().peer_generation);
+  }
   if (link_ == nullptr || link_->get_end().link_id != end.link_id ||
       link_->get_end().generation != end.generation ||
       link_->get_end().is_reset_by(end.peer_generation)) {
@@ -89,15 +143,20 @@ void Attachment::update_link(LinkEnd end) {
   link_->follow_fence();
 }
 
-RangeSource Attachment::find_outputs(const LinkStreamId& stream) const {
-  return link_->get_end().get_output_id() == stream ? link_->get_sender().get_range_source()
-                                                    : RangeSource{};
+std::optional<RangeSource> Attachment::find_outputs(const LinkStreamId& stream) const {
+  if (role_ != nullptr && role_->is_fetching()) {
+    return std::nullopt;
+  }
+  const LinkPort* link = link_ != nullptr ? link_.get() : role_->get_former_link();
+  return link != nullptr && link->get_end().get_output_id() == stream
+             ? link->get_sender().get_range_source()
+             : RangeSource{};
 }
 
 void Attachment::update_routing() {
   // The controller has validated the specification.
   RoutingConfig config = parse_routing_config(spec_, id_).value_or(RoutingConfig{});
-  if (config.addresses.empty()) {
+  if (config.addresses.empty() || link_ == nullptr) {
     interface_.reset();
   } else if (!interface_.has_value()) {
     interface_.emplace(std::move(config), counters_.drops);
@@ -110,13 +169,19 @@ void Attachment::update_routing() {
 }
 
 void Attachment::handle_forwarding_change(EndpointId endpoint_id) {
-  if (link_ != nullptr && endpoint_id == link_->get_end().peer_id) {
+  if (endpoint_id == end_.peer_id || endpoint_id == id_) {
     has_peer_change_ = true;
     task_.wake();
   }
 }
 
 void Attachment::handle_ingress(Bytes records, Time now) {
+  task_.wake();
+  if (link_ == nullptr) {
+    role_->hold_ingress(records);
+    return;
+  }
+  last_ingress_time_ = now;
   captures_.record_frames(records, false, now);
   for (std::optional<TokenBucket>* limit : {&packet_limit_, &byte_limit_}) {
     if (limit->has_value()) {
@@ -146,12 +211,20 @@ void Attachment::handle_ingress(Bytes records, Time now) {
       }
     }
   }
-  task_.wake();
 }
 
 void Attachment::handle_link_message(const LinkMessage& message, Time now) {
-  if (message.header.link_id == link_->get_end().link_id) {
+  if (link_ == nullptr) {
+    role_->handle_link_message(message, now);
+  } else if (message.header.link_id == link_->get_end().link_id) {
     link_->handle_message(message, now);
+  }
+  task_.wake();
+}
+
+void Attachment::handle_gateway_message(const proto::GatewayMessage& message, Time now) {
+  if (role_ != nullptr) {
+    role_->handle_message(message, now);
     task_.wake();
   }
 }
@@ -181,6 +254,9 @@ Time Attachment::open_port(Time now) {
     const absl::Status status = host_.open_attachment(id_, spec_);
     needs_close_ = true;
     is_open_ = status.ok();
+    if (role_ != nullptr) {
+      role_->handle_port_opened();
+    }
     if (is_open_ && interface_.has_value()) {
       interface_->announce_addresses();
     }
@@ -228,7 +304,8 @@ bool Attachment::write_egress(Time now) {
       }
       interface_->get_output() = {};
     }
-    if (!receiver.peek_packets(frame_budget, batch)) {
+    if ((role_ != nullptr && !role_->may_take_egress()) ||
+        !receiver.peek_packets(frame_budget, batch)) {
       break;
     }
     if (interface_.has_value()) {
@@ -252,28 +329,41 @@ bool Attachment::write_egress(Time now) {
   return byte_count >= kEgressBytesPerTurn || frame_budget == 0;
 }
 
-Time Attachment::run(Time now) {
-  const Time open_deadline = open_port(now);
-  if (has_peer_change_) {
-    update_link(link_->get_end());
-  }
+Time Attachment::run_link(Time now) {
   if (interface_.has_value()) {
     interface_->run_timers(now);
   }
-  const bool has_more_egress = write_egress(now);
+  const bool has_more_egress =
+      (role_ == nullptr || role_->may_write_frames(now)) && write_egress(now);
   const Time neighbor_deadline = interface_.has_value() ? interface_->get_deadline() : kNever;
   link_->stage_cursors(0);
   link_->commit(0);
   const Time link_deadline = link_->transmit_coalesced(now);
   is_report_due_ |= link_->get_sender().take_stall_change();
+  return has_more_egress ? now : std::min(link_deadline, neighbor_deadline);
+}
+
+Time Attachment::run(Time now) {
+  const Time open_deadline = open_port(now);
+  if (std::exchange(has_peer_change_, false)) {
+    is_report_due_ = true;
+    if (role_ != nullptr) {
+      role_->follow_location();
+    }
+    if (link_ != nullptr) {
+      update_link();
+    }
+  }
+  const Time role_deadline = role_ != nullptr ? role_->run(now) : kNever;
+  const Time link_deadline = link_ != nullptr ? run_link(now) : kNever;
   const uint64_t keys_version = slice_.cipher.get_keys_version();
   is_report_due_ |= std::exchange(reported_keys_version_, keys_version) != keys_version;
   if (std::exchange(is_report_due_, false)) {
     *report_.add_attachments() = build_status();
-    const Location peer = slice_.forwarding.get_location(link_->get_end().peer_id);
+    const Location peer = slice_.forwarding.get_location(end_.peer_id);
     watch_ = peer.view.epoch != 0 ? slice_.watch_peer(peer.address) : nullptr;
   }
-  return has_more_egress ? now : std::min({open_deadline, link_deadline, neighbor_deadline});
+  return std::min({open_deadline, role_deadline, link_deadline});
 }
 
 proto::AttachmentStatus Attachment::build_status() const {
@@ -281,9 +371,17 @@ proto::AttachmentStatus Attachment::build_status() const {
   status.set_attachment_id(id_);
   status.set_slice_id(slice_.cipher.get_slice_id());
   status.set_version(version_);
-  *status.mutable_link() =
-      build_link_status(slice_.forwarding, link_->get_end(), link_->get_admission());
-  status.mutable_link()->set_is_stalled(link_->get_sender().is_stalled());
+  if (link_ != nullptr) {
+    *status.mutable_link() =
+        build_link_status(slice_.forwarding, link_->get_end(), link_->get_admission());
+    status.mutable_link()->set_is_stalled(link_->get_sender().is_stalled());
+    status.set_epoch(end_.view.epoch);
+    status.set_term(end_.view.term);
+    status.set_generation(end_.generation);
+  }
+  if (role_ != nullptr) {
+    role_->add_status(status);
+  }
   status.set_keys_version(slice_.cipher.get_keys_version());
   status.set_error(open_error_);
   return status;

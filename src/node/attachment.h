@@ -8,13 +8,18 @@
 
 namespace zinnia {
 
+class AttachmentRole;
+namespace proto {
+class GatewayMessage;
+}
+
 // A tenant port on a gateway: polices frames from the host into a virtual link, and writes the
 // link's packets to the host. It has no log, so writing a packet is what commits it.
 class Attachment {
  public:
   // Changes of status are appended to `report`. The caller then calls apply_update().
-  Attachment(SliceContext& slice, EndpointId id, EndpointCounters& counters, Host& host,
-             proto::SwitchMessage& report);
+  Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
+             EndpointCounters& counters, Host& host, proto::SwitchMessage& report);
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
   ~Attachment();
@@ -25,27 +30,41 @@ class Attachment {
 
   void handle_ingress(Bytes records, Time now);
   void handle_link_message(const LinkMessage& message, Time now);
+  void handle_gateway_message(const proto::GatewayMessage& message, Time now);
   void resume_egress();
   void reopen_port();
 
   PacketCaptures& get_captures() { return captures_; }
   proto::AttachmentStatus build_status() const;
-  // The tenant's packets that the vswitch may fetch again.
-  RangeSource find_outputs(const LinkStreamId& stream) const;
+  // The tenant's packets that the vswitch may fetch again. Absent while some are still on their way
+  // from another gateway.
+  std::optional<RangeSource> find_outputs(const LinkStreamId& stream) const;
 
   void list_hot_memory(WorkingSet& set) const;
 
  private:
-  // Starts the link again unless `end` continues it.
-  void update_link(LinkEnd end);
+  friend class AttachmentRole;
+
+  // A handoff may bring a later port than the controller has.
+  void set_port(const proto::Port& port, uint64_t version);
+  bool may_start_view(const View& view) const;
+  // Makes this gateway the active one.
+  void start_view(const View& view, uint32_t generation);
+  // Makes it a standby.
+  std::unique_ptr<LinkPort> take_link();
+  // Starts the link again unless `end_` continues it.
+  void update_link();
+  PortState get_port_state() const { return is_open_ ? host_.get_port_state(id_) : PortState{}; }
   void close_port();
   Time open_port(Time now);
   void update_routing();
   bool write_records(Bytes records, Time now);
   bool write_egress(Time now);
+  Time run_link(Time now);
   Time run(Time now);
 
   SliceContext& slice_;
+  RangeTransfers& transfers_;
   EndpointId id_;
   EndpointCounters& counters_;
   Host& host_;
@@ -53,8 +72,15 @@ class Attachment {
   uint64_t version_ = 0;
   proto::AttachmentSpec spec_;
   proto::SliceLimits limits_;
+  // With the latest view in which this gateway was active, and without the peer's generation.
+  LinkEnd end_;
+  uint64_t port_version_ = 0;
+  // Null on a standby.
   std::unique_ptr<LinkPort> link_;
-  // Empty if the attachment is bridged.
+  // Null unless the attachment is movable.
+  std::unique_ptr<AttachmentRole> role_;
+  Time last_ingress_time_ = Time::min();
+  // Empty if the attachment is bridged, and on a standby.
   std::optional<RoutedInterface> interface_;
   std::optional<TokenBucket> packet_limit_;
   std::optional<TokenBucket> byte_limit_;

@@ -120,8 +120,10 @@ void EndpointRegistry::apply_update(const proto::AttachmentUpdate& update) {
   if (!accept_version(id, slice_id, update.version(), update.deleted())) {
     return;
   }
-  if (update.deleted() ||
-      !std::ranges::equal(view_string(update.incarnation()), context_.incarnation)) {
+  const auto is_local = [&](const auto& named) {
+    return std::ranges::equal(view_string(named.incarnation()), context_.incarnation);
+  };
+  if (update.deleted() || (!is_local(update) && std::ranges::none_of(update.members(), is_local))) {
     remove_endpoint(id, update.deleted());
     proto::AttachmentStatus& status = *report_.add_attachments();
     status.set_attachment_id(id);
@@ -130,8 +132,9 @@ void EndpointRegistry::apply_update(const proto::AttachmentUpdate& update) {
     status.set_removed(true);
   } else if (HostedSlice* slice = open_slice(slice_id, update)) {
     if (slice->find_attachment(id) == nullptr) {
-      slice->get_attachments()[id] = std::make_unique<Attachment>(
-          slice->get_context(), id, register_endpoint(id, slice_id), host_, report_);
+      slice->get_attachments()[id] =
+          std::make_unique<Attachment>(slice->get_context(), slice->get_transfers(), id,
+                                       register_endpoint(id, slice_id), host_, report_);
     }
     slice->find_attachment(id)->apply_update(update);
   }

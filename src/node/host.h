@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/function_guard.h"
 #include "base/protocol.h"
+#include "base/view.h"
 #include "link/plaintext_datagrams.h"
 #include "zinnia/control.pb.h"
 
@@ -18,6 +19,26 @@ enum class EgressResult {
   kBlocked,
   // Nobody is attached. The node drops and counts the records.
   kDown,
+};
+
+// The part that the port of a movable attachment plays at one gateway.
+enum class PortMode : uint8_t {
+  kStandby,
+  // The target of a move announces the floating address.
+  kAttracting,
+  kActive,
+  // Like kActive, but without gratuitous ARP, which would compete with the target's.
+  kYielding,
+  // The port asks the tenant to stop sending here, and still receives.
+  kDraining,
+};
+
+struct PortState {
+  // A stream client is connected.
+  bool has_client = false;
+  // The mode has taken effect, and all output is written. In kDraining, a stream client has also
+  // read it and sent its last frame.
+  bool is_settled = true;
 };
 
 // Everything that a Node does to the outside. The daemon implements it with sockets and the
@@ -39,6 +60,12 @@ class Host : public FunctionGuard {
   // result was.
   virtual absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) = 0;
   virtual void close_attachment(EndpointId id) = 0;
+
+  // Only for the open port of a movable attachment, which starts in kStandby. `view` is the latest
+  // in which this gateway was active. A floating address expires unless the call is repeated within
+  // kAddressLifetime. The host calls Node::resume_egress() when the state changes.
+  virtual void set_port_mode(EndpointId /*id*/, PortMode /*mode*/, const View& /*view*/) {}
+  virtual PortState get_port_state(EndpointId /*id*/) const { return {}; }
 
   // `records` holds one or more whole records, each an Ethernet frame.
   virtual EgressResult write_egress(EndpointId id, Bytes records) = 0;

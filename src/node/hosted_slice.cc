@@ -57,6 +57,8 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
     }
     case MessageType::kLocationQuery:
       return handle_location_query(reader, now);
+    case MessageType::kGateway:
+      return handle_gateway_message(body, now);
     case MessageType::kLinkAck:
     case MessageType::kLinkData:
     case MessageType::kLinkSkip:
@@ -99,6 +101,27 @@ bool HostedSlice::handle_link_message(MessageType type, Bytes body, Time now) {
   return true;
 }
 
+bool HostedSlice::handle_gateway_message(Bytes body, Time now) {
+  proto::GatewayMessage message;
+  if (body.size() > kMaxUnsplitMessageSize ||
+      !message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+    return false;
+  }
+  if (const Address destination{message.destination()}; destination != context_.local.address) {
+    if (Address{message.relay()} == context_.local.address) {
+      context_.get_writer(destination).send_message(MessageType::kGateway, body);
+    }
+    return true;
+  }
+  context_.forwarding.apply_entry(message.location());
+  if (Attachment* attachment = find_attachment(message.to_endpoint())) {
+    attachment->handle_gateway_message(message, now);
+  } else if (HostedVSwitch* vswitch = find_vswitch(message.to_endpoint())) {
+    vswitch->handle_gateway_message(message, now);
+  }
+  return true;
+}
+
 bool HostedSlice::handle_location_query(ByteReader reader, Time now) {
   const auto query = reader.read_object<LocationQuery>();
   context_.forwarding.apply_redirect(query.origin);
@@ -129,7 +152,9 @@ bool HostedSlice::handle_range_message(MessageType type, ByteReader reader, Addr
   }
   const auto prefix = reader.read_object<LogPrefix>();
   if (const Attachment* attachment = find_attachment(header.stream.from_endpoint)) {
-    transfers_.handle_request(header, attachment->find_outputs(header.stream), sender);
+    if (const std::optional<RangeSource> source = attachment->find_outputs(header.stream)) {
+      transfers_.handle_request(header, *source, sender);
+    }
   } else if (const HostedVSwitch* vswitch = find_vswitch(header.stream.from_endpoint)) {
     if (const std::optional<RangeSource> source = vswitch->find_outputs(header, prefix)) {
       transfers_.handle_request(header, *source, sender);

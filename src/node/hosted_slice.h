@@ -52,6 +52,7 @@ class HostedSlice {
  private:
   bool handle_message(MessageType type, Bytes body, Address sender, Time now);
   bool handle_link_message(MessageType type, Bytes body, Time now);
+  bool handle_gateway_message(Bytes body, Time now);
   bool handle_location_query(ByteReader reader, Time now);
   bool handle_range_message(MessageType type, ByteReader reader, Address sender, Time now);
 

@@ -115,6 +115,12 @@ void HostedVSwitch::handle_link_message(const LinkMessage& message, Time now) {
   }
 }
 
+void HostedVSwitch::handle_gateway_message(const proto::GatewayMessage& message, Time now) {
+  if (!replicas_.empty() && replicas_.back()->get_term() != nullptr) {
+    replicas_.back()->get_term()->handle_gateway_message(message, now);
+  }
+}
+
 // Each relay raises the message's view, so it cannot loop.
 void HostedVSwitch::relay_segment(LinkHeader header, const Segment& segment,
                                   const Location& location, Time now) {

@@ -23,6 +23,7 @@ class HostedVSwitch {
   void handle_forwarding_change(EndpointId endpoint_id);
 
   void handle_link_message(const LinkMessage& message, Time now);
+  void handle_gateway_message(const proto::GatewayMessage& message, Time now);
 
   // These return false if the message is malformed.
   bool handle_replica_message(MessageType type, Bytes body, Address sender, Time now);

@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "reconciler/slices/slice_adoption.h"
+#include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -42,15 +43,33 @@ void add_forwarding_entry(const StoreCache& store, EndpointId id, ForwardingEntr
     entry.set_epoch(attachment->update().epoch());
     entry.set_generation(attachment->update().generation());
     entry.set_address(attachment->address());
+    entry.set_term(attachment->update().term());
+    entry.set_version(attachment->update().version());
+    entry.set_is_movable_attachment(is_movable(attachment->update().spec()));
+    for (const proto::Member& member : attachment->update().members()) {
+      entry.add_member_addresses(member.address());
+    }
   }
 }
 
+std::set<IncarnationId> list_gateway_incarnations(const proto::AttachmentUpdate& update) {
+  std::set<IncarnationId> incarnations{update.incarnation()};
+  for (const proto::Member& member : update.members()) {
+    incarnations.insert(member.incarnation());
+  }
+  return incarnations;
+}
+
 void add_attachment_update(const StoreCache& store, const proto::AttachmentRecord& attachment,
-                           const IncarnationId& incarnation, proto::ControllerMessage& message) {
+                           const proto::Hello& recipient, proto::ControllerMessage& message) {
   proto::AttachmentUpdate& update = *message.add_attachments();
   update = attachment.update();
   const proto::SliceRecord* slice = store.find_slice(attachment.slice_name());
-  if (update.incarnation() == incarnation && slice != nullptr) {
+  if (list_gateway_incarnations(update).contains(recipient.incarnation()) && slice != nullptr) {
+    if (is_movable(update.spec())) {
+      *update.mutable_spec() = localize_spec(update.spec(), recipient.name());
+      add_forwarding_entry(store, update.attachment_id(), *update.mutable_neighbors());
+    }
     *update.mutable_keys() = slice->keys();
     add_forwarding_entry(store, update.port().peer_id(), *update.mutable_neighbors());
   }
@@ -97,7 +116,7 @@ void Distributor::queue_forwarding(EndpointId endpoint_id, const proto::Port& po
       recipients.insert(member->incarnation());
     }
   } else if (const auto* attachment = state_.store.find_attachment(port.peer_id())) {
-    recipients.insert(attachment->update().incarnation());
+    recipients = list_gateway_incarnations(attachment->update());
   }
   for (const IncarnationId& incarnation : recipients) {
     if (Outbox* outbox = open_outbox(incarnation)) {
@@ -137,15 +156,21 @@ void Distributor::handle_vswitch_change(const RecordChange& change) {
 void Distributor::handle_attachment_change(const RecordChange& change) {
   const proto::AttachmentUpdate& before = get_or_empty(change.before).attachment().update();
   const proto::AttachmentUpdate& after = get_or_empty(change.after).attachment().update();
-  for (const proto::AttachmentUpdate* update : {&before, &after}) {
-    Outbox* outbox = open_outbox(update->incarnation());
+  const std::set<IncarnationId> former = list_gateway_incarnations(before);
+  std::set<IncarnationId> recipients = list_gateway_incarnations(after);
+  const bool has_other_members =
+      recipients != former || before.members_size() != after.members_size();
+  recipients.insert(former.begin(), former.end());
+  for (const IncarnationId& incarnation : recipients) {
+    Outbox* outbox = open_outbox(incarnation);
     if (outbox != nullptr && change.after) {
       outbox->attachments.insert(after.attachment_id());
     } else if (outbox != nullptr) {
       add_deletion(before.slice_id(), before.attachment_id(), false, outbox->deletions);
     }
   }
-  if (change.before && change.after && before.epoch() != after.epoch()) {
+  if (change.before && change.after &&
+      (before.epoch() != after.epoch() || before.term() != after.term() || has_other_members)) {
     queue_forwarding(after.attachment_id(), after.port());
   }
 }
@@ -239,7 +264,7 @@ void Distributor::check_attachment_status(ConnectionId connection,
     unknown_endpoints_.try_emplace({connection, status.attachment_id()},
                                    UnknownEndpoint{status.slice_id(), false});
   } else if (status.version() < attachment->update().version() &&
-             attachment->update().incarnation() != incarnation) {
+             !list_gateway_incarnations(attachment->update()).contains(incarnation)) {
     open_outbox(connection).attachments.insert(status.attachment_id());
   }
 }
@@ -352,7 +377,7 @@ void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
     }
     for (const EndpointId id : std::exchange(outbox.attachments, {})) {
       if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
-        add_attachment_update(store, *attachment, incarnation, message);
+        add_attachment_update(store, *attachment, identity, message);
       }
     }
     for (const EndpointId id : std::exchange(outbox.forwarding, {})) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "reconciler/attachments/attachment_moves.h"
+#include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/repair.h"
@@ -34,6 +36,16 @@ uint64_t compute_rendezvous_weight(std::string_view replica_name, std::string_vi
   return hash;
 }
 
+// Whether `change` may alter the standbys of attachments.
+bool affects_gateways(const RecordChange& change) {
+  const auto get_incarnation = [](const RecordPointer& record) {
+    return record && record->switch_record().identity().gateway()
+               ? record->switch_record().identity().incarnation()
+               : "";
+  };
+  return change.key == kFleetKey || get_incarnation(change.before) != get_incarnation(change.after);
+}
+
 }  // namespace
 
 void Scheduler::mark_vswitches_dirty(const std::set<EndpointId>& ids) {
@@ -45,7 +57,9 @@ void Scheduler::mark_vswitches_dirty(const std::set<EndpointId>& ids) {
 void Scheduler::mark_moves_dirty(const proto::OperationRecord& operation) {
   for (const uint64_t id :
        state_.store.get_indexes().active_moves_by_operation.get_values(operation.view().id())) {
-    mark_dirty(make_key(kVSwitchPrefix, state_.store.find_move(id)->vswitch_id()));
+    const proto::MoveRecord& move = *state_.store.find_move(id);
+    mark_dirty(move.attachment_id() != 0 ? make_key(kAttachmentPrefix, move.attachment_id())
+                                         : make_key(kVSwitchPrefix, move.vswitch_id()));
   }
 }
 
@@ -54,6 +68,11 @@ void Scheduler::handle_record_change(const RecordChange& change) {
   mark_dirty(change.key);
   if (count_excess_history(state_.store, options_.history_limit) > 0) {
     mark_dirty(kHistoryKey);
+  }
+  if (affects_gateways(change)) {
+    for (const EndpointId id : indexes.movable_attachment_ids) {
+      mark_dirty(make_key(kAttachmentPrefix, id));
+    }
   }
   if (!change.after) {
     return;
@@ -182,6 +201,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     evaluate_vswitch(VSwitchStep(step, record->vswitch(), task.vswitch_timers));
   } else if (record && record->has_attachment()) {
     reconcile_attachment(step, record->attachment());
+    advance_attachment_move(step, record->attachment());
     record_stalled_paths(step, record->attachment());
   } else if (record && record->has_slice()) {
     reconcile_keys(step, record->slice());

@@ -70,11 +70,14 @@ proto::Checkpoint Primary::build_checkpoint() const {
 }
 
 void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
-                                const proto::VSwitchConfig* config) {
+                                const proto::VSwitchConfig* config,
+                                std::pair<EndpointId, uint32_t> reset) {
   const ReplicaState& state = log_.get_state();
   const ForwardingTable& forwarding = context_.slice.forwarding;
   for (const auto& port : (config != nullptr ? *config : state.get_config()).ports()) {
-    const uint32_t peer_generation = forwarding.get_location(port.peer_id()).generation;
+    const uint32_t peer_generation = port.peer_id() == reset.first
+                                         ? reset.second
+                                         : forwarding.get_location(port.peer_id()).generation;
     ReplicaState::Link link;
     for (size_t index = 0; index < state.get_links().size(); ++index) {
       if (state.get_links()[index].end.link_id == port.link_id()) {
@@ -147,6 +150,10 @@ void Primary::refuse_epoch(Epoch epoch, Time now) {
   proto::Checkpoint checkpoint = build_checkpoint();
   checkpoint.set_refused_epoch(epoch);
   append_checkpoint(std::move(checkpoint), now);
+}
+
+void Primary::reset_link(EndpointId peer_id, uint32_t peer_generation, Time now) {
+  append_checkpoint(build_checkpoint(), now, nullptr, {peer_id, peer_generation});
 }
 
 void Primary::append_barrier(Time now) {

@@ -22,6 +22,8 @@ class Primary {
   void apply_config(const CompiledConfig& config, Time now);
   void start_learner_log(Time now);
   void refuse_epoch(Epoch epoch, Time now);
+  // Starts the link to `peer_id` again, in a generation that no location has yet.
+  void reset_link(EndpointId peer_id, uint32_t peer_generation, Time now);
   void append_barrier(Time now);
   void append_handoff(const proto::ReplicaSet& replica_set, Time now);
 
@@ -67,8 +69,10 @@ class Primary {
   // Returns the logged metadata, without configuration and links.
   proto::Checkpoint build_checkpoint() const;
   // Adds the links of `config`, or if that is null of the current one, and appends `checkpoint`.
+  // `reset` has the arguments of reset_link().
   void append_checkpoint(proto::Checkpoint checkpoint, Time now,
-                         const proto::VSwitchConfig* config = nullptr);
+                         const proto::VSwitchConfig* config = nullptr,
+                         std::pair<EndpointId, uint32_t> reset = {});
   // Makes the ports match the logged links.
   void update_ports(Time now);
   void log_peer_changes(Time now);

@@ -5,9 +5,6 @@
 namespace zinnia {
 namespace {
 
-// More than any link retains. It bounds the memory that a malformed record could claim.
-constexpr uint64_t kMaxRetainedBytes = uint64_t{8} << 30;
-
 bool are_valid_offsets(uint64_t freed, uint64_t cursor) {
   return freed <= cursor && cursor - freed <= kMaxRetainedBytes && cursor <= kMaxStreamOffset;
 }

@@ -163,6 +163,12 @@ std::optional<std::string> find_conflict(const AttachmentClaim& claim,
     return fmt::format("vxlan.vni: {} already uses VNI {} with remote {}", owner, other.vni,
                        format_address(other.remote));
   }
+  if (claim.vxlan->local.get_ip() == other.local.get_ip() &&
+      !(claim.vxlan->floating_interface + other.floating_interface).empty()) {
+    return fmt::format(
+        "vxlan.listen: {} already listens on {}, and a floating address belongs to one attachment",
+        owner, format_address(other.local));
+  }
   if (claim.vxlan->local != other.local && do_addresses_overlap(claim.vxlan->local, other.local)) {
     return fmt::format("vxlan.listen: {} already listens on the overlapping address {}", owner,
                        format_address(other.local));
@@ -171,6 +177,21 @@ std::optional<std::string> find_conflict(const AttachmentClaim& claim,
 }
 
 }  // namespace
+
+std::vector<std::string> list_named_gateways(const proto::AttachmentSpec& spec) {
+  if (is_movable(spec)) {
+    return {spec.gateways().begin(), spec.gateways().end()};
+  }
+  return {spec.gateway()};
+}
+
+proto::AttachmentSpec localize_spec(proto::AttachmentSpec spec, const std::string& gateway) {
+  spec.set_gateway(gateway);
+  if (is_movable(spec) && spec.has_stream()) {
+    absl::StrReplaceAll({{"{gateway}", gateway}}, spec.mutable_stream()->mutable_listen());
+  }
+  return spec;
+}
 
 absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::VxlanAttachment& spec) {
   const auto local =
@@ -189,7 +210,19 @@ absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::VxlanAttachment& spe
   if (mtu < kMinMtu || mtu > kMaxMtu) {
     return make_error("vxlan.mtu", fmt::format("expected {} to {}, got {}", kMinMtu, kMaxMtu, mtu));
   }
-  return VxlanConfig{*local, *remote, spec.vni(), mtu};
+  if (!spec.floating_interface().empty()) {
+    if (!is_interface_name(spec.floating_interface()) || spec.floating_interface() == "lo") {
+      return make_error(
+          "vxlan.floating_interface",
+          fmt::format("expected the name of a network interface other than lo, got {:?}",
+                      spec.floating_interface()));
+    }
+    if (local->get_ip() == 0 || local->get_ip() >> 24 == 127) {
+      return make_error("vxlan.listen", fmt::format("expected the floating address, got {}",
+                                                    format_address(*local)));
+    }
+  }
+  return VxlanConfig{*local, *remote, spec.vni(), mtu, spec.floating_interface()};
 }
 
 absl::StatusOr<std::vector<IpPrefix>> parse_stream_peers(const proto::StreamAttachment& spec) {
@@ -301,6 +334,21 @@ std::optional<std::string> GatewayClaims::add_claim(const AttachmentClaim& claim
     }
   }
   add_granted_claim(claim, std::move(owner));
+  return std::nullopt;
+}
+
+std::optional<ClaimConflict> add_named_claims(std::map<std::string, GatewayClaims>& claims,
+                                              const proto::AttachmentSpec& spec,
+                                              const std::string& owner) {
+  for (const std::string& gateway : list_named_gateways(spec)) {
+    const absl::StatusOr<AttachmentClaim> claim = parse_claim(localize_spec(spec, gateway));
+    if (!claim.ok()) {
+      return ClaimConflict{gateway, std::string(claim.status().message())};
+    }
+    if (auto conflict = claims[gateway].add_claim(*claim, owner)) {
+      return ClaimConflict{gateway, *std::move(conflict)};
+    }
+  }
   return std::nullopt;
 }
 

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,11 +23,24 @@ inline constexpr int kMaxRoutingListSize = 64;
 // The AttachmentStatus.error of a port that is still being opened and has not failed.
 inline constexpr char kPortOpeningMessage[] = "the port is opening";
 
+// Whether the attachment may change its gateway.
+inline bool is_movable(const proto::AttachmentSpec& spec) {
+  return !spec.gateways().empty() || !spec.site().empty();
+}
+
+// The gateways that `spec` names. Empty if it names a site.
+std::vector<std::string> list_named_gateways(const proto::AttachmentSpec& spec);
+
+// Returns `spec` as `gateway` runs it, with its name in `gateway` and in the socket path.
+proto::AttachmentSpec localize_spec(proto::AttachmentSpec spec, const std::string& gateway);
+
 struct VxlanConfig {
   Address local;
   Address remote;
   uint32_t vni = 0;
   uint32_t mtu = 0;
+  // Empty unless `local` is a floating address.
+  std::string floating_interface;
 };
 
 absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::VxlanAttachment& spec);
@@ -80,5 +94,16 @@ class GatewayClaims {
  private:
   std::vector<std::pair<AttachmentClaim, std::string>> claims_;
 };
+
+struct ClaimConflict {
+  std::string gateway;
+  // "PATH: CAUSE".
+  std::string description;
+};
+
+// Adds the claim of `spec` to `claims` for each gateway that it names, up to the first conflict.
+std::optional<ClaimConflict> add_named_claims(std::map<std::string, GatewayClaims>& claims,
+                                              const proto::AttachmentSpec& spec,
+                                              const std::string& owner);
 
 }  // namespace zinnia

@@ -18,6 +18,7 @@
 namespace zinnia {
 namespace {
 
+constexpr int kMaxGatewayCount = 8;
 // Runs every check and keeps the first error.
 class SliceValidator {
  public:
@@ -98,9 +99,49 @@ class SliceValidator {
     }
   }
 
+  void check_gateways(const std::string& path, const proto::AttachmentSpec& attachment) {
+    const bool is_floating = !attachment.vxlan().floating_interface().empty();
+    if (!is_movable(attachment)) {
+      add_status(path + ".gateway", validate_name(attachment.gateway()));
+      if (is_floating) {
+        add_error(path + ".vxlan.floating_interface",
+                  "a floating address needs `gateways` or `site`");
+      }
+      return;
+    }
+    const auto& names = attachment.gateways();
+    if (!attachment.gateway().empty() || (!names.empty() && !attachment.site().empty())) {
+      add_error(path, "expected only one of gateway, gateways and site");
+    }
+    check_optional_name(path + ".site", attachment.site());
+    if (names.size() > kMaxGatewayCount) {
+      add_error(path + ".gateways", fmt::format("{} gateways is above the maximum of {}",
+                                                names.size(), kMaxGatewayCount));
+    }
+    for (int index = 0; index < names.size() && status_.ok(); ++index) {
+      const std::string item_path = fmt::format("{}.gateways[{}]", path, index);
+      add_status(item_path, validate_name(names[index]));
+      if (std::count(names.begin(), names.begin() + index, names[index]) != 0) {
+        add_error(item_path, fmt::format("gateway {} is listed twice", names[index]));
+      }
+    }
+    if (attachment.has_tap()) {
+      add_error(path + ".tap", "a TAP device belongs to one machine; name one `gateway`");
+    } else if (attachment.has_vxlan() && !is_floating) {
+      add_error(path + ".vxlan",
+                "several gateways need a floating address: set `listen` and `floating_interface`");
+    }
+    for (const proto::LinkSpec& link : slice_.links()) {
+      if ((link.from() == attachment.name() || link.to() == attachment.name()) &&
+          (link.from() + link.to()).find('.') == std::string::npos) {
+        add_error(path, "several gateways need a link to a vswitch, which decides their takeovers");
+      }
+    }
+  }
+
   void check_attachment(const std::string& path, const proto::AttachmentSpec& attachment) {
     add_endpoint(path, attachment.name(), {});
-    add_status(path + ".gateway", validate_name(attachment.gateway()));
+    check_gateways(path, attachment);
     if (attachment.kind_case() == proto::AttachmentSpec::KIND_NOT_SET) {
       add_error(path, "the attachment has no kind; expected stream, tap or vxlan");
     }
@@ -110,8 +151,9 @@ class SliceValidator {
     const absl::StatusOr<AttachmentClaim> claim = parse_claim(attachment);
     if (!claim.ok()) {
       add_field_error(std::string(claim.status().message()));
-    } else if (const auto conflict = claims_[attachment.gateway()].add_claim(*claim, path)) {
-      add_field_error(*conflict);
+    } else if (const auto conflict =
+                   status_.ok() ? add_named_claims(claims_, attachment, path) : std::nullopt) {
+      add_field_error(conflict->description);
     }
     if (const absl::Status status = require_stream_peers(attachment.stream()); !status.ok()) {
       add_field_error(std::string(status.message()));

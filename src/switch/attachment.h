@@ -27,6 +27,10 @@ class AttachmentPort {
 
   // See Host::write_egress(). Runs no handler other than `on_drop`.
   virtual EgressResult write_egress(Bytes records) = 0;
+
+  // See Host::set_port_mode().
+  virtual void set_mode(PortMode /*mode*/, const View& /*view*/) {}
+  virtual PortState get_state() const { return {}; }
 };
 
 // They run from Poller::dispatch_events() and correspond to the methods of Node.

@@ -245,6 +245,14 @@ void PacketLoop::record_former_tap_devices(const proto::ControllerMessage& messa
   }
 }
 
+void PacketLoop::set_port_mode(EndpointId id, PortMode mode, const View& view) {
+  attachments_.at(id)->set_mode(mode, view);
+}
+
+PortState PacketLoop::get_port_state(EndpointId id) const {
+  return attachments_.at(id)->get_state();
+}
+
 EgressResult PacketLoop::write_egress(EndpointId id, Bytes records) {
   const auto entry = attachments_.find(id);
   return entry == attachments_.end() ? EgressResult::kDown : entry->second->write_egress(records);

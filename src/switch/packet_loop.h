@@ -59,6 +59,8 @@ class PacketLoop final : private Host {
   bool defer_datagrams(const PlaintextDatagrams& datagrams) override;
   absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) override;
   void close_attachment(EndpointId id) override;
+  void set_port_mode(EndpointId id, PortMode mode, const View& view) override;
+  PortState get_port_state(EndpointId id) const override;
   EgressResult write_egress(EndpointId id, Bytes records) override;
   void send_report(proto::SwitchMessage message) override;
   Outcome run_guarded(EndpointId vswitch_id, absl::FunctionRef<void()> call) override;

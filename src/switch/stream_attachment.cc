@@ -49,7 +49,56 @@ class StreamAttachment final : public AttachmentPort {
     return EgressResult::kWritten;
   }
 
+  void set_mode(PortMode mode, const View& view) override {
+    const std::optional<View> started_view =
+        mode == PortMode::kActive || mode == PortMode::kYielding ? std::optional(view)
+                                                                 : std::nullopt;
+    if (std::exchange(started_view_, started_view) != started_view) {
+      send_control_record();
+    }
+  }
+
+  PortState get_state() const override {
+    return {client_.is_open(), output_.empty() && unanswered_stop_count_ == 0};
+  }
+
  private:
+  // Queues a start record, which holds the view, or else an empty stop record.
+  void send_control_record() {
+    if (!client_.is_open()) {
+      return;
+    }
+    const auto append_be32 = [&](uint64_t value) {
+      append_object(output_, __builtin_bswap32(static_cast<uint32_t>(value)));
+    };
+    if (started_view_.has_value()) {
+      append_be32(3 * sizeof(uint32_t));
+      append_be32(started_view_->epoch >> 32);
+      append_be32(started_view_->epoch);
+      append_be32(started_view_->term);
+    } else {
+      append_be32(0);
+      ++unanswered_stop_count_;
+    }
+    watch_client(EPOLLIN | EPOLLOUT).IgnoreError();
+  }
+
+  // Removes the answers to stop records.
+  void deliver_records(Bytes records) {
+    while (unanswered_stop_count_ > 0 && !records.empty()) {
+      const size_t size = kRecordHeaderSize + load_be32(records.data());
+      if (size > kRecordHeaderSize) {
+        handlers_.on_ingress(records.first(size));
+      } else if (--unanswered_stop_count_ == 0) {
+        handlers_.on_egress_resumed();
+      }
+      records = records.subspan(size);
+    }
+    if (!records.empty()) {
+      handlers_.on_ingress(records);
+    }
+  }
+
   // Changing the events of a watched descriptor cannot fail.
   absl::Status watch_client(uint32_t events) {
     return poller_.watch_descriptor(client_, events, client_handler_);
@@ -84,6 +133,8 @@ class StreamAttachment final : public AttachmentPort {
       client_ = std::move(client);
       if (!watch_client(EPOLLIN).ok()) {
         close_client();
+      } else if (started_view_.has_value()) {
+        send_control_record();
       }
     }
   }
@@ -121,9 +172,7 @@ class StreamAttachment final : public AttachmentPort {
     }
     const Bytes remainder = input.subspan(end);
     partial_record_.assign(remainder.begin(), remainder.end());
-    if (end > 0) {
-      handlers_.on_ingress(input.first(end));
-    }
+    deliver_records(input.first(end));
     if (record_size > kMaxStreamRecordSize) {
       close_client();
     }
@@ -144,6 +193,7 @@ class StreamAttachment final : public AttachmentPort {
   // stream starts at a record boundary.
   void close_client() {
     client_ = FileDescriptor();
+    unanswered_stop_count_ = 0;
     replacement_read_count_ = 0;
     if (!partial_record_.empty()) {
       partial_record_.clear();
@@ -153,8 +203,9 @@ class StreamAttachment final : public AttachmentPort {
       return;
     }
     for (size_t end = 0; end < output_.size();) {
-      end += kRecordHeaderSize + load_be32(&output_[end]);
-      if (end > output_offset_) {
+      const size_t size = load_be32(&output_[end]);
+      end += kRecordHeaderSize + size;
+      if (end > output_offset_ && size >= kMinPacketSize) {
         handlers_.on_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
       }
     }
@@ -177,6 +228,9 @@ class StreamAttachment final : public AttachmentPort {
   // The records of a partial write, of which `output_offset_` bytes are written.
   ByteVector output_;
   size_t output_offset_ = 0;
+  // Set while the client of a movable attachment is to use this gateway.
+  std::optional<View> started_view_;
+  size_t unanswered_stop_count_ = 0;
 };
 
 }  // namespace

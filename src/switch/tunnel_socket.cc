@@ -45,17 +45,19 @@ void split_aggregate(MutableBytes remaining, size_t datagram_size,
 }  // namespace
 
 absl::StatusOr<TunnelSocket> TunnelSocket::open_socket(Address address, size_t batch_size) {
-  return bind_socket(address, allocate_buffer(batch_size), false);
+  return bind_socket(address, allocate_buffer(batch_size), false, false);
 }
 
 absl::StatusOr<std::vector<TunnelSocket>> TunnelSocket::open_socket_group(Address address,
                                                                           uint32_t count,
-                                                                          size_t batch_size) {
+                                                                          size_t batch_size,
+                                                                          bool is_floating) {
   const Buffer buffer = allocate_buffer(batch_size);
   std::vector<TunnelSocket> sockets;
   while (sockets.size() < count) {
     // The first socket allows sharing only once it is bound, so an address in use is refused.
-    absl::StatusOr<TunnelSocket> socket = bind_socket(address, buffer, !sockets.empty());
+    absl::StatusOr<TunnelSocket> socket =
+        bind_socket(address, buffer, !sockets.empty(), is_floating);
     if (!socket.ok()) {
       return socket.status();
     }
@@ -78,7 +80,7 @@ absl::StatusOr<std::vector<TunnelSocket>> TunnelSocket::open_socket_group(Addres
 }
 
 absl::StatusOr<TunnelSocket> TunnelSocket::bind_socket(Address address, Buffer receive_buffer,
-                                                       bool joins_group) {
+                                                       bool joins_group, bool is_floating) {
   const std::string operation = "cannot listen on UDP " + format_address(address);
   FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   sockaddr_in local = convert_address(address);
@@ -88,6 +90,7 @@ absl::StatusOr<TunnelSocket> TunnelSocket::bind_socket(Address address, Buffer r
   if (!descriptor.is_open() || !set_socket_option(descriptor, SOL_UDP, UDP_GRO, 1) ||
       !set_socket_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE) ||
       !set_socket_option(descriptor, SOL_SOCKET, SO_REUSEPORT, joins_group ? 1 : 0) ||
+      !set_socket_option(descriptor, IPPROTO_IP, IP_FREEBIND, is_floating ? 1 : 0) ||
       bind(descriptor.get_value(), reinterpret_cast<sockaddr*>(&local), size) != 0 ||
       getsockname(descriptor.get_value(), reinterpret_cast<sockaddr*>(&local), &size) != 0) {
     return make_errno_status(operation);

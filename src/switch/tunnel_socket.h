@@ -22,9 +22,11 @@ class TunnelSocket {
 
   // Opens `count` sockets on one address. A datagram goes to the one whose index is its source IP
   // address modulo `count`, so that a sender which fills a receive buffer delays few others.
+  // With `is_floating`, the machine need not have the address yet.
   static absl::StatusOr<std::vector<TunnelSocket>> open_socket_group(Address address,
                                                                      uint32_t count,
-                                                                     size_t batch_size);
+                                                                     size_t batch_size,
+                                                                     bool is_floating = false);
 
   const FileDescriptor& get_descriptor() const { return socket_; }
   Address get_address() const { return address_; }
@@ -60,7 +62,7 @@ class TunnelSocket {
 
   TunnelSocket(FileDescriptor socket, Address address, Buffer receive_buffer);
   static absl::StatusOr<TunnelSocket> bind_socket(Address address, Buffer receive_buffer,
-                                                  bool joins_group);
+                                                  bool joins_group, bool is_floating);
 
   FileDescriptor socket_;
   Address address_;

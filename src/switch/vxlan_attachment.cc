@@ -3,8 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include "attachment/records.h"
 #include "attachment/vxlan.h"
 #include "spec/attachment_spec.h"
+#include "switch/floating_address.h"
 #include "switch/tunnel_socket.h"
 
 namespace zinnia {
@@ -77,11 +79,35 @@ class VxlanAttachment final : public AttachmentPort {
         handlers_(std::move(handlers)),
         codec_(config.vni, config.mtu) {
     socket_->get_attachments()[get_key()] = this;
+    if (!config.floating_interface.empty()) {
+      floating_address_.emplace(config, context, handlers_);
+    }
   }
   ~VxlanAttachment() override { socket_->get_attachments().erase(get_key()); }
 
+  absl::Status get_status() const override {
+    return floating_address_ ? floating_address_->get_status() : absl::OkStatus();
+  }
+  bool is_opening() const override { return get_status().message() == kPortOpeningMessage; }
+
+  void set_mode(PortMode mode, const View& /*view*/) override {
+    if (floating_address_) {
+      floating_address_->set_mode(mode);
+    }
+    if (mode == PortMode::kStandby) {
+      for (Bytes records = unsent_records_; !records.empty(); take_record(records)) {
+        handlers_.on_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
+      }
+      unsent_records_.clear();
+    }
+  }
+  PortState get_state() const override {
+    return {.is_settled =
+                unsent_records_.empty() && (!floating_address_ || floating_address_->is_settled())};
+  }
+
   EgressResult write_egress(Bytes records) override {
-    if (!unsent_records_.empty()) {
+    if (!unsent_records_.empty() || (floating_address_ && !floating_address_->is_local())) {
       return EgressResult::kBlocked;
     }
     send_records(records);
@@ -140,15 +166,18 @@ class VxlanAttachment final : public AttachmentPort {
   AttachmentHandlers handlers_;
   VxlanCodec codec_;
   ByteVector unsent_records_;
+  std::optional<FloatingAddress> floating_address_;
 };
 
-absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(Address address,
+absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(const VxlanConfig& config,
                                                             AttachmentContext& context) {
+  const Address address = config.local;
   if (const auto entry = context.vxlan_sockets.find(address);
       entry != context.vxlan_sockets.end()) {
     return entry->second.lock();
   }
-  auto opened = TunnelSocket::open_socket_group(address, kQueueCount, kReceiveBatchSize);
+  auto opened = TunnelSocket::open_socket_group(address, kQueueCount, kReceiveBatchSize,
+                                                !config.floating_interface.empty());
   if (!opened.ok()) {
     return opened.status();
   }
@@ -227,7 +256,7 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
   if (!config.ok()) {
     return config.status();
   }
-  auto socket = acquire_socket(config->local, context);
+  auto socket = acquire_socket(*config, context);
   if (!socket.ok()) {
     return socket.status();
   }

@@ -53,13 +53,19 @@ absl::StatusOr<SocketAddress> resolve_attachment(const std::string& text) {
   return address;
 }
 
-Connection::Connection(SocketAddress address, int epoll_descriptor, uint64_t epoll_key)
-    : address_(std::move(address)),
-      epoll_descriptor_(epoll_descriptor),
-      epoll_key_(epoll_key),
-      output_(1) {}
+Connection::Connection(const std::vector<SocketAddress>& addresses, int epoll_descriptor,
+                       uint64_t epoll_key)
+    : epoll_descriptor_(epoll_descriptor), is_movable_(addresses.size() > 1), output_(1) {
+  for (const SocketAddress& address : addresses) {
+    sockets_.push_back({address, epoll_key | sockets_.size() << 32});
+  }
+}
 
-Connection::~Connection() { close_socket(0); }
+Connection::~Connection() {
+  for (Socket& socket : sockets_) {
+    close_socket(socket, 0);
+  }
+}
 
 bool Connection::add_chunk() {
   if (output_.size() == kMaxChunkCount) {
@@ -69,50 +75,58 @@ bool Connection::add_chunk() {
   return true;
 }
 
-void Connection::watch_socket(int operation, bool is_blocked) {
-  is_blocked_ = is_blocked;
+void Connection::watch_socket(Socket& socket, int operation, bool is_blocked) {
+  socket.is_blocked = is_blocked;
   epoll_event event = {.events = is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN,
-                       .data = {.u64 = epoll_key_}};
-  if (epoll_ctl(epoll_descriptor_, operation, descriptor_, &event) != 0) {
-    close_socket(errno);
+                       .data = {.u64 = socket.epoll_key}};
+  if (epoll_ctl(epoll_descriptor_, operation, socket.descriptor, &event) != 0) {
+    close_socket(socket, errno);
   }
 }
 
-void Connection::open_socket(Time now) {
-  connect_time_ = now + kConnectInterval;
-  descriptor_ = socket(address_.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor_ < 0) {
-    last_error_ = errno;
+void Connection::open_socket(Socket& socket, Time now) {
+  socket.connect_time = now + kConnectInterval;
+  socket.descriptor =
+      ::socket(socket.address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (socket.descriptor < 0) {
+    socket.last_error = errno;
     return;
   }
-  if (address_.storage.ss_family == AF_UNIX) {
+  if (socket.address.storage.ss_family == AF_UNIX) {
     const int buffer_size = 4 << 20;
-    setsockopt(descriptor_, SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof(buffer_size));
+    setsockopt(socket.descriptor, SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof(buffer_size));
   } else {
     const int enabled = 1;
-    setsockopt(descriptor_, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
+    setsockopt(socket.descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
   }
-  const auto* peer = reinterpret_cast<const sockaddr*>(&address_.storage);
-  if (connect(descriptor_, peer, address_.size) != 0 && errno != EINPROGRESS) {
-    close_socket(errno);
+  const auto* peer = reinterpret_cast<const sockaddr*>(&socket.address.storage);
+  if (connect(socket.descriptor, peer, socket.address.size) != 0 && errno != EINPROGRESS) {
+    close_socket(socket, errno);
     return;
   }
-  watch_socket(EPOLL_CTL_ADD, true);
+  watch_socket(socket, EPOLL_CTL_ADD, true);
 }
 
-void Connection::close_socket(int error) {
-  if (descriptor_ < 0) {
+void Connection::close_socket(Socket& socket, int error) {
+  if (socket.descriptor < 0) {
     return;
   }
   // A child process that is between fork and exec would keep the registration alive.
-  epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor_, nullptr);
-  close(descriptor_);
-  descriptor_ = -1;
-  last_error_ = error;
-  is_connected_ = false;
-  input_.size = input_.offset = 0;
-  // The next connection starts with the first record that was not completely written.
-  Buffer& chunk = output_.front();
+  epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, socket.descriptor, nullptr);
+  close(socket.descriptor);
+  socket.descriptor = -1;
+  socket.last_error = error;
+  socket.is_connected = false;
+  socket.input.size = socket.input.offset = 0;
+  socket.final_output.clear();
+  if (active_ == &socket) {
+    active_ = nullptr;
+    output_.front().offset = find_unwritten_record();
+  }
+}
+
+size_t Connection::find_unwritten_record() const {
+  const Buffer& chunk = output_.front();
   size_t boundary = 0;
   while (boundary < chunk.offset) {
     const size_t next = boundary + kRecordHeaderSize + load_be32(&chunk.bytes[boundary]);
@@ -121,42 +135,90 @@ void Connection::close_socket(int error) {
     }
     boundary = next;
   }
-  chunk.offset = boundary;
+  return boundary;
 }
 
-void Connection::handle_writable() {
-  if (descriptor_ < 0) {
+void Connection::handle_start_record(Socket& socket, Bytes view) {
+  is_movable_ = true;
+  if (std::ranges::lexicographical_compare(view, view_)) {
     return;
   }
-  if (!is_connected_) {
+  std::ranges::copy(view, view_.begin());
+  if (active_ != nullptr && active_ != &socket) {
+    close_socket(*active_, ECONNABORTED);
+  }
+  active_ = &socket;
+}
+
+void Connection::handle_stop_record(Socket& socket) {
+  if (active_ == &socket) {
+    active_ = nullptr;
+    Buffer& chunk = output_.front();
+    if (const size_t begin = find_unwritten_record(); begin < chunk.offset) {
+      const size_t end = begin + kRecordHeaderSize + load_be32(&chunk.bytes[begin]);
+      append_bytes(socket.final_output, {&chunk.bytes[chunk.offset], end - chunk.offset});
+      chunk.offset = end;
+    }
+  }
+  append_object(socket.final_output, uint32_t{0});
+}
+
+void Connection::handle_writable(size_t socket_index) {
+  Socket& socket = sockets_[socket_index];
+  if (socket.descriptor < 0) {
+    return;
+  }
+  if (!socket.is_connected) {
     int error = 0;
     socklen_t size = sizeof(error);
-    getsockopt(descriptor_, SOL_SOCKET, SO_ERROR, &error, &size);
+    getsockopt(socket.descriptor, SOL_SOCKET, SO_ERROR, &error, &size);
     if (error != 0) {
-      close_socket(error);
+      close_socket(socket, error);
       return;
     }
-    is_connected_ = true;
+    socket.is_connected = true;
+    active_ = is_movable_ ? active_ : &socket;
   }
-  watch_socket(EPOLL_CTL_MOD, false);
+  watch_socket(socket, EPOLL_CTL_MOD, false);
+}
+
+size_t Connection::send_bytes(Socket& socket, Bytes bytes) {
+  const ssize_t written = send(socket.descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (written < 0 && errno != EAGAIN) {
+    close_socket(socket, errno);
+  } else if (written < std::ssize(bytes)) {
+    watch_socket(socket, EPOLL_CTL_MOD, true);
+  }
+  return std::max<ssize_t>(written, 0);
+}
+
+Time Connection::get_connect_time() const {
+  Time time = kNever;
+  for (const Socket& socket : sockets_) {
+    time = socket.descriptor < 0 ? std::min(time, socket.connect_time) : time;
+  }
+  return time;
 }
 
 void Connection::flush_output(Time now) {
-  if (get_connect_time() <= now) {
-    open_socket(now);
+  for (Socket& socket : sockets_) {
+    if (socket.descriptor < 0 && socket.connect_time <= now) {
+      open_socket(socket, now);
+    } else if (ByteVector& bytes = socket.final_output; !bytes.empty() && !socket.is_blocked) {
+      const size_t written = send_bytes(socket, bytes);
+      bytes.erase(bytes.begin(),
+                  bytes.begin() + static_cast<ptrdiff_t>(std::min(written, bytes.size())));
+    }
   }
-  while (is_connected_ && !is_blocked_ && output_.front().size > 0) {
+  while (active_ != nullptr && !active_->is_blocked && output_.front().size > 0) {
     Buffer& chunk = output_.front();
-    const ssize_t written =
-        send(descriptor_, &chunk.bytes[chunk.offset], chunk.size - chunk.offset, MSG_NOSIGNAL);
-    if (written < 0 && errno != EAGAIN) {
-      close_socket(errno);
+    const size_t written =
+        send_bytes(*active_, {chunk.bytes.get() + chunk.offset, chunk.size - chunk.offset});
+    chunk.offset += written;
+    if (chunk.offset < chunk.size) {
       return;
     }
-    chunk.offset += std::max<ssize_t>(written, 0);
-    if (chunk.offset < chunk.size) {
-      watch_socket(EPOLL_CTL_MOD, true);
-    } else if (output_.size() > 1) {
+    if (output_.size() > 1) {
       output_.pop_front();
     } else {
       chunk.size = chunk.offset = 0;
@@ -164,41 +226,55 @@ void Connection::flush_output(Time now) {
   }
 }
 
-void Connection::receive_frames(std::vector<Bytes>& frames) {
+void Connection::receive_frames(size_t socket_index, std::vector<Bytes>& frames) {
+  Socket& socket = sockets_[socket_index];
+  Buffer& input = socket.input;
   frames.clear();
-  if (descriptor_ < 0) {
+  if (socket.descriptor < 0) {
     return;
   }
-  uint8_t* bytes = input_.bytes.get();
-  input_.size -= input_.offset;
-  std::memmove(bytes, bytes + input_.offset, input_.size);
-  input_.offset = 0;
-  const ssize_t received = recv(descriptor_, bytes + input_.size, kBufferSize - input_.size, 0);
+  uint8_t* bytes = input.bytes.get();
+  input.size -= input.offset;
+  std::memmove(bytes, bytes + input.offset, input.size);
+  input.offset = 0;
+  const ssize_t received = recv(socket.descriptor, bytes + input.size, kBufferSize - input.size, 0);
   if (received <= 0) {
     if (received == 0 || errno != EAGAIN) {
-      close_socket(received == 0 ? ECONNRESET : errno);
+      close_socket(socket, received == 0 ? ECONNRESET : errno);
     }
     return;
   }
-  input_.size += received;
-  while (input_.size - input_.offset >= kRecordHeaderSize) {
-    const uint32_t size = load_be32(bytes + input_.offset);
+  input.size += received;
+  while (input.size - input.offset >= kRecordHeaderSize) {
+    const uint32_t size = load_be32(bytes + input.offset);
     if (size > kMaxPacketSize) {
       frames.emplace_back();
-      close_socket(EMSGSIZE);
+      close_socket(socket, EMSGSIZE);
       return;
     }
-    if (input_.size - input_.offset < kRecordHeaderSize + size) {
+    if (input.size - input.offset < kRecordHeaderSize + size) {
       return;
     }
-    frames.emplace_back(bytes + input_.offset + kRecordHeaderSize, size);
-    input_.offset += kRecordHeaderSize + size;
+    const Bytes body(bytes + input.offset + kRecordHeaderSize, size);
+    if (size == view_.size()) {
+      handle_start_record(socket, body);
+    } else if (size == 0 && is_movable_) {
+      handle_stop_record(socket);
+    } else if (&socket == active_) {
+      frames.push_back(body);
+    }
+    input.offset += kRecordHeaderSize + size;
   }
 }
 
 std::string Connection::describe_failure() const {
-  return fmt::format("{}: {}", address_.text,
-                     std::generic_category().message(last_error_ == 0 ? ETIMEDOUT : last_error_));
+  std::vector<std::string> failures;
+  failures.reserve(sockets_.size());
+  for (const Socket& socket : sockets_) {
+    const int error = socket.last_error == 0 ? ETIMEDOUT : socket.last_error;
+    failures.push_back(socket.address.text + ": " + std::generic_category().message(error));
+  }
+  return fmt::format("{}", fmt::join(failures, "; "));
 }
 
 uint64_t Connection::count_queued_frames() const {

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -26,10 +27,14 @@ absl::StatusOr<SocketAddress> resolve_attachment(const std::string& text);
 
 // A non-blocking client of one stream attachment. Frames queue while the socket is full or
 // disconnected, so that an outage shows as delay and not as a smaller load.
+//
+// It stays connected to every gateway of a movable attachment, and follows their start and stop
+// records as docs/gateways.md describes.
 class Connection {
  public:
-  // Sockets are registered with `epoll_descriptor` under `epoll_key`.
-  Connection(SocketAddress address, int epoll_descriptor, uint64_t epoll_key);
+  // Sockets are registered with `epoll_descriptor` under `epoll_key`, with their index in its
+  // upper 32 bits.
+  Connection(const std::vector<SocketAddress>& addresses, int epoll_descriptor, uint64_t epoll_key);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
   ~Connection();
@@ -48,13 +53,13 @@ class Connection {
 
   // Connects if get_connect_time() has come, then writes what the socket accepts.
   void flush_output(Time now);
-  void handle_writable();
+  void handle_writable(size_t socket_index);
   // Reads once and replaces `frames`, which are valid until the next call. A length above
   // kMaxPacketSize yields one empty frame and ends the connection.
-  void receive_frames(std::vector<Bytes>& frames);
+  void receive_frames(size_t socket_index, std::vector<Bytes>& frames);
 
-  Time get_connect_time() const { return descriptor_ < 0 ? connect_time_ : kNever; }
-  bool is_connected() const { return is_connected_; }
+  Time get_connect_time() const;
+  bool is_connected() const { return active_ != nullptr; }
   // The address and the last error.
   std::string describe_failure() const;
   // Frames that are not completely written yet.
@@ -70,20 +75,38 @@ class Connection {
     size_t offset = 0;
   };
 
-  bool add_chunk();
-  void open_socket(Time now);
-  void close_socket(int error);
-  void watch_socket(int operation, bool is_blocked);
+  struct Socket {
+    SocketAddress address;
+    uint64_t epoll_key = 0;
+    int descriptor = -1;
+    int last_error = 0;
+    bool is_connected = false;
+    bool is_blocked = false;
+    Time connect_time{};
+    Buffer input;
+    // The rest of a partly written frame, and answers to stop records.
+    ByteVector final_output;
+  };
 
-  SocketAddress address_;
+  bool add_chunk();
+  void open_socket(Socket& socket, Time now);
+  void close_socket(Socket& socket, int error);
+  void watch_socket(Socket& socket, int operation, bool is_blocked);
+  // Returns the number of bytes written.
+  size_t send_bytes(Socket& socket, Bytes bytes);
+  // The offset in the first chunk of the first record that is not completely written.
+  size_t find_unwritten_record() const;
+  void handle_start_record(Socket& socket, Bytes view);
+  void handle_stop_record(Socket& socket);
+
   int epoll_descriptor_;
-  uint64_t epoll_key_;
-  int descriptor_ = -1;
-  int last_error_ = 0;
-  bool is_connected_ = false;
-  bool is_blocked_ = false;
-  Time connect_time_{};
-  Buffer input_;
+  std::vector<Socket> sockets_;
+  // The socket that carries the frames, or null.
+  Socket* active_ = nullptr;
+  // The body of the highest start record.
+  std::array<uint8_t, 12> view_{};
+  // Without start and stop records, the only socket is active whenever it is connected.
+  bool is_movable_;
   // Never empty.
   std::deque<Buffer> output_;
 };

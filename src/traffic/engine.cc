@@ -1,5 +1,6 @@
 #include "traffic/engine.h"
 
+#include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 #include <fmt/format.h>
 
@@ -62,11 +63,14 @@ absl::Status add_to_port(std::map<std::string, PortPlan>& ports, const std::stri
                          bool is_server, uint32_t path_count, const PathPlan& path) {
   PortPlan& port = ports[address];
   if (port.paths.empty()) {
-    absl::StatusOr<SocketAddress> resolved = resolve_attachment(address);
-    if (!resolved.ok()) {
-      return resolved.status();
+    port = {{}, is_server, path_count};
+    for (const auto text : absl::StrSplit(address, ',')) {
+      absl::StatusOr<SocketAddress> resolved = resolve_attachment(std::string(text));
+      if (!resolved.ok()) {
+        return resolved.status();
+      }
+      port.addresses.push_back(*std::move(resolved));
     }
-    port = {*std::move(resolved), is_server, path_count};
   } else if (port.is_server != is_server || port.paths[0].get_tenant() != path.get_tenant()) {
     return absl::InvalidArgumentError(
         fmt::format("attachment {} is used by two tenants or by both sides", address));

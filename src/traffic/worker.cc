@@ -41,7 +41,7 @@ double PortPlan::get_packet_rate() const {
 }
 
 Port::Port(const PortPlan& plan, uint64_t seed, int epoll_descriptor, uint64_t epoll_key)
-    : connection(plan.address, epoll_descriptor, epoll_key) {
+    : connection(plan.addresses, epoll_descriptor, epoll_key) {
   for (const PathPlan& path : plan.paths) {
     if (plan.is_server) {
       peers.push_back(std::make_unique<Server>(path, seed, connection));
@@ -181,23 +181,24 @@ void Worker::wait_for_events(Duration timeout) {
   std::array<epoll_event, 64> events;
   const int count = epoll_wait(epoll_descriptor_, events.data(), events.size(), 0);
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-    const uint64_t index = event.data.u64;
-    if (index == kWakeKey) {
+    if (event.data.u64 == kWakeKey) {
       run_tasks();
       continue;
     }
+    const size_t index = event.data.u64 & UINT32_MAX;
+    const size_t socket_index = event.data.u64 >> 32;
     if ((event.events & EPOLLOUT) != 0) {
-      ports_[index]->connection.handle_writable();
+      ports_[index]->connection.handle_writable(socket_index);
     }
     if ((event.events & ~EPOLLOUT) != 0) {
-      receive_packets(*ports_[index]);
+      receive_packets(*ports_[index], socket_index);
     }
     flush_port(index, get_time());
   }
 }
 
-void Worker::receive_packets(Port& port) {
-  port.connection.receive_frames(frames_);
+void Worker::receive_packets(Port& port, size_t socket_index) {
+  port.connection.receive_frames(socket_index, frames_);
   const Time now = get_time();
   const auto path_count = static_cast<uint32_t>(port.peers_by_path.size());
   // Parsing a group before checking it overlaps the cache misses on the flow table.

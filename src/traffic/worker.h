@@ -18,7 +18,8 @@ namespace zinnia::traffic {
 
 // One attachment and the peers of one side of one tenant that use it.
 struct PortPlan {
-  SocketAddress address;
+  // One for each gateway.
+  std::vector<SocketAddress> addresses;
   bool is_server = false;
   uint32_t path_count = 0;
   std::vector<PathPlan> paths;
@@ -66,7 +67,7 @@ class Worker {
   Time send_due_packets(Time now);
   void wait_for_events(Duration timeout);
   void run_tasks();
-  void receive_packets(Port& port);
+  void receive_packets(Port& port, size_t socket_index);
   void flush_port(size_t index, Time now);
 
   Time origin_;

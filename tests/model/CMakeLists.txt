@@ -95,3 +95,13 @@ zinnia_add_model_test(neighbors ADJACENT_VSWITCHES
   GROUP_IGNORES_ACCEPTED_VIEW=is_no_release_discarded
   SURVIVOR_HAS_STALE_ENTRY=is_no_release_discarded
   GROUP_IN_SEPARATE_TRANSACTIONS=is_no_release_discarded)
+
+zinnia_add_model_test(gateways MOVE_AND_TAKEOVERS
+  START_VIEW_TWICE=is_delivered_once
+  IGNORE_TOKEN=is_delivered_once
+  RESUME_AFTER_HANDOFF=is_delivered_once
+  FETCH_ONLY_UNCOMMITTED=is_move_lossless
+  COMMIT_BEFORE_FETCH=is_move_lossless
+  TAKEOVER_KEEPS_LINK=is_delivered_once
+  OFFER_BEFORE_COMMIT=is_delivered_once
+  SUCCESSOR_REPEATS_OFFER=is_delivered_once)

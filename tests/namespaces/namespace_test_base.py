@@ -15,6 +15,8 @@ NAT = {"nat": {"pool": ["192.0.2.65"]}}
 
 
 class NamespaceTest(unittest.TestCase):
+    host_class = lab.Host
+
     @classmethod
     def setUpClass(cls):
         cls.directory = pathlib.Path(tempfile.mkdtemp(dir=cls.root_directory))
@@ -31,7 +33,7 @@ class NamespaceTest(unittest.TestCase):
 
     def create_path(self, name, kind, functions, has_offloads=True):
         """Returns a client, a server with an HTTP server, and their slice."""
-        client, server = lab.Host(kind, self.host_cpus), lab.Host(kind, self.host_cpus)
+        client, server = (self.host_class(kind, self.host_cpus) for _ in range(2))
         spec = lab.create_path(self.cluster, name, client, server, functions, has_offloads)
         self.start_process(server, f"{name}-http", sys.executable,
                            str(pathlib.Path(__file__).with_name("http_server.py")),

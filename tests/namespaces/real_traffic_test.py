@@ -81,30 +81,7 @@ class Tenant:
         return self.list_active_flows(start_time)
 
 
-class RealTrafficTest(NamespaceTest):
-    def test_connections_survive_moves_and_the_loss_of_the_primary(self):
-        tenants = [Tenant(self, kind, version) for kind in ("tap", "vxlan") for version in (4, 6)]
-        for tenant in tenants:
-            tenant.start_traffic()
-        with concurrent.futures.ThreadPoolExecutor(len(tenants)) as pool:
-            flows = list(pool.map(Tenant.wait_for_traffic, tenants))
-            list(pool.map(Tenant.move_repeatedly, tenants))
-            moves_end_time = time.time()
-            # Links are ordered, so this also waits for every packet sent during the moves.
-            self.assertEqual(list(pool.map(Tenant.wait_for_traffic, tenants)), flows)
-            self.assertEqual([self.get_primary(tenant) for tenant in tenants], ["s1"] * 4)
-            self.cluster.kill_switch("s1")
-            lab.wait_until(lambda: all(self.get_primary(tenant) != "s1" for tenant in tenants),
-                           "failover")
-            self.assertEqual(list(pool.map(Tenant.wait_for_traffic, tenants)), flows)
-        (self.directory / "stop").touch()
-        for tenant in tenants:
-            with self.subTest(tenant.name):
-                self.check_tenant(tenant, moves_end_time)
-
-    def get_primary(self, tenant):
-        return self.cluster.run_cli("get", "slice", tenant.name)["vswitches"][0]["primary"]
-
+class CaptureTest(NamespaceTest):
     def check_tenant(self, tenant, moves_end_time):
         self.assertEqual(tenant.download.wait(lab.TIMEOUT_S), 0)
         self.assertTrue(filecmp.cmp(tenant.download_path, self.directory / tenant.name, False))
@@ -136,6 +113,31 @@ class RealTrafficTest(NamespaceTest):
             for fault in ([second], [first, first, second], [second, first]):
                 self.assertEqual(
                     len(capture.find_differences(expected, before + fault + after, end_time)), 1)
+
+
+class RealTrafficTest(CaptureTest):
+    def test_connections_survive_moves_and_the_loss_of_the_primary(self):
+        tenants = [Tenant(self, kind, version) for kind in ("tap", "vxlan") for version in (4, 6)]
+        for tenant in tenants:
+            tenant.start_traffic()
+        with concurrent.futures.ThreadPoolExecutor(len(tenants)) as pool:
+            flows = list(pool.map(Tenant.wait_for_traffic, tenants))
+            list(pool.map(Tenant.move_repeatedly, tenants))
+            moves_end_time = time.time()
+            # Links are ordered, so this also waits for every packet sent during the moves.
+            self.assertEqual(list(pool.map(Tenant.wait_for_traffic, tenants)), flows)
+            self.assertEqual([self.get_primary(tenant) for tenant in tenants], ["s1"] * 4)
+            self.cluster.kill_switch("s1")
+            lab.wait_until(lambda: all(self.get_primary(tenant) != "s1" for tenant in tenants),
+                           "failover")
+            self.assertEqual(list(pool.map(Tenant.wait_for_traffic, tenants)), flows)
+        (self.directory / "stop").touch()
+        for tenant in tenants:
+            with self.subTest(tenant.name):
+                self.check_tenant(tenant, moves_end_time)
+
+    def get_primary(self, tenant):
+        return self.cluster.run_cli("get", "slice", tenant.name)["vswitches"][0]["primary"]
 
 
 if __name__ == "__main__":

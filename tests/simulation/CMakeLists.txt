@@ -18,7 +18,9 @@ target_link_libraries(zinnia-simulator PRIVATE zinnia_simulation_main)
 add_test(NAME simulation.SeededSample COMMAND zinnia-simulator --seeds 40 --jobs 2 --keep-going)
 add_test(NAME simulation.MovesAddNoLoss
          COMMAND zinnia-simulator --compare-moves --seeds 20 --jobs 2 --keep-going)
-set_tests_properties(simulation.SeededSample simulation.MovesAddNoLoss
+add_test(NAME simulation.SeededSampleWithStandbys
+         COMMAND zinnia-simulator --standbys --seeds 30 --jobs 2 --keep-going)
+set_tests_properties(simulation.SeededSample simulation.SeededSampleWithStandbys simulation.MovesAddNoLoss
                      PROPERTIES LABELS unit TIMEOUT 900)
 
 # Two processes have different addresses and hash seeds, and only one of them writes a trace.

@@ -1,5 +1,7 @@
 #include "simulation/cluster.h"
 
+#include "spec/attachment_spec.h"
+
 namespace zinnia::simulation {
 
 const proto::VSwitchView* Slice::find_vswitch(EndpointId id) const {
@@ -22,9 +24,10 @@ Cluster::Cluster(Environment& environment)
   for (const proto::SliceSpec& spec : environment.profile.slice_specs) {
     slices.push_back({.index = slices.size(),
                       .spec = spec,
-                      .gateways = {&get_switch(spec.attachments(0).gateway()),
-                                   &get_switch(spec.attachments(1).gateway())}});
+                      .gateways = {&get_switch(list_named_gateways(spec.attachments(0))[0]),
+                                   &get_switch(list_named_gateways(spec.attachments(1))[0])}});
   }
+  add_observer(ports);
   run_tick();
 }
 

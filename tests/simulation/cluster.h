@@ -3,6 +3,7 @@
 #include "reconciler/fake_store.h"
 #include "simulation/api_views.h"
 #include "simulation/control_protocol.h"
+#include "simulation/movable_ports.h"
 #include "simulation/network.h"
 #include "simulation/observer.h"
 #include "simulation/simulated_switch.h"
@@ -22,7 +23,7 @@ struct Slice {
   proto::SliceSpec spec;
   // The apply requests that may still write the slice, by request number.
   std::map<uint64_t, SubmittedSpec> submitted_specs;
-  // By side.
+  // By side, those that the tenant sends to.
   std::array<SimulatedSwitch*, 2> gateways{};
   // The API's latest answer.
   proto::SliceView view;
@@ -71,6 +72,7 @@ class Cluster {
   testing::FakeStore store;
   ApiViews views{*this};
   StepDetector steps{*this};
+  MovablePorts ports{*this};
   // The gateways come first.
   std::vector<std::unique_ptr<SimulatedSwitch>> switches;
   std::vector<std::unique_ptr<SimulatedController>> controllers;

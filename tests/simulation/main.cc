@@ -16,6 +16,7 @@ struct ProgramOptions {
   uint64_t seed_count = 1;
   uint64_t move_count = 100;
   size_t job_count = 1;
+  bool has_standbys = false;
   bool compares_moves = false;
 };
 
@@ -30,7 +31,7 @@ RunResult run_seed(const ProgramOptions& options, uint64_t seed) {
   RunOptions run = options.run;
   run.seed = seed;
   return options.compares_moves ? compare_with_and_without_moves(run)
-                                : run_with_faults(run, options.move_count);
+                                : run_with_faults(run, options.move_count, options.has_standbys);
 }
 
 void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& result,
@@ -41,9 +42,11 @@ void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& r
   }
   if (!result.violations.empty()) {
     ++summary.totals["seeds.failed"];
-    std::cout << fmt::format(
-        "  replay: zinnia-simulator --seed {} {} --trace\n", seed,
-        options.compares_moves ? "--compare-moves" : fmt::format("--moves {}", options.move_count));
+    std::cout << fmt::format("  replay: zinnia-simulator --seed {} {} --trace\n", seed,
+                             options.compares_moves
+                                 ? "--compare-moves"
+                                 : fmt::format("--moves {}{}", options.move_count,
+                                               options.has_standbys ? " --standbys" : ""));
   }
   summary.digest ^= result.digest;
   ++summary.totals["seeds"];
@@ -102,6 +105,8 @@ int run_program(int argument_count, char** arguments) {
   app.add_flag("--compare-moves", options.compares_moves,
                "Run each seed's traffic without and with moves, and compare the losses")
       ->excludes(moves);
+  app.add_flag("--standbys", options.has_standbys, "Let attachments move and fail over")
+      ->excludes("--compare-moves");
   app.add_flag("--trace", is_tracing, "Print every fault, report and decision")->excludes(jobs);
   app.add_flag("--keep-going", options.run.continues_after_violation, "Continue after a violation");
   CLI11_PARSE(app, argument_count, arguments);

@@ -16,6 +16,8 @@ class Observer {
   virtual ~Observer() = default;
 
   virtual void handle_crash(const SimulatedSwitch& /*crashing*/) {}
+  // A standby has taken over, or a gateway has failed or overflowed during an attachment's move.
+  virtual void handle_gateway_failure(const Slice& /*slice*/) {}
   virtual void handle_egress(EndpointId /*attachment_id*/, Bytes /*frame*/) {}
   // Slice::view and the moves have just been read from `api`.
   virtual void handle_views(const Reconciler& /*api*/) {}

@@ -80,6 +80,12 @@ proto::OperationRequest Operator::draw_move(const Client& client) {
   request.set_copy_bytes_per_s(random.draw_option({0, 0, 1'000'000}));
   proto::MoveRequest& move = *request.mutable_move();
   move.set_slice(spec.name());
+  if (!spec.attachments(0).gateways().empty() && random.draw_boolean(0.6)) {
+    const proto::AttachmentSpec& attachment = random.draw_element(spec.attachments());
+    move.set_vswitch(attachment.name());
+    move.set_to(random.draw_element(attachment.gateways()));
+    return request;
+  }
   move.set_to(cluster_.draw_host_switch().name);
   if (random.draw_boolean(0.7)) {
     move.set_vswitch(random.draw_element(spec.vswitches()).name());

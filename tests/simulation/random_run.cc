@@ -3,6 +3,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/operator.h"
 #include "simulation/simulation.h"
+#include "simulation/slice_specs.h"
 #include "simulation/workload.h"
 
 namespace zinnia::simulation {
@@ -74,8 +75,16 @@ void add_ingress_headroom(Profile& profile) {
 
 }  // namespace
 
-RunResult run_with_faults(const RunOptions& options, uint64_t move_count) {
-  RandomRun run(options, draw_profile(options.seed), 30ms);
+RunResult run_with_faults(const RunOptions& options, uint64_t move_count, bool has_standbys) {
+  Profile profile = draw_profile(options.seed);
+  Random random(options.seed);
+  for (size_t index = 0; has_standbys && index < profile.slice_specs.size(); ++index) {
+    for (const int side : {0, 1}) {
+      set_mobility(profile.slice_specs[index], index, side,
+                   random.draw_option({Mobility::kStream, Mobility::kFloating}));
+    }
+  }
+  RandomRun run(options, std::move(profile), 30ms);
   Environment& environment = run.environment;
   while (!environment.is_stopped() && environment.counters["moves"] < move_count &&
          environment.get_time() < kMaxFaultPhase) {

@@ -11,8 +11,10 @@ struct RunResult {
 };
 
 // Runs the seed's profile. Faults and requests stop after `move_count` moves, or after a minute of
-// virtual time. The result depends on the arguments alone.
-RunResult run_with_faults(const RunOptions& options, uint64_t move_count);
+// virtual time. The result depends on the arguments alone. With `has_standbys`, attachments move
+// and fail over too.
+RunResult run_with_faults(const RunOptions& options, uint64_t move_count,
+                          bool has_standbys = false);
 
 // Runs the seed's traffic, bursts, slow readers and narrow links twice: without and with moves. If
 // the first run loses no packet, the second must lose none.

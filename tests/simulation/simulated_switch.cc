@@ -1,6 +1,7 @@
 #include "simulation/simulated_switch.h"
 
 #include "simulation/cluster.h"
+#include "spec/attachment_spec.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 constexpr Duration kLoadReportInterval = 1s;
 // The socket buffer of a paused switch.
 constexpr size_t kMaxQueuedDatagrams = 1000;
+// A stream client answers a stop record, or the kernel changes an address, in this time.
+constexpr Duration kPortSettlingTime = 300us;
 
 std::string format_machine_name(size_t machine) { return fmt::format("machine{}", machine); }
 
@@ -83,9 +86,42 @@ void SimulatedSwitch::receive_datagram(ByteVector datagram) {
   }
 }
 
-absl::Status SimulatedSwitch::open_attachment(EndpointId id, const proto::AttachmentSpec&) {
-  open_attachments_.insert(id);
+absl::Status SimulatedSwitch::open_attachment(EndpointId id, const proto::AttachmentSpec& spec) {
+  open_attachments_[id] = {spec.has_vxlan(),
+                           is_movable(spec) ? PortMode::kStandby : PortMode::kActive};
   return absl::OkStatus();
+}
+
+void SimulatedSwitch::set_port_mode(EndpointId id, PortMode mode, const View& view) {
+  Port& port = open_attachments_.at(id);
+  if (std::exchange(port.mode, mode) != mode) {
+    environment_.write_trace("{} sets port {} to mode {} after view ({}, {})", name, id,
+                             static_cast<int>(mode), view.epoch, view.term);
+    port.settling_time = environment_.get_time() + kPortSettlingTime;
+    environment_.schedule_action(
+        kPortSettlingTime, [this, id] { post_action([this, id] { node_->resume_egress(id); }); });
+  }
+  cluster_.ports.handle_port_mode(*this, id, mode, view);
+}
+
+PortState SimulatedSwitch::get_port_state(EndpointId id) const {
+  const Port& port = open_attachments_.at(id);
+  return {!port.is_floating, environment_.get_time() >= port.settling_time &&
+                                 (port.is_floating || !is_egress_blocked())};
+}
+
+PortMode SimulatedSwitch::get_port_mode(EndpointId id) const {
+  const auto port = open_attachments_.find(id);
+  return port == open_attachments_.end() ? PortMode::kStandby : port->second.mode;
+}
+
+// A stream client sends only between a start record and its answer to a stop record.
+bool SimulatedSwitch::can_accept_ingress(EndpointId id) const {
+  const PortMode mode = get_port_mode(id);
+  return is_running() && open_attachments_.contains(id) &&
+         (mode == PortMode::kActive || mode == PortMode::kYielding ||
+          (mode == PortMode::kDraining && !get_port_state(id).is_settled) ||
+          (is_floating(id) && cluster_.ports.has_started(id)));
 }
 
 void SimulatedSwitch::send_ingress(EndpointId id, Bytes records) {
@@ -97,6 +133,9 @@ void SimulatedSwitch::send_ingress(EndpointId id, Bytes records) {
 EgressResult SimulatedSwitch::write_egress(EndpointId id, Bytes records) {
   if (egress_block_count_ > 0) {
     return EgressResult::kBlocked;
+  }
+  if (cluster_.ports.is_egress_ignored(*this, id)) {
+    return EgressResult::kWritten;
   }
   for (ByteReader reader(records); !reader.is_empty();) {
     const Bytes frame = reader.read_bytes(__builtin_bswap32(reader.read_object<uint32_t>()));
@@ -114,7 +153,7 @@ EgressResult SimulatedSwitch::write_egress(EndpointId id, Bytes records) {
 void SimulatedSwitch::unblock_egress() {
   if (--egress_block_count_ == 0) {
     post_action([this] {
-      for (const EndpointId id : open_attachments_) {
+      for (const auto& [id, port] : open_attachments_) {
         node_->resume_egress(id);
       }
     });

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "node/node.h"
 #include "reconciler/interface.h"
@@ -22,9 +22,9 @@ class SimulatedSwitch : public Process, private Host {
 
   // Resets the connection at both ends.
   void close_connection(size_t controller_index);
-  bool can_accept_ingress(EndpointId id) const {
-    return is_running() && open_attachments_.contains(id);
-  }
+  bool can_accept_ingress(EndpointId id) const;
+  bool is_floating(EndpointId id) const { return open_attachments_.at(id).is_floating; }
+  PortMode get_port_mode(EndpointId id) const;
   void send_ingress(EndpointId id, Bytes records);
   // Blocks nest.
   void block_egress() { ++egress_block_count_; }
@@ -44,6 +44,13 @@ class SimulatedSwitch : public Process, private Host {
   int slow_reader_count = 0;
 
  private:
+  struct Port {
+    bool is_floating = false;
+    PortMode mode = PortMode::kActive;
+    // When the mode takes effect.
+    Time settling_time = Time::min();
+  };
+
   void handle_start() override;
   void handle_crash(bool is_silent) override;
   Time poll_core() override;
@@ -51,6 +58,8 @@ class SimulatedSwitch : public Process, private Host {
   void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
   absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) override;
   void close_attachment(EndpointId id) override { open_attachments_.erase(id); }
+  void set_port_mode(EndpointId id, PortMode mode, const View& view) override;
+  PortState get_port_state(EndpointId id) const override;
   EgressResult write_egress(EndpointId id, Bytes records) override;
   void send_report(proto::SwitchMessage message) override;
 
@@ -65,7 +74,7 @@ class SimulatedSwitch : public Process, private Host {
   std::string incarnation_;
   // By controller index. Zero while there is no connection.
   std::array<ConnectionId, kControllerCount> connections_{};
-  std::set<EndpointId> open_attachments_;
+  std::map<EndpointId, Port> open_attachments_;
   int egress_block_count_ = 0;
   std::unique_ptr<Node> node_;
 };

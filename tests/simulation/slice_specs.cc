@@ -49,6 +49,7 @@ proto::SliceSpec draw_slice_spec(Random& random, size_t slice_index, const Chain
     attachment.set_name(name);
     attachment.set_gateway(gateway);
     attachment.mutable_stream()->set_listen(fmt::format("unix:/run/{}-{}", spec.name(), name));
+    set_mobility(spec, slice_index, spec.attachments_size() - 1, options.mobility);
   }
   spec.add_links()->set_from("lan");
   for (size_t count = options.vswitch_count; count > 0; --count) {
@@ -66,6 +67,24 @@ proto::SliceSpec draw_slice_spec(Random& random, size_t slice_index, const Chain
   draw_edge_functions(random, *spec.mutable_vswitches()->rbegin());
   spec.mutable_links()->rbegin()->set_to("wan");
   return spec;
+}
+
+void set_mobility(proto::SliceSpec& spec, size_t slice_index, int side, Mobility mobility) {
+  if (mobility == Mobility::kFixed) {
+    return;
+  }
+  proto::AttachmentSpec& attachment = *spec.mutable_attachments(side);
+  attachment.add_gateways(attachment.gateway());
+  attachment.add_gateways(
+      format_switch_name(attachment.gateway() == format_switch_name(0) ? 1 : 0));
+  attachment.clear_gateway();
+  if (mobility == Mobility::kFloating) {
+    proto::VxlanAttachment& vxlan = *attachment.mutable_vxlan();
+    vxlan.set_vni(1 + 2 * slice_index + side);
+    vxlan.set_remote("172.16.0.2");
+    vxlan.set_listen(fmt::format("172.16.1.{}", vxlan.vni()));
+    vxlan.set_floating_interface("eth0");
+  }
 }
 
 void draw_spec_change(Random& random, proto::SliceSpec& spec) {

@@ -8,6 +8,8 @@ namespace zinnia::simulation {
 // `lan`, because functions that rewrite addresses stand at the end of the chain.
 inline constexpr std::string_view kExactMeterName = "exact";
 
+enum class Mobility { kFixed, kStream, kFloating };
+
 // A chain from attachment `lan`, through vswitches in series, to attachment `wan`.
 struct ChainOptions {
   size_t backup_count = 2;
@@ -16,9 +18,13 @@ struct ChainOptions {
   std::array<size_t, 2> gateway_indexes{0, 1};
   // The contracted rate. The default gives the smallest ingress queue, 4 MiB.
   uint64_t bits_per_s = 64'000'000;
+  Mobility mobility = Mobility::kFixed;
 };
 
 proto::SliceSpec draw_slice_spec(Random& random, size_t slice_index, const ChainOptions& options);
+
+// Gives a fixed attachment the other gateway as its standby, unless `mobility` is kFixed.
+void set_mobility(proto::SliceSpec& spec, size_t slice_index, int side, Mobility mobility);
 
 // Changes the functions of one vswitch in a way that changes the fate of no packet.
 void draw_spec_change(Random& random, proto::SliceSpec& spec);

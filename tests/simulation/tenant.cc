@@ -16,7 +16,10 @@ FlowTuple create_tuple(size_t number) {
 }  // namespace
 
 Tenant::Tenant(Cluster& cluster, const Slice& slice)
-    : environment_(cluster.environment), random_(environment_.random.draw_seed()), slice_(slice) {
+    : cluster_(cluster),
+      environment_(cluster.environment),
+      random_(environment_.random.draw_seed()),
+      slice_(slice) {
   cluster.add_observer(*this);
 }
 
@@ -80,16 +83,26 @@ bool Tenant::send_frame(size_t side, const FlowTuple& tuple, uint32_t sequence, 
                       {static_cast<uint16_t>(slice_.index), static_cast<uint16_t>(side), sequence},
                       size, record);
   SimulatedSwitch& gateway = *slice_.gateways[side];
+  const auto read_overflow_count = [&]() -> uint64_t {
+    return (*gateway.read_statistics(slice_.view.id(), slice_.get_attachment_id(side))
+                 .mutable_drops())["queue_full"];
+  };
+  Sender& sender = senders_[side];
+  if (std::exchange(sender.counting_gateway, &gateway) != &gateway) {
+    sender.overflow_count = read_overflow_count();
+  } else if (sender.was_held && read_overflow_count() != sender.overflow_count) {
+    // A move is lossless only if the ingress queue has room for what its target has held.
+    sender.overflow_count = read_overflow_count();
+    cluster_.notify_observers(&Observer::handle_gateway_failure, slice_);
+  }
+  sender.was_held = gateway.get_port_mode(slice_.get_attachment_id(side)) == PortMode::kAttracting;
   gateway.send_ingress(slice_.get_attachment_id(side), record);
 
-  Sender& sender = senders_[side];
   const uint64_t bits_per_s =
       std::min(slice_.spec.limits().bits_per_s(), environment_.profile.max_tenant_bits_per_s);
   sender.conforming_time = std::max(sender.conforming_time, environment_.get_time()) +
                            compute_transfer_time(record.size(), bits_per_s / 8);
-  proto::EndpointStatistics statistics =
-      gateway.read_statistics(slice_.view.id(), slice_.get_attachment_id(side));
-  const uint64_t overflow_count = (*statistics.mutable_drops())["queue_full"];
+  const uint64_t overflow_count = read_overflow_count();
   const uint64_t increase = overflow_count - std::exchange(sender.overflow_count, overflow_count);
   if (increase > 1) {
     environment_.report_violation("P2.drop_counter",
@@ -126,7 +139,7 @@ void Tenant::handle_egress(EndpointId attachment_id, Bytes frame) {
 
 void Tenant::handle_crash(const SimulatedSwitch& crashing) {
   for (size_t side = 0; side < 2; ++side) {
-    if (slice_.gateways[side] == &crashing) {
+    if (senders_[side].counting_gateway == &crashing) {
       senders_[side].overflow_count = 0;
     }
   }

@@ -46,8 +46,11 @@ class Tenant : public Observer {
   struct Sender {
     std::vector<Packet> packets;
     uint64_t accepted_byte_count = 0;
-    // The last value of the attachment's `queue_full` counter.
+    // The last value of the attachment's `queue_full` counter at `counting_gateway`.
     uint64_t overflow_count = 0;
+    const SimulatedSwitch* counting_gateway = nullptr;
+    // The last frame went to the target of a move.
+    bool was_held = false;
     // When the packets so far would have been sent at the contracted rate.
     Time conforming_time{};
   };
@@ -62,6 +65,7 @@ class Tenant : public Observer {
   // Returns false if the gateway counted the frame as `queue_full`.
   bool send_frame(size_t side, const FlowTuple& tuple, uint32_t sequence, size_t size);
 
+  Cluster& cluster_;
   Environment& environment_;
   Random random_;
   const Slice& slice_;

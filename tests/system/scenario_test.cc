@@ -72,7 +72,7 @@ $2)",
 
 TEST_F(ScenarioTest, RollingRestartLosesNoPacket) {
   const proto::Report report = expect_lossless_run("rolling-restart.yaml");
-  EXPECT_EQ(report.faults().injected(), 7);
+  EXPECT_EQ(report.faults().injected(), 9);
 }
 
 TEST_F(ScenarioTest, TrafficResumesDuringEachPartialPartitionOfAPrimary) {
@@ -186,6 +186,19 @@ TEST_F(ScenarioTest, MoveAcrossSmallMtu) { expect_passing_run("move-across-small
 
 TEST_F(ScenarioTest, PeakDrain) {
   EXPECT_TRUE(expect_lossless_run("peak-drain.yaml").placement().has_safe_to_stop_s());
+}
+
+TEST_F(ScenarioTest, GatewayDrain) {
+  const proto::Report report = expect_lossless_run("gateway-drain.yaml");
+  EXPECT_GE(report.moves().committed(), 24);
+  EXPECT_EQ(report.faults().injected(), 3);
+}
+
+// Each crash requires traffic before its gateway returns.
+TEST_F(ScenarioTest, GatewayCrash) {
+  const proto::Report report =
+      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/gateway-crash.yaml", 0);
+  EXPECT_EQ(report.faults().injected(), 3);
 }
 
 TEST_F(ScenarioTest, WanDrain) { expect_passing_run("wan-drain.yaml", 5); }

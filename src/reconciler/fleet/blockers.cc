@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/state/retirement.h"
 
@@ -60,10 +61,7 @@ void add_blockers(const ClusterState& state, const std::string& name,
   }
   add_rollback_blockers(state.store, name, blockers);
   for (const EndpointId id : indexes.attachments_by_gateway.get_values(name)) {
-    const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
-    blockers.push_back(fmt::format("gateway {} terminates attachment {}/{}, which cannot move",
-                                   name, attachment.slice_name(),
-                                   attachment.update().spec().name()));
+    blockers.push_back(describe_gateway_use(*state.store.find_attachment(id), name));
   }
   if (state.is_reachable(process)) {
     const Session& session = *state.observations.find_session(process.incarnation());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/sort_by_key.h"
+#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -50,6 +51,9 @@ class OperationStep {
         !operation_.cancel_requested() && count_pending_moves(step_.store, operation_) > 0;
     const bool is_limited =
         has_pending_moves && (is_preempted || dispatch_moves(step_, operation_));
+    if (!step_.has_writes() && !operation_.cancel_requested()) {
+      dispatch_attachment_moves(step_, operation_);
+    }
     if (step_.has_writes() || is_limited ||
         !step_.store.get_indexes().active_moves_by_operation.get_values(get_id()).empty()) {
       timers_.idle_since = kNever;
@@ -186,6 +190,11 @@ class OperationStep {
     }
     step_.require_unchanged(kFleetKey);
     if (!blockers.empty() && request_.has_drain()) {
+      for (const std::string& cause : plan_attachment_moves(step_.state, operation_).blockers) {
+        if (std::ranges::count(blockers, cause) == 0) {
+          blockers.insert(blockers.begin(), cause);
+        }
+      }
       blockers.insert(blockers.begin(), timers_.planner_blockers.begin(),
                       timers_.planner_blockers.end());
       set_blockers(finish_operation(OperationView::STATE_FAILED, "not safe to stop"), blockers);

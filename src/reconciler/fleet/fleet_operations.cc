@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
@@ -76,11 +77,7 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
       return names.status();
     }
     operation.mutable_vacated_switches()->Assign(names->begin(), names->end());
-    for (const std::string& name : *names) {
-      if (step.state.get_identity(name).gateway()) {
-        add_blockers(step.state, name, blockers);
-      }
-    }
+    blockers = plan_attachment_moves(step.state, operation).blockers;
   } else if (absl::Status status = check_optimization(step, request); !status.ok()) {
     return status;
   }
@@ -149,6 +146,9 @@ void install_plan(Step& step, proto::OperationRecord& operation, OperationPlan p
 
 void add_planned_moves(const ClusterState& state, const proto::OperationRecord& operation,
                        proto::OperationView& view) {
+  for (auto& [attachment, move] : plan_attachment_moves(state, operation).moves) {
+    *view.add_moves() = std::move(move);
+  }
   for (const proto::PlannedMove& planned : operation.plan()) {
     const proto::VSwitchRecord& vswitch = *state.store.find_vswitch(planned.vswitch_id());
     const proto::ReplicaSet& current = vswitch.placement().current();

@@ -245,7 +245,8 @@ class FleetSnapshot {
     }
     if (slice.max_rtt_ms() != 0) {
       vswitch.max_rtt_ms = slice.max_rtt_ms();
-      for (const proto::AttachmentSpec& attachment : slice.attachments()) {
+      for (const EndpointId id : step_.store.get_slice_of(record).attachment_ids()) {
+        const proto::AttachmentSpec& attachment = step_.store.find_attachment(id)->update().spec();
         vswitch.gateway_sites.push_back(fleet_.switches[hosts_.at(attachment.gateway())].site);
       }
     }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/membership/move_machine.h"
@@ -38,6 +39,9 @@ absl::StatusOr<std::vector<const proto::VSwitchRecord*>> select_moved_vswitches(
 
 absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operation) {
   const proto::MoveRequest& request = operation.view().request().move();
+  if (const proto::AttachmentRecord* attachment = find_moved_attachment(step.store, request)) {
+    return start_requested_move(step, *attachment, operation);
+  }
   const auto vswitches = select_moved_vswitches(step.store, request);
   if (!vswitches.ok()) {
     return vswitches.status();

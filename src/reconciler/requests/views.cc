@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/address.h"
+#include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/health.h"
@@ -60,6 +61,19 @@ proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointI
   view.set_health(diagnosis.health);
   view.set_ready(diagnosis.health == proto::HEALTH_PROTECTED);
   view.set_detail(std::move(diagnosis.detail));
+  if (const proto::AttachmentRecord* attachment = state.store.find_attachment(id)) {
+    view.set_gateway(attachment->update().spec().gateway());
+    view.set_takeover_count(attachment->takeover_count());
+    for (std::string& name : list_ready_standbys(state, *attachment)) {
+      view.add_standbys(std::move(name));
+    }
+    for (const proto::Member& member : attachment->update().members()) {
+      const std::string& error = state.get_attachment_status(*attachment, member).error();
+      if (view.detail().empty() && !error.empty()) {
+        view.set_detail(fmt::format("standby {}: {}", member.switch_name(), error));
+      }
+    }
+  }
   return view;
 }
 
@@ -297,7 +311,7 @@ proto::ClusterStatus build_cluster_status(const ClusterState& state) {
     }
   }
   for (const proto::AttachmentView& attachment : build_attachment_views(state)) {
-    if (!attachment.ready()) {
+    if (!attachment.detail().empty()) {
       status.add_problems(fmt::format("attachment {}/{}: {}", attachment.slice(), attachment.name(),
                                       attachment.detail()));
     }

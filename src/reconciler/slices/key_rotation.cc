@@ -31,6 +31,10 @@ std::set<std::pair<std::string, uint64_t>> list_reported_versions(const ClusterS
     const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
     versions.emplace(attachment.update().spec().gateway(),
                      state.get_attachment_status(attachment).keys_version());
+    for (const proto::Member& member : attachment.update().members()) {
+      versions.emplace(member.switch_name(),
+                       state.get_attachment_status(attachment, member).keys_version());
+    }
   }
   return versions;
 }

@@ -149,27 +149,6 @@ void adopt_vswitch(Step& step, const proto::Placement& reported) {
   record.mutable_placement()->clear_outline();
 }
 
-void adopt_attachment(Step& step, const RunningSlice& running, EndpointId id,
-                      const std::string& gateway) {
-  const proto::Member process = step.state.make_member(gateway);
-  const Session* session = step.state.observations.find_session(process.incarnation());
-  if (step.store.find_attachment(id) != nullptr || session == nullptr ||
-      !session->attachments.contains(id)) {
-    return;
-  }
-  for (const auto& [vswitch_id, placement] : running.placements) {
-    for (const proto::LinkStatus& link : step.state.get_primary_status(*placement).links()) {
-      if (link.peer_id() == id) {
-        proto::AttachmentRecord& attachment = step.edit_attachment(id);
-        attachment.set_address(process.address());
-        attachment.mutable_update()->set_incarnation(process.incarnation());
-        attachment.mutable_update()->set_epoch(link.peer_epoch());
-        attachment.mutable_update()->set_generation(link.peer_generation());
-      }
-    }
-  }
-}
-
 bool knows_all_endpoints(const StoreCache& store, SliceId slice_id) {
   const RecordPointer record = store.find_record(make_key(kKnownSlicePrefix, slice_id));
   return (record ? record->known_slice().store_generation() : slice_id >> 32) ==

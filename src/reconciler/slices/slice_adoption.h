@@ -23,11 +23,6 @@ absl::StatusOr<RunningSlice> find_running_slice(const Step& step, const std::str
 // Writes an unconfirmed record, which adopt_placement() completes.
 void adopt_vswitch(Step& step, const proto::Placement& reported);
 
-// If `gateway` still holds attachment `id`, starts its record with the link's present epoch and
-// generation, so that no packet is dropped.
-void adopt_attachment(Step& step, const RunningSlice& running, EndpointId id,
-                      const std::string& gateway);
-
 // Whether an endpoint of the slice that the store lacks is certain to have been deleted.
 bool knows_all_endpoints(const StoreCache& store, SliceId slice_id);
 void record_known_slice(Step& step, SliceId slice_id);

@@ -5,13 +5,13 @@
 
 #include <algorithm>
 
+#include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_compiler.h"
-#include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -24,87 +24,12 @@ absl::Status add_field_path(const absl::Status& status, const std::string& path)
           fmt::format("{}: {}", path, std::string(status.message()))};
 }
 
-absl::Status check_attachment(const StoreCache& store, const proto::SliceSpec& spec, int index) {
-  const proto::AttachmentSpec& attachment = spec.attachments(index);
-  const proto::SwitchRecord* gateway = store.find_switch(attachment.gateway());
-  if (gateway == nullptr) {
-    return absl::InvalidArgumentError(
-        fmt::format("attachments[{}].gateway: unknown switch \"{}\"", index, attachment.gateway()));
-  }
-  if (!gateway->identity().gateway()) {
-    return absl::InvalidArgumentError(fmt::format(
-        "attachments[{}].gateway: switch {} is not a gateway", index, attachment.gateway()));
-  }
-  GatewayClaims claims;
-  for (const EndpointId id :
-       store.get_indexes().attachments_by_gateway.get_values(attachment.gateway())) {
-    const proto::AttachmentRecord& other = *store.find_attachment(id);
-    const auto claim = parse_claim(other.update().spec());
-    if (other.slice_name() != spec.name() && claim.ok()) {
-      claims.add_granted_claim(*claim, fmt::format("attachment {}/{}", other.slice_name(),
-                                                   other.update().spec().name()));
-    }
-  }
-  const auto claim = parse_claim(attachment);
-  if (const auto conflict = claim.ok() ? claims.add_claim(*claim, "") : std::nullopt) {
-    return absl::FailedPreconditionError(
-        fmt::format("attachments[{}].{} at gateway {}", index, *conflict, attachment.gateway()));
-  }
-  return absl::OkStatus();
-}
-
-// Starts a new epoch and generation on the registered process of the gateway.
-void bind_attachment(Step& step, proto::AttachmentRecord& attachment) {
-  const ClusterState& state = step.state;
-  proto::AttachmentUpdate& update = *attachment.mutable_update();
-  // The gateway opens the link in the peer's cached generation. If that were stale, the link would
-  // be reset later and drop the packets admitted until then.
-  for (const std::string_view prefix : {kVSwitchPrefix, kAttachmentPrefix}) {
-    if (const std::string key = make_key(prefix, update.port().peer_id());
-        state.store.find_record(key) != nullptr) {
-      step.require_unchanged(key);
-    }
-  }
-  const proto::Hello& gateway = state.get_identity(update.spec().gateway());
-  update.set_incarnation(gateway.incarnation());
-  update.set_epoch(state.store.get_successor(update.epoch()));
-  update.set_generation(state.store.get_next_link_generation(update.generation()));
-  attachment.set_address(gateway.address());
-}
-
-void write_attachment(Step& step, const CompiledSlice& slice, int index) {
-  const EndpointId id = slice.record.attachment_ids(index);
-  const proto::SliceSpec& spec = slice.record.spec();
-  const proto::AttachmentRecord* previous = step.store.find_attachment(id);
-  if (previous != nullptr &&
-      MessageDifferencer::Equals(previous->update().spec(), spec.attachments(index)) &&
-      MessageDifferencer::Equals(previous->update().limits(), spec.limits()) &&
-      MessageDifferencer::Equals(previous->update().port(), slice.attachment_ports[index])) {
-    return;
-  }
-  if (previous == nullptr ||
-      !MessageDifferencer::Equals(previous->update().spec(), spec.attachments(index))) {
-    // Rewriting the gateway's record makes concurrent claims on that gateway conflict.
-    step.edit_record(make_key(kSwitchPrefix, spec.attachments(index).gateway()));
-  }
-  proto::AttachmentRecord& attachment = step.edit_attachment(id);
-  attachment.set_slice_name(spec.name());
-  proto::AttachmentUpdate& update = *attachment.mutable_update();
-  update.set_slice_id(slice.record.id());
-  update.set_attachment_id(id);
-  if (update.spec().gateway() != spec.attachments(index).gateway() ||
-      update.spec().tap().name() != spec.attachments(index).tap().name()) {
-    update.clear_had_tap_device();
-  } else if (update.incarnation() !=
-             step.state.get_identity(update.spec().gateway()).incarnation()) {
-    update.set_had_tap_device(update.spec().has_tap());
-  }
-  *update.mutable_spec() = spec.attachments(index);
-  *update.mutable_limits() = spec.limits();
-  *update.mutable_port() = slice.attachment_ports[index];
-  if (update.incarnation() != step.state.get_identity(update.spec().gateway()).incarnation()) {
-    bind_attachment(step, attachment);
-  }
+// The gateway that the attachment has once `step` commits.
+std::string get_active_gateway(const Step& step, EndpointId attachment_id) {
+  const std::string key = make_key(kAttachmentPrefix, attachment_id);
+  const auto* write = find_value(step.writes, key);
+  const RecordPointer record = write != nullptr ? *write : step.store.find_record(key);
+  return record->attachment().update().spec().gateway();
 }
 
 absl::Status create_vswitch(Step& step, ReplicaSelector& selector, const proto::SliceRecord& slice,
@@ -136,7 +61,8 @@ absl::Status create_vswitch(Step& step, ReplicaSelector& selector, const proto::
       .site_diversity = slice.spec().site_diversity()};
   if (spec.site().empty() && !slice.spec().attachments().empty()) {
     // The first gateway's site adds no WAN hop to the slice's path.
-    request.site = step.state.get_identity(slice.spec().attachments(0).gateway()).site();
+    request.site =
+        step.state.get_identity(get_active_gateway(step, slice.attachment_ids(0))).site();
   }
   auto names = selector.select_replicas({}, request);
   if (!names.ok() && !absl::IsAborted(names.status()) && request.site != spec.site()) {
@@ -172,6 +98,11 @@ void erase_endpoints(Step& step, const proto::SliceRecord& previous,
   }
   for (const EndpointId id : previous.attachment_ids()) {
     if (std::ranges::count(slice.attachment_ids(), id) == 0) {
+      const proto::AttachmentRecord* attachment = step.store.find_attachment(id);
+      if (attachment != nullptr && attachment->update().has_move()) {
+        set_final_state(step, attachment->update().move().id(), proto::MoveView::STATE_ABORTED,
+                        "the attachment was deleted");
+      }
       step.erase_record(make_key(kAttachmentPrefix, id));
     }
   }
@@ -201,12 +132,9 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   CompiledSlice compiled = compile_slice(step, spec, previous);
   proto::SliceRecord& slice = compiled.record;
   for (int index = 0; index < spec.attachments_size(); ++index) {
-    if (absl::Status status = check_attachment(step.store, spec, index); !status.ok()) {
+    if (absl::Status status = write_attachment(step, compiled, index); !status.ok()) {
       return status;
     }
-    adopt_attachment(step, *running, slice.attachment_ids(index),
-                     spec.attachments(index).gateway());
-    write_attachment(step, compiled, index);
   }
   ReplicaSelector selector(step.state);
   for (int index = 0; index < spec.vswitches_size(); ++index) {
@@ -288,20 +216,6 @@ absl::Status delete_slice(Step& step, const std::string& name) {
   step.erase_record(make_key(kSlicePrefix, name));
   step.events.push_back(fmt::format("slice {} is deleted", name));
   return absl::OkStatus();
-}
-
-void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment) {
-  const proto::AttachmentUpdate& update = attachment.update();
-  const proto::Hello& gateway = step.state.get_identity(update.spec().gateway());
-  if (gateway.gateway() && gateway.incarnation() != update.incarnation()) {
-    step.require_unchanged(make_key(kSwitchPrefix, gateway.name()));
-    proto::AttachmentRecord& edited = step.edit_attachment(update.attachment_id());
-    edited.mutable_update()->set_had_tap_device(update.spec().has_tap());
-    bind_attachment(step, edited);
-    step.events.push_back(fmt::format("attachment {}/{} restarts with gateway {}",
-                                      attachment.slice_name(), update.spec().name(),
-                                      gateway.name()));
-  }
 }
 
 }  // namespace zinnia::reconciler

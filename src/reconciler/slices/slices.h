@@ -9,9 +9,6 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
                                                        const ReconcilerOptions& options);
 absl::Status delete_slice(Step& step, const std::string& name);
 
-// Starts a new epoch and generation if the attachment's gateway has restarted.
-void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment);
-
 absl::StatusOr<const proto::SliceRecord*> get_slice_record(const StoreCache& store,
                                                            const std::string& name);
 

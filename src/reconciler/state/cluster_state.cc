@@ -124,7 +124,12 @@ const proto::ReplicaStatus& ClusterState::get_replica_status(const proto::Placem
 
 const proto::AttachmentStatus& ClusterState::get_attachment_status(
     const proto::AttachmentRecord& attachment) const {
-  const Session* session = observations.find_session(attachment.update().incarnation());
+  return get_attachment_status(attachment, make_gateway_member(attachment));
+}
+
+const proto::AttachmentStatus& ClusterState::get_attachment_status(
+    const proto::AttachmentRecord& attachment, const proto::Member& member) const {
+  const Session* session = observations.find_session(member.incarnation());
   const proto::AttachmentStatus* status =
       session != nullptr ? find_value(session->attachments, attachment.update().attachment_id())
                          : nullptr;

@@ -56,6 +56,9 @@ struct ClusterState {
                                                  const proto::Member& member) const;
   const proto::AttachmentStatus& get_attachment_status(
       const proto::AttachmentRecord& attachment) const;
+  // The same for any of its gateways.
+  const proto::AttachmentStatus& get_attachment_status(const proto::AttachmentRecord& attachment,
+                                                       const proto::Member& member) const;
   bool has_complete_replica(const proto::Placement& placement, const proto::Member& member) const;
   // The replica that claims the role in the latest view, which the store may not have recorded yet.
   // Without a claim, the recorded primary.

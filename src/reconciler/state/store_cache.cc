@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "spec/attachment_spec.h"
+
 namespace zinnia::reconciler {
 
 bool StoreCache::update_record(const std::string& key, RecordPointer record, int64_t revision) {
@@ -50,13 +52,18 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
     const proto::AttachmentUpdate& update = record.attachment().update();
     indexes_.attachments_by_gateway.update(update.spec().gateway(), update.attachment_id(),
                                            present);
+    for (const proto::Member& member : update.members()) {
+      indexes_.attachments_by_gateway.update(member.switch_name(), update.attachment_id(), present);
+    }
+    if (is_movable(update.spec())) {
+      update_set(indexes_.movable_attachment_ids, update.attachment_id());
+    }
   } else if (record.has_switch_record()) {
     const proto::Hello& identity = record.switch_record().identity();
     indexes_.sites_by_address.update(identity.address(), {identity.site(), identity.name()},
                                      present);
-    if (!identity.gateway()) {
-      indexes_.switches_by_site.update(identity.site(), identity.name(), present);
-    }
+    (identity.gateway() ? indexes_.gateways_by_site : indexes_.switches_by_site)
+        .update(identity.site(), identity.name(), present);
   } else if (record.has_operation()) {
     indexes_.operation_keys_by_id.update(record.operation().view().id(), key, present);
     if (is_finished(record.operation())) {

@@ -46,7 +46,10 @@ struct StoreIndexes {
   // Every member that a placement names.
   Index<IncarnationId, EndpointId> vswitches_by_incarnation;
   Index<uint64_t, EndpointId> vswitches_by_address;
+  // Standbys included.
   Index<std::string, EndpointId> attachments_by_gateway;
+  std::set<EndpointId> movable_attachment_ids;
+  Index<std::string, std::string> gateways_by_site;
   // Without gateways.
   Index<std::string, std::string> switches_by_site;
   // The site and name of each switch, gateways included.

@@ -99,6 +99,12 @@ void DeliveryChecker::handle_crash(const SimulatedSwitch& crashing) {
   }
 }
 
+void DeliveryChecker::handle_gateway_failure(const Slice& slice) {
+  for (size_t side = 0; side < 2 && &slice == &slice_; ++side) {
+    extend_window(side, true);
+  }
+}
+
 void DeliveryChecker::handle_tick() {
   for (size_t side = 0; side < 2; ++side) {
     if (had_double_fault_) {

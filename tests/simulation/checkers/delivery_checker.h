@@ -43,6 +43,7 @@ class DeliveryChecker : public Observer {
 
   void handle_egress(EndpointId attachment_id, Bytes frame) override;
   void handle_crash(const SimulatedSwitch& crashing) override;
+  void handle_gateway_failure(const Slice& slice) override;
   void handle_tick() override;
 
   void extend_window(size_t side, bool awaits_link_restart);

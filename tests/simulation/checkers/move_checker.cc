@@ -17,6 +17,11 @@ void MoveChecker::handle_move_change(const MoveView& before, const MoveView& aft
     return;
   }
   count_move(after);
+  if (after.is_attachment()) {
+    environment.counters["moves.committed_by_gateways"] +=
+        after.state() == MoveView::STATE_COMMITTED ? 1 : 0;
+    return;
+  }
   const proto::VSwitchView& vswitch =
       *std::ranges::find(cluster_.get_slice(after.slice()).view.vswitches(), after.vswitch(),
                          &proto::VSwitchView::name);

@@ -1,0 +1,25 @@
+#include "link/gateway_message.h"
+
+namespace zinnia {
+
+void send_gateway_message(const SliceContext& slice, EndpointId attachment_id,
+                          const GatewayRoute& route, proto::GatewayMessage message) {
+  if (route.destination == Address{} || route.destination == slice.local.address) {
+    return;
+  }
+  const Location location = slice.forwarding.get_location(attachment_id);
+  message.set_to_endpoint(route.to_endpoint);
+  message.set_destination(route.destination.value);
+  message.set_origin(slice.local.address.value);
+  message.set_relay(route.relay.value);
+  proto::ForwardingEntry& entry = *message.mutable_location();
+  entry.set_endpoint_id(attachment_id);
+  entry.set_epoch(location.view.epoch);
+  entry.set_term(location.view.term);
+  entry.set_generation(location.generation);
+  entry.set_address(location.address.value);
+  slice.get_writer(route.relay != Address{} ? route.relay : route.destination)
+      .send_message(MessageType::kGateway, view_string(message.SerializeAsString()));
+}
+
+}  // namespace zinnia

@@ -1,0 +1,152 @@
+#include "node/attachment_move.h"
+
+namespace zinnia {
+namespace {
+
+// A stall can make a port look quiet, so it is read once more before the handoff.
+constexpr Duration kQuietConfirmationDelay = 100us;
+constexpr uint32_t kMaxUnansweredCount = 4;
+
+}  // namespace
+
+AttachmentMove::AttachmentMove(const SliceContext& slice, EndpointId attachment_id,
+                               proto::AttachmentMove request, bool is_floating)
+    : slice_(slice),
+      attachment_id_(attachment_id),
+      request_(std::move(request)),
+      is_floating_(is_floating) {}
+
+void AttachmentMove::handle_state(const proto::GatewayMessage& message) {
+  if (message.state().move_id() == request_.id()) {
+    target_ = message.state();
+    unanswered_count_ = message.relay() == 0 ? 0 : 2;
+  }
+}
+
+void AttachmentMove::cancel_move() {
+  if (!should_attract_ && stage_ < Stage::kReady) {
+    refuse_move("cancelled by request");
+  }
+}
+
+void AttachmentMove::enter_stage(Stage stage, Time now) {
+  stage_ = stage;
+  stage_start_ = now;
+}
+
+void AttachmentMove::refuse_move(std::string error) {
+  stage_ = Stage::kRefused;
+  port_mode_ = PortMode::kActive;
+  error_ = std::move(error);
+}
+
+std::string AttachmentMove::describe_obstacle(const Source& source) const {
+  const std::string gateway = "gateway " + request_.target().switch_name();
+  if (target_.move_id() == 0 || unanswered_count_ > kMaxUnansweredCount) {
+    return gateway + " does not answer";
+  }
+  if (!target_.is_open()) {
+    return gateway + " cannot open the port";
+  }
+  if (!target_.reaches_vswitch()) {
+    return gateway + " does not reach the vswitch";
+  }
+  return source.port.has_client && !target_.has_client()
+             ? "the stream client is not connected to " + gateway
+             : "";
+}
+
+void AttachmentMove::wait_for_target(const Source& source, Time now) {
+  std::string obstacle = describe_obstacle(source);
+  if (obstacle.empty()) {
+    enter_stage(is_floating_ ? Stage::kAttracting : Stage::kDraining, now);
+    port_mode_ = PortMode::kYielding;
+  } else if (now >= stage_start_ + kTargetReadyTimeout) {
+    refuse_move(std::move(obstacle));
+  }
+}
+
+void AttachmentMove::wait_for_route(const Source& source, Time now) {
+  if (!should_attract_ && source.port.is_settled) {
+    should_attract_ = true;
+    stage_start_ = now;
+    retry_ = {};
+  }
+  if (target_.has_held_ingress() ||
+      (target_.is_attracting() && now >= stage_start_ + kRouteConvergenceTime)) {
+    enter_stage(Stage::kDraining, now);
+  } else if (now >= stage_start_ + kPortDrainTimeout) {
+    refuse_move("gateway " + request_.target().switch_name() + " has not announced the address");
+  }
+}
+
+Time AttachmentMove::wait_for_drain(const Source& source, Time now) {
+  if (now >= stage_start_ + kPortDrainTimeout) {
+    const std::string obstacle = describe_obstacle(source);
+    refuse_move(!obstacle.empty() ? obstacle
+                : is_floating_    ? "the underlay still sends to the source"
+                                  : "the stream client has not answered the stop record");
+    return now;
+  }
+  if (port_mode_ != PortMode::kDraining && (is_floating_ || !source.has_unwritten_frames)) {
+    port_mode_ = PortMode::kDraining;
+    return now;
+  }
+  if (is_floating_) {
+    // Without a frame at the target, only silence shows that the route has changed.
+    const Time drain_time =
+        target_ingress_time_ != kNever
+            ? std::max(target_ingress_time_, source.last_ingress_time) + kMaxUnderlaySkew
+            : std::max(stage_start_, source.last_ingress_time) + kRouteConvergenceTime;
+    quiet_time_ = now < drain_time ? kNever : std::min(quiet_time_, now);
+    if (quiet_time_ == kNever || now < quiet_time_ + kQuietConfirmationDelay) {
+      return quiet_time_ == kNever ? drain_time : quiet_time_ + kQuietConfirmationDelay;
+    }
+  }
+  if (port_mode_ == PortMode::kDraining && source.port.is_settled &&
+      !(is_floating_ && source.has_unwritten_frames) &&
+      (is_floating_ ? target_ingress_time_ != kNever || unanswered_count_ <= kMaxUnansweredCount
+                    : describe_obstacle(source).empty())) {
+    enter_stage(Stage::kReady, now);
+  }
+  return kNever;
+}
+
+Time AttachmentMove::query_target(const Source& source, Time now) {
+  if (retry_.is_due(now)) {
+    const Address target{request_.target().address()};
+    retry_.record_attempt(now, slice_.estimate_rtt(target));
+    proto::GatewayMessage message;
+    message.mutable_query()->set_move_id(request_.id());
+    message.mutable_query()->set_should_attract(should_attract_);
+    send_gateway_message(
+        slice_, attachment_id_,
+        {attachment_id_, target, choose_relay(unanswered_count_++, source.primary)}, message);
+  }
+  return retry_.get_deadline();
+}
+
+Time AttachmentMove::run(const Source& source, Time now) {
+  stage_start_ = std::min(stage_start_, now);
+  if (target_.has_held_ingress()) {
+    target_ingress_time_ = std::min(target_ingress_time_, now);
+  }
+  const Stage stage = stage_;
+  Time deadline = kNever;
+  switch (stage) {
+    case Stage::kPreparing:
+      wait_for_target(source, now);
+      break;
+    case Stage::kAttracting:
+      wait_for_route(source, now);
+      break;
+    case Stage::kDraining:
+      deadline = wait_for_drain(source, now);
+      break;
+    default:
+      return kNever;
+  }
+  return stage_ != stage ? now : std::min(deadline, query_target(source, now));
+}
+
+}  // namespace zinnia

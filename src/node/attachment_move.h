@@ -1,0 +1,87 @@
+#pragma once
+
+#include "base/gateway_timeouts.h"
+#include "link/gateway_message.h"
+#include "node/host.h"
+
+namespace zinnia {
+
+// A planned move at its source, up to the handoff. Until then the source may refuse the move, and
+// continues with nothing lost.
+class AttachmentMove {
+ public:
+  enum class Stage : uint8_t {
+    // Waits until the target has a port, a client and a path to the vswitch.
+    kPreparing,
+    // Both gateways announce a floating address.
+    kAttracting,
+    // Waits for the tenant's last frame.
+    kDraining,
+    kReady,
+    kRefused,
+  };
+
+  struct Source {
+    PortState port;
+    // Egress that has left the link and has not been written.
+    bool has_unwritten_frames = false;
+    Time last_ingress_time{};
+    // Relays the messages if the target does not answer.
+    Address primary;
+  };
+
+  AttachmentMove(const SliceContext& slice, EndpointId attachment_id, proto::AttachmentMove request,
+                 bool is_floating);
+
+  void handle_state(const proto::GatewayMessage& message);
+  // Has no effect once the tenant may be sending to the target.
+  void cancel_move();
+
+  // Returns the next deadline.
+  Time run(const Source& source, Time now);
+
+  const proto::AttachmentMove& get_request() const { return request_; }
+  Stage get_stage() const { return stage_; }
+  PortMode get_port_mode() const { return port_mode_; }
+  // A route may take a second to change, so a floating address sends until the target receives.
+  bool has_stopped_egress() const {
+    return stage_ == Stage::kDraining && (!is_floating_ || target_ingress_time_ != kNever);
+  }
+  uint64_t get_target_token() const { return target_.token(); }
+  // Why the move was refused.
+  const std::string& get_error() const { return error_; }
+
+ private:
+  void enter_stage(Stage stage, Time now);
+  void refuse_move(std::string error);
+  std::string describe_obstacle(const Source& source) const;
+  void wait_for_target(const Source& source, Time now);
+  void wait_for_route(const Source& source, Time now);
+  Time wait_for_drain(const Source& source, Time now);
+  Time query_target(const Source& source, Time now);
+
+  const SliceContext& slice_;
+  EndpointId attachment_id_;
+  proto::AttachmentMove request_;
+  bool is_floating_;
+  Stage stage_ = Stage::kPreparing;
+  Time stage_start_ = kNever;
+  PortMode port_mode_ = PortMode::kActive;
+  bool should_attract_ = false;
+  // The latest answer. Its move ID is zero before the first.
+  proto::GatewayMessage::State target_;
+  // When the target was first known to receive the tenant's frames.
+  Time target_ingress_time_ = kNever;
+  // When the port was first found to be quiet for long enough.
+  Time quiet_time_ = kNever;
+  RetryTimer retry_;
+  uint32_t unanswered_count_ = 0;
+  std::string error_;
+};
+
+// Attempts alternate between the direct path and the relay once two have been unanswered.
+inline Address choose_relay(uint32_t unanswered_count, Address relay) {
+  return unanswered_count >= 2 && unanswered_count % 2 == 0 ? relay : Address{};
+}
+
+}  // namespace zinnia

@@ -1,0 +1,254 @@
+#include "reconciler/attachments/attachment_moves.h"
+
+#include <fmt/format.h>
+
+#include "reconciler/attachments/gateways.h"
+#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/membership/move_machine.h"
+#include "spec/attachment_spec.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using proto::MoveView;
+
+// Keeps a transaction within the store's operation limit and the block of reserved IDs.
+constexpr size_t kMaxMovesPerTransaction = 64;
+
+// Returns an empty string if the attachment is movable.
+std::string describe_immobility(const proto::AttachmentSpec& spec) {
+  if (is_movable(spec)) {
+    return "";
+  }
+  return spec.has_tap() ? fmt::format("TAP device {} belongs to its machine", spec.tap().name())
+                        : "its slice file names one `gateway` instead of `gateways` or a `site`";
+}
+
+// Returns an empty string if the attachment can move to gateway `name`.
+std::string describe_obstacle(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                              const std::string& name) {
+  const std::vector<std::string> allowed =
+      list_allowed_gateways(state.store, attachment.update().spec());
+  const proto::Member target = state.make_member(name);
+  if (std::ranges::count(allowed, name) == 0) {
+    return fmt::format("{} is not one of its gateways ({})", name, fmt::join(allowed, ", "));
+  }
+  if (!is_in_service(state.store, state.get_identity(name))) {
+    return fmt::format("gateway {} is cordoned", name);
+  }
+  if (!state.is_reachable(target)) {
+    return fmt::format("gateway {} is not connected", name);
+  }
+  const std::string& error = state.get_attachment_status(attachment, target).error();
+  return error.empty() || error == kPortOpeningMessage ? ""
+                                                       : fmt::format("gateway {}: {}", name, error);
+}
+
+MoveView build_view(const proto::AttachmentRecord& attachment, const std::string& target) {
+  MoveView view;
+  view.set_slice(attachment.slice_name());
+  view.set_vswitch(attachment.update().spec().name());
+  view.set_is_attachment(true);
+  view.set_source(attachment.update().spec().gateway());
+  view.set_target(target);
+  view.set_state(MoveView::STATE_QUEUED);
+  return view;
+}
+
+uint64_t start_attachment_move(Step& step, const proto::AttachmentRecord& attachment, MoveView view,
+                               uint64_t operation_id) {
+  // A cordon that commits first must prevent the move.
+  step.require_unchanged(kFleetKey);
+  const proto::AttachmentUpdate& update = attachment.update();
+  const uint64_t id = step.allocate_id();
+  proto::AttachmentMove& request =
+      *step.edit_attachment(update.attachment_id()).mutable_update()->mutable_move();
+  request.set_id(id);
+  *request.mutable_target() = step.state.make_member(view.target());
+  request.set_source_epoch(update.epoch());
+  request.set_source_term(update.term());
+  view.set_id(id);
+  view.set_operation_id(operation_id);
+  view.set_state(MoveView::STATE_ARMED);
+  view.set_started_at_s(step.unix_time_s);
+  view.set_armed_at_s(step.unix_time_s);
+  proto::MoveRecord& move = step.edit_move(id);
+  move.set_attachment_id(update.attachment_id());
+  move.set_created_at_s(step.unix_time_s);
+  *move.mutable_view() = std::move(view);
+  return id;
+}
+
+class DrainPlanner {
+ public:
+  DrainPlanner(const ClusterState& state, const proto::OperationRecord& operation)
+      : state_(state), operation_(operation) {
+    for (const uint64_t id : state.store.list_move_ids(operation)) {
+      const proto::MoveRecord& move = *state.store.find_move(id);
+      if (move.view().state() == MoveView::STATE_ABORTED) {
+        failures_[{move.attachment_id(), move.view().target()}] = move.view().detail();
+      }
+    }
+  }
+
+  // Chooses the gateway with the fewest active attachments. Each is tried once in an operation.
+  void add_attachment(const proto::AttachmentRecord& attachment, AttachmentPlan& plan) {
+    const proto::AttachmentUpdate& update = attachment.update();
+    std::vector<std::string> candidates;
+    std::vector<std::string> obstacles;
+    for (const std::string& name : list_allowed_gateways(state_.store, update.spec())) {
+      if (std::ranges::binary_search(operation_.vacated_switches(), name)) {
+        continue;
+      }
+      const std::string* failure = find_value(failures_, std::pair(update.attachment_id(), name));
+      const std::string obstacle =
+          failure != nullptr ? *failure : describe_obstacle(state_, attachment, name);
+      obstacle.empty() ? candidates.push_back(name) : obstacles.push_back(obstacle);
+    }
+    if (candidates.empty()) {
+      if (obstacles.empty()) {
+        obstacles.emplace_back("the drain includes all of its gateways");
+      }
+      plan.blockers.push_back(
+          fmt::format("attachment {}: {}", get_full_name(attachment), fmt::join(obstacles, "; ")));
+      return;
+    }
+    const std::string target =
+        std::ranges::min(candidates, {}, [&](const std::string& name) { return get_count(name); });
+    ++get_count(target);
+    plan.moves.emplace_back(&attachment, build_view(attachment, target))
+        .second.set_reason("drains switch " + update.spec().gateway());
+  }
+
+ private:
+  size_t& get_count(const std::string& gateway) {
+    const auto [entry, is_new] = counts_.try_emplace(gateway);
+    if (is_new) {
+      entry->second = count_active_attachments(state_.store, gateway);
+    }
+    return entry->second;
+  }
+
+  const ClusterState& state_;
+  const proto::OperationRecord& operation_;
+  // By attachment and target.
+  std::map<std::pair<EndpointId, std::string>, std::string> failures_;
+  std::map<std::string, size_t> counts_;
+};
+
+}  // namespace
+
+const proto::AttachmentRecord* find_moved_attachment(const StoreCache& store,
+                                                     const proto::MoveRequest& request) {
+  const proto::SliceRecord* slice = store.find_slice(request.slice());
+  for (int index = 0; slice != nullptr && index < slice->attachment_ids_size(); ++index) {
+    if (slice->spec().attachments(index).name() == request.vswitch()) {
+      return store.find_attachment(slice->attachment_ids(index));
+    }
+  }
+  return nullptr;
+}
+
+absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& attachment,
+                                  proto::OperationRecord& operation) {
+  const proto::MoveRequest& request = operation.view().request().move();
+  const proto::AttachmentUpdate& update = attachment.update();
+  const std::string name = get_full_name(attachment);
+  if (!request.backups().empty()) {
+    return absl::InvalidArgumentError(fmt::format("attachment {} has no backups", name));
+  }
+  if (update.has_move()) {
+    return absl::FailedPreconditionError(
+        fmt::format("attachment {} has the unfinished move {}; wait for it or cancel it", name,
+                    update.move().id()));
+  }
+  if (request.to() == update.spec().gateway()) {
+    step.require_unchanged(make_key(kAttachmentPrefix, update.attachment_id()));
+    return absl::OkStatus();
+  }
+  const std::string obstacle = is_movable(update.spec())
+                                   ? describe_obstacle(step.state, attachment, request.to())
+                                   : describe_immobility(update.spec());
+  if (!obstacle.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("attachment {} cannot move: {}", name, obstacle));
+  }
+  const MoveView view = build_view(attachment, request.to());
+  const uint64_t id = start_attachment_move(step, attachment, view, operation.view().id());
+  operation.add_move_ids(id);
+  if (operation.view().request().dry_run()) {
+    *step.edit_move(id).mutable_view() = view;
+  }
+  return absl::OkStatus();
+}
+
+void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  const proto::AttachmentMove& request = update.move();
+  const proto::MoveRecord* move = update.has_move() ? step.store.find_move(request.id()) : nullptr;
+  if (move == nullptr || step.has_writes()) {
+    return;
+  }
+  const auto finish_move = [&](MoveView::State state, const std::string& detail) {
+    set_final_state(step, request.id(), state, detail);
+    step.edit_attachment(update.attachment_id()).mutable_update()->clear_move();
+  };
+  const proto::AttachmentStatus& status = step.state.get_attachment_status(attachment);
+  const proto::OperationRecord* operation = step.store.find_operation(move->view().operation_id());
+  if (update.epoch() != request.source_epoch()) {
+    finish_move(MoveView::STATE_ABORTED,
+                fmt::format("gateway {} has taken over", update.spec().gateway()));
+  } else if (update.term() != request.source_term()) {
+    if (View{status.epoch(), status.term()} == View{update.epoch(), update.term()} &&
+        !status.is_fetching()) {
+      finish_move(MoveView::STATE_COMMITTED, "");
+    }
+  } else if (status.refused_move_id() == request.id()) {
+    finish_move(request.is_cancelled() ? MoveView::STATE_CANCELLED : MoveView::STATE_ABORTED,
+                status.refusal_reason());
+  } else if (operation != nullptr && operation->cancel_requested() && !request.is_cancelled()) {
+    step.edit_attachment(update.attachment_id())
+        .mutable_update()
+        ->mutable_move()
+        ->set_is_cancelled(true);
+    step.edit_move(request.id()).mutable_view()->set_state(MoveView::STATE_ABORTING);
+  }
+}
+
+AttachmentPlan plan_attachment_moves(const ClusterState& state,
+                                     const proto::OperationRecord& operation) {
+  AttachmentPlan plan;
+  std::optional<DrainPlanner> planner;
+  for (const std::string& name : operation.vacated_switches()) {
+    for (const EndpointId id : state.store.get_indexes().attachments_by_gateway.get_values(name)) {
+      const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
+      if (!is_movable(attachment.update().spec())) {
+        plan.blockers.push_back(describe_gateway_use(attachment, name));
+      } else if (attachment.update().spec().gateway() == name && !attachment.update().has_move()) {
+        (planner ? *planner : planner.emplace(state, operation)).add_attachment(attachment, plan);
+      }
+    }
+  }
+  return plan;
+}
+
+void dispatch_attachment_moves(Step& step, const proto::OperationRecord& operation) {
+  AttachmentPlan plan = plan_attachment_moves(step.state, operation);
+  plan.moves.resize(std::min(plan.moves.size(), kMaxMovesPerTransaction));
+  for (auto& [attachment, view] : plan.moves) {
+    // A cancellation that commits first must prevent the start.
+    step.require_unchanged(get_operation_key(operation));
+    start_attachment_move(step, *attachment, std::move(view), operation.view().id());
+  }
+}
+
+std::string describe_gateway_use(const proto::AttachmentRecord& attachment,
+                                 const std::string& gateway) {
+  const proto::AttachmentSpec& spec = attachment.update().spec();
+  return fmt::format("gateway {} {} attachment {}{}{}", gateway,
+                     spec.gateway() == gateway ? "terminates" : "is a standby of",
+                     get_full_name(attachment),
+                     is_movable(spec) ? "" : ", which cannot move: ", describe_immobility(spec));
+}
+
+}  // namespace zinnia::reconciler

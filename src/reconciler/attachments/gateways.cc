@@ -1,0 +1,315 @@
+#include "reconciler/attachments/gateways.h"
+
+#include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
+
+#include "reconciler/fleet/fleet_policy.h"
+#include "spec/attachment_spec.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using google::protobuf::util::MessageDifferencer;
+
+// Each takeover adds one to the epoch and the generation. The controller skips this many values, to
+// supersede the takeovers that it has not observed.
+constexpr uint32_t kUnobservedTakeoverLimit = 1024;
+
+// Returns "PATH: CAUSE" if `gateway` cannot open the port of `spec` beside those of other slices.
+std::optional<std::string> find_claim_conflict(const StoreCache& store,
+                                               const proto::SliceSpec& slice,
+                                               const proto::AttachmentSpec& spec,
+                                               const std::string& gateway) {
+  GatewayClaims claims;
+  const auto grant_claim = [&](const std::string& slice_name, const proto::AttachmentSpec& other) {
+    if (const auto claim = parse_claim(localize_spec(other, gateway)); claim.ok()) {
+      claims.add_granted_claim(*claim, fmt::format("attachment {}/{}", slice_name, other.name()));
+    }
+  };
+  for (const EndpointId id : store.get_indexes().attachments_by_gateway.get_values(gateway)) {
+    const proto::AttachmentRecord& other = *store.find_attachment(id);
+    if (other.slice_name() != slice.name()) {
+      grant_claim(other.slice_name(), other.update().spec());
+    }
+  }
+  // The validation of a slice file does not know the gateways of a site.
+  for (const proto::AttachmentSpec& other : slice.attachments()) {
+    if (other.name() != spec.name() && !(other.site() + spec.site()).empty() &&
+        std::ranges::count(list_allowed_gateways(store, other), gateway) != 0) {
+      grant_claim(slice.name(), other);
+    }
+  }
+  const auto claim = parse_claim(localize_spec(spec, gateway));
+  return claim.ok() ? claims.add_claim(*claim, "") : std::string(claim.status().message());
+}
+
+// Rewriting the gateway's record makes concurrent claims on that gateway conflict.
+void guard_claims(Step& step, const std::string& gateway) {
+  step.edit_record(make_key(kSwitchPrefix, gateway));
+}
+
+absl::Status check_attachment(const StoreCache& store, const proto::SliceSpec& slice, int index) {
+  const proto::AttachmentSpec& spec = slice.attachments(index);
+  const std::vector<std::string> names = list_allowed_gateways(store, spec);
+  if (names.empty()) {
+    return absl::InvalidArgumentError(
+        fmt::format("attachments[{}].site: no gateway is in site \"{}\"", index, spec.site()));
+  }
+  const std::string path =
+      fmt::format("attachments[{}].{}", index, is_movable(spec) ? "gateways" : "gateway");
+  for (const std::string& name : names) {
+    const proto::SwitchRecord* gateway = store.find_switch(name);
+    if (gateway == nullptr) {
+      return absl::InvalidArgumentError(fmt::format("{}: unknown switch \"{}\"", path, name));
+    }
+    if (!gateway->identity().gateway()) {
+      return absl::InvalidArgumentError(fmt::format("{}: switch {} is not a gateway", path, name));
+    }
+    if (const auto conflict = find_claim_conflict(store, slice, spec, name)) {
+      return absl::FailedPreconditionError(
+          fmt::format("attachments[{}].{} at gateway {}", index, *conflict, name));
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::string choose_first_gateway(const ClusterState& state, const proto::AttachmentSpec& spec) {
+  return std::ranges::min(list_allowed_gateways(state.store, spec), {}, [&](const auto& name) {
+    return std::tuple(!is_in_service(state.store, state.get_identity(name)),
+                      !state.is_reachable(state.make_member(name)),
+                      spec.site().empty() ? 0 : count_active_attachments(state.store, name));
+  });
+}
+
+bool is_later(const proto::AttachmentStatus& status, const proto::AttachmentUpdate& update) {
+  return View{status.epoch(), status.term()} > View{update.epoch(), update.term()};
+}
+
+void set_active_gateway(proto::AttachmentRecord& attachment, const proto::Member& member,
+                        const proto::AttachmentStatus& status) {
+  attachment.set_address(member.address());
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  update.mutable_spec()->set_gateway(member.switch_name());
+  update.set_incarnation(member.incarnation());
+  update.set_epoch(status.epoch());
+  update.set_term(status.term());
+  update.set_generation(status.generation());
+  update.set_is_observed(true);
+}
+
+// Returns the record of an attachment that the store lacks. If a gateway still runs it, as after a
+// restore, the record continues its link.
+proto::AttachmentRecord adopt_attachment(const ClusterState& state, EndpointId id,
+                                         const proto::AttachmentSpec& spec) {
+  proto::AttachmentRecord attachment;
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  update.set_attachment_id(id);
+  for (const std::string& name : list_allowed_gateways(state.store, spec)) {
+    const proto::Member member = state.make_member(name);
+    if (const auto& status = state.get_attachment_status(attachment, member);
+        is_later(status, update)) {
+      set_active_gateway(attachment, member, status);
+    }
+  }
+  return attachment;
+}
+
+// Starts a new epoch and generation on the registered process of the gateway.
+void bind_attachment(Step& step, proto::AttachmentRecord& attachment) {
+  const ClusterState& state = step.state;
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  // The gateway opens the link in the peer's cached generation. If that were stale, the link would
+  // be reset later and drop the packets admitted until then.
+  for (const std::string_view prefix : {kVSwitchPrefix, kAttachmentPrefix}) {
+    if (const std::string key = make_key(prefix, update.port().peer_id());
+        state.store.find_record(key) != nullptr) {
+      step.require_unchanged(key);
+    }
+  }
+  const proto::Hello& gateway = state.get_identity(update.spec().gateway());
+  const uint32_t skipped_count = update.members().empty() ? 0 : kUnobservedTakeoverLimit;
+  update.set_incarnation(gateway.incarnation());
+  update.set_epoch(state.store.get_successor(update.epoch()) + skipped_count);
+  update.set_generation(state.store.get_next_link_generation(update.generation()) + skipped_count);
+  update.clear_term();
+  update.clear_is_observed();
+  attachment.set_address(gateway.address());
+}
+
+// A gateway that is out of service stays only while it is active or takes part in a move.
+std::vector<proto::Member> select_members(const ClusterState& state, const proto::SliceSpec& slice,
+                                          const proto::AttachmentUpdate& update) {
+  if (!is_movable(update.spec())) {
+    return {};
+  }
+  const proto::MoveRecord* move = state.store.find_move(update.move().id());
+  std::vector<proto::Member> members;
+  for (const std::string& name : list_allowed_gateways(state.store, update.spec())) {
+    const proto::Hello& identity = state.get_identity(name);
+    const bool is_needed =
+        name == update.spec().gateway() ||
+        (move != nullptr && (name == move->view().source() || name == move->view().target()));
+    if (identity.gateway() && (is_needed || is_in_service(state.store, identity)) &&
+        (std::ranges::count(update.members(), name, &proto::Member::switch_name) != 0 ||
+         !find_claim_conflict(state.store, slice, update.spec(), name))) {
+      members.push_back(state.make_member(name));
+    }
+  }
+  return members;
+}
+
+void set_members(Step& step, proto::AttachmentUpdate& update,
+                 const std::vector<proto::Member>& members) {
+  for (const proto::Member& member : members) {
+    if (std::ranges::count(update.members(), member.switch_name(), &proto::Member::switch_name) ==
+        0) {
+      step.require_unchanged(kFleetKey);
+      guard_claims(step, member.switch_name());
+    }
+  }
+  update.mutable_members()->Assign(members.begin(), members.end());
+}
+
+void record_active_gateway(Step& step, const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  for (const proto::Member& member : update.members()) {
+    const proto::AttachmentStatus& status = step.state.get_attachment_status(attachment, member);
+    if (!is_later(status, update)) {
+      continue;
+    }
+    proto::AttachmentRecord& edited = step.edit_attachment(update.attachment_id());
+    if (status.epoch() != update.epoch()) {
+      edited.set_takeover_count(attachment.takeover_count() + 1);
+      edited.set_replaced_gateway(update.spec().gateway());
+      step.events.push_back(fmt::format("attachment {}: gateway {} has taken over from {}",
+                                        get_full_name(attachment), member.switch_name(),
+                                        update.spec().gateway()));
+    }
+    set_active_gateway(edited, member, status);
+    return;
+  }
+}
+
+void follow_gateway_restart(Step& step, const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  const proto::Hello& gateway = step.state.get_identity(update.spec().gateway());
+  if (gateway.gateway() && gateway.incarnation() != update.incarnation()) {
+    step.require_unchanged(make_key(kSwitchPrefix, gateway.name()));
+    proto::AttachmentRecord& edited = step.edit_attachment(update.attachment_id());
+    edited.mutable_update()->set_had_tap_device(update.spec().has_tap());
+    bind_attachment(step, edited);
+    step.events.push_back(fmt::format("attachment {} restarts with gateway {}",
+                                      get_full_name(attachment), gateway.name()));
+  }
+}
+
+}  // namespace
+
+absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index) {
+  const EndpointId id = slice.record.attachment_ids(index);
+  const proto::SliceSpec& slice_spec = slice.record.spec();
+  if (absl::Status status = check_attachment(step.store, slice_spec, index); !status.ok()) {
+    return status;
+  }
+  const proto::AttachmentRecord* stored = step.store.find_attachment(id);
+  const proto::AttachmentRecord record =
+      stored != nullptr ? *stored : adopt_attachment(step.state, id, slice_spec.attachments(index));
+  const proto::AttachmentUpdate& previous = record.update();
+  proto::AttachmentSpec spec = slice_spec.attachments(index);
+  const std::vector<std::string> names = list_allowed_gateways(step.store, spec);
+  const bool keeps_gateway = std::ranges::count(names, previous.spec().gateway()) != 0;
+  spec.set_gateway(keeps_gateway ? previous.spec().gateway()
+                                 : choose_first_gateway(step.state, spec));
+  if (!MessageDifferencer::Equals(previous.spec(), spec)) {
+    for (const std::string& name : names) {
+      guard_claims(step, name);
+    }
+  } else if (MessageDifferencer::Equals(previous.limits(), slice_spec.limits()) &&
+             MessageDifferencer::Equals(previous.port(), slice.attachment_ports[index])) {
+    return absl::OkStatus();
+  }
+  if (previous.has_move() && names != list_allowed_gateways(step.store, previous.spec())) {
+    return absl::FailedPreconditionError(
+        fmt::format("attachments[{}]: its gateways cannot change until move {} ends", index,
+                    previous.move().id()));
+  }
+  // The vswitch replaces the restarted gateway of a movable attachment.
+  const bool is_bound =
+      keeps_gateway &&
+      (is_movable(previous.spec())
+           ? is_movable(spec)
+           : previous.incarnation() == step.state.get_identity(spec.gateway()).incarnation());
+  proto::AttachmentRecord& attachment = step.edit_attachment(id);
+  if (stored == nullptr) {
+    attachment.MergeFrom(record);
+  }
+  attachment.set_slice_name(slice_spec.name());
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  update.set_slice_id(slice.record.id());
+  if (!keeps_gateway || previous.spec().tap().name() != spec.tap().name()) {
+    update.clear_had_tap_device();
+  } else if (!is_bound) {
+    update.set_had_tap_device(spec.has_tap());
+  }
+  *update.mutable_spec() = std::move(spec);
+  *update.mutable_limits() = slice_spec.limits();
+  *update.mutable_port() = slice.attachment_ports[index];
+  if (!is_bound) {
+    bind_attachment(step, attachment);
+  }
+  set_members(step, update, select_members(step.state, slice_spec, update));
+  return absl::OkStatus();
+}
+
+void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  if (!is_movable(update.spec())) {
+    follow_gateway_restart(step, attachment);
+    return;
+  }
+  record_active_gateway(step, attachment);
+  const proto::SliceRecord* slice = step.store.find_slice(attachment.slice_name());
+  if (step.has_writes() || slice == nullptr) {
+    return;
+  }
+  const std::vector<proto::Member> members = select_members(step.state, slice->spec(), update);
+  if (!std::ranges::equal(members, update.members(), {}, &proto::Member::incarnation,
+                          &proto::Member::incarnation)) {
+    set_members(step, *step.edit_attachment(update.attachment_id()).mutable_update(), members);
+  }
+}
+
+std::vector<std::string> list_allowed_gateways(const StoreCache& store,
+                                               const proto::AttachmentSpec& spec) {
+  if (spec.site().empty()) {
+    return list_named_gateways(spec);
+  }
+  const std::set<std::string>& names = store.get_indexes().gateways_by_site.get_values(spec.site());
+  return {names.begin(), names.end()};
+}
+
+std::vector<std::string> list_ready_standbys(const ClusterState& state,
+                                             const proto::AttachmentRecord& attachment) {
+  std::vector<std::string> names;
+  for (const proto::Member& member : attachment.update().members()) {
+    const proto::AttachmentStatus& status = state.get_attachment_status(attachment, member);
+    if (member.switch_name() != attachment.update().spec().gateway() &&
+        state.is_reachable(member) && status.version() != 0 && status.error().empty()) {
+      names.push_back(member.switch_name());
+    }
+  }
+  return names;
+}
+
+size_t count_active_attachments(const StoreCache& store, const std::string& gateway) {
+  return std::ranges::count_if(
+      store.get_indexes().attachments_by_gateway.get_values(gateway), [&](EndpointId id) {
+        return store.find_attachment(id)->update().spec().gateway() == gateway;
+      });
+}
+
+std::string get_full_name(const proto::AttachmentRecord& attachment) {
+  return attachment.slice_name() + "/" + attachment.update().spec().name();
+}
+
+}  // namespace zinnia::reconciler

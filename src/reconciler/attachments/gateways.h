@@ -1,0 +1,30 @@
+#pragma once
+
+// Which gateways hold an attachment. For a movable one the controller chooses the standbys and the
+// first active gateway, and afterwards records which one reports being active.
+
+#include "reconciler/slices/slice_compiler.h"
+#include "reconciler/state/step.h"
+
+namespace zinnia::reconciler {
+
+// Checks attachment `index` of `slice` against the fleet, and writes its record if it has changed.
+absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index);
+
+// Follows restarts, cordons, handoffs and takeovers.
+void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment);
+
+// The gateways that `spec` names, or the registered ones of its site.
+std::vector<std::string> list_allowed_gateways(const StoreCache& store,
+                                               const proto::AttachmentSpec& spec);
+
+// The standbys that are connected and have the port open.
+std::vector<std::string> list_ready_standbys(const ClusterState& state,
+                                             const proto::AttachmentRecord& attachment);
+
+size_t count_active_attachments(const StoreCache& store, const std::string& gateway);
+
+// Returns SLICE/ATTACHMENT.
+std::string get_full_name(const proto::AttachmentRecord& attachment);
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,160 @@
+"""The start and stop records of docs/gateways.md, and the operator's view of a moving attachment."""
+
+import json
+import os
+import pathlib
+import struct
+import subprocess
+
+import pytest
+from scapy.layers.inet import IP, UDP
+
+from harness import TIMEOUT_S, Attachment, wait_until
+
+PACKET = IP(src="10.0.0.1", dst="192.0.2.1") / UDP(sport=1000, dport=7000)
+
+
+def run_cli(cluster, *arguments):
+    program = pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"]) / "zinnia"
+    return subprocess.run([program, *arguments], env=cluster.environment,
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
+                          timeout=TIMEOUT_S, check=False)
+
+
+def build_spec(cluster, **lan):
+    return {
+        "name": "mobile",
+        "attachments": [
+            {"name": "lan", **lan},
+            {"name": "wan", "gateway": "gw2",
+             "stream": {"listen": f"unix:{cluster.directory}/wan"}}],
+        "vswitches": [{"name": "edge", "functions": [{"meter": {}}]}],
+        "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]}
+
+
+class MobileSlice:
+    """`lan` starts on gw1, where `source` is its client."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.clients = []
+        self.spec = build_spec(cluster, gateways=["gw1", "gw2"],
+                               stream={"listen": f"unix:{cluster.directory}/lan-{{gateway}}"})
+        cluster.call_api("PUT", "slices/mobile", self.spec)
+        wait_until(lambda: cluster.call_api("GET", "slices/mobile")["health"] == "HEALTH_PROTECTED"
+                   and self.get_lan()["standbys"] == ["gw2"], "a standby")
+        self.wan, self.source = self.connect_client("wan"), self.connect_client("lan-gw1")
+        self.start_record = self.source.receive_frame()
+        self.expect_traffic(self.source)
+
+    def connect_client(self, socket_name):
+        self.clients.append(Attachment(self.cluster.directory / socket_name))
+        return self.clients[-1]
+
+    def get_lan(self):
+        return self.cluster.call_api("GET", "slices/mobile")["attachments"][0]
+
+    def expect_traffic(self, client):
+        for sender, receiver in ((self.wan, client), (client, self.wan)):
+            sender.send_packets(PACKET)
+            receiver.expect_packets(PACKET)
+
+    def start_move(self):
+        return self.cluster.call_api(
+            "POST", "operations", {"move": {"slice": "mobile", "vswitch": "lan", "to": "gw2"}})["id"]
+
+    def wait_for_operation(self, operation_id):
+        return self.cluster.call_api("GET", f"operations/{operation_id}?wait_s=50")
+
+
+@pytest.fixture(name="tenant")
+def create_mobile_slice(cluster):
+    tenant = MobileSlice(cluster)
+    yield tenant
+    for client in tenant.clients:
+        client.close_socket()
+    cluster.call_api("DELETE", "slices/mobile")
+
+
+def test_a_client_changes_gateways_without_loss(tenant):
+    target = tenant.connect_client("lan-gw2")
+    operation_id = tenant.start_move()
+    assert tenant.source.receive_frame() == b""
+    tenant.wan.send_packets(PACKET / "waits")
+    tenant.source.send_packets(PACKET / "last", b"")
+    epoch, term = struct.unpack("!QI", tenant.start_record)
+    assert struct.unpack("!QI", target.receive_frame()) == (epoch, term + 1)
+    target.send_packets(PACKET / "first")
+    target.expect_packets(PACKET / "waits")
+    tenant.wan.expect_packets(PACKET / "last", PACKET / "first")
+    assert tenant.wait_for_operation(operation_id)["state"] == "STATE_SUCCEEDED"
+    assert not any(map(int, tenant.cluster.call_api(
+        "GET", "slices/mobile/statistics")["drops"].values()))
+    # An update does not return the attachment to its first gateway.
+    tenant.cluster.call_api("PUT", "slices/mobile", {**tenant.spec, "limits": {"flows": 5000}})
+    assert tenant.get_lan()["gateway"] == "gw2"
+    tenant.expect_traffic(target)
+
+
+def test_a_move_aborts_unless_the_client_is_connected_to_the_target(tenant):
+    result = run_cli(tenant.cluster, "move", "mobile/lan", "--to", "gw2")
+    assert result.returncode != 0
+    assert "the stream client is not connected to gateway gw2" in result.stdout
+    tenant.expect_traffic(tenant.source)
+
+
+def test_the_source_continues_if_the_client_answers_too_late(tenant):
+    tenant.connect_client("lan-gw2")
+    operation_id = tenant.start_move()
+    assert tenant.source.receive_frame() == b""
+    tenant.wan.send_packets(PACKET / "waits")
+    assert "has not answered the stop record" in tenant.wait_for_operation(operation_id)["detail"]
+    tenant.source.send_packets(b"")
+    tenant.source.expect_packets(tenant.start_record, PACKET / "waits")
+    tenant.expect_traffic(tenant.source)
+
+
+def test_a_dry_run_lists_moves_and_blockers(tenant):
+    plan = json.loads(run_cli(tenant.cluster, "drain", "gw1", "--dry-run", "-o", "json").stdout)
+    assert [(move["vswitch"], move["target"]) for move in plan["moves"]] == [("lan", "gw2")]
+    assert plan["safe_to_stop"] == ["gw1"]
+    assert run_cli(tenant.cluster, "move", "mobile/lan", "--to", "gw2", "--dry-run").returncode == 0
+    assert "s1 is not one of its gateways (gw1, gw2)" in run_cli(
+        tenant.cluster, "move", "mobile/lan", "--to", "s1").stdout
+    assert "attachment mobile/wan, which cannot move: its slice file names one" in run_cli(
+        tenant.cluster, "drain", "gw2", "--dry-run").stdout
+    assert tenant.get_lan()["gateway"] == "gw1"
+    tenant.expect_traffic(tenant.source)
+
+
+def test_a_standby_takes_over_from_a_killed_gateway(tenant):
+    target = tenant.connect_client("lan-gw2")
+    arguments = tenant.cluster.kill_switch("gw1")
+    try:
+        assert target.receive_frame() > tenant.start_record
+        tenant.expect_traffic(target)
+    finally:
+        tenant.cluster.start_switch("gw1", arguments)
+    wait_until(lambda: tenant.get_lan()["standbys"] == ["gw1"], "gw1 as the standby")
+    assert tenant.get_lan()["takeover_count"] == "1"
+    assert "mobile/lan: gateway gw2 has taken over from gw1" in run_cli(
+        tenant.cluster, "events").stdout
+
+
+STREAM = {"stream": {"listen": "unix:./unused"}}
+VXLAN = {"vni": 1, "remote": "127.0.0.2"}
+
+
+@pytest.mark.parametrize("lan, error", [
+    ({"gateway": "gw1", "site": "core", **STREAM}, "only one of gateway, gateways and site"),
+    ({"gateways": ["gw1", "gw1"], **STREAM}, "gateway gw1 is listed twice"),
+    ({"gateways": ["gw1", "s1"], **STREAM}, "switch s1 is not a gateway"),
+    ({"site": "moon", **STREAM}, "no gateway is in site"),
+    ({"site": "core", "tap": {"name": "tap0"}}, "a TAP device belongs to one machine"),
+    ({"site": "core", "vxlan": VXLAN}, "several gateways need a floating address"),
+    ({"site": "core", "vxlan": {**VXLAN, "floating_interface": "absent0"}},
+     "expected the floating address"),
+])
+def test_an_invalid_choice_of_gateways_is_refused(cluster, lan, error):
+    with pytest.raises(RuntimeError, match=error):
+        cluster.call_api("POST", "slices/mobile/check", build_spec(cluster, **lan))

@@ -1,0 +1,235 @@
+// Moves and takeovers of attachments, for a stream client and for a floating address.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+// `lan` starts on gw0 and `wan` on gw1, and each has the other gateway as its standby.
+class GatewayScenario : public Scenario {
+ public:
+  explicit GatewayScenario(Mobility mobility, ScenarioOptions options = {})
+      : Scenario(add_mobility(std::move(options), mobility)) {
+    start_traffic(200us, 700);
+    run_for(10ms);
+  }
+
+  SimulatedSwitch& get_switch(size_t index) { return *cluster.switches[index]; }
+  const proto::AttachmentView& get_lan() const { return get_slice_view().attachments(0); }
+
+  // Returns when a controller has answered.
+  absl::StatusOr<proto::OperationView> submit_operation(proto::OperationRequest request) {
+    request.set_idempotency_key(std::to_string(cluster.allocate_id()));
+    std::optional<ApiResponse> answer;
+    cluster.controllers[0]->submit_request(request,
+                                           [&](const ApiResponse& response) { answer = response; });
+    EXPECT_TRUE(run_until([&] { return answer.has_value(); }, 10s));
+    if (!answer->status.ok()) {
+      return answer->status;
+    }
+    return std::get<proto::OperationView>(answer->body);
+  }
+
+  uint64_t move_lan(const std::string& target) {
+    proto::OperationRequest request;
+    request.mutable_move()->set_slice("slice0");
+    request.mutable_move()->set_vswitch("lan");
+    request.mutable_move()->set_to(target);
+    return submit_operation(request).value().id();
+  }
+
+  proto::OperationView drain_switch(const std::string& name, bool is_dry_run = false) {
+    proto::OperationRequest request;
+    request.mutable_drain()->mutable_of()->set_name(name);
+    request.set_dry_run(is_dry_run);
+    const proto::OperationView view = submit_operation(request).value();
+    return is_dry_run ? view : wait_for_operation(view.id());
+  }
+
+  proto::OperationView wait_for_operation(uint64_t id) {
+    const Reconciler& api = cluster.controllers[0]->get_reconciler();
+    EXPECT_TRUE(run_until([&] { return !api.is_operation_running(id); }, 30s));
+    return api.get_operation(id).value();
+  }
+
+  void run_slowly_for(Duration duration) {
+    start_traffic(10ms);
+    run_for(duration);
+  }
+
+ private:
+  static ScenarioOptions add_mobility(ScenarioOptions options, Mobility mobility) {
+    options.chain.mobility = mobility;
+    return options;
+  }
+};
+
+constexpr auto kSucceeded = proto::OperationView::STATE_SUCCEEDED;
+
+class Gateway : public ::testing::TestWithParam<Mobility> {
+ protected:
+  // Runs `script` at each of 12 instants between a move's request and the end of its handoff.
+  static void sweep_move(const std::function<void(GatewayScenario&)>& script) {
+    GatewayScenario first(GetParam());
+    first.move_lan("gw1");
+    const Time start = first.environment.get_time();
+    const EndpointId id = first.get_lan().id();
+    ASSERT_TRUE(first.run_until(
+        [&] { return first.get_switch(1).get_port_mode(id) == PortMode::kActive; }, 1s));
+    const Time handoff = first.environment.get_time();
+    for (const Duration offset : std::initializer_list<Duration>{
+             -8ms, -5ms, -2ms, -1ms, -500us, -200us, -100us, -50us, 0us, 50us, 100us, 300us}) {
+      SCOPED_TRACE(fmt::format("{} us after the handoff", offset / 1us));
+      GatewayScenario scenario(GetParam());
+      scenario.move_lan("gw1");
+      scenario.run_for(std::max(handoff + offset, start) - start);
+      script(scenario);
+    }
+  }
+};
+
+TEST_P(Gateway, MovesLoseNothing) {
+  GatewayScenario scenario(GetParam());
+  for (const char* target : {"gw1", "gw0", "gw1"}) {
+    EXPECT_EQ(scenario.wait_for_operation(scenario.move_lan(target)).state(), kSucceeded);
+    EXPECT_EQ(scenario.get_gateway(0).name, target);
+  }
+  scenario.expect_no_loss(GetParam() == Mobility::kStream ? 3ms : 8ms);
+  EXPECT_EQ(scenario.get_lan().gateway(), "gw1");
+  EXPECT_THAT(scenario.get_lan().standbys(), ElementsAre("gw0"));
+}
+
+TEST_P(Gateway, DrainedGatewayMayStopDespiteABacklog) {
+  ScenarioOptions options = create_narrow_link_options();
+  options.gateway_sites = {0, 0};
+  GatewayScenario scenario(GetParam(), options);
+  start_burst(scenario);
+  scenario.run_for(1s);
+  const proto::OperationView plan = scenario.drain_switch("gw0", true);
+  ASSERT_EQ(plan.moves_size(), 1);
+  EXPECT_EQ(plan.moves(0).target(), "gw1");
+  EXPECT_EQ(scenario.get_gateway(0).name, "gw0");
+  EXPECT_THAT(scenario.drain_switch("gw0").safe_to_stop(), ElementsAre("gw0"));
+  scenario.crash_processes({&scenario.get_switch(0)}, 2s);
+  scenario.run_slowly_for(2s);
+  scenario.expect_no_loss(2s);
+  EXPECT_GT(scenario.tenants[0].delivery.get_worst_delay(), 500ms);
+}
+
+TEST_P(Gateway, DrainOfTheLastGatewayNamesTheBlocker) {
+  GatewayScenario scenario(GetParam());
+  scenario.start_traffic(10ms);
+  EXPECT_EQ(scenario.drain_switch("gw0").state(), kSucceeded);
+  const proto::OperationView drain = scenario.drain_switch("gw1");
+  EXPECT_EQ(drain.state(), proto::OperationView::STATE_FAILED);
+  EXPECT_THAT(drain.blockers(), Contains("attachment slice0/lan: gateway gw0 is cordoned"));
+  scenario.expect_no_loss(10ms);
+}
+
+TEST_P(Gateway, MoveToATargetWithoutAPathAbortsOrIsCancelled) {
+  GatewayScenario scenario(GetParam(), {.chain = {.gateway_indexes = {0, 0}}});
+  scenario.start_traffic(10ms);
+  scenario.cut_paths({&scenario.get_switch(1)}, scenario.list_hosts({0, 1, 2}), 8s);
+  EXPECT_THAT(scenario.wait_for_operation(scenario.move_lan("gw1")).detail(),
+              HasSubstr("gateway gw1 does not reach the vswitch"));
+  const uint64_t id = scenario.move_lan("gw1");
+  scenario.cluster.controllers[0]->submit_request(CancelRequest{id}, [](const ApiResponse&) {});
+  EXPECT_EQ(scenario.wait_for_operation(id).state(), proto::OperationView::STATE_CANCELLED);
+  scenario.expect_no_loss(3ms);
+}
+
+TEST_P(Gateway, MoveSurvivesACrashOfThePrimary) {
+  sweep_move([](GatewayScenario& scenario) {
+    scenario.crash_processes({&scenario.get_host(0)}, 1s);
+    scenario.run_for(30ms);
+    scenario.run_slowly_for(500ms);
+    scenario.expect_no_loss(150ms);
+    EXPECT_EQ(scenario.get_lan().gateway(), "gw1");
+  });
+}
+
+TEST_P(Gateway, MoveSurvivesAMoveOfTheVSwitch) {
+  sweep_move([](GatewayScenario& scenario) {
+    scenario.request_move({3, 4, 5});
+    EXPECT_TRUE(scenario.wait_for_move());
+    scenario.run_for(20ms);
+    scenario.expect_no_loss(15ms);
+    EXPECT_EQ(scenario.get_lan().gateway(), "gw1");
+  });
+}
+
+TEST_P(Gateway, MoveSurvivesACutBetweenTheGateways) {
+  sweep_move([](GatewayScenario& scenario) {
+    scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_switch(1)}, 3s);
+    scenario.run_slowly_for(2s);
+    EXPECT_EQ(scenario.get_lan().gateway(), "gw1");
+    scenario.expect_no_loss(150ms);
+  });
+}
+
+TEST_P(Gateway, TrafficResumesAfterACrashOfEitherGatewayInAMove) {
+  for (const size_t index : {0, 1}) {
+    sweep_move([index](GatewayScenario& scenario) {
+      scenario.crash_processes({&scenario.get_switch(index)}, 4s);
+      scenario.run_slowly_for(2500ms);
+      const uint64_t count = scenario.get_counter("packets.delivered");
+      scenario.run_for(1s);
+      EXPECT_GE(scenario.get_counter("packets.delivered") - count, 120);
+      scenario.expect_no_violation();
+    });
+  }
+}
+
+TEST_P(Gateway, StandbyTakesOverWithoutAController) {
+  for (const std::string fault : {"crash", "pause", "cut", "crash with the primary"}) {
+    SCOPED_TRACE(fault);
+    GatewayScenario scenario(GetParam());
+    SimulatedSwitch& gateway = scenario.get_switch(0);
+    scenario.isolate_controllers(2s);
+    if (fault == "pause") {
+      scenario.start_fault(create_pause(gateway), 300ms);
+    } else if (fault == "cut") {
+      scenario.cut_paths({&gateway}, scenario.cluster.list_other_processes(gateway), 300ms);
+    } else {
+      scenario.crash_processes(
+          fault == "crash" ? Processes{&gateway} : Processes{&gateway, &scenario.get_host(0)}, 1s);
+    }
+    scenario.run_for(fault == "crash with the primary" ? 600ms : 100ms);
+    EXPECT_EQ(scenario.get_gateway(0).name, "gw1");
+    const uint64_t count = scenario.get_counter("packets.delivered");
+    scenario.run_for(400ms);
+    EXPECT_GE(scenario.get_counter("packets.delivered") - count, 2490);
+    scenario.expect_no_violation();
+    EXPECT_TRUE(scenario.run_until([&] { return !scenario.get_lan().standbys().empty(); }, 2s));
+    EXPECT_EQ(scenario.get_lan().takeover_count(), 1);
+    EXPECT_THAT(scenario.get_lan().standbys(), ElementsAre("gw0"));
+  }
+}
+
+TEST_P(Gateway, ShortPauseOrACutFromThePrimaryAloneCausesNoTakeover) {
+  GatewayScenario scenario(GetParam());
+  scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_host(0)}, 1s);
+  scenario.run_for(1200ms);
+  scenario.start_fault(create_pause(scenario.get_switch(0)), 40ms);
+  scenario.run_for(200ms);
+  scenario.expect_no_loss(150ms);
+  EXPECT_EQ(scenario.get_counter("gateway_takeovers"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, Gateway, ::testing::Values(Mobility::kStream, Mobility::kFloating),
+                         [](const auto& parameter) {
+                           return parameter.param == Mobility::kStream ? "Stream" : "Floating";
+                         });
+
+TEST(FixedGateway, DrainNamesTheAttachment) {
+  GatewayScenario scenario(Mobility::kFixed);
+  EXPECT_THAT(scenario.drain_switch("gw0", true).blockers(),
+              ElementsAre(HasSubstr("attachment slice0/lan, which cannot move")));
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
