@@ -17,10 +17,13 @@ struct LinkEnd {
   uint32_t peer_generation = 0;
   uint32_t generation = 0;
   View view;
+  // True for a vswitch, and false for an attachment.
+  bool is_replicated = false;
 
   LinkHeader build_header(const View& peer_view, const SwitchContext& local) const {
-    return {peer_id,       link_id,          peer_view,       view,
-            local.address, local.machine_id, peer_generation, generation};
+    const uint64_t machine_id = is_replicated ? 0 : local.machine_id;
+    return {peer_id,       link_id,    peer_view,       view,
+            local.address, machine_id, peer_generation, generation};
   }
 
   LinkStreamId get_output_id() const { return {id, link_id, generation, peer_generation}; }

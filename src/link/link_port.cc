@@ -79,6 +79,7 @@ void LinkPort::handle_message(const LinkMessage& message, Time now) {
     return;
   }
   admission_.accepted_view = std::max(admission_.accepted_view, header.from_view);
+  is_peer_gateway_ = header.origin_machine_id != 0;
   if (const auto* segment = std::get_if<Segment>(&message.content)) {
     receiver_.handle_segment(header, *segment, now);
   } else if (const auto* ack = std::get_if<Ack>(&message.content)) {

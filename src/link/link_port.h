@@ -44,6 +44,8 @@ class LinkPort {
 
   const LinkEnd& get_end() const { return sender_.get_end(); }
   const PeerAdmission& get_admission() const { return admission_; }
+  // False until a message of the peer has been accepted.
+  bool is_peer_gateway() const { return is_peer_gateway_; }
   LinkSender& get_sender() { return sender_; }
   const LinkSender& get_sender() const { return sender_; }
   LinkReceiver& get_receiver() { return receiver_; }
@@ -76,6 +78,7 @@ class LinkPort {
  private:
   SliceContext& slice_;
   PeerAdmission admission_;
+  bool is_peer_gateway_ = false;
   LinkSender sender_;
   LinkReceiver receiver_;
   // The sender's cursor and the time when transmit_coalesced() last let new packets go.

@@ -23,10 +23,11 @@ LinkReceiver::LinkReceiver(SliceContext& slice, EndpointCounters& counters, cons
 }
 
 void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segment, Time now) {
+  const bool is_from_gateway = header.origin_machine_id != 0;
   if (header.from_view > sender_.from_view) {
     former_sender_view_ = std::exchange(sender_, header).from_view;
     ++sender_count_;
-    unprotected_end_ = queue_.get_end();
+    unprotected_end_ = is_from_gateway ? queue_.get_end() : 0;
     skip_limit_ = 0;
   }
   if (header.from_view != sender_.from_view && header.from_view != former_sender_view_) {
@@ -35,8 +36,8 @@ void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segme
     }
     former_sender_view_ = header.from_view;
   }
-  if (header.origin_machine_id == slice_.local.machine_id ||
-      header.from_view != sender_.from_view) {
+  if (is_from_gateway && (header.origin_machine_id == slice_.local.machine_id ||
+                          header.from_view != sender_.from_view)) {
     unprotected_end_ = std::max(unprotected_end_, segment.get_end());
   }
   const uint64_t key = sender_count_ - (header.from_view == sender_.from_view ? 0 : 1);

@@ -27,8 +27,8 @@ class LinkReceiver {
   // The end of the consumed packets.
   uint64_t get_cursor() const { return stream_.get_position(); }
 
-  // Whether a successor might not get the unread packets again: their sender has been replaced, or
-  // is on this machine.
+  // Whether a successor might not get the unread packets again: their sender is a gateway that has
+  // been replaced, or is on this machine.
   bool is_input_unprotected() const { return get_cursor() < unprotected_end_; }
 
   // The sender must retain the committed packets from `offset` on. There is no limit at first.

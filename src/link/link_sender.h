@@ -55,6 +55,10 @@ class LinkSender {
            get_cursor() - queue_->get_begin() <= 4 * allowed_size_;
   }
 
+  // More packets than the retention limit are committed and not freed.
+  bool is_freeing_overdue() const {
+    return peer_committed_ > queue_->get_begin() + retention_limit_;
+  }
   // These ignore the retention limit.
   void queue_packet(Bytes packet) {
     queue_->append_record(packet);

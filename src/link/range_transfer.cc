@@ -5,6 +5,8 @@ namespace {
 
 // The requester asks again if it still needs the range.
 constexpr uint32_t kMaxUnansweredProbeCount = 6;
+// Holes that are further apart are requested separately.
+constexpr uint64_t kMaxRedundantBytes = uint64_t{64} << 10;
 
 }  // namespace
 
@@ -36,7 +38,8 @@ void RangeTransfers::handle_request(const RangeHeader& request, const RangeSourc
       server != servers_.end() && server->second.header.request_id >= request.request_id) {
     return;
   }
-  const RangeHeader header{request.stream, request.request_id, source.find_range(request.range)};
+  const RangeHeader header{request.stream, request.request_id, source.find_range(request.range),
+                           source.is_provisional ? 1U : 0U};
   if (header.range.is_empty()) {
     append_segment({slice_.get_writer(requester), MessageType::kRangeData, view_object(header)}, 0,
                    0, 0, UINT64_MAX);
@@ -89,10 +92,13 @@ void RangeClient::handle_segment(const RangeHeader& header, const Segment& segme
     return;
   }
   task_.wake();
+  is_pass_provisional_ |= header.is_provisional != 0;
   if (header.range.is_empty()) {
-    is_exhausted_ = true;
-    next_offset_ = 0;
+    next_offset_ = request_.range.end;
     download_.reset();
+    if (select_range(header.stream, now)) {
+      retry_ = {};
+    }
     return;
   }
   if (header.range.begin < request_.range.begin || header.range.end > request_.range.end) {
@@ -133,17 +139,31 @@ void RangeClient::store_records(Time now) {
   }
 }
 
+// A late answer must not count for the next pass, which starts again at the first hole.
+void RangeClient::finish_pass(Time now) {
+  is_exhausted_ = !std::exchange(is_pass_provisional_, false);
+  next_offset_ = 0;
+  download_.reset();
+  request_.stream = {};
+  pass_retry_.record_attempt(now, {});
+  retry_ = pass_retry_;
+}
+
 // Returns false if the holder has been asked for every hole.
-bool RangeClient::select_range(const LinkStreamId& stream) {
+bool RangeClient::select_range(const LinkStreamId& stream, Time now) {
   const std::span<const ByteRange> holes = queue_->get_holes();
   const auto hole = std::ranges::upper_bound(holes, next_offset_, {}, &ByteRange::end);
   if (hole == holes.end()) {
-    is_exhausted_ = true;
-    next_offset_ = 0;
+    finish_pass(now);
     return false;
   }
+  auto last_hole = hole;
+  while (last_hole + 1 != holes.end() &&
+         last_hole[1].begin - last_hole->end <= kMaxRedundantBytes) {
+    ++last_hole;
+  }
   // An unanswered request keeps its ID, so that a slow answer still counts.
-  const ByteRange range{std::max(hole->begin, next_offset_), holes.back().end};
+  const ByteRange range{std::max(hole->begin, next_offset_), last_hole->end};
   if (download_ != nullptr || stream != request_.stream || range != request_.range) {
     download_.reset();
     transfers_.clients_.erase(request_.request_id);
@@ -155,10 +175,8 @@ bool RangeClient::select_range(const LinkStreamId& stream) {
 
 Time RangeClient::run(const LinkStreamId& stream, Address holder, Time now) {
   if (std::exchange(holder_, holder) != holder) {
-    download_.reset();
-    request_.stream = {};
-    next_offset_ = 0;
-    retry_ = {};
+    finish_pass(now);
+    retry_ = pass_retry_ = {};
     is_exhausted_ = false;
   }
   if (download_ != nullptr) {
@@ -170,7 +188,7 @@ Time RangeClient::run(const LinkStreamId& stream, Address holder, Time now) {
     // A repeated request does not disturb a transfer that is only slow.
     const bool is_unfinished = download_ != nullptr && stream == request_.stream &&
                                download_->stream.get_position() < download_->end;
-    if (is_unfinished || select_range(stream)) {
+    if (is_unfinished || select_range(stream, now)) {
       slice.get_writer(holder_).send_message(MessageType::kRangeRequest, view_object(request_),
                                              view_object(prefix_));
     }

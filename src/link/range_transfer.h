@@ -18,6 +18,8 @@ class RangeClient;
 struct RangeSource {
   std::shared_ptr<const SparseQueue> queue;
   uint64_t limit = 0;
+  // The holes of `queue` may still be filled.
+  bool is_provisional = false;
 
   // Returns the first part of `range` that the holder has, which may be empty.
   ByteRange find_range(ByteRange range) const;
@@ -67,7 +69,7 @@ class RangeClient {
   // Returns the next deadline.
   Time run(const LinkStreamId& stream, Address holder, Time now);
 
-  // The holder's latest answer is that it has nothing more of the holes.
+  // The holder's latest answer is that it has nothing more of the holes, and expects nothing.
   bool is_exhausted() const { return is_exhausted_; }
 
   // Returns true once after run() has stored records.
@@ -87,7 +89,8 @@ class RangeClient {
 
   void handle_segment(const RangeHeader& header, const Segment& segment, Time now);
   void store_records(Time now);
-  bool select_range(const LinkStreamId& stream);
+  void finish_pass(Time now);
+  bool select_range(const LinkStreamId& stream, Time now);
 
   RangeTransfers& transfers_;
   std::shared_ptr<SparseQueue> queue_;
@@ -99,6 +102,10 @@ class RangeClient {
   // The holder has been asked for everything below this offset.
   uint64_t next_offset_ = 0;
   RetryTimer retry_;
+  // Spaces the passes over the holes.
+  RetryTimer pass_retry_;
+  // An answer was provisional since `next_offset_` was last zero.
+  bool is_pass_provisional_ = false;
   bool is_exhausted_ = false;
   bool has_progress_ = false;
 };

@@ -175,6 +175,7 @@ struct LinkHeader {
   View from_view;
   // The switch of the sending endpoint, which differs from the datagram's sender after a relay.
   Address origin;
+  // Zero if the sending endpoint is a vswitch, whose successor can rebuild what it has sent.
   uint64_t origin_machine_id;
   uint32_t to_generation;
   uint32_t from_generation;
@@ -236,6 +237,8 @@ struct RangeHeader {
   uint64_t request_id;
   // Record boundaries. In a request, what is needed; in data, the first part that the holder has.
   ByteRange range;
+  // In data: the holder may still obtain the bytes that it lacks.
+  uint64_t is_provisional = 0;
 };
 
 // A log up to `position`, whose last record is of `view`. The order is that of recency.

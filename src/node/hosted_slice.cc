@@ -156,9 +156,7 @@ bool HostedSlice::handle_range_message(MessageType type, ByteReader reader, Addr
       transfers_.handle_request(header, *source, sender);
     }
   } else if (const HostedVSwitch* vswitch = find_vswitch(header.stream.from_endpoint)) {
-    if (const std::optional<RangeSource> source = vswitch->find_outputs(header, prefix)) {
-      transfers_.handle_request(header, *source, sender);
-    }
+    transfers_.handle_request(header, vswitch->find_outputs(header, prefix), sender);
   }
   return !reader.has_failed();
 }

@@ -154,20 +154,23 @@ void HostedVSwitch::check_primary(Time now) {
   }
 }
 
-std::optional<RangeSource> HostedVSwitch::find_outputs(const RangeHeader& request,
-                                                       const LogPrefix& prefix) const {
+RangeSource HostedVSwitch::find_outputs(const RangeHeader& request, const LogPrefix& prefix) const {
+  // Only the primary can tell a neighbor that its input is lost.
+  const PrimaryTerm* term = replicas_.empty() ? nullptr : replicas_.back()->get_term();
+  const bool is_provisional = prefix == LogPrefix{} &&
+                              (term == nullptr || term->get_primary().may_recover_outputs(request));
   for (const auto& replica : replicas_) {
     // A primary that asks for its predecessor's outputs may have that predecessor on its own
     // switch.
     if (prefix == LogPrefix{} || replica->get_term() == nullptr) {
       RangeSource source = replica->get_log().find_outputs(request.stream, prefix);
       if (!source.find_range(request.range).is_empty()) {
+        source.is_provisional = is_provisional;
         return source;
       }
     }
   }
-  const bool is_primary = !replicas_.empty() && replicas_.back()->get_term() != nullptr;
-  return is_primary || prefix != LogPrefix{} ? std::optional(RangeSource{}) : std::nullopt;
+  return {nullptr, 0, is_provisional};
 }
 
 // Charges the slice for the packets that a replica processes and the log that it writes or applies.

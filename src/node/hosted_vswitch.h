@@ -32,10 +32,8 @@ class HostedVSwitch {
   // A neighbor has no answer from the primary.
   void check_primary(Time now);
 
-  // `prefix` is that of a RangeClient. Returns nullopt if a neighbor asks a switch without the
-  // primary, which therefore cannot say that nobody has the range.
-  std::optional<RangeSource> find_outputs(const RangeHeader& request,
-                                          const LogPrefix& prefix) const;
+  // `prefix` is that of a RangeClient.
+  RangeSource find_outputs(const RangeHeader& request, const LogPrefix& prefix) const;
 
   const proto::Placement& get_placement() const { return desired_.placement; }
   // The newest replica, or null.

@@ -11,11 +11,11 @@ namespace {
 // An endpoint that is not in the cache takes about 5 us.
 constexpr size_t kEndpointsPerReportStep = 16;
 
-// Two machines with the same ID cost only speed.
+// Never zero. Two machines with the same ID cost only speed.
 uint64_t compute_machine_id(const std::string& machine) {
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(view_string(machine).data(), machine.size(), digest.data());
-  return load<uint16_t>(digest.data());
+  return uint64_t{1} + load<uint16_t>(digest.data());
 }
 
 }  // namespace

@@ -31,6 +31,19 @@ bool OutputRecovery::is_finished() const {
   return true;
 }
 
+bool OutputRecovery::may_fill_holes(const LinkStreamId& stream, ByteRange range) const {
+  for (size_t port = 0; port < ports_.size(); ++port) {
+    const ReplicaState::Link& link = log_.get_state().get_links()[port];
+    if (link.end.get_output_id() == stream) {
+      // The routers of a ring must not wait for each other without end.
+      const auto output = outputs_.find(link.serial);
+      return has_open_holes(port) && link.outputs->overlaps_hole(range) &&
+             (ports_.size() == 2 || output == outputs_.end() || output->second.wait < kGapTimeout);
+    }
+  }
+  return false;
+}
+
 bool OutputRecovery::fills_hole(const Recipe& recipe, uint32_t link_serial) const {
   return std::ranges::any_of(recipe.runs, [&](const RecipeRun& run) {
     const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
@@ -143,10 +156,9 @@ Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
   }
   LinkSender& sender = ports_[port]->get_sender();
   has_late_outputs_ |= has_progress && sender.get_hole_state() == HoleState::kUnrebuildable;
-  if (has_progress || may_rebuild(link.serial)) {
-    output.wait = {};
-  } else {
-    output.wait += elapsed;
+  // The waits of the vswitches in a chain overlap.
+  output.wait = has_progress ? Duration{} : output.wait + elapsed;
+  if (!has_progress && !may_rebuild(link.serial)) {
     sender.set_hole_state(output.wait < kGapTimeout ? HoleState::kUnrebuildable
                                                     : HoleState::kAbandoned);
   }

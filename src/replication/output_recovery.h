@@ -19,6 +19,8 @@ class OutputRecovery {
   // Every hole is filled, freed by its receiver, or abandoned.
   bool is_finished() const;
 
+  // Whether a hole in `range` of the output `stream` may still be filled.
+  bool may_fill_holes(const LinkStreamId& stream, ByteRange range) const;
   // A holder has supplied a hole that could not be rebuilt, and that the log may have passed over.
   bool has_late_outputs() const { return has_late_outputs_; }
 
@@ -36,7 +38,7 @@ class OutputRecovery {
   struct Output {
     // One for each holder.
     std::vector<std::unique_ptr<RangeClient>> clients;
-    // For how long only a holder could have helped, and none has.
+    // For how long no holder has supplied anything.
     Duration wait{};
   };
 

@@ -59,15 +59,16 @@ uint64_t OutputRetention::get_recipe_floor() const {
 }
 
 bool OutputRetention::is_secured(const Pin& pin) const {
-  return pin.output_end <= ports_[pin.output_port]->get_sender().get_peer_committed() ||
+  return pin.output_end <= ports_[pin.output_port]->get_sender().get_queue().get_begin() ||
          pin.output_end <= outputs_[pin.output_port].committed_literal_end.get_committed();
 }
 
 bool OutputRetention::is_excessive(const Pin& pin, uint32_t input_port) const {
   const LinkSender& sender = ports_[pin.output_port]->get_sender();
-  return log_.get_position() - pin.log_position > kMaxPinnedLog ||
+  // The pins in a ring of routers can wait for each other without end.
+  return sender.is_freeing_overdue() || log_.get_position() - pin.log_position > kMaxPinnedLog ||
          ports_[input_port]->get_receiver().get_cursor() - pin.input_offset >
-             sender.get_cursor() - sender.get_peer_committed() + kMaxUnrelatedInput;
+             sender.get_cursor() - sender.get_queue().get_begin() + kMaxUnrelatedInput;
 }
 
 bool OutputRetention::is_port_settled(size_t port) const {

@@ -9,9 +9,11 @@ using LinkPorts = std::vector<std::unique_ptr<LinkPort>>;
 // Keeps every output of a primary recoverable by its successor.
 //
 // An output that the log holds as a recipe *pins* its input at the sender, until the next hop has
-// committed the output. Where that is not enough, the output is *unsettled*: a learner lacks its
-// recipe, or its input's sender was replaced, or it has pinned too much for too long. An unsettled
-// output that its receiver does not free soon is logged literally.
+// freed the output. The ingress therefore retains a packet until it has left the slice, and any
+// number of primaries on its route can fail together. Where a pin is not enough, the output is
+// *unsettled*: a learner lacks its recipe, or its input's gateway was replaced, or it has pinned
+// too much for too long. An unsettled output that its receiver does not free soon is logged
+// literally.
 class OutputRetention {
  public:
   OutputRetention(const ReplicaLog& log, const LinkPorts& ports) : log_(log), ports_(ports) {}

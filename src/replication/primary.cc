@@ -94,13 +94,14 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
     link.admission.follow_fence(forwarding, port.peer_id());
     write_link(link, *checkpoint.add_links());
   }
-  const bool has_new_sender = !std::ranges::equal(
+  const bool has_new_gateway = !std::ranges::equal(
       ports_, state.get_links(), [](const auto& port, const ReplicaState::Link& link) {
-        return port->get_admission().accepted_view == link.admission.accepted_view;
+        return !port->is_peer_gateway() ||
+               port->get_admission().accepted_view == link.admission.accepted_view;
       });
   if (log_.append_checkpoint(std::move(checkpoint), now)) {
     update_ports(now);
-    if (has_new_sender) {
+    if (has_new_gateway) {
       retention_.unsettle_outputs(now);
     }
     stage_record();
@@ -114,6 +115,7 @@ void Primary::update_ports(Time now) {
   for (const ReplicaState::Link& link : log_.get_state().get_links()) {
     LinkEnd end = link.end;
     end.view = view_;
+    end.is_replicated = true;
     const auto former = std::ranges::find(former_serials, link.serial);
     serials_.push_back(link.serial);
     LinkPort& port = *ports_.emplace_back(

@@ -61,6 +61,9 @@ class Primary {
   bool is_settled() const { return retention_.is_settled(); }
   // A predecessor may have outputs that this replica lacks.
   bool is_recovering() const { return recovery_ != nullptr; }
+  bool may_recover_outputs(const RangeHeader& request) const {
+    return recovery_ != nullptr && recovery_->may_fill_holes(request.stream, request.range);
+  }
   bool has_backlog() const;
 
   void list_hot_memory(WorkingSet& set) const;

@@ -15,7 +15,7 @@ class LinkReceiverTest : public testing::Test {
     consume_packets();
   }
 
-  // Delivers one record of 10 bytes at `offset`. This switch is on machine 0.
+  // Delivers one record of 10 bytes at `offset`. A `machine_id` of zero stands for a vswitch.
   void receive_record(uint64_t offset, Term term, uint64_t machine_id = 1) {
     const std::array<uint8_t, 10> record{0, 0, 0, 6};
     receiver.handle_segment({.from_view = {1, term}, .origin_machine_id = machine_id},
@@ -69,8 +69,16 @@ TEST_F(LinkReceiverTest, InputIsUnprotectedIfItsSenderIsReplacedOrOnThisMachine)
   consume_packets();
   receive_record(20, 2);
   EXPECT_FALSE(receiver.is_input_unprotected());
-  receive_record(30, 2, 0);
+  slice.local.machine_id = 2;
+  receive_record(30, 2, 2);
   EXPECT_TRUE(receiver.is_input_unprotected());
+}
+
+TEST_F(LinkReceiverTest, InputFromAVSwitchIsAlwaysProtected) {
+  receive_record(0, 1, 0);
+  receive_record(10, 2, 0);
+  receive_record(20, 1, 0);
+  EXPECT_FALSE(receiver.is_input_unprotected());
 }
 
 }  // namespace

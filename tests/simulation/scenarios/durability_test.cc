@@ -70,5 +70,15 @@ TEST(Retention, OutputsSurviveTheLossOfAMachineWithAdjacentPrimaries) {
   scenario.expect_no_loss(7s);
 }
 
+// Neither former primary can supply its outputs, so each vswitch rebuilds the input of the next.
+TEST(Retention, OutputsSurviveThePauseOfTwoAdjacentPrimaries) {
+  Scenario scenario({.chain = {.vswitch_count = 2}, .host_sites = std::vector<size_t>(8)});
+  build_output_backlog(scenario);
+  for (const size_t index : {0, 4}) {
+    scenario.start_fault(create_pause(scenario.get_host(index)), 10s);
+  }
+  scenario.expect_no_loss(7s);
+}
+
 }  // namespace
 }  // namespace zinnia::simulation
