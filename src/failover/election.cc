@@ -83,7 +83,7 @@ bool Election::grants_pre_vote(const ReplicaHeader& header, const Vote& vote, Ti
     if (primary->replica_id() == header.from_replica) {
       vacate_term();
     } else {
-      context_.slice.local.monitor.request_proof(Address{primary->address()}, now);
+      context_.slice.local.monitor.check_liveness(Address{primary->address()});
     }
   }
   if (has_usable_primary(now)) {
@@ -165,7 +165,7 @@ Time Election::run(Time now) {
       if (is_candidate ? member.replica_id() != id_ : member.replica_id() == ballot.voted_id) {
         const Address address{member.address()};
         send_vote(is_candidate ? request : kGrant, get_view(), member.replica_id(), address);
-        context_.slice.local.monitor.request_proof(address, now);
+        context_.slice.local.monitor.check_liveness(address);
         rtt = std::min(rtt, context_.slice.estimate_rtt(address));
       }
     }

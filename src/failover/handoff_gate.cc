@@ -37,7 +37,7 @@ Time HandoffGate::survey_paths(Time now) {
       if (state == PathState::kUnreachable) {
         missing_paths_.emplace_back(id, address);
         // It may be gone for everyone.
-        context_.slice.local.monitor.request_proof(address, now);
+        context_.slice.local.monitor.check_liveness(address);
       }
     }
   }

@@ -67,8 +67,9 @@ void SurveyResponder::handle_request(const ReplicaHeader& header, ByteReader rea
   for (const Address address : addresses) {
     PathState state = get_path_state(context_.slice, address);
     if (address != context_.slice.local.address) {
-      monitor.request_proof(address, now);
+      monitor.check_liveness(address);
       if (monitor.get_proof_time(address) < series_time) {
+        monitor.request_proof(address, now);
         state = std::max(state, PathState::kUnknown);
       }
     }

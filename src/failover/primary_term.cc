@@ -158,7 +158,8 @@ void PrimaryTerm::handle_survey_reply(const ReplicaHeader& header, ByteReader re
 }
 
 bool PrimaryTerm::takes_input(Time now) const {
-  if (log_.get_undecided_handoff() != nullptr || transfer_.get_successor_id() != 0) {
+  if (log_.get_undecided_handoff() != nullptr || transfer_.get_successor_id() != 0 ||
+      !shipper_->has_room()) {
     return false;
   }
   const Time appended_at = log_.get_uncommitted_since();

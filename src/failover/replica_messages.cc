@@ -154,7 +154,7 @@ void Replica::handle_forwarding_change() {
 void Replica::check_primary(Time now) {
   follow_log(now);
   if (const proto::Member* primary = election_.find_primary()) {
-    context_.slice.local.monitor.request_proof(Address{primary->address()}, now);
+    context_.slice.local.monitor.check_liveness(Address{primary->address()});
   }
 }
 

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kTargetDelay = 8ms;
 // A larger share of lost bytes shows congestion, whatever the delay.
 constexpr double kMaxLossRatio = 0.03;
+// More loss is not random: the minimum windows of the paths on one link exceed its capacity.
+constexpr double kHeavyLossRatio = 0.12;
 constexpr double kLossReductionFactor = 0.75;
 // Even a small excess of delay reduces the window by this factor.
 constexpr double kDelayReductionFactor = 0.94;
@@ -23,6 +25,11 @@ constexpr Duration kPacingCredit = 1ms;
 void InteractiveControl::handle_delivery(const Delivery& delivery, Time now) {
   const auto byte_count =
       static_cast<uint64_t>(static_cast<double>(delivery.byte_count) * delivery.arrived_share);
+  loss_floor_ =
+      std::clamp<double>(loss_floor_ + static_cast<double>(delivery.byte_count) *
+                                           (delivery.arrived_share - (1 - kHeavyLossRatio)),
+                         kMinWindowUnderHeavyLoss, kMinWindowWithoutQueue);
+  set_window(static_cast<double>(window_));
   const bool is_same_batch = std::exchange(round_.last_delivery_time, now) == now;
   round_.batch_bytes = (is_same_batch ? round_.batch_bytes : 0) + byte_count;
   round_.max_batch_bytes = std::max(round_.max_batch_bytes, round_.batch_bytes);
@@ -67,7 +74,7 @@ void InteractiveControl::finish_round(Time now) {
     reduce_for_loss(round, target_window);
     loss_horizon_ = now;
   } else if (round.was_limited && round.min_rtt > target_rtt && target_window < window) {
-    if (window_ == kMinWindow) {
+    if (window_ <= kMinWindow) {
       // The path is longer, or the queue belongs to traffic that yields only to loss.
       raised_base_rtt_ = round.min_rtt;
     }
@@ -84,7 +91,7 @@ void InteractiveControl::finish_round(Time now) {
 void InteractiveControl::reduce_for_loss(const Round& round, double target_window) {
   const bool has_queue = get_rtt().get_smoothed() > get_base_rtt() + kTargetDelay / 4;
   const auto window = static_cast<double>(window_);
-  const double min_window = has_queue ? 0 : std::min<double>(window, kMinWindowWithoutQueue);
+  const double min_window = has_queue ? 0 : std::min(window, loss_floor_);
   // An unvalidated window may be many times too large for a narrow link, so it drops at once.
   const bool is_overloaded = has_queue || round.lost_bytes > round.delivered_bytes;
   const double reduced =
@@ -106,7 +113,8 @@ Duration InteractiveControl::get_pacing_period() const {
 }
 
 void InteractiveControl::set_window(double byte_count) {
-  window_ = static_cast<uint64_t>(std::clamp<double>(byte_count, kMinWindow, kMaxWindow));
+  window_ = static_cast<uint64_t>(
+      std::clamp<double>(byte_count, std::min<double>(kMinWindow, loss_floor_), kMaxWindow));
 }
 
 void InteractiveControl::handle_loss(uint64_t byte_count, Time sent_at, Time /*now*/) {

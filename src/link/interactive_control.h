@@ -25,6 +25,8 @@ class InteractiveControl final : public CongestionControl {
   static constexpr uint64_t kMinWindow = 32 * kKibibyte;
   // Loss without a queue may be random, so it reduces the window only this far.
   static constexpr uint64_t kMinWindowWithoutQueue = 128 * kKibibyte;
+  // Heavy loss overrides both minimums.
+  static constexpr uint64_t kMinWindowUnderHeavyLoss = 4 * kKibibyte;
   static constexpr uint64_t kInitialWindow = 2048 * kKibibyte;
   // A backlog has no rate limit, and the initial window would overflow a slower path.
   static constexpr uint64_t kWindowAfterOutage = 1024 * kKibibyte;
@@ -56,6 +58,8 @@ class InteractiveControl final : public CongestionControl {
   void set_window(double byte_count);
 
   uint64_t window_ = kInitialWindow;
+  // Loss reduces the window only this far. It falls while the loss exceeds kHeavyLossRatio.
+  double loss_floor_ = kMinWindowWithoutQueue;
   // The largest window that a measured delivery rate has justified since the last reduction.
   uint64_t validated_window_ = 0;
   // The least RTT since a queue outlasted the reduction to kMinWindow.

@@ -12,7 +12,8 @@ constexpr int kMaxLossCount = 3;
 // A search ends when it could gain less than this.
 constexpr size_t kSizeResolution = 8;
 constexpr Duration kSearchInterval = 10s;
-constexpr Duration kMinValidationInterval = 20ms;
+// Many paths may share one congested link, whose losses their validations must not sustain.
+constexpr Duration kValidationIntervalPerByte = 30us;
 
 }  // namespace
 
@@ -72,7 +73,7 @@ void MtuSearch::choose_probe(Time now) {
   failed_size_ = max_size_ + 1;
   probe_size_ = max_size_;
   probe_time_ = next_search_time_;
-  next_validation_time_ = now + kMinValidationInterval;
+  next_validation_time_ = now + kValidationIntervalPerByte * static_cast<int64_t>(size_);
 }
 
 }  // namespace zinnia

@@ -87,6 +87,13 @@ void PeerMonitor::expect_reply(Address address, Time now) {
   }
 }
 
+void PeerMonitor::check_liveness(Address address) {
+  if (Peer* peer = find_peer(address); peer != nullptr && peer->prober.is_watched()) {
+    peer->prober.check_liveness();
+    peer->task.wake();
+  }
+}
+
 void PeerMonitor::request_proof(Address address, Time now) {
   if (Peer* peer = find_peer(address); peer != nullptr && peer->prober.is_watched()) {
     peer->prober.request_proof(now);

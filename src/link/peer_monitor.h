@@ -33,6 +33,8 @@ class PeerMonitor {
   // Notes that a message which needs a reply was just appended to the outbox.
   void expect_reply(Address address, Time now);
 
+  // Probes a watched peer with a small datagram, unless an acknowledgement is outstanding.
+  void check_liveness(Address address);
   // Probes a watched peer at once, with a datagram of the path's full size that is answered by one.
   // The result is a new get_proof_time() or kUnreachable.
   void request_proof(Address address, Time now);

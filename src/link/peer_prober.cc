@@ -14,6 +14,8 @@ constexpr Duration kMaxSuspectProbeInterval = 5 * kDefaultFailureTimeout;
 constexpr uint32_t kSteadyBatchCount = 16;
 // Enough to outlast the detection of a lower MTU.
 constexpr uint32_t kMaxProofProbeCount = 16;
+// Each unanswered full-size probe adds this to the interval, because it may have caused the loss.
+constexpr Duration kProofBackoffPerByte = 2us;
 
 }  // namespace
 
@@ -92,6 +94,7 @@ void PeerProber::handle_probe(const PeerProbe& probe, Time now) {
       }
       break;
     case PeerProbe::Type::kProofReply:
+      unanswered_proof_count_ = 0;
       proof_time_ = std::max(proof_time_, std::min(Time(probe.sent_at_ns), now));
       remaining_proof_count_ = proof_time_ >= proof_request_time_ ? 0 : remaining_proof_count_;
       break;
@@ -104,6 +107,9 @@ void PeerProber::request_proof(Time now) {
 }
 
 Time PeerProber::send_probes(Time now) {
+  if (std::exchange(is_check_requested_, false) && path_.get_overdue_time() == kNever) {
+    send_ack_request(now);
+  }
   const Time deadline = std::min({probe_full_size(now), probe_mtu(now), probe_liveness(now)});
   if (path_.get_ack_deadline() > now) {
     return std::min(deadline, path_.get_ack_deadline());
@@ -217,15 +223,17 @@ Time PeerProber::probe_full_size(Time now) {
     return kNever;
   }
   const RttEstimator& rtt = path_.get_rtt();
+  const size_t size = path_.get_mtu_search().get_datagram_size();
   const Duration retry_interval =
-      rtt.has_sample() ? rtt.get_smoothed() + rtt.get_ack_margin() : kDefaultFailureTimeout;
+      (rtt.has_sample() ? rtt.get_smoothed() + rtt.get_ack_margin() : kDefaultFailureTimeout) +
+      kProofBackoffPerByte * static_cast<int64_t>(size * unanswered_proof_count_);
   const Time probe_time = last_proof_probe_time_ + retry_interval;
   if (now < probe_time) {
     return probe_time;
   }
   if (tunnel_.has_confirmed_session()) {
-    outbox_.send_probe(tunnel_, {now.count(), 0, PeerProbe::Type::kProofRequest},
-                       path_.get_mtu_search().get_datagram_size());
+    outbox_.send_probe(tunnel_, {now.count(), 0, PeerProbe::Type::kProofRequest}, size);
+    unanswered_proof_count_ = std::min(unanswered_proof_count_ + 1, kMaxProofProbeCount);
   }
   // A path without a verdict is being probed anyway.
   if (liveness_ == PathState::kUnreachable ||

@@ -49,6 +49,7 @@ class PeerProber {
   bool is_watched() const { return !ciphers_.empty(); }
 
   void handle_datagram(const DatagramSummary& datagram, Time now);
+  void check_liveness() { is_check_requested_ = true; }
   void request_proof(Time now);
 
   // Sends what is due, and returns the next deadline.
@@ -101,6 +102,7 @@ class PeerProber {
   PathState liveness_ = PathState::kUnknown;
   // A datagram came from another incarnation than the latest acknowledgement.
   bool has_unverified_process_ = false;
+  bool is_check_requested_ = false;
   // Doubles up to kIdleProbeInterval, because the first round trips may include the peer's start.
   Duration idle_interval_ = kIdleProbeInterval / 32;
 
@@ -112,6 +114,7 @@ class PeerProber {
   Time proof_request_time_ = Time::min();
   Time last_proof_probe_time_ = Time::min();
   uint32_t remaining_proof_count_ = 0;
+  uint32_t unanswered_proof_count_ = 0;
 };
 
 }  // namespace zinnia

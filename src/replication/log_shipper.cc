@@ -8,6 +8,8 @@ constexpr Duration kDeferredSendInterval = 1ms;
 constexpr uint64_t kMaxDeferredBytes = 48 << 10;
 // No commit waits for a learner, and its path may be narrow.
 constexpr Duration kLearnerSendInterval = 8ms;
+// The log may get this fraction of a window ahead of a voter's path. Every packet waits behind it.
+constexpr uint64_t kUnsentLogDivisor = 4;
 
 }  // namespace
 
@@ -219,6 +221,15 @@ std::optional<Duration> LogShipper::get_commit_rtt() const {
     }
   }
   return best.has_value() ? std::optional(best->second) : std::nullopt;
+}
+
+bool LogShipper::has_room() const {
+  return log_.get_commit_position() == log_.get_position() ||
+         std::ranges::any_of(followers_, [&](const auto& follower) {
+           return follower->is_voter() &&
+                  log_.get_position() <= follower->stream.get_next_offset() +
+                                             follower->stream.get_window() / kUnsentLogDivisor;
+         });
 }
 
 LogShipper::Progress LogShipper::get_progress(ReplicaId replica_id) const {

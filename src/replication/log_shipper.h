@@ -58,6 +58,8 @@ class LogShipper {
   // The round-trip time of the nearest voter that answers, or nullopt if there is no voter.
   std::optional<Duration> get_commit_rtt() const;
 
+  // False while the path to every voter holds back a part of the log.
+  bool has_room() const;
   Progress get_progress(ReplicaId replica_id) const;
   uint64_t get_backup_lag() const;
 
