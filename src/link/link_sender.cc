@@ -181,7 +181,7 @@ Time LinkSender::transmit(Time now) {
   if (in_flight_end_ != 0 && is_end_committed_) {
     verify_in_flight(now);
   }
-  const bool has_inherited_bytes = queue_->get_begin() < inherited_end_;
+  const bool has_inherited_bytes = queue_->get_begin() < inherited_end_ || in_flight_end_ != 0;
   if (is_drained()) {
     if (!has_inherited_bytes && stream_.is_idle(0)) {
       return kNever;

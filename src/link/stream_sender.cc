@@ -143,12 +143,7 @@ void StreamSender::send_due_bytes(const StreamRoute& route, uint64_t limit, Time
     return;
   }
   SendBudget& budget = path_->get_budget(traffic_class_);
-  // A follower that catches up must not starve the packets on its path.
-  const TrafficClass priority =
-      traffic_class_ == TrafficClass::kLog && limit > next_offset_ + get_window()
-          ? TrafficClass::kPackets
-          : traffic_class_;
-  uint64_t allowance = budget.get_allowance(priority, bytes_in_flight_ + due_bytes, now);
+  uint64_t allowance = budget.get_allowance(traffic_class_, bytes_in_flight_ + due_bytes, now);
   if (waiter_ != nullptr && waiter_->granted_bytes > 0) {
     allowance = std::max(allowance, std::exchange(waiter_, nullptr)->granted_bytes);
   }
@@ -163,7 +158,7 @@ void StreamSender::send_due_bytes(const StreamRoute& route, uint64_t limit, Time
     return;
   }
   if (waiter_ == nullptr) {
-    waiter_ = path_->add_waiter(priority, task_id_);
+    waiter_ = path_->add_waiter(traffic_class_, task_id_);
   }
   waiter_->requested_bytes = remaining_bytes;
 }

@@ -24,6 +24,9 @@ class StreamSender {
   // Starts again from the record boundary `begin`, for a receiver that may hold nothing above it.
   void restart(uint64_t begin);
 
+  // Changes between kLog and kPackets, which share one window.
+  void set_traffic_class(TrafficClass traffic_class) { traffic_class_ = traffic_class; }
+
   void handle_ack(const Ack& ack, Time now);
 
   // Takes only the `consumed` field of an acknowledgement from a former receiver.

@@ -168,6 +168,10 @@ Time LogShipper::transmit_to(Follower& follower, Time now) {
   }
   const StreamRoute route{context_.slice.get_writer(follower.address), MessageType::kLogData,
                           view_object(header)};
+  // A follower that catches up must not starve the packets on its path.
+  const bool is_behind =
+      commit_position > follower.stream.get_next_offset() + follower.stream.get_window();
+  follower.stream.set_traffic_class(is_behind ? TrafficClass::kPackets : TrafficClass::kLog);
   if (follower.stream.transmit(route, follower.limit, now)) {
     context_.counters.retransmitted_bytes += follower.stream.take_retransmitted_bytes();
   } else if (awaits_commit && follower.announced_commit < commit_position) {
