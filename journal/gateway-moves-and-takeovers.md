@@ -43,6 +43,7 @@ costs addresses and avoids a decision shared between slices.
 | A source has released all its ingress at the handoff. | The stream test on real processes lost the frame sent with the answer to the stop record. | Release before the handoff. The simulated client had stopped too early to show it, and now sends until it answers. |
 | Someone tells a restarted gateway that it is the location. | Simulator seed 14: a target crashed 12 ms after its handoff and returned in 5 ms, so nobody suspected it. | Every gateway compares locations with the primary each second. |
 | One second without fetched bytes means a lost source. | Seed 23 lost 10 packets in a series of short partitions. | Only an unreachable or empty source counts. |
+| The active gateway's evidence suffices for a recovery without a majority. | Reading the code, then a scripted partition: the backups served through a standby while the controller recovered the old primary. | Every standby must enforce the fence, and a restarted one refutes the proof. The controller replaces a restarted standby only while the primary reports a majority; an outdated report leaves a gap that no test covers. |
 | A lease of 50 ms plus two round trips can always be renewed. | Reading the code: that round trip is the minimum, without queueing. | The gateway asks for twice what its last renewal took. |
 
 ## Results

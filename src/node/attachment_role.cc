@@ -66,20 +66,28 @@ void AttachmentRole::handle_activation() {
   slice_.forwarding.update_location(id_, {end.view, end.generation, slice_.local.address});
 }
 
-void AttachmentRole::step_down() {
-  if (attachment_.link_ != nullptr) {
-    attachment_.take_link()->get_sender().count_reset_drops();
-  }
+std::unique_ptr<LinkPort> AttachmentRole::step_down() {
   move_.reset();
   fetcher_.reset();
   unconfirmed_handoff_.reset();
   retry_ = {};
+  if (attachment_.link_ == nullptr) {
+    return nullptr;
+  }
+  accepted_view_ = std::max(accepted_view_, attachment_.link_->get_admission().accepted_view);
+  return attachment_.take_link();
+}
+
+void AttachmentRole::abandon_link() {
+  if (const std::unique_ptr<LinkPort> link = step_down()) {
+    link->get_sender().count_reset_drops();
+  }
 }
 
 void AttachmentRole::follow_location() {
   const Location location = slice_.forwarding.get_location(id_);
   if (location.view > attachment_.end_.view) {
-    step_down();
+    abandon_link();
   }
   if (location.generation != attachment_.end_.generation) {
     former_link_.reset();
@@ -111,7 +119,7 @@ void AttachmentRole::handle_message(const GatewayMessage& message, Time now) {
         lease_.handle_reply(message.lease_reply(), now);
         // Only a vswitch that has lost its state can have offered the view twice.
         if (Address{message.location().address()} != slice_.local.address) {
-          step_down();
+          abandon_link();
         }
       }
       break;
@@ -228,12 +236,13 @@ void AttachmentRole::start_handoff(Time now) {
   if (attachment_.interface_.has_value()) {
     handoff.set_neighbors(attachment_.interface_->get_neighbors().encode_recent_entries());
   }
-  former_link_ = attachment_.take_link();
+  handoff.set_token(move_->get_target_token());
+  successor_ = Address{move_->get_request().target().address()};
+  former_link_ = step_down();
   // Releases the tenant's last frames.
   former_link_->stage_cursors(0);
   former_link_->commit(0);
   const LinkEnd& end = former_link_->get_end();
-  handoff.set_token(move_->get_target_token());
   handoff.set_version(attachment_.port_version_);
   handoff.mutable_port()->set_link_id(end.link_id);
   handoff.mutable_port()->set_peer_id(end.peer_id);
@@ -243,8 +252,6 @@ void AttachmentRole::start_handoff(Time now) {
   handoff.set_egress_cursor(former_link_->get_receiver().get_cursor());
   handoff.set_ingress_begin(former_link_->get_sender().get_queue().get_begin());
   handoff.set_ingress_end(former_link_->get_sender().get_cursor());
-  successor_ = Address{move_->get_request().target().address()};
-  step_down();
   unconfirmed_handoff_ = std::move(message);
   handoff_deadline_ = now + kGapTimeout;
   handoff_count_ = 0;
@@ -358,6 +365,12 @@ Time AttachmentRole::run(Time now) {
 }
 
 void AttachmentRole::add_status(proto::AttachmentStatus& status) const {
+  if (attachment_.link_ == nullptr) {
+    // A link that starts here later obeys the same fence.
+    const LinkEnd& end = attachment_.end_;
+    *status.mutable_link() = build_link_status(
+        slice_.forwarding, end, {slice_.forwarding.get_fence(end.peer_id), accepted_view_});
+  }
   status.set_is_fetching(is_fetching());
   if (move_.has_value() && move_->get_stage() == AttachmentMove::Stage::kRefused) {
     status.set_refused_move_id(move_->get_request().id());

@@ -49,7 +49,9 @@ class AttachmentRole {
   void accept_handoff(const proto::GatewayMessage& message, Time now);
   void send_state(const GatewayRoute& route, uint64_t move_id, Time now);
   void drop_records(Bytes records);
-  void step_down();
+  // Returns the link, or null on a standby.
+  std::unique_ptr<LinkPort> step_down();
+  void abandon_link();
   void start_handoff(Time now);
   Time run_move(Time now);
   Time run_fetcher(Time now);
@@ -66,6 +68,8 @@ class AttachmentRole {
   std::optional<std::pair<PortMode, View>> port_mode_;
   Time next_refresh_time_{};
   Time next_location_check_time_ = Time::min();
+  // Of all links that this gateway has given up.
+  View accepted_view_;
   // The active gateway, if it is another.
   PeerMonitor::Watch active_watch_;
 

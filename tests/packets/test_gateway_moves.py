@@ -1,4 +1,4 @@
-"""The start and stop records of docs/gateways.md, and the operator's view of a moving attachment."""
+"""The start and stop records of docs/gateways.md, and the commands that move an attachment."""
 
 import json
 import os
@@ -60,8 +60,8 @@ class MobileSlice:
             receiver.expect_packets(PACKET)
 
     def start_move(self):
-        return self.cluster.call_api(
-            "POST", "operations", {"move": {"slice": "mobile", "vswitch": "lan", "to": "gw2"}})["id"]
+        request = {"move": {"slice": "mobile", "vswitch": "lan", "to": "gw2"}}
+        return self.cluster.call_api("POST", "operations", request)["id"]
 
     def wait_for_operation(self, operation_id):
         return self.cluster.call_api("GET", f"operations/{operation_id}?wait_s=50")

@@ -14,6 +14,7 @@ using google::protobuf::util::MessageDifferencer;
 // Each takeover adds one to the epoch and the generation. The controller skips this many values, to
 // supersede the takeovers that it has not observed.
 constexpr uint32_t kUnobservedTakeoverLimit = 1024;
+constexpr Duration kMemberRetryInterval = 50ms;
 
 // Returns "PATH: CAUSE" if `gateway` cannot open the port of `spec` beside those of other slices.
 std::optional<std::string> find_claim_conflict(const StoreCache& store,
@@ -190,6 +191,16 @@ void record_active_gateway(Step& step, const proto::AttachmentRecord& attachment
   }
 }
 
+// The choice of a survivor needs the evidence of every gateway process that may have taken over.
+bool may_need_survivor(const ClusterState& state, EndpointId vswitch_id) {
+  const proto::VSwitchRecord* vswitch = state.store.find_vswitch(vswitch_id);
+  if (vswitch == nullptr || vswitch->placement().survivor_id() != 0) {
+    return false;
+  }
+  const proto::ReplicaStatus& primary = state.get_primary_status(vswitch->placement());
+  return !primary.committed() || primary.lacks_majority();
+}
+
 void follow_gateway_restart(Step& step, const proto::AttachmentRecord& attachment) {
   const proto::AttachmentUpdate& update = attachment.update();
   const proto::Hello& gateway = step.state.get_identity(update.spec().gateway());
@@ -273,8 +284,13 @@ void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment)
     return;
   }
   const std::vector<proto::Member> members = select_members(step.state, slice->spec(), update);
-  if (!std::ranges::equal(members, update.members(), {}, &proto::Member::incarnation,
-                          &proto::Member::incarnation)) {
+  if (std::ranges::equal(members, update.members(), {}, &proto::Member::incarnation,
+                         &proto::Member::incarnation)) {
+    return;
+  }
+  if (may_need_survivor(step.state, update.port().peer_id())) {
+    step.schedule_retry(kMemberRetryInterval);
+  } else {
     set_members(step, *step.edit_attachment(update.attachment_id()).mutable_update(), members);
   }
 }

@@ -264,8 +264,20 @@ class NeighborProof {
     if (has_link_restarted(replicas, survivor, update.attachment_id(), update.generation())) {
       return Result::kRefuted;
     }
-    return check_links(replicas, survivor, make_gateway_member(attachment),
-                       {&replicas.state.get_attachment_status(attachment).link()});
+    // Another primary may have let any standby take over.
+    std::vector<proto::Member> gateways(update.members().begin(), update.members().end());
+    gateways.push_back(make_gateway_member(attachment));
+    const ClusterState& state = replicas.state;
+    Result result = Result::kProved;
+    for (const proto::Member& gateway : gateways) {
+      if (!update.members().empty() && state.is_gone(gateway)) {
+        return Result::kRefuted;
+      }
+      result =
+          std::max(result, check_links(replicas, survivor, gateway,
+                                       {&state.get_attachment_status(attachment, gateway).link()}));
+    }
+    return result;
   }
 
   Result check_vswitch(const FencedReplicas& replicas, const ReplicaStatus& survivor,

@@ -220,6 +220,35 @@ TEST_P(Gateway, ShortPauseOrACutFromThePrimaryAloneCausesNoTakeover) {
   EXPECT_EQ(scenario.get_counter("gateway_takeovers"), 0);
 }
 
+// The former gateway has accepted nothing from the new primary, which proves nothing.
+TEST_P(Gateway, PrimaryIsNotRecoveredWhileItsBackupsServeThroughAStandby) {
+  GatewayScenario scenario(GetParam(), {.chain = {.gateway_indexes = {0, 0}}});
+  const Processes side{&scenario.get_switch(1), &scenario.get_host(1), &scenario.get_host(2)};
+  scenario.cut_paths(side, scenario.cluster.list_processes([&](const Process& process) {
+    return std::ranges::count(side, &process) == 0;
+  }),
+                     6s);
+  scenario.run_slowly_for(8s);
+  EXPECT_EQ(scenario.get_gateway(0).name, "gw1");
+  scenario.expect_no_violation();
+}
+
+TEST_P(Gateway, PrimaryWithoutBackupsIsRecoveredOnceEveryGatewayIsFenced) {
+  GatewayScenario scenario(GetParam());
+  EXPECT_EQ(scenario.wait_for_operation(scenario.move_lan("gw1")).state(), kSucceeded);
+  scenario.crash_processes(scenario.list_hosts({1, 2}));
+  scenario.run_slowly_for(4s);
+  scenario.expect_no_loss(3s);
+}
+
+TEST_P(Gateway, RecoveryEndsAfterTheRestartOfBothBackupsAndAGateway) {
+  GatewayScenario scenario(GetParam());
+  scenario.crash_processes({&scenario.get_switch(0), &scenario.get_host(1), &scenario.get_host(2)},
+                           100ms);
+  scenario.run_slowly_for(4s);
+  scenario.expect_no_violation();
+}
+
 INSTANTIATE_TEST_SUITE_P(Kinds, Gateway, ::testing::Values(Mobility::kStream, Mobility::kFloating),
                          [](const auto& parameter) {
                            return parameter.param == Mobility::kStream ? "Stream" : "Floating";
