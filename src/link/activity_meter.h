@@ -43,12 +43,16 @@ class ActivityMeter {
   // How many slices had input in the last window.
   int get_active_slice_count() const { return active_slice_count_; }
 
+  // True if so many slices are active that their number, not their packets, decides the cost.
+  bool is_shared() const { return active_slice_count_ >= kMinSharedSliceCount; }
+
   // False if the last window had only work that does not justify spinning, such as the log of a
   // primary with bulk traffic.
   bool is_urgent() const { return has_urgent_work_ || had_urgent_work_; }
 
  private:
   static constexpr Duration kMaxBulkPacketInterval = 500ns;
+  static constexpr int kMinSharedSliceCount = 8;
   static constexpr Duration kWindow = 10ms;
 
   Time window_start_{};

@@ -7,6 +7,7 @@ namespace {
 
 // A sender that retains more wants prompt acknowledgements.
 constexpr uint64_t kMaxLazyBytes = uint64_t{32} * 1024;
+constexpr uint64_t kMinReceiverBacklog = uint64_t{256} * 1024;
 constexpr Duration kMaxProbeInterval = 100ms;
 // Probes back off only to this interval while a backlog of more than a window waits.
 constexpr Duration kBacklogProbeInterval = 20ms;
@@ -275,6 +276,12 @@ Duration StreamSender::get_loss_delay() const {
 
 uint64_t StreamSender::count_sendable_bytes(uint64_t limit) const {
   if (next_offset_ >= limit) {
+    return 0;
+  }
+  // A receiver needs only enough to stay busy until more can arrive, at 1 byte per ns. The backlogs
+  // of hundreds of links would otherwise exceed its cache and its reserve of pages.
+  if (receiver_backlog_ > kMinReceiverBacklog &&
+      receiver_backlog_ > kMinReceiverBacklog + path_->get_rtt().get_minimum().count()) {
     return 0;
   }
   const uint64_t window = get_window();

@@ -9,13 +9,17 @@ constexpr Duration kCacheLifetime = 1ms;
 // This many uncached slices per poll are handled as their sections arrive, which saves the copy.
 constexpr size_t kSlicesOnArrival = 8;
 // A poll admits at least this fraction of the waiting slices, which spreads its system calls.
-constexpr size_t kBacklogDivisor = 4;
-// The acknowledgements of a slice's log record and outputs normally arrive within this many polls.
-constexpr uint64_t kPollsPerTurn = 4;
+constexpr size_t kBacklogDivisor = 8;
 // Listing a working set costs about half as much as prefetching it.
 constexpr uint32_t kPrefetchesPerListing = 16;
 // Beyond this size, copying a slice's sections costs more than loading the slice twice.
-constexpr size_t kMaxWaitingBytes = 8 * 1024;
+constexpr size_t kMaxWaitingBytes = 32 * 1024;
+
+// Everything else is rare, or a commit waits for it.
+bool starts_with_link_message(Bytes messages) {
+  const MessageType type = ByteReader(messages).read_object<MessageHeader>().type;
+  return type == MessageType::kLinkData || type == MessageType::kLinkAck;
+}
 
 }  // namespace
 
@@ -45,13 +49,15 @@ void FrameDispatcher::handle_section(SliceId slice_id, const SectionOrigin& orig
     return;
   }
   SliceCacheState& state = slice->get_cache_state();
-  if (!is_cached(state, now)) {
-    ByteVector& sections = state.waiting_sections;
-    if (poll_count_ >= state.turn_end &&
-        (has_waiting_slices() || admitted_count_ >= kSlicesOnArrival) &&
+  ByteVector& sections = state.waiting_sections;
+  const bool needs_prefetch = !is_cached(state, now);
+  if (starts_with_link_message(messages)) {
+    if ((has_waiting_slices() || (needs_prefetch && admitted_count_ >= kSlicesOnArrival)) &&
         sections.size() + messages.size() <= kMaxWaitingBytes) {
       if (sections.empty()) {
-        waiting_ids_.push_back(slice_id);
+        if (!std::exchange(state.is_waiting, true)) {
+          waiting_ids_.push_back(slice_id);
+        }
         if (!free_buffers_.empty()) {
           sections = std::move(free_buffers_.back());
           free_buffers_.pop_back();
@@ -62,7 +68,10 @@ void FrameDispatcher::handle_section(SliceId slice_id, const SectionOrigin& orig
       append_bytes(sections, messages);
       return;
     }
-    ++admitted_count_;
+    admitted_count_ += needs_prefetch ? 1 : 0;
+    prefetch_slice(*slice, now);
+    handle_waiting_sections(*slice, now);
+  } else {
     prefetch_slice(*slice, now);
   }
   handle_messages(*slice, origin, messages, now);
@@ -77,10 +86,6 @@ void FrameDispatcher::prefetch_slice(HostedSlice& slice, Time now) {
   activity_.add_slice(state.activity_window);
   state.prefetch_serial = ++prefetch_count_;
   state.expiry = now + kCacheLifetime;
-  if (poll_count_ >= state.turn_end) {
-    state.turn_end = poll_count_ + kPollsPerTurn;
-  }
-  handle_waiting_sections(slice, now);
   if (state.prefetch_count++ % kPrefetchesPerListing == 0) {
     state.working_set.clear();
     state.working_set.add_owned(&slice);
@@ -93,11 +98,12 @@ void FrameDispatcher::admit_waiting_slices(Time now) {
     HostedSlice* slice = endpoints_.find_slice(waiting_ids_.front());
     waiting_ids_.pop_front();
     if (slice != nullptr) {
-      scheduler_.run_woken_tasks([&] { prefetch_slice(*slice, now); }, now);
+      slice->get_cache_state().is_waiting = false;
+      prefetch_slice(*slice, now);
+      scheduler_.run_woken_tasks([&] { handle_waiting_sections(*slice, now); }, now);
     }
   }
   admitted_count_ = 0;
-  ++poll_count_;
 }
 
 void FrameDispatcher::handle_waiting_sections(HostedSlice& slice, Time now) {

@@ -11,9 +11,9 @@ namespace zinnia {
 // Passes the messages of datagrams to their slices, in an order that suits the CPU cache.
 //
 // The state of hundreds of slices does not fit in the cache, so a slice is prefetched before its
-// input is handled. When many uncached slices have input at once, their messages wait. Each poll
-// then serves some of them, oldest first and one at a time: prefetch, messages, tasks. See
-// journal/thin-slices.md.
+// input is handled. When many uncached slices have input at once, their link messages wait. Each
+// poll then serves some of them, oldest first and one at a time: prefetch, messages, tasks. The
+// round lengthens with the load, and so do the batches. See journal/slice-rounds.md.
 class FrameDispatcher final : private Inbox::Receiver {
  public:
   // The least number of waiting slices that a poll serves.
@@ -22,12 +22,12 @@ class FrameDispatcher final : private Inbox::Receiver {
   FrameDispatcher(SwitchContext& context, const EndpointRegistry& endpoints, RttProber& rtt_prober,
                   DropCounters& drops);
 
-  // Decrypts `datagram` in place. Messages of one slice stay in order.
+  // Decrypts `datagram` in place. The link messages of one slice and peer stay in order.
   void handle_datagram(MutableBytes datagram, Time now) { inbox_.handle_datagram(datagram, now); }
   // Handles what endpoints on this switch have sent to each other.
   void handle_local_messages(Time now) { inbox_.handle_local_sections(now); }
 
-  // Also handles the waiting messages of `slice`. Does nothing if it is probably cached.
+  // Does nothing if `slice` is probably cached.
   void prefetch_slice(HostedSlice& slice, Time now);
 
   // Handles the messages of the slices that have waited longest, and runs the tasks that they wake.
@@ -54,7 +54,6 @@ class FrameDispatcher final : private Inbox::Receiver {
   // Former SliceCacheState::waiting_sections, the most recently used last.
   std::vector<ByteVector> free_buffers_;
   uint64_t prefetch_count_ = 0;
-  uint64_t poll_count_ = 0;
   // Slices that were admitted on arrival since the last poll.
   size_t admitted_count_ = 0;
 };

@@ -12,9 +12,9 @@ struct SliceCacheState {
   // Of the latest prefetch: its number among those of all slices, and the end of its effect.
   uint64_t prefetch_serial = 0;
   Time expiry = Time::min();
-  // Until this poll, frames do not wait, because most acknowledge packets that were just processed.
-  uint64_t turn_end = 0;
-  // Each is a SectionOrigin, a size_t and messages. Empty while the slice counts as cached.
+  // The slice is in the queue for a turn.
+  bool is_waiting = false;
+  // Each is a SectionOrigin, a size_t and messages.
   ByteVector waiting_sections;
   WorkingSet working_set;
   uint32_t prefetch_count = 0;

@@ -93,8 +93,8 @@ class Node::Implementation {
       if (priority == Priority::kForeground) {
         dispatcher_.admit_waiting_slices(now);
       }
-      // With a backlog, a separate send for the released packets delays more than it saves.
-      if (priority != Priority::kRelease || !dispatcher_.has_waiting_slices()) {
+      // With many slices, a separate send for the released packets delays more than it saves.
+      if (priority != Priority::kRelease || !context_.activity.is_shared()) {
         outbox_.flush();
       }
     }

@@ -6,6 +6,9 @@ namespace {
 // A deferred voter gets one send per interval, or one whenever this many bytes nearly fill it.
 constexpr Duration kDeferredSendInterval = 1ms;
 constexpr uint64_t kMaxDeferredBytes = 48 << 10;
+// Among many slices, each send and its acknowledgement cost a visit, and backups answer in batches.
+constexpr Duration kSharedDeferredSendInterval = 8ms;
+constexpr Duration kSharedCommitMargin = 2ms;
 // No commit waits for a learner, and its path may be narrow.
 constexpr Duration kLearnerSendInterval = 8ms;
 // The log may get this fraction of a window ahead of a voter's path. Every packet waits behind it.
@@ -114,7 +117,10 @@ void LogShipper::update_commit_deadline(Time now) {
   } else if (commit_position_ >= timed_position_) {
     timed_position_ = log_.get_position();
     commit_deadline_ =
-        timed_position_ > commit_position_ ? now + fastest->stream.get_loss_delay() : kNever;
+        timed_position_ > commit_position_
+            ? now + fastest->stream.get_loss_delay() +
+                  (context_.slice.local.activity.is_shared() ? kSharedCommitMargin : 0ms)
+            : kNever;
   }
 }
 
@@ -124,12 +130,15 @@ Time LogShipper::advance_limit(Follower& follower, Time now) {
   if (end <= follower.limit) {
     return kNever;
   }
-  const Time deadline =
-      is_voter ? std::min(follower.limit_time + kDeferredSendInterval, commit_deadline_)
-               : follower.limit_time + kLearnerSendInterval;
+  const Duration interval = !is_voter ? kLearnerSendInterval
+                            : context_.slice.local.activity.is_shared()
+                                ? kSharedDeferredSendInterval
+                                : kDeferredSendInterval;
+  const Time commit_deadline = is_voter ? commit_deadline_ : kNever;
   if (is_hedging_ && follower.id != fastest_voter_id_ && end - follower.limit < kMaxDeferredBytes &&
-      now < deadline) {
-    return deadline;
+      now < std::min(follower.limit_time + interval, commit_deadline)) {
+    // The next record normally comes first, and saves a run of the task.
+    return std::min(follower.limit_time + 2 * interval, commit_deadline);
   }
   follower.limit = end;
   follower.limit_time = now;

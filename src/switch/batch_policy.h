@@ -16,7 +16,7 @@ class BatchPolicy {
   // True if so many slices are active that neither their timers nor spinning may start a batch
   // early: one of them always has work, and each batch costs a send to most peers.
   bool is_shared(const ActivityMeter& activity) const {
-    return max_interval_ > Duration{} && activity.get_active_slice_count() >= kMinSharedSliceCount;
+    return max_interval_ > Duration{} && activity.is_shared();
   }
 
   // The earliest start of the batch after the one that began at `start`, for the node's `deadline`.
@@ -28,7 +28,6 @@ class BatchPolicy {
   }
 
  private:
-  static constexpr int kMinSharedSliceCount = 8;
   static constexpr Duration kIntervalPerSlice = 15us;
 
   Duration max_interval_;
