@@ -12,7 +12,7 @@ from records import JsonLog
 CONNECT_TIMEOUT_S = 1
 REPLY_TIMEOUT_S = 6
 RETRY_TIMEOUT_S = 600
-VSWITCH_FIELDS = ("name", "primary", "backups", "epoch", "config_version", "health",
+VSWITCH_FIELDS = ("name", "primary", "backups", "epoch", "term", "config_version", "health",
                   "state_lost_at_s")
 
 

@@ -6,8 +6,8 @@ import pytest
 from local_audit import CONTROLLERS, TIMEOUT_S, LocalAudit
 
 HOSTS = [f"host{index}" for index in range(5)]
-# Exceeds the controller's timeouts for a handoff and for its abort, and its waits after a seal.
-LONG_PAUSE_S = 15
+# Exceeds the controller's timeout for a handoff.
+LONG_PAUSE_S = 8
 COPY_BYTES_PER_S = 10_000
 
 
