@@ -72,3 +72,19 @@ Median one-way delay at 400,000 IMIX packets/s through a firewall and a NAT insi
 
 That comparison first failed to start: requests listed every field with its default value, and a controller of 0.1.0
 refuses fields that it does not know. Requests now omit default values.
+
+## Three corrupted packets on saturated cores
+
+One run of 0.1.0, with 11 s of delay, counted 301 packets as lost and 3 as corrupted. Its logs are gone, so the cause is inferred.
+
+| Candidate | Finding |
+|---|---|
+| The lab collects its threads' records one after the other. | Reproduced. A packet that arrives after the delivery timeout is still answered, although the sender's count is already written. The receiver, which is read later, then holds a sequence number that was "never sent": one corrupted packet per stream, beside the late packets as losses. A peer now sends nothing once its records are written. |
+| An ICMP error passes the tag's check. | It counts as cross-tenant, except for 1 in 4,096 of those. |
+| The product alters a packet. | No path was found by reading. Datagrams are authenticated, and a skip resumes at a record boundary that the sender named. |
+
+## A missing control figure
+
+A slice that a run creates has no packet before the first event, so its baseline is its fastest packet. On a loaded machine no
+interval's median came near that, and the report lacked its control figures. The running lab, which sees only medians, had judged it
+recovered. Both now compare an interval's median with the median of medians.
