@@ -101,6 +101,15 @@ absl::StatusOr<TunnelSocket> TunnelSocket::bind_socket(Address address, Buffer r
                       std::move(receive_buffer));
 }
 
+absl::StatusOr<TunnelSocket> TunnelSocket::open_send_socket(uint32_t ip) {
+  absl::StatusOr<TunnelSocket> socket =
+      bind_socket(Address::from_parts(ip, 0), allocate_buffer(0), false);
+  if (socket.ok()) {
+    set_socket_option(socket->socket_, SOL_SOCKET, SO_RCVBUF, 0);
+  }
+  return socket;
+}
+
 TunnelSocket::TunnelSocket(FileDescriptor socket, Address address, Buffer receive_buffer)
     : socket_(std::move(socket)), address_(address), receive_buffer_(std::move(receive_buffer)) {}
 

@@ -28,6 +28,9 @@ class TunnelSocket {
                                                                      size_t batch_size,
                                                                      bool is_floating = false);
 
+  // Opens a socket that only sends, from an ephemeral port. The machine need not have `ip` yet.
+  static absl::StatusOr<TunnelSocket> open_send_socket(uint32_t ip);
+
   const FileDescriptor& get_descriptor() const { return socket_; }
   Address get_address() const { return address_; }
 

@@ -28,25 +28,21 @@ class VxlanSocket {
 
   VxlanSocket(std::vector<TunnelSocket> sockets, AttachmentContext& context) : context_(context) {
     for (TunnelSocket& socket : sockets) {
-      queues_.push_back({[this, index = queues_.size()](uint32_t events) {
-                           handle_events(queues_[index], events);
-                         },
-                         std::move(socket)});
+      queues_.push_back(
+          {[this, index = queues_.size()](uint32_t /*events*/) { receive_packets(queues_[index]); },
+           std::move(socket)});
     }
   }
-  ~VxlanSocket() { context_.vxlan_sockets.erase(get_socket().get_address()); }
+  ~VxlanSocket() { context_.vxlan_sockets.erase(queues_.front().socket.get_address()); }
 
   absl::Status watch_input() {
     absl::Status status;
     for (Queue& queue : queues_) {
-      status.Update(watch_events(queue, EPOLLIN));
+      status.Update(
+          context_.poller.watch_descriptor(queue.socket.get_descriptor(), EPOLLIN, queue.handler));
     }
     return status;
   }
-  // Changing the events of a watched descriptor cannot fail.
-  void watch_output() { watch_events(queues_.front(), EPOLLIN | EPOLLOUT).IgnoreError(); }
-  // The one that sends.
-  TunnelSocket& get_socket() { return queues_.front().socket; }
   absl::flat_hash_map<Key, VxlanAttachment*>& get_attachments() { return attachments_; }
 
  private:
@@ -56,10 +52,6 @@ class VxlanSocket {
     uint64_t overflow_count = 0;
   };
 
-  absl::Status watch_events(Queue& queue, uint32_t events) {
-    return context_.poller.watch_descriptor(queue.socket.get_descriptor(), events, queue.handler);
-  }
-  void handle_events(Queue& queue, uint32_t events);
   void receive_packets(Queue& queue);
 
   AttachmentContext& context_;
@@ -72,9 +64,10 @@ namespace {
 class VxlanAttachment final : public AttachmentPort {
  public:
   VxlanAttachment(const VxlanConfig& config, std::shared_ptr<VxlanSocket> socket,
-                  AttachmentContext& context, AttachmentHandlers handlers)
+                  TunnelSocket send_socket, AttachmentContext& context, AttachmentHandlers handlers)
       : config_(config),
         socket_(std::move(socket)),
+        send_socket_(std::move(send_socket)),
         context_(context),
         handlers_(std::move(handlers)),
         codec_(config.vni, config.mtu) {
@@ -114,13 +107,6 @@ class VxlanAttachment final : public AttachmentPort {
     return EgressResult::kWritten;
   }
 
-  void resume_output() {
-    if (!unsent_records_.empty()) {
-      send_records(std::exchange(unsent_records_, {}));
-      handlers_.on_egress_resumed();
-    }
-  }
-
   void append_frames(const VxlanPacket& packet, ByteVector& records) {
     if (const auto reason = codec_.append_frames(packet, records)) {
       handlers_.on_drop(*reason);
@@ -132,6 +118,12 @@ class VxlanAttachment final : public AttachmentPort {
  private:
   VxlanSocket::Key get_key() const { return {config_.remote.get_ip(), config_.vni}; }
 
+  void resume_output() {
+    context_.poller.unwatch_descriptor(send_socket_.get_descriptor());
+    send_records(std::exchange(unsent_records_, {}));
+    handlers_.on_egress_resumed();
+  }
+
   void send_records(Bytes records) {
     ByteVector& datagrams = context_.datagrams;
     // After a failed send, its frames are sent one by one, so that only those at fault are lost.
@@ -141,11 +133,11 @@ class VxlanAttachment final : public AttachmentPort {
                         ? records.first(kRecordHeaderSize + load_be32(records.data()))
                         : records;
       const size_t datagram_size = codec_.take_datagrams(input, datagrams);
-      const int error =
-          socket_->get_socket().send_datagrams(config_.remote, datagrams, datagram_size);
-      if (error == EAGAIN) {
+      const int error = send_socket_.send_datagrams(config_.remote, datagrams, datagram_size);
+      if (error == EAGAIN &&
+          context_.poller.watch_descriptor(send_socket_.get_descriptor(), EPOLLOUT, output_handler_)
+              .ok()) {
         unsent_records_.assign(records.begin(), records.end());
-        socket_->watch_output();
         return;
       }
       if (error != 0 && datagrams.size() > datagram_size) {
@@ -162,6 +154,9 @@ class VxlanAttachment final : public AttachmentPort {
 
   VxlanConfig config_;
   std::shared_ptr<VxlanSocket> socket_;
+  Poller::Handler output_handler_ = [this](uint32_t /*events*/) { resume_output(); };
+  // Its own source port lets ECMP and RSS tell this attachment from the others.
+  TunnelSocket send_socket_;
   AttachmentContext& context_;
   AttachmentHandlers handlers_;
   VxlanCodec codec_;
@@ -190,18 +185,6 @@ absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(const VxlanConfig& c
 }
 
 }  // namespace
-
-void VxlanSocket::handle_events(Queue& queue, uint32_t events) {
-  if ((events & EPOLLOUT) != 0) {
-    watch_events(queue, EPOLLIN).IgnoreError();
-    for (const auto& [key, attachment] : attachments_) {
-      attachment->resume_output();
-    }
-  }
-  if ((events & ~EPOLLOUT) != 0) {
-    receive_packets(queue);
-  }
-}
 
 void VxlanSocket::receive_packets(Queue& queue) {
   ByteVector& records = context_.records;
@@ -265,8 +248,12 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
     return absl::UnavailableError(fmt::format("another attachment still uses VNI {} with remote {}",
                                               config->vni, format_address(config->remote)));
   }
-  return std::make_unique<VxlanAttachment>(*config, *std::move(socket), context,
-                                           std::move(handlers));
+  auto send_socket = TunnelSocket::open_send_socket(config->local.get_ip());
+  if (!send_socket.ok()) {
+    return send_socket.status();
+  }
+  return std::make_unique<VxlanAttachment>(*config, *std::move(socket), *std::move(send_socket),
+                                           context, std::move(handlers));
 }
 
 }  // namespace zinnia

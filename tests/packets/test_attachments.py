@@ -71,6 +71,16 @@ def create_routed_slice(create_slice, function):
     return tenant
 
 
+def test_each_attachment_has_its_own_source_port(create_slice, peer):
+    sources = set()
+    for vni in (71, 72):
+        tenant = create_vxlan_slice(create_slice, peer, vni)
+        for port in (1000, 1001):
+            tenant.lan.send_packets(ETHERNET / make_udp(HOST, port))
+            sources.add(peer.socket.recvfrom(65535)[1])
+    assert [ip for ip, _ in sources] == [peer.gateway_address[0]] * 2
+
+
 def test_reserved_bits_are_sent_as_zero_and_ignored(create_slice, peer):
     tenant = create_vxlan_slice(create_slice, peer, 0xabcdef)
     frame = ETHERNET / make_udp(HOST, 1000)
