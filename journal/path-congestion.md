@@ -37,7 +37,18 @@ Each cell is the duration in s and a tenant's worst queueing delay in ms.
 With the third rule, 18.5 MB over 20 ms took 0.64 s without jitter, 0.69 s with 1 ms and 0.76 s with 2 ms. A second copy
 of 5 MB on the same path took 0.11 s, and the first 0.46 s. The smaller initial window costs a lone copy up to 10 round trips.
 
-REAL_RESULTS
+Real processes ran only at a load average of 80 to 140 on 32 cores, where the control windows alone reached 15 to 45 ms.
+**These single runs cannot show that the targets are met.**
+
+| Scenario | c969974 | After | Target |
+|---|---|---|---|
+| `wan-drain`, worst excess delay | 297 ms | 84 ms | 12 ms |
+| `wan-drain`, safe to stop | 2.81 s | 3.55 s | 3.5 s |
+| `wan-copy-jitter`, duration | 7.89 s | 1.86, 3.71, 3.91, 4.70 and 4.74 s | 1.5 s |
+| `move-with-backlog`, worst delay | | 1,061 ms | 1,300 ms |
+
+They ran without the larger window of a [saturated host](copying-on-a-saturated-host.md). With it from 1 ms of scheduling
+delay, `wan-copy-jitter` took 2.55 and 3.34 s, but `wan-drain` added 410 ms. A long path now gets it only from 8 ms.
 
 ## What failed
 
@@ -50,6 +61,7 @@ REAL_RESULTS
   2.2 s instead of under 1.6. Rounds with little traffic now set the base.
 - **Stalls as jitter.** The acknowledgements that queue during one stall look like many decreases. The p99 was 5.1 ms
   instead of under 2, until only one per poll counted.
+- **Ending fast growth only after a wholly late round** was meant to ignore stalls. `wan-copy-jitter` took 13.4, 3.2 and 4.6 s, so it was dropped.
 - **A smaller initial window for packets.** With 24 moves under a backlog, the worst delay was 1.79, 1.90, 1.96 and 2.04 s for
   256 KiB, 512 KiB, 1 MiB and 2 MiB. But 100,000 IMIX packets/s need about 1.4 MB right after a move over 20 ms, so it stays
   at 2 MiB, and a path's first backlog still overflows a narrow link once.

@@ -48,7 +48,9 @@ packets per visit, or one visit to each of 200 slices per 1.5 ms. The replay con
 A saturated switch reaches long polls by itself. One below saturation spent its whole core on short ones, so a switch with eight or
 more active slices now waits up to 300 us between batches, and does not spin.
 
-REAL_RESULTS
+**Its gain is not established.** Real processes ran only at a load average of 80 to 100, which lengthens batches by itself. `peak-drain`'s
+tenants at 300,000 packets/s gave 103,000 and 119,000 packets per CPU second without the wait, and 125,000 and 115,000 with it, all at a median
+delay of 30 to 47 ms. Without the wait, `thin-slices` gave 729,000 packets per CPU second of the primary and stayed overloaded.
 
 ## Not built
 

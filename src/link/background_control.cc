@@ -23,6 +23,7 @@ constexpr Duration kFlowScalingDelay = 3ms;
 constexpr Duration kQueueingDelayPerRtt = 400us;
 // On a shorter path the window grows quickly enough without bursts.
 constexpr Duration kMinLongRtt = 4ms;
+constexpr Duration kMinLongPathSchedulingDelay = 8ms;
 constexpr int kIntervalsPerRtt = 8;
 constexpr int kSlowRoundCount = 16;
 constexpr int kJitterWeight = 4;
@@ -99,6 +100,7 @@ double BackgroundControl::get_growth_per_rtt() const {
 void BackgroundControl::handle_loss(uint64_t byte_count, Time /*sent_at*/, Time /*now*/) {
   // In proportion, so that sparse random loss only slows the growth.
   set_window(window_ - 4 * static_cast<double>(byte_count));
+  has_seen_loss_ = true;
   slow_round_count_ = kSlowRoundCount;
 }
 
@@ -123,8 +125,17 @@ uint64_t BackgroundControl::get_probe_burst_size() const {
 }
 
 uint64_t BackgroundControl::get_window() const {
-  // Pacing leaves room for the burst.
-  return static_cast<uint64_t>(window_) + (is_probing() ? get_probe_burst_size() : 0);
+  const auto window = static_cast<uint64_t>(window_);
+  if (is_probing()) {
+    // Pacing leaves room for the burst.
+    return window + get_probe_burst_size();
+  }
+  // The RTT on a saturated host says nothing about the network. A long path may be narrow, so it
+  // needs stronger evidence of that.
+  const bool is_saturated =
+      !has_seen_loss_ && (!is_long_path() || get_scheduling_delay() >= kMinLongPathSchedulingDelay);
+  const uint64_t delay_ms = is_saturated ? get_scheduling_delay() / 1ms : 0;
+  return std::max(window, std::min(kWindowPerMillisecondOfDelay * delay_ms, kMaxSchedulingWindow));
 }
 
 void BackgroundControl::handle_transmission(uint64_t byte_count, Time now) {
@@ -132,10 +143,11 @@ void BackgroundControl::handle_transmission(uint64_t byte_count, Time now) {
     window_ = std::clamp<double>(kInitialBytesPerSecond * (get_rtt().get_minimum() / 1.0s),
                                  kMinInitialWindow, 4 * kMinInitialWindow);
     slow_round_count_ = 0;
+    has_seen_loss_ = false;
   }
   probe_.handle_transmission(byte_count, is_probing(), now);
   // Normally slightly faster than one window per round trip, so that the window stays the limit.
-  const double bytes_per_rtt = is_probing() ? window_ : window_ * 9 / 8;
+  const double bytes_per_rtt = is_probing() ? window_ : static_cast<double>(get_window()) * 9 / 8;
   delay_next_send(
       std::chrono::duration_cast<Duration>(get_rtt().get_smoothed() * byte_count / bytes_per_rtt),
       kPacingInterval, now);

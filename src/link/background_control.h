@@ -26,6 +26,8 @@ class BackgroundControl final : public CongestionControl {
   static constexpr double kMinInitialWindow = 4 * kKibibyte;
   static constexpr uint64_t kMinBurst = kKibibyte;
   static constexpr uint64_t kMaxBurst = 56 * kKibibyte;
+  static constexpr uint64_t kWindowPerMillisecondOfDelay = 64 * kKibibyte;
+  static constexpr uint64_t kMaxSchedulingWindow = 1024 * kKibibyte;
 
   void add_rtt_sample(Duration rtt, Time now);
   void finish_round();
@@ -44,6 +46,8 @@ class BackgroundControl final : public CongestionControl {
   Time round_end_ = Time::min();
   Duration queueing_delay_{};
   bool was_round_late_ = false;
+  // Since the window last started. A loss shows that the network is the limit, not a CPU.
+  bool has_seen_loss_ = false;
   // The mean decrease between consecutive RTT samples. A growing queue does not raise it.
   Duration jitter_{};
   Duration last_rtt_{};

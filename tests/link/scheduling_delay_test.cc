@@ -23,15 +23,21 @@ TEST(SchedulingDelayTest, RepeatedLatenessCountsAndOneStallDoesNot) {
   EXPECT_LT(run_late(50us, 40), 1ms);
 }
 
-TEST(SchedulingDelayTest, SenderThatWaitsForACpuSendsAWindowPerWakeUp) {
+TEST(SchedulingDelayTest, WidensTheBackgroundWindowUntilALoss) {
   RttEstimator rtt;
   rtt.add_sample(20ms, {}, {});
-  for (const Duration delay : {900us, 10'000us}) {
-    BackgroundControl control(rtt);
-    control.set_scheduling_delay(delay);
-    control.handle_transmission(control.get_window(), 1s);
-    EXPECT_EQ(control.get_next_send_time() <= 1s, delay > 1ms);
-  }
+  BackgroundControl control(rtt);
+  control.handle_transmission(0, 500ms);
+  const uint64_t initial_window = control.get_window();
+  control.set_scheduling_delay(900us);
+  EXPECT_EQ(control.get_window(), initial_window);
+  control.set_scheduling_delay(10ms);
+  EXPECT_EQ(control.get_window(), 640 * 1024);
+  control.handle_transmission(control.get_window(), 1s);
+  EXPECT_LE(control.get_next_send_time(), 1s);
+  control.handle_loss(1400, 1s, 2s);
+  control.set_scheduling_delay(10ms);
+  EXPECT_LT(control.get_window(), initial_window);
 }
 
 }  // namespace
