@@ -103,7 +103,7 @@ absl::StatusOr<TunnelSocket> TunnelSocket::bind_socket(Address address, Buffer r
 
 absl::StatusOr<TunnelSocket> TunnelSocket::open_send_socket(uint32_t ip) {
   absl::StatusOr<TunnelSocket> socket =
-      bind_socket(Address::from_parts(ip, 0), allocate_buffer(0), false);
+      bind_socket(Address::from_parts(ip, 0), allocate_buffer(0), false, true);
   if (socket.ok()) {
     set_socket_option(socket->socket_, SOL_SOCKET, SO_RCVBUF, 0);
   }

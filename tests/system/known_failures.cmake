@@ -4,7 +4,3 @@ function(add_known_failure name cause)
   message("Known failure: system.${name}: ${cause}")
   set_tests_properties(system.${name} PROPERTIES SKIP_RETURN_CODE 1)
 endfunction()
-
-foreach(name MoveWithBacklog RepeatedMovesWithBacklog PauseWithBacklog)
-  add_known_failure(ScenarioTest.${name} "a link stays below its bottleneck's rate")
-endforeach()
