@@ -104,6 +104,7 @@ LOAD_SCENARIOS = {
     "wan-copy-jitter": EventScenario(list_figures(median_duration_s=1.5)),
     "controller-partition": EventScenario(list_figures(unrequested=0, median_delay_ms=3)),
     "nearest-backups": EventScenario(list_figures(median_delay_ms=10, worst_delay_ms=50)),
+    "gateway-drain": EventScenario(list_figures(worst_delay_ms=25)),
     "thin-slices": EventScenario(list_figures(one_way_p99_us=5)),
 }
 FAILOVER_SCENARIOS = {
@@ -115,6 +116,7 @@ FAILOVER_SCENARIOS = {
     "deposed-primary": EventScenario(list_figures(worst_delay_ms=150)),
     "lossy-primary": EventScenario(list_figures(worst_delay_ms=500)),
     "pause-with-backlog": EventScenario(list_figures(worst_delay_ms=1400)),
+    "gateway-crash": EventScenario(list_figures(outage_max_ms=100, lost=None)),
 }
 LONG_SCENARIOS = {
     "move-storm": EventScenario(list_figures(unfinished=0, committed=None, aborted=None)),

@@ -61,9 +61,13 @@ def measure_events(session: Session, scenarios: dict[str, EventScenario]) -> Non
             repeat=None if session.options.full else settings.quick_repeat_count)
         for seed in session.list_seeds(settings.quick_run_count):
             report = session.run_scenario(name, run.load_scenario(name, overrides), seed)
-            if session.summary.accept_report(name, report):
-                for item in settings.figures:
+            if not session.summary.accept_report(name, report):
+                continue
+            for item in settings.figures:
+                try:
                     session.summary.add_value(name, item.figure, item.compute_value(report))
+                except KeyError as error:
+                    session.summary.failures.append(f"{name}: the report has no field {error}")
 
 
 def is_lossless(report: Spec) -> bool:

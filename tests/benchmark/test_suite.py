@@ -63,6 +63,12 @@ def test_failed_runs_are_listed_and_left_out():
     assert session.summary.format_markdown().endswith("- wan-copy: too slow\n- wan-copy: 1 lost\n")
 
 
+def test_a_missing_figure_is_a_failure():
+    session = make_session(lambda name, scenario, seed: make_report())
+    lab_sections.measure_events(session, {"wan-copy": EVENT_SCENARIOS["wan-copy"]})
+    assert session.summary.failures == ["wan-copy: the report has no field 'excess_us'"]
+
+
 def test_every_figure_is_a_field_of_the_report():
     definitions = (run.ROOT / "proto/zinnia/report.proto").read_text()
     paths = [path for scenario in EVENT_SCENARIOS.values() for item in scenario.figures
