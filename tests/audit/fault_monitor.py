@@ -13,7 +13,7 @@ from layout import Layout
 from records import JsonLog
 
 TICK_S = 0.005
-# The default failure timeout: a shorter stall causes no failover.
+# A shorter stall is ordinary scheduling delay.
 MIN_PAUSE_S = 0.03
 HEARTBEAT_INTERVAL_S = 0.05
 MIN_SILENCE_S = 0.3

@@ -1,8 +1,6 @@
 find_package(Boost 1.81 REQUIRED)
 zinnia_add_test(system system zinnia_lab zinnia_store Boost::headers)
 add_dependencies(system_test zinnia zinnia-controller zinnia-lab zinnia-switch)
-set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
-             ${CMAKE_CURRENT_SOURCE_DIR}/known_failures.cmake)
 
 foreach(mutation ${CMAKE_CURRENT_SOURCE_DIR}/skip_snapshot_entry.mutation
                  ${PROJECT_SOURCE_DIR}/tests/simulation/mutations/release_before_commit.mutation)
