@@ -68,8 +68,7 @@ absl::Status trace_frame(const EndpointRegistry& endpoints, const proto::TraceQu
   FunctionGuard& guard = *endpoints.find_slice_of(query.vswitch_id())->get_context().local.guard;
   absl::Status status = absl::InternalError("the traced packet crashed a function");
   if (guard.run_guarded(query.vswitch_id(), [&] {
-        status =
-            state.get_pipeline().trace_frame(query, state.get_clock(now), hop);
+        status = state.get_pipeline().trace_frame(query, state.get_clock(now), hop);
       }) == FunctionGuard::Outcome::kFatalFault) {
     guard.stop_process([] {});
   }
