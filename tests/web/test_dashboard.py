@@ -220,7 +220,8 @@ def test_a_failover_shows_the_replaced_backup_and_the_reason(browser, cluster, c
     assert not re.search(r"(\w+) → \1\b", get_text(browser, "moves"))
     wait_for_text(browser, "moves", rf"{TIME}\s+{name}/edge.* backup.*automatic repair")
     wait_for_text(browser, "events", rf"{TIME}\s+SwitchRestarted\s+switch {primary} ")
-    wait_for_text(browser, "events", rf"{name}/edge .*primary")
+    wait_for_text(browser, "events",
+                  rf"Failover\s+the primary of {name}/edge changed from {primary} to ")
 
 
 @pytest.mark.parametrize(("pauses_own_controller", "warning"),
