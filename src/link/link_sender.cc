@@ -194,6 +194,12 @@ Time LinkSender::transmit(Time now) {
   if (!is_end_committed_ || peer_.view.epoch == 0 || peer_.generation != end_.peer_generation) {
     return kNever;
   }
+  // Most runs of the task are for the log or for another link.
+  if (!has_inherited_bytes && in_flight_end_ == 0) {
+    if (const Time deadline = stream_.get_idle_deadline(get_send_limit()); deadline > now) {
+      return deadline;
+    }
+  }
   const EncodedLinkHeader header(end_.build_header(peer_.view, slice_.local));
   const StreamRoute route{slice_.get_writer(peer_.address), MessageType::kLinkData,
                           header.get_bytes()};

@@ -39,6 +39,15 @@ class StreamSender {
   // When transmit() has work, given the same `limit`.
   Time get_deadline(uint64_t limit, Time now) const;
 
+  // Until when transmit() can be skipped because everything below `limit` is in flight on a path
+  // without losses. Time::min() if it cannot.
+  Time get_idle_deadline(uint64_t limit) const {
+    return next_offset_ >= limit && consumed_ < next_offset_ && waiter_ == nullptr &&
+                   is_path_clean()
+               ? std::min(loss_check_time_, get_probe_time())
+               : Time::min();
+  }
+
   // True if transmit() would do nothing and get_deadline() return kNever, so both can be skipped.
   bool is_idle(uint64_t limit) const { return consumed_ >= limit && segments_.empty(); }
 

@@ -225,7 +225,10 @@ void Primary::commit(uint64_t log_position) {
     port->commit(log_position);
   }
   retention_.commit(log_position);
-  release_task_.wake();
+  // A switch with many slices sends once per poll anyway.
+  if (!context_.slice.local.activity.is_shared()) {
+    release_task_.wake();
+  }
 }
 
 Time Primary::transmit_ports(Time now) {

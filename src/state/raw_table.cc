@@ -36,10 +36,11 @@ bool have_equal_keys(const uint8_t* left, const uint8_t* right, size_t key_size)
 
 }  // namespace
 
-RawTable::RawTable(PageAllocator& allocator, UndoLog& undo_log, KeyHasher hasher, TableId id,
-                   size_t key_size, size_t entry_size)
+RawTable::RawTable(PageAllocator& allocator, UndoLog& undo_log, std::vector<RawTable*>& used_tables,
+                   KeyHasher hasher, TableId id, size_t key_size, size_t entry_size)
     : allocator_(allocator),
       undo_log_(undo_log),
+      used_tables_(used_tables),
       hasher_(hasher),
       id_(id),
       key_size_(key_size),
@@ -49,6 +50,7 @@ RawTable::RawTable(PageAllocator& allocator, UndoLog& undo_log, KeyHasher hasher
 [[gnu::flatten]] Slot RawTable::insert_slot(uint32_t hash, Tick deadline) {
   const Slot slot = storage_->slots.allocate_slot();
   if (slot != kNoSlot) {
+    mark_used();
     undo_log_.record_slot(*this, slot, {});
     record_deadline(slot, deadline);
     mark_dirty(slot);
@@ -142,6 +144,7 @@ bool RawTable::is_valid_section(const TableSection& section) const {
 }
 
 void RawTable::apply_section(const TableSection& section, Source source) {
+  mark_used();
   for (size_t begin = 0; begin < section.get_length(); begin += kApplyBatchSize) {
     apply_range(section, begin, std::min(begin + kApplyBatchSize, section.get_length()), source);
   }
@@ -293,6 +296,7 @@ Time RawTable::get_next_expiry() const {
 }
 
 void RawTable::set_base(const RawTable& base) {
+  mark_used();
   base_ = &base;
   uncopied_count_ = base.get_entry_count();
 }

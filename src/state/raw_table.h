@@ -35,8 +35,9 @@ struct TableStorage {
 // 8, ends with its deadline, and has between kMinEntrySize and kPageSize - 1 bytes.
 class RawTable {
  public:
-  RawTable(PageAllocator& allocator, UndoLog& undo_log, KeyHasher hasher, TableId id,
-           size_t key_size, size_t entry_size);
+  // The table adds itself to `used_tables` when it first gets an entry.
+  RawTable(PageAllocator& allocator, UndoLog& undo_log, std::vector<RawTable*>& used_tables,
+           KeyHasher hasher, TableId id, size_t key_size, size_t entry_size);
 
   TableId get_id() const { return id_; }
   size_t get_entry_size() const { return entry_size_; }
@@ -123,6 +124,17 @@ class RawTable {
   // or if it was copied before.
   Slot copy_base_entry(const uint8_t* key, uint32_t hash);
 
+  void mark_used() {
+    if (!is_used_) [[unlikely]] {
+      is_used_ = true;
+      used_tables_.push_back(this);
+    }
+  }
+  void mark_unused() {
+    is_used_ = false;
+    std::erase(used_tables_, this);
+  }
+
   // Empties the table and returns the memory that it had.
   std::unique_ptr<TableStorage> detach_storage();
 
@@ -171,6 +183,8 @@ class RawTable {
 
   PageAllocator& allocator_;
   UndoLog& undo_log_;
+  std::vector<RawTable*>& used_tables_;
+  bool is_used_ = false;
   KeyHasher hasher_;
   TableId id_;
   uint32_t key_size_;

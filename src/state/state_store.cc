@@ -26,8 +26,8 @@ StateStore::~StateStore() = default;
 RawTable& StateStore::open_table(TableId id, size_t key_size, size_t entry_size) {
   std::unique_ptr<RawTable>& table = tables_[id];
   if (table == nullptr) {
-    table = std::make_unique<RawTable>(allocator_, undo_log_, KeyHasher(hash_seed_), id, key_size,
-                                       entry_size);
+    table = std::make_unique<RawTable>(allocator_, undo_log_, used_tables_, KeyHasher(hash_seed_),
+                                       id, key_size, entry_size);
     if (base_ != nullptr && base_->tables_.contains(id)) {
       table->set_base(*base_->tables_.at(id));
     }
@@ -43,6 +43,7 @@ const RawTable* StateStore::find_next_table(TableId id) const {
 void StateStore::drop_tables(uint64_t function_id) {
   auto table = tables_.lower_bound({function_id, 0});
   while (table != tables_.end() && table->first.function_id == function_id) {
+    table->second->mark_unused();
     if (undo_log_.is_recording()) {
       undo_log_.record_drop(std::move(table->second));
     } else {
@@ -61,6 +62,7 @@ void StateStore::commit_changes(UndoLog::Mark mark) {
 void StateStore::undo_changes(UndoLog::Mark mark) {
   for (auto& table : undo_log_.undo(mark)) {
     const TableId id = table->get_id();
+    table->mark_used();
     tables_[id] = std::move(table);
   }
 }
@@ -82,11 +84,11 @@ bool StateStore::run_maintenance() {
 }
 
 bool StateStore::has_changes() const {
-  return std::ranges::any_of(tables_, [](const auto& pair) { return pair.second->has_changes(); });
+  return std::ranges::any_of(used_tables_, &RawTable::has_changes);
 }
 
 void StateStore::write_changes(ByteVector& output) {
-  for (const auto& [id, table] : tables_) {
+  for (RawTable* table : used_tables_) {
     if (table->has_changes()) {
       table->write_changes(output);
     }
@@ -167,7 +169,9 @@ std::optional<size_t> StateStore::apply_snapshot(Bytes chunk) {
 void StateStore::finish_learning() { learning_ = false; }
 
 void StateStore::expire_entries(Time clock) {
-  for (const auto& [id, table] : tables_) {
+  // An expiry handler may add to used_tables_.
+  for (size_t index = 0; index < used_tables_.size(); ++index) {
+    RawTable* table = used_tables_[index];
     if (table->get_next_expiry() <= clock) {
       do {
         table->expire_entries(clock);
@@ -179,7 +183,7 @@ void StateStore::expire_entries(Time clock) {
 
 Time StateStore::get_next_expiry() const {
   Time next = kNever;
-  for (const auto& [id, table] : tables_) {
+  for (RawTable* table : used_tables_) {
     next = std::min(next, table->get_next_expiry());
   }
   return std::max(next, next_expiry_step_);
@@ -187,7 +191,7 @@ Time StateStore::get_next_expiry() const {
 
 size_t StateStore::get_entry_count() const {
   size_t count = 0;
-  for (const auto& [id, table] : tables_) {
+  for (RawTable* table : used_tables_) {
     count += table->get_entry_count();
   }
   return count;
@@ -195,16 +199,16 @@ size_t StateStore::get_entry_count() const {
 
 size_t StateStore::get_flow_count() const {
   size_t count = 0;
-  for (const auto& [id, table] : tables_) {
-    count += id.index < kFirstAuxiliaryTableIndex ? table->get_entry_count() : 0;
+  for (RawTable* table : used_tables_) {
+    count += table->get_id().index < kFirstAuxiliaryTableIndex ? table->get_entry_count() : 0;
   }
   return count;
 }
 
 size_t StateStore::get_charged_bytes() const {
   size_t bytes = 0;
-  for (const auto& [id, table] : tables_) {
-    if (id.index < kFirstAuxiliaryTableIndex) {
+  for (RawTable* table : used_tables_) {
+    if (table->get_id().index < kFirstAuxiliaryTableIndex) {
       bytes += table->get_entry_count() * (table->get_entry_size() + kIndexBytesPerEntry);
     }
   }
@@ -252,6 +256,11 @@ uint64_t StateStore::compute_digest() const {
   return digest;
 }
 
-void StateStore::list_hot_memory(WorkingSet& set) const { set.add_owned_values(tables_); }
+void StateStore::list_hot_memory(WorkingSet& set) const {
+  set.add_storage(used_tables_);
+  for (const RawTable* table : used_tables_) {
+    set.add_owned(table);
+  }
+}
 
 }  // namespace zinnia

@@ -108,6 +108,8 @@ class StateStore {
   bool learning_ = false;
   Time next_expiry_step_ = Time::min();
   UndoLog undo_log_;
+  // Most tables of a vswitch never have an entry, and the work for each batch passes over those.
+  std::vector<RawTable*> used_tables_;
   std::map<TableId, std::unique_ptr<RawTable>> tables_;
   std::vector<std::unique_ptr<TableStorage>> dropped_storage_;
 };
