@@ -69,12 +69,16 @@ def test_commits_after_an_unrecorded_handoff_survive_a_pause_of_the_new_replicas
     wait_for_move(audit, path, lambda move: int(move["entries_copied"]) > 0)
     audit.pause_machine(old_set[0])
     wait_for_move(audit, path, lambda move: move["state"] == "STATE_ARMED")
-    # The target takes over and commits with one backup. The record waits for the other.
-    audit.pause_machine(new_set[2])
-    audit.resume_machine(old_set[0])
-    time.sleep(1)
-    for name in new_set[:2]:
+    # The armed placement reaches every socket, and no controller can then record the handoff.
+    time.sleep(0.5)
+    for name in CONTROLLERS:
         audit.pause_machine(name)
+    audit.resume_machine(old_set[0])
+    time.sleep(2)
+    for name in new_set:
+        audit.pause_machine(name)
+    for name in CONTROLLERS:
+        audit.resume_machine(name)
     time.sleep(LONG_PAUSE_S)
     for name in new_set:
         audit.resume_machine(name)
