@@ -1,6 +1,7 @@
 #include "state/state_store.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "state/raw_table.h"
 
@@ -63,7 +64,9 @@ void StateStore::undo_changes(UndoLog::Mark mark) {
   for (auto& table : undo_log_.undo(mark)) {
     const TableId id = table->get_id();
     table->mark_used();
-    tables_[id] = std::move(table);
+    if (const auto replacement = std::exchange(tables_[id], std::move(table))) {
+      replacement->mark_unused();
+    }
   }
 }
 
