@@ -39,3 +39,9 @@ reading one socket buffer for each write of the generator. Neither shrinks by tu
   a log, with everything else out of line, is the next redesign. It was not built.
 - A byte is copied four times in user space: into the waiting buffer, the input queue, the output queue and the datagram. Handing pages from
   the input queue to the output queue would remove one copy and one cold destination. It was not built.
+
+## Copies
+
+Each copy was a background task with a step of up to 56 KiB in every poll, so twenty copies made a poll 2 ms longer. A poll now runs two
+background tasks. One drain of `peak-drain` on the loaded machine could not show a gain: 137 ms of excess delay before and 188 ms after, with controls of 91
+and 116 ms, and 1.6 and 1.7 s until safe to stop. The limit stays because it bounds a poll.

@@ -42,7 +42,7 @@ void Task::set_deadline(Time deadline) {
   }
 }
 
-void Scheduler::run_tasks(Priority priority, Time now) {
+void Scheduler::run_tasks(Priority priority, Time now, size_t max_count) {
   if (timers_.get_earliest_deadline() <= now) {
     // The limit keeps one stall, or one deadline that was set in the past, from counting as load.
     const Time earliest = now - 4 * scheduling_delay_ - 1ms;
@@ -56,7 +56,7 @@ void Scheduler::run_tasks(Priority priority, Time now) {
   }
   std::vector<Task*>& ready = get_ready_tasks(priority);
   // A round in which every task is deferred must not cost the caller another poll.
-  while (!ready.empty() && !run_round(ready, 0, now)) {
+  while (!ready.empty() && !run_round(ready, 0, now, max_count)) {
   }
 }
 
@@ -70,9 +70,10 @@ void Scheduler::run_woken_tasks(absl::FunctionRef<void()> action, Time now) {
   run_round(foreground_tasks, foreground_count, now);
 }
 
-// Covers the tasks from `first_index` on. Returns false if it deferred all of them.
-bool Scheduler::run_round(std::vector<Task*>& ready, size_t first_index, Time now) {
-  const size_t task_count = ready.size();
+// Covers the tasks from `first_index` to `end_index`. Returns false if it deferred all of them.
+bool Scheduler::run_round(std::vector<Task*>& ready, size_t first_index, Time now,
+                          size_t end_index) {
+  const size_t task_count = std::min(ready.size(), end_index);
   size_t deferred_end = first_index;
   ++round_;
   for (size_t index = first_index; index < task_count; ++index) {

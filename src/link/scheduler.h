@@ -78,9 +78,9 @@ class Task {
 // Round-robin scheduling of one thread's tasks.
 class Scheduler {
  public:
-  // Runs once each task of `priority` that is ready or due. Deferred tasks are first in the next
-  // call.
-  void run_tasks(Priority priority, Time now);
+  // Runs once each task of `priority` that is ready or due, up to `max_count`. The others are first
+  // in the next call.
+  void run_tasks(Priority priority, Time now, size_t max_count = SIZE_MAX);
 
   // Calls `action`, and then runs the tasks that it woke ahead of the other ready ones, while their
   // memory is in the cache. Background tasks wait for run_tasks().
@@ -103,7 +103,8 @@ class Scheduler {
  private:
   friend class Task;
 
-  bool run_round(std::vector<Task*>& ready, size_t first_index, Time now);
+  bool run_round(std::vector<Task*>& ready, size_t first_index, Time now,
+                 size_t end_index = SIZE_MAX);
   std::vector<Task*>& get_ready_tasks(Priority priority) {
     return ready_tasks_[static_cast<size_t>(priority)];
   }

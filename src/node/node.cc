@@ -10,6 +10,8 @@ namespace {
 
 // An endpoint that is not in the cache takes about 5 us.
 constexpr size_t kEndpointsPerReportStep = 16;
+// A step of a copy takes up to 100 us, and a drain runs dozens of copies on one switch.
+constexpr size_t kBackgroundTasksPerPoll = 2;
 
 // Never zero. Two machines with the same ID cost only speed.
 uint64_t compute_machine_id(const std::string& machine) {
@@ -89,7 +91,8 @@ class Node::Implementation {
     outbox_.set_time(now);
     dispatcher_.handle_local_messages(now);
     for (const Priority priority : kPriorities) {
-      scheduler_.run_tasks(priority, now);
+      scheduler_.run_tasks(priority, now,
+                           priority == Priority::kBackground ? kBackgroundTasksPerPoll : SIZE_MAX);
       if (priority == Priority::kForeground) {
         dispatcher_.admit_waiting_slices(now);
       }
