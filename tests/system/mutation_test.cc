@@ -33,6 +33,8 @@ std::vector<std::string> list_move_scenarios() {
   });
   // Its move must not commit.
   std::erase(names, "move-to-unreachable-target");
+  // It moves only attachments, which have no snapshot.
+  std::erase(names, "gateway-drain");
   return names;
 }
 
