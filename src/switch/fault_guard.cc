@@ -57,7 +57,10 @@ SignalFault classify_signal(const siginfo_t& info, const gregset_t& registers) {
 void handle_signal(int signal_number, siginfo_t* info, void* context) {
   const bool is_from_cpu = info->si_code > 0;
   if (jump_target != nullptr && (is_from_cpu || info->si_code == SI_TKILL)) {
-    last_fault = classify_signal(*info, static_cast<ucontext_t*>(context)->uc_mcontext.gregs);
+    const auto& interrupted = *static_cast<ucontext_t*>(context);
+    last_fault = classify_signal(*info, interrupted.uc_mcontext.gregs);
+    // Restoring the signal mask here spares sigsetjmp() a system call.
+    pthread_sigmask(SIG_SETMASK, &interrupted.uc_sigmask, nullptr);
     siglongjmp(*jump_target, 1);
   }
   // A faulting instruction runs again after the return.
@@ -70,8 +73,7 @@ void handle_signal(int signal_number, siginfo_t* info, void* context) {
 void install_handlers() {
   struct sigaction action{};
   action.sa_sigaction = handle_signal;
-  // With SA_NODEFER the signal mask never changes, so sigsetjmp() need not save it.
-  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) {
     check_system_call(sigaction(signal_number, &action, &former_actions[signal_number]),
                       "sigaction");
