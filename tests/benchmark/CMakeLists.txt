@@ -1,3 +1,8 @@
+# No benchmark runs under a sanitizer.
+if(ZINNIA_SANITIZERS)
+  return()
+endif()
+
 find_package(benchmark REQUIRED)
 foreach(name IN ITEMS function planner node)
   add_executable(${name}_benchmark ${name}_benchmark.cc)
