@@ -8,6 +8,9 @@ constexpr uint64_t kMaxBytesAboveHole = uint64_t{16} << 10;
 
 // From this many unanswered probes on, each one also asks the receiver's other replicas.
 constexpr uint32_t kMinQueryProbeCount = 2;
+// An idle sender probes a receiver that has not freed its packets after this time. The receiver may
+// have crashed with their outputs, or its acknowledgement may be lost.
+constexpr Duration kFreeingTimeout = 2 * kMaxRetryInterval;
 
 }  // namespace
 
@@ -75,12 +78,13 @@ void LinkSender::assume_in_flight(uint64_t offset) {
 }
 
 uint64_t LinkSender::find_transmitted_end() const {
-  uint64_t end = peer_committed_;
+  uint64_t end = std::max(peer_committed_, queue_->get_begin());
   const uint64_t limit = stream_.get_next_offset();
-  if (!queue_->overlaps_hole({end, limit})) {
-    while (end < limit && end + queue_->get_bytes().read_record_size(end) <= limit) {
-      end += queue_->get_bytes().read_record_size(end);
-    }
+  if (queue_->overlaps_hole({end, limit})) {
+    return 0;
+  }
+  while (end < limit && end + queue_->get_bytes().read_record_size(end) <= limit) {
+    end += queue_->get_bytes().read_record_size(end);
   }
   return end;
 }
@@ -181,10 +185,14 @@ Time LinkSender::transmit(Time now) {
   if (in_flight_end_ != 0 && is_end_committed_) {
     verify_in_flight(now);
   }
-  const bool has_inherited_bytes = queue_->get_begin() < inherited_end_ || in_flight_end_ != 0;
+  freeing_deadline_ = is_drained() && queue_->get_begin() < peer_committed_
+                          ? std::min(freeing_deadline_, now + kFreeingTimeout)
+                          : kNever;
+  const bool needs_probes =
+      queue_->get_begin() < inherited_end_ || in_flight_end_ != 0 || now >= freeing_deadline_;
   if (is_drained()) {
-    if (!has_inherited_bytes && stream_.is_idle(0)) {
-      return kNever;
+    if (!needs_probes && stream_.is_idle(0)) {
+      return freeing_deadline_;
     }
   } else {
     waiting_since_ = std::min(waiting_since_, now);
@@ -195,7 +203,7 @@ Time LinkSender::transmit(Time now) {
     return kNever;
   }
   // Most runs of the task are for the log or for another link.
-  if (!has_inherited_bytes && in_flight_end_ == 0) {
+  if (!needs_probes) {
     if (const Time deadline = stream_.get_idle_deadline(get_send_limit()); deadline > now) {
       return deadline;
     }
@@ -203,7 +211,7 @@ Time LinkSender::transmit(Time now) {
   const EncodedLinkHeader header(end_.build_header(peer_.view, slice_.local));
   const StreamRoute route{slice_.get_writer(peer_.address), MessageType::kLinkData,
                           header.get_bytes()};
-  const Time probe_deadline = has_inherited_bytes ? probe_inherited_bytes(route, now) : kNever;
+  const Time probe_deadline = needs_probes ? probe_retained_bytes(route, now) : freeing_deadline_;
   const uint64_t limit = std::max(get_send_limit(), range_.begin);
   if (stream_.transmit(route, limit, now)) {
     counters_.retransmitted_bytes += stream_.take_retransmitted_bytes();
@@ -212,8 +220,8 @@ Time LinkSender::transmit(Time now) {
   return std::min({probe_deadline, in_flight_deadline_, stream_.get_deadline(limit, now)});
 }
 
-// The stream asks only about bytes that it has sent itself.
-Time LinkSender::probe_inherited_bytes(const StreamRoute& route, Time now) {
+// The stream asks only about uncommitted bytes that it has sent itself.
+Time LinkSender::probe_retained_bytes(const StreamRoute& route, Time now) {
   if (probe_timer_.is_due(now)) {
     if (hole_state_ == HoleState::kAbandoned && has_peer_answered_ && is_behind_hole()) {
       route.writer.send_message(MessageType::kLinkSkip, route.header,
@@ -228,12 +236,16 @@ Time LinkSender::probe_inherited_bytes(const StreamRoute& route, Time now) {
 }
 
 void LinkSender::query_location(uint32_t unanswered_count) {
-  if (std::exchange(queried_probe_count_, unanswered_count) >= unanswered_count ||
-      unanswered_count < kMinQueryProbeCount) {
-    return;
+  if (std::exchange(queried_probe_count_, unanswered_count) < unanswered_count &&
+      unanswered_count >= kMinQueryProbeCount) {
+    send_location_query();
   }
-  const LocationQuery query{
-      end_.peer_id, peer_.view, {end_.id, end_.view, slice_.local.address, end_.generation}};
+}
+
+void LinkSender::send_location_query() const {
+  const LocationQuery query{end_.peer_id,
+                            slice_.forwarding.get_location(end_.peer_id).view,
+                            {end_.id, end_.view, slice_.local.address, end_.generation}};
   for (const Address member : slice_.forwarding.list_members(end_.peer_id)) {
     slice_.get_writer(member).send_message(MessageType::kLocationQuery, view_object(query));
   }

@@ -34,7 +34,7 @@ class LinkSender {
   // The stream below the record boundary `offset` is on its way by another route. It is not sent
   // again, and later packets do not wait for it, unless the receiver stops making progress.
   void assume_in_flight(uint64_t offset);
-  // A record boundary below which everything has been transmitted.
+  // The end of the last wholly transmitted record, or zero if a hole precedes it.
   uint64_t find_transmitted_end() const;
 
   void set_hole_state(HoleState state) { hole_state_ = state; }
@@ -101,6 +101,8 @@ class LinkSender {
 
   // Sends what is due and returns the next deadline.
   Time transmit(Time now);
+  // Asks the peer's replicas for a later location than the forwarding table has.
+  void send_location_query() const;
 
   void list_hot_memory(WorkingSet& set) const;
 
@@ -118,7 +120,7 @@ class LinkSender {
   uint64_t get_send_limit() const;
   void verify_in_flight(Time now);
   bool is_behind_hole() const { return std::max(peer_received_, in_flight_end_) < range_.begin; }
-  Time probe_inherited_bytes(const StreamRoute& route, Time now);
+  Time probe_retained_bytes(const StreamRoute& route, Time now);
   void query_location(uint32_t unanswered_count);
 
   SliceContext& slice_;
@@ -154,6 +156,8 @@ class LinkSender {
   uint32_t queried_probe_count_ = 0;
   // Since when released packets have waited without progress.
   Time waiting_since_ = kNever;
+  // kNever unless every released packet is committed and some are not freed.
+  Time freeing_deadline_ = kNever;
   RetryTimer probe_timer_;
   // About one for each retained page: a record boundary and the number of packets queued below it.
   // They let count_reset_drops() read little of a long queue.

@@ -97,6 +97,19 @@ void OutputRecovery::apply_recipe(const Recipe& recipe, const SparseQueue& input
   }
 }
 
+// A backup may have missed the sender's move or failover, and an idle sender would not reveal it.
+Time OutputRecovery::query_sender_location(Input& input, LinkId link_id, Address sender, Time now) {
+  if (input.query_timer.is_due(now)) {
+    for (const auto& port : ports_) {
+      if (port->get_end().link_id == link_id && input.query_timer.get_attempt_count() > 1) {
+        port->get_sender().send_location_query();
+      }
+    }
+    input.query_timer.record_attempt(now, context_.slice.estimate_rtt(sender));
+  }
+  return input.query_timer.get_deadline();
+}
+
 Time OutputRecovery::rebuild_outputs(Time now) {
   std::erase_if(inputs_, [&](const auto& entry) {
     return entry.second.recipes.empty() || log_.get_state().find_link(entry.first) == nullptr;
@@ -104,15 +117,18 @@ Time OutputRecovery::rebuild_outputs(Time now) {
   Time deadline = kNever;
   for (auto& entry : inputs_) {
     Input& input = entry.second;
-    const LinkEnd& end = log_.get_state().find_link(entry.first)->end;
-    const Address sender = context_.slice.forwarding.get_location(end.peer_id).address;
-    if (sender == Address{}) {
+    const ReplicaState::Link& link = *log_.get_state().find_link(entry.first);
+    const Location sender = context_.slice.forwarding.get_location(link.end.peer_id);
+    if (sender.address == Address{}) {
       continue;
     }
-    deadline = std::min(deadline, input.client->run(end.get_input_id(), sender, now));
+    input.is_location_stale = sender.view < link.admission.accepted_view;
+    deadline = std::min({deadline, input.client->run(link.end.get_input_id(), sender.address, now),
+                         query_sender_location(input, link.end.link_id, sender.address, now)});
     if (!input.client->take_progress()) {
       continue;
     }
+    input.query_timer = {};
     has_late_outputs_ |= std::ranges::any_of(ports_, [](const auto& port) {
       return port->get_sender().get_hole_state() == HoleState::kUnrebuildable;
     });
@@ -133,7 +149,7 @@ Time OutputRecovery::rebuild_outputs(Time now) {
 
 bool OutputRecovery::may_rebuild(uint32_t link_serial) const {
   return rebuild_time_ != kNever || std::ranges::any_of(inputs_, [&](const auto& entry) {
-           return !entry.second.client->is_exhausted() &&
+           return (entry.second.is_location_stale || !entry.second.client->is_exhausted()) &&
                   std::ranges::any_of(entry.second.recipes, [&](const Recipe& recipe) {
                     return fills_hole(recipe, link_serial);
                   });

@@ -33,6 +33,9 @@ class OutputRecovery {
     std::unique_ptr<RangeClient> client;
     // Those that would fill a hole, in stream order.
     std::list<Recipe> recipes;
+    // The log has accepted a later view of the sender than the one that `client` asks.
+    bool is_location_stale = false;
+    RetryTimer query_timer;
   };
 
   struct Output {
@@ -48,6 +51,7 @@ class OutputRecovery {
   void collect_recipes();
   void add_recipes(Bytes recipes);
   void apply_recipe(const Recipe& recipe, const SparseQueue& input);
+  Time query_sender_location(Input& input, LinkId link_id, Address sender, Time now);
   Time rebuild_outputs(Time now);
   bool may_rebuild(uint32_t link_serial) const;
   Time fetch_outputs(size_t port, Duration elapsed, Time now);

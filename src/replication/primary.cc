@@ -30,7 +30,8 @@ Primary::Primary(const VSwitchContext& context, ReplicaLog& log)
 void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
                          std::vector<Address> holders, Time now) {
   view_ = {replica_set.epoch(), replica_set.term()};
-  const proto::Handoff* handoff = log_.get_final_handoff();
+  // Ports that continue through a handoff know what they have transmitted.
+  const proto::Handoff* handoff = ports_.empty() ? log_.get_final_handoff() : nullptr;
   if (log_.get_undecided_handoff() != nullptr) {
     log_.resume_handoff(view_);
     update_ports(now);
@@ -283,6 +284,10 @@ void Primary::redirect_senders() {
 void Primary::stop_receiving() {
   is_receiving_ = false;
   recovery_.reset();
+  // The successor's records add holes to the queues, and those must not be skipped.
+  for (const auto& port : ports_) {
+    port->get_sender().set_hole_state(HoleState::kOpen);
+  }
 }
 
 void Primary::list_hot_memory(WorkingSet& set) const {

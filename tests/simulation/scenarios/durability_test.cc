@@ -80,5 +80,57 @@ TEST(Retention, OutputsSurviveThePauseOfTwoAdjacentPrimaries) {
   scenario.expect_no_loss(7s);
 }
 
+// The log is idle and the ingress has its acknowledgements, so no other message is unanswered.
+TEST(Retention, UnfreedInputRevealsTheCrashOfAnIdlePrimary) {
+  Scenario scenario;
+  scenario.run_for(100ms);
+  scenario.cut_paths(scenario.list_hosts({0}), {&scenario.get_gateway(1)}, 20ms);
+  scenario.tenants[0].tenant.send_packets(0, 5, kMaxFrameSize);
+  scenario.run_for(12ms);
+  scenario.crash_processes(scenario.list_hosts({0}));
+  scenario.expect_no_loss(250ms);
+}
+
+// The first vswitch deposes host 0, and the second one's backups hear nothing of it for
+// `cut_duration`. Host 4 then crashes with undelivered outputs, and no packet follows.
+void crash_primary_behind_unknown_sender(Scenario& scenario, Duration cut_duration) {
+  scenario.isolate_controllers(6s);
+  scenario.cut_paths(scenario.list_hosts({1, 2}), scenario.list_hosts({5, 6}), cut_duration);
+  scenario.cut_paths(scenario.list_hosts({1, 2}), scenario.list_hosts({0}), 6s);
+  scenario.start_traffic(1ms);
+  scenario.run_for(500ms);
+  scenario.stop_traffic();
+  scenario.run_for(100ms);
+  scenario.cut_paths(scenario.list_hosts({4}), {&scenario.get_gateway(1)}, 20ms);
+  scenario.tenants[0].tenant.send_packets(0, 5, kMaxFrameSize);
+  scenario.run_for(12ms);
+  scenario.crash_processes(scenario.list_hosts({4}), 5s);
+}
+
+TEST(Retention, SuccessorFindsItsSenderWithoutAController) {
+  Scenario scenario({.chain = {.vswitch_count = 2}, .host_sites = std::vector<size_t>(8)});
+  crash_primary_behind_unknown_sender(scenario, 300ms);
+  scenario.expect_no_loss(250ms);
+}
+
+TEST(Retention, DeposedSenderCannotDeclareInputLost) {
+  Scenario scenario({.chain = {.vswitch_count = 2}, .host_sites = std::vector<size_t>(8)});
+  crash_primary_behind_unknown_sender(scenario, 5s);
+  scenario.expect_no_loss(5s);
+}
+
+// The repair keeps the primary, and hands off before the lost outputs are abandoned.
+TEST(Retention, GapIsSkippedAlthoughARepairHandsOffMeanwhile) {
+  Scenario scenario;
+  SimulatedSwitch& gateway = scenario.get_gateway(1);
+  scenario.cut_paths({&gateway}, scenario.cluster.list_other_processes(gateway), 15ms);
+  scenario.start_traffic(1ms);
+  scenario.run_for(10ms);
+  scenario.crash_processes(scenario.list_hosts({0}));
+  scenario.crash_processes({&scenario.get_gateway(0)}, 100ms);
+  scenario.run_for(5s);
+  scenario.expect_no_violation();
+}
+
 }  // namespace
 }  // namespace zinnia::simulation

@@ -103,6 +103,28 @@ TEST_P(Gateway, MovesLoseNothing) {
   EXPECT_THAT(scenario.get_lan().standbys(), ElementsAre("gw0"));
 }
 
+// The backups have not heard of the move, so the successor asks the former gateway for its input.
+TEST(GatewayMove, SuccessorOfThePrimaryFindsTheNewGateway) {
+  GatewayScenario scenario(
+      Mobility::kStream,
+      {.chain = {.vswitch_count = 2}, .slice_count = 2, .host_sites = std::vector<size_t>(8)});
+  const Processes backups = scenario.list_hosts({1, 2});
+  scenario.cut_paths(scenario.cluster.list_controllers(), backups, 3s);
+  scenario.cut_paths({&scenario.get_switch(1)}, backups, 200ms, PathDirection::kOutbound);
+  EXPECT_EQ(scenario.wait_for_operation(scenario.move_lan("gw1")).state(), kSucceeded);
+  scenario.stop_traffic();
+  scenario.run_for(300ms);
+  scenario.cut_paths(scenario.list_hosts({0}), scenario.list_hosts({4}), 20ms,
+                     PathDirection::kOutbound);
+  scenario.tenants[0].tenant.send_packets(0, 5, kMaxFrameSize);
+  scenario.run_for(12ms);
+  scenario.crash_processes(scenario.list_hosts({0}));
+  // The other slice's packet reveals the crash.
+  scenario.tenants[1].tenant.send_packets(0, 1);
+  scenario.run_for(3s);
+  scenario.expect_no_loss(100ms);
+}
+
 TEST_P(Gateway, DrainedGatewayMayStopDespiteABacklog) {
   ScenarioOptions options = create_narrow_link_options();
   options.gateway_sites = {0, 0};
