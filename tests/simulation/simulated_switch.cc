@@ -1,5 +1,6 @@
 #include "simulation/simulated_switch.h"
 
+#include "node/hosted_vswitch.h"
 #include "simulation/cluster.h"
 #include "spec/attachment_spec.h"
 
@@ -30,6 +31,11 @@ proto::EndpointStatistics SimulatedSwitch::read_statistics(SliceId slice_id, End
   const auto entry =
       std::ranges::find(report.endpoints(), id, &proto::EndpointStatistics::endpoint_id);
   return entry != report.endpoints().end() ? *entry : proto::EndpointStatistics();
+}
+
+const Replica* SimulatedSwitch::find_replica(EndpointId vswitch_id) const {
+  const HostedVSwitch* vswitch = is_alive() ? node_->find_vswitch(vswitch_id) : nullptr;
+  return vswitch != nullptr ? vswitch->get_replica() : nullptr;
 }
 
 void SimulatedSwitch::handle_start() {

@@ -6,6 +6,10 @@
 #include "reconciler/interface.h"
 #include "simulation/process.h"
 
+namespace zinnia {
+class Replica;
+}
+
 namespace zinnia::simulation {
 
 class Cluster;
@@ -34,6 +38,8 @@ class SimulatedSwitch : public Process, private Host {
   // What the API's flow and statistics requests read. Both require is_alive().
   proto::QueryReply answer_query(const proto::Query& query);
   proto::EndpointStatistics read_statistics(SliceId slice_id, EndpointId id) const;
+  // Returns null if the process has crashed or holds no replica of `vswitch_id`.
+  const Replica* find_replica(EndpointId vswitch_id) const;
 
   Address get_address() const { return Address::from_parts(0x0a000001, index + 1); }
   bool is_gateway() const { return index < kGatewayCount; }

@@ -3,6 +3,7 @@
 #include "simulation/checkers/isolation_checker.h"
 #include "simulation/checkers/liveness_checker.h"
 #include "simulation/checkers/move_checker.h"
+#include "simulation/checkers/replica_checker.h"
 #include "simulation/checkers/state_checker.h"
 
 namespace zinnia::simulation {
@@ -46,6 +47,7 @@ class Simulation {
 
   IsolationChecker isolation_{cluster};
   MoveChecker moves_{cluster};
+  ReplicaChecker replicas_{cluster};
 };
 
 }  // namespace zinnia::simulation
