@@ -48,6 +48,14 @@ def wait_until(condition: Callable[[], object], description: str) -> None:
         time.sleep(0.02)
 
 
+def restart_gateway(process_id: int, log_path: pathlib.Path) -> None:
+    """Restarts a gateway in place, and waits for the result in its log."""
+    message = "restarted in place"
+    former_count = log_path.read_text().count(message)
+    os.kill(process_id, signal.SIGUSR2)
+    wait_until(lambda: log_path.read_text().count(message) > former_count, "restart in place")
+
+
 def steer_received_packets(namespace: str, device: str, cpu: int) -> None:
     """Makes `cpu` process what `device` receives, instead of the CPU that sent it."""
     # The mask is written in groups of 32 bits.

@@ -1,6 +1,7 @@
 #include "attachment/neighbor_cache.h"
 
 #include "attachment/records.h"
+#include "zinnia/restart.pb.h"
 
 namespace zinnia {
 namespace {
@@ -98,6 +99,35 @@ void NeighborCache::learn_entries(Bytes encoded, Time now) {
 void NeighborCache::drop_waiting_frames() {
   while (!unresolved_.empty()) {
     erase_entry(unresolved_.begin());
+  }
+}
+
+void NeighborCache::save_state(proto::SavedAttachment& saved) const {
+  for (const Entries* entries : {&resolved_, &unresolved_}) {
+    for (const Entry& entry : *entries) {
+      proto::SavedAttachment::Neighbor& neighbor = *saved.add_neighbors();
+      neighbor.set_address_high(absl::Uint128High64(entry.address.value));
+      neighbor.set_address_low(absl::Uint128Low64(entry.address.value));
+      neighbor.set_is_ipv6(entry.address.is_ipv6);
+      neighbor.set_mac_address(entry.mac_address.data(),
+                               entry.is_resolved ? sizeof(MacAddress) : 0);
+      neighbor.mutable_waiting_records()->assign(entry.queue.begin(), entry.queue.end());
+    }
+  }
+}
+
+void NeighborCache::restore_state(const proto::SavedAttachment& saved, Time now) {
+  for (const proto::SavedAttachment::Neighbor& neighbor : saved.neighbors()) {
+    const HostAddress address{absl::MakeUint128(neighbor.address_high(), neighbor.address_low()),
+                              neighbor.is_ipv6()};
+    if (neighbor.mac_address().size() == sizeof(MacAddress)) {
+      learn_address(address, load<MacAddress>(view_string(neighbor.mac_address()).data()), true,
+                    now);
+    }
+    ByteVector queue(neighbor.waiting_records().begin(), neighbor.waiting_records().end());
+    for (MutableBytes records = queue; !records.empty();) {
+      resolve_frame(address, take_record(records), now);
+    }
   }
 }
 

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "attachment/neighbor_message.h"
+#include "base/saved_state.h"
 #include "base/time.h"
 
 namespace zinnia {
@@ -50,6 +51,10 @@ class NeighborCache {
   Time get_deadline() const {
     return unresolved_.empty() ? kNever : unresolved_.front().next_request_time;
   }
+
+  // For a restart in place.
+  void save_state(proto::SavedAttachment& saved) const;
+  void restore_state(const proto::SavedAttachment& saved, Time now);
 
  private:
   struct Entry {

@@ -32,6 +32,7 @@ class ForwardingTable {
     return entry == locations_.end() ? Location{} : entry->second;
   }
   Redirect build_redirect(EndpointId endpoint_id) const;
+  proto::ForwardingEntry build_entry(EndpointId endpoint_id) const;
   Fence get_fence(EndpointId endpoint_id) const;
   // The switches that may become the endpoint's primary.
   std::vector<Address> list_members(EndpointId endpoint_id) const;

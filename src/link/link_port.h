@@ -75,6 +75,11 @@ class LinkPort {
 
   void list_hot_memory(WorkingSet& set) const;
 
+  // For an attachment's restart in place. The sender's queue must have no holes.
+  void save_state(proto::SavedLink& saved) const;
+  static std::unique_ptr<LinkPort> restore_link(SliceContext& slice, EndpointCounters& counters,
+                                                LinkEnd end, const proto::SavedLink& saved);
+
  private:
   SliceContext& slice_;
   PeerAdmission admission_;

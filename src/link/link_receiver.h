@@ -46,6 +46,9 @@ class LinkReceiver {
   void list_hot_memory(WorkingSet& set) const;
 
  private:
+  // Saves and restores the stream.
+  friend class LinkPort;
+
   SliceContext& slice_;
   EndpointCounters& counters_;
   LinkEnd end_;

@@ -107,6 +107,9 @@ class LinkSender {
   void list_hot_memory(WorkingSet& set) const;
 
  private:
+  // Saves and restores the stream.
+  friend class LinkPort;
+
   static constexpr uint64_t kMaxUnsentBytes = uint64_t{256} << 10;
 
   bool has_unsent_bytes(uint64_t byte_count) const {

@@ -102,6 +102,10 @@ class Outbox {
     return binding;
   }
 
+  // For a restart in place.
+  void save_state(proto::SavedGateway& saved) const;
+  void restore_state(const proto::SavedGateway& saved);
+
  private:
   bool can_use_session(const SliceBinding& binding) const;
   void start_batch(Tunnel& tunnel, size_t datagram_size);

@@ -5,6 +5,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/saved_state.h"
 #include "link/background_control.h"
 #include "link/interactive_control.h"
 #include "link/loss_meter.h"
@@ -84,6 +85,10 @@ class Path {
   bool needs_loss_samples() const {
     return send_loss_.needs_samples() || receive_loss_.needs_samples();
   }
+
+  // For a restart in place.
+  void save_state(proto::SavedPath& saved) const;
+  void restore_state(const proto::SavedPath& saved);
 
  private:
   struct SentDatagram {

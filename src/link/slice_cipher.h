@@ -36,6 +36,7 @@ class SliceCipher {
   // Ignores `keys` unless its version is higher and it contains its send key. Revokes the proofs
   // under keys that it lacks.
   void update_keys(const proto::SliceKeys& keys);
+  const proto::SliceKeys& get_keys() const { return keys_; }
   uint64_t get_keys_version() const { return keys_.version(); }
   bool has_keys() const { return send_keys_.has_value(); }
   SliceId get_slice_id() const { return slice_id_; }

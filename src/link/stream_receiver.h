@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/saved_state.h"
 #include "base/time.h"
 #include "link/byte_queue.h"
 #include "link/stream_messages.h"
@@ -81,6 +82,10 @@ class StreamReceiver {
   uint64_t get_received() const { return received_; }
 
   void list_hot_memory(WorkingSet& set) const { set.add_storage(senders_); }
+
+  // For a restart in place.
+  void save_state(proto::SavedLink& saved) const;
+  void restore_state(const proto::SavedLink& saved);
 
  private:
   struct Range {

@@ -66,6 +66,10 @@ class StreamSender {
 
   void list_hot_memory(WorkingSet& set) const { set.add_storage(segments_); }
 
+  // Of the latest transmission. A sender that replaces another in the same view continues it.
+  uint32_t get_serial() const { return serial_; }
+  void set_serial(uint32_t serial) { serial_ = acked_serial_ = serial; }
+
  private:
   struct SentSegment {
     uint64_t begin;

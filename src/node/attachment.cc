@@ -53,6 +53,7 @@ Attachment::Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointI
 Attachment::~Attachment() { close_port(); }
 
 void Attachment::apply_update(const proto::AttachmentUpdate& update) {
+  last_update_ = update;
   is_report_due_ |= std::exchange(version_, update.version()) != update.version();
   if (update.spec().SerializeAsString() != spec_.SerializeAsString()) {
     if (serialize_port(update.spec()) != serialize_port(spec_)) {

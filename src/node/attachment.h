@@ -42,6 +42,11 @@ class Attachment {
 
   void list_hot_memory(WorkingSet& set) const;
 
+  // For a restart in place. save_state() returns false during a move or a change of the link.
+  // restore_state() follows apply_update() with the saved update.
+  bool save_state(proto::SavedAttachment& saved);
+  void restore_state(const proto::SavedAttachment& saved, Time now);
+
  private:
   friend class AttachmentRole;
 
@@ -69,6 +74,7 @@ class Attachment {
   EndpointCounters& counters_;
   Host& host_;
   proto::SwitchMessage& report_;
+  proto::AttachmentUpdate last_update_;
   uint64_t version_ = 0;
   proto::AttachmentSpec spec_;
   proto::SliceLimits limits_;

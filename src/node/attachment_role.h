@@ -40,6 +40,14 @@ class AttachmentRole {
   // Returns the next deadline.
   Time run(Time now);
 
+  // Outside a move, the token is all that a restart in place must keep.
+  bool is_moving() const {
+    return move_id_ != 0 || is_fetching() || unconfirmed_handoff_.has_value() ||
+           attraction_end_ != Time::min();
+  }
+  uint64_t get_token() const { return token_; }
+  void set_token(uint64_t token) { token_ = token; }
+
  private:
   bool is_floating() const;
   Address get_primary() const;
@@ -62,7 +70,7 @@ class AttachmentRole {
   SliceContext& slice_;
   RangeTransfers& transfers_;
   const EndpointId id_;
-  const uint64_t token_;
+  uint64_t token_;
   // In the latest update.
   uint64_t move_id_ = 0;
   std::optional<std::pair<PortMode, View>> port_mode_;

@@ -37,6 +37,10 @@ class EndpointRegistry {
   // Has an entry for every hosted endpoint.
   const std::map<EndpointId, CounterRecord>& get_counter_records() const { return records_; }
 
+  // See Node.
+  absl::Status save_state(proto::SavedGateway& saved) const;
+  void restore_state(const proto::SavedGateway& saved, Time now);
+
  private:
   bool accept_version(EndpointId id, SliceId slice_id, uint64_t version, bool is_deleted);
   template <typename Update>

@@ -84,6 +84,7 @@ class Node::Implementation {
     }
   }
 
+  Outbox& get_outbox() { return outbox_; }
   EndpointRegistry& get_endpoints() { return endpoints_; }
   const ActivityMeter& get_activity() const { return context_.activity; }
 
@@ -216,6 +217,17 @@ proto::LoadReport Node::build_load_report(SliceId slice_id) const {
 
 EndpointId Node::extend_load_report(EndpointId first_id, proto::LoadReport& report) const {
   return implementation_->extend_load_report(0, first_id, kEndpointsPerReportStep, report);
+}
+
+absl::Status Node::save_state(proto::SavedGateway& saved) const {
+  implementation_->get_outbox().save_state(saved);
+  return implementation_->get_endpoints().save_state(saved);
+}
+
+void Node::restore_state(const proto::SavedGateway& saved, Time now) {
+  implementation_->get_outbox().set_time(now);
+  implementation_->get_outbox().restore_state(saved);
+  implementation_->get_endpoints().restore_state(saved, now);
 }
 
 const HostedVSwitch* Node::find_vswitch(EndpointId id) const {

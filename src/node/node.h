@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/page_allocator.h"
+#include "base/saved_state.h"
 #include "base/time.h"
 #include "function/compiled_config.h"
 #include "link/activity_meter.h"
@@ -87,6 +88,12 @@ class Node {
   // Read-only access for the simulator's checkers. Null if the switch does not hold the endpoint.
   const HostedVSwitch* find_vswitch(EndpointId id) const;
   const Attachment* find_attachment(EndpointId id) const;
+
+  // For a gateway's restart in place, under the same incarnation and a new session secret.
+  // save_state() follows a poll, and fails while an attachment is moving. restore_state() is the
+  // first call on the new object. At most one of the two objects may send afterwards.
+  absl::Status save_state(proto::SavedGateway& saved) const;
+  void restore_state(const proto::SavedGateway& saved, Time now);
 
  private:
   class Implementation;

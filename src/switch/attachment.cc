@@ -27,15 +27,16 @@ EventLoop& AttachmentContext::get_setup_thread() {
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(const proto::AttachmentSpec& spec,
                                                                   AttachmentContext& context,
                                                                   AttachmentHandlers handlers,
-                                                                  bool was_open) {
+                                                                  bool was_open,
+                                                                  const InheritedPort* inherited) {
   if (spec.has_stream()) {
-    return create_stream_attachment(spec.stream(), context, std::move(handlers));
+    return create_stream_attachment(spec.stream(), context, std::move(handlers), inherited);
   }
   if (spec.has_tap()) {
-    return create_tap_attachment(spec.tap(), context, std::move(handlers), was_open);
+    return create_tap_attachment(spec.tap(), context, std::move(handlers), was_open, inherited);
   }
   if (spec.has_vxlan()) {
-    return create_vxlan_attachment(spec.vxlan(), context, std::move(handlers));
+    return create_vxlan_attachment(spec.vxlan(), context, std::move(handlers), inherited);
   }
   return absl::UnimplementedError(
       "this version of zinnia-switch does not know the attachment kind");

@@ -10,9 +10,11 @@
 
 #include "node/host.h"
 #include "switch/poller.h"
+#include "switch/restart_channel.h"
 #include "switch/task_queue.h"
 #include "transport/cpu_affinity.h"
 #include "transport/event_loop.h"
+#include "zinnia/restart.pb.h"
 
 namespace zinnia {
 
@@ -28,9 +30,23 @@ class AttachmentPort {
   // See Host::write_egress(). Runs no handler other than `on_drop`.
   virtual EgressResult write_egress(Bytes records) = 0;
 
+  // For a restart in place. It saves no descriptor if the successor must open the port itself.
+  virtual void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const = 0;
+
   // See Host::set_port_mode().
   virtual void set_mode(PortMode /*mode*/, const View& /*view*/) {}
   virtual PortState get_state() const { return {}; }
+};
+
+// An open port of the preceding process.
+struct InheritedPort {
+  // `position` is an index into `saved.descriptors`.
+  FileDescriptor take_descriptor(int position) const {
+    return std::move(descriptors.at(saved.descriptors().at(position)));
+  }
+
+  const proto::SavedPort& saved;
+  std::vector<FileDescriptor>& descriptors;
 };
 
 // They run from Poller::dispatch_events() and correspond to the methods of Node.
@@ -78,9 +94,8 @@ class AttachmentContext {
 
 // Opens the kind of attachment that `spec` names. `was_open` is whether this or an earlier process
 // of the gateway has had the same port open.
-absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(const proto::AttachmentSpec& spec,
-                                                                  AttachmentContext& context,
-                                                                  AttachmentHandlers handlers,
-                                                                  bool was_open = false);
+absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(
+    const proto::AttachmentSpec& spec, AttachmentContext& context, AttachmentHandlers handlers,
+    bool was_open = false, const InheritedPort* inherited = nullptr);
 
 }  // namespace zinnia

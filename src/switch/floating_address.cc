@@ -133,8 +133,12 @@ absl::Status apply_mode(const VxlanConfig& config, PortMode mode, bool should_an
 }  // namespace
 
 FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& context,
-                                 const AttachmentHandlers& handlers)
+                                 const AttachmentHandlers& handlers, bool is_inherited)
     : config_(config), context_(context), handlers_(handlers) {
+  if (is_inherited) {
+    status_ = absl::OkStatus();
+    return;
+  }
   // Checks the privileges, and removes what a crashed process has left.
   set_mode(PortMode::kStandby);
 }

@@ -12,9 +12,9 @@ namespace zinnia {
 // daemon sees a connected route. Both have a lifetime, so a paused or crashed gateway loses them.
 class FloatingAddress {
  public:
-  // `handlers` must outlive the object.
+  // `handlers` must outlive the object. An inherited address stays as it is until set_mode().
   FloatingAddress(const VxlanConfig& config, AttachmentContext& context,
-                  const AttachmentHandlers& handlers);
+                  const AttachmentHandlers& handlers, bool is_inherited);
   FloatingAddress(const FloatingAddress&) = delete;
   FloatingAddress& operator=(const FloatingAddress&) = delete;
   ~FloatingAddress() { set_mode(PortMode::kStandby); }

@@ -93,6 +93,7 @@ void define_options(CLI::App& app, SwitchOptions& options) {
 int run_program(int argument_count, char** arguments) {
   CLI::App app("Runs one switch of a Zinnia fabric.", "zinnia-switch");
   SwitchOptions options;
+  options.arguments.assign(arguments, arguments + argument_count);
   define_options(app, options);
   std::string log_format = "text";
   app.add_option("--log-format", log_format, "Format of the log on standard error")

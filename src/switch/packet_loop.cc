@@ -70,7 +70,7 @@ void PacketLoop::run() {
   while (true) {
     batch_start_ = now_;
     const Time deadline = process_batch();
-    if (is_stopped_) {
+    if (std::exchange(is_stopped_, false)) {
       guard_.reset();
       return;
     }
@@ -202,25 +202,74 @@ void PacketLoop::stop_process(absl::FunctionRef<void()> send_notice) {
   std::abort();
 }
 
-absl::Status PacketLoop::open_attachment(EndpointId id, const proto::AttachmentSpec& spec) {
+absl::Status PacketLoop::create_port(EndpointId id, const proto::AttachmentSpec& spec,
+                                     const InheritedPort* inherited) {
   if (!attachment_context_.has_value()) {
     return absl::FailedPreconditionError("the switch was started without --gateway");
   }
-  if (!attachments_.contains(id)) {
-    auto attachment = create_attachment(
-        spec, *attachment_context_,
-        {
-            .on_ingress = [this, id](Bytes records) { node_.handle_ingress(id, records, now_); },
-            .on_drop = [this,
-                        id](proto::DropReason reason) { node_.count_ingress_drop(id, reason); },
-            .on_egress_resumed = [this, id] { node_.resume_egress(id); },
-            .on_status_changed = [this, id] { node_.reopen_attachment(id); },
-        },
-        spec.has_tap() && opened_tap_names_[id] == spec.tap().name());
-    if (!attachment.ok()) {
-      return attachment.status();
+  auto attachment = create_attachment(
+      spec, *attachment_context_,
+      {
+          .on_ingress = [this, id](Bytes records) { node_.handle_ingress(id, records, now_); },
+          .on_drop = [this, id](proto::DropReason reason) { node_.count_ingress_drop(id, reason); },
+          .on_egress_resumed = [this, id] { node_.resume_egress(id); },
+          .on_status_changed = [this, id] { node_.reopen_attachment(id); },
+      },
+      spec.has_tap() && opened_tap_names_[id] == spec.tap().name(), inherited);
+  if (!attachment.ok()) {
+    return attachment.status();
+  }
+  attachments_[id] = *std::move(attachment);
+  return absl::OkStatus();
+}
+
+size_t PacketLoop::estimate_backlog_bytes() const {
+  // Each of an attachment's two queues takes a page, however little it holds.
+  const size_t page_count = pages_.get_used_page_count();
+  return (page_count - std::min(page_count, 2 * attachments_.size())) * kPageSize;
+}
+
+absl::Status PacketLoop::save_state(proto::SavedGateway& saved, DescriptorList& descriptors) const {
+  if (absl::Status status = node_.save_state(saved); !status.ok()) {
+    return status;
+  }
+  for (proto::SavedAttachment& attachment : *saved.mutable_attachments()) {
+    if (const auto port = attachments_.find(attachment.update().attachment_id());
+        port != attachments_.end()) {
+      port->second->save_state(*attachment.mutable_port(), descriptors);
     }
-    attachments_[id] = *std::move(attachment);
+    if (attachment.port().descriptors().empty()) {
+      attachment.clear_port();
+    }
+  }
+  saved.mutable_opened_tap_names()->insert(opened_tap_names_.begin(), opened_tap_names_.end());
+  return absl::OkStatus();
+}
+
+absl::Status PacketLoop::restore_state(const proto::SavedGateway& saved,
+                                       std::vector<FileDescriptor>& descriptors) {
+  // Until it commits, the predecessor may resume and use the same nonces.
+  send_mode_ = SendMode::kDiscard;
+  now_ = read_clock();
+  node_.restore_state(saved, now_);
+  send_mode_ = SendMode::kNormal;
+  opened_tap_names_.insert(saved.opened_tap_names().begin(), saved.opened_tap_names().end());
+  absl::Status status;
+  for (const proto::SavedAttachment& attachment : saved.attachments()) {
+    if (attachment.has_port() && status.ok()) {
+      const InheritedPort inherited{attachment.port(), descriptors};
+      status =
+          create_port(attachment.update().attachment_id(), attachment.update().spec(), &inherited);
+    }
+  }
+  return status;
+}
+
+absl::Status PacketLoop::open_attachment(EndpointId id, const proto::AttachmentSpec& spec) {
+  if (!attachments_.contains(id)) {
+    if (absl::Status status = create_port(id, spec, nullptr); !status.ok()) {
+      return status;
+    }
   }
   const AttachmentPort& attachment = *attachments_[id];
   absl::Status status = attachment.get_status();

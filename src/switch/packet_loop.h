@@ -29,7 +29,7 @@ class PacketLoop final : private Host {
   PacketLoop(const SwitchOptions& options, const NodeOptions& node_options, TunnelSocket tunnel,
              PagePool& pages, Handlers handlers);
 
-  // Returns after a task has called stop().
+  // Returns after a task has called stop(). It may then run again, also on another thread.
   void run();
   void stop() { is_stopped_ = true; }
 
@@ -47,7 +47,15 @@ class PacketLoop final : private Host {
   // Call it before the node handles `message`.
   void record_former_tap_devices(const proto::ControllerMessage& message);
 
+  // For a restart in place, while run() is not running. See Node.
+  size_t estimate_backlog_bytes() const;
+  absl::Status save_state(proto::SavedGateway& saved, DescriptorList& descriptors) const;
+  absl::Status restore_state(const proto::SavedGateway& saved,
+                             std::vector<FileDescriptor>& descriptors);
+
  private:
+  absl::Status create_port(EndpointId id, const proto::AttachmentSpec& spec,
+                           const InheritedPort* inherited);
   void read_tunnel();
   // Processes one batch of input. Returns the next deadline.
   Time process_batch();
@@ -92,7 +100,7 @@ class PacketLoop final : private Host {
   std::unique_ptr<FaultGuard> guard_;
   EndpointId guarded_vswitch_id_ = 0;
   Time next_fault_log_time_{};
-  // The last two are the steps of stop_process().
+  // The last two are the steps of stop_process(). restore_state() discards too.
   enum class SendMode { kNormal, kDiscard, kDirect };
   SendMode send_mode_ = SendMode::kNormal;
   Node node_;

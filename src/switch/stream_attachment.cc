@@ -23,6 +23,11 @@ class StreamAttachment final : public AttachmentPort {
         listener_handler_([this](uint32_t /*events*/) { accept_client(); }),
         client_handler_([this](uint32_t events) { serve_client(events); }),
         listener_(std::move(listener)) {}
+  // During a restart in place another process has the sockets too, so closing does not unwatch.
+  ~StreamAttachment() override {
+    poller_.unwatch_descriptor(listener_->get_descriptor());
+    poller_.unwatch_descriptor(client_);
+  }
 
   absl::Status watch_listener(uint32_t events) {
     listener_events_ = events;
@@ -60,6 +65,37 @@ class StreamAttachment final : public AttachmentPort {
 
   PortState get_state() const override {
     return {client_.is_open(), output_.empty() && unanswered_stop_count_ == 0};
+  }
+
+  void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {
+    listener_->save_state(saved, descriptors);
+    if (client_.is_open()) {
+      saved.add_descriptors(descriptors.add_descriptor(client_));
+    }
+    saved.mutable_partial_input()->assign(partial_record_.begin(), partial_record_.end());
+    saved.mutable_output()->assign(output_.begin(), output_.end());
+    saved.set_output_offset(output_offset_);
+    if (started_view_.has_value()) {
+      saved.set_started_epoch(started_view_->epoch);
+      saved.set_started_term(started_view_->term);
+    }
+    saved.set_unanswered_stop_count(unanswered_stop_count_);
+  }
+
+  absl::Status restore_state(const InheritedPort& inherited) {
+    const proto::SavedPort& saved = inherited.saved;
+    partial_record_.assign(saved.partial_input().begin(), saved.partial_input().end());
+    output_.assign(saved.output().begin(), saved.output().end());
+    output_offset_ = saved.output_offset();
+    if (saved.has_started_epoch()) {
+      started_view_ = View{saved.started_epoch(), saved.started_term()};
+    }
+    unanswered_stop_count_ = saved.unanswered_stop_count();
+    if (saved.descriptors_size() == 1) {
+      return absl::OkStatus();
+    }
+    client_ = inherited.take_descriptor(1);
+    return watch_client(output_.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
   }
 
  private:
@@ -192,6 +228,7 @@ class StreamAttachment final : public AttachmentPort {
   // Counts the records that were partly read or not completely written, so that the next client's
   // stream starts at a record boundary.
   void close_client() {
+    poller_.unwatch_descriptor(client_);
     client_ = FileDescriptor();
     unanswered_stop_count_ = 0;
     replacement_read_count_ = 0;
@@ -236,14 +273,19 @@ class StreamAttachment final : public AttachmentPort {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_stream_attachment(
-    const proto::StreamAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers) {
-  auto listener = StreamListener::open_listener(spec);
+    const proto::StreamAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers,
+    const InheritedPort* inherited) {
+  auto listener = StreamListener::open_listener(spec, inherited);
   if (!listener.ok()) {
     return listener.status();
   }
   auto attachment =
       std::make_unique<StreamAttachment>(*std::move(listener), context, std::move(handlers));
-  if (absl::Status status = attachment->watch_listener(EPOLLIN); !status.ok()) {
+  absl::Status status = attachment->watch_listener(EPOLLIN);
+  if (inherited != nullptr) {
+    status.Update(attachment->restore_state(*inherited));
+  }
+  if (!status.ok()) {
     return status;
   }
   return attachment;

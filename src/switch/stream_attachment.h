@@ -11,6 +11,7 @@ inline constexpr size_t kMaxStreamRecordSize = 65536 + 4096;
 // A listening socket with at most one client, which exchanges Ethernet frames as records. A new
 // client that StreamListener admits replaces the previous one.
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_stream_attachment(
-    const proto::StreamAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers);
+    const proto::StreamAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers,
+    const InheritedPort* inherited = nullptr);
 
 }  // namespace zinnia

@@ -49,7 +49,7 @@ bool is_stale_socket(const sockaddr_un& address) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<StreamListener>> StreamListener::open_listener(
-    const proto::StreamAttachment& spec) {
+    const proto::StreamAttachment& spec, const InheritedPort* inherited) {
   const absl::StatusOr<ListenAddress> parsed = parse_listen_address(spec.listen());
   const auto peers = parse_stream_peers(spec);
   if (!parsed.ok() || !peers.ok()) {
@@ -57,6 +57,15 @@ absl::StatusOr<std::unique_ptr<StreamListener>> StreamListener::open_listener(
   }
   auto listener = std::make_unique<StreamListener>();
   listener->peers_ = *peers;
+  if (inherited != nullptr) {
+    listener->socket_ = inherited->take_descriptor(0);
+    listener->path_ = parsed->unix_path;
+    listener->inode_ = inherited->saved.socket_inode();
+    if (inherited->saved.has_first_client_address()) {
+      listener->first_client_address_ = inherited->saved.first_client_address();
+    }
+    return listener;
+  }
   absl::Status status = parsed->unix_path.empty() ? listener->bind_tcp_socket(parsed->tcp_address)
                                                   : listener->bind_unix_socket(parsed->unix_path);
   if (status.ok() && listen(listener->socket_.get_value(), kBacklog) != 0) {
@@ -105,9 +114,18 @@ absl::Status StreamListener::bind_tcp_socket(Address address) {
   return absl::OkStatus();
 }
 
+void StreamListener::save_state(proto::SavedPort& saved, DescriptorList& descriptors) const {
+  saved.add_descriptors(descriptors.add_descriptor(socket_));
+  saved.set_socket_inode(inode_);
+  if (first_client_address_.has_value()) {
+    saved.set_first_client_address(*first_client_address_);
+  }
+}
+
 bool StreamListener::admit_peer(uint32_t ip_address) {
   if (peers_.empty()) {
-    peers_.push_back({.first = ip_address, .last = ip_address});
+    first_client_address_ = first_client_address_.value_or(ip_address);
+    return first_client_address_ == ip_address;
   }
   return std::ranges::any_of(peers_, [&](const IpPrefix& peer) {
     return peer.first <= ip_address && ip_address <= peer.last;

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "spec/attachment_spec.h"
-#include "switch/file_descriptor.h"
+#include "switch/attachment.h"
 
 namespace zinnia {
 
@@ -17,7 +17,7 @@ class StreamListener {
  public:
   // An existing file is replaced only if it is a socket that nobody holds.
   static absl::StatusOr<std::unique_ptr<StreamListener>> open_listener(
-      const proto::StreamAttachment& spec);
+      const proto::StreamAttachment& spec, const InheritedPort* inherited = nullptr);
 
   ~StreamListener();
 
@@ -26,6 +26,8 @@ class StreamListener {
   // cause in errno. The cause is EACCES for a TCP client that is not a peer, or that would replace
   // a responsive one.
   FileDescriptor accept_client(const FileDescriptor& current_client);
+
+  void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const;
 
  private:
   absl::Status bind_unix_socket(const std::string& path);
@@ -36,8 +38,9 @@ class StreamListener {
   // Empty for TCP.
   std::string path_;
   ino_t inode_ = 0;
-  // If the specification has none, empty until the first TCP client connects.
   std::vector<IpPrefix> peers_;
+  // The only peer if the specification has none.
+  std::optional<uint32_t> first_client_address_;
 };
 
 }  // namespace zinnia

@@ -5,12 +5,14 @@
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
 
+#include <csignal>
 #include <optional>
 #include <thread>
 
 #include "base/clock.h"
 #include "switch/config_compiler.h"
 #include "switch/controller_session.h"
+#include "switch/gateway_restart.h"
 #include "switch/packet_loop.h"
 #include "switch/page_arena.h"
 #include "transport/cpu_affinity.h"
@@ -82,9 +84,10 @@ proto::SwitchEnvelope wrap_report(proto::SwitchMessage report) {
 // controller receives reports, its hello among them, in the order in which the node produced them.
 class SwitchDaemon {
  public:
-  SwitchDaemon(const SwitchOptions& options, const NodeOptions& node_options, TunnelSocket tunnel,
-               const TlsIdentityPointer& tls)
-      : hello_(build_hello(options, node_options)), pool_([this](size_t page_count) {
+  SwitchDaemon(const SwitchOptions& options, const NodeOptions& node_options, TunnelSocket tunnel)
+      : hello_(build_hello(options, node_options)),
+        packet_cpu_(options.packet_cpu),
+        pool_([this](size_t page_count) {
           control_loop_.post_task([this, page_count] { supply_pages(page_count); });
         }) {
     control_loop_.handle_stop_signals([this] { control_loop_.stop(); });
@@ -95,7 +98,11 @@ class SwitchDaemon {
             .on_report = [this](proto::SwitchMessage report) { post_report(std::move(report)); },
             .on_tick = [this] { return handle_tick(); },
         });
-    for (const HostPort& address : options.controllers) {
+  }
+
+  void connect_to_controllers(const std::vector<HostPort>& addresses,
+                              const TlsIdentityPointer& tls) {
+    for (const HostPort& address : addresses) {
       const size_t index = sessions_.size();
       sessions_.push_back(std::make_unique<ControllerSession>(
           control_loop_, address,
@@ -117,17 +124,26 @@ class SwitchDaemon {
     }
   }
 
-  void run(std::optional<int> packet_cpu) {
-    std::thread packet_thread([this, packet_cpu] {
-      if (packet_cpu.has_value()) {
-        set_thread_cpus({*packet_cpu});
-        prefault_heap();
-      }
-      packet_loop_->run();
-    });
+  void enable_restart(GatewayRestart::Program program, const Incarnation& incarnation) {
+    restart_.emplace(
+        control_loop_, std::move(program), incarnation, packet_loop_->get_tunnel().get_descriptor(),
+        GatewayRestart::Handlers{
+            .pause_packets = [this] { stop_packet_thread(); },
+            .resume_packets = [this] { start_packet_thread(); },
+            .estimate_backlog_bytes = [this] { return packet_loop_->estimate_backlog_bytes(); },
+            .save_state = std::bind_front(&PacketLoop::save_state, &*packet_loop_),
+        });
+  }
+
+  void run(std::optional<Predecessor> predecessor) {
+    if (predecessor.has_value() && restart_.has_value()) {
+      restart_->take_over(*std::move(predecessor),
+                          std::bind_front(&PacketLoop::restore_state, &*packet_loop_));
+    } else {
+      start_packet_thread();
+    }
     control_loop_.run();
-    packet_loop_->post_task([this] { packet_loop_->stop(); });
-    packet_thread.join();
+    stop_packet_thread();
     packet_loop_.reset();
     arena_.return_pages(pool_.take_free_pages());
   }
@@ -207,6 +223,21 @@ class SwitchDaemon {
 
   // These run on the control thread.
 
+  void start_packet_thread() {
+    packet_thread_ = std::thread([this] {
+      if (packet_cpu_.has_value()) {
+        set_thread_cpus({*packet_cpu_});
+        prefault_heap();
+      }
+      packet_loop_->run();
+    });
+  }
+
+  void stop_packet_thread() {
+    packet_loop_->post_task([this] { packet_loop_->stop(); });
+    packet_thread_.join();
+  }
+
   void log_send_failures(uint64_t failure_count, int error) {
     if (std::exchange(logged_send_failure_count_, failure_count) != failure_count) {
       spdlog::warn(
@@ -232,8 +263,12 @@ class SwitchDaemon {
   }
 
   const proto::Hello hello_;
+  const std::optional<int> packet_cpu_;
   // State of the control thread.
   EventLoop control_loop_;
+  std::thread packet_thread_;
+  // Empty unless the switch is a gateway.
+  std::optional<GatewayRestart> restart_;
   PageArena arena_;
   ConfigCompiler compiler_;
   std::vector<std::unique_ptr<ControllerSession>> sessions_;
@@ -251,6 +286,13 @@ class SwitchDaemon {
 absl::Status run_switch(const SwitchOptions& options) {
   mallopt(M_MMAP_THRESHOLD, kHeapRetentionBytes);
   mallopt(M_TRIM_THRESHOLD, kHeapRetentionBytes);
+  std::signal(SIGUSR2, SIG_IGN);
+  auto found = find_predecessor();
+  if (!found.ok()) {
+    return found.status();
+  }
+  std::optional<Predecessor>& predecessor = *found;
+  const GatewayRestart::Program program{options.arguments, get_allowed_cpus()};
   if (absl::Status status = reserve_cpus(options); !status.ok()) {
     return status;
   }
@@ -258,7 +300,10 @@ absl::Status run_switch(const SwitchOptions& options) {
   if (!tls.ok()) {
     return tls.status();
   }
-  absl::StatusOr<TunnelSocket> tunnel = TunnelSocket::open_socket(options.listen_address);
+  absl::StatusOr<TunnelSocket> tunnel =
+      predecessor.has_value()
+          ? std::move(TunnelSocket::adopt_sockets(std::move(predecessor->descriptors)).front())
+          : TunnelSocket::open_socket(options.listen_address);
   if (!tunnel.ok()) {
     return tunnel.status();
   }
@@ -276,11 +321,21 @@ absl::Status run_switch(const SwitchOptions& options) {
   Incarnation& incarnation = node_options.incarnation;
   std::ranges::copy(bind_incarnation({incarnation.begin(), incarnation.end()}, options.name),
                     incarnation.begin());
+  if (predecessor.has_value()) {
+    std::ranges::copy(predecessor->offer.incarnation(), incarnation.begin());
+  }
   const std::string listen_address = format_address(tunnel->get_address());
-  SwitchDaemon daemon(options, node_options, *std::move(tunnel), *tls);
+  SwitchDaemon daemon(options, node_options, *std::move(tunnel));
+  // The temporary process of a restart in place runs too briefly to need a controller.
+  if (!predecessor.has_value() || predecessor->offer.temporary_process_id() != 0) {
+    daemon.connect_to_controllers(options.controllers, *tls);
+  }
+  if (options.is_gateway) {
+    daemon.enable_restart(program, incarnation);
+  }
   spdlog::info("listening on UDP {}, advertised as {}", listen_address,
                format_address(node_options.address));
-  daemon.run(options.packet_cpu);
+  daemon.run(std::move(predecessor));
   spdlog::info("stopped");
   return absl::OkStatus();
 }

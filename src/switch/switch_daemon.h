@@ -7,7 +7,7 @@
 namespace zinnia {
 
 // Runs a switch until SIGTERM or SIGINT. The calling thread becomes the control thread and starts
-// the packet thread.
+// the packet thread. SIGUSR2 restarts a gateway in place, and other switches ignore it.
 absl::Status run_switch(const SwitchOptions& options);
 
 }  // namespace zinnia

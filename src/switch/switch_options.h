@@ -14,6 +14,8 @@ namespace zinnia {
 
 // The command line of zinnia-switch, whose --help describes each field.
 struct SwitchOptions {
+  // All of it, with the program, for a restart in place.
+  std::vector<std::string> arguments;
   std::string name;
   std::string site;
   std::string machine;

@@ -76,13 +76,18 @@ struct Device {
 class TapAttachment final : public AttachmentPort {
  public:
   TapAttachment(const std::string& name, AttachmentContext& context, AttachmentHandlers handlers,
-                bool was_open)
+                bool was_open, const InheritedPort* inherited)
       : name_(name),
         context_(context),
         handlers_(std::move(handlers)),
         handler_([this](uint32_t events) { handle_events(events); }),
         status_(absl::StatusCode::kUnavailable, kPortOpeningMessage),
         device_(std::make_shared<Device>()) {
+    if (inherited != nullptr) {
+      device_->descriptor = inherited->take_descriptor(0);
+      finish_opening(inherited->saved.is_awaiting_setup());
+      return;
+    }
     device_->on_opened = [this, was_open] { finish_opening(was_open); };
     context_.get_setup_thread().post_task(
         [device = device_, name, was_open, &tasks = context_.tasks] {
@@ -132,6 +137,13 @@ class TapAttachment final : public AttachmentPort {
       }
     }
     return EgressResult::kWritten;
+  }
+
+  void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {
+    if (is_watched_) {
+      saved.add_descriptors(descriptors.add_descriptor(*device_->descriptor));
+      saved.set_is_awaiting_setup(is_opening_);
+    }
   }
 
  private:
@@ -199,8 +211,10 @@ class TapAttachment final : public AttachmentPort {
 
 std::unique_ptr<AttachmentPort> create_tap_attachment(const proto::TapAttachment& spec,
                                                       AttachmentContext& context,
-                                                      AttachmentHandlers handlers, bool was_open) {
-  return std::make_unique<TapAttachment>(spec.name(), context, std::move(handlers), was_open);
+                                                      AttachmentHandlers handlers, bool was_open,
+                                                      const InheritedPort* inherited) {
+  return std::make_unique<TapAttachment>(spec.name(), context, std::move(handlers), was_open,
+                                         inherited);
 }
 
 }  // namespace zinnia

@@ -11,6 +11,7 @@ namespace zinnia {
 // namespace. It then stays down, and the port reports an error, until its user sets it up.
 std::unique_ptr<AttachmentPort> create_tap_attachment(const proto::TapAttachment& spec,
                                                       AttachmentContext& context,
-                                                      AttachmentHandlers handlers, bool was_open);
+                                                      AttachmentHandlers handlers, bool was_open,
+                                                      const InheritedPort* inherited = nullptr);
 
 }  // namespace zinnia

@@ -79,6 +79,23 @@ absl::StatusOr<std::vector<TunnelSocket>> TunnelSocket::open_socket_group(Addres
   return sockets;
 }
 
+std::vector<TunnelSocket> TunnelSocket::adopt_sockets(std::vector<FileDescriptor> descriptors,
+                                                      size_t batch_size) {
+  const Buffer buffer = allocate_buffer(batch_size);
+  std::vector<TunnelSocket> sockets;
+  for (FileDescriptor& descriptor : descriptors) {
+    sockaddr_in local{};
+    socklen_t size = sizeof(local);
+    check_system_call(
+        getsockname(descriptor.get_value(), reinterpret_cast<sockaddr*>(&local), &size),
+        "getsockname");
+    sockets.push_back({std::move(descriptor),
+                       Address::from_parts(ntohl(local.sin_addr.s_addr), ntohs(local.sin_port)),
+                       buffer});
+  }
+  return sockets;
+}
+
 absl::StatusOr<TunnelSocket> TunnelSocket::bind_socket(Address address, Buffer receive_buffer,
                                                        bool joins_group, bool is_floating) {
   const std::string operation = "cannot listen on UDP " + format_address(address);

@@ -31,6 +31,10 @@ class TunnelSocket {
   // Opens a socket that only sends, from an ephemeral port. The machine need not have `ip` yet.
   static absl::StatusOr<TunnelSocket> open_send_socket(uint32_t ip);
 
+  // Takes over sockets that another process has opened with one of the above.
+  static std::vector<TunnelSocket> adopt_sockets(std::vector<FileDescriptor> descriptors,
+                                                 size_t batch_size = 4);
+
   const FileDescriptor& get_descriptor() const { return socket_; }
   Address get_address() const { return address_; }
 

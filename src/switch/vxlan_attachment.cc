@@ -5,6 +5,7 @@
 
 #include "attachment/records.h"
 #include "attachment/vxlan.h"
+#include "base/check.h"
 #include "spec/attachment_spec.h"
 #include "switch/floating_address.h"
 #include "switch/tunnel_socket.h"
@@ -33,7 +34,12 @@ class VxlanSocket {
            std::move(socket)});
     }
   }
-  ~VxlanSocket() { context_.vxlan_sockets.erase(queues_.front().socket.get_address()); }
+  ~VxlanSocket() {
+    for (const Queue& queue : queues_) {
+      context_.poller.unwatch_descriptor(queue.socket.get_descriptor());
+    }
+    context_.vxlan_sockets.erase(queues_.front().socket.get_address());
+  }
 
   absl::Status watch_input() {
     absl::Status status;
@@ -44,6 +50,12 @@ class VxlanSocket {
     return status;
   }
   absl::flat_hash_map<Key, VxlanAttachment*>& get_attachments() { return attachments_; }
+
+  void save_sockets(proto::SavedPort& saved, DescriptorList& descriptors) const {
+    for (const Queue& queue : queues_) {
+      saved.add_descriptors(descriptors.add_descriptor(queue.socket.get_descriptor()));
+    }
+  }
 
  private:
   struct Queue {
@@ -64,7 +76,8 @@ namespace {
 class VxlanAttachment final : public AttachmentPort {
  public:
   VxlanAttachment(const VxlanConfig& config, std::shared_ptr<VxlanSocket> socket,
-                  TunnelSocket send_socket, AttachmentContext& context, AttachmentHandlers handlers)
+                  TunnelSocket send_socket, AttachmentContext& context, AttachmentHandlers handlers,
+                  const InheritedPort* inherited)
       : config_(config),
         socket_(std::move(socket)),
         send_socket_(std::move(send_socket)),
@@ -73,10 +86,17 @@ class VxlanAttachment final : public AttachmentPort {
         codec_(config.vni, config.mtu) {
     socket_->get_attachments()[get_key()] = this;
     if (!config.floating_interface.empty()) {
-      floating_address_.emplace(config, context, handlers_);
+      floating_address_.emplace(config, context, handlers_, inherited != nullptr);
+    }
+    if (inherited != nullptr) {
+      append_bytes(unsent_records_, view_string(inherited->saved.output()));
+      ZINNIA_CHECK(unsent_records_.empty() || watch_output());
     }
   }
-  ~VxlanAttachment() override { socket_->get_attachments().erase(get_key()); }
+  ~VxlanAttachment() override {
+    context_.poller.unwatch_descriptor(send_socket_.get_descriptor());
+    socket_->get_attachments().erase(get_key());
+  }
 
   absl::Status get_status() const override {
     return floating_address_ ? floating_address_->get_status() : absl::OkStatus();
@@ -107,6 +127,14 @@ class VxlanAttachment final : public AttachmentPort {
     return EgressResult::kWritten;
   }
 
+  void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {
+    if (get_status().ok()) {
+      saved.add_descriptors(descriptors.add_descriptor(send_socket_.get_descriptor()));
+      socket_->save_sockets(saved, descriptors);
+      saved.mutable_output()->assign(unsent_records_.begin(), unsent_records_.end());
+    }
+  }
+
   void append_frames(const VxlanPacket& packet, ByteVector& records) {
     if (const auto reason = codec_.append_frames(packet, records)) {
       handlers_.on_drop(*reason);
@@ -117,6 +145,12 @@ class VxlanAttachment final : public AttachmentPort {
 
  private:
   VxlanSocket::Key get_key() const { return {config_.remote.get_ip(), config_.vni}; }
+
+  bool watch_output() {
+    return context_.poller
+        .watch_descriptor(send_socket_.get_descriptor(), EPOLLOUT, output_handler_)
+        .ok();
+  }
 
   void resume_output() {
     context_.poller.unwatch_descriptor(send_socket_.get_descriptor());
@@ -134,9 +168,7 @@ class VxlanAttachment final : public AttachmentPort {
                         : records;
       const size_t datagram_size = codec_.take_datagrams(input, datagrams);
       const int error = send_socket_.send_datagrams(config_.remote, datagrams, datagram_size);
-      if (error == EAGAIN &&
-          context_.poller.watch_descriptor(send_socket_.get_descriptor(), EPOLLOUT, output_handler_)
-              .ok()) {
+      if (error == EAGAIN && watch_output()) {
         unsent_records_.assign(records.begin(), records.end());
         return;
       }
@@ -164,15 +196,33 @@ class VxlanAttachment final : public AttachmentPort {
   std::optional<FloatingAddress> floating_address_;
 };
 
+std::vector<TunnelSocket> adopt_sockets(const InheritedPort& inherited, int begin, int end,
+                                        size_t batch_size) {
+  std::vector<FileDescriptor> descriptors;
+  for (int position = begin; position < end; ++position) {
+    descriptors.push_back(inherited.take_descriptor(position));
+  }
+  return TunnelSocket::adopt_sockets(std::move(descriptors), batch_size);
+}
+
+absl::StatusOr<std::vector<TunnelSocket>> open_sockets(const VxlanConfig& config,
+                                                       const InheritedPort* inherited) {
+  if (inherited == nullptr) {
+    return TunnelSocket::open_socket_group(config.local, kQueueCount, kReceiveBatchSize,
+                                           !config.floating_interface.empty());
+  }
+  return adopt_sockets(*inherited, 1, inherited->saved.descriptors_size(), kReceiveBatchSize);
+}
+
 absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(const VxlanConfig& config,
-                                                            AttachmentContext& context) {
+                                                            AttachmentContext& context,
+                                                            const InheritedPort* inherited) {
   const Address address = config.local;
   if (const auto entry = context.vxlan_sockets.find(address);
       entry != context.vxlan_sockets.end()) {
     return entry->second.lock();
   }
-  auto opened = TunnelSocket::open_socket_group(address, kQueueCount, kReceiveBatchSize,
-                                                !config.floating_interface.empty());
+  auto opened = open_sockets(config, inherited);
   if (!opened.ok()) {
     return opened.status();
   }
@@ -234,12 +284,13 @@ void VxlanSocket::receive_packets(Queue& queue) {
 }
 
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
-    const proto::VxlanAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers) {
+    const proto::VxlanAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers,
+    const InheritedPort* inherited) {
   const absl::StatusOr<VxlanConfig> config = parse_vxlan_config(spec);
   if (!config.ok()) {
     return config.status();
   }
-  auto socket = acquire_socket(*config, context);
+  auto socket = acquire_socket(*config, context, inherited);
   if (!socket.ok()) {
     return socket.status();
   }
@@ -248,12 +299,14 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
     return absl::UnavailableError(fmt::format("another attachment still uses VNI {} with remote {}",
                                               config->vni, format_address(config->remote)));
   }
-  auto send_socket = TunnelSocket::open_send_socket(config->local.get_ip());
+  // A new source port could take another path, and reorder packets.
+  auto send_socket = inherited != nullptr ? std::move(adopt_sockets(*inherited, 0, 1, 0).front())
+                                          : TunnelSocket::open_send_socket(config->local.get_ip());
   if (!send_socket.ok()) {
     return send_socket.status();
   }
   return std::make_unique<VxlanAttachment>(*config, *std::move(socket), *std::move(send_socket),
-                                           context, std::move(handlers));
+                                           context, std::move(handlers), inherited);
 }
 
 }  // namespace zinnia

@@ -10,8 +10,7 @@ import tempfile
 import time
 
 import namespace_lab as lab
-from namespace_test_base import CURL
-from real_traffic_test import CLIENT_ADDRESSES, MOVE_COUNT, SERVICE_URLS, CaptureTest, Tenant
+from real_traffic_test import MOVE_COUNT, CaptureTest, Tenant
 
 FABRIC_ADDRESS = "172.30.0.1"
 
@@ -122,10 +121,7 @@ class FloatingTest(CaptureTest):
             (target,) = self.get_attachment(tenant, name)["standbys"]
             self.cluster.run_cli("move", f"{tenant.name}/{name}", "--to", target)
             self.assertEqual(self.get_attachment(tenant, name)["gateway"], target)
-            client_address, backend = tenant.client.run_command(
-                f"{CURL} {SERVICE_URLS[4]}/addresses").split()
-            self.assertEqual(client_address, CLIENT_ADDRESSES[4])
-            tenant.seen_backends.add(backend)
+            tenant.check_new_connection()
 
     def has_address(self, gateway_name, address):
         return f"{address}/32" in self.gateways[gateway_name].run_command("ip address")
@@ -142,6 +138,8 @@ class FloatingTest(CaptureTest):
         flows = tenant.wait_for_traffic()
         with concurrent.futures.ThreadPoolExecutor(2) as pool:
             list(pool.map(lambda name: self.move_repeatedly(tenant, name), ("lan", "wan")))
+        for name in ("gw1", "gw2") * 5:
+            lab.restart_gateway(self.processes[name].pid, self.directory / f"{name}.log")
         moves_end_time = time.time()
         self.assertEqual(tenant.wait_for_traffic(), flows)
 

@@ -62,10 +62,13 @@ class Tenant:
         """Opens a new connection after each move. The last move ends on s1."""
         for index in range(1, MOVE_COUNT + 1):
             self.test.cluster.run_cli("move", self.name, "--to", f"s{index * 3 % 5 + 1}")
-            client_address, backend = self.client.run_command(
-                f"{CURL} {SERVICE_URLS[self.version]}/addresses").split()
-            self.test.assertEqual(client_address, CLIENT_ADDRESSES[self.version])
-            self.seen_backends.add(backend)
+            self.check_new_connection()
+
+    def check_new_connection(self):
+        client_address, backend = self.client.run_command(
+            f"{CURL} {SERVICE_URLS[self.version]}/addresses").split()
+        self.test.assertEqual(client_address, CLIENT_ADDRESSES[self.version])
+        self.seen_backends.add(backend)
 
     def wait_for_traffic(self):
         """Waits until the download, both iperf3 runs and ping make progress, and returns them."""

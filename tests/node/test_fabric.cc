@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "function/router/router_settings.h"
 #include "node/hosted_vswitch.h"
+#include "zinnia/restart.pb.h"
 
 namespace zinnia {
 namespace {
@@ -65,6 +67,7 @@ class TestFabric::Machine : public Host {
   Machine(TestFabric& fabric, size_t index)
       : node({.address = get_address(index),
               .incarnation = {static_cast<uint8_t>(index + 1)},
+              .session_secret = derive_secret(view_object(index), view_object(fabric.now_)),
               .machine = std::to_string(index)},
              *this, fabric.allocator_),
         fabric_(fabric),
@@ -462,6 +465,17 @@ void TestFabric::relocate_attachment(EndpointId id, size_t node, uint32_t genera
   }
   gateway_nodes_[id] = node;
   publish_placement();
+}
+
+void TestFabric::restart_gateway() {
+  machines_[0]->node.poll(now_);
+  proto::SavedGateway saved;
+  ZINNIA_CHECK(machines_[0]->node.save_state(saved).ok());
+  auto successor = std::make_unique<Machine>(*this, 0);
+  successor->node.restore_state(saved, now_);
+  successor->inbox = std::move(machines_[0]->inbox);
+  successor->deadline = now_;
+  machines_[0] = std::move(successor);
 }
 
 void TestFabric::inject_datagram(size_t node, ByteVector datagram) {

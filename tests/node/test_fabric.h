@@ -59,6 +59,8 @@ class TestFabric {
   // Starts the attachment's next epoch on `node` at offset zero. In generation 1 that stands in for
   // a failover, and in a later one for a restart of the gateway.
   void relocate_attachment(EndpointId id, size_t node, uint32_t generation);
+  // Replaces node 0 by a new process of the same incarnation, which no controller informs.
+  void restart_gateway();
   void inject_datagram(size_t node, ByteVector datagram);
   void inject_records(Bytes records, EndpointId id = kIngressId);
   static proto::SliceKeys create_keys();

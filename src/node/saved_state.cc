@@ -1,0 +1,111 @@
+// The endpoints' part of a restart in place.
+#include <fmt/format.h>
+
+#include "node/attachment_role.h"
+#include "node/endpoint_registry.h"
+#include "zinnia/restart.pb.h"
+
+namespace zinnia {
+namespace {
+
+constexpr std::array kSavedTotals{
+    &EndpointCounters::packets_in,          &EndpointCounters::bytes_in,
+    &EndpointCounters::packets_out,         &EndpointCounters::bytes_out,
+    &EndpointCounters::retransmitted_bytes, &EndpointCounters::skipped_gaps,
+    &EndpointCounters::skipped_bytes};
+
+}  // namespace
+
+bool Attachment::save_state(proto::SavedAttachment& saved) {
+  if (has_peer_change_ || (role_ != nullptr && role_->is_moving()) ||
+      (link_ != nullptr && !link_->get_sender().get_queue().get_holes().empty())) {
+    return false;
+  }
+  proto::AttachmentUpdate& update = *saved.mutable_update();
+  update = last_update_;
+  *update.mutable_keys() = slice_.cipher.get_keys();
+  update.mutable_port()->set_link_id(end_.link_id);
+  update.mutable_port()->set_peer_id(end_.peer_id);
+  saved.set_port_version(port_version_);
+  update.clear_neighbors();
+  for (const EndpointId endpoint_id : {id_, end_.peer_id}) {
+    *update.add_neighbors() = slice_.forwarding.build_entry(endpoint_id);
+  }
+  saved.set_epoch(end_.view.epoch);
+  saved.set_term(end_.view.term);
+  saved.set_generation(end_.generation);
+  saved.set_token(role_ != nullptr ? role_->get_token() : 0);
+  if (link_ != nullptr) {
+    link_->save_state(*saved.mutable_link());
+  }
+  if (interface_.has_value()) {
+    interface_->get_neighbors().save_state(saved);
+    saved.mutable_routed_output()->assign(interface_->get_output().begin(),
+                                          interface_->get_output().end());
+  }
+  return true;
+}
+
+void Attachment::restore_state(const proto::SavedAttachment& saved, Time now) {
+  // apply_update() may have started the controller's view, which this gateway has since left.
+  take_link();
+  port_version_ = saved.port_version();
+  end_.view = {saved.epoch(), saved.term()};
+  end_.generation = saved.generation();
+  if (saved.has_link()) {
+    link_ = LinkPort::restore_link(slice_, counters_, end_, saved.link());
+    start_view(end_.view, end_.generation);
+  }
+  if (role_ != nullptr) {
+    role_->set_token(saved.token());
+  }
+  if (interface_.has_value()) {
+    append_bytes(interface_->get_output(), view_string(saved.routed_output()));
+    interface_->get_neighbors().restore_state(saved, now);
+  }
+  needs_close_ = saved.has_port();
+}
+
+absl::Status EndpointRegistry::save_state(proto::SavedGateway& saved) const {
+  saved.mutable_versions()->insert(versions_.begin(), versions_.end());
+  for (const auto& [id, record] : records_) {
+    proto::SavedGateway::Counters& counters = *saved.add_counters();
+    counters.set_endpoint_id(id);
+    counters.set_slice_id(record.slice_id);
+    for (const auto total : kSavedTotals) {
+      counters.add_totals(record.counters.*total);
+    }
+    for (int reason = 0; reason < proto::DropReason_ARRAYSIZE; ++reason) {
+      counters.add_drops(record.counters.drops.get_count(static_cast<proto::DropReason>(reason)));
+    }
+    Attachment* attachment = find_attachment(id);
+    if (attachment != nullptr && !attachment->save_state(*saved.add_attachments())) {
+      return absl::FailedPreconditionError(fmt::format("attachment {} is moving", id));
+    }
+  }
+  return absl::OkStatus();
+}
+
+void EndpointRegistry::restore_state(const proto::SavedGateway& saved, Time now) {
+  versions_.insert(saved.versions().begin(), saved.versions().end());
+  for (const proto::SavedGateway::Counters& counters : saved.counters()) {
+    CounterRecord& record = records_[counters.endpoint_id()];
+    record.slice_id = counters.slice_id();
+    former_ids_.push_back(counters.endpoint_id());
+    for (int index = 0; index < std::min<int>(counters.totals_size(), kSavedTotals.size());
+         ++index) {
+      record.counters.*kSavedTotals[index] = counters.totals(index);
+    }
+    for (int reason = 0; reason < std::min(counters.drops_size(), proto::DropReason_ARRAYSIZE);
+         ++reason) {
+      record.counters.drops.count_drop(static_cast<proto::DropReason>(reason),
+                                       counters.drops(reason));
+    }
+  }
+  for (const proto::SavedAttachment& attachment : saved.attachments()) {
+    apply_update(attachment.update());
+    find_attachment(attachment.update().attachment_id())->restore_state(attachment, now);
+  }
+}
+
+}  // namespace zinnia
