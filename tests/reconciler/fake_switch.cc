@@ -143,6 +143,8 @@ proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
     status.set_attachment_id(id);
     status.set_slice_id(update.slice_id());
     status.set_version(update.version());
+    status.set_epoch(update.epoch());
+    status.set_generation(update.generation());
     status.set_keys_version(fake.keys.at(update.slice_id()).version());
     *status.mutable_link() = fake.make_link_status(update.port().peer_id());
   }

@@ -199,6 +199,21 @@ TEST_F(RestoreTest, SliceCreatedAfterTheBackupIsAdoptedByApplyingItAgain) {
   EXPECT_NE(read_slice().keys().send_key_id(), 1U);
 }
 
+TEST_F(RestoreTest, AdoptionResetsNoLinkWhileNoPrimaryReports) {
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  backup = store;
+  create_slice();
+  const proto::AttachmentUpdate before = switches["gw1"].attachments.begin()->second;
+  disconnect_switch("s1");
+  restore_store();
+  run_for(4s);
+  ASSERT_EQ(send_request(ApplySliceRequest{make_spec()}).status, absl::OkStatus());
+  run_for(100ms);
+  const proto::AttachmentUpdate& after = switches["gw1"].attachments.at(before.attachment_id());
+  EXPECT_GT(after.version(), before.version());
+  EXPECT_EQ(after.generation(), before.generation());
+}
+
 TEST_F(RestoreTest, VSwitchAndFunctionAddedAfterTheBackupAreAdoptedByApplyingThemAgain) {
   proto::SliceSpec spec = make_spec(2);
   spec.mutable_vswitches(0)->add_functions()->mutable_firewall();
