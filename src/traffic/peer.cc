@@ -89,8 +89,17 @@ void Peer::stop_traffic(Time now) {
   }
   for (const Schedule schedule : {kData, kDenied, kNewFlow, kKeepalive}) {
     Pacer& pacer = pacers_[schedule];
-    for (; pacer.get_next_time() <= now; pacer.advance_schedule()) {
-      sender_.set_scheduled(sender_.scheduled() + 1);
+    // Billions of packets can be overdue, so they are counted in strides.
+    for (const int stride : {4096, 1}) {
+      if (pacer.get_next_time() > now) {
+        break;
+      }
+      Pacer last_of_stride = pacer;
+      last_of_stride.advance_schedule(stride - 1);
+      for (; last_of_stride.get_next_time() <= now; last_of_stride.advance_schedule(stride)) {
+        pacer.advance_schedule(stride);
+        sender_.set_scheduled(sender_.scheduled() + stride);
+      }
     }
     pacer.stop_schedule();
   }
