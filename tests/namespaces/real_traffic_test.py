@@ -85,7 +85,7 @@ class Tenant:
 
 
 class CaptureTest(NamespaceTest):
-    def check_tenant(self, tenant, moves_end_time):
+    def check_tenant(self, tenant, end_time):
         self.assertEqual(tenant.download.wait(lab.TIMEOUT_S), 0)
         self.assertTrue(filecmp.cmp(tenant.download_path, self.directory / tenant.name, False))
         self.assertEqual(tenant.seen_backends, set(BACKENDS[tenant.version]))
@@ -95,8 +95,8 @@ class CaptureTest(NamespaceTest):
         for sent, received in ((client[0], server[1]), (server[0], client[1])):
             self.assertEqual([packet for packet in sent + received if packet.flow[0] == "tcp"
                               and packet.fields.flags & capture.RST], [])
-            self.assertEqual(capture.find_differences(sent, received, moves_end_time), [])
-        self.check_comparison_detects_faults(client[0], server[1], moves_end_time)
+            self.assertEqual(capture.find_differences(sent, received, end_time), [])
+        self.check_comparison_detects_faults(client[0], server[1], end_time)
         print(f"{tenant.name}: {tenant.download_path.stat().st_size} bytes downloaded, "
               f"{len(client[0]) + len(server[0])} packets sent")
 
@@ -126,18 +126,18 @@ class RealTrafficTest(CaptureTest):
         with concurrent.futures.ThreadPoolExecutor(len(tenants)) as pool:
             flows = list(pool.map(Tenant.wait_for_traffic, tenants))
             list(pool.map(Tenant.move_repeatedly, tenants))
-            moves_end_time = time.time()
             # Links are ordered, so this also waits for every packet sent during the moves.
             self.assertEqual(list(pool.map(Tenant.wait_for_traffic, tenants)), flows)
             self.assertEqual([self.get_primary(tenant) for tenant in tenants], ["s1"] * 4)
             self.cluster.kill_switch("s1")
             lab.wait_until(lambda: all(self.get_primary(tenant) != "s1" for tenant in tenants),
                            "failover")
+            failover_end_time = time.time()
             self.assertEqual(list(pool.map(Tenant.wait_for_traffic, tenants)), flows)
         (self.directory / "stop").touch()
         for tenant in tenants:
             with self.subTest(tenant.name):
-                self.check_tenant(tenant, moves_end_time)
+                self.check_tenant(tenant, failover_end_time)
 
     def get_primary(self, tenant):
         return self.cluster.run_cli("get", "slice", tenant.name)["vswitches"][0]["primary"]
