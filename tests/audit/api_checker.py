@@ -17,6 +17,7 @@ class ApiChecker:
         self.verdict = Verdict()
         self._layout = layout
         self._slices = {tenant.name for tenant in layout.tenants if tenant.client == client}
+        self._updated_slices = {tenant.name for tenant in layout.tenants if tenant.has_live_updates}
         self._calls = sorted(calls, key=lambda call: call["end"])
         self._faults = faults
         self._reads = [call for call in self._calls if "slices" in call["reply"]]
@@ -31,6 +32,8 @@ class ApiChecker:
     def check_calls(self, other_calls: list[dict]) -> None:
         """`other_calls` are those of other clients, whose drains also move this one's vswitches."""
         self._check_locations(other_calls)
+        for name in self._slices & self._updated_slices:
+            self._check_generations(name)
         self._check_minorities()
         self._check_operations()
         outcomes = OutcomeChecker(self._layout, self._calls, other_calls, self._faults)
@@ -79,10 +82,28 @@ class ApiChecker:
                     report("state_lost", f"{key} {origin}: {view}")
                 # The version is 0 while the answering replica has no report from the primary.
                 version = (view["generation"], view["config_version"])
-                if int(version[1]) and versions.setdefault(key, version) != version:
+                if (key[0] not in self._updated_slices and int(version[1])
+                        and versions.setdefault(key, version) != version):
                     report("configuration_changed", f"{key} {origin}: {view}")
             highest_views.append(highest)
         self.verdict.counts["location_reads"] = len(self._reads)
+
+    def _check_generations(self, name: str) -> None:
+        """A generation includes every confirmed update, and rises only with a requested one."""
+        updates = [call for call in self._calls if call["path"] == f"/slices/{name}"]
+        request_times = sorted(call["start"] for call in updates)
+        confirmed = [call for call in updates if "slice" in call["reply"]]
+        self.verdict.counts["live_updates"] += len(confirmed) - 1
+        for read in self._reads:
+            index = bisect.bisect_left(confirmed, read["start"], key=lambda call: call["end"])
+            minimum = int(confirmed[index - 1]["reply"]["slice"]["generation"]) if index else 0
+            generation = sum(int(view["generation"]) for view in read["reply"]["slices"]
+                             if view["name"] == name)
+            description = f"{name} has generation {generation} at {read['end']:.3f}"
+            if generation < minimum:
+                self.verdict.add_violation("stale_read", description)
+            elif generation > bisect.bisect_left(request_times, read["end"]):
+                self.verdict.add_violation("configuration_changed", description)
 
     def _check_minorities(self) -> None:
         controllers = {machine.name for machine in self._layout.select_machines("controller")}

@@ -20,6 +20,8 @@ def summarize_slices(reply: dict) -> dict:
     """Keeps the fields of a SliceList that the checker reads."""
     return {"slices": [
         {"name": view["name"], "generation": view["generation"], "health": view["health"],
+         "attachments": [(attachment["gateway"], attachment["takeover_count"])
+                         for attachment in view["attachments"]],
          "vswitches": [{field: vswitch[field] for field in VSWITCH_FIELDS}
                        for vswitch in view["vswitches"]]}
         for view in reply["slices"]]}

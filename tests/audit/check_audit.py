@@ -1,18 +1,21 @@
 """Checks the clients' records against the promises. Exits with 1 if it finds a violation."""
 import argparse
+import bisect
 import json
 import sys
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from api_checker import ApiChecker
 from fault_history import Fault, TenantFaults, count_faults, remove_implied_silences
-from injections import Injection, list_unobserved_injections, select_injected_faults
+from injections import (Injection, list_unobserved_injections, remove_single_host_faults,
+                        select_injected_faults)
 from layout import Layout, Tenant, load_layout
 from packet_checker import PacketChecker
 from placement_history import PlacementHistory
 from records import read_events, read_json_lines
-from verdict import Verdict
+from verdict import Verdict, get_time_bucket
 
 
 def check_tenant(layout: Layout, tenant: Tenant, faults: list[Fault], placements: PlacementHistory,
@@ -42,19 +45,22 @@ def check_faults(observed: list[Fault], injections: list[Injection]) -> Verdict:
 
 
 def check_records(layout: Layout, record_directory: Path, log_directory: Path,
-                  injections: list[Injection]) -> Verdict:
+                  injections: list[Injection], clients: list[str]) -> Verdict:
+    """Checks the records of `clients`, and needs the API calls of every client."""
     calls_by_client = {client.name: read_json_lines(record_directory / client.name / "api.jsonl")
                        for client in layout.select_machines("client")}
     all_calls = [call for calls in calls_by_client.values() for call in calls]
     observed = read_faults(log_directory)
     faults = select_injected_faults(observed, injections)
     verdict = check_faults(observed, injections)
+    blocking_faults = select_injected_faults(observed,
+                                             remove_single_host_faults(layout, injections))
     with ProcessPoolExecutor(len(layout.tenants)) as pool:
-        tasks = [pool.submit(check_tenant, layout, tenant, faults,
+        tasks = [pool.submit(check_tenant, layout, tenant, blocking_faults,
                              PlacementHistory(tenant, all_calls), record_directory / tenant.client)
-                 for tenant in layout.tenants]
-        for client, calls in calls_by_client.items():
-            checker = ApiChecker(layout, client, calls, faults)
+                 for tenant in layout.tenants if tenant.client in clients]
+        for client in clients:
+            checker = ApiChecker(layout, client, calls_by_client[client], faults)
             checker.check_calls([call for name, other_calls in calls_by_client.items()
                                  if name != client for call in other_calls])
             verdict.merge(checker.verdict)
@@ -63,16 +69,32 @@ def check_records(layout: Layout, record_directory: Path, log_directory: Path,
     return verdict
 
 
+def print_timeline(verdict: Verdict, injections: list[Injection]) -> None:
+    """Prints the raw losses and the worst delay from just before each fault to the next."""
+    starts = [get_time_bucket(injection.start - 0.2) for injection in injections]
+    rows = [(Counter(), Counter()) for _ in range(len(injections) + 1)]
+    for (bucket, tenant), count in verdict.losses.items():
+        rows[bisect.bisect_right(starts, bucket)][0][tenant] += count
+    for (bucket, tenant), delay_s in verdict.worst_delays_s.items():
+        delays_ms = rows[bisect.bisect_right(starts, bucket)][1]
+        delays_ms[tenant] = max(delays_ms[tenant], round(delay_s * 1000))
+    for fault, (losses, delays_ms) in zip([{}, *map(vars, injections)], rows):
+        print("timeline:", json.dumps({**fault, "lost": losses, "worst_delay_ms": delays_ms}))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("layout", type=Path)
     parser.add_argument("record_directory", type=Path, help="holds one directory for each client")
-    parser.add_argument("log_directory", type=Path, help="holds every machine's fault log")
-    parser.add_argument("injections", type=Path, help="the injector's record, as JSON lines")
+    parser.add_argument("log_directory", type=Path, help="holds every machine's logs")
+    parser.add_argument("clients", nargs="+", help="the clients whose records to check")
     arguments = parser.parse_args()
+    injections = sorted((Injection(**entry)
+                         for path in arguments.log_directory.rglob("*.injections.jsonl")
+                         for entry in read_json_lines(path)), key=lambda fault: fault.start)
     verdict = check_records(load_layout(arguments.layout), arguments.record_directory,
-                            arguments.log_directory,
-                            [Injection(**entry) for entry in read_json_lines(arguments.injections)])
+                            arguments.log_directory, injections, arguments.clients)
+    print_timeline(verdict, injections)
     print("counts:", json.dumps(verdict.counts, sort_keys=True))
     print("violations:", json.dumps(verdict.violations, sort_keys=True))
     print(*verdict.examples, sep="\n")

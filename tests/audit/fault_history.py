@@ -1,16 +1,21 @@
 """The logged faults, and the losses and delays that they can account for."""
 import bisect
+import itertools
 import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from layout import Layout, Tenant
 from placement_history import PlacementHistory
+from records import INSIDE, OUTSIDE, Event
 
 # Covers the clock offset between machines and the monitor's heartbeat interval.
 TIME_TOLERANCE_S = 0.15
 # A silence that a pause or crash covers, to within this time, is not a partition.
 SILENCE_TOLERANCE_S = 0.5
+# A client resumes at most this long after a gateway's restart, or after its other faults.
+RESTART_TIMEOUT_S = 5
+TAKEOVER_TIMEOUT_S = 0.5
 
 
 @dataclass(frozen=True)
@@ -84,9 +89,30 @@ class TenantFaults:
             | {tenant.client}]
         self._undisturbed = list_undisturbed_intervals(self._faults)
 
-    def find_gateway_crashes(self) -> list[Fault]:
-        return [fault for fault in self._faults
-                if fault.kind == "crash" and fault.machine in self._tenant.gateways]
+    def list_fault_windows(self, activations: list[Event]) -> list[tuple[float, float]]:
+        """A window lasts from a fault of the gateway in use until the client uses one again.
+
+        Without a standby only a crash opens one. `activations` are the CONNECTED events.
+        """
+        windows = []
+        for side, fault in itertools.product((INSIDE, OUTSIDE), self._faults):
+            gateways = self._tenant.list_gateways(side)
+            events = [event for event in activations if event.side == side]
+            # The source of a move still holds packets just after the client has left it.
+            earlier = [event.flow for event in events
+                       if event.time < fault.start - TIME_TOLERANCE_S]
+            indexes = (earlier[-1:] or [0]) + [
+                event.flow for event in events if 0 <= fault.start - event.time <= TIME_TOLERANCE_S]
+            if not fault.list_machines() & {gateways[index] for index in indexes}:
+                continue
+            resumed_at = min((event.time for event in events if event.time > fault.start),
+                             default=math.inf)
+            if fault.kind == "crash":
+                is_resumed = resumed_at < fault.end + RESTART_TIMEOUT_S
+                windows.append((fault.start, resumed_at if is_resumed else fault.end))
+            elif len(gateways) > 1 and resumed_at < fault.end + TAKEOVER_TIMEOUT_S:
+                windows.append((fault.start, resumed_at))
+        return windows
 
     def measure_undisturbed_time(self, start: float, end: float) -> float:
         """The longest part of the interval without a fault on the data path.

@@ -1,7 +1,7 @@
 """The description of an audited cluster: its machines, and the tenants that the clients drive."""
 import json
 import socket
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 SERVICE = ("192.0.2.10", 53)
@@ -37,6 +37,19 @@ class Tenant:
     # The switches to which the client moves the tenant's vswitches, or none for no moves.
     targets: list[str]
     site_diversity: bool = False
+    # Of both attachments: stream, tap or vxlan.
+    kind: str = "stream"
+    # The further gateways of each attachment.
+    standbys: list[list[str]] = field(default_factory=lambda: [[], []])
+    # Multiplies the layout's packet rate.
+    rate_factor: int = 1
+    has_live_updates: bool = False
+
+    def list_gateways(self, side: int) -> list[str]:
+        return [self.gateways[side], *self.standbys[side]]
+
+    def list_all_gateways(self) -> list[str]:
+        return self.list_gateways(0) + self.list_gateways(1)
 
 
 @dataclass
@@ -47,6 +60,8 @@ class Layout:
     # The machines that each client drains in turn.
     drains: dict[str, list[str]]
     switch_arguments: list[str]
+    # The site that a client consolidates, spreads and rebalances in turn.
+    consolidations: dict[str, str] = field(default_factory=dict)
 
     def select_machines(self, role: str) -> list[Machine]:
         return [machine for machine in self.machines.values() if machine.role == role]
@@ -57,6 +72,27 @@ def load_layout(path: Path) -> Layout:
     document["machines"] = {entry["name"]: Machine(**entry) for entry in document["machines"]}
     document["tenants"] = [Tenant(**entry) for entry in document["tenants"]]
     return Layout(**document)
+
+
+def get_tap_name(tenant: Tenant, side: int) -> str:
+    return f"audit{tenant.ports[side]}"
+
+
+def get_vxlan_remote_port(tenant: Tenant, side: int) -> int:
+    return tenant.ports[side] + 1000
+
+
+def build_attachment_spec(layout: Layout, tenant: Tenant, side: int) -> dict:
+    gateways, port = tenant.list_gateways(side), tenant.ports[side]
+    client, gateway = (socket.gethostbyname(layout.machines[name].address)
+                       for name in (tenant.client, gateways[0]))
+    if tenant.standbys[side]:
+        return {"gateways": gateways, "stream": {"listen": f"0.0.0.0:{port}", "peers": [client]}}
+    settings = {"stream": {"listen": f"{gateway}:{port}", "peers": [client]},
+                "tap": {"name": get_tap_name(tenant, side)},
+                "vxlan": {"vni": port, "listen": f"{gateway}:{port}", "mtu": 1500,
+                          "remote": f"{client}:{get_vxlan_remote_port(tenant, side)}"}}
+    return {"gateway": gateways[0], tenant.kind: settings[tenant.kind]}
 
 
 def build_slice_spec(layout: Layout, tenant: Tenant) -> dict:
@@ -77,12 +113,8 @@ def build_slice_spec(layout: Layout, tenant: Tenant) -> dict:
     return {
         "name": tenant.name,
         "site_diversity": tenant.site_diversity,
-        "attachments": [
-            {"name": name, "gateway": gateway,
-             "stream": {"listen": f"{socket.gethostbyname(layout.machines[gateway].address)}:"
-                                  f"{port}",
-                        "peers": [socket.gethostbyname(layout.machines[tenant.client].address)]}}
-            for name, gateway, port in zip(("clients", "servers"), tenant.gateways, tenant.ports)],
+        "attachments": [{"name": name, **build_attachment_spec(layout, tenant, side)}
+                        for side, name in enumerate(("clients", "servers"))],
         "vswitches": [{"name": name, "functions": [function]}
                       for name, function in zip(VSWITCHES, functions)],
         "links": [{"from": start, "to": end} for start, end in zip(ends[::2], ends[1::2])],

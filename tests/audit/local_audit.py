@@ -115,7 +115,7 @@ class LocalAudit:
         assert client.wait(TIMEOUT_S) == 0
         self.kill_all()
         verdict = check_records(self.layout, self.directory / "record", self.directory,
-                                self.injections)
+                                self.injections, ["client"])
         print(verdict.counts, verdict.violations)
         # A delay is a matter of speed, which a shared machine cannot promise.
         del verdict.violations["delayed"]

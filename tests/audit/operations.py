@@ -1,11 +1,12 @@
-"""The clients' control workload: moves, cancellations, drains and reads."""
+"""The clients' API workload: moves, cancellations, drains, consolidations, updates and reads."""
+import itertools
 import random
 import threading
 import time
 import uuid
 
 from api_client import ApiClient
-from layout import VSWITCHES, Tenant
+from layout import VSWITCHES, Layout, Tenant, build_slice_spec
 
 OPERATION_TIMEOUT_S = 400
 # An operation is read again this many operations later, to show that the store has kept it.
@@ -52,6 +53,23 @@ def run_drains(api: ApiClient, machines: list[str], stop: threading.Event) -> No
         selector = {"machine": generator.choice(machines)}
         run_operation(api, {"drain": {"of": selector}})
         run_operation(api, {"uncordon": selector})
+
+
+def run_consolidations(api: ApiClient, site: str | None, stop: threading.Event) -> None:
+    kinds = itertools.cycle(["consolidate", "spread", "rebalance"])
+    while site and not stop.wait(8):
+        run_operation(api, {next(kinds): {"site": site}})
+
+
+def run_updates(api: ApiClient, layout: Layout, tenant: Tenant, stop: threading.Event) -> None:
+    """Each update replaces a firewall rule that matches none of the tenant's packets."""
+    ports = itertools.count(10_000)
+    while tenant.has_live_updates and not stop.wait(1):
+        spec = build_slice_spec(layout, tenant)
+        spec["vswitches"][0]["functions"][0]["firewall"]["rules"].insert(
+            0, {"action": "ACTION_DROP", "from": "inside", "protocol": "udp",
+                "destination_ports": [str(next(ports))]})
+        api.call_any("PUT", f"/slices/{tenant.name}", spec)
 
 
 def poll_slices(api: ApiClient, controller: str, stop: threading.Event) -> None:

@@ -21,7 +21,7 @@ class OutcomeChecker:
     def __init__(self, layout: Layout, calls: list[dict], other_calls: list[dict],
                  faults: list[Fault]):
         self.verdict = Verdict()
-        self._gateways = {tenant.name: tenant.gateways for tenant in layout.tenants}
+        self._gateways = {tenant.name: tenant.list_all_gateways() for tenant in layout.tenants}
         self._calls = calls
         self._faults = faults
         self._reads = sorted((call for call in calls if "slices" in call["reply"]),
@@ -37,11 +37,15 @@ class OutcomeChecker:
         view = final_call["reply"]
         for move in view["moves"]:
             name = "moves" if move["source"] != move["target"] else "moves_keeping_primary"
+            name = "attachment_moves" if move.get("is_attachment") else name
             self.verdict.counts[f"{name}_{move['state'][6:].lower()}"] += 1
             if move["state"] not in ENDED_MOVE_STATES:
                 self.verdict.add_violation("move_outlives_operation", str(view)[:900])
             # The controller's clock may be behind the client's.
             start = min(start, move["started_at_s"] or start)
+        for kind in view["request"].keys() & {"consolidate", "spread", "rebalance"}:
+            self.verdict.counts[f"{kind}_{view['state'][6:].lower()}"] += 1
+            self.verdict.counts[f"{kind}_moves"] += len(view["moves"])
         index = bisect.bisect_right(self._read_starts, final_call["end"])
         if index == len(self._reads):
             return

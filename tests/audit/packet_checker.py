@@ -10,7 +10,7 @@ from layout import BACKENDS, NAT_POOL, SERVICE, Tenant
 from records import (CONNECTED, INSIDE, RECEIVED, RECEIVED_CORRUPT, SENT, SENT_UNSOLICITED, Event,
                      encode_endpoint)
 from tcp_endpoint import ACK
-from verdict import Verdict
+from verdict import Verdict, get_time_bucket
 
 MAX_UNDISTURBED_DELAY_S = 2.0
 BACKEND_ENDPOINTS = {encode_endpoint(*backend) for backend in BACKENDS}
@@ -36,7 +36,7 @@ class PacketChecker:
         self._connected_flows: set[int] = set()
         # By sending side: (sequence, time) of each arrival that raised the highest sequence.
         self._arrivals: tuple[list, list] = ([], [])
-        self._connection_times: list[float] = []
+        self._activations: list[Event] = []
 
     def _report(self, rule: str, description: str) -> None:
         self.verdict.add_violation(rule, f"{self._tenant.name}: {description}")
@@ -52,7 +52,7 @@ class PacketChecker:
             elif event.kind == RECEIVED_CORRUPT:
                 self._report("corrupt", str(event))
             elif event.kind == CONNECTED:
-                self._connection_times.append(event.time)
+                self._activations.append(event)
         self._check_losses()
         self.verdict.counts.update(
             packets_delivered=len(self._delivered), flows=len(self._translations),
@@ -83,6 +83,7 @@ class PacketChecker:
         arrivals = self._arrivals[sent.side]
         if not arrivals or event.sequence > arrivals[-1][0]:
             arrivals.append((event.sequence, event.time))
+        self.verdict.record_delay(self._tenant.name, sent.time, event.time - sent.time)
         self._check_delay(sent, event.time)
         self._check_translation(event)
 
@@ -110,19 +111,18 @@ class PacketChecker:
             self._report("translation_changed", f"{event}: expected {expected}")
 
     def _check_losses(self) -> None:
-        # An attachment is down from its gateway's crash until the client has connected again.
-        outages = [(crash.start, max((time for time in self._connection_times
-                                      if crash.start < time < crash.end + 5), default=crash.end))
-                   for crash in self._faults.find_gateway_crashes()]
+        windows = self._faults.list_fault_windows(self._activations)
         for sent in self._sent.values():
             if sent.kind != SENT or sent.sequence in self._delivered:
                 continue
+            self.verdict.counts["packets_lost_before_exemptions"] += 1
+            self.verdict.losses[get_time_bucket(sent.time), self._tenant.name] += 1
             arrivals = self._arrivals[sent.side]
             index = bisect.bisect_right(arrivals, (sent.sequence, math.inf))
             overtaken_at = arrivals[index][1] if index < len(arrivals) else math.inf
-            if crash_times := [start for start, end in outages
+            if crash_times := [start for start, end in windows
                                if start <= overtaken_at and sent.time <= end]:
-                self.verdict.counts["packets_lost_in_gateway_crash"] += 1
+                self.verdict.counts["packets_lost_in_fault_windows"] += 1
                 self._check_delay(sent, min(crash_times))
             else:
                 self._report("lost", f"{sent}, overtaken at {overtaken_at:.3f}")

@@ -16,7 +16,7 @@ def list_moves(calls: list[dict]) -> list[dict]:
 
 class PlacementHistory:
     def __init__(self, tenant: Tenant, calls: list[dict]):
-        self._gateways = set(tenant.gateways)
+        self._gateways = set(tenant.list_all_gateways())
         self._moves = [move for move in list_moves(calls)
                        if move["slice"] == tenant.name and move["started_at_s"]]
         # (start, end, vswitches) of each read, in order of completion.

@@ -21,7 +21,8 @@ class Segment(NamedTuple):
 class Event(NamedTuple):
     """`side` is the attachment. `tenant`, `flow` and `sequence` are those of the payload.
 
-    `tcp_flags` is 0 in a UDP frame.
+    `tcp_flags` is 0 in a UDP frame. CONNECTED means that the client begins to use a gateway, and
+    has its index in `flow`.
     """
     kind: int
     side: int

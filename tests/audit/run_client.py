@@ -9,9 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from api_client import ApiClient
-from layout import Layout, Tenant, build_slice_spec, load_layout
-from operations import poll_slices, run_drains, run_moves
-from records import JsonLog
+from layout import Layout, Tenant, build_slice_spec, get_tap_name, load_layout
+from operations import poll_slices, run_consolidations, run_drains, run_moves, run_updates
+from ports import create_tap_device
+from records import INSIDE, OUTSIDE, JsonLog
 from tenant_traffic import TenantTraffic
 
 SETUP_TIMEOUT_S = 120
@@ -25,6 +26,9 @@ def create_slices(api: ApiClient, layout: Layout, tenants: list[Tenant]) -> None
             raise TimeoutError(f"fewer than {switch_count} switches after {SETUP_TIMEOUT_S} s")
         time.sleep(0.1)
     for tenant in tenants:
+        if tenant.kind == "tap":
+            for side in (INSIDE, OUTSIDE):
+                create_tap_device(get_tap_name(tenant, side))
         spec = build_slice_spec(layout, tenant)
         # The replica that answers may not yet have a connection from every switch.
         while (answer := api.call_any("PUT", f"/slices/{tenant.name}", spec))[0] >= 400:
@@ -68,9 +72,13 @@ def main() -> None:
     for process in processes:
         process.start()
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})
-    with ThreadPoolExecutor(len(tenants) + len(api.controllers) + 1) as pool:
+    with ThreadPoolExecutor(2 * len(tenants) + len(api.controllers) + 2) as pool:
         tasks = [pool.submit(run_moves, api, tenant, stop_operations) for tenant in tenants]
         tasks += [pool.submit(poll_slices, api, name, stop_operations) for name in api.controllers]
+        tasks += [pool.submit(run_updates, api, layout, tenant, stop_operations)
+                  for tenant in tenants]
+        tasks.append(pool.submit(run_consolidations, api, layout.consolidations.get(arguments.name),
+                                 stop_operations))
         tasks.append(
             pool.submit(run_drains, api, layout.drains.get(arguments.name, []), stop_operations))
         signal.sigwait({signal.SIGTERM})

@@ -27,8 +27,17 @@ def build_command(layout: Layout, machine: Machine, data_directory: Path) -> lis
             *(["--gateway"] if machine.role == "gateway" else []), *layout.switch_arguments]
 
 
+def corrupt_store(data_directory: Path) -> None:
+    """Overwrites bytes in the first pages of etcd's logs and databases."""
+    for path in [*data_directory.rglob("*.wal"), *data_directory.rglob("db")]:
+        with path.open("r+b") as file:
+            for offset in range(10_000, min(path.stat().st_size, 1 << 20), 50_000):
+                file.seek(offset)
+                file.write(b"\xa5" * 64)
+
+
 def prepare_disk(disk: str, data_directory: Path, saved_directory: Path) -> str:
-    """Makes the disk current, empty, or old: as the last crash before this one left it.
+    """Makes the disk current, corrupt, empty, or old: as the previous crash left it.
 
     Returns the resulting kind, which is empty if no old disk was saved.
     """
@@ -38,7 +47,9 @@ def prepare_disk(disk: str, data_directory: Path, saved_directory: Path) -> str:
         saved_directory.rename(previous_directory)
     if data_directory.exists():
         shutil.copytree(data_directory, saved_directory)
-    if disk == "current":
+    if disk == "corrupt":
+        corrupt_store(data_directory)
+    if disk in ("current", "corrupt"):
         return disk
     shutil.rmtree(data_directory)
     if disk == "old" and previous_directory.exists():
@@ -55,7 +66,7 @@ def main() -> None:
     parser.add_argument("name", help="the machine in the layout")
     parser.add_argument("data_directory", type=Path)
     parser.add_argument("log_directory", type=Path)
-    parser.add_argument("--disk", choices=["current", "old", "empty"], default="current",
+    parser.add_argument("--disk", choices=["current", "old", "empty", "corrupt"], default="current",
                         help="the state in which a controller finds its data directory")
     parser.add_argument("--saved-disks", type=Path, required=True,
                         help="a directory for old disks that keeps unsynchronized writes")

@@ -1,14 +1,15 @@
-"""Drives both stream attachments of one tenant, and records every frame sent and received."""
+"""Drives both attachments of one tenant, and records every frame sent and received."""
 import random
 import select
-import socket
 import time
 from collections import deque
+from functools import partial
 from multiprocessing.synchronize import Event as Flag
 from pathlib import Path
 
 from frames import PAYLOAD_OFFSETS, TCP, build_frame, parse_frame
 from layout import SERVICE, Layout, Tenant
+from ports import DatagramPort, StreamPort
 from records import (CONNECTED, EVENT_FORMAT, INSIDE, OUTSIDE, RECEIVED, SENT, SENT_UNSOLICITED,
                      Event, encode_endpoint)
 from tcp_endpoint import TcpEndpoint
@@ -28,19 +29,15 @@ UNSOLICITED_SOURCE = encode_endpoint("198.51.100.99", 999)
 
 class TenantTraffic:
     def __init__(self, layout: Layout, tenant: Tenant, path: Path):
-        self._source_address = (layout.machines[tenant.client].address, 0)
+        self._layout = layout
         self._tenant = tenant
-        self._addresses = [(layout.machines[gateway].address, port)
-                           for gateway, port in zip(tenant.gateways, tenant.ports)]
-        self._packets_per_tick = round(layout.packets_per_s * TICK_S)
+        self._packets_per_tick = round(layout.packets_per_s * tenant.rate_factor * TICK_S)
         self._file = path.open("wb")
         self._random = random.Random(tenant.number)
-        self._sockets: dict[int, socket.socket] = {}
-        self._input = [bytearray(), bytearray()]
-        # (side, arrival time, records). Verification is slower than the product's delivery of a
+        self._ports: list[StreamPort | DatagramPort] = []
+        # (frame, side, arrival time). Verification is slower than the product's delivery of a
         # backlog, so it must not delay reading.
-        self._unverified: deque[tuple[int, float, bytearray]] = deque()
-        self._output = [bytearray(), bytearray()]
+        self._unverified: deque[tuple[bytes, int, float]] = deque()
         self._sequence = 0
         self._flow_count = 0
         # The first frame of each flow that reached the outside, which replies are addressed by.
@@ -54,12 +51,15 @@ class TenantTraffic:
 
     def run(self, stop: Flag) -> None:
         """Sends until `stop` is set, then probes the state of every flow with a reply."""
-        while len(self._sockets) < 2:
+        self._ports = [
+            StreamPort(self._layout, self._tenant, side, partial(self._record_activation, side))
+            if self._tenant.kind == "stream" else DatagramPort(self._layout, self._tenant, side)
+            for side in (INSIDE, OUTSIDE)]
+        while not all(port.is_ready for port in self._ports):
             self._exchange_frames(0.5)
         while not stop.is_set():
-            if len(self._sockets) == 2:
-                for _ in range(self._packets_per_tick):
-                    self._send_random_frame()
+            for _ in range(self._packets_per_tick):
+                self._send_random_frame()
             self._exchange_frames(TICK_S)
         self._send_request(0)
         self._wait_for_last_frames()
@@ -77,7 +77,7 @@ class TenantTraffic:
 
     def _send_random_frame(self) -> None:
         draw = self._random.random()
-        if draw < 0.04 or not self._established:
+        if draw < 0.04 / self._tenant.rate_factor or not self._established:
             self._flow_count += 1
             self._send_request(self._flow_count - 1)
             return
@@ -85,7 +85,7 @@ class TenantTraffic:
         is_hot = self._random.random() < 0.6
         request = self._random.choice(
             self._established[:HOT_FLOW_COUNT] if is_hot else self._established)
-        if draw < 0.05:
+        if draw < 0.05 / self._tenant.rate_factor:
             self._send(SENT_UNSOLICITED, OUTSIDE, request.flow, UNSOLICITED_SOURCE, request.source)
         elif draw < 0.5:
             self._send_request(request.flow)
@@ -102,13 +102,15 @@ class TenantTraffic:
     def _send(self, kind: int, side: int, flow: int, source: int, destination: int) -> None:
         self._sequence += 1
         length = self._random.choice(FRAME_LENGTHS)
-        is_tcp = kind == SENT and flow % TCP_FLOW_INTERVAL == TCP_FLOW_INTERVAL - 1
+        # A TAP attachment merges TCP segments, which then match no sent frame.
+        is_tcp = (kind == SENT and flow % TCP_FLOW_INTERVAL == TCP_FLOW_INTERVAL - 1
+                  and self._tenant.kind != "tap")
         segment = (self._get_tcp_endpoint(flow, side).build_segment(length - PAYLOAD_OFFSETS[TCP])
                    if is_tcp else ())
         event = Event(kind, side, time.time(), self._tenant.number, flow, self._sequence, source,
                       destination, length, *segment)
         self._record(event)
-        self._output[side] += event.length.to_bytes(4, "big") + build_frame(event)
+        self._ports[side].send_frame(build_frame(event))
         if kind == SENT:
             self._last_sent[side] = self._sequence
 
@@ -120,62 +122,26 @@ class TenantTraffic:
     def _record(self, event: Event) -> None:
         self._file.write(EVENT_FORMAT.pack(*event))
 
+    def _record_activation(self, side: int, gateway_index: int) -> None:
+        self._record(Event(CONNECTED, side, time.time(), flow=gateway_index))
+
     def _exchange_frames(self, duration_s: float) -> None:
         deadline = time.monotonic() + duration_s
-        for side in {INSIDE, OUTSIDE} - self._sockets.keys():
-            self._connect(side)
         while (remaining_s := deadline - time.monotonic()) > 0:
-            writers = [stream for side, stream in self._sockets.items() if self._output[side]]
-            readable, writable, _ = select.select(self._sockets.values(), writers, [],
-                                                  0 if self._unverified else remaining_s)
-            for side, stream in list(self._sockets.items()):
-                try:
-                    if stream in readable:
-                        self._receive(side)
-                    if stream in writable:
-                        del self._output[side][:stream.send(self._output[side])]
-                except OSError:
-                    self._sockets.pop(side).close()
+            inside, outside = (port.prepare_poll() for port in self._ports)
+            readable, writable, _ = select.select(inside[0] + outside[0], inside[1] + outside[1],
+                                                  [], 0 if self._unverified else remaining_s)
+            for side, port in enumerate(self._ports):
+                frames, now = port.exchange_frames(readable, writable), time.time()
+                self._unverified.extend((frame, side, now) for frame in frames)
             self._verify_frames()
-
-    def _connect(self, side: int) -> None:
-        try:
-            stream = socket.create_connection(self._addresses[side], timeout=0.5,
-                                              source_address=self._source_address)
-        except OSError:
-            return
-        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        stream.setblocking(False)
-        self._sockets[side] = stream
-        self._input[side].clear()
-        self._output[side].clear()
-        self._record(Event(CONNECTED, side, time.time()))
-
-    def _receive(self, side: int) -> None:
-        data = self._sockets[side].recv(1 << 18)
-        if not data:
-            raise ConnectionResetError(f"the gateway closed the attachment on side {side}")
-        now = time.time()
-        buffer = self._input[side]
-        buffer += data
-        whole_length = 0
-        while (end := whole_length + 4 + int.from_bytes(buffer[whole_length:whole_length + 4],
-                                                        "big")) <= len(buffer):
-            whole_length = end
-        if whole_length:
-            self._unverified.append((side, now, buffer[:whole_length]))
-            del buffer[:whole_length]
 
     def _verify_frames(self) -> None:
         for _ in range(FRAMES_PER_POLL):
             if not self._unverified:
                 return
-            side, arrival_time, records = self._unverified[0]
-            end = 4 + int.from_bytes(records[:4], "big")
-            event = parse_frame(bytes(records[4:end]), side, arrival_time)
-            del records[:end]
-            if not records:
-                self._unverified.popleft()
+            frame, side, arrival_time = self._unverified.popleft()
+            event = parse_frame(frame, side, arrival_time)
             self._record(event)
             if event.kind != RECEIVED:
                 continue

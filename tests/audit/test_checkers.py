@@ -1,16 +1,18 @@
 """Each rule rejects a modified record, and accepts the record from which it was made."""
+from dataclasses import replace
+
 import pytest
 
 from api_checker import ApiChecker
 from check_audit import check_faults
 from fault_history import Fault, TenantFaults, count_faults, remove_implied_silences
 from frames import build_frame, parse_frame
-from injections import Injection, select_injected_faults
+from injections import Injection, remove_single_host_faults, select_injected_faults
 from layout import BACKENDS, NAT_POOL, SERVICE, VSWITCHES, Layout, Machine, Tenant
 from packet_checker import PacketChecker
 from placement_history import PlacementHistory
-from records import (INSIDE, OUTSIDE, RECEIVED, RECEIVED_CORRUPT, SENT, SENT_UNSOLICITED, Event,
-                     encode_endpoint)
+from records import (CONNECTED, INSIDE, OUTSIDE, RECEIVED, RECEIVED_CORRUPT, SENT,
+                     SENT_UNSOLICITED, Event, encode_endpoint)
 from run_machine import prepare_disk
 from tcp_endpoint import ACK
 
@@ -69,11 +71,11 @@ def make_flows(**changes):
         {**entry, "vswitch": "balancer", "source": NAT_POOL[0], "source_port": 40000}]
 
 
-def find_packet_violations(events, flows=None, faults=()):
+def find_packet_violations(events, flows=None, faults=(), tenant=TENANT):
     """The API shows a failover from s1 to s2 between times 10 and 16."""
     calls = [make_read(10), make_read(16, primary="s2", backups=["s1", "s3"], term="2")]
-    checker = PacketChecker(TENANT, TenantFaults(LAYOUT, TENANT, list(faults),
-                                                 PlacementHistory(TENANT, calls)))
+    checker = PacketChecker(tenant, TenantFaults(LAYOUT, tenant, list(faults),
+                                                 PlacementHistory(tenant, calls)))
     checker.check_events(events)
     checker.check_flows(make_flows() if flows is None else flows)
     return set(checker.verdict.violations)
@@ -86,8 +88,8 @@ def find_loss_violations(faults):
     return find_packet_violations(events, faults=faults)
 
 
-def find_api_violations(calls, faults=(), other_calls=()):
-    checker = ApiChecker(LAYOUT, "client", [make_read(1), *calls], list(faults))
+def find_api_violations(calls, faults=(), other_calls=(), layout=LAYOUT):
+    checker = ApiChecker(layout, "client", [make_read(1), *calls], list(faults))
     checker.check_calls(list(other_calls))
     return set(checker.verdict.violations)
 
@@ -152,6 +154,39 @@ def test_only_a_crash_of_its_gateway_exempts_the_loss_of_a_packet(fault, is_caus
     assert find_loss_violations([fault]) == (set() if is_cause else {"lost"})
 
 
+@pytest.mark.parametrize("faults, takeover_time, is_cause", [
+    ([Fault("pause", "gw", 11.9, 13)], 12.1, True),
+    ([Fault("pause", "gw", 11.8, 13)], 11.9, False),
+    ([Fault("crash", "gw", 11.8, 13)], 11.9, False),
+    ([Fault("pause", "gw", 11.9, 13)], 14, False),
+    ([Fault("crash", "standby", 11.9, 13)], 14, False),
+    ([], 12.1, False),
+])
+def test_a_takeover_exempts_only_the_losses_since_a_fault_of_the_active_gateway(
+        faults, takeover_time, is_cause):
+    events = [*make_events(), Event(CONNECTED, INSIDE, takeover_time, flow=1)]
+    del events[3]
+    tenant = replace(TENANT, gateways=["gw", "other"], standbys=[["standby"], []])
+    assert find_packet_violations(events, faults=faults, tenant=tenant) == (
+        set() if is_cause else {"lost"})
+
+
+def test_a_fault_of_one_host_exempts_no_delay():
+    single = Injection("pause", ["s1"], 0, 3)
+    others = [Injection("pause", ["gw"], 4, 7), Injection("partition", ["s1", "s2"], 8, 9),
+              Injection("crash", ["s1"], 10, 12), Injection("pause", ["s2"], 11, 12)]
+    assert remove_single_host_faults(LAYOUT, [single, *others]) == others
+
+
+@pytest.mark.parametrize("generation, violations", [
+    ("1", {"stale_read"}), ("2", set()), ("3", {"configuration_changed"})])
+def test_the_generation_follows_the_live_updates(generation, violations):
+    updates = [{**make_call(time, {"slice": {"generation": number}}), "path": "/slices/acme"}
+               for time, number in [(0, "1"), (2, "2")]]
+    layout = replace(LAYOUT, tenants=[replace(TENANT, has_live_updates=True)])
+    assert find_api_violations([*updates, make_read(3, generation)], layout=layout) == violations
+
+
 @pytest.mark.parametrize("faults, violations", [
     ([Fault("pause", "s1", 15, 17)], set()),
     ([Fault("pause", "s1", 16.2, 16.5)], set()),
@@ -182,6 +217,8 @@ def test_a_later_crash_does_not_exempt_a_stalled_link():
     (Fault("silence", "gw", 12.0, 13, "s1"),
      Injection("partition", ["s1"], 12, 13, "incoming"), False),
     (Fault("silence", "gw", 12.0, 16, "s1"), Injection("partition", ["s1"], 15, 16), False),
+    (Fault("silence", "gw", 12.0, 13, "s1"),
+     Injection("partition", ["s1"], 12, 13, peers=["s2"]), False),
     (Fault("pause", "s1", 12.0, 13), Injection("pause", ["s1"], 12, 13), True),
     (Fault("pause", "s1", 12.0, 13), Injection("pause", ["s2"], 12, 13), False),
 ])
