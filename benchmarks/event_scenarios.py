@@ -16,6 +16,9 @@ class ReportFigure:
     scale: float = 1e-3
 
     def compute_value(self, report: dict[str, Any]) -> float:
+        # The lab omits this group if nothing moved.
+        report = {"moves": {"committed": 0, "unrequested": 0}} | report
+
         def read_field(path: str) -> float:
             group, field = path.split(".")
             return float(report[group][field])
