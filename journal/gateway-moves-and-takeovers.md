@@ -44,14 +44,15 @@ costs addresses and avoids a decision shared between slices.
 | Someone tells a restarted gateway that it is the location. | Simulator seed 14: a target crashed 12 ms after its handoff and returned in 5 ms, so nobody suspected it. | Every gateway compares locations with the primary each second. |
 | One second without fetched bytes means a lost source. | Seed 23 lost 10 packets in a series of short partitions. | Only an unreachable or empty source counts. |
 | The active gateway's evidence suffices for a recovery without a majority. | Reading the code, then a scripted partition: the backups served through a standby while the controller recovered the old primary. | Every standby must enforce the fence, and a restarted one refutes the proof. The controller replaces a restarted standby only while the primary reports a majority; an outdated report leaves a gap that no test covers. |
+| A target may announce the address until its source's requests time out. | Seed 294: it drew traffic from the gateway that had meanwhile taken over. | It asks the primary for the location every 10 ms, and any later view ends the announcement. |
 | A lease of 50 ms plus two round trips can always be renewed. | Reading the code: that round trip is the minimum, without queueing. | The gateway asks for twice what its last renewal took. |
 
 ## Results
 
 | Run | Result |
 |---|---|
-| `ci/gateway-drain.yaml` | 33 moves, 0 of 102,319 packets lost; worst excess delay 23 ms against 18 ms without a move; safe to stop in 0.46 s |
-| `ci/gateway-crash.yaml` | Outage 175 ms, above the target of 100 ms; 774 of 94,853 packets lost, none duplicated or reordered |
+| `ci/gateway-drain.yaml` | 33 moves, 0 of 102,319 packets lost; worst excess delay 23 ms against 18 ms without a move; safe to stop in 0.46 s. Four more runs lost nothing. |
+| `ci/gateway-crash.yaml` | Outages of 175, 111, 151, 123 and 95 ms in five runs, against a target of 100 ms; 457 to 774 packets lost, none duplicated or reordered |
 | The same faults in the simulator | The standby is active within 100 ms |
 | Linux hosts, 100 moves, gratuitous ARP | About 29,000 packets; no difference between the captures during the moves; 36 s |
 | The same with FRR | About 81,000 packets; no difference; 97 s, because BGP keeps the older route until its withdrawal |

@@ -92,6 +92,9 @@ void AttachmentRole::follow_location() {
   if (location.generation != attachment_.end_.generation) {
     former_link_.reset();
   }
+  if (location.view != source_view_) {
+    attraction_end_ = Time::min();
+  }
   active_watch_ = location.view.epoch != 0 ? slice_.watch_peer(location.address) : nullptr;
 }
 
@@ -136,6 +139,7 @@ void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
   slice_.local.monitor.request_proof(move_id != 0 ? get_primary() : location.address, now);
   if (message.query().should_attract() && get_attachment_view(message) == location.view) {
     attraction_end_ = now + kRouteConvergenceTime;
+    source_view_ = location.view;
     source_route_ = route;
     attracting_move_id_ = move_id;
   }
@@ -310,11 +314,14 @@ Time AttachmentRole::run_standby(Time now) {
       std::min(attraction_end_ > now ? attraction_end_ : kNever,
                former_link_ != nullptr ? former_link_->get_sender().transmit(now) : kNever);
   if (slice_.forwarding.get_location(id_).address != slice_.local.address) {
-    if (now >= next_location_check_time_) {
-      next_location_check_time_ = now + kLocationCheckInterval;
+    // An announcement must end soon after a takeover, which the source may not know of.
+    const Duration interval =
+        attraction_end_ > now ? kLeaseRenewalInterval : kLocationCheckInterval;
+    if (now >= location_check_time_ + interval) {
+      location_check_time_ = now;
       send_state({attachment_.end_.peer_id, get_primary()}, 0, now);
     }
-    return std::min(deadline, next_location_check_time_);
+    return std::min(deadline, location_check_time_ + interval);
   }
   // No later view is known, so either the target confirms the handoff or the vswitch must choose.
   if (retry_.is_due(now)) {

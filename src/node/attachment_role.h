@@ -75,7 +75,7 @@ class AttachmentRole {
   uint64_t move_id_ = 0;
   std::optional<std::pair<PortMode, View>> port_mode_;
   Time next_refresh_time_{};
-  Time next_location_check_time_ = Time::min();
+  Time location_check_time_ = Time::min();
   // Of all links that this gateway has given up.
   View accepted_view_;
   // The active gateway, if it is another.
@@ -101,6 +101,7 @@ class AttachmentRole {
 
   // As the target of a move that attracts a floating address.
   Time attraction_end_ = Time::min();
+  View source_view_;
   GatewayRoute source_route_;
   uint64_t attracting_move_id_ = 0;
   ByteVector held_records_;

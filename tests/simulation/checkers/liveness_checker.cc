@@ -47,6 +47,13 @@ LivenessChecker::LivenessChecker(Cluster& cluster, const Slice& slice,
 std::vector<LivenessChecker::Quorum> LivenessChecker::list_quorums() const {
   std::vector<Quorum> quorums{{create_mask({slice_.gateways[0]}), 1},
                               {create_mask({slice_.gateways[1]}), 1}};
+  // The source of a move still carries the egress while the tenant sends to its target.
+  for (size_t side = 0; side < 2; ++side) {
+    if (slice_.gateways[side]->get_port_mode(slice_.get_attachment_id(side)) ==
+        PortMode::kAttracting) {
+      quorums.push_back({(SwitchMask{1} << kGatewayCount) - 1, kGatewayCount});
+    }
+  }
   for (int index = 0; index < slice_.view.vswitches_size(); ++index) {
     const proto::VSwitchView& vswitch = slice_.view.vswitches(index);
     for (Switches members :
