@@ -64,10 +64,11 @@ proto::SliceKeys TestFabric::create_keys() {
 
 class TestFabric::Machine : public Host {
  public:
-  Machine(TestFabric& fabric, size_t index)
+  // The fuzz targets derive the sessions from the default `session_secret`.
+  Machine(TestFabric& fabric, size_t index, const Secret& session_secret = {})
       : node({.address = get_address(index),
               .incarnation = {static_cast<uint8_t>(index + 1)},
-              .session_secret = derive_secret(view_object(index), view_object(fabric.now_)),
+              .session_secret = session_secret,
               .machine = std::to_string(index)},
              *this, fabric.allocator_),
         fabric_(fabric),
@@ -471,7 +472,7 @@ void TestFabric::restart_gateway() {
   machines_[0]->node.poll(now_);
   proto::SavedGateway saved;
   ZINNIA_CHECK(machines_[0]->node.save_state(saved).ok());
-  auto successor = std::make_unique<Machine>(*this, 0);
+  auto successor = std::make_unique<Machine>(*this, 0, derive_secret(Secret{}, view_object(now_)));
   successor->node.restore_state(saved, now_);
   successor->inbox = std::move(machines_[0]->inbox);
   successor->deadline = now_;
