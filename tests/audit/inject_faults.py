@@ -87,7 +87,7 @@ class Injector:
         start, process = time.time(), self._processes[name]
         if unreachable:
             self._change_routes("add", unreachable, metric)
-        if fault.kind != "partition":
+        if fault.kind in ("crash", "pause"):
             os.killpg(process.pid, signal.SIGKILL if fault.kind == "crash" else signal.SIGSTOP)
         sleep_until(start + fault.end - fault.start)
         if unreachable:
