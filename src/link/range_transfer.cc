@@ -39,7 +39,7 @@ void RangeTransfers::handle_request(const RangeHeader& request, const RangeSourc
     return;
   }
   const RangeHeader header{request.stream, request.request_id, source.find_range(request.range),
-                           source.is_provisional ? 1U : 0U};
+                           source.wait_hop_count};
   if (header.range.is_empty()) {
     append_segment({slice_.get_writer(requester), MessageType::kRangeData, view_object(header)}, 0,
                    0, 0, UINT64_MAX);
@@ -92,7 +92,7 @@ void RangeClient::handle_segment(const RangeHeader& header, const Segment& segme
     return;
   }
   task_.wake();
-  is_pass_provisional_ |= header.is_provisional != 0;
+  pass_hop_count_ = std::max(pass_hop_count_, header.wait_hop_count);
   if (header.range.is_empty()) {
     next_offset_ = request_.range.end;
     download_.reset();
@@ -141,7 +141,8 @@ void RangeClient::store_records(Time now) {
 
 // A late answer must not count for the next pass, which starts again at the first hole.
 void RangeClient::finish_pass(Time now) {
-  is_exhausted_ = !std::exchange(is_pass_provisional_, false);
+  wait_hop_count_ = std::exchange(pass_hop_count_, 0);
+  is_exhausted_ = wait_hop_count_ == 0;
   next_offset_ = 0;
   download_.reset();
   request_.stream = {};

@@ -18,8 +18,9 @@ class RangeClient;
 struct RangeSource {
   std::shared_ptr<const SparseQueue> queue;
   uint64_t limit = 0;
-  // The holes of `queue` may still be filled.
-  bool is_provisional = false;
+  // Zero if the holes of `queue` will not be filled. Otherwise the length of the chain of holders,
+  // from this one on, of which each waits for the next. In a cycle it grows without limit.
+  uint64_t wait_hop_count = 0;
 
   // Returns the first part of `range` that the holder has, which may be empty.
   ByteRange find_range(ByteRange range) const;
@@ -71,6 +72,8 @@ class RangeClient {
 
   // The holder's latest answer is that it has nothing more of the holes, and expects nothing.
   bool is_exhausted() const { return is_exhausted_; }
+  // RangeSource::wait_hop_count in the latest complete pass, or zero.
+  uint64_t get_wait_hop_count() const { return wait_hop_count_; }
 
   // Returns true once after run() has stored records.
   bool take_progress() { return std::exchange(has_progress_, false); }
@@ -104,8 +107,9 @@ class RangeClient {
   RetryTimer retry_;
   // Spaces the passes over the holes.
   RetryTimer pass_retry_;
-  // An answer was provisional since `next_offset_` was last zero.
-  bool is_pass_provisional_ = false;
+  // The highest in an answer since `next_offset_` was last zero.
+  uint64_t pass_hop_count_ = 0;
+  uint64_t wait_hop_count_ = 0;
   bool is_exhausted_ = false;
   bool has_progress_ = false;
 };

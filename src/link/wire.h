@@ -237,8 +237,8 @@ struct RangeHeader {
   uint64_t request_id;
   // Record boundaries. In a request, what is needed; in data, the first part that the holder has.
   ByteRange range;
-  // In data: the holder may still obtain the bytes that it lacks.
-  uint64_t is_provisional = 0;
+  // In data: see RangeSource.
+  uint64_t wait_hop_count = 0;
 };
 
 // A log up to `position`, whose last record is of `view`. The order is that of recency.

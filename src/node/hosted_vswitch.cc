@@ -157,20 +157,22 @@ void HostedVSwitch::check_primary(Time now) {
 RangeSource HostedVSwitch::find_outputs(const RangeHeader& request, const LogPrefix& prefix) const {
   // Only the primary can tell a neighbor that its input is lost.
   const PrimaryTerm* term = replicas_.empty() ? nullptr : replicas_.back()->get_term();
-  const bool is_provisional = prefix == LogPrefix{} &&
-                              (term == nullptr || term->get_primary().may_recover_outputs(request));
+  uint64_t wait_hop_count = 0;
+  if (prefix == LogPrefix{}) {
+    wait_hop_count = term == nullptr ? 1 : term->get_primary().count_wait_hops(request);
+  }
   for (const auto& replica : replicas_) {
     // A primary that asks for its predecessor's outputs may have that predecessor on its own
     // switch.
     if (prefix == LogPrefix{} || replica->get_term() == nullptr) {
       RangeSource source = replica->get_log().find_outputs(request.stream, prefix);
       if (!source.find_range(request.range).is_empty()) {
-        source.is_provisional = is_provisional;
+        source.wait_hop_count = wait_hop_count;
         return source;
       }
     }
   }
-  return {nullptr, 0, is_provisional};
+  return {nullptr, 0, wait_hop_count};
 }
 
 // Charges the slice for the packets that a replica processes and the log that it writes or applies.

@@ -3,6 +3,12 @@
 #include "replication/record_end.h"
 
 namespace zinnia {
+namespace {
+
+// No slice has more vswitches, so a longer chain of waits is a cycle.
+constexpr uint64_t kMaxWaitHopCount = 64;
+
+}  // namespace
 
 OutputRecovery::OutputRecovery(const VSwitchContext& context, ReplicaLog& log,
                                const LinkPorts& ports, std::vector<Address> holders,
@@ -31,17 +37,17 @@ bool OutputRecovery::is_finished() const {
   return true;
 }
 
-bool OutputRecovery::may_fill_holes(const LinkStreamId& stream, ByteRange range) const {
+uint64_t OutputRecovery::count_wait_hops(const LinkStreamId& stream, ByteRange range) const {
   for (size_t port = 0; port < ports_.size(); ++port) {
     const ReplicaState::Link& link = log_.get_state().get_links()[port];
-    if (link.end.get_output_id() == stream) {
+    if (link.end.get_output_id() == stream && has_open_holes(port) &&
+        link.outputs->overlaps_hole(range)) {
       // The routers of a ring must not wait for each other without end.
-      const auto output = outputs_.find(link.serial);
-      return has_open_holes(port) && link.outputs->overlaps_hole(range) &&
-             (ports_.size() == 2 || output == outputs_.end() || output->second.wait < kGapTimeout);
+      const uint64_t hop_count = find_input_hop_count(link.serial).value_or(0);
+      return hop_count < kMaxWaitHopCount ? hop_count + 1 : 0;
     }
   }
-  return false;
+  return 0;
 }
 
 bool OutputRecovery::fills_hole(const Recipe& recipe, uint32_t link_serial) const {
@@ -147,13 +153,19 @@ Time OutputRecovery::rebuild_outputs(Time now) {
   return deadline;
 }
 
-bool OutputRecovery::may_rebuild(uint32_t link_serial) const {
-  return rebuild_time_ != kNever || std::ranges::any_of(inputs_, [&](const auto& entry) {
-           return (entry.second.is_location_stale || !entry.second.client->is_exhausted()) &&
-                  std::ranges::any_of(entry.second.recipes, [&](const Recipe& recipe) {
-                    return fills_hole(recipe, link_serial);
-                  });
-         });
+std::optional<uint64_t> OutputRecovery::find_input_hop_count(uint32_t link_serial) const {
+  if (rebuild_time_ != kNever) {
+    return 0;
+  }
+  std::optional<uint64_t> hop_count;
+  for (const auto& [serial, input] : inputs_) {
+    if ((input.is_location_stale || !input.client->is_exhausted()) &&
+        std::ranges::any_of(
+            input.recipes, [&](const Recipe& recipe) { return fills_hole(recipe, link_serial); })) {
+      hop_count = std::min(hop_count.value_or(UINT64_MAX), input.client->get_wait_hop_count());
+    }
+  }
+  return hop_count;
 }
 
 Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
@@ -174,7 +186,7 @@ Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
   has_late_outputs_ |= has_progress && sender.get_hole_state() == HoleState::kUnrebuildable;
   // The waits of the vswitches in a chain overlap.
   output.wait = has_progress ? Duration{} : output.wait + elapsed;
-  if (!has_progress && !may_rebuild(link.serial)) {
+  if (!has_progress && !find_input_hop_count(link.serial).has_value()) {
     sender.set_hole_state(output.wait < kGapTimeout ? HoleState::kUnrebuildable
                                                     : HoleState::kAbandoned);
   }

@@ -19,8 +19,8 @@ class OutputRecovery {
   // Every hole is filled, freed by its receiver, or abandoned.
   bool is_finished() const;
 
-  // Whether a hole in `range` of the output `stream` may still be filled.
-  bool may_fill_holes(const LinkStreamId& stream, ByteRange range) const;
+  // Returns RangeSource::wait_hop_count for `range` of the output `stream`.
+  uint64_t count_wait_hops(const LinkStreamId& stream, ByteRange range) const;
   // A holder has supplied a hole that could not be rebuilt, and that the log may have passed over.
   bool has_late_outputs() const { return has_late_outputs_; }
 
@@ -53,7 +53,9 @@ class OutputRecovery {
   void apply_recipe(const Recipe& recipe, const SparseQueue& input);
   Time query_sender_location(Input& input, LinkId link_id, Address sender, Time now);
   Time rebuild_outputs(Time now);
-  bool may_rebuild(uint32_t link_serial) const;
+  // The lowest wait_hop_count of the inputs that may still fill a hole of the link. Returns nullopt
+  // if there is no such input.
+  std::optional<uint64_t> find_input_hop_count(uint32_t link_serial) const;
   Time fetch_outputs(size_t port, Duration elapsed, Time now);
 
   const VSwitchContext& context_;

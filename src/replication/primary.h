@@ -61,8 +61,8 @@ class Primary {
   bool is_settled() const { return retention_.is_settled(); }
   // A predecessor may have outputs that this replica lacks.
   bool is_recovering() const { return recovery_ != nullptr; }
-  bool may_recover_outputs(const RangeHeader& request) const {
-    return recovery_ != nullptr && recovery_->may_fill_holes(request.stream, request.range);
+  uint64_t count_wait_hops(const RangeHeader& request) const {
+    return recovery_ != nullptr ? recovery_->count_wait_hops(request.stream, request.range) : 0;
   }
   bool has_backlog() const;
 

@@ -6,12 +6,6 @@
 namespace zinnia::simulation {
 namespace {
 
-void add_function(proto::VSwitchSpec& vswitch, const std::string& text) {
-  if (!google::protobuf::TextFormat::ParseFromString(text, vswitch.add_functions())) {
-    std::abort();
-  }
-}
-
 // Short enough for entries to expire during snapshots.
 double draw_short_timeout_s(Random& random) { return 0.001 + 0.2 * random.draw_fraction(); }
 
@@ -35,6 +29,12 @@ void draw_edge_functions(Random& random, proto::VSwitchSpec& vswitch) {
 }
 
 }  // namespace
+
+void add_function(proto::VSwitchSpec& vswitch, const std::string& text) {
+  if (!google::protobuf::TextFormat::ParseFromString(text, vswitch.add_functions())) {
+    std::abort();
+  }
+}
 
 proto::SliceSpec draw_slice_spec(Random& random, size_t slice_index, const ChainOptions& options) {
   proto::SliceSpec spec;

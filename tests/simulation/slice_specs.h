@@ -21,6 +21,9 @@ struct ChainOptions {
   Mobility mobility = Mobility::kFixed;
 };
 
+// `text` is a FunctionSpec in the text format of Protocol Buffers.
+void add_function(proto::VSwitchSpec& vswitch, const std::string& text);
+
 proto::SliceSpec draw_slice_spec(Random& random, size_t slice_index, const ChainOptions& options);
 
 // Gives a fixed attachment the other gateway as its standby, unless `mobility` is kFixed.

@@ -119,6 +119,63 @@ TEST(Retention, DeposedSenderCannotDeclareInputLost) {
   scenario.expect_no_loss(5s);
 }
 
+// Makes both vswitches routers with three ports, joined by a second link that carries nothing.
+void add_spare_link(proto::SliceSpec& spec) {
+  for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+    vswitch.mutable_functions()->DeleteSubrange(3, vswitch.functions_size() - 3);
+    add_function(vswitch, R"(router {
+        ports { name: "inside" } ports { name: "outside" } ports { name: "spare" }
+        routes { prefixes: "10.0.0.0/8" port: "inside" }
+        routes { prefixes: "0.0.0.0/0" port: "outside" } })");
+  }
+  proto::LinkSpec& link = *spec.add_links();
+  link.set_from("v0.spare");
+  link.set_to("v1.spare");
+}
+
+// Five packets have committed in both vswitches, and are not delivered.
+void crash_machine_of_both_primaries(Scenario& scenario) {
+  scenario.request_move({0, 5, 6}, 1);
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.run_for(100ms);
+  scenario.cut_paths(scenario.list_hosts({0}), {&scenario.get_gateway(1)}, 20ms);
+  scenario.tenants[0].tenant.send_packets(0, 5, kMaxFrameSize);
+  scenario.run_for(1ms);
+  scenario.crash_processes(scenario.list_hosts({0}));
+}
+
+TEST(Retention, RouterThatWaitsForAPausedGatewayDoesNotDeclareOutputsLost) {
+  Scenario scenario({.chain = {.vswitch_count = 2},
+                     .edit_spec = add_spare_link,
+                     .host_sites = std::vector<size_t>(8)});
+  crash_machine_of_both_primaries(scenario);
+  scenario.start_fault(create_pause(scenario.get_gateway(0)), 5s);
+  scenario.expect_no_loss(5200ms);
+}
+
+// In a routing loop, each router rebuilds its outputs from those of the other.
+TEST(Retention, RoutersThatWaitForEachOtherSkipAfterADoubleFault) {
+  const auto add_routing_loop = [](proto::SliceSpec& spec) {
+    add_spare_link(spec);
+    spec.mutable_vswitches(1)->mutable_functions(3)->mutable_router()->mutable_routes(1)->set_port(
+        "spare");
+  };
+  Scenario scenario({.chain = {.vswitch_count = 2},
+                     .edit_spec = add_routing_loop,
+                     .host_sites = std::vector<size_t>(8)});
+  crash_machine_of_both_primaries(scenario);
+  scenario.crash_processes({&scenario.get_gateway(0)}, 100ms);
+  scenario.run_for(6s);
+  uint64_t gap_count = 0;
+  for (const proto::VSwitchView& vswitch : scenario.get_slice_view().vswitches()) {
+    gap_count += scenario.cluster.get_switch(vswitch.primary())
+                     .read_statistics(scenario.get_slice_view().id(), vswitch.id())
+                     .skipped_gaps();
+  }
+  EXPECT_GT(gap_count, 0);
+  EXPECT_EQ(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
+}
+
 // The repair keeps the primary, and hands off before the lost outputs are abandoned.
 TEST(Retention, GapIsSkippedAlthoughARepairHandsOffMeanwhile) {
   Scenario scenario;

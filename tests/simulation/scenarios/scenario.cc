@@ -21,6 +21,7 @@ Profile build_profile(const ScenarioOptions& options) {
   for (size_t index = 0; index < options.slice_count; ++index) {
     proto::SliceSpec& spec =
         profile.slice_specs.emplace_back(draw_slice_spec(random, index, options.chain));
+    options.edit_spec(spec);
     size_t primary_index = kGatewayCount;
     for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
       vswitch.set_initial_switch(format_switch_name(primary_index));

@@ -11,6 +11,8 @@ namespace zinnia::simulation {
 struct ScenarioOptions {
   uint64_t seed = 1;
   ChainOptions chain;
+  // Changes each slice before it is applied.
+  std::function<void(proto::SliceSpec&)> edit_spec = [](proto::SliceSpec&) {};
   size_t slice_count = 1;
   // The site of each host. Vswitch N starts on host 4 N, with its backups on the following hosts.
   std::vector<size_t> host_sites{0, 0, 0, 0, 0, 0};
