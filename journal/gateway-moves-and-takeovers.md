@@ -45,6 +45,8 @@ costs addresses and avoids a decision shared between slices.
 | One second without fetched bytes means a lost source. | Seed 23 lost 10 packets in a series of short partitions. | Only an unreachable or empty source counts. |
 | The active gateway's evidence suffices for a recovery without a majority. | Reading the code, then a scripted partition: the backups served through a standby while the controller recovered the old primary. | Every standby must enforce the fence, and a restarted one refutes the proof. The controller replaces a restarted standby only while the primary reports a majority; an outdated report leaves a gap that no test covers. |
 | A target may announce the address until its source's requests time out. | Seed 294: it drew traffic from the gateway that had meanwhile taken over. | It asks the primary for the location every 10 ms, and any later view ends the announcement. |
+| Held frames can be policed when they are released. | Seed 485 dropped 145 conforming packets as `rate_limit`. | They are policed on arrival. |
+| 70 ms of silence means a lost gateway. | Seed 23 had a takeover with no fault, on a flooded 20 Mbit/s WAN. | A takeover across a WAN waits 500 ms more. |
 | A lease of 50 ms plus two round trips can always be renewed. | Reading the code: that round trip is the minimum, without queueing. | The gateway asks for twice what its last renewal took. |
 
 ## Results
@@ -52,7 +54,11 @@ costs addresses and avoids a decision shared between slices.
 | Run | Result |
 |---|---|
 | `ci/gateway-drain.yaml` | 33 moves, 0 of 102,319 packets lost; worst excess delay 23 ms against 18 ms without a move; safe to stop in 0.46 s. Four more runs lost nothing. |
-| `ci/gateway-crash.yaml` | Outages of 175, 111, 151, 123 and 95 ms in five runs, against a target of 100 ms; 457 to 774 packets lost, none duplicated or reordered |
+| `ci/gateway-crash.yaml` | Outages of 175, 111, 151, 123, 95 and 168 ms in six runs, against a target of 100 ms; no packet duplicated or reordered |
 | The same faults in the simulator | The standby is active within 100 ms |
 | Linux hosts, 100 moves, gratuitous ARP | About 29,000 packets; no difference between the captures during the moves; 36 s |
 | The same with FRR | About 81,000 packets; no difference; 97 s, because BGP keeps the older route until its withdrawal |
+| `zinnia-simulator --standbys --seeds 800` | 34,474 attachment moves and 2,823 takeovers; no duplicate, reordering or loss outside a fault window |
+
+Four of those seeds fail. Seed 167 floods a 40 Mbit/s LAN until a healthy gateway is taken over, and does not converge.
+Seeds 88, 260 and 305 stall for longer than the liveness limit, for reasons not established.

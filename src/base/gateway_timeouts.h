@@ -19,6 +19,8 @@ inline constexpr Duration kLocationCheckInterval = 1s;
 // Added to that if the standby itself still reaches the active gateway. A change of the vswitch's
 // primary, which loses no packet, may then suffice.
 inline constexpr Duration kDisputedTakeoverDelay = 500ms;
+// It is also added above this round trip, because a congested WAN can be silent for a whole lease.
+inline constexpr Duration kMaxLocalGatewayRtt = 2ms;
 
 // The stages of a move: for the target to become ready, and for the tenant to follow.
 inline constexpr Duration kTargetReadyTimeout = 5s;

@@ -70,15 +70,17 @@ void GatewayArbiter::handle_message(const proto::GatewayMessage& message, Time n
 }
 
 Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, Time now) const {
-  const Time lease_end =
-      search.start_time + get_lease_time(context_.slice.forwarding.get_location(id));
+  const Location location = context_.slice.forwarding.get_location(id);
+  const Time lease_end = search.start_time + get_lease_time(location);
+  const bool is_remote = context_.slice.estimate_rtt(location.address) > kMaxLocalGatewayRtt;
   if (const auto granted = lease_ends_.find(id);
       granted != lease_ends_.end() && now < granted->second) {
     return {};
   }
   std::tuple<bool, uint64_t, Address> best;
   for (const auto& [address, answer] : search.answers) {
-    const bool is_disputed = !search.is_vacant && answer.state.reaches_active_gateway();
+    const bool is_disputed =
+        !search.is_vacant && (is_remote || answer.state.reaches_active_gateway());
     if (answer.state.is_open() && now - answer.time < kSuccessorTimeout &&
         now >= lease_end + (is_disputed ? kDisputedTakeoverDelay : Duration{})) {
       // The hash spreads the attachments of one gateway over its standbys.

@@ -178,10 +178,6 @@ void Attachment::handle_forwarding_change(EndpointId endpoint_id) {
 
 void Attachment::handle_ingress(Bytes records, Time now) {
   task_.wake();
-  if (link_ == nullptr) {
-    role_->hold_ingress(records);
-    return;
-  }
   last_ingress_time_ = now;
   captures_.record_frames(records, false, now);
   for (std::optional<TokenBucket>* limit : {&packet_limit_, &byte_limit_}) {
@@ -189,7 +185,6 @@ void Attachment::handle_ingress(Bytes records, Time now) {
       (*limit)->refill_tokens(now);
     }
   }
-  LinkSender& sender = link_->get_sender();
   for (ByteReader reader(records); !reader.is_empty();) {
     const Bytes frame = reader.read_bytes(__builtin_bswap32(reader.read_object<uint32_t>()));
     ++counters_.packets_in;
@@ -207,9 +202,7 @@ void Attachment::handle_ingress(Bytes records, Time now) {
       if (byte_limit_) {
         byte_limit_->consume_tokens(static_cast<double>(frame.size()));
       }
-      if (!interface_.has_value() || interface_->filter_ingress(frame, now)) {
-        sender.offer_packet(frame);
-      }
+      link_ != nullptr ? forward_frame(frame, now) : role_->hold_frame(frame);
     }
   }
 }

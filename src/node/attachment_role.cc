@@ -168,7 +168,7 @@ void AttachmentRole::accept_takeover(const GatewayMessage::Takeover& takeover, T
   const View view{takeover.epoch(), 0};
   if (takeover.token() == token_ && attachment_.may_start_view(view)) {
     attachment_.start_view(view, takeover.generation());
-    attachment_.handle_ingress(std::exchange(held_records_, {}), now);
+    release_held_frames(now);
   }
 }
 
@@ -205,7 +205,7 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
   if (attachment_.interface_.has_value()) {
     attachment_.interface_->get_neighbors().learn_entries(view_string(handoff.neighbors()), now);
   }
-  attachment_.handle_ingress(std::exchange(held_records_, {}), now);
+  release_held_frames(now);
 }
 
 void AttachmentRole::handle_link_message(const LinkMessage& message, Time now) {
@@ -218,20 +218,24 @@ void AttachmentRole::handle_link_message(const LinkMessage& message, Time now) {
   }
 }
 
-void AttachmentRole::drop_records(Bytes records) {
-  for (; !records.empty(); take_record(records)) {
-    attachment_.counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
+void AttachmentRole::release_held_frames(Time now) {
+  const ByteVector held = std::exchange(held_records_, {});
+  for (Bytes records = held; !records.empty();) {
+    const Bytes frame = take_record(records);
+    attachment_.link_ != nullptr
+        ? attachment_.forward_frame(frame, now)
+        : attachment_.counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
   }
 }
 
-void AttachmentRole::hold_ingress(Bytes records) {
+void AttachmentRole::hold_frame(Bytes frame) {
   if (attraction_end_ == Time::min() ||
       held_records_.size() > get_retention_limit(attachment_.limits_)) {
-    drop_records(records);
+    attachment_.counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
     return;
   }
   is_ingress_notice_due_ |= held_records_.empty();
-  append_bytes(held_records_, records);
+  append_record(held_records_, frame);
 }
 
 void AttachmentRole::start_handoff(Time now) {
@@ -306,7 +310,7 @@ Time AttachmentRole::run_fetcher(Time now) {
 Time AttachmentRole::run_standby(Time now) {
   if (now >= attraction_end_) {
     attraction_end_ = Time::min();
-    drop_records(std::exchange(held_records_, {}));
+    release_held_frames(now);
   } else if (std::exchange(is_ingress_notice_due_, false)) {
     send_state(source_route_, attracting_move_id_, now);
   }

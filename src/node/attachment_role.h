@@ -21,7 +21,7 @@ class AttachmentRole {
   void handle_message(const proto::GatewayMessage& message, Time now);
   // For a gateway that is not active.
   void handle_link_message(const LinkMessage& message, Time now);
-  void hold_ingress(Bytes records);
+  void hold_frame(Bytes frame);
 
   // Starts a view at this gateway. The attachment has the view's link.
   void handle_activation();
@@ -56,7 +56,8 @@ class AttachmentRole {
   void accept_takeover(const proto::GatewayMessage::Takeover& takeover, Time now);
   void accept_handoff(const proto::GatewayMessage& message, Time now);
   void send_state(const GatewayRoute& route, uint64_t move_id, Time now);
-  void drop_records(Bytes records);
+  // Forwards them, or drops them on a standby.
+  void release_held_frames(Time now);
   // Returns the link, or null on a standby.
   std::unique_ptr<LinkPort> step_down();
   void abandon_link();
