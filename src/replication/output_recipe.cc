@@ -1,43 +1,62 @@
 #include "replication/output_recipe.h"
 
+#include <tmmintrin.h>
+
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <utility>
 
 namespace zinnia {
 namespace {
 
-using Word = uint64_t;
-constexpr size_t kWordsPerBlock = 8;
-constexpr size_t kBlockSize = kWordsPerBlock * sizeof(Word);
+// Addresses, ports and checksums consist of 16-bit words.
+using Word = uint16_t;
+constexpr size_t kBlockSize = 64;
+constexpr size_t kVectorSize = sizeof(__m128i);
 
 struct [[gnu::packed]] EditHeader {
   uint16_t block_index;
-  uint8_t word_mask;
+  uint32_t word_mask;
 };
 
 constexpr size_t kMaxEditSize = sizeof(EditHeader) + kBlockSize;
 
-// Returns the end of the edit, which is `edit` if the blocks are equal. Which words differ is
-// unpredictable, so there is no branch on it.
-[[gnu::always_inline]] inline uint8_t* write_edit(const uint8_t* block, const uint8_t* original,
-                                                  size_t block_index, uint8_t* edit) {
-  uint8_t* end = edit + sizeof(EditHeader);
-  unsigned mask = 0;
-#pragma GCC unroll 8
-  for (size_t index = 0; index < kWordsPerBlock; ++index) {
-    const auto word = load<Word>(block + index * sizeof(Word));
-    const auto is_changed =
-        static_cast<unsigned>(word != load<Word>(original + index * sizeof(Word)));
-    store(end, word);
-    end += is_changed * sizeof(Word);
-    mask |= is_changed << index;
+// For each mask of a vector's words, the byte shuffle that moves those words to the front.
+alignas(kVectorSize) constexpr auto kShuffles = [] {
+  std::array<std::array<uint8_t, kVectorSize>, 256> shuffles{};
+  for (size_t mask = 0; mask < shuffles.size(); ++mask) {
+    for (size_t index = 0, size = 0; index < kVectorSize; ++index) {
+      if (((mask >> (index / sizeof(Word))) & 1) != 0) {
+        shuffles[mask][size++] = static_cast<uint8_t>(index);
+      }
+    }
   }
-  store(edit, EditHeader{static_cast<uint16_t>(block_index), static_cast<uint8_t>(mask)});
-  return mask == 0 ? edit : end;
+  return shuffles;
+}();
+
+// Returns the end of the edit, which is `edit` if the blocks are equal. Which words differ is
+// unpredictable, so there is no branch on it. The tunnel's cipher already requires SSE4.2.
+[[gnu::always_inline, gnu::target("sse4.2")]] inline uint8_t* write_edit(const uint8_t* block,
+                                                                         const uint8_t* original,
+                                                                         size_t block_index,
+                                                                         uint8_t* edit) {
+  uint8_t* end = edit + sizeof(EditHeader);
+  uint32_t block_mask = 0;
+#pragma GCC unroll 4
+  for (size_t offset = 0; offset < kBlockSize; offset += kVectorSize) {
+    const auto words = load<__m128i>(block + offset);
+    const __m128i equal_words = _mm_cmpeq_epi16(words, load<__m128i>(original + offset));
+    const uint32_t mask = ~_mm_movemask_epi8(_mm_packs_epi16(equal_words, equal_words)) & 0xff;
+    store(end, _mm_shuffle_epi8(words, load<__m128i>(kShuffles[mask].data())));
+    end += std::popcount(mask) * sizeof(Word);
+    block_mask |= mask << (offset / sizeof(Word));
+  }
+  store(edit, EditHeader{static_cast<uint16_t>(block_index), block_mask});
+  return block_mask == 0 ? edit : end;
 }
 
-void append_edits(Bytes input, Bytes original, ByteVector& output) {
+[[gnu::target("sse4.2")]] void append_edits(Bytes input, Bytes original, ByteVector& output) {
   std::array<uint8_t, 64 * kMaxEditSize> buffer;
   uint8_t* end = buffer.data();
   size_t offset = 0;

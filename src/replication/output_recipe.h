@@ -4,7 +4,7 @@
 // rebuild identical bytes without running a function. See journal/output-encodings.md.
 //
 // It is a RecipeHeader, the edits, and `run_count` times RecipeRun. An edit is the 16-bit index of
-// a 64-byte block of the input, a byte with one bit for each changed 8-byte word, and those words.
+// a 64-byte block of the input, a mask with one bit for each changed 16-bit word, and those words.
 
 #include <optional>
 

@@ -44,7 +44,7 @@ TEST(OutputRecipe, SizeDependsOnlyOnTheChangedWords) {
   constexpr size_t kFixedSize = sizeof(RecipeHeader) + sizeof(RecipeRun);
   EXPECT_EQ(write_recipe(edited, original, 1).size(), kFixedSize);
   edited[1000] = 1;
-  EXPECT_EQ(write_recipe(edited, original, 1).size(), kFixedSize + 3 + 8);
+  EXPECT_EQ(write_recipe(edited, original, 1).size(), kFixedSize + 6 + 2);
 }
 
 TEST(OutputRecipe, WritesNothingForABatchWithoutOutputs) {
