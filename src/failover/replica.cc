@@ -88,11 +88,11 @@ void Replica::finish_handoff(Time now) {
     term_.reset();
   }
   // The handoff is only a part of a later log that this replica is receiving.
-  if (follower_.get_view() > log_.get_view() || is_fenced()) {
+  if (follower_.get_view() > log_.get_view()) {
     handoff_shipper_.reset();
     return;
   }
-  if (is_complete() && election_.claim_first_term(now)) {
+  if (!is_fenced() && is_complete() && election_.claim_first_term(now)) {
     become_primary(std::move(primary), now);
     return;
   }
@@ -102,12 +102,17 @@ void Replica::finish_handoff(Time now) {
     }
     handoff_shipper_->pass_on_handoff();
     // The commit must precede the relayed input, and every microsecond until it leaves is pause.
-    handoff_shipper_->transmit(now);
+    ship_handoff(now);
   }
-  if (primary != nullptr) {
+  if (primary != nullptr && !is_fenced()) {
     primary->redirect_senders();
     drain_outputs(std::move(primary), now);
   }
+}
+
+// A fence only suspends the shipping: it may be withdrawn, and no new member may have the handoff.
+Time Replica::ship_handoff(Time now) {
+  return handoff_shipper_ != nullptr && !is_fenced() ? handoff_shipper_->transmit(now) : kNever;
 }
 
 void Replica::enter_view(const View& view, Time now) {
@@ -206,10 +211,7 @@ Time Replica::run_follower(Time now) {
   snapshots_.update_learning();
   follower_.send_acks(snapshots_.is_complete(), now);
   follow_log(now);
-  Time deadline = has_more_records ? now : kNever;
-  if (handoff_shipper_ != nullptr) {
-    deadline = std::min(deadline, handoff_shipper_->transmit(now));
-  }
+  const Time deadline = std::min(has_more_records ? now : kNever, ship_handoff(now));
   if (draining_primary_ != nullptr && now < drain_deadline_) {
     return std::min({deadline, drain_deadline_, draining_primary_->transmit(now)});
   }
@@ -245,7 +247,6 @@ Time Replica::run_control(Time now) {
     follower_.apply_committed_records(now);
     follow_log(now);
     step_down();
-    handoff_shipper_.reset();
     for (const proto::Member* member : list_named_members(placement)) {
       if (member->replica_id() == id_ && placement.survivor_id() == id_ && is_complete() &&
           term_ == nullptr) {

@@ -61,6 +61,7 @@ class Replica {
   // Acts on whatever has changed the log.
   void follow_log(Time now);
   void finish_handoff(Time now);
+  Time ship_handoff(Time now);
   void enter_view(const View& view, Time now);
   void become_primary(std::unique_ptr<Primary> primary, Time now);
   void become_survivor(const proto::Member& member, Time now);

@@ -399,6 +399,26 @@ TEST(Node, WithdrawnFenceLosesNothing) {
   EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
 }
 
+// Only the retired members have the handoff, and they cannot campaign.
+TEST(Node, RetiredMembersPassOnTheHandoffAfterAWithdrawnFence) {
+  TestFabric fabric;
+  ASSERT_TRUE(fabric.copy_state({1, 4, 5}));
+  fabric.arm_move();
+  ASSERT_TRUE(fabric.run_until([&] { return fabric.get_status(1).undecided_epoch() != 0; }));
+  fabric.placement.set_fence_epoch(100);
+  publish_placement_to(fabric, {4, 5});
+  fabric.run_for(10ms);
+  ASSERT_EQ(fabric.get_status(2).role(), ReplicaStatus::ROLE_RETIRED);
+  fabric.is_paused[1] = true;
+  for (const Epoch fence_epoch : {100, 0}) {
+    fabric.placement.set_fence_epoch(fence_epoch);
+    fabric.publish_placement();
+    fabric.run_for(10ms);
+  }
+  ASSERT_TRUE(fabric.wait_for_primary({4, 5}));
+  EXPECT_EQ(finish_traffic(fabric, {4, 5}), 0);
+}
+
 TEST(Node, SoleSurvivorReleasesNothingUntilItHasABackup) {
   TestFabric fabric;
   fabric.run_for(10ms);
