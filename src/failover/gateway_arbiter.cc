@@ -64,14 +64,15 @@ void GatewayArbiter::handle_message(const proto::GatewayMessage& message, Time n
   } else if (is_located_there || searches_.contains(id)) {
     Search& search = open_search(id, location, now);
     search.is_vacant |= is_located_there;
-    search.answers[origin] = {message.state(), now};
+    Answer& answer = search.answers.try_emplace(origin, Answer{{}, now, now}).first->second;
+    answer = {message.state(), now,
+              now - answer.time < kSuccessorTimeout ? answer.first_time : now};
     context_.control_task.wake();
   }
 }
 
 Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, Time now) const {
   const Location location = context_.slice.forwarding.get_location(id);
-  const Time lease_end = search.start_time + get_lease_time(location);
   const bool is_remote = context_.slice.estimate_rtt(location.address) > kMaxLocalGatewayRtt;
   if (const auto granted = lease_ends_.find(id);
       granted != lease_ends_.end() && now < granted->second) {
@@ -79,6 +80,10 @@ Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, Ti
   }
   std::tuple<bool, uint64_t, Address> best;
   for (const auto& [address, answer] : search.answers) {
+    // While no standby answers either, the fault may be here. After the heal, a standby's answer
+    // can precede the active gateway's.
+    const Time lease_end =
+        std::max(search.start_time, answer.first_time) + get_lease_time(location);
     const bool is_disputed =
         !search.is_vacant && (is_remote || answer.state.reaches_active_gateway());
     if (answer.state.is_open() && now - answer.time < kSuccessorTimeout &&

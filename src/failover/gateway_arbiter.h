@@ -25,6 +25,8 @@ class GatewayArbiter {
   struct Answer {
     proto::GatewayMessage::State state;
     Time time{};
+    // Since when the standby has answered without a gap.
+    Time first_time{};
   };
 
   struct Search {

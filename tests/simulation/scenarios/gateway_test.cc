@@ -206,6 +206,16 @@ TEST_P(Gateway, TrafficResumesAfterACrashOfEitherGatewayInAMove) {
   }
 }
 
+TEST_P(Gateway, PartitionThatHealsForTheStandbyFirstCausesNoTakeover) {
+  GatewayScenario scenario(GetParam());
+  const Processes hosts = scenario.list_hosts({0, 1, 2});
+  scenario.cut_paths({&scenario.get_switch(0)}, hosts, 1350ms);
+  scenario.cut_paths({&scenario.get_switch(1)}, hosts, 1000ms);
+  scenario.run_slowly_for(3s);
+  EXPECT_EQ(scenario.get_lan().gateway(), "gw0");
+  scenario.expect_no_loss(1500ms);
+}
+
 TEST_P(Gateway, StandbyTakesOverWithoutAController) {
   for (const std::string fault : {"crash", "pause", "cut", "crash with the primary"}) {
     SCOPED_TRACE(fault);
