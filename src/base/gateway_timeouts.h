@@ -16,8 +16,8 @@ inline constexpr Duration kLeaseRenewalInterval = 10ms;
 // Every gateway compares the attachment's location with the primary's at least this often.
 inline constexpr Duration kLocationCheckInterval = 1s;
 
-// Added to that if the standby itself still reaches the active gateway. A change of the vswitch's
-// primary, which loses no packet, may then suffice.
+// Added to that if the standby does not suspect the active gateway. A change of the vswitch's
+// primary, which loses no packet, may then suffice. A gateway that still sends gets it too.
 inline constexpr Duration kDisputedTakeoverDelay = 500ms;
 // It is also added above this round trip, because a congested WAN can be silent for a whole lease.
 inline constexpr Duration kMaxLocalGatewayRtt = 2ms;

@@ -73,7 +73,9 @@ void GatewayArbiter::handle_message(const proto::GatewayMessage& message, Time n
 
 Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, Time now) const {
   const Location location = context_.slice.forwarding.get_location(id);
-  const bool is_remote = context_.slice.estimate_rtt(location.address) > kMaxLocalGatewayRtt;
+  const bool may_be_congested =
+      context_.slice.estimate_rtt(location.address) > kMaxLocalGatewayRtt ||
+      !context_.slice.local.monitor.is_silent(location.address);
   if (const auto granted = lease_ends_.find(id);
       granted != lease_ends_.end() && now < granted->second) {
     return {};
@@ -85,7 +87,7 @@ Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, Ti
     const Time lease_end =
         std::max(search.start_time, answer.first_time) + get_lease_time(location);
     const bool is_disputed =
-        !search.is_vacant && (is_remote || answer.state.reaches_active_gateway());
+        !search.is_vacant && (may_be_congested || answer.state.reaches_active_gateway());
     if (answer.state.is_open() && now - answer.time < kSuccessorTimeout &&
         now >= lease_end + (is_disputed ? kDisputedTakeoverDelay : Duration{})) {
       // The hash spreads the attachments of one gateway over its standbys.

@@ -81,6 +81,11 @@ PathState PeerMonitor::get_state(Address address, const Incarnation& incarnation
   return peer->status.incarnation == incarnation ? peer->status.state : PathState::kUnreachable;
 }
 
+bool PeerMonitor::is_silent(Address address) const {
+  const Peer* peer = find_peer(address);
+  return peer != nullptr && peer->prober.is_silent();
+}
+
 void PeerMonitor::expect_reply(Address address, Time now) {
   if (Peer* peer = find_peer(address); peer != nullptr && peer->tunnel.batch.is_started()) {
     peer->tunnel.path.request_ack(AckRequest::kDelayed, now);

@@ -29,6 +29,8 @@ class PeerMonitor {
   PathState get_state(Address address) const;
   // kUnreachable also if the process that now answers at `address` is not `incarnation`.
   PathState get_state(Address address, const Incarnation& incarnation) const;
+  // Whether `address` is kUnreachable, and no datagram has arrived from it since that verdict.
+  bool is_silent(Address address) const;
 
   // Notes that a message which needs a reply was just appended to the outbox.
   void expect_reply(Address address, Time now);

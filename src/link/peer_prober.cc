@@ -23,6 +23,7 @@ void PeerProber::add_cipher(const SliceCipher& cipher) {
   if (ciphers_.empty()) {
     // Whatever is known about an unwatched peer may be outdated.
     liveness_ = PathState::kUnknown;
+    is_one_way_ = false;
     probe_count_ = 0;
     silence_ = {};
   }
@@ -43,6 +44,7 @@ void PeerProber::handle_datagram(const DatagramSummary& datagram, Time now) {
   if (datagram.probe.has_value()) {
     handle_probe(*datagram.probe, now);
   }
+  is_one_way_ = liveness_ == PathState::kUnreachable;
 }
 
 void PeerProber::handle_header(const DatagramSummary& datagram, Time now) {

@@ -56,6 +56,7 @@ class PeerProber {
   Time send_probes(Time now);
 
   PathState get_state() const;
+  bool is_silent() const { return get_state() == PathState::kUnreachable && !is_one_way_; }
   Time get_proof_time() const { return proof_time_; }
   Duration get_failure_timeout() const;
 
@@ -100,6 +101,8 @@ class PeerProber {
   Time next_probe_time_ = kNever;
   // kUnknown, kReachable or kUnreachable.
   PathState liveness_ = PathState::kUnknown;
+  // A datagram has arrived since the peer became unreachable, and has acknowledged nothing new.
+  bool is_one_way_ = false;
   // A datagram came from another incarnation than the latest acknowledgement.
   bool has_unverified_process_ = false;
   bool is_check_requested_ = false;

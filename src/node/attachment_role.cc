@@ -160,7 +160,7 @@ void AttachmentRole::send_state(const GatewayRoute& route, uint64_t move_id, Tim
   state.set_has_held_ingress(!held_records_.empty());
   state.set_reaches_vswitch(has_recent_proof(get_primary(), now));
   state.set_reaches_active_gateway(
-      has_recent_proof(slice_.forwarding.get_location(id_).address, now));
+      !slice_.local.monitor.is_silent(slice_.forwarding.get_location(id_).address));
   send_gateway_message(slice_, id_, route, std::move(message));
 }
 

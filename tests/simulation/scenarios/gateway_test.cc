@@ -252,6 +252,17 @@ TEST_P(Gateway, ShortPauseOrACutFromThePrimaryAloneCausesNoTakeover) {
   EXPECT_EQ(scenario.get_counter("gateway_takeovers"), 0);
 }
 
+// A full queue in front of the gateway has the same effect.
+TEST_P(Gateway, GatewayThatSendsButBrieflyReceivesNothingIsNotTakenOver) {
+  GatewayScenario scenario(GetParam());
+  SimulatedSwitch& gateway = scenario.get_switch(0);
+  scenario.cut_paths({&gateway}, scenario.cluster.list_other_processes(gateway), 300ms,
+                     PathDirection::kInbound);
+  scenario.run_for(500ms);
+  scenario.expect_no_loss(450ms);
+  EXPECT_EQ(scenario.get_counter("gateway_takeovers"), 0);
+}
+
 // The former gateway has accepted nothing from the new primary, which proves nothing.
 TEST_P(Gateway, PrimaryIsNotRecoveredWhileItsBackupsServeThroughAStandby) {
   GatewayScenario scenario(GetParam(), {.chain = {.gateway_indexes = {0, 0}}});
