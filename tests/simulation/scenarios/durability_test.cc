@@ -1,5 +1,6 @@
 // Whatever has committed survives the loss of one machine, and nothing else has any effect.
 
+#include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -30,10 +31,87 @@ TEST(Commit, FormerPrimaryUndoesItsUncommittedChanges) {
   scenario.expect_no_violation();
 }
 
+// The move stays armed because its target cannot reach a gateway, so the learners receive
+// uncommitted records. No backup does, and the learners have no vote in the following election.
+TEST(Commit, LearnersNeitherCommitNorApplyRecordsThatNoBackupHas) {
+  Scenario scenario;
+  scenario.cut_paths(scenario.list_hosts({3}), {&scenario.get_gateway(1)}, 300ms);
+  scenario.request_move({3, 4, 5});
+  scenario.run_for(100ms);
+  const uint64_t delivered_count = scenario.get_counter("packets.delivered");
+  const Processes members = scenario.list_hosts({0, 1, 2});
+  scenario.cut_paths(members, members, 6ms);
+  scenario.start_traffic(100us);
+  scenario.run_for(5ms);
+  scenario.stop_traffic();
+  EXPECT_EQ(scenario.get_counter("packets.delivered"), delivered_count);
+  scenario.crash_processes({&scenario.get_host(0), &scenario.get_gateway(0)}, 1s);
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.expect_no_violation();
+}
+
+// Both backups are candidates when their path heals, and `cut_duration` decides who asks first.
+TEST(Commit, BackupWithAnOlderLogIsNotElected) {
+  for (const size_t stale_index : {1, 2}) {
+    for (const Duration cut_duration : {30ms, 45ms, 60ms, 75ms}) {
+      SCOPED_TRACE(
+          fmt::format("stale_index {}, cut_duration {} ms", stale_index, cut_duration / 1ms));
+      Scenario scenario;
+      scenario.start_traffic(100us);
+      scenario.run_for(10ms);
+      scenario.cut_paths(scenario.list_hosts({stale_index}), scenario.list_hosts({0, 1, 2}),
+                         cut_duration);
+      scenario.run_for(15ms);
+      scenario.crash_processes(scenario.list_hosts({0}));
+      scenario.run_for(10ms);
+      scenario.expect_no_loss(250ms);
+    }
+  }
+}
+
+// Opens the cut paths between `candidates` and `voter` for one round of requests and replies.
+void exchange_votes(Scenario& scenario, const Processes& candidates, SimulatedSwitch& voter) {
+  const auto open_paths = [&](PathDirection direction, Duration duration) {
+    const Fault cut = create_path_fault(scenario.cluster, kCut, {&voter}, candidates, direction);
+    cut.toggle(-1);
+    scenario.run_for(duration);
+    cut.toggle(1);
+  };
+  voter.pause_process();
+  open_paths(PathDirection::kInbound, kMaxRetryInterval + 5ms);
+  scenario.environment.schedule_action(100us, [&] { voter.resume_process(); });
+  open_paths(PathDirection::kOutbound, 1ms);
+}
+
+TEST(Commit, OnlyOneOfTwoCandidatesOfATermIsElected) {
+  Scenario scenario;
+  scenario.run_for(100ms);
+  const Processes members = scenario.list_hosts({0, 1, 2});
+  scenario.isolate_controllers(1s);
+  scenario.cut_paths(members, members, 1s, PathDirection::kOutbound);
+  scenario.start_traffic(1ms);
+  scenario.run_for(10ms);
+  // The ingress then makes the backups probe their primary.
+  scenario.start_fault(create_pause(scenario.get_host(0)), 200ms);
+  scenario.run_for(300ms);
+  // Host 1 passes the pre-vote. Its request deposes host 0, which has a longer log and refuses.
+  exchange_votes(scenario, scenario.list_hosts({1}), scenario.get_host(2));
+  exchange_votes(scenario, scenario.list_hosts({1}), scenario.get_host(0));
+  // Both then pass the pre-vote, and both request the vote of host 2 in the same term.
+  exchange_votes(scenario, scenario.list_hosts({0, 1}), scenario.get_host(2));
+  exchange_votes(scenario, scenario.list_hosts({0, 1}), scenario.get_host(2));
+  const EndpointId vswitch_id = scenario.get_slice_view().vswitches(0).id();
+  EXPECT_NE(scenario.get_host(0).find_replica(vswitch_id)->get_term() != nullptr,
+            scenario.get_host(1).find_replica(vswitch_id)->get_term() != nullptr);
+  scenario.expect_no_loss(1500ms);
+}
+
 // Leaves 1.4 MB of committed outputs that no host can deliver for 6 s.
-void build_output_backlog(Scenario& scenario) {
+void build_output_backlog(Scenario& scenario, PathEffect effect = kCut) {
   SimulatedSwitch& gateway = scenario.get_gateway(1);
-  scenario.cut_paths({&gateway}, scenario.cluster.list_other_processes(gateway), 6s);
+  scenario.start_fault(create_path_fault(scenario.cluster, effect, {&gateway},
+                                         scenario.cluster.list_other_processes(gateway)),
+                       6s);
   scenario.start_traffic(50us);
   scenario.run_for(400ms);
   scenario.stop_traffic();
@@ -50,6 +128,21 @@ TEST(Retention, OutputsSurviveAMoveAndACrashOfItsTarget) {
     scenario.crash_processes(scenario.list_hosts({3}));
     scenario.expect_no_loss(7s);
   }
+}
+
+// The gateway still reports to the controllers, so the old members are freed with their recipes.
+TEST(Retention, OutputsSurviveACrashAfterTheOldMembersAreFreed) {
+  Scenario scenario;
+  build_output_backlog(scenario, kDatagramCut);
+  scenario.request_move({3, 4, 5});
+  EXPECT_TRUE(scenario.wait_for_move());
+  const EndpointId vswitch_id = scenario.get_slice_view().vswitches(0).id();
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_TRUE(scenario.run_until(
+        [&] { return scenario.get_host(index).find_replica(vswitch_id) == nullptr; }, 3s));
+  }
+  scenario.crash_processes(scenario.list_hosts({3}));
+  scenario.expect_no_loss(7s);
 }
 
 TEST(Retention, OutputsSurviveTheFailoverOfTheirSenderAndThenTheirOwn) {
