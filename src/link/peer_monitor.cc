@@ -14,12 +14,10 @@ struct PeerMonitor::Peer {
     bool operator==(const Status&) const = default;
   };
 
-  // The task runs after the endpoints', whose datagrams make most lone acknowledgements
-  // unnecessary.
   Peer(PeerMonitor& monitor, Tunnel& tunnel)
       : tunnel(tunnel),
         prober(monitor.outbox_, tunnel, monitor.local_stalls_, monitor.failure_timeout_),
-        task(monitor.scheduler_, Priority::kBackground,
+        task(monitor.scheduler_, Priority::kPath,
              [this, &monitor](Time now) { return monitor.run_prober(*this, now); }) {
     tunnel.path.set_task(&monitor.scheduler_, &task);
   }

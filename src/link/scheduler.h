@@ -17,9 +17,15 @@ class Scheduler;
 using TaskId = TimerHeap::TimerId;
 inline constexpr TaskId kNoTask = UINT32_MAX;
 
-// The output of each priority is sent before the tasks of the next one run.
-enum class Priority { kRelease, kForeground, kBackground };
-inline constexpr std::array kPriorities{Priority::kRelease, Priority::kForeground,
+// The output of each priority but kPath is sent before the tasks of the next one run.
+enum class Priority {
+  kRelease,
+  kForeground,
+  // Probes and lone acknowledgements, most of which the foreground's datagrams make unnecessary.
+  kPath,
+  kBackground
+};
+inline constexpr std::array kPriorities{Priority::kRelease, Priority::kForeground, Priority::kPath,
                                         Priority::kBackground};
 
 // Tasks that take one share of the thread together, by deficit round robin. They are deferred while

@@ -98,7 +98,8 @@ class Node::Implementation {
         dispatcher_.admit_waiting_slices(now);
       }
       // With many slices, a separate send for the released packets delays more than it saves.
-      if (priority != Priority::kRelease || !context_.activity.is_shared()) {
+      if (priority != Priority::kPath &&
+          (priority != Priority::kRelease || !context_.activity.is_shared())) {
         outbox_.flush();
       }
     }
