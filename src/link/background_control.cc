@@ -24,55 +24,44 @@ constexpr Duration kQueueingDelayPerRtt = 400us;
 // On a shorter path the window grows quickly enough without bursts.
 constexpr Duration kMinLongRtt = 4ms;
 constexpr Duration kMinLongPathSchedulingDelay = 8ms;
-constexpr int kIntervalsPerRtt = 8;
 constexpr int kSlowRoundCount = 16;
 constexpr int kJitterWeight = 4;
+// Both directions of a path may be delayed at once.
+constexpr int kNoiseWeight = 2;
 
 }  // namespace
 
-void BackgroundControl::add_rtt_sample(Duration rtt, Time now) {
-  // A stall of either host causes one large decrease, or many at one time. Neither counts in full.
-  const Duration decrease =
-      std::clamp(std::exchange(last_rtt_, rtt) - rtt, {}, 4 * jitter_ + kPacingInterval);
-  if (std::exchange(last_sample_time_, now) != now) {
-    jitter_ += (decrease - jitter_) / 16;
-  }
-  if (now >= next_interval_time_) {
-    next_interval_time_ = now + get_rtt().get_smoothed() / kIntervalsPerRtt;
-    recent_rtts_ = {rtt, recent_rtts_.front()};
-  }
-  recent_rtts_.front() = std::min(recent_rtts_.front(), rtt);
-  // A queue delays every segment. Jitter and the probe's burst delay only some.
-  queueing_delay_ = std::max(std::ranges::min(recent_rtts_) - get_rtt().get_minimum(), {});
-  if (now >= round_end_) {
-    round_end_ = now + get_rtt().get_smoothed();
-    finish_round();
-  }
-}
-
-void BackgroundControl::finish_round() {
-  const Duration rtt = get_rtt().get_minimum() + queueing_delay_;
-  const bool is_late = queueing_delay_ > get_max_queueing_delay();
+void BackgroundControl::finish_round(Time now) {
+  round_end_ = now + get_rtt().get_smoothed();
+  const Duration queueing_delay = queue_.get_queueing_delay();
+  const Duration rtt = queue_.get_base_rtt() + queueing_delay;
+  const bool is_late = queueing_delay > get_max_queueing_delay();
   // One late round may be a stall of either host.
   if (std::exchange(was_round_late_, is_late) ? is_late : is_late && slow_round_count_ > 0) {
     slow_round_count_ = kSlowRoundCount;
-  } else if (slow_round_count_ > 0 && 2 * queueing_delay_ < get_max_queueing_delay()) {
+  } else if (slow_round_count_ > 0 && 2 * queueing_delay < get_max_queueing_delay()) {
     --slow_round_count_;
   }
   if (is_late) {
     // Removes twice the queue, because the other traffic's share of it does not yield.
-    set_window(window_ * std::max(kReductionFactor, 1 - 2.0 * queueing_delay_ / rtt));
+    set_window(window_ * std::max(kReductionFactor, 1 - 2.0 * queueing_delay / rtt));
   }
+  queue_.finish_round(is_late, window_, now);
 }
 
 void BackgroundControl::handle_delivery(const Delivery& delivery, Time now) {
   if (delivery.rtt.has_value()) {
-    add_rtt_sample(*delivery.rtt, now);
+    queue_.add_sample(*delivery.rtt, now);
+    if (now >= round_end_) {
+      finish_round(now);
+    }
   }
-  probe_.handle_delivery(delivery.byte_count, get_rtt().get_minimum(),
-                         kQueueingDelayPerRtt + 2 * kJitterWeight * jitter_, now);
+  probe_.handle_delivery(
+      delivery.byte_count, queue_.get_base_rtt(),
+      kQueueingDelayPerRtt + std::max(2 * kJitterWeight * queue_.get_jitter(), queue_.get_noise()),
+      now);
   // Growth fades as the queue builds.
-  const double headroom = 1 - 1.0 * queueing_delay_ / get_max_queueing_delay();
+  const double headroom = 1 - 1.0 * queue_.get_queueing_delay() / get_max_queueing_delay();
   if (delivery.was_limited && headroom > 0) {
     const double share = std::min(1.0, static_cast<double>(delivery.byte_count) / window_);
     set_window(window_ + get_growth_per_rtt() * headroom * share);
@@ -87,9 +76,9 @@ double BackgroundControl::get_growth_per_rtt() const {
     return max_growth;
   }
   // A queue shows only two round trips after it starts. On a full link, growth by this share of the
-  // window adds kQueueingDelayPerRtt, whatever the link's rate.
-  const double safe_share =
-      1.0 * kQueueingDelayPerRtt / std::max(get_rtt().get_smoothed(), kQueueingDelayPerRtt);
+  // window adds kQueueingDelayPerRtt, whatever the link's rate. Noise conceals somewhat more.
+  const double safe_share = 1.0 * (kQueueingDelayPerRtt + queue_.get_noise() / 2) /
+                            std::max(get_rtt().get_smoothed(), kQueueingDelayPerRtt);
   // That share is too cautious while the copy uses a small part of a fast link.
   const auto probed_growth =
       static_cast<double>(is_probing() ? probe_.get_bytes_per_interval() : 0);
@@ -113,7 +102,8 @@ bool BackgroundControl::is_long_path() const { return get_rtt().get_minimum() >=
 Duration BackgroundControl::get_max_queueing_delay() const {
   return (is_long_path() ? kMaxLongPathQueueingDelay : kMaxQueueingDelay) +
          std::chrono::duration_cast<Duration>(kFlowScalingDelay / std::sqrt(window_ / kKibibyte)) +
-         kJitterWeight * jitter_ + 2 * get_scheduling_delay();
+         std::max(kJitterWeight * queue_.get_jitter(), kNoiseWeight * queue_.get_noise()) +
+         2 * get_scheduling_delay();
 }
 
 bool BackgroundControl::is_probing() const {

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <array>
-
 #include "link/capacity_probe.h"
 #include "link/congestion_control.h"
+#include "link/queue_estimator.h"
 
 namespace zinnia {
 
@@ -29,8 +28,7 @@ class BackgroundControl final : public CongestionControl {
   static constexpr uint64_t kWindowPerMillisecondOfDelay = 64 * kKibibyte;
   static constexpr uint64_t kMaxSchedulingWindow = 1024 * kKibibyte;
 
-  void add_rtt_sample(Duration rtt, Time now);
-  void finish_round();
+  void finish_round(Time now);
   double get_growth_per_rtt() const;
   void set_window(double byte_count);
   bool is_long_path() const;
@@ -40,18 +38,11 @@ class BackgroundControl final : public CongestionControl {
 
   double window_ = kMinInitialWindow;
   Time last_send_time_ = Time::min();
-  // The least RTT of the deliveries in the current interval, and in the previous one.
-  std::array<Duration, 2> recent_rtts_{Duration::max(), Duration::max()};
-  Time next_interval_time_ = Time::min();
+  QueueEstimator queue_{get_rtt()};
   Time round_end_ = Time::min();
-  Duration queueing_delay_{};
   bool was_round_late_ = false;
   // Since the window last started. A loss shows that the network is the limit, not a CPU.
   bool has_seen_loss_ = false;
-  // The mean decrease between consecutive RTT samples. A growing queue does not raise it.
-  Duration jitter_{};
-  Duration last_rtt_{};
-  Time last_sample_time_{};
   // The window grows exponentially again after this many further rounds without congestion.
   int slow_round_count_ = 0;
   CapacityProbe probe_;

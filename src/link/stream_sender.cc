@@ -271,7 +271,14 @@ uint64_t StreamSender::get_window() const {
 }
 
 Duration StreamSender::get_loss_delay() const {
-  return path_ == nullptr ? Duration{} : path_->get_rtt().get_loss_delay();
+  if (path_ == nullptr) {
+    return {};
+  }
+  // No packet waits for a snapshot's repair, and a spurious loss would reduce its window.
+  const RttEstimator& rtt = path_->get_rtt();
+  return rtt.get_loss_delay() + (traffic_class_ == TrafficClass::kSnapshot
+                                     ? std::min(2 * rtt.get_ack_margin(), rtt.get_smoothed())
+                                     : Duration{});
 }
 
 uint64_t StreamSender::count_sendable_bytes(uint64_t limit) const {

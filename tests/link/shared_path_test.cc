@@ -11,12 +11,26 @@ namespace {
 
 constexpr size_t kPairCount = 20;
 
+// Delay that no stream causes, in each direction.
+struct Noise {
+  Duration offset{};
+  // A further delay of up to `max_drift` is drawn again every `drift_interval` on average.
+  Duration max_drift{};
+  Duration drift_interval = 1s;
+  // The link stalls for up to this long, 30 times per second.
+  Duration max_stall{};
+  // For each datagram, with reordering.
+  Duration jitter{};
+};
+
 class SharedPathTest : public testing::Test {
  protected:
   void create_link(Duration rtt, double bits_per_s, size_t pair_count = 1) {
     streams.clear();
     network = std::make_unique<TestNetwork>(2 * pair_count);
     network->set_rtt(rtt);
+    base_latency = rtt / 2;
+    drifts = {};
     network->directions[0].bytes_per_s = bits_per_s / 8;
     network->directions[0].queue_limit = 50ms;
   }
@@ -41,11 +55,48 @@ class SharedPathTest : public testing::Test {
       stream.queue_bytes(byte_count);
     }
     const auto is_finished = [&] {
+      apply_noise();
       return std::ranges::all_of(selected, &TestStream::is_delivered);
     };
     return network->run_until(is_finished, 20s) / 1.0s;
   }
 
+  // Advances `noise` by one step of TestNetwork::run_until().
+  void apply_noise() {
+    if (!noise.has_value()) {
+      return;
+    }
+    const auto draw_duration = [&](Duration limit) {
+      return Duration(network->random() % (limit.count() + 1));
+    };
+    for (size_t index = 0; index < drifts.size(); ++index) {
+      TestNetwork::Direction& direction = network->directions[index];
+      if (draw_duration(noise->drift_interval) < 100us) {
+        drifts[index] = draw_duration(noise->max_drift);
+      }
+      direction.latency = base_latency + noise->offset + drifts[index];
+      direction.jitter = noise->jitter;
+      direction.is_ordered = noise->jitter == Duration{};
+      if (draw_duration(33ms) < 100us) {
+        direction.last_arrival_time =
+            std::max(direction.last_arrival_time,
+                     network->now + direction.latency + draw_duration(noise->max_stall));
+      }
+    }
+  }
+
+  // The seconds for one copy over a fast link, on which `new_noise` starts with the copy.
+  double measure_noisy_copy(Duration rtt, size_t byte_count, const Noise& new_noise) {
+    create_link(rtt, 2e9);
+    add_stream(TrafficClass::kSnapshot);
+    add_thin_stream();
+    noise = new_noise;
+    return transfer_bytes(1, byte_count);
+  }
+
+  Duration base_latency{};
+  std::optional<Noise> noise;
+  std::array<Duration, 2> drifts{};
   std::unique_ptr<TestNetwork> network;
   std::deque<TestStream> streams;
 };
@@ -72,6 +123,57 @@ TEST_F(SharedPathTest, JitterDoesNotSlowACopy) {
     add_thin_stream();
     EXPECT_LT(transfer_bytes(1, 18'500'000), 0.9) << "jitter " << jitter / 1ms << " ms";
   }
+}
+
+// The copies must not mistake each other's queue for the path's own delay.
+TEST_F(SharedPathTest, QueueOfLongCopiesDoesNotGrow) {
+  for (const size_t pair_count : {size_t{5}, kPairCount}) {
+    create_link(6ms, 100e6, pair_count);
+    for (size_t pair = 0; pair < pair_count; ++pair) {
+      add_stream(TrafficClass::kSnapshot, pair);
+    }
+    const TestStream& tenant = add_thin_stream();
+    EXPECT_LT(transfer_bytes(pair_count, 80'000'000 / pair_count), 9) << pair_count << " pairs";
+    EXPECT_LT(tenant.max_delay_ms, 3 + 10) << pair_count << " pairs";
+  }
+}
+
+// The RTT falls abruptly after each reduction of the window, which must not count as noise.
+TEST_F(SharedPathTest, LoneCopyKeepsTheQueueOfANarrowLinkShort) {
+  for (const Duration rtt : {6ms, 20ms, 60ms}) {
+    create_link(rtt, 40e6);
+    add_stream(TrafficClass::kSnapshot);
+    const TestStream& tenant = add_thin_stream();
+    EXPECT_LT(transfer_bytes(1, 30'000'000), 11) << "RTT " << rtt / 1ms << " ms";
+    EXPECT_LT(tenant.max_delay_ms, rtt / 2.0ms + 7) << "RTT " << rtt / 1ms << " ms";
+  }
+}
+
+TEST_F(SharedPathTest, DriftingDelayDoesNotStarveACopy) {
+  for (const Duration max_drift : {2ms, 4ms}) {
+    for (const Duration interval : {3ms, 30ms, 300ms}) {
+      EXPECT_LT(measure_noisy_copy(10ms, 30'000'000,
+                                   {.max_drift = max_drift, .drift_interval = interval}),
+                6)
+          << max_drift / 1ms << " ms every " << interval / 1ms << " ms";
+    }
+  }
+}
+
+TEST_F(SharedPathTest, LongerRouteDoesNotStarveACopy) {
+  for (const Duration offset : {500us, 1500us, 2000us, 5000us}) {
+    EXPECT_LT(measure_noisy_copy(10ms, 30'000'000, {.offset = offset}), 3) << offset / 1us << " us";
+  }
+}
+
+TEST_F(SharedPathTest, StallsDoNotStarveACopy) {
+  EXPECT_LT(measure_noisy_copy(20ms, 18'500'000,
+                               {.max_drift = 1ms, .drift_interval = 1ms, .max_stall = 6ms}),
+            3);
+}
+
+TEST_F(SharedPathTest, ReorderingDoesNotStarveACopy) {
+  EXPECT_LT(measure_noisy_copy(10ms, 30'000'000, {.jitter = 4ms}), 3);
 }
 
 TEST_F(SharedPathTest, CopySurvivesRandomLoss) {

@@ -119,8 +119,9 @@ void TestNetwork::send_datagram(size_t from, size_t to, Bytes datagram) {
         std::chrono::duration_cast<Duration>(datagram.size() * 1.0s / direction.bytes_per_s);
   }
   const Duration jitter(random() % (direction.jitter.count() + 1));
-  machines_[to].arrivals.emplace(direction.idle_time + direction.latency + jitter,
-                                 direction.last_datagram);
+  direction.last_arrival_time = std::max(direction.idle_time + direction.latency + jitter,
+                                         direction.is_ordered ? direction.last_arrival_time : now);
+  machines_[to].arrivals.emplace(direction.last_arrival_time, direction.last_datagram);
 }
 
 void TestNetwork::run_for(Duration duration) {

@@ -58,6 +58,9 @@ class TestNetwork {
     Duration latency = 50us;
     // A random delay of up to this much for each datagram, which reorders them.
     Duration jitter{};
+    // A datagram waits for the previous one, whatever `jitter` and changes of `latency` do.
+    bool is_ordered = false;
+    Time last_arrival_time{};
     double loss_probability = 0;
     size_t max_datagram_size = SIZE_MAX;
     // Zero for no limit. Datagrams that would wait longer than `queue_limit` are dropped.
