@@ -1,5 +1,7 @@
 #include "replication/log_shipper.h"
 
+#include "replication/learner_rtt.h"
+
 namespace zinnia {
 namespace {
 
@@ -127,7 +129,10 @@ void LogShipper::update_commit_deadline(Time now) {
 Time LogShipper::advance_limit(Follower& follower, Time now) {
   const bool is_voter = follower.is_voter();
   const uint64_t end = is_hedging_ && !is_voter ? log_.get_commit_position() : log_.get_position();
-  if (end <= follower.limit) {
+  // A learner may not exist yet. The retransmissions to all learners of a drain would fill a link.
+  const bool is_unconfirmed =
+      follower.start.learner_position != LogStart::kNone && follower.session == 0;
+  if (end <= follower.limit || is_unconfirmed) {
     return kNever;
   }
   const Duration interval = !is_voter ? kLearnerSendInterval
@@ -155,7 +160,9 @@ void LogShipper::send_start(Follower& follower, const LogDataHeader& header, Tim
       .send_message(MessageType::kLogStart, view_object(header), body);
   context_.slice.local.monitor.expect_reply(follower.address, now);
   follower.announced_commit = header.progress.commit_position;
-  follower.start_timer.record_attempt(now, context_.slice.estimate_rtt(follower.address));
+  follower.start_timer.record_attempt(now, follower.start.learner_position == LogStart::kNone
+                                               ? context_.slice.estimate_rtt(follower.address)
+                                               : estimate_learner_rtt(context_, follower.address));
 }
 
 Time LogShipper::transmit_to(Follower& follower, Time now) {

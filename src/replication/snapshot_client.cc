@@ -1,5 +1,6 @@
 #include "replication/snapshot_client.h"
 
+#include "replication/learner_rtt.h"
 #include "replication/snapshot_server.h"
 
 namespace zinnia {
@@ -40,7 +41,7 @@ Time SnapshotClient::run(Time now) {
   if (stream_.get_senders().empty()) {
     writer.send_message(MessageType::kSnapshotRequest, view_object(header_), view_object(request_));
     request_interval_ = std::min(request_interval_ * 3 / 2, kMaxRequestInterval);
-    return now + request_interval_;
+    return now + estimate_learner_rtt(context_, Address{source_.address()}) + request_interval_;
   }
   const Time deadline = apply_chunks(now);
   stream_.send_acks(stream_.get_position(), now, [&](const StreamReceiver::Sender&, Bytes ack) {

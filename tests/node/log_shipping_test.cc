@@ -80,6 +80,22 @@ TEST(HedgedLog, BothBackupsGetEveryRecordAtOnceWhileAMoveIsArmed) {
   EXPECT_GE(std::min(counts[2], counts[3]), 9ms / fabric.packet_interval);
 }
 
+// A drain starts tens of learners behind one link at the same time.
+TEST(LearnerLog, IsNotSentOrRetriedQuicklyBeforeTheLearnerAnswers) {
+  TestFabric fabric;
+  fabric.run_for(10ms);
+  size_t byte_count = 0;
+  fabric.filter = [&](size_t from, size_t to, Bytes datagram) {
+    byte_count += from == 1 && to == 4 ? datagram.size() : 0;
+    return true;
+  };
+  fabric.is_paused[4] = true;
+  fabric.step_timeout = 10ms;
+  ASSERT_FALSE(fabric.copy_state({4, 2, 3}));
+  EXPECT_GT(byte_count, 0);
+  EXPECT_LT(byte_count, 1500);
+}
+
 TEST(BulkTraffic, MakesTheLogLessUrgentForBackups) {
   TestFabric fabric;
   fabric.packet_size = 64;
