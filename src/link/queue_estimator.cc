@@ -23,6 +23,11 @@ constexpr int kMaxLateRoundCount = 4;
 constexpr int kRoundsPerPeriod = 24;
 // A slower copy no longer yields to a delay that has become permanent.
 constexpr double kSlowBytesPerSecond = 6e6;
+// After it has been that slow for this long in total, this replaces both limits of the noise.
+constexpr Duration kStarvationTimeout = 3s;
+constexpr Duration kMaxStarvationNoise = 8ms;
+// A longer round separates two copies.
+constexpr Duration kMinIdleDuration = 1s;
 
 }  // namespace
 
@@ -55,7 +60,7 @@ void QueueEstimator::add_sample(Duration rtt, Time now) {
 }
 
 void QueueEstimator::raise_noise(Duration noise) {
-  noise_ = std::clamp(noise, noise_, noise_limit_);
+  noise_ = std::max(noise_, std::min(noise, noise_limit_));
 }
 
 Duration QueueEstimator::get_noise() const { return std::max(noise_ - burst_noise_, {}); }
@@ -64,10 +69,16 @@ void QueueEstimator::finish_round(bool is_late, double window, Time now) {
   const double bytes_per_s = window / (std::max(get_base_rtt(), Duration{1}) / 1.0s);
   burst_noise_ = std::chrono::duration_cast<Duration>(
       kMaxBurstNoise * std::min(1.0, bytes_per_s / kMaxBurstNoiseBytesPerSecond));
-  const double half_life_count =
-      1.0 * (now - std::exchange(round_start_time_, now)) / kNoiseHalfLife;
-  noise_ = std::chrono::duration_cast<Duration>(noise_ * std::exp2(-half_life_count));
-  noise_limit_ = std::min(noise_ + kMaxNoiseStep, kMaxNoise);
+  const Duration elapsed = now - std::exchange(round_start_time_, now);
+  if (elapsed > kMinIdleDuration) {
+    slow_duration_ = {};
+  } else if (bytes_per_s < kSlowBytesPerSecond) {
+    slow_duration_ += elapsed;
+  }
+  noise_ =
+      std::chrono::duration_cast<Duration>(noise_ * std::exp2(-1.0 * elapsed / kNoiseHalfLife));
+  const bool is_starving = slow_duration_ >= kStarvationTimeout;
+  noise_limit_ = is_starving ? kMaxStarvationNoise : std::min(noise_ + kMaxNoiseStep, kMaxNoise);
   if (is_late) {
     reduction_time_ = std::min(reduction_time_, now);
     min_late_delay_ =

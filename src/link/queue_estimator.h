@@ -42,6 +42,8 @@ class QueueEstimator {
   Duration noise_limit_{};
   Duration burst_noise_{};
   Time round_start_time_{};
+  // For how long in total the current copy has been slow.
+  Duration slow_duration_{};
   // The least filtered RTT that a draining queue explains at `last_sample_time_`.
   Duration drained_rtt_{};
   // Of the earliest reduction of the window whose effect has not been sampled.

@@ -160,6 +160,14 @@ TEST_F(SharedPathTest, DriftingDelayDoesNotStarveACopy) {
   }
 }
 
+TEST_F(SharedPathTest, StarvingCopyToleratesMoreDelayThanPackets) {
+  for (const Duration interval : {3ms, 30ms}) {
+    EXPECT_LT(measure_noisy_copy(10ms, 30'000'000, {.max_drift = 8ms, .drift_interval = interval}),
+              10)
+        << "every " << interval / 1ms << " ms";
+  }
+}
+
 TEST_F(SharedPathTest, LongerRouteDoesNotStarveACopy) {
   for (const Duration offset : {500us, 1500us, 2000us, 5000us}) {
     EXPECT_LT(measure_noisy_copy(10ms, 30'000'000, {.offset = offset}), 3) << offset / 1us << " us";
@@ -174,6 +182,20 @@ TEST_F(SharedPathTest, StallsDoNotStarveACopy) {
 
 TEST_F(SharedPathTest, ReorderingDoesNotStarveACopy) {
   EXPECT_LT(measure_noisy_copy(10ms, 30'000'000, {.jitter = 4ms}), 3);
+}
+
+// The link needs 4.3 s for the packets alone.
+TEST_F(SharedPathTest, CopyGetsASmallShareBesideALongBacklog) {
+  for (const double bits_per_s : {60e6, 300e6}) {
+    create_link(20ms, bits_per_s, 2);
+    add_stream(TrafficClass::kPackets);
+    TestStream& copy = add_stream(TrafficClass::kSnapshot, 1);
+    network->run_for(100ms);
+    const auto byte_count = static_cast<size_t>(bits_per_s / 2);
+    copy.queue_bytes(byte_count);
+    EXPECT_LT(transfer_bytes(1, byte_count), 5.5) << bits_per_s << " bits/s";
+    EXPECT_GT(copy.get_delivered_bytes(), 1'000'000) << bits_per_s << " bits/s";
+  }
 }
 
 TEST_F(SharedPathTest, CopySurvivesRandomLoss) {
