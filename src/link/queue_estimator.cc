@@ -9,9 +9,10 @@ namespace {
 
 constexpr int kIntervalsPerRtt = 8;
 constexpr Duration kMaxJitterStep = 250us;
-// The bursts of a copy cause abrupt decreases of the RTT, in proportion to its rate up to these.
+// Below this rate, kMaxBurstNoise and kMaxNoise apply in proportion.
+constexpr double kFastBytesPerSecond = 18e6;
+// The bursts of a copy cause abrupt decreases of the RTT of up to this much.
 constexpr Duration kMaxBurstNoise = 750us;
-constexpr double kMaxBurstNoiseBytesPerSecond = 18e6;
 // Keeps the delay that a copy tolerates below the target delay of packets.
 constexpr Duration kMaxNoise = 3ms;
 // The largest increase per round, because one stall does not predict another.
@@ -67,8 +68,8 @@ Duration QueueEstimator::get_noise() const { return std::max(noise_ - burst_nois
 
 void QueueEstimator::finish_round(bool is_late, double window, Time now) {
   const double bytes_per_s = window / (std::max(get_base_rtt(), Duration{1}) / 1.0s);
-  burst_noise_ = std::chrono::duration_cast<Duration>(
-      kMaxBurstNoise * std::min(1.0, bytes_per_s / kMaxBurstNoiseBytesPerSecond));
+  const double rate_share = std::min(1.0, bytes_per_s / kFastBytesPerSecond);
+  burst_noise_ = std::chrono::duration_cast<Duration>(kMaxBurstNoise * rate_share);
   const Duration elapsed = now - std::exchange(round_start_time_, now);
   if (elapsed > kMinIdleDuration) {
     slow_duration_ = {};
@@ -77,8 +78,11 @@ void QueueEstimator::finish_round(bool is_late, double window, Time now) {
   }
   noise_ =
       std::chrono::duration_cast<Duration>(noise_ * std::exp2(-1.0 * elapsed / kNoiseHalfLife));
+  // A slow copy may be one of many on a full link, where all that it tolerates becomes a queue.
+  const Duration max_noise =
+      std::max(kMaxNoiseStep, std::chrono::duration_cast<Duration>(kMaxNoise * rate_share));
   const bool is_starving = slow_duration_ >= kStarvationTimeout;
-  noise_limit_ = is_starving ? kMaxStarvationNoise : std::min(noise_ + kMaxNoiseStep, kMaxNoise);
+  noise_limit_ = is_starving ? kMaxStarvationNoise : std::min(noise_ + kMaxNoiseStep, max_noise);
   if (is_late) {
     reduction_time_ = std::min(reduction_time_, now);
     min_late_delay_ =
