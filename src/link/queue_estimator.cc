@@ -27,6 +27,8 @@ constexpr double kSlowBytesPerSecond = 6e6;
 // After it has been that slow for this long in total, this replaces both limits of the noise.
 constexpr Duration kStarvationTimeout = 3s;
 constexpr Duration kMaxStarvationNoise = 8ms;
+// On a shorter path, noise comes from busy hosts, which a faster copy would load further.
+constexpr Duration kMinWanRtt = 1ms;
 // A longer round separates two copies.
 constexpr Duration kMinIdleDuration = 1s;
 
@@ -80,7 +82,9 @@ void QueueEstimator::finish_round(bool is_late, double window, Time now) {
       std::chrono::duration_cast<Duration>(noise_ * std::exp2(-1.0 * elapsed / kNoiseHalfLife));
   // A slow copy may be one of many on a full link, where all that it tolerates becomes a queue.
   const Duration max_noise =
-      std::max(kMaxNoiseStep, std::chrono::duration_cast<Duration>(kMaxNoise * rate_share));
+      rtt_.get_minimum() < kMinWanRtt
+          ? Duration{}
+          : std::max(kMaxNoiseStep, std::chrono::duration_cast<Duration>(kMaxNoise * rate_share));
   const bool is_starving = slow_duration_ >= kStarvationTimeout;
   noise_limit_ = is_starving ? kMaxStarvationNoise : std::min(noise_ + kMaxNoiseStep, max_noise);
   if (is_late) {
