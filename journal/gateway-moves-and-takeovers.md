@@ -47,6 +47,8 @@ costs addresses and avoids a decision shared between slices.
 | A target may announce the address until its source's requests time out. | Seed 294: it drew traffic from the gateway that had meanwhile taken over. | It asks the primary for the location every 10 ms, and any later view ends the announcement. |
 | Held frames can be policed when they are released. | Seed 485 dropped 145 conforming packets as `rate_limit`. | They are policed on arrival. |
 | 70 ms of silence means a lost gateway. | Seed 23 had a takeover with no fault, on a flooded 20 Mbit/s WAN. | A takeover across a WAN waits 500 ms more. |
+| A gateway that answers no probe is silent. | Seed 167 had a takeover with no gateway fault, on a flooded 40 Mbit/s LAN. | A datagram from the suspect, or a standby without a verdict, adds the 500 ms. An idle gateway behind a full queue may still send nothing; heartbeats would cover it and were not built. |
+| Start numbers only rise. | Seed 294 at a later commit: every process that knew of two takeovers crashed before a controller heard of them, and the tenant ignored the next, lower number forever. | The client forgets a number when all its connections have closed. Skipping numbers after a state loss was rejected: it would outrank the controller's own skip, and not cover a recreated slice. A standby that survives without having learned the view still leaves a gap. |
 | A lease of 50 ms plus two round trips can always be renewed. | Reading the code: that round trip is the minimum, without queueing. | The gateway asks for twice what its last renewal took. |
 
 ## Results
@@ -60,5 +62,5 @@ costs addresses and avoids a decision shared between slices.
 | The same with FRR | About 81,000 packets; no difference; 97 s, because BGP keeps the older route until its withdrawal |
 | `zinnia-simulator --standbys --seeds 800` | 34,474 attachment moves and 2,823 takeovers; no duplicate, reordering or loss outside a fault window |
 
-Four of those seeds fail. Seed 167 floods a 40 Mbit/s LAN until a healthy gateway is taken over, and does not converge.
-Seeds 88, 260 and 305 stall for longer than the liveness limit, for reasons not established.
+Four of those seeds failed: 167 as above, and 88, 260 and 305 with stalls. Seed 88 stalled after a vswitch's move over a
+saturated 20 Mbit/s WAN, with no takeover, and 260 and 305 did not recur. Seeds 1 to 330 pass after the correction for seed 167.

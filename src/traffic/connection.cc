@@ -117,6 +117,7 @@ void Connection::close_socket(Socket& socket, int error) {
   socket.descriptor = -1;
   socket.last_error = error;
   socket.is_connected = false;
+  socket.predates_view = false;
   socket.input.size = socket.input.offset = 0;
   socket.final_output.clear();
   if (active_ == &socket) {
@@ -140,8 +141,13 @@ size_t Connection::find_unwritten_record() const {
 
 void Connection::handle_start_record(Socket& socket, Bytes view) {
   is_movable_ = true;
-  if (std::ranges::lexicographical_compare(view, view_)) {
+  // The numbers start again when the slice is recreated, or when all who knew them have crashed.
+  if (std::ranges::lexicographical_compare(view, view_) &&
+      std::ranges::any_of(sockets_, &Socket::predates_view)) {
     return;
+  }
+  for (Socket& other : sockets_) {
+    other.predates_view = other.is_connected;
   }
   std::ranges::copy(view, view_.begin());
   if (active_ != nullptr && active_ != &socket) {

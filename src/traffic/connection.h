@@ -82,6 +82,8 @@ class Connection {
     int last_error = 0;
     bool is_connected = false;
     bool is_blocked = false;
+    // It has been connected since `view_` arrived.
+    bool predates_view = false;
     Time connect_time{};
     Buffer input;
     // The rest of a partly written frame, and answers to stop records.

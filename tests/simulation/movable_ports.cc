@@ -47,11 +47,15 @@ void MovablePorts::handle_port_mode(SimulatedSwitch& gateway, EndpointId id, Por
                                     set_gateway(id, gateway);
                                   }
                                 });
-  } else if (mode == PortMode::kActive ? view >= port.view : view > port.view) {
+  } else if (mode == PortMode::kActive ? view >= port.view || port.disconnected_gateways.all()
+                                       : view > port.view) {
     if (port.view.epoch != 0 && view.epoch != port.view.epoch) {
       handle_takeover(id, port);
     }
     port.view = view;
+    for (size_t index = 0; index < kGatewayCount; ++index) {
+      port.disconnected_gateways[index] = !cluster_.switches[index]->is_alive();
+    }
     set_gateway(id, gateway);
   }
 }
@@ -85,6 +89,9 @@ void MovablePorts::report_failed_moves() {
 
 void MovablePorts::handle_crash(const SimulatedSwitch& crashing) {
   if (crashing.is_gateway()) {
+    for (auto& [id, port] : ports_) {
+      port.disconnected_gateways.set(crashing.index);
+    }
     last_impairment_time_ = cluster_.environment.get_time();
     report_failed_moves();
   }

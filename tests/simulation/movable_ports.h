@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 
 #include "node/host.h"
@@ -28,6 +29,8 @@ class MovablePorts : public Observer {
  private:
   struct Port {
     View view;
+    // The gateways that have crashed since `view` arrived, or were down then.
+    std::bitset<kGatewayCount> disconnected_gateways;
     Time takeover_time = Time::min();
     // Null until one is active.
     SimulatedSwitch* gateway = nullptr;

@@ -292,6 +292,23 @@ TEST_P(Gateway, RecoveryEndsAfterTheRestartOfBothBackupsAndAGateway) {
   scenario.expect_no_violation();
 }
 
+// Only the tenant remembers the views of the first two takeovers.
+TEST_P(Gateway, TenantFollowsATakeoverAfterTheLossOfAllState) {
+  GatewayScenario scenario(GetParam());
+  scenario.crash_processes(scenario.cluster.list_controllers(), 4s);
+  for (const size_t index : {0, 1}) {
+    scenario.start_fault(create_pause(scenario.get_switch(index)), 800ms);
+    scenario.run_slowly_for(1500ms);
+    EXPECT_EQ(&scenario.get_gateway(0), &scenario.get_switch(1 - index));
+  }
+  scenario.crash_processes(scenario.list_hosts({0, 1, 2}), 100ms);
+  scenario.crash_processes({&scenario.get_switch(0)}, 12s);
+  scenario.crash_processes({&scenario.get_switch(1)}, 100ms);
+  scenario.run_slowly_for(10s);
+  EXPECT_EQ(scenario.get_gateway(0).name, "gw1");
+  scenario.expect_no_violation();
+}
+
 INSTANTIATE_TEST_SUITE_P(Kinds, Gateway, ::testing::Values(Mobility::kStream, Mobility::kFloating),
                          [](const auto& parameter) {
                            return parameter.param == Mobility::kStream ? "Stream" : "Floating";

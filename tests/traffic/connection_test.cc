@@ -1,0 +1,81 @@
+#include "traffic/connection.h"
+
+#include <gtest/gtest.h>
+#include <sys/epoll.h>
+#include <unistd.h>
+
+namespace zinnia::traffic {
+namespace {
+
+// A client of two gateways, which are Unix sockets of the test.
+class ConnectionTest : public ::testing::Test {
+ protected:
+  ConnectionTest() {
+    std::vector<SocketAddress> addresses(listeners_.size());
+    for (size_t index = 0; index < listeners_.size(); ++index) {
+      auto* address = reinterpret_cast<sockaddr*>(&addresses[index].storage);
+      address->sa_family = AF_UNIX;
+      addresses[index].size = sizeof(sockaddr_storage);
+      listeners_[index] = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0);
+      // The kernel chooses an abstract name.
+      EXPECT_EQ(bind(listeners_[index], address, sizeof(sa_family_t)), 0);
+      EXPECT_EQ(getsockname(listeners_[index], address, &addresses[index].size), 0);
+      EXPECT_EQ(listen(listeners_[index], 1), 0);
+    }
+    client_ = std::make_unique<Connection>(addresses, epoll_descriptor_, 0);
+    accept_client(0);
+    accept_client(1);
+  }
+
+  ~ConnectionTest() override {
+    client_.reset();
+    for (const int descriptor :
+         {epoll_descriptor_, listeners_[0], listeners_[1], gateways_[0], gateways_[1]}) {
+      close(descriptor);
+    }
+  }
+
+  void restart_gateway(size_t index) {
+    close(gateways_[index]);
+    client_->receive_frames(index, frames_);
+    accept_client(index);
+  }
+
+  void send_start_record(size_t index, uint8_t number) {
+    std::array<uint8_t, 16> record{0, 0, 0, 12};
+    record.back() = number;
+    EXPECT_EQ(write(gateways_[index], record.data(), record.size()), std::ssize(record));
+    client_->receive_frames(index, frames_);
+  }
+
+  bool has_active_gateway() const { return client_->is_connected(); }
+
+ private:
+  void accept_client(size_t index) {
+    now_ += 1s;
+    client_->flush_output(now_);
+    gateways_[index] = accept(listeners_[index], nullptr, nullptr);
+    client_->handle_writable(index);
+  }
+
+  int epoll_descriptor_ = epoll_create1(0);
+  std::array<int, 2> listeners_{};
+  std::array<int, 2> gateways_{};
+  std::unique_ptr<Connection> client_;
+  std::vector<Bytes> frames_;
+  Time now_{};
+};
+
+TEST_F(ConnectionTest, FollowsALowerStartRecordOnlyAfterEveryConnectionHasClosed) {
+  send_start_record(0, 3);
+  EXPECT_TRUE(has_active_gateway());
+  restart_gateway(0);
+  send_start_record(1, 2);
+  EXPECT_FALSE(has_active_gateway());
+  restart_gateway(1);
+  send_start_record(1, 2);
+  EXPECT_TRUE(has_active_gateway());
+}
+
+}  // namespace
+}  // namespace zinnia::traffic
