@@ -161,7 +161,8 @@ const proto::ReplicaStatus& ClusterState::get_primary_status(
   const proto::Member& primary = get_acting_primary(placement);
   const proto::ReplicaStatus& status = get_replica_status(placement, primary);
   const bool is_current =
-      is_reachable(primary) && status.role() == proto::ReplicaStatus::ROLE_PRIMARY &&
+      !is_gone(primary) && is_reachable(primary) &&
+      status.role() == proto::ReplicaStatus::ROLE_PRIMARY &&
       status.log_epoch() >= std::max(placement.current().epoch(), placement.fence_epoch());
   return is_current ? status : proto::ReplicaStatus::default_instance();
 }
@@ -186,7 +187,7 @@ bool ClusterState::is_handoff_refused(const proto::Placement& placement) const {
 
 bool ClusterState::is_backup_healthy(const proto::Placement& placement,
                                      const proto::Member& backup) const {
-  return is_reachable(backup) && has_complete_replica(placement, backup) &&
+  return !is_gone(backup) && is_reachable(backup) && has_complete_replica(placement, backup) &&
          !get_replica_status(placement, backup).lacks_majority() &&
          !is_lagging(placement, backup) &&
          std::ranges::count(get_primary_status(placement).unreachable_replica_ids(),
