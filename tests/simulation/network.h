@@ -39,6 +39,10 @@ class Network {
     const PathFaults& faults = get_faults(from, to);
     return faults.cut_count + faults.datagram_cut_count + faults.loss_burst_count > 0;
   }
+  bool is_delaying_control_messages(const Process& from, const Process& to) {
+    const Path& path = get_path(from, to);
+    return path.faults.cut_count + path.faults.control_delay_count > 0 || path.backoff > 0ns;
+  }
 
   // Returns the delay of each copy of a datagram of `size` bytes that arrives.
   absl::InlinedVector<Duration, 2> transmit_datagram(const Process& from, const Process& to,

@@ -35,6 +35,26 @@ std::vector<SwitchMask> list_impairments(Cluster& cluster) {
   return impairments;
 }
 
+// Returns the switches that a fault separates from every working controller.
+SwitchMask find_uncontrolled_switches(Cluster& cluster) {
+  SwitchMask mask = ~SwitchMask{0};
+  const bool has_quorum =
+      2 * std::ranges::count_if(cluster.controllers,
+                                &SimulatedController::is_store_member_connected) >
+      std::ssize(cluster.controllers);
+  for (const auto& controller : cluster.controllers) {
+    for (const auto& host : cluster.switches) {
+      if (controller->is_running() && controller->is_store_member_connected() && has_quorum &&
+          controller->watch_delay_count == 0 &&
+          !cluster.network.is_delaying_control_messages(*controller, *host) &&
+          !cluster.network.is_delaying_control_messages(*host, *controller)) {
+        mask &= ~create_mask({host.get()});
+      }
+    }
+  }
+  return mask;
+}
+
 }  // namespace
 
 LivenessChecker::LivenessChecker(Cluster& cluster, const Slice& slice,
@@ -42,6 +62,13 @@ LivenessChecker::LivenessChecker(Cluster& cluster, const Slice& slice,
                                  const DeliveryChecker& delivery)
     : cluster_(cluster), slice_(slice), protection_(protection), delivery_(delivery) {
   cluster.add_observer(*this);
+}
+
+Switches LivenessChecker::remove_lost_members(Switches members, int vswitch_index) const {
+  std::erase_if(members, [&](const SimulatedSwitch* host) {
+    return protection_.get_lost_machines(vswitch_index).contains(host->machine);
+  });
+  return members;
 }
 
 std::vector<LivenessChecker::Quorum> LivenessChecker::list_quorums() const {
@@ -56,14 +83,11 @@ std::vector<LivenessChecker::Quorum> LivenessChecker::list_quorums() const {
   }
   for (int index = 0; index < slice_.view.vswitches_size(); ++index) {
     const proto::VSwitchView& vswitch = slice_.view.vswitches(index);
-    for (Switches members :
+    for (const Switches& members :
          {cluster_.views.list_members(vswitch), cluster_.views.list_pending_members(vswitch)}) {
       // A commit always needs two machines.
       const int majority = members.empty() ? 0 : 2;
-      std::erase_if(members, [&](const SimulatedSwitch* host) {
-        return protection_.get_lost_machines(index).contains(host->machine);
-      });
-      quorums.push_back({create_mask(members), majority});
+      quorums.push_back({create_mask(remove_lost_members(members, index)), majority});
     }
   }
   return quorums;
@@ -72,9 +96,11 @@ std::vector<LivenessChecker::Quorum> LivenessChecker::list_quorums() const {
 std::vector<SwitchMask> LivenessChecker::list_serving_groups() const {
   const std::vector<Quorum> quorums = list_quorums();
   const std::vector<SwitchMask> impairments = list_impairments(cluster_);
+  const SwitchMask excluded = needs_controllers() ? find_uncontrolled_switches(cluster_) : 0;
   std::vector<SwitchMask> groups;
   for (SwitchMask group = 0; group < SwitchMask{1} << cluster_.switches.size(); ++group) {
-    if (std::ranges::all_of(quorums,
+    if ((group & excluded) == 0 &&
+        std::ranges::all_of(quorums,
                             [&](const Quorum& quorum) {
                               return std::popcount(group & quorum.members) >= quorum.required_count;
                             }) &&
@@ -86,7 +112,34 @@ std::vector<SwitchMask> LivenessChecker::list_serving_groups() const {
   return groups;
 }
 
+void LivenessChecker::track_isolation() {
+  const auto is_separated = [&](const SimulatedSwitch& first, const SimulatedSwitch& second) {
+    return &first == &second || !first.is_running() || !second.is_running() ||
+           cluster_.network.is_dropping_datagrams(first, second) ||
+           cluster_.network.is_dropping_datagrams(second, first);
+  };
+  for (int index = 0; index < slice_.view.vswitches_size(); ++index) {
+    const proto::VSwitchView& vswitch = slice_.view.vswitches(index);
+    const Switches members = remove_lost_members(cluster_.views.list_members(vswitch), index);
+    for (const SimulatedSwitch* member : members) {
+      if (std::ranges::all_of(members,
+                              [&](const auto* other) { return is_separated(*member, *other); })) {
+        isolation_epochs_[index] = vswitch.epoch();
+      }
+    }
+  }
+}
+
+// A fence that no injected fault justifies is no excuse.
+bool LivenessChecker::needs_controllers() const {
+  return std::ranges::any_of(isolation_epochs_, [&](const auto& entry) {
+    const proto::VSwitchView& vswitch = slice_.view.vswitches(entry.first);
+    return vswitch.epoch() == entry.second && vswitch.detail().starts_with("recovering");
+  });
+}
+
 void LivenessChecker::handle_tick() {
+  track_isolation();
   was_protected_ |= slice_.view.health() == proto::HEALTH_PROTECTED;
   for (size_t side = 0; side < 2; ++side) {
     check_direction(side);

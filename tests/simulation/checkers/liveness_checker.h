@@ -9,7 +9,8 @@ using SwitchMask = uint32_t;
 
 // The traffic of one slice flows, with or without controllers, while its gateways and a majority of
 // each of its replica sets run and reach each other. The slice's creation and the end of a fault
-// window need the controllers, so they are left to the convergence check.
+// window need the controllers, so they are left to the convergence check. A recovery without a
+// majority needs them too, so its time counts only while no fault separates them from the group.
 class LivenessChecker : public Observer {
  public:
   LivenessChecker(Cluster& cluster, const Slice& slice, const ProtectionTracker& protection,
@@ -24,9 +25,12 @@ class LivenessChecker : public Observer {
 
   void handle_tick() override;
 
+  Switches remove_lost_members(Switches members, int vswitch_index) const;
   std::vector<Quorum> list_quorums() const;
   // Returns each group of switches that run, reach each other and contain every quorum.
   std::vector<SwitchMask> list_serving_groups() const;
+  void track_isolation();
+  bool needs_controllers() const;
   void check_direction(size_t side);
 
   Cluster& cluster_;
@@ -34,6 +38,8 @@ class LivenessChecker : public Observer {
   const ProtectionTracker& protection_;
   const DeliveryChecker& delivery_;
   bool was_protected_ = false;
+  // By vswitch index: its epoch when injected faults last separated a member from all others.
+  std::map<int, uint64_t> isolation_epochs_;
   // By sending side: since when, in the current stall, each group has been able to serve.
   std::array<std::map<SwitchMask, Time>, 2> serving_since_;
 };

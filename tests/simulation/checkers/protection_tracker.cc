@@ -14,7 +14,10 @@ bool is_registered(const Reconciler& api, const SimulatedSwitch& host) {
 }
 
 ProtectionTracker::ProtectionTracker(Cluster& cluster, const Slice& slice)
-    : cluster_(cluster), slice_(slice), lost_machines_(slice.spec.vswitches_size()) {
+    : cluster_(cluster),
+      slice_(slice),
+      lost_machines_(slice.spec.vswitches_size()),
+      recent_members_(slice.spec.vswitches_size()) {
   cluster.add_observer(*this);
 }
 
@@ -24,7 +27,8 @@ bool ProtectionTracker::may_hold_replica(const SimulatedSwitch& host, int vswitc
   }
   const Switches participants =
       cluster_.views.list_participants(slice_.view.vswitches(vswitch_index));
-  return participants.empty() || std::ranges::count(participants, &host) > 0;
+  return participants.empty() || std::ranges::count(participants, &host) > 0 ||
+         std::ranges::count(recent_members_[vswitch_index], &host) > 0;
 }
 
 void ProtectionTracker::handle_crash(const SimulatedSwitch& crashing) {
@@ -54,6 +58,9 @@ bool ProtectionTracker::is_protected(const Reconciler& api, int vswitch_index) c
 
 void ProtectionTracker::handle_views(const Reconciler& api) {
   for (int index = 0; index < slice_.view.vswitches_size(); ++index) {
+    if (slice_.view.vswitches(index).health() != proto::HEALTH_UNAVAILABLE) {
+      recent_members_[index] = cluster_.views.list_members(slice_.view.vswitches(index));
+    }
     if (!lost_machines_[index].empty() && cluster_.views.is_current() && is_protected(api, index)) {
       cluster_.environment.write_trace("checker: vswitch {} is protected again",
                                        slice_.view.vswitches(index).id());

@@ -38,8 +38,11 @@ class ProtectionTracker : public Observer {
 
   Cluster& cluster_;
   const Slice& slice_;
-  // By vswitch index.
+  // Both by vswitch index.
   std::vector<std::set<size_t>> lost_machines_;
+  // The members when the vswitch was last available. A recovery keeps their fenced replicas, but
+  // the view may cease to list them.
+  std::vector<Switches> recent_members_;
   bool has_double_fault_ = false;
   // Since when nothing has kept the controllers from repairing the slice.
   Time repairable_since_{};
