@@ -69,7 +69,7 @@ void SurveyResponder::handle_request(const ReplicaHeader& header, ByteReader rea
     if (address != context_.slice.local.address) {
       monitor.check_liveness(address);
       if (monitor.get_proof_time(address) < series_time) {
-        monitor.request_proof(address, now);
+        monitor.request_proof(address, series_time);
         state = std::max(state, PathState::kUnknown);
       }
     }

@@ -16,6 +16,9 @@ constexpr double kHeavyLossRatio = 0.12;
 constexpr double kLossReductionFactor = 0.75;
 // Even a small excess of delay reduces the window by this factor.
 constexpr double kDelayReductionFactor = 0.94;
+// On a full path, one round trip of growth adds this share of the missing queue. A queue shows only
+// two round trips later, and each round adds to the window too.
+constexpr double kGrowthGain = 0.25;
 constexpr Duration kMinRoundDuration = 5ms;
 constexpr Duration kPacingInterval = 500us;
 constexpr Duration kPacingCredit = 1ms;
@@ -43,9 +46,8 @@ void InteractiveControl::handle_delivery(const Delivery& delivery, Time now) {
   raised_base_rtt_ = std::min(raised_base_rtt_, rtt);
   round_.min_rtt = std::min(round_.min_rtt, rtt);
   if (delivery.was_blocked) {
-    // On a full path, one round trip of this growth raises the queue to the target.
     const double growth =
-        std::clamp(1.0 * (get_base_rtt() + get_target_delay() - rtt) / rtt, 0.0, 1.0);
+        std::clamp(kGrowthGain * (get_base_rtt() + get_target_delay() - rtt) / rtt, 0.0, 1.0);
     set_window(static_cast<double>(window_) + growth * static_cast<double>(byte_count));
   }
   if (now - round_.start_time >= std::max(rtt, kMinRoundDuration)) {
@@ -115,6 +117,17 @@ Duration InteractiveControl::get_pacing_period() const {
 void InteractiveControl::set_window(double byte_count) {
   window_ = static_cast<uint64_t>(
       std::clamp<double>(byte_count, std::min<double>(kMinWindow, loss_floor_), kMaxWindow));
+}
+
+uint64_t InteractiveControl::get_rate() const {
+  return static_cast<uint64_t>(static_cast<double>(window_) /
+                               (1.0 * (get_base_rtt() + kTargetDelay) / 1s));
+}
+
+void InteractiveControl::limit_rate(uint64_t bytes_per_s) {
+  set_window(
+      std::min(static_cast<double>(window_),
+               static_cast<double>(bytes_per_s) * (1.0 * (get_base_rtt() + kTargetDelay) / 1s)));
 }
 
 void InteractiveControl::handle_loss(uint64_t byte_count, Time sent_at, Time /*now*/) {

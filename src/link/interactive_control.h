@@ -18,6 +18,11 @@ class InteractiveControl final : public CongestionControl {
   void handle_loss(uint64_t byte_count, Time sent_at, Time now) override;
   void handle_outage_end(Time now) override;
   void handle_transmission(uint64_t byte_count, Time now) override;
+  bool is_window_reduced() const { return window_ < kWindowAfterOutage; }
+  // The bytes per second that the window stands for.
+  uint64_t get_rate() const;
+  void limit_rate(uint64_t bytes_per_s);
+
   uint64_t get_window() const override { return window_; }
   uint64_t get_burst_size() const override;
 

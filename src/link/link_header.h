@@ -1,7 +1,7 @@
 #pragma once
 
-// Every datagram of a busy link has a LinkHeader, which would take 5% of it. In kLinkData and
-// kLinkSkip, each of its 64-bit words is therefore a varint.
+// Every datagram of a busy link has a LinkHeader, which would take 5% of it. Each of its 64-bit
+// words is therefore a varint.
 
 #include <google/protobuf/io/coded_stream.h>
 

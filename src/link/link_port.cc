@@ -14,13 +14,13 @@ constexpr uint64_t kSendsPerRoundTrip = 3;
 
 std::optional<LinkMessage> parse_link_message(MessageType type, Bytes body) {
   ByteReader reader(body);
-  const LinkHeader header = type == MessageType::kLinkAck ? reader.read_object<LinkAckHeader>().link
-                                                          : read_link_header(reader);
+  const LinkHeader header = read_link_header(reader);
+  const uint64_t freed = type == MessageType::kLinkAck ? reader.read_object<uint64_t>() : 0;
   const auto build_message = [&](const auto& content) -> std::optional<LinkMessage> {
     if (!content.has_value()) {
       return std::nullopt;
     }
-    return LinkMessage{header, *content, body};
+    return LinkMessage{header, *content, body, freed};
   };
   switch (type) {
     case MessageType::kLinkData:
@@ -83,7 +83,7 @@ void LinkPort::handle_message(const LinkMessage& message, Time now) {
   if (const auto* segment = std::get_if<Segment>(&message.content)) {
     receiver_.handle_segment(header, *segment, now);
   } else if (const auto* ack = std::get_if<Ack>(&message.content)) {
-    sender_.handle_ack(load<LinkAckHeader>(message.body.data()), *ack, now);
+    sender_.handle_ack({header, message.freed}, *ack, now);
   } else {
     receiver_.handle_skip(header, std::get<Skip>(message.content));
   }

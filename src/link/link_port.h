@@ -13,6 +13,8 @@ struct LinkMessage {
   std::variant<Segment, Ack, Skip> content;
   // The encoded message, from the header on.
   Bytes body;
+  // See LinkAckHeader.
+  uint64_t freed = 0;
 };
 
 std::optional<LinkMessage> parse_link_message(MessageType type, Bytes body);

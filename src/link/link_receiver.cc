@@ -81,11 +81,14 @@ Time LinkReceiver::send_acks(Time now) {
         }
         const bool is_latest = sender.epoch == sender_count_;
         acked_freed_ = is_latest ? freed : acked_freed_;
-        const LinkAckHeader header{
-            end_.build_header(is_latest ? sender_.from_view : former_sender_view_, slice_.local),
-            freed};
-        slice_.get_writer(sender.address)
-            .send_message(MessageType::kLinkAck, view_object(header), ack);
+        const EncodedLinkHeader header(
+            end_.build_header(is_latest ? sender_.from_view : former_sender_view_, slice_.local));
+        const size_t size = sizeof(freed) + ack.size();
+        const MutableBytes body =
+            slice_.get_writer(sender.address)
+                .append_message(MessageType::kLinkAck, header.get_bytes(), size, size);
+        store(body.data(), freed);
+        std::ranges::copy(ack, &body[sizeof(freed)]);
       });
 }
 

@@ -93,6 +93,7 @@ void LinkSender::follow_peer() {
   if (const Location peer = slice_.forwarding.get_location(end_.peer_id); peer.view > peer_.view) {
     // What the former receiver held without committing it may be gone.
     const bool is_handoff = peer.view.term == 1 || peer_.view.epoch == 0;
+    inherited_rate_ = get_bottleneck_rate();
     peer_ = peer;
     peer_received_ = peer_committed_;
     has_peer_answered_ = false;
@@ -211,6 +212,9 @@ Time LinkSender::transmit(Time now) {
   const EncodedLinkHeader header(end_.build_header(peer_.view, slice_.local));
   const StreamRoute route{slice_.get_writer(peer_.address), MessageType::kLinkData,
                           header.get_bytes()};
+  if (inherited_rate_ != 0) {
+    route.writer.get_path().inherit_bottleneck_rate(std::exchange(inherited_rate_, 0));
+  }
   const Time probe_deadline = needs_probes ? probe_retained_bytes(route, now) : freeing_deadline_;
   const uint64_t limit = std::max(get_send_limit(), range_.begin);
   if (stream_.transmit(route, limit, now)) {

@@ -34,6 +34,11 @@ class LinkSender {
   // The stream below the record boundary `offset` is on its way by another route. It is not sent
   // again, and later packets do not wait for it, unless the receiver stops making progress.
   void assume_in_flight(uint64_t offset);
+  // See Path. An inherited rate applies to the path of the next transmission.
+  uint64_t get_bottleneck_rate() const {
+    return std::max(inherited_rate_, stream_.get_bottleneck_rate(has_backlog()));
+  }
+  void inherit_bottleneck_rate(uint64_t bytes_per_s) { inherited_rate_ = bytes_per_s; }
   // The end of the last wholly transmitted record, or zero if a hole precedes it.
   uint64_t find_transmitted_end() const;
 
@@ -145,6 +150,7 @@ class LinkSender {
   // Zero unless assume_in_flight() holds.
   uint64_t in_flight_end_ = 0;
   Time in_flight_deadline_ = kNever;
+  uint64_t inherited_rate_ = 0;
   // What `stream_` may read. It ends at UINT64_MAX unless a hole follows.
   ByteRange range_;
   // The first record since `end_` changed. A successor must know to which generation packets went,

@@ -151,6 +151,22 @@ void Path::report_delivery(const SentDatagram& sum, Delivery delivery, Time now)
   }
 }
 
+uint64_t Path::get_bottleneck_rate(bool has_backlog) const {
+  const bool is_congested = interactive_control_.is_window_reduced() &&
+                            (has_backlog || rtt_.get_minimum() > kMaxCleanRtt);
+  return is_congested ? interactive_control_.get_rate() : 0;
+}
+
+void Path::inherit_bottleneck_rate(uint64_t bytes_per_s) {
+  // Other streams may be showing that this path is faster.
+  const auto bytes_in_flight =
+      static_cast<double>(get_budget(TrafficClass::kPackets).get_bytes_in_flight());
+  if (rtt_.has_sample() &&
+      bytes_in_flight < static_cast<double>(bytes_per_s) * (rtt_.get_smoothed() / 1.0s)) {
+    interactive_control_.limit_rate(bytes_per_s);
+  }
+}
+
 void Path::add_stream_bytes(TrafficClass traffic_class, size_t byte_count, Time now) {
   if (is_local()) {
     return;

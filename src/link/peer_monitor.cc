@@ -97,9 +97,9 @@ void PeerMonitor::check_liveness(Address address) {
   }
 }
 
-void PeerMonitor::request_proof(Address address, Time now) {
+void PeerMonitor::request_proof(Address address, Time min_time) {
   if (Peer* peer = find_peer(address); peer != nullptr && peer->prober.is_watched()) {
-    peer->prober.request_proof(now);
+    peer->prober.request_proof(min_time);
     peer->task.wake();
   }
 }

@@ -38,8 +38,8 @@ class PeerMonitor {
   // Probes a watched peer with a small datagram, unless an acknowledgement is outstanding.
   void check_liveness(Address address);
   // Probes a watched peer at once, with a datagram of the path's full size that is answered by one.
-  // The result is a new get_proof_time() or kUnreachable.
-  void request_proof(Address address, Time now);
+  // The result is a get_proof_time() from `min_time` on, or kUnreachable.
+  void request_proof(Address address, Time min_time);
   // When the latest answered full-size probe was sent, or Time::min().
   Time get_proof_time(Address address) const;
 

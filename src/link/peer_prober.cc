@@ -98,13 +98,13 @@ void PeerProber::handle_probe(const PeerProbe& probe, Time now) {
     case PeerProbe::Type::kProofReply:
       unanswered_proof_count_ = 0;
       proof_time_ = std::max(proof_time_, std::min(Time(probe.sent_at_ns), now));
-      remaining_proof_count_ = proof_time_ >= proof_request_time_ ? 0 : remaining_proof_count_;
+      remaining_proof_count_ = proof_time_ >= min_proof_time_ ? 0 : remaining_proof_count_;
       break;
   }
 }
 
-void PeerProber::request_proof(Time now) {
-  proof_request_time_ = now;
+void PeerProber::request_proof(Time min_time) {
+  min_proof_time_ = std::max(min_proof_time_, min_time);
   remaining_proof_count_ = kMaxProofProbeCount;
 }
 

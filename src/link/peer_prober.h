@@ -50,7 +50,7 @@ class PeerProber {
 
   void handle_datagram(const DatagramSummary& datagram, Time now);
   void check_liveness() { is_check_requested_ = true; }
-  void request_proof(Time now);
+  void request_proof(Time min_time);
 
   // Sends what is due, and returns the next deadline.
   Time send_probes(Time now);
@@ -114,7 +114,7 @@ class PeerProber {
 
   std::optional<MtuProbe> mtu_probe_;
   Time proof_time_ = Time::min();
-  Time proof_request_time_ = Time::min();
+  Time min_proof_time_ = Time::min();
   Time last_proof_probe_time_ = Time::min();
   uint32_t remaining_proof_count_ = 0;
   uint32_t unanswered_proof_count_ = 0;

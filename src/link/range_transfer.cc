@@ -174,10 +174,24 @@ bool RangeClient::select_range(const LinkStreamId& stream, Time now) {
   return true;
 }
 
+void RangeClient::set_urgent_offset(uint64_t offset) {
+  if (std::exchange(urgent_offset_, offset) < offset &&
+      offset > std::max(next_offset_, request_.range.begin) + kMaxRedundantBytes &&
+      queue_->overlaps_hole({offset, UINT64_MAX})) {
+    next_offset_ = offset;
+    // A pass that skips holes cannot show that the holder lacks them.
+    pass_hop_count_ = std::max<uint64_t>(pass_hop_count_, 1);
+    download_.reset();
+    request_.stream = {};
+    retry_ = {};
+  }
+}
+
 Time RangeClient::run(const LinkStreamId& stream, Address holder, Time now) {
   if (std::exchange(holder_, holder) != holder) {
     finish_pass(now);
     retry_ = pass_retry_ = {};
+    urgent_offset_ = 0;
     is_exhausted_ = false;
   }
   if (download_ != nullptr) {

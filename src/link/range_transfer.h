@@ -67,6 +67,8 @@ class RangeClient {
   RangeClient& operator=(const RangeClient&) = delete;
   ~RangeClient();
 
+  // A receiver waits for the holes above the record boundary `offset`, so they are fetched first.
+  void set_urgent_offset(uint64_t offset);
   // Returns the next deadline.
   Time run(const LinkStreamId& stream, Address holder, Time now);
 
@@ -104,6 +106,7 @@ class RangeClient {
   std::unique_ptr<Download> download_;
   // The holder has been asked for everything below this offset.
   uint64_t next_offset_ = 0;
+  uint64_t urgent_offset_ = 0;
   RetryTimer retry_;
   // Spaces the passes over the holes.
   RetryTimer pass_retry_;

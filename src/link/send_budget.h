@@ -41,6 +41,7 @@ class SendBudget {
   // Sets `was_limited` and `was_blocked` itself.
   void handle_delivery(Delivery delivery, Time now);
 
+  uint64_t get_bytes_in_flight() const { return bytes_in_flight_; }
   CongestionControl& get_control() const { return control_; }
 
  private:

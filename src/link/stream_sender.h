@@ -59,6 +59,9 @@ class StreamSender {
   uint64_t take_retransmitted_bytes() { return std::exchange(retransmitted_bytes_, 0); }
   // Each describes the path of the latest transmit(), and is zero before the first.
   uint64_t get_window() const;
+  uint64_t get_bottleneck_rate(bool has_backlog) const {
+    return path_ == nullptr ? 0 : path_->get_bottleneck_rate(has_backlog);
+  }
   Duration get_loss_delay() const;
   Duration get_rtt() const {
     return path_ == nullptr ? Duration{} : path_->get_rtt().get_smoothed();

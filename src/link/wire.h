@@ -95,7 +95,7 @@ struct [[gnu::packed]] SliceSectionHeader {
 
 enum class MessageType : uint16_t {
   kLinkData = 1,     // EncodedLinkHeader, SegmentHeader, bytes
-  kLinkAck,          // LinkAckHeader, AckHeader, AckRange...
+  kLinkAck,          // EncodedLinkHeader, LinkAckHeader::freed, AckHeader, AckRange...
   kLinkSkip,         // EncodedLinkHeader, Skip
   kRedirect,         // Redirect
   kLocationQuery,    // LocationQuery

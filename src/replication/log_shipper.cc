@@ -235,7 +235,7 @@ std::optional<Duration> LogShipper::get_commit_rtt() const {
   std::optional<std::pair<bool, Duration>> best;
   for (const auto& follower : followers_) {
     if (follower->is_voter()) {
-      const std::pair candidate(follower->stream.get_unanswered_probe_count() >= 2,
+      const std::pair candidate(!follower->is_answering(),
                                 context_.slice.estimate_rtt(follower->address));
       best = std::min(best.value_or(candidate), candidate);
     }
@@ -250,6 +250,13 @@ bool LogShipper::has_room() const {
                   log_.get_position() <= follower->stream.get_next_offset() +
                                              follower->stream.get_window() / kUnsentLogDivisor;
          });
+}
+
+bool LogShipper::has_slow_follower() const {
+  return std::ranges::any_of(followers_, [&](const auto& follower) {
+    return follower->is_answering() &&
+           log_.get_position() > follower->stream.get_next_offset() + 2 * kMaxDeferredBytes;
+  });
 }
 
 LogShipper::Progress LogShipper::get_progress(ReplicaId replica_id) const {

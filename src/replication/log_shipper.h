@@ -60,6 +60,8 @@ class LogShipper {
 
   // False while the path to every voter holds back a part of the log.
   bool has_room() const;
+  // Whether the path to any follower that answers holds back much of the log.
+  bool has_slow_follower() const;
   Progress get_progress(ReplicaId replica_id) const;
   uint64_t get_backup_lag() const;
 
@@ -71,6 +73,7 @@ class LogShipper {
  private:
   struct Follower {
     bool is_voter() const { return start.sync_position != LogStart::kNone; }
+    bool is_answering() const { return stream.get_unanswered_probe_count() < 2; }
 
     ReplicaId id;
     Address address;

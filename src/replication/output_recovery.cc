@@ -58,6 +58,16 @@ bool OutputRecovery::fills_hole(const Recipe& recipe, uint32_t link_serial) cons
   });
 }
 
+bool OutputRecovery::is_urgent(const Recipe& recipe) const {
+  return std::ranges::any_of(recipe.runs, [&](const RecipeRun& run) {
+    const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
+    return link != nullptr &&
+           run.output_offset + run.size > ports_[link - log_.get_state().get_links().data()]
+                                              ->get_sender()
+                                              .get_peer_committed();
+  });
+}
+
 void OutputRecovery::add_recipes(Bytes recipes) {
   ByteReader reader(recipes);
   while (std::optional<Recipe> recipe = read_recipe(reader)) {
@@ -128,6 +138,10 @@ Time OutputRecovery::rebuild_outputs(Time now) {
     if (sender.address == Address{}) {
       continue;
     }
+    const auto urgent = std::ranges::find_if(
+        input.recipes, [&](const Recipe& recipe) { return is_urgent(recipe); });
+    input.client->set_urgent_offset(
+        urgent == input.recipes.end() ? 0 : uint64_t{urgent->header.input_offset});
     input.is_location_stale = sender.view < link.admission.accepted_view;
     deadline = std::min({deadline, input.client->run(link.end.get_input_id(), sender.address, now),
                          query_sender_location(input, link.end.link_id, sender.address, now)});
@@ -179,8 +193,13 @@ Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
   bool has_progress = false;
   for (size_t index = 0; index < holders_.size(); ++index) {
     RangeClient& client = *output.clients[index];
+    client.set_urgent_offset(ports_[port]->get_sender().get_peer_committed());
     deadline = std::min(deadline, client.run(link.end.get_output_id(), holders_[index], now));
-    has_progress |= client.take_progress();
+    if (client.take_progress()) {
+      has_progress = true;
+      rebuild_time_ =
+          std::max(rebuild_time_, now + compute_holder_timeout(context_.slice, holders_[index]));
+    }
   }
   LinkSender& sender = ports_[port]->get_sender();
   has_late_outputs_ |= has_progress && sender.get_hole_state() == HoleState::kUnrebuildable;

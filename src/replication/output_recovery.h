@@ -7,12 +7,18 @@
 
 namespace zinnia {
 
+// How long a transfer from `holder` may be silent.
+inline Duration compute_holder_timeout(const SliceContext& slice, Address holder) {
+  return 3 * slice.estimate_rtt(holder) + kDefaultFailureTimeout;
+}
+
 // Fills the holes in a new primary's output queues. It asks the other replicas, one of which has
 // normally produced those outputs, and also rebuilds them from the log's recipes and the input that
 // the senders retain. One machine's loss never defeats both.
 class OutputRecovery {
  public:
-  // Asks `holders` from `start_time` on, and the senders from `rebuild_time` on.
+  // Asks `holders` from `start_time` on, and the senders from `rebuild_time` on, which each
+  // delivery of a holder postpones.
   OutputRecovery(const VSwitchContext& context, ReplicaLog& log, const LinkPorts& ports,
                  std::vector<Address> holders, Time start_time, Time rebuild_time);
 
@@ -48,6 +54,8 @@ class OutputRecovery {
   bool has_open_holes(size_t port) const;
   // A `link_serial` of zero stands for every link.
   bool fills_hole(const Recipe& recipe, uint32_t link_serial) const;
+  // Whether a receiver lacks one of the outputs of `recipe`.
+  bool is_urgent(const Recipe& recipe) const;
   void collect_recipes();
   void add_recipes(Bytes recipes);
   void apply_recipe(const Recipe& recipe, const SparseQueue& input);

@@ -8,6 +8,10 @@ namespace {
 // One record's share of a port's unsettled outputs. Less than this is not worth waiting for.
 constexpr uint64_t kLiteralBytesPerTurn = uint64_t{32} << 10;
 
+// Packets wait behind uncommitted literals. Their limit starts here, and grows by this fraction of
+// the committed ones.
+constexpr uint64_t kMinUncommittedLiterals = 2 * kLiteralBytesPerTurn;
+constexpr uint64_t kUncommittedLiteralDivisor = 8;
 // What a blocked port may pin beyond the input of its own packets, and of the log.
 constexpr uint64_t kMaxUnrelatedInput = uint64_t{1} << 20;
 constexpr uint64_t kMaxPinnedLog = uint64_t{32} << 20;
@@ -108,13 +112,18 @@ Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time
     const SparseQueue& queue = sender.get_queue();
     const uint64_t begin = std::max(output.literal_end, queue.get_begin());
     const ByteRange known = queue.find_known_range(begin);
-    if (begin >= output.unsettled_end ||
+    const uint64_t committed =
+        std::max(output.committed_literal_end.get_committed(), queue.get_begin());
+    const uint64_t limit = committed + kMinUncommittedLiterals +
+                           (committed - queue.get_begin()) / kUncommittedLiteralDivisor;
+    if (begin >= std::min(output.unsettled_end, limit) ||
         (known.begin > begin && sender.get_hole_state() < HoleState::kUnrebuildable)) {
       continue;
     }
-    if (output.unsettled_end - begin > kLiteralBytesPerTurn &&
-        now < unsettled_since_ + kSettlementDelay) {
-      deadline = std::min(deadline, unsettled_since_ + kSettlementDelay);
+    const Time due_time = std::max(unsettled_since_ + kSettlementDelay,
+                                   are_literals_deferred_ ? now + kMinRetryInterval : now);
+    if (output.unsettled_end - begin > kLiteralBytesPerTurn && now < due_time) {
+      deadline = std::min(deadline, due_time);
       continue;
     }
     uint64_t end = known.begin;
@@ -135,10 +144,15 @@ void OutputRetention::stage_literals() {
   }
 }
 
-void OutputRetention::commit(uint64_t log_position) {
+bool OutputRetention::commit(uint64_t log_position) {
+  bool has_progress = false;
   for (size_t port = 0; !is_settled() && port < outputs_.size(); ++port) {
-    outputs_[port].committed_literal_end.commit(log_position);
+    CommitCursor& cursor = outputs_[port].committed_literal_end;
+    const uint64_t former_end = cursor.get_committed();
+    cursor.commit(log_position);
+    has_progress |= cursor.get_committed() > former_end;
   }
+  return has_progress;
 }
 
 }  // namespace zinnia

@@ -35,13 +35,16 @@ class OutputRetention {
   // Releases the pins of secured outputs, and tells the receivers what their senders may free.
   void release_pins(Time now);
 
+  // A backup that literals leave far behind could not take over the commits when the other fails.
+  void defer_literals(bool is_deferred) { are_literals_deferred_ = is_deferred; }
   // Adds a bounded part of the unsettled outputs to the next record's `literals`. Returns when it
-  // should be called again, unless a hole is filled before.
+  // should be called again, unless a hole is filled or a record commits before.
   Time select_literals(std::vector<LiteralHeader>& literals, Time now);
 
-  // Notes that a record has been appended, or that the log has committed to `log_position`.
+  // Notes that a record has been appended.
   void stage_literals();
-  void commit(uint64_t log_position);
+  // Returns true if the log up to `log_position` commits further literals.
+  bool commit(uint64_t log_position);
 
   void list_hot_memory(WorkingSet& set) const { set.add_storage(inputs_); }
 
@@ -71,6 +74,7 @@ class OutputRetention {
   std::vector<InlineQueue<Pin, 2>> inputs_;
   std::vector<Output> outputs_;
   Time unsettled_since_ = kNever;
+  bool are_literals_deferred_ = false;
 };
 
 }  // namespace zinnia

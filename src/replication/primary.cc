@@ -48,6 +48,9 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   for (size_t port = 0; port < ports_.size(); ++port) {
     LinkSender& sender = ports_[port]->get_sender();
     sender.set_hole_state(HoleState::kOpen);
+    if (handoff != nullptr && std::cmp_less(port, handoff->bottleneck_rates_size())) {
+      sender.inherit_bottleneck_rate(handoff->bottleneck_rates(static_cast<int>(port)));
+    }
     if (handoff != nullptr && std::cmp_less(port, handoff->transmitted_ends_size())) {
       sender.assume_in_flight(handoff->transmitted_ends(static_cast<int>(port)));
     } else if (handoff != nullptr) {
@@ -56,8 +59,14 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
       delay = std::max(delay, 2 * (context_.slice.estimate_rtt(peer.address) + kMinRetryInterval));
     }
   }
+  // After a handoff the source supplies them, and the senders' paths may be narrow.
+  Duration rebuild_delay = 2 * delay;
+  for (const Address holder : holders) {
+    const Duration timeout = compute_holder_timeout(context_.slice, holder);
+    rebuild_delay = std::max(rebuild_delay, handoff != nullptr ? delay + timeout : Duration{});
+  }
   recovery_ = std::make_unique<OutputRecovery>(context_, log_, ports_, std::move(holders),
-                                               now + delay, now + 2 * delay);
+                                               now + delay, now + rebuild_delay);
 }
 
 proto::Checkpoint Primary::build_checkpoint() const {
@@ -166,6 +175,9 @@ void Primary::append_barrier(Time now) {
 void Primary::append_handoff(const proto::ReplicaSet& replica_set, Time now) {
   proto::Handoff handoff;
   *handoff.mutable_replica_set() = replica_set;
+  for (const auto& port : ports_) {
+    handoff.add_bottleneck_rates(port->get_sender().get_bottleneck_rate());
+  }
   if (has_backlog()) {
     for (const auto& port : ports_) {
       handoff.add_transmitted_ends(port->get_sender().find_transmitted_end());
@@ -225,10 +237,16 @@ void Primary::commit(uint64_t log_position) {
   for (const auto& port : ports_) {
     port->commit(log_position);
   }
-  retention_.commit(log_position);
+  commit_literals(log_position);
   // A switch with many slices sends once per poll anyway.
   if (!context_.slice.local.activity.is_shared()) {
     release_task_.wake();
+  }
+}
+
+void Primary::commit_literals(uint64_t log_position) {
+  if (retention_.commit(log_position)) {
+    input_deadline_ = Time::min();
   }
 }
 
@@ -264,7 +282,7 @@ Time Primary::transmit(Time now) {
   // A set of one decides alone. Nothing in it is on two machines, so its neighbors hear nothing.
   const bool is_alone = log_.get_state().get_replica_set().members_size() == 1;
   if (is_alone) {
-    retention_.commit(log_.get_commit_position());
+    commit_literals(log_.get_commit_position());
   }
   const bool was_settled = retention_.is_settled();
   retention_.release_pins(now);

@@ -37,6 +37,7 @@ class Primary {
     }
   }
 
+  void defer_literals(bool is_deferred) { retention_.defer_literals(is_deferred); }
   // Processes a bounded amount of input into one record.
   void process_input(Time now);
 
@@ -80,6 +81,7 @@ class Primary {
   void update_ports(Time now);
   void log_peer_changes(Time now);
   void stage_record();
+  void commit_literals(uint64_t log_position);
   Time transmit_ports(Time now);
 
   const VSwitchContext& context_;

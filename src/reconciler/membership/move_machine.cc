@@ -232,7 +232,9 @@ void advance_armed(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
     reason = stop->detail;
   } else if (const auto failure = exclude_failed_member(vswitch)) {
     reason = failure->detail;
-  } else if (vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kArmedTimeout)) {
+  } else if (vswitch.placement.survivor_id() == 0 &&
+             vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kArmedTimeout)) {
+    // A survivor takes no input, so its followers catch up, and another attempt would be no faster.
     reason = "the source did not hand off in time";
   } else {
     return;
