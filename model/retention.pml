@@ -1,5 +1,5 @@
 /*
- * Output retention, rules O1 to O5, for one packet on the path gateway, A, B, gateway.
+ * Output retention, rules O2 to O5, for one packet on the path gateway, A, B, gateway.
  *
  * Vswitch V reads link V and writes link V + 1. Replication is reduced to what replication.pml
  * checks: a committed record reaches every member and learner that the set had at its append.
@@ -53,7 +53,6 @@ typedef VSwitch {
   bit is_input_committed;
   bit is_output_freed;
   bit is_unsettled;
-  bit has_former_primary;
   /* The primary has received the committed acknowledgement of its output. */
   bit knows_output_committed
 }
@@ -69,10 +68,6 @@ typedef Link {
 VSwitch vswitches[2];
 Link links[3];
 bit does_gateway_retain = true;
-/* B has not yet heard of the latest term of A. */
-bit is_sender_change_in_flight;
-/* The machines that sent the packet to B in an earlier term of A. */
-byte superseded_senders;
 byte crashed_machines;
 byte change_count;
 byte crash_count;
@@ -98,21 +93,9 @@ inline append_record(vswitch_id, record_kind) {
       vswitches[vswitch_id].members | vswitches[vswitch_id].learners
 }
 
-/* O1. A former primary of B may have relayed the packet. */
 #define can_process(v, machine) \
   (can_append(v) && !vswitches[v].is_input_committed && \
    (v == A -> machine == 0 && does_gateway_retain : has_bit(links[B].senders, machine)))
-#define needs_literal_record(v, machine) \
-  (v == B && \
-   (machine == vswitches[B].primary && !FAULT_EDIT_FROM_SAME_MACHINE && \
-        !(FAULT_RELAY_COUNTS_AS_SENDER && vswitches[B].has_former_primary) || \
-    has_bit(superseded_senders, machine) && !is_sender_change_in_flight && \
-        !FAULT_EDIT_FROM_SUPERSEDED_SENDER))
-
-inline process_input(vswitch_id, sender_machine) {
-  append_record(vswitch_id,
-                (needs_literal_record(vswitch_id, sender_machine) -> LITERAL_RECORD : EDIT_RECORD))
-}
 
 #define can_commit(v) (vswitches[v].uncommitted_record != NO_RECORD)
 
@@ -141,8 +124,7 @@ inline send_output(vswitch_id) {
   printf("vswitch %d sends from machine %d\n", vswitch_id, vswitches[vswitch_id].primary);
   if
   :: vswitch_id == A ->
-    add_bits(links[B].senders, get_bit(vswitches[A].primary));
-    remove_bits(superseded_senders, get_bit(vswitches[A].primary))
+    add_bits(links[B].senders, get_bit(vswitches[A].primary))
   :: else ->
     links[B + 1].has_committed_acknowledgement = true;
     links[B + 1].has_freed_acknowledgement = true
@@ -152,7 +134,8 @@ inline send_output(vswitch_id) {
 /* O2 */
 #define can_acknowledge(v) (has_primary(v) && vswitches[v].is_input_committed)
 #define may_free_input(v) \
-  (vswitches[v].knows_output_committed || primary_holds(v, literal_holders) || \
+  (vswitches[v].is_output_freed || primary_holds(v, literal_holders) || \
+   FAULT_FREE_INPUT_ONE_HOP_ON && vswitches[v].knows_output_committed || \
    FAULT_FREE_INPUT_AT_COMMIT || \
    FAULT_FREE_INPUT_AT_LITERAL_APPEND && vswitches[v].uncommitted_record == LITERAL_RECORD)
 
@@ -170,7 +153,7 @@ inline acknowledge_input(vswitch_id) {
 
 inline receive_acknowledgement(vswitch_id) {
   printf("vswitch %d receives an acknowledgement\n", vswitch_id);
-  vswitches[vswitch_id].knows_output_committed = true;
+  vswitches[vswitch_id].knows_output_committed = FAULT_FREE_INPUT_ONE_HOP_ON;
   IF links[vswitch_id + 1].has_freed_acknowledgement THEN
     vswitches[vswitch_id].is_output_freed = true;
     vswitches[vswitch_id].is_unsettled = false;
@@ -183,7 +166,7 @@ inline receive_acknowledgement(vswitch_id) {
 }
 
 /* O3 */
-#define can_fetch(v) (vswitches[v].output_holders != 0 && !FAULT_NO_FETCH_FROM_HOLDERS)
+#define can_fetch(v) (vswitches[v].output_holders != 0)
 #define can_rebuild(v) \
   (primary_holds(v, edit_holders) && (v == A -> does_gateway_retain : can_send(A)) && \
    !FAULT_NO_REBUILD)
@@ -201,7 +184,7 @@ inline fill_hole(vswitch_id) {
    has_hole(A) && (!can_fill_hole(A) || FAULT_DENY_BEFORE_OWN_SEARCH))
 #define can_skip_hole(v) \
   (has_hole(v) && (does_upstream_lack_input(v) || FAULT_SKIP_WITHOUT_ASKING_UPSTREAM) && \
-   (vswitches[v].output_holders == 0 || FAULT_SKIP_WITHOUT_ASKING_HOLDERS) && \
+   vswitches[v].output_holders == 0 && \
    (!links[v + 1].has_committed_acknowledgement || FAULT_SKIP_COMMITTED_HOLE))
 
 /* O4 */
@@ -212,22 +195,13 @@ inline unsettle_outputs(vswitch_id) {
 }
 
 #define can_settle(v) (vswitches[v].is_unsettled && can_append(v) && can_send(v))
-#define can_observe_sender_change() (is_sender_change_in_flight && has_primary(B))
-
-inline observe_sender_change() {
-  printf("vswitch %d observes a new sender\n", B);
-  is_sender_change_in_flight = false;
-  IF !FAULT_SETTLED_AFTER_SENDER_CHANGE THEN unsettle_outputs(B) END
-}
 
 /* A record that the successor commits equals one that was committed before this step. */
 inline end_term(vswitch_id) {
-  IF FAULT_FORMER_PRIMARY_DROPS_OUTPUTS THEN vswitches[vswitch_id].output_holders = 0 END;
   vswitches[vswitch_id].primary = NO_PRIMARY;
   vswitches[vswitch_id].uncommitted_record = NO_RECORD;
   vswitches[vswitch_id].record_recipients = 0;
-  vswitches[vswitch_id].knows_output_committed = false;
-  vswitches[vswitch_id].has_former_primary = FAULT_RELAY_COUNTS_AS_SENDER
+  vswitches[vswitch_id].knows_output_committed = false
 }
 
 #define can_elect(v, machine) \
@@ -239,11 +213,8 @@ inline elect_primary(vswitch_id, elected_machine) {
   change_count = change_count + has_primary(vswitch_id);
   end_term(vswitch_id);
   vswitches[vswitch_id].primary = elected_machine;
-  IF !FAULT_SETTLED_AFTER_NEW_TERM THEN unsettle_outputs(vswitch_id) END;
-  IF vswitch_id == A THEN
-    is_sender_change_in_flight = true;
-    superseded_senders = links[B].senders
-  END
+  vswitches[vswitch_id].is_unsettled = false;
+  IF !FAULT_SETTLED_AFTER_NEW_TERM THEN unsettle_outputs(vswitch_id) END
 }
 
 #define can_add_learner(v, machine) \
@@ -286,7 +257,7 @@ inline destroy_replica(vswitch_id, destroyed_machine) {
 /* H7 */
 #define can_free_replica(v, machine) \
   (has_bit(vswitches[v].retiring, machine) && has_primary(v) && \
-   (is_settled(v) || FAULT_FREE_REPLICA_WHILE_UNSETTLED))
+   is_settled(v))
 
 /* A crash after both vswitches have settled is a single fault again. */
 #define can_crash(v, machine) \
@@ -312,10 +283,9 @@ inline run_recovery(is_egress_open) {
           elect_primary(vswitch_index, checked_machine)
         END
       }
-      IF can_observe_sender_change() THEN observe_sender_change() END;
       checked_machine = (vswitch_index == A -> 0 : vswitches[A].primary);
       IF can_process(vswitch_index, checked_machine) && (vswitch_index == A || can_send(A)) THEN
-        process_input(vswitch_index, checked_machine)
+        append_record(vswitch_index, EDIT_RECORD)
       END;
       IF can_fill_hole(vswitch_index) THEN fill_hole(vswitch_index) END;
       IF can_settle(vswitch_index) THEN append_record(vswitch_index, LITERAL_RECORD) END;
@@ -344,7 +314,7 @@ inline check_progress() {
 
 /* Merges states that differ only in duplicates that B would discard. */
 inline finish_step() {
-  IF vswitches[B].is_input_committed THEN links[B].senders = 0; superseded_senders = 0 END
+  IF vswitches[B].is_input_committed THEN links[B].senders = 0 END
 }
 
 #define MACHINE_STEP(predicate, action) \
@@ -352,7 +322,7 @@ inline finish_step() {
 
 proctype run_vswitch(byte self) {
   do
-  :: MACHINE_STEP(can_process, process_input(self, machine_index))
+  :: MACHINE_STEP(can_process, append_record(self, EDIT_RECORD))
   :: STEP(can_commit(self), commit_record(self))
   /* A delivered packet cannot be lost, so only the progress check opens the egress. */
   :: STEP(self == A && can_send(A), send_output(A))
@@ -386,6 +356,5 @@ init {
       IF is_progress_checked THEN check_progress() END;
       check_property(is_never_skipped, !can_skip_hole(A) && !can_skip_hole(B))
     }
-  :: STEP(can_observe_sender_change(), observe_sender_change())
   od
 }

@@ -59,11 +59,12 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
       delay = std::max(delay, 2 * (context_.slice.estimate_rtt(peer.address) + kMinRetryInterval));
     }
   }
-  // After a handoff the source supplies them, and the senders' paths may be narrow.
+  // The source of a handoff supplies its backlog, and the senders' paths may be narrow.
   Duration rebuild_delay = 2 * delay;
-  for (const Address holder : holders) {
-    const Duration timeout = compute_holder_timeout(context_.slice, holder);
-    rebuild_delay = std::max(rebuild_delay, handoff != nullptr ? delay + timeout : Duration{});
+  if (handoff != nullptr && !handoff->transmitted_ends().empty()) {
+    for (const Address holder : holders) {
+      rebuild_delay = std::max(rebuild_delay, compute_holder_timeout(context_.slice, holder));
+    }
   }
   recovery_ = std::make_unique<OutputRecovery>(context_, log_, ports_, std::move(holders),
                                                now + delay, now + rebuild_delay);

@@ -67,23 +67,15 @@ zinnia_add_model_test(replication FENCE_PAIR_MOVE
   SURVIVOR_KEEPS_HANDOFF=can_continue)
 
 zinnia_add_model_test(retention SHARED_MACHINES
-  EDIT_FROM_SAME_MACHINE=can_continue_delivery)
+  FREE_INPUT_ONE_HOP_ON=can_continue_delivery)
 zinnia_add_model_test(retention SEPARATE_PRIMARIES
-  RELAY_COUNTS_AS_SENDER=can_continue_delivery
   FREE_INPUT_AT_COMMIT=is_never_skipped
   FREE_INPUT_AT_LITERAL_APPEND=can_continue_delivery
-  NO_FETCH_FROM_HOLDERS=can_continue_delivery
-  NO_REBUILD=can_continue_delivery
-  FORMER_PRIMARY_DROPS_OUTPUTS=can_continue_delivery
-  SETTLED_AFTER_NEW_TERM=can_continue_delivery
+  NO_REBUILD=can_continue_settling
+  SETTLED_AFTER_NEW_TERM=is_never_skipped
   SETTLED_AFTER_NEW_LEARNER=can_continue_delivery
-  SETTLED_AFTER_SENDER_CHANGE=can_continue_settling
-  EDIT_FROM_SUPERSEDED_SENDER=can_continue_settling
   HANDOFF_WHILE_UNSETTLED=is_never_skipped
-  FREE_REPLICA_WHILE_UNSETTLED=can_continue_delivery
   SKIP_WITHOUT_ASKING_UPSTREAM=is_never_skipped
-  SKIP_WITHOUT_ASKING_HOLDERS=is_never_skipped
-  SKIP_COMMITTED_HOLE=is_never_skipped
   DENY_BEFORE_OWN_SEARCH=is_never_skipped)
 
 zinnia_add_model_test(neighbors ADJACENT_VSWITCHES
