@@ -198,7 +198,9 @@ class NeighborProof {
       return Result::kProved;
     }
     const ReplicaStatus& status = replicas.get_status(*survivor);
-    if (!holds_whole_view(status)) {
+    // An empty log does not say which generations of the neighbors its successors may have met.
+    if (!holds_whole_view(status) ||
+        (has_usable_links(replicas, status) && status.links().empty())) {
       return Result::kRefuted;
     }
     const StoreCache& store = replicas.state.store;
