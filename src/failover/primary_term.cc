@@ -186,7 +186,9 @@ Time PrimaryTerm::run(Time now) {
     primary_->follow_peers(now);
   }
   if (primary_->get_input_deadline() <= now && takes_input(now)) {
-    primary_->defer_literals(!primary_->is_settled() && shipper_->has_slow_follower());
+    if (!primary_->is_settled()) {
+      primary_->pace_literals(shipper_->get_slowest_position());
+    }
     primary_->process_input(now);
   }
   if (gate_ != nullptr && primary_->is_settled()) {

@@ -13,8 +13,7 @@ constexpr int kMaxLossCount = 3;
 constexpr size_t kSizeResolution = 8;
 constexpr Duration kSearchInterval = 10s;
 // Many paths may share one congested link, whose losses their validations must not sustain.
-constexpr Duration kMinValidationInterval = 80ms;
-constexpr Duration kValidationIntervalPerByte = 20us;
+constexpr Duration kValidationIntervalPerByte = 30us;
 
 }  // namespace
 
@@ -74,8 +73,7 @@ void MtuSearch::choose_probe(Time now) {
   failed_size_ = max_size_ + 1;
   probe_size_ = max_size_;
   probe_time_ = next_search_time_;
-  next_validation_time_ =
-      now + kMinValidationInterval + kValidationIntervalPerByte * static_cast<int64_t>(size_);
+  next_validation_time_ = now + kValidationIntervalPerByte * static_cast<int64_t>(size_);
 }
 
 }  // namespace zinnia

@@ -225,6 +225,11 @@ void Outbox::send_batch(Tunnel& tunnel) {
     local_batches_.push_back(datagrams.bytes);
     return;
   }
+  // An MTU probe has no number.
+  if (datagrams.bytes.size() > kMinDatagramSize &&
+      tunnel.first_number <= tunnel.path.get_sent_number()) {
+    tunnel.path.mark_large_datagrams();
+  }
   tunnel.path.complete_header(header_, now_);
   header_.number = static_cast<uint32_t>(tunnel.first_number);
   for (size_t offset = 0; offset < datagrams.bytes.size(); offset += datagrams.datagram_size) {

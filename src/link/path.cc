@@ -124,7 +124,9 @@ void Path::handle_ack(const DatagramHeader& header, const Incarnation& sender, T
   send_loss_.add_datagrams(count, rtt_.get_latest() > kMaxUsableRtt ? int64_t{count} : lost_count,
                            rtt_.get_minimum(), now);
   if (lost_count > 0) {
-    mtu_search_.handle_datagram_loss();
+    if (last_large_number_ > acked_number_ - count) {
+      mtu_search_.handle_datagram_loss();
+    }
     end_clean_period(now);
   }
   is_clean_ |= rtt_.has_sample() && last_loss_time_ < now - kMinCleanDuration;

@@ -38,6 +38,8 @@ class Path {
 
   // Returns the number of a new datagram.
   uint64_t add_datagram(Time now);
+  // The latest datagrams exceed kMinDatagramSize, so their loss may show a lower MTU.
+  void mark_large_datagrams() { last_large_number_ = sent_number_; }
   // Makes the peer acknowledge the latest datagram, which has not left yet.
   void request_ack(AckRequest request, Time now);
   // Sets `ack` and `ack_request` for datagrams that leave now.
@@ -133,6 +135,7 @@ class Path {
   std::deque<SentDatagram> sent_datagrams_;
   uint64_t sent_number_ = 0;
   uint64_t acked_number_ = 0;
+  uint64_t last_large_number_ = 0;
   // The highest number that asked for an acknowledgement, and when the oldest such one left.
   uint64_t requested_number_ = 0;
   Time request_time_{};

@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kThinStreamDivisor = 32;
 // Thin streams may together get this far ahead of the pacing.
 constexpr Duration kMaxPacingDebt = 8ms;
+// Logs that fill a path must not starve its packets.
+constexpr uint32_t kLogTurnsPerPacketTurn = 16;
 
 uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -39,6 +41,11 @@ std::shared_ptr<SendBudget::Waiter> SendBudget::add_waiter(TrafficClass traffic_
                                                            TaskId task_id) {
   auto waiter = std::make_shared<Waiter>(Waiter{task_id});
   (traffic_class == TrafficClass::kLog ? log_waiters_ : other_waiters_).push_back(waiter);
+  if (traffic_class == TrafficClass::kLog && ++log_waiter_count_ % kLogTurnsPerPacketTurn == 0 &&
+      !other_waiters_.empty()) {
+    log_waiters_.push_back(std::move(other_waiters_.front()));
+    other_waiters_.pop_front();
+  }
   return waiter;
 }
 

@@ -14,8 +14,8 @@ enum class TrafficClass : uint8_t { kLog, kPackets, kSnapshot };
 
 // Divides the window and the pacing rate of one CongestionControl among the streams of a path.
 //
-// Streams that find no room wait in a queue, logs ahead of the others, and get one burst each in
-// turn. A stream with few bytes does not wait, so another tenant's backlog cannot delay it.
+// Streams that find no room wait in a queue, logs mostly ahead of the others, and get one burst
+// each in turn. A stream with few bytes does not wait, so another tenant's backlog cannot delay it.
 class SendBudget {
  public:
   // A stream's entry in the queue. The stream leaves the queue by releasing it.
@@ -53,6 +53,7 @@ class SendBudget {
   CongestionControl& control_;
   uint64_t bytes_in_flight_ = 0;
   bool is_window_limited_ = false;
+  uint32_t log_waiter_count_ = 0;
   WaitQueue log_waiters_;
   WaitQueue other_waiters_;
 };

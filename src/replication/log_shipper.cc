@@ -252,11 +252,14 @@ bool LogShipper::has_room() const {
          });
 }
 
-bool LogShipper::has_slow_follower() const {
-  return std::ranges::any_of(followers_, [&](const auto& follower) {
-    return follower->is_answering() &&
-           log_.get_position() > follower->stream.get_next_offset() + 2 * kMaxDeferredBytes;
-  });
+uint64_t LogShipper::get_slowest_position() const {
+  uint64_t position = log_.get_commit_position();
+  for (const auto& follower : followers_) {
+    if (follower->is_answering()) {
+      position = std::min(position, follower->progress.position);
+    }
+  }
+  return position;
 }
 
 LogShipper::Progress LogShipper::get_progress(ReplicaId replica_id) const {

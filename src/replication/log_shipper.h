@@ -60,8 +60,8 @@ class LogShipper {
 
   // False while the path to every voter holds back a part of the log.
   bool has_room() const;
-  // Whether the path to any follower that answers holds back much of the log.
-  bool has_slow_follower() const;
+  // The least Progress::position of the followers that answer.
+  uint64_t get_slowest_position() const;
   Progress get_progress(ReplicaId replica_id) const;
   uint64_t get_backup_lag() const;
 

@@ -8,10 +8,9 @@ namespace {
 // One record's share of a port's unsettled outputs. Less than this is not worth waiting for.
 constexpr uint64_t kLiteralBytesPerTurn = uint64_t{32} << 10;
 
-// Packets wait behind uncommitted literals. Their limit starts here, and grows by this fraction of
-// the committed ones.
-constexpr uint64_t kMinUncommittedLiterals = 2 * kLiteralBytesPerTurn;
-constexpr uint64_t kUncommittedLiteralDivisor = 8;
+// A round of literals has this size, plus this fraction of the earlier rounds.
+constexpr uint64_t kMinLiteralRound = 2 * kLiteralBytesPerTurn;
+constexpr uint64_t kLiteralGrowthDivisor = 4;
 // What a blocked port may pin beyond the input of its own packets, and of the log.
 constexpr uint64_t kMaxUnrelatedInput = uint64_t{1} << 20;
 constexpr uint64_t kMaxPinnedLog = uint64_t{32} << 20;
@@ -102,6 +101,13 @@ void OutputRetention::release_pins(Time now) {
     }
   }
   unsettled_since_ = kNever;
+  literal_bytes_ = max_literal_bytes_ = 0;
+}
+
+void OutputRetention::pace_literals(uint64_t slowest_position) {
+  if (slowest_position > literal_position_) {
+    max_literal_bytes_ = literal_bytes_ + kMinLiteralRound + literal_bytes_ / kLiteralGrowthDivisor;
+  }
 }
 
 Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time now) {
@@ -112,16 +118,13 @@ Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time
     const SparseQueue& queue = sender.get_queue();
     const uint64_t begin = std::max(output.literal_end, queue.get_begin());
     const ByteRange known = queue.find_known_range(begin);
-    const uint64_t committed =
-        std::max(output.committed_literal_end.get_committed(), queue.get_begin());
-    const uint64_t limit = committed + kMinUncommittedLiterals +
-                           (committed - queue.get_begin()) / kUncommittedLiteralDivisor;
-    if (begin >= std::min(output.unsettled_end, limit) ||
+    if (begin >= output.unsettled_end ||
         (known.begin > begin && sender.get_hole_state() < HoleState::kUnrebuildable)) {
       continue;
     }
-    const Time due_time = std::max(unsettled_since_ + kSettlementDelay,
-                                   are_literals_deferred_ ? now + kMinRetryInterval : now);
+    const Time due_time =
+        std::max(unsettled_since_ + kSettlementDelay,
+                 literal_bytes_ >= max_literal_bytes_ ? now + kMinRetryInterval : now);
     if (output.unsettled_end - begin > kLiteralBytesPerTurn && now < due_time) {
       deadline = std::min(deadline, due_time);
       continue;
@@ -132,6 +135,8 @@ Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time
     }
     literals.push_back({port, static_cast<uint32_t>(end - known.begin), known.begin});
     output.literal_end = end;
+    literal_bytes_ += end - known.begin;
+    literal_position_ = log_.get_position();
     deadline = end < output.unsettled_end ? now : deadline;
   }
   return deadline;
@@ -144,15 +149,10 @@ void OutputRetention::stage_literals() {
   }
 }
 
-bool OutputRetention::commit(uint64_t log_position) {
-  bool has_progress = false;
+void OutputRetention::commit(uint64_t log_position) {
   for (size_t port = 0; !is_settled() && port < outputs_.size(); ++port) {
-    CommitCursor& cursor = outputs_[port].committed_literal_end;
-    const uint64_t former_end = cursor.get_committed();
-    cursor.commit(log_position);
-    has_progress |= cursor.get_committed() > former_end;
+    outputs_[port].committed_literal_end.commit(log_position);
   }
-  return has_progress;
 }
 
 }  // namespace zinnia

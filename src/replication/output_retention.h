@@ -35,16 +35,16 @@ class OutputRetention {
   // Releases the pins of secured outputs, and tells the receivers what their senders may free.
   void release_pins(Time now);
 
-  // A backup that literals leave far behind could not take over the commits when the other fails.
-  void defer_literals(bool is_deferred) { are_literals_deferred_ = is_deferred; }
+  // Starts the next round of literals once every follower has the log of the last. A backup that
+  // they left far behind could not take over the commits when the other fails.
+  void pace_literals(uint64_t slowest_position);
   // Adds a bounded part of the unsettled outputs to the next record's `literals`. Returns when it
-  // should be called again, unless a hole is filled or a record commits before.
+  // should be called again, unless a hole is filled before.
   Time select_literals(std::vector<LiteralHeader>& literals, Time now);
 
-  // Notes that a record has been appended.
+  // Notes that a record has been appended, or that the log has committed to `log_position`.
   void stage_literals();
-  // Returns true if the log up to `log_position` commits further literals.
-  bool commit(uint64_t log_position);
+  void commit(uint64_t log_position);
 
   void list_hot_memory(WorkingSet& set) const { set.add_storage(inputs_); }
 
@@ -74,7 +74,11 @@ class OutputRetention {
   std::vector<InlineQueue<Pin, 2>> inputs_;
   std::vector<Output> outputs_;
   Time unsettled_since_ = kNever;
-  bool are_literals_deferred_ = false;
+  // The bytes of literals since the outputs were settled, and their limit in this round.
+  uint64_t literal_bytes_ = 0;
+  uint64_t max_literal_bytes_ = 0;
+  // A follower above this position has the latest literals.
+  uint64_t literal_position_ = 0;
 };
 
 }  // namespace zinnia

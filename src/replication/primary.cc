@@ -238,16 +238,10 @@ void Primary::commit(uint64_t log_position) {
   for (const auto& port : ports_) {
     port->commit(log_position);
   }
-  commit_literals(log_position);
+  retention_.commit(log_position);
   // A switch with many slices sends once per poll anyway.
   if (!context_.slice.local.activity.is_shared()) {
     release_task_.wake();
-  }
-}
-
-void Primary::commit_literals(uint64_t log_position) {
-  if (retention_.commit(log_position)) {
-    input_deadline_ = Time::min();
   }
 }
 
@@ -283,7 +277,7 @@ Time Primary::transmit(Time now) {
   // A set of one decides alone. Nothing in it is on two machines, so its neighbors hear nothing.
   const bool is_alone = log_.get_state().get_replica_set().members_size() == 1;
   if (is_alone) {
-    commit_literals(log_.get_commit_position());
+    retention_.commit(log_.get_commit_position());
   }
   const bool was_settled = retention_.is_settled();
   retention_.release_pins(now);

@@ -37,7 +37,7 @@ class Primary {
     }
   }
 
-  void defer_literals(bool is_deferred) { retention_.defer_literals(is_deferred); }
+  void pace_literals(uint64_t slowest_position) { retention_.pace_literals(slowest_position); }
   // Processes a bounded amount of input into one record.
   void process_input(Time now);
 
@@ -81,7 +81,6 @@ class Primary {
   void update_ports(Time now);
   void log_peer_changes(Time now);
   void stage_record();
-  void commit_literals(uint64_t log_position);
   Time transmit_ports(Time now);
 
   const VSwitchContext& context_;

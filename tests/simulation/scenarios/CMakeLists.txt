@@ -3,5 +3,3 @@ if(ZINNIA_SANITIZERS)
   set_source_files_properties(step_fault_test.cc PROPERTIES HEADER_FILE_ONLY ON)
 endif()
 zinnia_add_test(simulation unit zinnia_simulation)
-set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
-             ${CMAKE_CURRENT_SOURCE_DIR}/../known_failures.cmake)

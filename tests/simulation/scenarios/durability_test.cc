@@ -282,5 +282,23 @@ TEST(Retention, GapIsSkippedAlthoughARepairHandsOffMeanwhile) {
   scenario.expect_no_violation();
 }
 
+// The learner makes the primary log its backlog literally, which takes the distant backup seconds.
+TEST(Retention, LiteralsLeaveADistantBackupAbleToCommit) {
+  Scenario scenario({.host_sites = {0, 0, 1, 0, 0, 0},
+                     .profile = {.wan_delay = 5ms, .wan_bytes_per_s = 500'000}});
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 3300ms);
+  scenario.start_traffic(2ms, 1400);
+  scenario.run_for(3s);
+  scenario.start_traffic(10ms);
+  scenario.request_move({0, 3, 2});
+  scenario.run_for(300ms);
+  scenario.isolate_controllers(10s);
+  for (const size_t index : {1, 3}) {
+    scenario.start_fault(create_pause(scenario.get_host(index)), 10s);
+  }
+  scenario.run_for(3s);
+  scenario.expect_no_loss(3400ms);
+}
+
 }  // namespace
 }  // namespace zinnia::simulation
