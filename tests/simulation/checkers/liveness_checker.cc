@@ -93,10 +93,11 @@ std::vector<LivenessChecker::Quorum> LivenessChecker::list_quorums() const {
   return quorums;
 }
 
-std::vector<SwitchMask> LivenessChecker::list_serving_groups() const {
+std::vector<SwitchMask> LivenessChecker::list_serving_groups(Time stall_start) const {
   const std::vector<Quorum> quorums = list_quorums();
   const std::vector<SwitchMask> impairments = list_impairments(cluster_);
-  const SwitchMask excluded = needs_controllers() ? find_uncontrolled_switches(cluster_) : 0;
+  const SwitchMask excluded =
+      last_recovery_time_ >= stall_start ? find_uncontrolled_switches(cluster_) : 0;
   std::vector<SwitchMask> groups;
   for (SwitchMask group = 0; group < SwitchMask{1} << cluster_.switches.size(); ++group) {
     if ((group & excluded) == 0 &&
@@ -127,15 +128,11 @@ void LivenessChecker::track_isolation() {
         isolation_epochs_[index] = vswitch.epoch();
       }
     }
+    // A fence that no injected fault justifies does not count.
+    if (vswitch.epoch() == isolation_epochs_[index] && vswitch.detail().starts_with("recovering")) {
+      last_recovery_time_ = cluster_.environment.get_time();
+    }
   }
-}
-
-// A fence that no injected fault justifies is no excuse.
-bool LivenessChecker::needs_controllers() const {
-  return std::ranges::any_of(isolation_epochs_, [&](const auto& entry) {
-    const proto::VSwitchView& vswitch = slice_.view.vswitches(entry.first);
-    return vswitch.epoch() == entry.second && vswitch.detail().starts_with("recovering");
-  });
 }
 
 void LivenessChecker::handle_tick() {
@@ -156,7 +153,7 @@ void LivenessChecker::check_direction(size_t side) {
   }
   const Duration timeout =
       environment.profile.loss_probability > 0 ? kLossyStallTimeout : kStallTimeout;
-  for (const SwitchMask group : list_serving_groups()) {
+  for (const SwitchMask group : list_serving_groups(stall_start)) {
     const Time since = serving_since_[side][group] = previous.try_emplace(group, now).first->second;
     if (now - since > timeout - kMinStallDuration) {
       environment.report_violation(

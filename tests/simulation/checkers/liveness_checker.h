@@ -28,9 +28,8 @@ class LivenessChecker : public Observer {
   Switches remove_lost_members(Switches members, int vswitch_index) const;
   std::vector<Quorum> list_quorums() const;
   // Returns each group of switches that run, reach each other and contain every quorum.
-  std::vector<SwitchMask> list_serving_groups() const;
+  std::vector<SwitchMask> list_serving_groups(Time stall_start) const;
   void track_isolation();
-  bool needs_controllers() const;
   void check_direction(size_t side);
 
   Cluster& cluster_;
@@ -40,6 +39,9 @@ class LivenessChecker : public Observer {
   bool was_protected_ = false;
   // By vswitch index: its epoch when injected faults last separated a member from all others.
   std::map<int, uint64_t> isolation_epochs_;
+  // A stall that includes a recovery needs the controllers until it ends, because the withdrawal of
+  // a fence must reach the members too.
+  Time last_recovery_time_ = Time::min();
   // By sending side: since when, in the current stall, each group has been able to serve.
   std::array<std::map<SwitchMask, Time>, 2> serving_since_;
 };
