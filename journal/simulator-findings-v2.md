@@ -1,0 +1,81 @@
+# What the simulator found in the second protocol
+
+After the rewrite, 17 of seeds 1 to 1,000 failed: four lost packets, and most others stalled on a link of 20 Mbit/s with bursts. A seed replays
+only on the commit that produced it, so a seed that passes later proves little. The causes below were read from traces, with temporary counters of
+the bytes per message type and path, and dumps of each stream's offsets. Seeds 458, 471, 649, 654, 697, 809 and 909 of that first run were not traced;
+809 was one of the losses.
+
+## Losses and wrong answers
+
+| Seed | Cause | Change |
+|---|---|---|
+| 458, in an earlier run | A former primary kept recording before-images as a backup, so a dropped table returned at its next undo, and the state diverged. | A follower records none. |
+| 394 | A partition, with no crash, cut off the primaries of two adjacent vswitches. The first had freed its input, and only it retained the input of the second. The gap timeout then skipped committed packets. | [Recursive freeing](#recursive-freeing) |
+| 213, 425 | A new primary told its neighbor that it lacked input which it was still fetching. The model had this rule, and the code did not. | An answer says whether it is final. |
+| 775 | A controller with an old session showed a vswitch protected, although the store named a backup's new process. | A restarted member is never healthy. |
+
+### Recursive freeing
+
+| Option | Result |
+|---|---|
+| Wait for a holder without a timeout | Not built. It loses nothing, but traffic stops for as long as the partition lasts, although both sets have a majority. |
+| Log all input from another vswitch literally | Not built. Literals were already the main load on narrow links. |
+| Free input only when its outputs are freed (chosen) | The ingress retains a packet until it has left the slice, and any number of primaries rebuild from it in turn. |
+
+The design had rejected recursion because a two-way link is a cycle. Pins are per input port, and a packet that returns by its input port is logged
+literally, so only a ring of routers is a cycle. A size limit breaks it with literals. No simulated seed has a ring.
+
+Input from another vswitch no longer needs literals, on the same machine or after that sender's failover. The model lost three rules with that. Five
+more faults no longer violate anything in it, because fetching from other replicas now only saves time. Its larger search fell from 7.2 to 1.3 million states.
+The cost is that a vswitch retains everything downstream of it, which made seed 2529 below possible.
+
+## Stalls
+
+| Seed | Cause | Change |
+|---|---|---|
+| Most moves after a recovery | A survivor's learner was given a fenced snapshot source. | The survivor is the source. |
+| | A repeated range request restarted a slow transfer. | It keeps its ID. |
+| 115 | Probes of 8,972 bytes alone offered 6 MB/s to a link of 2.5 MB/s. Loss started MTU validations and surveys, and those caused the loss. | Elections and repeated surveys use small probes. Large ones back off by their size. An MTU is validated only if a large datagram may have been lost. |
+| 217, 320 | The minimum window of 32 KiB is 4.5 MB/s at 7 ms. Up to 70% of the bytes were dropped, without end. | Above 12% loss the minimum falls, down to 4 KiB. |
+| 88, 167, 217 | A primary appended 1 MB of literals at once, and both directions waited for its commit. | It takes no input while every voter's path holds back the log. |
+| 2332 | The distant backup was 4 MB behind when the near one crashed. | Literals go in rounds, which the slowest answering follower ends. |
+| 88 | Logs had strict priority, and starved a link for 1.5 s. | Packets get one turn in 16. |
+| 273 | Bytes were assumed to be in flight, were lost, and nothing followed them. | The sender probes. |
+| 2529, 2697 | A successor fetched megabytes that its receiver had committed before the bytes that it lacked. | Those come first. |
+| 137 | Two adjacent sets with empty logs waited for each other's links. | An empty log proves nothing. |
+| 415 | A survivor's move timed out after 5 s, and started the same copy again. | It has no such timeout. |
+
+## Two checkers were wrong
+
+- **Liveness** demanded progress without the controllers after they had raised a fence (seeds 184, 879 and 1756). It now requires them for the rest of that stall, but only
+  if injected faults had isolated a member. The limit is unchanged.
+- **Double faults** missed the crash of a fenced member that the view had ceased to list (seed 1110). Both machines of a set of two had crashed within 0.8 s.
+
+## Moves under a backlog
+
+`PlannedMove.RepeatedMovesDoNotDelayABacklog` has a limit of 1,300 ms.
+
+| Change | Worst delay |
+|---|---|
+| The rewrite | 2,088 ms |
+| No resending of bytes in flight, varint link headers and batched learner logs | 1,693 ms |
+| Other changes of the paths, and the first fixes above | 2,056 ms |
+| A new path inherits the window. It had sent 3.7 MB into a queue of 75 KB. | 1,403 ms |
+| It inherits a rate, acknowledgements have varint headers, a successor rebuilds only if the source is silent, and the window grows half as fast | 1,347 ms |
+| Fewer path proofs, and a quarter as fast | under 1,300 ms |
+
+Small changes move this figure by 70 ms or more in either direction.
+
+## What failed
+
+- An extra window for one round after a loss, and a floor of the target delay, had no consistent effect in 12 combinations.
+- 80 ms more between MTU validations made a path with a lower MTU count as degraded.
+- Deferring literals by a follower's unsent bytes overlooks a new path, which has "sent" 2 MiB that the link dropped.
+- One packet turn in three gave packets three times the share that the priority test allows.
+
+## Open
+
+- **A backup behind a narrow link can fall megabytes behind** while the other commits. If that one then fails, the vswitch stops until the slow one has caught up (seeds 1096 and 1256;
+  about one seed in 1,500). Nothing is lost. The remedy is to slow the tenant to its slower backup, which needs a measurement on real processes.
+- **`--compare-moves` fails about one seed in 40,** and which one changes with the commit (5, then 24). Both fill 20 Mbit/s in each direction. With moves, seed 24 carried
+  about 8% less. The suspect is a successor that resends its predecessor's whole flight after any loss in it, because it does not inherit the acknowledged ranges.
