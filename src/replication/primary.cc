@@ -30,8 +30,8 @@ Primary::Primary(const VSwitchContext& context, ReplicaLog& log)
 void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
                          std::vector<Address> holders, Time now) {
   view_ = {replica_set.epoch(), replica_set.term()};
-  // Ports that continue through a handoff know what they have transmitted.
-  const proto::Handoff* handoff = ports_.empty() ? log_.get_final_handoff() : nullptr;
+  const bool was_primary = !ports_.empty();
+  const proto::Handoff* handoff = log_.get_final_handoff();
   if (log_.get_undecided_handoff() != nullptr) {
     log_.resume_handoff(view_);
     update_ports(now);
@@ -42,6 +42,10 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   *checkpoint.mutable_replica_set() = replica_set;
   checkpoint.set_generation(generation);
   append_checkpoint(std::move(checkpoint), now);
+  // Its ports know what they have transmitted, and its search for outputs continues.
+  if (was_primary) {
+    return;
+  }
 
   // Outputs in flight are normally freed within two hops, and then nothing need be fetched.
   Duration delay{};
