@@ -79,3 +79,6 @@ Small changes move this figure by 70 ms or more in either direction.
   about one seed in 1,500). Nothing is lost. The remedy is to slow the tenant to its slower backup, which needs a measurement on real processes.
 - **`--compare-moves` fails about one seed in 40,** and which one changes with the commit (5, then 24). Both fill 20 Mbit/s in each direction. With moves, seed 24 carried
   about 8% less. The suspect is a successor that resends its predecessor's whole flight after any loss in it, because it does not inherit the acknowledged ranges.
+- **A recovery without a majority can exceed the liveness limit** on 20 Mbit/s. In seed 654 the survivor's copy took 1.2 s, and the handoff had not followed 0.6 s later. The reason for that wait is not known.
+
+With all changes, seeds 1 to 800 and 5,001 to 6,000 made 183,635 moves, and only seed 654 failed.
