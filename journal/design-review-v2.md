@@ -70,3 +70,20 @@ Congestion control, MTU discovery, the peer monitor and prober, most of the outb
 `output_recipe.cc`, the function guard, the ports and floating addresses in `src/switch`, `src/reconciler/state`, and
 `health.cc` and `stalled_links.cc` in `src/reconciler/membership`. The reconciler's tests were compared by name
 only. The simulator's move checker, the lab's delay analysis and the audit's new checkers were not compared.
+
+## Later changes to tests
+
+A second model, which wrote none of these changes, judged them by reading alone. No case below was reproduced.
+
+| Change | Verdict |
+|---|---|
+| Liveness needs the controllers during a recovery (833f2a8, 2c04b7f). | **Weaker for P3.** One isolated member of three, at any time in the epoch, enables the exemption although a majority remains. The detail `recovering` also appears without a fence, for a doubtful majority. A controller that fences a serving majority and is then cut off therefore passes, and the exemption lasts for the whole stall. It should require that injected faults left no connected majority. |
+| The crash of a fenced, unlisted member counts towards a double fault (833f2a8). | As strict: that member holds a copy, and protection has not returned. |
+| `free_input_one_hop_on` replaced `edit_input_from_same_machine` (1450364). | As strict: the former scenarios still expect no loss, and one was added. The formerly mutated line now serves only gateways and has no mutation; no simulated gateway shares a machine with a host. |
+| Nine faults left the retention model (6a6d529). | As strict: the properties and bounds are the same. Four belonged to removed rules, three to fetching from holders, and one to freeing unsettled members, which a reconciler test covers. `SKIP_COMMITTED_HOLE` is still in the model but never enabled. No run without fetching shows that fetching only saves time. |
+| A client forgets its start number (493f40e). | No checker changed, but **the simulated client is safer than the real one (P2).** It forgets only when both gateways have crashed, and the real one when its connections have closed. A deposed stream gateway writes without a lease and repeats its start record on each connection, so after connection resets it can receive frames and deliver old ones. |
+| A takeover opens a fault window. | Permitted, but wider than the promise: it also exempts the surviving gateway's ingress backlog, and suspends liveness until the next delivery. Only scripted tests bound the outage. |
+| A gateway's impairment during an attachment's move opens a fault window. | **Weaker for P2.** It needs no crash or takeover: 800 ms with any faulty path of either gateway suffices, also for a queued move. The move checker does not compare a committed attachment move with its location (P5). |
+| System tests use the default failure timeout (2b02c9f). | Stricter about loss. Slightly weaker for P3 and P5: they wait for the expected primary instead of reading it once, and a restarted controller must show the epoch instead of the primary. |
+| The audit uses the default failure timeout, pauses the controllers instead of a backup, and pauses for 8 s instead of 15. | Stricter about loss. 8 s exceeds the armed timeout of 5 s, and the move must still succeed. Slightly weaker for P5: after any election, a move's target may be a backup. |
+| `gateway-drain` is exempt from the snapshot mutation; the list of known failures is deleted. | Not weaker: an attachment has no snapshot, and three more tests must pass. |
