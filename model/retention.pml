@@ -185,7 +185,7 @@ inline fill_hole(vswitch_id) {
 #define can_skip_hole(v) \
   (has_hole(v) && (does_upstream_lack_input(v) || FAULT_SKIP_WITHOUT_ASKING_UPSTREAM) && \
    vswitches[v].output_holders == 0 && \
-   (!links[v + 1].has_committed_acknowledgement || FAULT_SKIP_COMMITTED_HOLE))
+   !links[v + 1].has_committed_acknowledgement)
 
 /* O4 */
 inline unsettle_outputs(vswitch_id) {

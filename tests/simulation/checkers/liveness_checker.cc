@@ -122,11 +122,12 @@ void LivenessChecker::track_isolation() {
   for (int index = 0; index < slice_.view.vswitches_size(); ++index) {
     const proto::VSwitchView& vswitch = slice_.view.vswitches(index);
     const Switches members = remove_lost_members(cluster_.views.list_members(vswitch), index);
-    for (const SimulatedSwitch* member : members) {
-      if (std::ranges::all_of(members,
-                              [&](const auto* other) { return is_separated(*member, *other); })) {
-        isolation_epochs_[index] = vswitch.epoch();
-      }
+    const auto is_isolated = [&](const SimulatedSwitch* member) {
+      return std::ranges::all_of(members,
+                                 [&](const auto* other) { return is_separated(*member, *other); });
+    };
+    if (std::ranges::all_of(members, is_isolated)) {
+      isolation_epochs_[index] = vswitch.epoch();
     }
     // A fence that no injected fault justifies does not count.
     if (vswitch.epoch() == isolation_epochs_[index] && vswitch.detail().starts_with("recovering")) {

@@ -37,7 +37,7 @@ class LivenessChecker : public Observer {
   const ProtectionTracker& protection_;
   const DeliveryChecker& delivery_;
   bool was_protected_ = false;
-  // By vswitch index: its epoch when injected faults last separated a member from all others.
+  // By vswitch index: its epoch when injected faults last left no two members connected.
   std::map<int, uint64_t> isolation_epochs_;
   // A stall that includes a recovery needs the controllers until it ends, because the withdrawal of
   // a fence must reach the members too.
