@@ -89,10 +89,15 @@ bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSel
   std::set<std::string> excluded = vswitch.list_failed_learners();
   excluded.insert(need.failed_backups.begin(), need.failed_backups.end());
   selector.set_excluded_switches(std::move(excluded));
+  // Traffic waits for a survivor's first backup, so one that needs no copy is not made to wait for
+  // a learner. The next repair adds that.
+  const bool resumes_first = vswitch.record.has_superseded_set() && !need.kept_backups.empty();
+  const auto requested_count =
+      static_cast<uint32_t>(resumes_first ? need.kept_backups.size() : spec.backups());
   const auto names =
       selector.select_replicas(vswitch.record, {.primary = primary,
                                                 .required_backups = need.kept_backups,
-                                                .backup_count = spec.backups(),
+                                                .backup_count = requested_count,
                                                 .site_diversity = spec.site_diversity()});
   if (!names.ok()) {
     return false;
