@@ -11,7 +11,7 @@ constexpr uint64_t kMaxDeferredBytes = 48 << 10;
 // Among many slices, each send and its acknowledgement cost a visit, and backups answer in batches.
 constexpr Duration kSharedDeferredSendInterval = 8ms;
 constexpr Duration kSharedCommitMargin = 2ms;
-// No commit waits for a learner, and its path may be narrow.
+// No commit waits for a learner, and a long path may be narrow.
 constexpr Duration kLearnerSendInterval = 8ms;
 // The log may get this fraction of a window ahead of a voter's path. Every packet waits behind it.
 constexpr uint64_t kUnsentLogDivisor = 4;
@@ -135,10 +135,12 @@ Time LogShipper::advance_limit(Follower& follower, Time now) {
   if (end <= follower.limit || is_unconfirmed) {
     return kNever;
   }
-  const Duration interval = !is_voter ? kLearnerSendInterval
-                            : context_.slice.local.activity.is_shared()
-                                ? kSharedDeferredSendInterval
-                                : kDeferredSendInterval;
+  const Duration voter_interval = context_.slice.local.activity.is_shared()
+                                      ? kSharedDeferredSendInterval
+                                      : kDeferredSendInterval;
+  const Duration interval = is_voter ? voter_interval
+                                     : std::clamp(4 * context_.slice.estimate_rtt(follower.address),
+                                                  voter_interval, kLearnerSendInterval);
   const Time commit_deadline = is_voter ? commit_deadline_ : kNever;
   if (is_hedging_ && follower.id != fastest_voter_id_ && end - follower.limit < kMaxDeferredBytes &&
       now < std::min(follower.limit_time + interval, commit_deadline)) {
@@ -162,7 +164,7 @@ void LogShipper::send_start(Follower& follower, const LogDataHeader& header, Tim
   follower.announced_commit = header.progress.commit_position;
   follower.start_timer.record_attempt(now, follower.start.learner_position == LogStart::kNone
                                                ? context_.slice.estimate_rtt(follower.address)
-                                               : estimate_learner_rtt(context_, follower.address));
+                                               : Duration{});
 }
 
 Time LogShipper::transmit_to(Follower& follower, Time now) {
@@ -177,10 +179,16 @@ Time LogShipper::transmit_to(Follower& follower, Time now) {
                              {commit_position, log_.get_bytes().get_begin(),
                               context_.slice.local.activity.is_bulk() ? 1U : 0U}};
   if (follower.needs_start) {
-    if (follower.start_timer.is_due(now)) {
+    const auto get_start_time = [&] {
+      const Time time = follower.start_timer.get_deadline();
+      return follower.start.learner_position == LogStart::kNone
+                 ? time
+                 : compute_learner_retry_time(context_, follower.address, time, now);
+    };
+    if (get_start_time() <= now) {
       send_start(follower, header, now);
     }
-    deadline = std::min(deadline, follower.start_timer.get_deadline());
+    deadline = std::min(deadline, get_start_time());
   }
   const StreamRoute route{context_.slice.get_writer(follower.address), MessageType::kLogData,
                           view_object(header)};

@@ -39,9 +39,15 @@ void SnapshotClient::handle_segment(const SnapshotHeader& header, const Segment&
 Time SnapshotClient::run(Time now) {
   const MessageWriter writer = context_.slice.get_writer(Address{source_.address()});
   if (stream_.get_senders().empty()) {
+    const Time retry_time =
+        compute_learner_retry_time(context_, Address{source_.address()}, retry_deadline_, now);
+    if (retry_time > now) {
+      return retry_time;
+    }
     writer.send_message(MessageType::kSnapshotRequest, view_object(header_), view_object(request_));
     request_interval_ = std::min(request_interval_ * 3 / 2, kMaxRequestInterval);
-    return now + estimate_learner_rtt(context_, Address{source_.address()}) + request_interval_;
+    retry_deadline_ = now + request_interval_;
+    return retry_deadline_;
   }
   const Time deadline = apply_chunks(now);
   stream_.send_acks(stream_.get_position(), now, [&](const StreamReceiver::Sender&, Bytes ack) {

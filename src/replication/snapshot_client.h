@@ -35,6 +35,8 @@ class SnapshotClient {
   ByteQueue queue_;
   StreamReceiver stream_;
   Duration request_interval_ = 1ms;
+  // Without the RTT.
+  Time retry_deadline_ = Time::min();
   std::optional<uint64_t> end_position_;
   uint64_t entry_count_ = 0;
   bool has_failed_ = false;
