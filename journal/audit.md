@@ -2,7 +2,8 @@
 
 The lab's checker and the simulator were written beside the implementation, and may share its
 assumptions. `tests/audit` was written from the design, the manual and the API's message definitions.
-The source was read only after its first findings.
+The source was read only after its first findings. [The last section](#the-second-protocol) has the current
+set-up and result; those before it concern the first protocol.
 
 ## Design
 
@@ -328,3 +329,53 @@ the checker ran, so the test now checks the record first.
 
 The audit with moves and crashes also passed with 0aa5636 on half of the switches and controllers, and 852fa6e on the
 others, as in a rolling upgrade.
+
+## The second protocol
+
+Runs 1 to 10 had only light links, exempted the packets inside a failed primary, and aimed no fault. Their injector
+was not kept. [tests/audit](../tests/audit/README.md) now has it, and lists the promises and what is not audited.
+
+26 virtual machines with 2 to 8 cores, the same three sites and default settings: 5 controllers, 14 hosts, 5 gateways and 2 clients,
+one of which also runs the gateway for TAP and VXLAN. Their network is a tunnel with round trips of 1 to 3 ms inside a site, and their speeds
+vary, so the delays are no benchmark. Twelve tenants sent about 52,000 packets/s, four of them 10,000 each, which is far below
+the benchmarks' rates. Three rounds with seed 1 inject 141 faults in 452 s. In addition, one controller's disk was limited to 20 operations/s
+for 60 s, and every controller's to 100 for 20 s. A crash is a SIGKILL behind a partition, so unsynchronized writes survive it.
+
+| Run | Commit | Packets | Committed moves of a primary | Lost, before exemptions | Findings |
+|---|---|---|---|---|---|
+| Rehearsal, no fault | d5fc2f8 | 2.3M | 485 | Not valid | A 30 MB copy took 51 s over 10 ms. |
+| 11 | d5fc2f8 | 25,113,621 | 3,404 | 24,887 | 271 `lost`, 35 `primaries_differ`, 6 `replica_sets_differ`; not valid: 352,666 `delayed`, 11 `injection_unobserved` |
+| 12 | eedd03b | 25,195,430 | 3,992 | 25,073 | 2,796 `lost`, 97,569 `delayed`, 272 `primaries_differ`, 608 `replica_sets_differ` |
+| 13 | f3354ce | 25,407,284 | 3,992 | 20,027 | 6,695 `delayed`, 133 `replica_sets_differ`, 1 `wrong_location` |
+
+Each ran once, and runs 11 to 13 had the same workload, seed and checker. The equal move counts are a coincidence. The audit had two errors of its own. In the
+rehearsal, the VXLAN client accepted only one source port, and received nothing. In run 11, the injector paused each impaired host and
+did not resume it, which took that run outside the fault model.
+
+### Runs 11 and 12
+
+| Finding | Evidence | In run 13 |
+|---|---|---|
+| A standby replaced a healthy gateway just after a partition of the primary healed. | 18,606 and 271 packets in run 11, and 7,663 and 3,084 in run 12. The checker exempted all but the 271, since the gateway had been cut off from the primary. The raw losses showed them. | None |
+| Reads showed a survivor under the former epoch and term. | Two primaries for one term | None; but see the backups below |
+| A double fault or a site's partition of 1.5 s stopped a slice for up to 13 s. | The fence came first, and one faulty learner then aborted each repair. | Up to 7 s |
+| A gateway's machine stalled for 0.17 s by itself, and a standby took over. | The 2,796 `lost`. The manual allows this; the checker exempts only injected faults. | No such stall |
+
+### Run 13
+
+It also had 105 moves of attachments, 117 drains, 10 consolidations, 10 spreads and 1,211 live updates. Every loss belongs to a takeover:
+2,582 packets after a gateway's crash, 3,665 after a pause, and 2,518, 3,609 and 7,653 after partitions. Most tenants lost about 0.1 s of
+traffic, but three times a tenant with replicas in other sites lost about 0.6 s. No run had a duplicate, a reordering, a cross-tenant packet
+or lost state. The worst delay from one host's fault was 1.2 s, under a limit of 20 Mbit/s; from one host's crash it was 146 ms.
+
+| Open finding | Evidence |
+|---|---|
+| `wrong_location` (P5) | The target of a whole-slice move paused for 3 s after three commits. Each rollback kept it as a backup and therefore aborted, so a vswitch stayed on a third switch. The operation reported this. |
+| `replica_sets_differ` (P3) | Four times, a survivor's list of backups lost a member without a new epoch, while the vswitch was unavailable. The primary was the same in every read. |
+| `delayed` | 7.1 s after a site's partition of 1.5 s: the former primary "fell behind" the survivor's log, and a copy over the WAN took 4 s. 3.9 s after a crash with a second host's partition of 0.6 s, also for copies. |
+
+Aiming through the API is weak: only 6 of the 21 faults that waited for an armed move saw one within 1 s. With about ten moves per second,
+37 faults nevertheless began between the arming and the end of a move that included their machine. The 21 second faults
+follow the first by 11 to 60 ms. Which step of an election each one hit was not observed.
+
+The unit tests reject a modified record for each rule. The broken builds were not repeated for this protocol.

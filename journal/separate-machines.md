@@ -155,3 +155,26 @@ lost 0.8 and 0.5 in the trials before and after it, which passed; the cause is n
 - During the election after the leader's death, each surviving controller logged "no quorum", with the advice about
   `--store-force-rebuild`, and voted again within 40 ms.
 - The switches' `tunnel_unknown_key` counters rose from 572 to 11,942 in total between the start of the traffic and the end of the run. No tenant packet was lost. Not investigated.
+
+## Twenty times the traffic
+
+Commit 476ffd8 ran `nightly` once with every rate multiplied by 20, which is 2M IMIX packets/s, and default settings. There were 64 virtual machines
+of 8 cores and five controllers, in four regions with round trips of 10 to 30 ms. One host without a gateway was lost 10 s into the consolidation.
+**It missed the targets.**
+
+| | |
+|---|---|
+| Packets | 447,420,389 sent; 19,683,385 lost, which equals the `queue_full` counters; none duplicated or reordered |
+| Flows | All 40,000,994 passed the probe. |
+| One-way delay, setup included | Median 88 ms, p99 63 s |
+| Consolidation | 97 of about 1,440 moves in 90 s, so the spread was refused |
+| Unrequested work | 8,939 changes of a primary and 70 fences. 108 moves were active before the consolidation began. |
+
+The fabric was overloaded before any event, so there is no control and no figure for a move's delay or the outage. One host sent 70,000 datagrams/s, or
+450 Mbit/s, and its tunnel process used 0.8 cores, with 2.7 cores idle. The network was probably the limit, but its capacity was not measured. Repairs of lagging
+backups added to the load.
+
+A second run, meant for the scenario's own rate, had no traffic or flows: the generators' start time had passed. Its consolidation took 29 s
+with the same loss of a host, and the spread 34 s. One of 2,060 vswitches was unprotected in the last status, and about three primaries changed per second on the idle machines;
+neither was investigated. All five controllers were then killed and restarted. Each logged connections from all 1,967 live
+switches within 4.6 to 6.1 s, but `zinnia status` showed them only after 15 to 21 s, and three replicas then still had no quorum. The target is 10 s.
