@@ -15,13 +15,16 @@ set_target_properties(zinnia-simulator PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(zinnia-simulator PRIVATE zinnia_simulation_main)
 
-add_test(NAME simulation.SeededSample COMMAND zinnia-simulator --seeds 40 --jobs 2 --keep-going)
+cmake_host_system_information(RESULT core_count QUERY NUMBER_OF_LOGICAL_CORES)
+math(EXPR job_count "2 + ${core_count} / 4")
+add_test(NAME simulation.SeededSample
+         COMMAND zinnia-simulator --seeds 40 --jobs ${job_count} --keep-going)
 add_test(NAME simulation.MovesAddNoLoss
-         COMMAND zinnia-simulator --compare-moves --seeds 20 --jobs 2 --keep-going)
+         COMMAND zinnia-simulator --compare-moves --seeds 20 --jobs ${job_count} --keep-going)
 add_test(NAME simulation.SeededSampleWithStandbys
-         COMMAND zinnia-simulator --standbys --seeds 30 --jobs 2 --keep-going)
+         COMMAND zinnia-simulator --standbys --seeds 30 --jobs ${job_count} --keep-going)
 set_tests_properties(simulation.SeededSample simulation.SeededSampleWithStandbys simulation.MovesAddNoLoss
-                     PROPERTIES LABELS unit TIMEOUT 900)
+                     PROPERTIES LABELS unit TIMEOUT 900 PROCESSORS 2)
 
 # Two processes have different addresses and hash seeds, and only one of them writes a trace.
 add_test(NAME simulation.SameSeedGivesTheSameRun
