@@ -31,7 +31,7 @@ On real processes the next run was worse: 109 ms. A log of every RTT sample show
 - **The window had reached 391 KiB by the third sample.** The source is a backup, which has no RTT for the learner and assumed 200 us. The stream's
   probes then keep restarting the first measurement, and nothing is paced. It now assumes 50 ms until the first sample.
 
-Both were fixed together, so their separate gains are unknown. [performance.md](../docs/performance.md) has the result.
+Both were fixed together, so their separate gains are unknown. [figures-of-0.1.0.md](figures-of-0.1.0.md) has the result.
 
 ## Reaching the spare capacity
 

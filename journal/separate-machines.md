@@ -2,7 +2,7 @@
 
 On one machine, the 2,000 switches of `nightly` saturate 32 cores, so its 77 s consolidation said more
 about that machine than about Zinnia. The CLI had not been timed at that size.
-[docs/performance.md](../docs/performance.md#separate-machines) has
+[figures-of-0.1.0.md](figures-of-0.1.0.md#separate-machines) has
 the current figures and the hardware. They are from the [second series](#second-series); the sections before it describe the first.
 
 ## How a scenario is divided
