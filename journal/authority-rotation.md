@@ -40,3 +40,9 @@ A handshake check alone leaves a revoked switch connected for good. Each TLS str
 1 s, which verifies the peer again if the directory has changed. The same timer reconnects a client whose
 own certificate was renewed. So a controller always sees the current expiry of each peer, and the warning
 needs no field in the control protocol.
+
+## Two members restarted at once
+
+In one test run, c2 found that c1 did not need a restart yet and began its own. 23 ms later c1 noticed the new file, found c2 still reporting a
+quorum, and took precedence by name. The store lost its majority and was rebuilt, which took 6 s and lost nothing. A member now
+announces its need for one maintenance interval before it acts. The race did not recur in 14 runs before that change, so no test shows the fix.

@@ -31,9 +31,14 @@ absl::Status MemberMaintenance::run_due_tasks() {
     report.needs_restart = true;
     trust_change_time_ = read_clock();
   }
+  const Time poll_time = read_clock();
   const ClusterView view = context_.poll_peers();
   peers_ = view.peers;
-  if (report.needs_restart && can_restart_voter(view, read_clock() - trust_change_time_)) {
+  // A peer may have begun its restart just before `needs_restart` reached it. That shows in its
+  // report by the next run.
+  const Duration wait_duration = poll_time - trust_change_time_;
+  if (report.needs_restart && wait_duration >= kRunInterval &&
+      can_restart_voter(view, wait_duration)) {
     return absl::AbortedError("the trusted authorities or the revoked controllers have changed");
   }
   absl::Status status =
