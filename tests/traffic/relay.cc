@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -64,8 +65,12 @@ void Relay::open_listener(size_t index, bool use_tcp) {
 
 void Relay::serve_attachment(size_t index) {
   Attachment& attachment = attachments_[index];
-  for (int connection = 0; (connection = accept(attachment.listener, nullptr, nullptr)) >= 0;) {
+  for (pollfd listener{attachment.listener, POLLIN, 0}; poll(&listener, 1, -1) > 0;) {
     std::unique_lock lock(attachment.mutex);
+    const int connection = accept(attachment.listener, nullptr, nullptr);
+    if (connection < 0) {
+      return;
+    }
     attachment.connection = connection;
     lock.unlock();
     read_connection(index, connection);
@@ -96,7 +101,15 @@ void Relay::read_connection(size_t index, int connection) {
 }
 
 void Relay::send_bytes(size_t attachment, Bytes bytes) {
-  const std::lock_guard lock(attachments_[attachment].mutex);
+  std::unique_lock lock(attachments_[attachment].mutex);
+  // A connection that its thread has not accepted yet must not lose the bytes.
+  pollfd listener{attachments_[attachment].listener, POLLIN, 0};
+  while (attachments_[attachment].connection < 0 && poll(&listener, 1, 0) > 0 &&
+         listener.revents == POLLIN) {
+    lock.unlock();
+    std::this_thread::yield();
+    lock.lock();
+  }
   send(attachments_[attachment].connection, bytes.data(), bytes.size(), MSG_NOSIGNAL);
 }
 
