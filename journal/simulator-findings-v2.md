@@ -78,7 +78,13 @@ Small changes move this figure by 70 ms or more in either direction.
 - **A backup behind a narrow link can fall megabytes behind** while the other commits. If that one then fails, the vswitch stops until the slow one has caught up (seeds 1096 and 1256;
   about one seed in 1,500). Nothing is lost. The remedy is to slow the tenant to its slower backup, which needs a measurement on real processes.
 - **`--compare-moves` fails about one seed in 40,** and which one changes with the commit (5, then 24). Both fill 20 Mbit/s in each direction. With moves, seed 24 carried
-  about 8% less. The suspect is a successor that resends its predecessor's whole flight after any loss in it, because it does not inherit the acknowledged ranges.
+  about 8% less. The suspect was a successor that resends its predecessor's whole flight after any loss in it. Skipping the acknowledged ranges was built and
+  removed: 8 of 400 seeds failed with it, and 7 without. Seeds 97, 202, 245 and 271 fail either way, all on 20 Mbit/s. Seeds 202 and 271 have 14 to 19 moves in 4 s, and
+  changes of primary without a fault of any switch. The test grants the ingress queue room for one move only.
 - **A recovery without a majority can exceed the liveness limit** on 20 Mbit/s. In seed 654 the survivor's copy took 1.2 s, and the handoff had not followed 0.6 s later. The reason for that wait is not known.
 
 With all changes, seeds 1 to 800 and 5,001 to 6,000 made 183,635 moves, and only seed 654 failed.
+
+The first long run then failed seed 27. A survivor's repair waited for a learner whose reports were delayed, although a fenced backup was back with the whole
+state. The survivor now resumes with that backup first. docs/simulator.md has the run that followed. Seeds 1435 and 1902 also stall in a recovery without a
+majority, on 20 Mbit/s. The other five failures are not diagnosed.
