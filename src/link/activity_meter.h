@@ -11,6 +11,10 @@ namespace zinnia {
 // journal/cpu-per-packet.md.
 class ActivityMeter {
  public:
+  static constexpr int64_t kDefaultBulkPacketRate = 2'000'000;
+
+  void set_bulk_packet_rate(int64_t packets_per_s) { bulk_packet_rate_ = packets_per_s; }
+
   // Tenant packets that a primary or an attachment has handled.
   void add_packets(uint64_t count) {
     packet_count_ += static_cast<int64_t>(count);
@@ -28,7 +32,7 @@ class ActivityMeter {
   // Called after each poll.
   void update_window(Time now) {
     if (const Duration elapsed = now - window_start_; elapsed >= kWindow) {
-      is_bulk_ = packet_count_ * kMaxBulkPacketInterval >= elapsed;
+      packet_rate_ = packet_count_ * 1s / elapsed;
       had_urgent_work_ = has_urgent_work_;
       has_urgent_work_ = false;
       active_slice_count_ = std::exchange(slice_count_, 0);
@@ -37,8 +41,11 @@ class ActivityMeter {
     }
   }
 
-  // True from 2M packets/s. Batches are then long, so that a wake-up adds little to their delay.
-  bool is_bulk() const { return is_bulk_; }
+  // Packets per second in the last window.
+  int64_t get_packet_rate() const { return packet_rate_; }
+
+  // True from the packet rate at which the switch trades delay for CPU time.
+  bool is_bulk() const { return packet_rate_ >= bulk_packet_rate_; }
 
   // How many slices had input in the last window.
   int get_active_slice_count() const { return active_slice_count_; }
@@ -51,15 +58,15 @@ class ActivityMeter {
   bool is_urgent() const { return has_urgent_work_ || had_urgent_work_; }
 
  private:
-  static constexpr Duration kMaxBulkPacketInterval = 500ns;
   static constexpr int kMinSharedSliceCount = 8;
   static constexpr Duration kWindow = 10ms;
 
   Time window_start_{};
   int64_t packet_count_ = 0;
+  int64_t packet_rate_ = 0;
+  int64_t bulk_packet_rate_ = kDefaultBulkPacketRate;
   int slice_count_ = 0;
   int active_slice_count_ = 0;
-  bool is_bulk_ = false;
   bool has_urgent_work_ = false;
   bool had_urgent_work_ = false;
 };

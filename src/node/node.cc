@@ -43,7 +43,9 @@ class Node::Implementation {
                  &host},
         endpoints_(context_, host, report_),
         rtt_prober_(scheduler_, monitor_, options.incarnation, report_),
-        dispatcher_(context_, endpoints_, rtt_prober_, drops_) {}
+        dispatcher_(context_, endpoints_, rtt_prober_, drops_) {
+    context_.activity.set_bulk_packet_rate(options.bulk_packet_rate);
+  }
 
   void handle_control(const proto::ControllerMessage& message, Time now,
                       std::span<const ConfigPointer> configs) {

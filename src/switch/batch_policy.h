@@ -1,36 +1,63 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 
 #include "link/activity_meter.h"
 
 namespace zinnia {
 
 // Interrupt moderation: a thread that starts a batch whenever there is input spends its whole core
-// on system calls. See journal/cpu-per-packet.md and journal/tunnel-sessions.md.
+// on system calls. A batch that forms at the ingress stays whole through every later switch, so
+// that is where packets wait longest. See journal/ingress-moderation.md.
 class BatchPolicy {
  public:
-  BatchPolicy(Duration max_interval, bool is_gateway)
-      : max_interval_(max_interval), is_gateway_(is_gateway) {}
+  BatchPolicy(Duration interval, bool is_gateway) : interval_(interval), is_gateway_(is_gateway) {}
+
+  // For ActivityMeter::is_bulk(). No other thread could use the time saved on a dedicated CPU.
+  static int64_t get_bulk_packet_rate(bool has_dedicated_cpu) {
+    return has_dedicated_cpu ? ActivityMeter::kDefaultBulkPacketRate : 200'000;
+  }
 
   // True if so many slices are active that neither their timers nor spinning may start a batch
   // early: one of them always has work, and each batch costs a send to most peers.
   bool is_shared(const ActivityMeter& activity) const {
-    return max_interval_ > Duration{} && activity.is_shared();
+    return interval_ > Duration{} && activity.is_shared();
+  }
+
+  // False if batches are so far apart that spinning would save a small part of the delay.
+  bool allows_spinning(const ActivityMeter& activity, bool has_dedicated_cpu) const {
+    return activity.is_urgent() && !is_shared(activity) &&
+           (has_dedicated_cpu || interval_ == Duration{} || !activity.is_bulk());
   }
 
   // The earliest start of the batch after the one that began at `start`, for the node's `deadline`.
   Time get_next_start(const ActivityMeter& activity, Time start, Time deadline) const {
-    if (is_shared(activity) && deadline > start) {
-      return start + std::min(max_interval_, activity.get_active_slice_count() * kIntervalPerSlice);
-    }
-    return is_gateway_ && activity.is_bulk() ? std::min(deadline, start + max_interval_) : start;
+    return is_shared(activity) && deadline > start
+               ? start + std::min(interval_, activity.get_active_slice_count() * kIntervalPerSlice)
+               : start;
+  }
+
+  // The time from a read of the attachments at `unix_time` to the next, or zero if input is read as
+  // it arrives. Gateways with synchronized clocks read at the same instants, so that a switch gets
+  // the input of all of them in one batch.
+  Duration get_ingress_delay(const ActivityMeter& activity, Duration unix_time) const {
+    const auto interval_count = std::max<uint64_t>(
+        activity.is_bulk() ? 1 : 0,
+        std::min({kMaxIntervalCount, activity.get_active_slice_count() / kSlicesPerInterval,
+                  activity.get_packet_rate() / kPacketRatePerInterval}));
+    const Duration period = interval_ * static_cast<int64_t>(std::bit_floor(interval_count));
+    return is_gateway_ && period > Duration{} ? period - unix_time % period : Duration{};
   }
 
  private:
   static constexpr Duration kIntervalPerSlice = 15us;
+  // Each `interval_` of the ingress period needs this many active slices and packets per second.
+  static constexpr int64_t kSlicesPerInterval = 8;
+  static constexpr int64_t kPacketRatePerInterval = 50'000;
+  static constexpr int64_t kMaxIntervalCount = 4;
 
-  Duration max_interval_;
+  Duration interval_;
   bool is_gateway_;
 };
 

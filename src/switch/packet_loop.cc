@@ -28,6 +28,8 @@ constexpr size_t kMaxAggregatesPerBatch = 4096;
 constexpr Duration kMaxClockLag = 100us;
 // A shorter sleep costs more CPU time than it saves.
 constexpr Duration kMinPacingSleep = 20us;
+// Between the reads of an attachment whose socket buffer could fill within an ingress period.
+constexpr Duration kHeavyIngressInterval = 300us;
 
 constexpr Duration kFaultLogInterval = 1s;
 // Nothing acknowledges the notice of a stopping process.
@@ -49,6 +51,7 @@ PacketLoop::PacketLoop(const SwitchOptions& options, const NodeOptions& node_opt
       tunnel_(std::move(tunnel)),
       spin_policy_(std::chrono::microseconds(options.poll_us)),
       batch_policy_(std::chrono::microseconds(options.batch_interval_us), options.is_gateway),
+      has_dedicated_cpu_(options.packet_cpu.has_value()),
       node_(node_options, *this, pages) {
   if (options.send_cpu.has_value()) {
     send_thread_.emplace(tunnel_, *options.send_cpu);
@@ -76,7 +79,13 @@ void PacketLoop::run() {
     }
     const Time batch_end = read_clock();
     busy_time_ += std::max(batch_end - batch_start_ - kFixedBatchCost, Duration::zero());
-    wait_for_work(pace_batches(batch_end, deadline), deadline);
+    const Time wait_start = pace_batches(batch_end, deadline);
+    if (next_ingress_time_ == kNever) {
+      wait_for_work(wait_start, deadline);
+      schedule_ingress();
+    } else {
+      wait_with_moderation(wait_start, deadline);
+    }
     // The clock is read before the tunnel socket, so the node has every datagram that arrived
     // before `now_` even if this thread is preempted in between.
     now_ = read_clock();
@@ -115,12 +124,16 @@ Time PacketLoop::process_batch() {
   if (now_ >= next_tick_time_) {
     next_tick_time_ = now_ + (handlers_.on_tick() ? kTickInterval : kTickStepInterval);
   }
-  return has_tasks ? now_ : std::min(deadline, next_tick_time_);
+  return has_tasks || poller_.has_remaining_input() || poller_.has_remaining_events()
+             ? now_
+             : std::min(deadline, next_tick_time_);
 }
 
 Time PacketLoop::pace_batches(Time now, Time deadline) {
   const Duration remainder =
-      batch_policy_.get_next_start(node_.get_activity(), batch_start_, deadline) - now;
+      std::min(next_ingress_time_,
+               batch_policy_.get_next_start(node_.get_activity(), batch_start_, deadline)) -
+      now;
   if (remainder < kMinPacingSleep || drain_time_ != now_ || deadline <= now_) {
     return now;
   }
@@ -129,8 +142,7 @@ Time PacketLoop::pace_batches(Time now, Time deadline) {
 }
 
 void PacketLoop::wait_for_work(Time now, Time deadline) {
-  const ActivityMeter& activity = node_.get_activity();
-  const Time spin_end = activity.is_urgent() && !batch_policy_.is_shared(activity)
+  const Time spin_end = batch_policy_.allows_spinning(node_.get_activity(), has_dedicated_cpu_)
                             ? std::min(deadline, now + spin_policy_.get_spin_duration(now))
                             : now;
   while (now < spin_end) {
@@ -142,6 +154,25 @@ void PacketLoop::wait_for_work(Time now, Time deadline) {
     }
   }
   poller_.wait_for_events(std::max(deadline, now) - now);
+}
+
+void PacketLoop::wait_with_moderation(Time now, Time deadline) {
+  const Time end =
+      std::min({deadline, next_ingress_time_,
+                poller_.has_retained_events() ? batch_start_ + kHeavyIngressInterval : kNever});
+  if (now < end) {
+    wait_until_readable(tunnel_.get_descriptor(), end - now);
+    now = read_clock();
+  }
+  if (now >= next_ingress_time_ || poller_.has_remaining_events()) {
+    poller_.wait_for_events(Duration::zero());
+    schedule_ingress();
+  }
+}
+
+void PacketLoop::schedule_ingress() {
+  const Duration delay = batch_policy_.get_ingress_delay(node_.get_activity(), read_unix_time());
+  next_ingress_time_ = delay > Duration::zero() ? read_clock() + delay : kNever;
 }
 
 void PacketLoop::complete_load_report(proto::LoadReport& report) const {

@@ -62,6 +62,9 @@ class PacketLoop final : private Host {
   // Sleeps until the BatchPolicy allows the next batch. Returns the time afterwards.
   Time pace_batches(Time now, Time deadline);
   void wait_for_work(Time now, Time deadline);
+  // The same, but only the tunnel ends the wait before `next_ingress_time_`.
+  void wait_with_moderation(Time now, Time deadline);
+  void schedule_ingress();
 
   void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
   bool defer_datagrams(const PlaintextDatagrams& datagrams) override;
@@ -89,6 +92,9 @@ class PacketLoop final : private Host {
   absl::flat_hash_map<EndpointId, std::string> opened_tap_names_;
   SpinPolicy spin_policy_;
   BatchPolicy batch_policy_;
+  bool has_dedicated_cpu_;
+  // kNever while attachments are read as their input arrives.
+  Time next_ingress_time_ = kNever;
   Time batch_start_{};
   Time now_{};
   // When the tunnel socket was last empty.

@@ -1,8 +1,19 @@
 #include "switch/poller.h"
 
+#include <poll.h>
+
+#include <algorithm>
 #include <span>
 
 namespace zinnia {
+namespace {
+
+timespec convert_timeout(Duration timeout) {
+  timeout = std::max(timeout, Duration::zero());
+  return {.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+}
+
+}  // namespace
 
 Poller::Poller() : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
   const timespec zero{};
@@ -22,21 +33,44 @@ absl::Status Poller::watch_descriptor(const FileDescriptor& descriptor, uint32_t
 
 void Poller::unwatch_descriptor(const FileDescriptor& descriptor) {
   epoll_ctl(epoll_.get_value(), EPOLL_CTL_DEL, descriptor.get_value(), nullptr);
+  retained_events_.clear();
 }
 
 bool Poller::wait_for_events(Duration timeout) {
-  timeout = std::max(timeout, Duration::zero());
-  const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  const timespec limit = convert_timeout(timeout);
   // The only possible error is EINTR.
   event_count_ = std::max(
       0, epoll_pwait2(epoll_.get_value(), events_.data(), events_.size(), &limit, nullptr));
+  has_remaining_events_ = event_count_ == events_.size();
+  retained_events_.clear();
   return event_count_ > 0;
 }
 
 void Poller::dispatch_events() {
-  for (const epoll_event& event : std::span(events_).first(std::exchange(event_count_, 0))) {
-    (*static_cast<Handler*>(event.data.ptr))(event.events);
+  if (has_retained_events()) {
+    std::ranges::copy(retained_events_, events_.begin());
+    event_count_ = retained_events_.size();
+    retained_events_.clear();
   }
+  has_remaining_input_ = false;
+  for (const epoll_event& event : std::span(events_).first(std::exchange(event_count_, 0))) {
+    running_handler_ = static_cast<Handler*>(event.data.ptr);
+    (*running_handler_)(event.events);
+  }
+  running_handler_ = nullptr;
+}
+
+void Poller::retain_event(bool has_remaining_input) {
+  has_remaining_input_ |= has_remaining_input;
+  if (Handler* handler = std::exchange(running_handler_, nullptr)) {
+    retained_events_.push_back({.events = EPOLLIN, .data = {.ptr = handler}});
+  }
+}
+
+void wait_until_readable(const FileDescriptor& descriptor, Duration timeout) {
+  const timespec limit = convert_timeout(timeout);
+  pollfd request{.fd = descriptor.get_value(), .events = POLLIN};
+  ppoll(&request, 1, &limit, nullptr);
 }
 
 }  // namespace zinnia

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <functional>
+#include <vector>
 
 #include "base/time.h"
 #include "switch/file_descriptor.h"
@@ -29,13 +30,30 @@ class Poller {
 
   // Waits for at most `timeout`, with nanosecond resolution. Returns whether any event is ready.
   bool wait_for_events(Duration timeout);
-  // Runs the handlers of the events that the last wait returned.
+  // Runs the handlers of the events that the last wait returned. Without a wait since the last
+  // dispatch, it runs those that called retain_event() in that one.
   void dispatch_events();
+
+  // For a running handler whose input is too heavy to wait for the next wait_for_events(). Any
+  // unwatch_descriptor() cancels it.
+  void retain_event(bool has_remaining_input);
+  bool has_retained_events() const { return !retained_events_.empty(); }
+  // True if the last dispatch is known to have left input in a descriptor that it retained.
+  bool has_remaining_input() const { return has_remaining_input_; }
+  // True if the last wait may not have returned all ready events.
+  bool has_remaining_events() const { return has_remaining_events_; }
 
  private:
   FileDescriptor epoll_;
-  std::array<epoll_event, 64> events_{};
-  int event_count_ = 0;
+  std::array<epoll_event, 128> events_{};
+  size_t event_count_ = 0;
+  std::vector<epoll_event> retained_events_;
+  Handler* running_handler_ = nullptr;
+  bool has_remaining_input_ = false;
+  bool has_remaining_events_ = false;
 };
+
+// Waits for at most `timeout` until `descriptor` is readable.
+void wait_until_readable(const FileDescriptor& descriptor, Duration timeout);
 
 }  // namespace zinnia

@@ -11,6 +11,10 @@ static_assert(kAttachmentBufferSize > 2 * kMaxStreamRecordSize);
 
 // A new client waits for at most this many reads while the previous client has input left.
 constexpr size_t kMaxReadsBeforeReplacement = 256;
+// What the default buffer of a Unix socket holds of the smallest and of full-size frames, rounded
+// down. After such a read the client may have been blocked.
+constexpr ssize_t kMinHeavyReadSize = ssize_t{16} * 1024;
+constexpr ssize_t kMinBlockingReadSize = ssize_t{128} * 1024;
 
 class StreamAttachment final : public AttachmentPort {
  public:
@@ -194,6 +198,9 @@ class StreamAttachment final : public AttachmentPort {
         close_client();
       }
       return false;
+    }
+    if (size >= kMinHeavyReadSize) {
+      poller_.retain_event(size >= kMinBlockingReadSize);
     }
     const Bytes input = buffer_.first(partial_record_.size() + size);
     size_t end = 0;

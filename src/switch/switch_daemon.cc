@@ -312,6 +312,7 @@ absl::Status run_switch(const SwitchOptions& options) {
                                                        : tunnel->get_address(),
       .datagram_size = options.mtu - kUnderlayHeaderSize,
       .failure_timeout = std::chrono::milliseconds(options.failure_timeout_ms),
+      .bulk_packet_rate = BatchPolicy::get_bulk_packet_rate(options.packet_cpu.has_value()),
       .machine = options.machine,
   };
   if (getentropy(node_options.incarnation.data(), node_options.incarnation.size()) != 0 ||

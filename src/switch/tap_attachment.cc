@@ -174,6 +174,7 @@ class TapAttachment final : public AttachmentPort {
     ByteVector& records = context_.records;
     const MutableBytes buffer = context_.buffer;
     records.clear();
+    bool is_drained = false;
     for (size_t count = 0; count < kMaxReadsPerDispatch && records.size() < kAttachmentBufferSize;
          ++count) {
       const ssize_t size = read(device_->descriptor->get_value(), buffer.data(), buffer.size());
@@ -184,6 +185,7 @@ class TapAttachment final : public AttachmentPort {
           status_ = absl::UnavailableError(fmt::format("TAP device {} was deleted", name_));
           handlers_.on_status_changed();
         }
+        is_drained = true;
         break;
       }
       // read() returns the full size of a packet that it truncates.
@@ -191,6 +193,9 @@ class TapAttachment final : public AttachmentPort {
       if (const auto reason = append_tap_packet(buffer.first(is_truncated ? 0 : size), records)) {
         handlers_.on_drop(*reason);
       }
+    }
+    if (!is_drained) {
+      context_.poller.retain_event(true);
     }
     handlers_.on_ingress(records);
   }

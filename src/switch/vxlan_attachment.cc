@@ -275,6 +275,7 @@ void VxlanSocket::receive_packets(Queue& queue) {
   }
   deliver_records();
   if (!is_drained) {
+    context_.poller.retain_event(true);
     const uint64_t count = queue.socket.read_receive_drop_count();
     if (count > queue.overflow_count) {
       context_.drop_counts["vxlan_receive_overflow"] +=

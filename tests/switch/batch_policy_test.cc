@@ -30,8 +30,35 @@ TEST(BatchPolicyTest, RemainingWorkAndAZeroIntervalNeverWait) {
 
 TEST(BatchPolicyTest, OnlyAGatewayWaitsUnderTheBulkTrafficOfOneSlice) {
   const ActivityMeter activity = create_activity(1, 50'000);
-  EXPECT_EQ(BatchPolicy(300us, true).get_next_start(activity, 1s, kNever), 1s + 300us);
+  EXPECT_EQ(BatchPolicy(300us, true).get_ingress_delay(activity, 0s), 300us);
+  EXPECT_EQ(BatchPolicy(0us, true).get_ingress_delay(activity, 0s), 0us);
+  EXPECT_EQ(BatchPolicy(300us, false).get_ingress_delay(activity, 0s), 0us);
   EXPECT_EQ(BatchPolicy(300us, false).get_next_start(activity, 1s, kNever), 1s);
+}
+
+TEST(BatchPolicyTest, IngressPeriodGrowsOnlyWithBothSlicesAndPackets) {
+  const BatchPolicy policy(300us, true);
+  EXPECT_EQ(policy.get_ingress_delay(create_activity(7, 10'000), 0s), 0us);
+  EXPECT_EQ(policy.get_ingress_delay(create_activity(200, 499), 0s), 0us);
+  EXPECT_EQ(policy.get_ingress_delay(create_activity(8, 500), 0s), 300us);
+  EXPECT_EQ(policy.get_ingress_delay(create_activity(31, 10'000), 0s), 600us);
+  EXPECT_EQ(policy.get_ingress_delay(create_activity(200, 10'000), 0s), 1200us);
+}
+
+TEST(BatchPolicyTest, IngressTimesAreMultiplesOfThePeriod) {
+  const BatchPolicy policy(300us, true);
+  EXPECT_EQ(policy.get_ingress_delay(create_activity(200, 10'000), 12s + 700us), 500us);
+  EXPECT_EQ(policy.get_ingress_delay(create_activity(16, 10'000), 12s + 1100us), 100us);
+}
+
+TEST(BatchPolicyTest, ADedicatedCpuKeepsTheLowestDelayAtAMillionPacketsPerSecond) {
+  const BatchPolicy policy(300us, true);
+  for (const bool has_dedicated_cpu : {false, true}) {
+    ActivityMeter activity = create_activity(1, 10'000);
+    activity.set_bulk_packet_rate(BatchPolicy::get_bulk_packet_rate(has_dedicated_cpu));
+    EXPECT_EQ(policy.allows_spinning(activity, has_dedicated_cpu), has_dedicated_cpu);
+    EXPECT_EQ(policy.get_ingress_delay(activity, 0s), has_dedicated_cpu ? 0us : 300us);
+  }
 }
 
 }  // namespace

@@ -1,0 +1,64 @@
+#include "switch/poller.h"
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+
+namespace zinnia {
+namespace {
+
+class PollerTest : public testing::Test {
+ protected:
+  // Leaves `descriptor_` readable, and its event retained.
+  void SetUp() override {
+    ASSERT_TRUE(poller_.watch_descriptor(descriptor_, EPOLLIN, handler_).ok());
+    ASSERT_TRUE(poller_.wait_for_events(0s));
+    poller_.dispatch_events();
+    ASSERT_EQ(call_count_, 1);
+  }
+
+  Poller poller_;
+  int call_count_ = 0;
+  Poller::Handler handler_ = [this](uint32_t /*events*/) {
+    if (++call_count_ == 1) {
+      poller_.retain_event(false);
+      poller_.retain_event(true);
+    }
+  };
+  FileDescriptor descriptor_{eventfd(1, EFD_CLOEXEC)};
+};
+
+TEST_F(PollerTest, ARetainedEventIsDispatchedOnceWithoutAWait) {
+  EXPECT_TRUE(poller_.has_remaining_input());
+  poller_.dispatch_events();
+  EXPECT_FALSE(poller_.has_remaining_input());
+  poller_.dispatch_events();
+  EXPECT_EQ(call_count_, 2);
+}
+
+TEST_F(PollerTest, AWaitReplacesRetainedEvents) {
+  eventfd_t value = 0;
+  ASSERT_EQ(eventfd_read(descriptor_.get_value(), &value), 0);
+  EXPECT_FALSE(poller_.wait_for_events(0s));
+  poller_.dispatch_events();
+  EXPECT_EQ(call_count_, 1);
+}
+
+TEST_F(PollerTest, AnUnwatchedHandlerIsNotDispatched) {
+  poller_.unwatch_descriptor(descriptor_);
+  poller_.dispatch_events();
+  EXPECT_EQ(call_count_, 1);
+}
+
+TEST_F(PollerTest, ReportsThatAWaitLeftEvents) {
+  EXPECT_FALSE(poller_.has_remaining_events());
+  std::vector<FileDescriptor> descriptors(200);
+  for (FileDescriptor& descriptor : descriptors) {
+    descriptor = FileDescriptor(eventfd(1, EFD_CLOEXEC));
+    ASSERT_TRUE(poller_.watch_descriptor(descriptor, EPOLLIN, handler_).ok());
+  }
+  poller_.wait_for_events(0s);
+  EXPECT_TRUE(poller_.has_remaining_events());
+}
+
+}  // namespace
+}  // namespace zinnia
