@@ -32,21 +32,22 @@ inline constexpr Duration kGapTimeout = 1s;
 static_assert(kMaxRetryInterval < kSuccessorTimeout && kSuccessorTimeout < kRestorationDelay);
 static_assert(kSettlementDelay + 10 * kMaxRetryInterval < kGapTimeout);
 
-// Spaces the repetitions of a request. The first is due at once.
+// Spaces the repetitions of a request. The first is due at once. `rtt` is the current estimate of
+// the time that an answer takes.
 class RetryTimer {
  public:
-  bool is_due(Time now) const { return now >= deadline_; }
-  Time get_deadline() const { return deadline_; }
+  bool is_due(Time now, Duration rtt = {}) const { return now >= get_deadline(rtt); }
+  Time get_deadline(Duration rtt = {}) const { return backoff_end_ + rtt; }
   int get_attempt_count() const { return attempt_count_; }
 
-  void record_attempt(Time now, Duration rtt) {
+  void record_attempt(Time now) {
     const int exponent = std::min(attempt_count_, 10);
     attempt_count_ = exponent + 1;
-    deadline_ = now + rtt + std::min(kMinRetryInterval * (1 << exponent), kMaxRetryInterval);
+    backoff_end_ = now + std::min(kMinRetryInterval * (1 << exponent), kMaxRetryInterval);
   }
 
  private:
-  Time deadline_ = Time::min();
+  Time backoff_end_ = Time::min();
   int attempt_count_ = 0;
 };
 

@@ -158,20 +158,27 @@ Time Election::run(Time now) {
     retry_ = {};
     return ballot.primary_id != 0 ? kNever : ballot.started_at + kSuccessorTimeout;
   }
-  if (retry_.is_due(now)) {
+  const auto is_addressee = [&](const proto::Member& member) {
+    return is_candidate ? member.replica_id() != id_ : member.replica_id() == ballot.voted_id;
+  };
+  Duration rtt = kMaxRetryInterval;
+  for (const proto::Member& member : get_members()) {
+    if (is_addressee(member)) {
+      rtt = std::min(rtt, context_.slice.estimate_rtt(Address{member.address()}));
+    }
+  }
+  if (retry_.is_due(now, rtt)) {
     const Vote::Kind request = ballot.voted_id == id_ && !ballot.is_vacant ? kRequest : kPreRequest;
-    Duration rtt = kMaxRetryInterval;
     for (const proto::Member& member : get_members()) {
-      if (is_candidate ? member.replica_id() != id_ : member.replica_id() == ballot.voted_id) {
+      if (is_addressee(member)) {
         const Address address{member.address()};
         send_vote(is_candidate ? request : kGrant, get_view(), member.replica_id(), address);
         context_.slice.local.monitor.check_liveness(address);
-        rtt = std::min(rtt, context_.slice.estimate_rtt(address));
       }
     }
-    retry_.record_attempt(now, rtt);
+    retry_.record_attempt(now);
   }
-  return retry_.get_deadline();
+  return retry_.get_deadline(rtt);
 }
 
 }  // namespace zinnia

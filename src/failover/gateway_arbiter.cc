@@ -107,11 +107,11 @@ Time GatewayArbiter::send_takeover(EndpointId id, Search& search, Time now) {
     searches_.erase(id);
     return now;
   }
-  if (search.retry.is_due(now)) {
-    search.retry.record_attempt(now, rtt);
+  if (search.retry.is_due(now, rtt)) {
+    search.retry.record_attempt(now);
     send_gateway_message(context_.slice, id, {id, search.successor}, search.takeover);
   }
-  return search.retry.get_deadline();
+  return search.retry.get_deadline(rtt);
 }
 
 Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) {
@@ -142,7 +142,7 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
     return now;
   }
   if (search.retry.is_due(now)) {
-    search.retry.record_attempt(now, {});
+    search.retry.record_attempt(now);
     proto::GatewayMessage query;
     query.mutable_query();
     for (const Address gateway : slice.forwarding.list_members(id)) {

@@ -12,7 +12,7 @@ Time PathSurvey::ask_members(const Members& members, std::span<const Address> ad
   if (!retry_.is_due(now)) {
     return retry_.get_deadline();
   }
-  retry_.record_attempt(now, {});
+  retry_.record_attempt(now);
   while (!addresses.empty()) {
     ByteVector body;
     append_object(body, SurveyHeader{series_});

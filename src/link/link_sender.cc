@@ -226,7 +226,8 @@ Time LinkSender::transmit(Time now) {
 
 // The stream asks only about uncommitted bytes that it has sent itself.
 Time LinkSender::probe_retained_bytes(const StreamRoute& route, Time now) {
-  if (probe_timer_.is_due(now)) {
+  const Duration rtt = slice_.estimate_rtt(peer_.address);
+  if (probe_timer_.is_due(now, rtt)) {
     if (hole_state_ == HoleState::kAbandoned && has_peer_answered_ && is_behind_hole()) {
       route.writer.send_message(MessageType::kLinkSkip, route.header,
                                 view_object(Skip{range_.begin}));
@@ -234,9 +235,9 @@ Time LinkSender::probe_retained_bytes(const StreamRoute& route, Time now) {
     append_segment(route, inherited_end_, 0, 0, UINT64_MAX);
     ++unanswered_probe_count_;
     slice_.local.monitor.expect_reply(peer_.address, now);
-    probe_timer_.record_attempt(now, slice_.estimate_rtt(peer_.address));
+    probe_timer_.record_attempt(now);
   }
-  return probe_timer_.get_deadline();
+  return probe_timer_.get_deadline(rtt);
 }
 
 void LinkSender::query_location(uint32_t unanswered_count) {

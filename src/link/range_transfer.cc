@@ -134,7 +134,7 @@ void RangeClient::store_records(Time now) {
     retry_ = {};
     if (next_offset_ < download_->end) {
       // The server repairs losses by itself, so only its failure needs another request.
-      retry_.record_attempt(now + kMaxRetryInterval, 2 * slice.estimate_rtt(holder_));
+      retry_.record_attempt(now + kMaxRetryInterval);
     }
   }
 }
@@ -146,7 +146,7 @@ void RangeClient::finish_pass(Time now) {
   next_offset_ = 0;
   download_.reset();
   request_.stream = {};
-  pass_retry_.record_attempt(now, {});
+  pass_retry_.record_attempt(now);
   retry_ = pass_retry_;
 }
 
@@ -197,9 +197,13 @@ Time RangeClient::run(const LinkStreamId& stream, Address holder, Time now) {
   if (download_ != nullptr) {
     store_records(now);
   }
-  if (retry_.is_due(now)) {
-    SliceContext& slice = transfers_.slice_;
-    retry_.record_attempt(now, 2 * slice.estimate_rtt(holder_));
+  SliceContext& slice = transfers_.slice_;
+  // No answer is outstanding between two passes.
+  const auto get_answer_delay = [&] {
+    return request_.stream == LinkStreamId{} ? Duration{} : 2 * slice.estimate_rtt(holder_);
+  };
+  if (retry_.is_due(now, get_answer_delay())) {
+    retry_.record_attempt(now);
     // A repeated request does not disturb a transfer that is only slow.
     const bool is_unfinished = download_ != nullptr && stream == request_.stream &&
                                download_->stream.get_position() < download_->end;
@@ -208,7 +212,7 @@ Time RangeClient::run(const LinkStreamId& stream, Address holder, Time now) {
                                              view_object(prefix_));
     }
   }
-  return retry_.get_deadline();
+  return retry_.get_deadline(get_answer_delay());
 }
 
 }  // namespace zinnia

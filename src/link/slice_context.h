@@ -47,6 +47,12 @@ struct SliceContext {
     return local.monitor.get_rtt(address).value_or(200us);
   }
 
+  // The same with a long guess, for the first request on a path. A drain starts many of those at
+  // once, and their paths may share one narrow link.
+  Duration estimate_first_contact_rtt(Address address) const {
+    return local.monitor.get_rtt(address).value_or(address == local.address ? 0ms : 10ms);
+  }
+
   PeerMonitor::Watch watch_peer(Address address, Task* listener = nullptr) const {
     return address == local.address ? nullptr : local.monitor.watch_peer(address, cipher, listener);
   }

@@ -113,9 +113,10 @@ Time AttachmentMove::wait_for_drain(const Source& source, Time now) {
 }
 
 Time AttachmentMove::query_target(const Source& source, Time now) {
-  if (retry_.is_due(now)) {
-    const Address target{request_.target().address()};
-    retry_.record_attempt(now, slice_.estimate_rtt(target));
+  const Address target{request_.target().address()};
+  const Duration rtt = slice_.estimate_rtt(target);
+  if (retry_.is_due(now, rtt)) {
+    retry_.record_attempt(now);
     proto::GatewayMessage message;
     message.mutable_query()->set_move_id(request_.id());
     message.mutable_query()->set_should_attract(should_attract_);
@@ -123,7 +124,7 @@ Time AttachmentMove::query_target(const Source& source, Time now) {
         slice_, attachment_id_,
         {attachment_id_, target, choose_relay(unanswered_count_++, source.primary)}, message);
   }
-  return retry_.get_deadline();
+  return retry_.get_deadline(rtt);
 }
 
 Time AttachmentMove::run(const Source& source, Time now) {

@@ -329,7 +329,7 @@ Time AttachmentRole::run_standby(Time now) {
   }
   // No later view is known, so either the target confirms the handoff or the vswitch must choose.
   if (retry_.is_due(now)) {
-    retry_.record_attempt(now, {});
+    retry_.record_attempt(now);
     if (now >= handoff_deadline_) {
       unconfirmed_handoff_.reset();
     }

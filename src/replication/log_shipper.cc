@@ -1,7 +1,5 @@
 #include "replication/log_shipper.h"
 
-#include "replication/learner_rtt.h"
-
 namespace zinnia {
 namespace {
 
@@ -162,9 +160,7 @@ void LogShipper::send_start(Follower& follower, const LogDataHeader& header, Tim
       .send_message(MessageType::kLogStart, view_object(header), body);
   context_.slice.local.monitor.expect_reply(follower.address, now);
   follower.announced_commit = header.progress.commit_position;
-  follower.start_timer.record_attempt(now, follower.start.learner_position == LogStart::kNone
-                                               ? context_.slice.estimate_rtt(follower.address)
-                                               : Duration{});
+  follower.start_timer.record_attempt(now);
 }
 
 Time LogShipper::transmit_to(Follower& follower, Time now) {
@@ -179,16 +175,11 @@ Time LogShipper::transmit_to(Follower& follower, Time now) {
                              {commit_position, log_.get_bytes().get_begin(),
                               context_.slice.local.activity.is_bulk() ? 1U : 0U}};
   if (follower.needs_start) {
-    const auto get_start_time = [&] {
-      const Time time = follower.start_timer.get_deadline();
-      return follower.start.learner_position == LogStart::kNone
-                 ? time
-                 : compute_learner_retry_time(context_, follower.address, time, now);
-    };
-    if (get_start_time() <= now) {
+    const Duration rtt = context_.slice.estimate_first_contact_rtt(follower.address);
+    if (follower.start_timer.is_due(now, rtt)) {
       send_start(follower, header, now);
     }
-    deadline = std::min(deadline, get_start_time());
+    deadline = std::min(deadline, follower.start_timer.get_deadline(rtt));
   }
   const StreamRoute route{context_.slice.get_writer(follower.address), MessageType::kLogData,
                           view_object(header)};

@@ -115,15 +115,16 @@ void OutputRecovery::apply_recipe(const Recipe& recipe, const SparseQueue& input
 
 // A backup may have missed the sender's move or failover, and an idle sender would not reveal it.
 Time OutputRecovery::query_sender_location(Input& input, LinkId link_id, Address sender, Time now) {
-  if (input.query_timer.is_due(now)) {
+  const Duration rtt = context_.slice.estimate_rtt(sender);
+  if (input.query_timer.is_due(now, rtt)) {
     for (const auto& port : ports_) {
       if (port->get_end().link_id == link_id && input.query_timer.get_attempt_count() > 1) {
         port->get_sender().send_location_query();
       }
     }
-    input.query_timer.record_attempt(now, context_.slice.estimate_rtt(sender));
+    input.query_timer.record_attempt(now);
   }
-  return input.query_timer.get_deadline();
+  return input.query_timer.get_deadline(rtt);
 }
 
 Time OutputRecovery::rebuild_outputs(Time now) {

@@ -1,6 +1,5 @@
 #include "replication/snapshot_client.h"
 
-#include "replication/learner_rtt.h"
 #include "replication/snapshot_server.h"
 
 namespace zinnia {
@@ -8,7 +7,6 @@ namespace {
 
 constexpr uint64_t kWindow = uint64_t{128} << 20;
 constexpr int kChunksPerTurn = 4;
-constexpr Duration kMaxRequestInterval = 50ms;
 
 }  // namespace
 
@@ -23,7 +21,8 @@ SnapshotClient::SnapshotClient(const VSwitchContext& context, StateStore& store,
       queue_(context.slice.local.allocator, 0),
       stream_(queue_, kWindow),
       task_(context.slice.local.scheduler, Priority::kBackground,
-            [this](Time now) { return run(now); }) {
+            [this](Time now) { return run(now); }),
+      watch_(context.slice.watch_peer(Address{source_.address()}, &task_)) {
   task_.wake();
 }
 
@@ -39,15 +38,13 @@ void SnapshotClient::handle_segment(const SnapshotHeader& header, const Segment&
 Time SnapshotClient::run(Time now) {
   const MessageWriter writer = context_.slice.get_writer(Address{source_.address()});
   if (stream_.get_senders().empty()) {
-    const Time retry_time =
-        compute_learner_retry_time(context_, Address{source_.address()}, retry_deadline_, now);
-    if (retry_time > now) {
-      return retry_time;
+    const Duration rtt = context_.slice.estimate_first_contact_rtt(Address{source_.address()});
+    if (retry_.is_due(now, rtt)) {
+      writer.send_message(MessageType::kSnapshotRequest, view_object(header_),
+                          view_object(request_));
+      retry_.record_attempt(now);
     }
-    writer.send_message(MessageType::kSnapshotRequest, view_object(header_), view_object(request_));
-    request_interval_ = std::min(request_interval_ * 3 / 2, kMaxRequestInterval);
-    retry_deadline_ = now + request_interval_;
-    return retry_deadline_;
+    return retry_.get_deadline(rtt);
   }
   const Time deadline = apply_chunks(now);
   stream_.send_acks(stream_.get_position(), now, [&](const StreamReceiver::Sender&, Bytes ack) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/failover_timeouts.h"
 #include "replication/replica_state.h"
 
 namespace zinnia {
@@ -34,13 +35,13 @@ class SnapshotClient {
   proto::Member source_;
   ByteQueue queue_;
   StreamReceiver stream_;
-  Duration request_interval_ = 1ms;
-  // Without the RTT.
-  Time retry_deadline_ = Time::min();
+  RetryTimer retry_;
   std::optional<uint64_t> end_position_;
   uint64_t entry_count_ = 0;
   bool has_failed_ = false;
   Task task_;
+  // Wakes `task_` when the round-trip time to the source is first measured.
+  PeerMonitor::Watch watch_;
 };
 
 }  // namespace zinnia
