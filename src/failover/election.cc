@@ -67,9 +67,10 @@ bool Election::has_usable_primary(Time now) const {
   }
   const PathState state = get_path_state(context_.slice, *primary);
   if (state == PathState::kDegraded) {
-    // If every path is bad, the cause is probably here.
+    // If every path is bad, the cause is here or common to all members.
     return std::ranges::none_of(get_members(), [&](const proto::Member& member) {
-      return get_path_state(context_.slice, member) == PathState::kReachable;
+      return get_path_state(context_.slice, member) == PathState::kReachable &&
+             context_.slice.local.monitor.has_low_loss(Address{member.address()});
     });
   }
   return state != PathState::kUnreachable;
@@ -151,7 +152,20 @@ void Election::vote_for_successor(ReplicaId successor_id, Time now) {
   get_ballot().voted_id = successor_id;
 }
 
-Time Election::run(Time now) {
+Time Election::measure_other_paths(Time now) {
+  const proto::Member* primary = find_primary();
+  if (primary == nullptr || get_path_state(context_.slice, *primary) != PathState::kDegraded) {
+    return kNever;
+  }
+  for (const proto::Member& member : get_members()) {
+    context_.slice.local.monitor.measure_loss(Address{member.address()}, now);
+  }
+  return now + kSuccessorTimeout;
+}
+
+Time Election::run(Time now) { return std::min(measure_other_paths(now), request_votes(now)); }
+
+Time Election::request_votes(Time now) {
   const Ballot& ballot = get_ballot();
   const bool is_candidate = !has_usable_primary(now);
   if (!is_candidate && (ballot.primary_id != 0 || ballot.voted_id == 0)) {

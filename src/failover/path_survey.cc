@@ -15,7 +15,7 @@ Time PathSurvey::ask_members(const Members& members, std::span<const Address> ad
   retry_.record_attempt(now);
   while (!addresses.empty()) {
     ByteVector body;
-    append_object(body, SurveyHeader{series_});
+    append_object(body, survey_);
     const size_t count = std::min(addresses.size(), kMaxAddressesPerRequest);
     for (const Address address : addresses.first(count)) {
       append_object(body, address);
@@ -33,7 +33,7 @@ Time PathSurvey::ask_members(const Members& members, std::span<const Address> ad
 }
 
 void PathSurvey::handle_reply(ReplicaId replica_id, ByteReader reader) {
-  if (reader.read_object<SurveyHeader>().series != series_) {
+  if (reader.read_object<SurveyHeader>().series != survey_.series) {
     return;
   }
   while (reader.get_remaining().size() >= sizeof(SurveyResult)) {
@@ -68,6 +68,10 @@ void SurveyResponder::handle_request(const ReplicaHeader& header, ByteReader rea
     PathState state = get_path_state(context_.slice, address);
     if (address != context_.slice.local.address) {
       monitor.check_liveness(address);
+      if (survey.needs_low_loss != 0) {
+        monitor.measure_loss(address, now);
+        state = monitor.has_low_loss(address) ? state : std::max(state, PathState::kDegraded);
+      }
       if (monitor.get_proof_time(address) < series_time) {
         monitor.request_proof(address, series_time);
         state = std::max(state, PathState::kUnknown);

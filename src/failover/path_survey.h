@@ -13,7 +13,11 @@ class PathSurvey {
  public:
   // `header` has no addressee.
   PathSurvey(const VSwitchContext& context, const ReplicaHeader& header, uint64_t series)
-      : context_(context), header_(header), series_(series) {}
+      : context_(context), header_(header), survey_{series, 0} {}
+
+  // See SurveyHeader.
+  void require_low_loss() { survey_.needs_low_loss = 1; }
+  bool needs_low_loss() const { return survey_.needs_low_loss != 0; }
 
   // Repeats the question at growing intervals. Returns the next deadline.
   Time ask_members(const Members& members, std::span<const Address> addresses, Time now);
@@ -26,7 +30,7 @@ class PathSurvey {
  private:
   const VSwitchContext& context_;
   ReplicaHeader header_;
-  uint64_t series_;
+  SurveyHeader survey_;
   RetryTimer retry_;
   std::map<std::pair<ReplicaId, Address>, PathState> states_;
 };

@@ -61,13 +61,15 @@ Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time now) 
   const std::vector<Address> neighbors =
       list_neighbor_addresses(context_.slice, log_.get_state().get_config());
   int own_cost = 0;
+  bool is_degraded = false;
   for (const Address neighbor : neighbors) {
     const PathState state = get_path_state(context_.slice, neighbor);
     own_cost += state == PathState::kUnknown ? 0 : get_path_cost(state);
+    is_degraded |= state == PathState::kDegraded;
   }
   const proto::Member* planned =
       find_member(replica_set.members(), replica_set.planned_primary_id());
-  const bool is_restoring = may_restore && planned != nullptr &&
+  const bool is_restoring = may_restore && !is_degraded && planned != nullptr &&
                             planned->replica_id() != header_.from_replica &&
                             get_path_state(context_.slice, *planned) == PathState::kReachable;
   successor_id_ = 0;
@@ -77,11 +79,12 @@ Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time now) 
     return kNever;
   }
   // Answers from before a path failed here may be outdated too.
-  if (std::exchange(surveyed_cost_, own_cost) == 0 && own_cost > 0) {
-    survey_.reset();
-  }
-  if (!survey_.has_value()) {
+  if ((std::exchange(surveyed_cost_, own_cost) == 0 && own_cost > 0) || !survey_.has_value() ||
+      (is_degraded && !survey_->needs_low_loss())) {
     survey_.emplace(context_, header_, ++last_series_);
+    if (is_degraded) {
+      survey_->require_low_loss();
+    }
   }
   const Time survey_deadline = survey_->ask_members(replica_set.members(), neighbors, now);
   const auto candidate =

@@ -18,9 +18,12 @@ class LossMeter {
     if (total_count_ < kMinSampleCount || now < interval_end_) {
       return;
     }
-    const double ratio = static_cast<double>(lost_count_) / static_cast<double>(total_count_);
-    score_ = std::clamp(score_ + std::min(ratio, 1.0) - kMaxLossRatio, 0.0, 2 * kLossyScore);
+    const double ratio =
+        std::min(static_cast<double>(lost_count_) / static_cast<double>(total_count_), 1.0);
+    score_ = std::clamp(score_ + ratio - kMaxLossRatio, 0.0, 2 * kLossyScore);
+    low_loss_score_ = std::clamp(low_loss_score_ + ratio - kMaxLowLossRatio, 0.0, kLossyScore);
     is_lossy_ = is_lossy_ ? score_ > 0 : score_ >= kLossyScore;
+    interval_count_ = std::min(interval_count_ + 1, kMinIntervalCount);
     total_count_ = lost_count_ = 0;
     interval_end_ = now + std::max(kDefaultFailureTimeout, kRttsPerInterval * rtt);
   }
@@ -29,17 +32,30 @@ class LossMeter {
   // True while further samples may change is_lossy().
   bool needs_samples() const { return score_ > 0 || lost_count_ > 0; }
 
+  // Whether the samples since start_measurement() show under half the loss of a lossy path. A path
+  // that is merely not lossy may have had no samples, or be just below the threshold.
+  bool has_low_loss() const {
+    return interval_count_ == kMinIntervalCount && low_loss_score_ < kMaxLowLossScore;
+  }
+  void start_measurement() { interval_count_ = 0; }
+
  private:
   static constexpr int64_t kMinSampleCount = 8;
   // Congestion control needs about this long to end a loss that the sender causes itself.
   static constexpr int kRttsPerInterval = 4;
   static constexpr double kMaxLossRatio = 0.2;
   static constexpr double kLossyScore = 1.5;
+  static constexpr double kMaxLowLossRatio = kMaxLossRatio / 2;
+  static constexpr double kMaxLowLossScore = 0.15;
+  static constexpr int kMinIntervalCount = 4;
 
   int64_t total_count_ = 0;
   int64_t lost_count_ = 0;
   Time interval_end_ = Time::min();
+  // The sums of the excess over kMaxLossRatio and kMaxLowLossRatio.
   double score_ = 0;
+  double low_loss_score_ = 0;
+  int interval_count_ = 0;
   bool is_lossy_ = false;
 };
 

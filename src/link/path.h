@@ -55,6 +55,8 @@ class Path {
   // When an acknowledgement last covered a new datagram.
   Time get_last_ack_time() const { return last_ack_time_; }
   uint64_t get_sent_number() const { return sent_number_; }
+  // The highest number that asked for an acknowledgement.
+  uint64_t get_requested_number() const { return requested_number_; }
   uint64_t get_acked_number() const { return acked_number_; }
   // Of the process that has acknowledged the highest number. A delayed datagram cannot change it.
   const std::optional<Incarnation>& get_incarnation() const { return incarnation_; }
@@ -86,12 +88,19 @@ class Path {
   // Wakes the task `task_id` at the end of the current clean period.
   void notify_on_loss(TaskId task_id) { loss_listener_ids_.insert(task_id); }
   void end_clean_period(Time now);
+  Time get_last_loss_time() const { return last_loss_time_; }
 
   const RttEstimator& get_rtt() const { return rtt_; }
   MtuSearch& get_mtu_search() { return mtu_search_; }
   bool is_degraded() const { return send_loss_.is_lossy() || receive_loss_.is_lossy(); }
   bool needs_loss_samples() const {
     return send_loss_.needs_samples() || receive_loss_.needs_samples();
+  }
+  // See LossMeter.
+  bool has_low_loss() const { return send_loss_.has_low_loss() && receive_loss_.has_low_loss(); }
+  void start_loss_measurement() {
+    send_loss_.start_measurement();
+    receive_loss_.start_measurement();
   }
 
   // For a restart in place.

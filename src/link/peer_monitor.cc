@@ -10,13 +10,14 @@ struct PeerMonitor::Peer {
     PathState state = PathState::kUnknown;
     std::optional<Incarnation> incarnation;
     Time proof_time = Time::min();
+    bool has_low_loss = false;
 
     bool operator==(const Status&) const = default;
   };
 
   Peer(PeerMonitor& monitor, Tunnel& tunnel)
       : tunnel(tunnel),
-        prober(monitor.outbox_, tunnel, monitor.local_stalls_, monitor.failure_timeout_),
+        prober(monitor.outbox_, tunnel, monitor.stalls_, monitor.failure_timeout_),
         task(monitor.scheduler_, Priority::kPath,
              [this, &monitor](Time now) { return monitor.run_prober(*this, now); }) {
     tunnel.path.set_task(&monitor.scheduler_, &task);
@@ -109,6 +110,18 @@ Time PeerMonitor::get_proof_time(Address address) const {
   return peer == nullptr ? Time::min() : peer->status.proof_time;
 }
 
+void PeerMonitor::measure_loss(Address address, Time now) {
+  if (Peer* peer = find_peer(address); peer != nullptr && peer->prober.is_watched()) {
+    peer->prober.measure_loss(now);
+    peer->task.wake();
+  }
+}
+
+bool PeerMonitor::has_low_loss(Address address) const {
+  const Peer* peer = find_peer(address);
+  return peer != nullptr && peer->status.has_low_loss;
+}
+
 std::optional<Duration> PeerMonitor::get_rtt(Address address) const {
   const Peer* peer = find_peer(address);
   if (peer == nullptr || !peer->tunnel.path.get_rtt().has_sample()) {
@@ -135,12 +148,13 @@ void PeerMonitor::handle_datagram(Address sender, const DatagramSummary& datagra
 
 Time PeerMonitor::run_prober(Peer& peer, Time now) {
   const Duration local_timeout =
-      std::max(failure_timeout_, StallMeter::compute_timeout(local_stalls_.get_stall()));
+      std::max(failure_timeout_, StallMeter::compute_timeout(stalls_.local.get_stall()));
   // All timers that expired during one stall must together double the timeout only once.
   if (std::exchange(stall_sample_time_, now) != now || local_timeout == failure_timeout_) {
-    local_stalls_.add_sample(now - std::min(peer.deadline, now), local_timeout, now);
-    outbox_.set_stall(local_stalls_.get_stall());
+    stalls_.local.add_sample(now - std::min(peer.deadline, now), local_timeout, now);
+    outbox_.set_stall(stalls_.local.get_stall());
   }
+  stalls_.contention.apply_decay(now);
   peer.deadline = std::min(peer.prober.send_probes(now), peer.tunnel.path.wake_streams(now));
   publish_state(peer);
   return peer.deadline;
@@ -148,7 +162,7 @@ Time PeerMonitor::run_prober(Peer& peer, Time now) {
 
 void PeerMonitor::publish_state(Peer& peer) {
   const Peer::Status status{peer.prober.get_state(), peer.tunnel.path.get_incarnation(),
-                            peer.prober.get_proof_time()};
+                            peer.prober.get_proof_time(), peer.prober.has_low_loss()};
   if (status == peer.status) {
     return;
   }

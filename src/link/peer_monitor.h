@@ -22,7 +22,8 @@ class PeerMonitor {
   ~PeerMonitor();
 
   // `address` is another switch's. `cipher` and `listener` must outlive the watch. `listener` is
-  // woken when the peer's state or incarnation changes, and when a requested proof arrives.
+  // woken when the peer's state, incarnation or has_low_loss() changes, and when a requested proof
+  // arrives.
   Watch watch_peer(Address address, const SliceCipher& cipher, Task* listener = nullptr);
 
   // kUnknown unless `address` is watched.
@@ -42,6 +43,12 @@ class PeerMonitor {
   void request_proof(Address address, Time min_time);
   // When the latest answered full-size probe was sent, or Time::min().
   Time get_proof_time(Address address) const;
+
+  // Probes a watched peer continuously for the next kMaxUsableRtt.
+  void measure_loss(Address address, Time now);
+  // Whether a running measurement shows a kReachable path with under half the loss of a kDegraded
+  // one. Loss shows only on a path with traffic, so kReachable alone does not make it the better.
+  bool has_low_loss(Address address) const;
 
   std::optional<Duration> get_rtt(Address address) const;
   // The watched peers that have answered, in no particular order.
@@ -64,7 +71,7 @@ class PeerMonitor {
   Scheduler& scheduler_;
   Outbox& outbox_;
   Duration failure_timeout_;
-  StallMeter local_stalls_;
+  SwitchStalls stalls_;
   Time stall_sample_time_ = Time::min();
   absl::flat_hash_map<Address, std::unique_ptr<Peer>> peers_;
   std::set<Address> suspects_;

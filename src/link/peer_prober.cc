@@ -23,7 +23,7 @@ void PeerProber::add_cipher(const SliceCipher& cipher) {
   if (ciphers_.empty()) {
     // Whatever is known about an unwatched peer may be outdated.
     liveness_ = PathState::kUnknown;
-    is_one_way_ = false;
+    is_one_way_ = is_idle_check_ = has_timed_out_ = false;
     probe_count_ = 0;
     silence_ = {};
   }
@@ -67,14 +67,27 @@ void PeerProber::handle_header(const DatagramSummary& datagram, Time now) {
     return;
   }
   if (is_same_process) {
-    path_stalls_.add_sample(now - std::min(overdue_time, now), get_failure_timeout(), now);
+    record_stall(now - std::min(overdue_time, now), now);
   } else {
     path_stalls_ = {};
   }
   liveness_ = PathState::kReachable;
-  has_unverified_process_ = false;
+  has_unverified_process_ = has_timed_out_ = false;
   probe_count_ = 0;
   silence_ = {};
+}
+
+void PeerProber::record_stall(Duration stall, Time now) {
+  const Duration timeout = get_failure_timeout();
+  path_stalls_.add_sample(stall, timeout, now);
+  // A suspicion was right if the path lost the probes, or the peer was away for long.
+  if (stall < min_timeout_ || stall > kMaxUsableRtt || path_.get_last_loss_time() == now) {
+    return;
+  }
+  if (has_timed_out_) {
+    path_stalls_.add_wrong_suspicion(now);
+  }
+  switch_stalls_.contention.add_stall(tunnel_.address, stall, timeout, has_timed_out_, now);
 }
 
 void PeerProber::handle_probe(const PeerProbe& probe, Time now) {
@@ -108,7 +121,27 @@ void PeerProber::request_proof(Time min_time) {
   remaining_proof_count_ = kMaxProofProbeCount;
 }
 
+void PeerProber::measure_loss(Time now) {
+  if (std::exchange(measurement_end_, now + kMaxUsableRtt) == kNever) {
+    path_.start_loss_measurement();
+  }
+}
+
+void PeerProber::end_idle_check(Time now) {
+  is_idle_check_ = false;
+  if (has_timed_out_) {
+    next_probe_time_ = now;
+  }
+}
+
 Time PeerProber::send_probes(Time now) {
+  if (now >= measurement_end_) {
+    measurement_end_ = kNever;
+  }
+  if (is_idle_check_ && (is_check_requested_ || remaining_proof_count_ > 0 ||
+                         path_.get_requested_number() != probe_number_)) {
+    end_idle_check(now);
+  }
   if (std::exchange(is_check_requested_, false) && path_.get_overdue_time() == kNever) {
     send_ack_request(now);
   }
@@ -130,8 +163,14 @@ PathState PeerProber::get_state() const {
 
 Duration PeerProber::get_failure_timeout() const {
   const Duration stall =
-      std::max({local_stalls_.get_stall(), peer_stall_, path_stalls_.get_stall()});
+      std::max({switch_stalls_.local.get_stall(), switch_stalls_.contention.get_stall(),
+                peer_stall_, path_stalls_.get_stall()});
   return std::max(min_timeout_, StallMeter::compute_timeout(stall));
+}
+
+bool PeerProber::is_peer_busy() const {
+  return steady_batch_count_ == kSteadyBatchCount &&
+         path_.get_last_ack_time() < last_message_time_ + kDefaultFailureTimeout;
 }
 
 Time PeerProber::get_first_probe_time() const {
@@ -139,19 +178,19 @@ Time PeerProber::get_first_probe_time() const {
     return Time::min();
   }
   if (const Time overdue_time = path_.get_overdue_time(); overdue_time != kNever) {
-    return overdue_time + get_probe_interval();
+    // Probes for each datagram that waits in a standing queue would multiply the load on its link.
+    const Duration queueing_delay = path_.get_rtt().get_smoothed() - path_.get_rtt().get_minimum();
+    return overdue_time + std::max(get_probe_interval(), queueing_delay * 5 / 4);
   }
   if (!is_watched()) {
     return kNever;
   }
   const Time last_ack_time = path_.get_last_ack_time();
   const Duration interval = get_failure_timeout() / kIntervalCount;
-  if (path_.needs_loss_samples()) {
+  if (path_.needs_loss_samples() || measurement_end_ != kNever) {
     return last_ack_time + std::min(interval / 2, idle_interval_);
   }
-  const bool is_busy = steady_batch_count_ == kSteadyBatchCount &&
-                       last_ack_time < last_message_time_ + kDefaultFailureTimeout;
-  if (!is_busy) {
+  if (!is_peer_busy()) {
     return last_ack_time + idle_interval_;
   }
   // Its messages do not show that the peer hears this switch.
@@ -169,21 +208,23 @@ Duration PeerProber::get_probe_interval() const {
 Duration PeerProber::advance_silence() {
   const RttEstimator& rtt = path_.get_rtt();
   const Duration timeout = get_failure_timeout() + (rtt.has_sample() ? 0ms : kMaxUsableRtt);
-  if (probe_count_ == 0 && liveness_ == PathState::kReachable &&
-      path_.get_overdue_time() != kNever) {
-    silence_ = get_probe_interval();
+  if (probe_count_ == 0 && liveness_ == PathState::kReachable) {
+    const bool is_overdue = path_.get_overdue_time() != kNever;
+    silence_ = is_overdue ? get_probe_interval() : 0ms;
+    is_idle_check_ = (is_idle_check_ || !is_overdue) && !is_peer_busy();
   }
-  if (silence_ >= timeout) {
+  has_timed_out_ |= silence_ >= timeout;
+  if (silence_ >= timeout + (is_idle_check_ ? kMaxUsableRtt : 0ms)) {
     liveness_ = PathState::kUnreachable;
   }
   Duration interval = get_probe_interval();
   // Hundreds of new or congested paths may share one link, which their probes must not fill.
-  if (liveness_ == PathState::kUnreachable || !rtt.has_sample()) {
+  if (has_timed_out_ || !rtt.has_sample()) {
     interval = std::clamp(silence_, kDefaultFailureTimeout, kMaxSuspectProbeInterval);
   }
   // Rounds up, so that kIntervalCount intervals reach the timeout.
   silence_ += interval + 1ns;
-  const bool is_last = liveness_ != PathState::kUnreachable && silence_ >= timeout;
+  const bool is_last = !has_timed_out_ && silence_ >= timeout;
   return interval + (is_last ? rtt.get_minimum() : 0ms);
 }
 
@@ -218,6 +259,7 @@ void PeerProber::send_ack_request(Time now) {
   if (outbox_.ensure_datagram(tunnel_)) {
     path_.request_ack(AckRequest::kImmediate, now);
   }
+  probe_number_ = path_.get_requested_number();
 }
 
 Time PeerProber::probe_full_size(Time now) {

@@ -32,15 +32,15 @@ struct DatagramSummary {
 // Silence is the sum of the planned intervals between unanswered probes rather than a span of time,
 // so a stall of this process cannot make it suspect others. Probing starts when an acknowledgement
 // is overdue, when a steady stream of messages stops, after a loss, and otherwise after
-// kIdleProbeInterval.
+// kIdleProbeInterval. A failover gains nothing while only probes wait for the peer, so the timeout
+// is longer then.
 class PeerProber {
  public:
-  // `local_stalls` describes this process.
-  PeerProber(Outbox& outbox, Tunnel& tunnel, const StallMeter& local_stalls, Duration min_timeout)
+  PeerProber(Outbox& outbox, Tunnel& tunnel, SwitchStalls& switch_stalls, Duration min_timeout)
       : outbox_(outbox),
         tunnel_(tunnel),
         path_(tunnel.path),
-        local_stalls_(local_stalls),
+        switch_stalls_(switch_stalls),
         min_timeout_(min_timeout) {}
 
   // One call per watch. A peer without a session is probed under the keys of these slices.
@@ -51,12 +51,17 @@ class PeerProber {
   void handle_datagram(const DatagramSummary& datagram, Time now);
   void check_liveness() { is_check_requested_ = true; }
   void request_proof(Time min_time);
+  void measure_loss(Time now);
 
   // Sends what is due, and returns the next deadline.
   Time send_probes(Time now);
 
   PathState get_state() const;
   bool is_silent() const { return get_state() == PathState::kUnreachable && !is_one_way_; }
+  bool has_low_loss() const {
+    return measurement_end_ != kNever && get_state() == PathState::kReachable &&
+           path_.has_low_loss();
+  }
   Time get_proof_time() const { return proof_time_; }
   Duration get_failure_timeout() const;
 
@@ -69,6 +74,8 @@ class PeerProber {
   };
 
   void handle_header(const DatagramSummary& datagram, Time now);
+  // Takes an acknowledgement that arrived `stall` after it was due.
+  void record_stall(Duration stall, Time now);
   void handle_probe(const PeerProbe& probe, Time now);
 
   // Each sends what is due, and returns its next deadline.
@@ -76,16 +83,18 @@ class PeerProber {
   Time probe_mtu(Time now);
   Time probe_full_size(Time now);
 
+  bool is_peer_busy() const;
   Time get_first_probe_time() const;
   Duration get_probe_interval() const;
   // Adds the wait that has just ended to the silence, and returns the next wait.
   Duration advance_silence();
+  void end_idle_check(Time now);
   void send_ack_request(Time now);
 
   Outbox& outbox_;
   Tunnel& tunnel_;
   Path& path_;
-  const StallMeter& local_stalls_;
+  SwitchStalls& switch_stalls_;
   Duration min_timeout_;
   std::vector<const SliceCipher*> ciphers_;
   size_t next_cipher_index_ = 0;
@@ -99,6 +108,11 @@ class PeerProber {
   Duration silence_{};
   Time last_probe_time_{};
   Time next_probe_time_ = kNever;
+  // Only this prober's own requests are unanswered, the latest in the datagram `probe_number_`.
+  bool is_idle_check_ = false;
+  uint64_t probe_number_ = 0;
+  // The silence has reached get_failure_timeout().
+  bool has_timed_out_ = false;
   // kUnknown, kReachable or kUnreachable.
   PathState liveness_ = PathState::kUnknown;
   // A datagram has arrived since the peer became unreachable, and has acknowledged nothing new.
@@ -112,6 +126,8 @@ class PeerProber {
   Time last_message_time_ = Time::min();
   uint32_t steady_batch_count_ = 0;
 
+  // kNever unless measure_loss() is in effect.
+  Time measurement_end_ = kNever;
   std::optional<MtuProbe> mtu_probe_;
   Time proof_time_ = Time::min();
   Time min_proof_time_ = Time::min();

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
+#include <optional>
 
+#include "base/address.h"
 #include "link/path_timeouts.h"
 
 namespace zinnia {
 
-// The longest recent stall, which decays with kStallHalfLife.
+// The longest recent stall, which decays. See journal/stable-leadership.md.
 class StallMeter {
  public:
   // The failure timeout that tolerates `stall`.
@@ -18,22 +19,58 @@ class StallMeter {
   // One sample at most doubles the current `timeout`, because a single pause or outage does not
   // predict another.
   void add_sample(Duration stall, Duration timeout, Time now) {
-    if (stall_ == Duration{}) {
-      decay_time_ = now;
-    } else if (now - decay_time_ >= kStallHalfLife / 64) {
-      stall_ = std::chrono::duration_cast<Duration>(
-          stall_ * std::exp2(-1.0 * (now - decay_time_) / kStallHalfLife));
-      decay_time_ = now;
-    }
+    apply_decay(now);
     stall_ = std::max(stall_, std::min({stall, timeout * 4 / 3, kIdleProbeInterval}));
   }
 
-  // As of the latest sample.
+  void apply_decay(Time now) {
+    if (now - decay_time_ >= kStallHalfLife / 64) {
+      decay_stall(now);
+    }
+  }
+
+  // A wrong suspicion that recurs shows that the decay was too fast, and doubles the half-life.
+  void add_wrong_suspicion(Time now);
+  bool has_wrong_suspicions() const { return suspicion_count_ > 0; }
+
+  // As of the latest decay.
   Duration get_stall() const { return stall_; }
 
  private:
+  void decay_stall(Time now);
+
   Duration stall_{};
   Time decay_time_{};
+  // Suspicions within kIdleProbeInterval count once.
+  int suspicion_count_ = 0;
+  Time count_change_time_ = Time::min();
+};
+
+// The stalls that the paths to several peers have in common. Their cause is contention for a CPU or
+// a link, so they predict stalls of every other path.
+class ContentionMeter {
+ public:
+  // `timeout` is the failure timeout that the stall met.
+  void add_stall(Address peer, Duration stall, Duration timeout, bool was_suspected, Time now);
+  void apply_decay(Time now) { meter_.apply_decay(now); }
+
+  // Zero until a stall has caused a wrong suspicion.
+  Duration get_stall() const { return meter_.get_stall(); }
+
+ private:
+  StallMeter meter_;
+  std::optional<Address> last_peer_;
+  // The stalls that end before `episode_end_` have one cause, and together double
+  // `episode_timeout_` only once.
+  Time episode_end_ = Time::min();
+  Duration episode_timeout_{};
+};
+
+// What all paths of a switch share.
+struct SwitchStalls {
+  // Of its own thread.
+  StallMeter local;
+  ContentionMeter contention;
 };
 
 }  // namespace zinnia

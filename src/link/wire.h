@@ -329,6 +329,8 @@ struct Vote {
 struct SurveyHeader {
   // A proof counts only if it is newer than the first request of its series.
   uint64_t series;
+  // Non-zero if a path counts as kDegraded until PeerMonitor::has_low_loss() holds.
+  uint64_t needs_low_loss;
 };
 
 struct SurveyResult {
