@@ -7,11 +7,20 @@
 
 namespace zinnia {
 
+// A switch's packet rate, which a primary passes on to its backups.
+enum class LoadLevel : uint64_t {
+  kLight,
+  // The switch trades delay for CPU time.
+  kBulk,
+  // The primary has no time to wake the threads that it sends to.
+  kHeavy
+};
+
 // Classifies a switch's recent work, from which its host decides how to wait for more. See
 // journal/cpu-per-packet.md.
 class ActivityMeter {
  public:
-  static constexpr int64_t kDefaultBulkPacketRate = 2'000'000;
+  static constexpr int64_t kHeavyPacketRate = 2'000'000;
 
   void set_bulk_packet_rate(int64_t packets_per_s) { bulk_packet_rate_ = packets_per_s; }
 
@@ -21,8 +30,11 @@ class ActivityMeter {
     has_urgent_work_ |= count > 0;
   }
 
-  // Other work whose delay adds to that of packets.
-  void add_urgent_work() { has_urgent_work_ = true; }
+  // Log records from a primary at `level`.
+  void add_log_input(LoadLevel level) {
+    has_urgent_work_ |= level == LoadLevel::kLight;
+    has_heavy_log_ |= level == LoadLevel::kHeavy;
+  }
 
   // Counts a slice that has input, once per window. The caller keeps `last_window` for each slice.
   void add_slice(Time& last_window) {
@@ -35,6 +47,7 @@ class ActivityMeter {
       packet_rate_ = packet_count_ * 1s / elapsed;
       had_urgent_work_ = has_urgent_work_;
       has_urgent_work_ = false;
+      had_heavy_log_ = std::exchange(has_heavy_log_, false);
       active_slice_count_ = std::exchange(slice_count_, 0);
       packet_count_ = 0;
       window_start_ = now;
@@ -44,8 +57,17 @@ class ActivityMeter {
   // Packets per second in the last window.
   int64_t get_packet_rate() const { return packet_rate_; }
 
-  // True from the packet rate at which the switch trades delay for CPU time.
   bool is_bulk() const { return packet_rate_ >= bulk_packet_rate_; }
+
+  LoadLevel get_load_level() const {
+    if (packet_rate_ >= kHeavyPacketRate) {
+      return LoadLevel::kHeavy;
+    }
+    return is_bulk() ? LoadLevel::kBulk : LoadLevel::kLight;
+  }
+
+  // True if the last window had log records from a primary at LoadLevel::kHeavy.
+  bool has_heavy_log() const { return had_heavy_log_; }
 
   // How many slices had input in the last window.
   int get_active_slice_count() const { return active_slice_count_; }
@@ -64,11 +86,13 @@ class ActivityMeter {
   Time window_start_{};
   int64_t packet_count_ = 0;
   int64_t packet_rate_ = 0;
-  int64_t bulk_packet_rate_ = kDefaultBulkPacketRate;
+  int64_t bulk_packet_rate_ = kHeavyPacketRate;
   int slice_count_ = 0;
   int active_slice_count_ = 0;
   bool has_urgent_work_ = false;
   bool had_urgent_work_ = false;
+  bool has_heavy_log_ = false;
+  bool had_heavy_log_ = false;
 };
 
 }  // namespace zinnia

@@ -261,8 +261,8 @@ struct LogProgress {
   uint64_t commit_position;
   // No successor needs the log below this record boundary.
   uint64_t tail;
-  // Non-zero from a primary with bulk traffic, for whose records a backup need not spin.
-  uint64_t is_bulk;
+  // The LoadLevel of the primary's switch.
+  uint64_t load_level;
 };
 
 struct LogDataHeader {

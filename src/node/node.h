@@ -25,8 +25,8 @@ struct NodeOptions {
   size_t datagram_size = 1372;
   // The least silence, on top of the round-trip time, after which a peer is unreachable.
   Duration failure_timeout = kDefaultFailureTimeout;
-  // See ActivityMeter::is_bulk().
-  int64_t bulk_packet_rate = ActivityMeter::kDefaultBulkPacketRate;
+  // The packets per second at which LoadLevel::kBulk starts.
+  int64_t bulk_packet_rate = ActivityMeter::kHeavyPacketRate;
   // The failure domain. Input from a switch on the same machine is logged literally.
   std::string machine;
   // A batch of up to this size is logged literally, and a larger one as edits of its input. See

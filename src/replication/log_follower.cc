@@ -40,9 +40,7 @@ void LogFollower::handle_segment(const ReplicaHeader& header, const LogProgress&
   stream_->handle_segment(stream_->get_sender(header.from_replica, sender), segment, {}, now);
   commit_position_ = std::max(commit_position_, progress.commit_position);
   tail_ = std::max(tail_, progress.tail);
-  if (progress.is_bulk == 0) {
-    context_.slice.local.activity.add_urgent_work();
-  }
+  context_.slice.local.activity.add_log_input(LoadLevel{progress.load_level});
 }
 
 bool LogFollower::apply_records(uint64_t max_bytes, Time now) {

@@ -171,9 +171,10 @@ Time LogShipper::transmit_to(Follower& follower, Time now) {
   if (!follower.needs_start && !awaits_commit && follower.stream.is_idle(follower.limit)) {
     return deadline;
   }
-  const LogDataHeader header{{context_.id, follower.id, replica_id_, view_},
-                             {commit_position, log_.get_bytes().get_begin(),
-                              context_.slice.local.activity.is_bulk() ? 1U : 0U}};
+  const LogDataHeader header{
+      {context_.id, follower.id, replica_id_, view_},
+      {commit_position, log_.get_bytes().get_begin(),
+       static_cast<uint64_t>(context_.slice.local.activity.get_load_level())}};
   if (follower.needs_start) {
     const Duration rtt = context_.slice.estimate_first_contact_rtt(follower.address);
     if (follower.start_timer.is_due(now, rtt)) {

@@ -16,7 +16,7 @@ class BatchPolicy {
 
   // For ActivityMeter::is_bulk(). No other thread could use the time saved on a dedicated CPU.
   static int64_t get_bulk_packet_rate(bool has_dedicated_cpu) {
-    return has_dedicated_cpu ? ActivityMeter::kDefaultBulkPacketRate : 200'000;
+    return has_dedicated_cpu ? ActivityMeter::kHeavyPacketRate : 200'000;
   }
 
   // True if so many slices are active that neither their timers nor spinning may start a batch
@@ -31,21 +31,30 @@ class BatchPolicy {
            (has_dedicated_cpu || interval_ == Duration{} || !activity.is_bulk());
   }
 
+  // True if input is so dense that the thread sleeps on its timer alone, and no sender pays for
+  // waking it.
+  bool is_timer_driven(const ActivityMeter& activity) const {
+    const bool is_heavy = is_gateway_ ? activity.get_load_level() == LoadLevel::kHeavy
+                                      : activity.has_heavy_log() && !activity.is_urgent();
+    return interval_ > Duration{} && (is_heavy || count_intervals(activity) > 0);
+  }
+
   // The earliest start of the batch after the one that began at `start`, for the node's `deadline`.
   Time get_next_start(const ActivityMeter& activity, Time start, Time deadline) const {
-    return is_shared(activity) && deadline > start
-               ? start + std::min(interval_, activity.get_active_slice_count() * kIntervalPerSlice)
-               : start;
+    if (is_shared(activity) && deadline > start) {
+      return start + std::min(interval_, activity.get_active_slice_count() * kIntervalPerSlice);
+    }
+    // A commit waits for the backup.
+    const Duration interval = is_gateway_ ? interval_ : interval_ / 2;
+    return is_timer_driven(activity) ? std::min(deadline, start + interval) : start;
   }
 
   // The time from a read of the attachments at `unix_time` to the next, or zero if input is read as
   // it arrives. Gateways with synchronized clocks read at the same instants, so that a switch gets
   // the input of all of them in one batch.
   Duration get_ingress_delay(const ActivityMeter& activity, Duration unix_time) const {
-    const auto interval_count = std::max<uint64_t>(
-        activity.is_bulk() ? 1 : 0,
-        std::min({kMaxIntervalCount, activity.get_active_slice_count() / kSlicesPerInterval,
-                  activity.get_packet_rate() / kPacketRatePerInterval}));
+    const auto interval_count =
+        std::max<uint64_t>(activity.is_bulk() ? 1 : 0, count_intervals(activity));
     const Duration period = interval_ * static_cast<int64_t>(std::bit_floor(interval_count));
     return is_gateway_ && period > Duration{} ? period - unix_time % period : Duration{};
   }
@@ -56,6 +65,11 @@ class BatchPolicy {
   static constexpr int64_t kSlicesPerInterval = 8;
   static constexpr int64_t kPacketRatePerInterval = 50'000;
   static constexpr int64_t kMaxIntervalCount = 4;
+
+  static int64_t count_intervals(const ActivityMeter& activity) {
+    return std::min({kMaxIntervalCount, activity.get_active_slice_count() / kSlicesPerInterval,
+                     activity.get_packet_rate() / kPacketRatePerInterval});
+  }
 
   Duration interval_;
   bool is_gateway_;

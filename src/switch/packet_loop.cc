@@ -59,9 +59,6 @@ PacketLoop::PacketLoop(const SwitchOptions& options, const NodeOptions& node_opt
   if (options.is_gateway) {
     attachment_context_.emplace(poller_, tasks_);
   }
-  const bool is_watched =
-      poller_.watch_descriptor(tunnel_.get_descriptor(), EPOLLIN, tunnel_handler_).ok();
-  check_system_call(is_watched ? 0 : -1, "epoll_ctl");
 }
 
 void PacketLoop::run() {
@@ -79,13 +76,7 @@ void PacketLoop::run() {
     }
     const Time batch_end = read_clock();
     busy_time_ += std::max(batch_end - batch_start_ - kFixedBatchCost, Duration::zero());
-    const Time wait_start = pace_batches(batch_end, deadline);
-    if (next_ingress_time_ == kNever) {
-      wait_for_work(wait_start, deadline);
-      schedule_ingress();
-    } else {
-      wait_with_moderation(wait_start, deadline);
-    }
+    wait_for_next_batch(pace_batches(batch_end, deadline), deadline);
     // The clock is read before the tunnel socket, so the node has every datagram that arrived
     // before `now_` even if this thread is preempted in between.
     now_ = read_clock();
@@ -139,6 +130,32 @@ Time PacketLoop::pace_batches(Time now, Time deadline) {
   }
   std::this_thread::sleep_for(remainder);
   return read_clock();
+}
+
+void PacketLoop::wait_for_next_batch(Time now, Time deadline) {
+  const bool is_timer_driven = batch_policy_.is_timer_driven(node_.get_activity());
+  set_tunnel_watched(!is_timer_driven && next_ingress_time_ == kNever);
+  if (next_ingress_time_ != kNever) {
+    wait_with_moderation(now, is_timer_driven ? now : deadline);
+    return;
+  }
+  if (!is_timer_driven) {
+    wait_for_work(now, deadline);
+  }
+  schedule_ingress();
+}
+
+void PacketLoop::set_tunnel_watched(bool is_watched) {
+  if (std::exchange(is_tunnel_watched_, is_watched) == is_watched) {
+    return;
+  }
+  if (is_watched) {
+    const absl::Status status =
+        poller_.watch_descriptor(tunnel_.get_descriptor(), EPOLLIN, tunnel_handler_);
+    check_system_call(status.ok() ? 0 : -1, "epoll_ctl");
+  } else {
+    poller_.unwatch_descriptor(tunnel_.get_descriptor());
+  }
 }
 
 void PacketLoop::wait_for_work(Time now, Time deadline) {

@@ -61,10 +61,13 @@ class PacketLoop final : private Host {
   Time process_batch();
   // Sleeps until the BatchPolicy allows the next batch. Returns the time afterwards.
   Time pace_batches(Time now, Time deadline);
+  void wait_for_next_batch(Time now, Time deadline);
   void wait_for_work(Time now, Time deadline);
   // The same, but only the tunnel ends the wait before `next_ingress_time_`.
   void wait_with_moderation(Time now, Time deadline);
   void schedule_ingress();
+  // Every send to a watched socket takes the lock of the epoll set.
+  void set_tunnel_watched(bool is_watched);
 
   void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
   bool defer_datagrams(const PlaintextDatagrams& datagrams) override;
@@ -84,6 +87,7 @@ class PacketLoop final : private Host {
   // The socket is read in every batch, so its event only has to end the wait.
   Poller::Handler tunnel_handler_ = [](uint32_t /*events*/) {};
   TunnelSocket tunnel_;
+  bool is_tunnel_watched_ = false;
   std::optional<SendThread> send_thread_;
   // Empty unless the switch is a gateway.
   std::optional<AttachmentContext> attachment_context_;

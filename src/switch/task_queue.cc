@@ -14,6 +14,7 @@ void TaskQueue::post_task(Task task) {
   {
     const std::lock_guard lock(mutex_);
     posted_.push_back(std::move(task));
+    has_posted_tasks_ = true;
   }
   eventfd_write(event_.get_value(), 1);
 }
@@ -25,11 +26,15 @@ void TaskQueue::collect_tasks() {
   {
     const std::lock_guard lock(mutex_);
     tasks.swap(posted_);
+    has_posted_tasks_ = false;
   }
   std::ranges::move(tasks, std::back_inserter(collected_));
 }
 
 bool TaskQueue::run_tasks(size_t limit) {
+  if (has_posted_tasks_) {
+    collect_tasks();
+  }
   for (size_t count = 0; count < limit && !collected_.empty(); ++count) {
     collected_.front()();
     collected_.pop_front();

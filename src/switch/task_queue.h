@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -18,8 +19,8 @@ class TaskQueue {
   // Thread-safe. Wakes the poller.
   void post_task(Task task);
 
-  // Runs, in order, at most `limit` of the tasks that the poller's dispatches have collected. They
-  // run here and not in the dispatch because they may destroy handlers. Returns whether more
+  // Runs, in order, at most `limit` of the posted tasks, with or without a dispatch of the poller.
+  // They run here and not in the dispatch because they may destroy handlers. Returns whether more
   // remain.
   bool run_tasks(size_t limit);
 
@@ -31,6 +32,7 @@ class TaskQueue {
   // Never held across a system call or a task.
   std::mutex mutex_;
   std::vector<Task> posted_;
+  std::atomic<bool> has_posted_tasks_ = false;
   std::deque<Task> collected_;
 };
 

@@ -33,6 +33,7 @@ TEST(BatchPolicyTest, OnlyAGatewayWaitsUnderTheBulkTrafficOfOneSlice) {
   EXPECT_EQ(BatchPolicy(300us, true).get_ingress_delay(activity, 0s), 300us);
   EXPECT_EQ(BatchPolicy(0us, true).get_ingress_delay(activity, 0s), 0us);
   EXPECT_EQ(BatchPolicy(300us, false).get_ingress_delay(activity, 0s), 0us);
+  EXPECT_EQ(BatchPolicy(300us, true).get_next_start(activity, 1s, kNever), 1s + 300us);
   EXPECT_EQ(BatchPolicy(300us, false).get_next_start(activity, 1s, kNever), 1s);
 }
 
@@ -49,6 +50,25 @@ TEST(BatchPolicyTest, IngressTimesAreMultiplesOfThePeriod) {
   const BatchPolicy policy(300us, true);
   EXPECT_EQ(policy.get_ingress_delay(create_activity(200, 10'000), 12s + 700us), 500us);
   EXPECT_EQ(policy.get_ingress_delay(create_activity(16, 10'000), 12s + 1100us), 100us);
+}
+
+TEST(BatchPolicyTest, OnlyDenseInputMakesASharedSwitchTimerDriven) {
+  EXPECT_TRUE(BatchPolicy(300us, false).is_timer_driven(create_activity(8, 500)));
+  EXPECT_FALSE(BatchPolicy(300us, false).is_timer_driven(create_activity(200, 499)));
+  EXPECT_FALSE(BatchPolicy(0us, false).is_timer_driven(create_activity(8, 500)));
+}
+
+TEST(BatchPolicyTest, TheBackupOfAHeavyPrimaryIsTimerDrivenUnlessItHasUrgentWork) {
+  const BatchPolicy policy(300us, false);
+  ActivityMeter activity;
+  activity.add_log_input(LoadLevel::kHeavy);
+  activity.update_window(10ms);
+  EXPECT_EQ(policy.get_next_start(activity, 1s, kNever), 1s + 150us);
+  ActivityMeter idle_activity = activity;
+  idle_activity.update_window(20ms);
+  EXPECT_FALSE(policy.is_timer_driven(idle_activity));
+  activity.add_log_input(LoadLevel::kLight);
+  EXPECT_FALSE(policy.is_timer_driven(activity));
 }
 
 TEST(BatchPolicyTest, ADedicatedCpuKeepsTheLowestDelayAtAMillionPacketsPerSecond) {
