@@ -24,6 +24,9 @@ class Function {
 
   // A function may return false only if it changes no byte of a packet that it receives.
   virtual bool edits_frames() const { return true; }
+  // A function may return true only if it calls PacketBatch::report_edit() for each change of a
+  // packet. That shrinks the log, and saves comparing every frame with a copy.
+  virtual bool reports_edits() const { return !edits_frames(); }
 
   // Forwards every packet that it does not drop or consume.
   virtual void process_batch(PacketBatch& batch) = 0;

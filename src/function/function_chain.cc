@@ -18,11 +18,13 @@ void FunctionChain::configure(std::vector<Function*> functions, uint32_t inside_
                               uint32_t outside_port) {
   functions_ = std::move(functions);
   side_ports_ = {inside_port, outside_port};
+  edits_frames_ = std::ranges::any_of(functions_, &Function::edits_frames);
+  reports_edits_ = edits_frames_ && std::ranges::all_of(functions_, &Function::reports_edits);
 }
 
-std::span<const PipelineOutput> FunctionChain::process_frames(uint32_t port,
-                                                              std::span<const MutableBytes> frames,
-                                                              Time clock) {
+std::optional<uint32_t> FunctionChain::run_functions(uint32_t port,
+                                                     std::span<const MutableBytes> frames,
+                                                     Time clock) {
   begin_call(clock);
   batch_.side_ = port == side_ports_[0] ? Side::kInside : Side::kOutside;
   if (batch_.side_ == Side::kOutside) {
@@ -30,8 +32,17 @@ std::span<const PipelineOutput> FunctionChain::process_frames(uint32_t port,
   }
   std::vector<Packet>& packets = batch_.packets_;
   packets.resize(frames.size());
+  if (edits_frames_) {
+    batch_.edits_.resize(frames.size() + 1);
+    std::memset(batch_.edits_.data(), 0, std::span(batch_.edits_).size_bytes());
+  }
   Packet* next = packets.data();
   for (size_t order = 0; order < frames.size(); ++order) {
+    next->output_port = kNoPort;
+    next->fragment_id = 0;
+    next->max_fragment_size = 0;
+    next->edit_index = order + 1;
+    next->is_removed = false;
     if (batch_.parse_packet(frames[order], order, *next) &&
         (!next->view.is_fragment() || reassemble_packet(*next, port))) [[likely]] {
       ++next;
@@ -39,12 +50,36 @@ std::span<const PipelineOutput> FunctionChain::process_frames(uint32_t port,
   }
   packets.resize(next - packets.data());
   run_steps(0, 0);
+  return find_common_port(frames);
+}
+
+std::optional<uint32_t> FunctionChain::find_common_port(
+    std::span<const MutableBytes> frames) const {
+  const std::span<const Packet> packets = batch_.packets_;
+  if (frames.empty() || packets.size() != frames.size() || !reversed_batches_.empty()) {
+    return std::nullopt;
+  }
+  for (size_t index = 0; index < frames.size(); ++index) {
+    const Packet& packet = packets[index];
+    const Bytes frame = packet.view.get_frame();
+    if (frame.data() != frames[index].data() || frame.size() != frames[index].size() ||
+        packet.output_port != packets.front().output_port || packet.max_fragment_size != 0) {
+      return std::nullopt;
+    }
+  }
+  const uint32_t port = get_output_port(packets.front());
+  return port == kNoPort ? std::nullopt : std::optional(port);
+}
+
+std::span<const PipelineOutput> FunctionChain::collect_outputs() {
+  append_outputs();
   run_reversed_batches();
   return outputs_;
 }
 
 std::span<const PipelineOutput> FunctionChain::run_timers(Time clock) {
   begin_call(clock);
+  batch_.packets_.clear();
   reassembler_.expire_datagrams(clock);
   for (size_t step = 0; step < functions_.size(); ++step) {
     if (functions_[step]->get_next_timer() <= clock) {
@@ -52,6 +87,7 @@ std::span<const PipelineOutput> FunctionChain::run_timers(Time clock) {
       functions_[step]->run_timer(batch_);
       finish_step(step, 0);
       run_steps(step + 1, 0);
+      append_outputs();
     }
   }
   run_reversed_batches();
@@ -72,6 +108,7 @@ void FunctionChain::begin_call(Time clock) {
     return false;
   }
   packet.view.parse_frame(batch_.originated_frames_.emplace_back(std::move(datagram->frame)));
+  packet.edit_index = 0;
   packet.fragment_id = datagram->identification;
   packet.max_fragment_size = datagram->max_fragment_size;
   return true;
@@ -102,12 +139,20 @@ void FunctionChain::run_steps(size_t first_step, int reversal_count) {
     }
     finish_step(step, reversal_count);
   }
-  const uint32_t default_port =
-      batch_.side_ == Side::kInside ? batch_.outside_port_ : side_ports_[0];
+}
+
+inline uint32_t FunctionChain::get_output_port(const Packet& packet) const {
+  if (packet.output_port != kNoPort) {
+    return packet.output_port;
+  }
+  return batch_.side_ == Side::kInside ? batch_.outside_port_ : side_ports_[0];
+}
+
+void FunctionChain::append_outputs() {
   outputs_.resize(outputs_.size() + batch_.packets_.size());
   PipelineOutput* next = std::to_address(outputs_.end()) - batch_.packets_.size();
   for (const Packet& packet : batch_.packets_) {
-    const uint32_t port = packet.output_port == kNoPort ? default_port : packet.output_port;
+    const uint32_t port = get_output_port(packet);
     if (port == kNoPort) [[unlikely]] {
       batch_.drops_.count_drop(proto::DROP_REASON_NO_ROUTE);
     } else if (packet.max_fragment_size == 0) [[likely]] {
@@ -158,6 +203,7 @@ void FunctionChain::run_reversed_batches() {
     batch_.side_ = reversed.side;
     batch_.packets_ = reversed.packets;
     run_steps(reversed.first_step, reversed.reversal_count);
+    append_outputs();
   }
   reversed_batches_.clear();
 }
@@ -165,7 +211,9 @@ void FunctionChain::run_reversed_batches() {
 void FunctionChain::list_hot_memory(WorkingSet& set) const {
   set.add_storage(functions_);
   set.add_storage(batch_.packets_);
-  set.add_storage(outputs_);
+  if (edits_frames_) {
+    set.add_storage(batch_.edits_);
+  }
 }
 
 }  // namespace zinnia

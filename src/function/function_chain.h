@@ -29,9 +29,19 @@ class FunctionChain {
   // A side without a port has kNoPort.
   void configure(std::vector<Function*> functions, uint32_t inside_port, uint32_t outside_port);
 
-  // The results are valid until the next call of either function.
+  // See Pipeline.
   std::span<const PipelineOutput> process_frames(uint32_t port,
-                                                 std::span<const MutableBytes> frames, Time clock);
+                                                 std::span<const MutableBytes> frames, Time clock) {
+    run_functions(port, frames, clock);
+    return collect_outputs();
+  }
+  std::optional<uint32_t> run_functions(uint32_t port, std::span<const MutableBytes> frames,
+                                        Time clock);
+  std::span<const PipelineOutput> collect_outputs();
+  bool edits_frames() const { return edits_frames_; }
+  std::span<const FrameEdit> get_reported_edits() const {
+    return reports_edits_ ? std::span(batch_.edits_).subspan(1) : std::span<const FrameEdit>();
+  }
   std::span<const PipelineOutput> run_timers(Time clock);
 
   void list_hot_memory(WorkingSet& set) const;
@@ -51,12 +61,17 @@ class FunctionChain {
   void append_fragments(const Packet& packet, uint32_t port);
   // A step is a function's position, counted from the side from which the batch came.
   void run_steps(size_t first_step, int reversal_count);
+  std::optional<uint32_t> find_common_port(std::span<const MutableBytes> frames) const;
+  uint32_t get_output_port(const Packet& packet) const;
+  void append_outputs();
   void finish_step(size_t step, int reversal_count);
   void run_reversed_batches();
 
   std::vector<Function*> functions_;
   // Indexed by Side.
   std::array<uint32_t, 2> side_ports_{kNoPort, kNoPort};
+  bool edits_frames_ = false;
+  bool reports_edits_ = false;
   PacketBatch batch_;
   Reassembler reassembler_;
   std::vector<ReversedBatch> reversed_batches_;

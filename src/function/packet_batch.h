@@ -7,6 +7,7 @@
 
 #include "base/drop_counters.h"
 #include "base/time.h"
+#include "packet/frame_edit.h"
 #include "packet/packet_view.h"
 
 namespace zinnia {
@@ -33,6 +34,8 @@ struct Packet {
   // If not zero, the packet leaves the vswitch in IP fragments of at most this size. Reassembly
   // sets it to the size of the largest fragment that arrived.
   uint16_t max_fragment_size = 0;
+  // 1 plus the index of the input frame that `view` points to, or 0 for any other frame.
+  uint16_t edit_index = 0;
   bool is_removed = false;
 };
 
@@ -54,6 +57,15 @@ class PacketBatch {
   // The port that the outside stands for. With a router, which has many, it is the input port.
   uint32_t get_outside_port() const { return outside_port_; }
   Time get_clock() const { return clock_; }
+
+  // See Function::reports_edits().
+  void report_edit(const Packet& packet, FrameEdit edit = {{}, FrameEdit::Kind::kArbitrary}) {
+    FrameEdit& recorded = edits_[packet.edit_index];
+    if (recorded.kind != FrameEdit::Kind::kNone) [[unlikely]] {
+      edit.kind = FrameEdit::Kind::kArbitrary;
+    }
+    recorded = edit;
+  }
 
   void drop_packet(Packet& packet, proto::DropReason reason) {
     drops_.count_drop(reason);
@@ -98,6 +110,8 @@ class PacketBatch {
   uint32_t outside_port_ = kNoPort;
   Time clock_{};
   std::vector<Packet> packets_;
+  // Indexed by Packet::edit_index.
+  std::vector<FrameEdit> edits_{1};
   bool has_removed_packets_ = false;
   // Packets that the current function originated, in and against the batch's direction.
   std::vector<Packet> forward_packets_;

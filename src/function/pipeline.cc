@@ -85,7 +85,6 @@ void Pipeline::install_config(ConfigPointer compiled) {
       side_ports[static_cast<size_t>(*side)] = index;
     }
   }
-  edits_frames_ = std::ranges::any_of(functions, &Function::edits_frames);
   chain_->get_reassembler().set_limits(config.limits());
   chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
   config_ = std::move(compiled);
@@ -97,10 +96,17 @@ void Pipeline::recreate_functions(DropCounters& drops) {
   install_config(config_);
 }
 
-std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,
-                                                           std::span<const MutableBytes> frames,
-                                                           Time clock) {
-  return chain_->process_frames(port, frames, clock);
+std::optional<uint32_t> Pipeline::run_functions(uint32_t port, std::span<const MutableBytes> frames,
+                                                Time clock) {
+  return chain_->run_functions(port, frames, clock);
+}
+
+std::span<const Pipeline::Output> Pipeline::collect_outputs() { return chain_->collect_outputs(); }
+
+bool Pipeline::edits_frames() const { return chain_->edits_frames(); }
+
+std::span<const FrameEdit> Pipeline::get_reported_edits() const {
+  return chain_->get_reported_edits();
 }
 
 std::span<const Pipeline::Output> Pipeline::run_timers(Time clock) {

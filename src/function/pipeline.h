@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "base/drop_counters.h"
 #include "base/time.h"
 #include "function/compiled_config.h"
+#include "packet/frame_edit.h"
 #include "state/state_store.h"
 #include "zinnia/inspection.pb.h"
 #include "zinnia/slice.pb.h"
@@ -54,10 +56,21 @@ class Pipeline {
   // Processes at most kMaxBatchSize frames that arrived on `port`, and may edit them in place. The
   // result is in order, and valid until the next call while `frames` are.
   std::span<const Output> process_frames(uint32_t port, std::span<const MutableBytes> frames,
-                                         Time clock);
+                                         Time clock) {
+    run_functions(port, frames, clock);
+    return collect_outputs();
+  }
+
+  // The first half of process_frames(). Returns a port if the outputs are exactly `frames` and all
+  // leave there, in which case collect_outputs() need not follow.
+  std::optional<uint32_t> run_functions(uint32_t port, std::span<const MutableBytes> frames,
+                                        Time clock);
+  std::span<const Output> collect_outputs();
 
   // False if process_frames() leaves every frame as it was.
-  bool edits_frames() const { return edits_frames_; }
+  bool edits_frames() const;
+  // One element for each frame of the latest call, or none if a function does not report its edits.
+  std::span<const FrameEdit> get_reported_edits() const;
 
   // Runs a bounded step of expiry and of the functions' timers.
   std::span<const Output> run_timers(Time clock);
@@ -93,7 +106,6 @@ class Pipeline {
   ConfigPointer config_ = std::make_shared<CompiledConfig>();
   std::vector<Stage> stages_;
   std::unique_ptr<FunctionChain> chain_;
-  bool edits_frames_ = false;
 };
 
 }  // namespace zinnia

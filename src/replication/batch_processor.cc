@@ -72,22 +72,32 @@ bool BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time
   const LinkReceiver& receiver = ports_[port]->get_receiver();
   const bool is_literal =
       receiver.is_input_unprotected() || batch.bytes.size() <= local.max_literal_batch_bytes;
+  const Pipeline& pipeline = log_.get_state().get_pipeline();
   local.record.clear();
-  if (log_.get_state().get_pipeline().edits_frames()) {
+  if (pipeline.edits_frames()) {
     append_bytes(local.record, batch.bytes);
   }
-  const std::optional<GuardedPipeline::Outputs> outputs =
+  const std::optional<GuardedPipeline::BatchResult> result =
       pipeline_.process_batch(port, receiver.get_cursor(), batch, local.record, clock);
-  if (!outputs.has_value()) {
+  if (!result.has_value()) {
     return false;
   }
+  const auto queue_result = [&, &outcome = *result](RecipeWriter* recipe) {
+    const Input input{port, receiver.get_cursor(), batch.bytes, recipe};
+    if (outcome.common_port.has_value()) {
+      queue_run(*outcome.common_port, batch.bytes, batch.bodies.size(), input, now);
+    } else {
+      queue_outputs(outcome.outputs, input, now);
+    }
+  };
   if (is_literal) {
-    queue_outputs(*outputs, {port, receiver.get_cursor(), batch.bytes}, now);
+    queue_result(nullptr);
     return true;
   }
   RecipeWriter recipe(local.recipes, log_.get_state().get_links()[port].serial,
-                      receiver.get_cursor(), batch.bytes, local.record);
-  queue_outputs(*outputs, {port, receiver.get_cursor(), batch.bytes, &recipe}, now);
+                      receiver.get_cursor(), batch.bytes, local.record,
+                      {batch.bodies, pipeline.get_reported_edits()});
+  queue_result(&recipe);
   recipe.finish_recipe();
   return true;
 }
@@ -96,7 +106,6 @@ bool BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time
 // copy.
 void BatchProcessor::queue_outputs(std::span<const Pipeline::Output> outputs, const Input& input,
                                    Time now) {
-  size_t byte_count = 0;
   for (size_t index = 0; index < outputs.size();) {
     const auto& [first_frame, port] = outputs[index];
     const uintptr_t begin = reinterpret_cast<uintptr_t>(first_frame.data()) -
@@ -107,35 +116,41 @@ void BatchProcessor::queue_outputs(std::span<const Pipeline::Output> outputs, co
            is_record_at(input.records, end, outputs[index].frame);
          ++index) {
       end += kRecordHeaderSize + outputs[index].frame.size();
-      byte_count += outputs[index].frame.size();
     }
     if (end == begin) {
-      byte_count += first_frame.size();
+      queue_literal(port, first_frame, input);
       ++index;
+    } else {
+      queue_run(port, input.records.subspan(begin, end - begin), index - first_index, input, now);
     }
-    queue_run(outputs.subspan(first_index, index - first_index),
-              end == begin ? Bytes() : input.records.subspan(begin, end - begin), input, now);
   }
-  context_.counters.packets_out += outputs.size();
-  context_.counters.bytes_out += byte_count;
 }
 
-// `records` is the part of the input that `run` consists of, or empty for an originated packet.
-void BatchProcessor::queue_run(std::span<const Pipeline::Output> run, Bytes records,
-                               const Input& input, Time now) {
-  const uint32_t port = run.front().port;
+void BatchProcessor::queue_literal(uint32_t port, Bytes frame, const Input& input) {
   LinkSender& sender = ports_[port]->get_sender();
   const uint64_t begin = sender.get_cursor();
-  const bool has_backpressure = ports_.size() == 2 && input.port == 1 - port;
-  if (records.empty() || (!has_backpressure && !sender.can_retain(records.size()))) {
-    for (const Pipeline::Output& output : run) {
-      has_backpressure ? sender.queue_packet(output.frame) : sender.offer_packet(output.frame);
+  has_backpressure(input.port, port) ? sender.queue_packet(frame) : sender.offer_packet(frame);
+  add_literal(port, begin);
+  ++context_.counters.packets_out;
+  context_.counters.bytes_out += frame.size();
+}
+
+void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count,
+                               const Input& input, Time now) {
+  LinkSender& sender = ports_[port]->get_sender();
+  const uint64_t begin = sender.get_cursor();
+  const bool may_overflow = !has_backpressure(input.port, port);
+  if (may_overflow && !sender.can_retain(records.size())) {
+    for (ByteReader reader(records); !reader.is_empty();) {
+      queue_literal(port, reader.read_bytes(load_be32(reader.read_bytes(kRecordHeaderSize).data())),
+                    input);
     }
-    add_literal(port, begin);
     return;
   }
-  sender.queue_records(records, run.size());
-  if (input.recipe == nullptr || port == input.port || (!has_backpressure && !sender.has_room())) {
+  sender.queue_records(records, record_count);
+  context_.counters.packets_out += record_count;
+  context_.counters.bytes_out += records.size() - record_count * kRecordHeaderSize;
+  if (input.recipe == nullptr || port == input.port || (may_overflow && !sender.has_room())) {
     add_literal(port, begin);
     return;
   }

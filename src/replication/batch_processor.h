@@ -42,12 +42,16 @@ class BatchProcessor {
   bool has_room_for(uint32_t input_port) const {
     return ports_.size() != 2 || ports_[1 - input_port]->get_sender().has_room();
   }
+  bool has_backpressure(uint32_t input_port, uint32_t output_port) const {
+    return ports_.size() == 2 && input_port == 1 - output_port;
+  }
   bool process_port(uint32_t port, Time clock, Time now);
   // Returns false if `batch` stays in the input.
   bool process_batch(uint32_t port, const RecordBatch& batch, Time clock, Time now);
   void queue_outputs(std::span<const Pipeline::Output> outputs, const Input& input, Time now);
-  void queue_run(std::span<const Pipeline::Output> run, Bytes records, const Input& input,
-                 Time now);
+  // `records` are `record_count` consecutive records of the input.
+  void queue_run(uint32_t port, Bytes records, size_t record_count, const Input& input, Time now);
+  void queue_literal(uint32_t port, Bytes frame, const Input& input);
   void add_literal(uint32_t port, uint64_t begin);
   void append_record(Time now);
 

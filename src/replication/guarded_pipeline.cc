@@ -17,18 +17,18 @@ size_t GuardedPipeline::get_batch_limit(uint32_t port, uint64_t offset) const {
   return is_retry || offset < context_.slice.get_quarantine(stream).end ? 1 : kMaxBatchSize;
 }
 
-std::optional<GuardedPipeline::Outputs> GuardedPipeline::process_batch(uint32_t port,
-                                                                       uint64_t offset,
-                                                                       const RecordBatch& batch,
-                                                                       Bytes original, Time clock) {
+std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(
+    uint32_t port, uint64_t offset, const RecordBatch& batch, Bytes original, Time clock) {
   const Quarantine input{state_.get_links()[port].end.get_input_id(),
                          {offset, offset + batch.bytes.size()}};
   const ByteRange quarantine = context_.slice.get_quarantine(input.stream);
-  Outputs outputs;
+  BatchResult result;
   if ((offset < quarantine.begin || offset >= quarantine.end) && run_or_undo(input, [&] {
-        outputs = state_.get_pipeline().process_frames(port, batch.bodies, clock);
+        Pipeline& pipeline = state_.get_pipeline();
+        result.common_port = pipeline.run_functions(port, batch.bodies, clock);
+        result.outputs = result.common_port.has_value() ? Outputs() : pipeline.collect_outputs();
       })) [[likely]] {
-    return outputs;
+    return result;
   }
   std::ranges::copy(original, batch.bytes.begin());
   if (batch.bodies.size() > 1) {
@@ -36,7 +36,7 @@ std::optional<GuardedPipeline::Outputs> GuardedPipeline::process_batch(uint32_t 
     return std::nullopt;
   }
   context_.counters.drops.count_drop(proto::DROP_REASON_FUNCTION_FAULT);
-  return Outputs();
+  return BatchResult();
 }
 
 GuardedPipeline::Outputs GuardedPipeline::run_timers(Time clock) {

@@ -10,6 +10,11 @@ namespace zinnia {
 class GuardedPipeline {
  public:
   using Outputs = std::span<const Pipeline::Output>;
+  struct BatchResult {
+    // See Pipeline::run_functions(). With a port, `outputs` is empty.
+    std::optional<uint32_t> common_port;
+    Outputs outputs;
+  };
 
   GuardedPipeline(const VSwitchContext& context, ReplicaState& state)
       : context_(context), state_(state) {}
@@ -19,8 +24,8 @@ class GuardedPipeline {
 
   // `original` is a copy of `batch.bytes`, or empty if the functions edit nothing. Returns nullopt
   // if the packets must be offered again.
-  std::optional<Outputs> process_batch(uint32_t port, uint64_t offset, const RecordBatch& batch,
-                                       Bytes original, Time clock);
+  std::optional<BatchResult> process_batch(uint32_t port, uint64_t offset, const RecordBatch& batch,
+                                           Bytes original, Time clock);
 
   Outputs run_timers(Time clock);
   Time get_next_timer(Time clock) const {

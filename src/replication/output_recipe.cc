@@ -7,6 +7,9 @@
 #include <bit>
 #include <utility>
 
+#include "base/protocol.h"
+#include "packet/rewrite.h"
+
 namespace zinnia {
 namespace {
 
@@ -18,6 +21,11 @@ constexpr size_t kVectorSize = sizeof(__m128i);
 struct [[gnu::packed]] EditHeader {
   uint16_t block_index;
   uint32_t word_mask;
+};
+
+struct GroupHeader {
+  FrameEdit::Kind kind;
+  uint16_t frame_count;
 };
 
 constexpr size_t kMaxEditSize = sizeof(EditHeader) + kBlockSize;
@@ -56,11 +64,12 @@ alignas(kVectorSize) constexpr auto kShuffles = [] {
   return block_mask == 0 ? edit : end;
 }
 
-[[gnu::target("sse4.2")]] void append_edits(Bytes input, Bytes original, ByteVector& output) {
+// Covers the blocks from that of `offset` to the end of `input`.
+[[gnu::target("sse4.2")]] void append_edits(Bytes input, Bytes original, size_t offset,
+                                            ByteVector& output) {
   std::array<uint8_t, 64 * kMaxEditSize> buffer;
   uint8_t* end = buffer.data();
-  size_t offset = 0;
-  for (; offset + kBlockSize <= input.size(); offset += kBlockSize) {
+  for (offset -= offset % kBlockSize; offset + kBlockSize <= input.size(); offset += kBlockSize) {
     end = write_edit(&input[offset], &original[offset], offset / kBlockSize, end);
     if (end > buffer.data() + buffer.size() - kMaxEditSize) {
       append_bytes(output, Bytes(buffer.data(), std::exchange(end, buffer.data())));
@@ -69,23 +78,96 @@ alignas(kVectorSize) constexpr auto kShuffles = [] {
   std::array<uint8_t, kBlockSize> last_block{};
   std::array<uint8_t, kBlockSize> last_original{};
   std::ranges::copy(input.subspan(offset), last_block.data());
-  std::ranges::copy(original.subspan(offset), last_original.data());
+  std::ranges::copy(original.subspan(offset, input.size() - offset), last_original.data());
   end = write_edit(last_block.data(), last_original.data(), offset / kBlockSize, end);
   append_bytes(output, Bytes(buffer.data(), end));
+}
+
+void append_arbitrary_edits(Bytes input, Bytes original, const ReportedEdits& reported,
+                            ByteVector& output) {
+  const auto& [frames, edits] = reported;
+  for (size_t index = 0; index < edits.size(); ++index) {
+    const size_t first_index = index;
+    while (index < edits.size() && edits[index].kind == FrameEdit::Kind::kArbitrary) {
+      ++index;
+    }
+    if (index > first_index) {
+      append_edits(input.first(std::to_address(frames[index - 1].end()) - input.data()), original,
+                   frames[first_index].data() - input.data(), output);
+    }
+  }
+}
+
+bool is_translation(FrameEdit::Kind kind) {
+  return kind == FrameEdit::Kind::kSource || kind == FrameEdit::Kind::kDestination;
+}
+
+// Returns true if one of `edits` is arbitrary.
+bool append_translations(std::span<const FrameEdit> edits, ByteVector& output) {
+  const size_t begin = output.size();
+  output.resize(begin + edits.size() * (sizeof(GroupHeader) + sizeof(FrameEdit)));
+  uint8_t* end = &output[begin];
+  bool has_arbitrary_edit = false;
+  for (size_t index = 0; index < edits.size();) {
+    const size_t first_index = index;
+    const FrameEdit::Kind kind = edits[index].kind;
+    uint8_t* endpoint = end + sizeof(GroupHeader);
+    for (; index < edits.size() && edits[index].kind == kind; ++index) {
+      // One store. The next overwrites the excess.
+      store(endpoint, edits[index]);
+      endpoint += sizeof(FrameEdit::Endpoint);
+    }
+    store(end, GroupHeader{kind, static_cast<uint16_t>(index - first_index)});
+    end = is_translation(kind) ? endpoint : end + sizeof(GroupHeader);
+    has_arbitrary_edit |= kind == FrameEdit::Kind::kArbitrary;
+  }
+  output.resize(end - output.data());
+  return has_arbitrary_edit;
+}
+
+void apply_translations(Bytes translations, MutableBytes input) {
+  for (ByteReader reader(translations); !reader.is_empty();) {
+    const auto [kind, frame_count] = reader.read_object<GroupHeader>();
+    for (size_t index = 0; index < frame_count; ++index) {
+      if (input.size() < kRecordHeaderSize ||
+          load_be32(input.data()) > input.size() - kRecordHeaderSize) {
+        return;
+      }
+      const MutableBytes frame = input.subspan(kRecordHeaderSize, load_be32(input.data()));
+      input = input.subspan(kRecordHeaderSize + frame.size());
+      if (!is_translation(kind)) {
+        continue;
+      }
+      const auto endpoint = reader.read_object<FrameEdit::Endpoint>();
+      if (PacketView view; view.parse_frame(frame) == ParseResult::kOk &&
+                           view.get_network_protocol() == NetworkProtocol::kIpv4) {
+        rewrite_endpoint(
+            view, kind == FrameEdit::Kind::kSource ? PacketEnd::kSource : PacketEnd::kDestination,
+            endpoint.address, endpoint.port);
+      }
+    }
+  }
 }
 
 }  // namespace
 
 RecipeWriter::RecipeWriter(ByteVector& output, uint32_t link_serial, uint64_t input_offset,
-                           Bytes input, Bytes original)
+                           Bytes input, Bytes original, const ReportedEdits& reported)
     : output_(output),
       begin_(output.size()),
-      header_{input_offset, static_cast<uint32_t>(input.size()), link_serial, 0, 0} {
+      header_{input_offset, static_cast<uint32_t>(input.size()), link_serial, 0, 0, 0} {
   append_object(output, header_);
-  if (!original.empty()) {
-    append_edits(input, original, output);
-    header_.edit_size = static_cast<uint32_t>(output.size() - begin_ - sizeof(header_));
+  if (!reported.edits.empty()) {
+    const bool has_arbitrary_edit = append_translations(reported.edits, output);
+    header_.translation_size = static_cast<uint16_t>(output.size() - begin_ - sizeof(header_));
+    if (has_arbitrary_edit) {
+      append_arbitrary_edits(input, original, reported, output);
+    }
+  } else if (!original.empty()) {
+    append_edits(input, original, 0, output);
   }
+  header_.edit_size =
+      static_cast<uint32_t>(output.size() - begin_ - sizeof(header_) - header_.translation_size);
 }
 
 void RecipeWriter::finish_recipe() {
@@ -98,6 +180,7 @@ void RecipeWriter::finish_recipe() {
 
 std::optional<Recipe> read_recipe(ByteReader& reader) {
   Recipe recipe{reader.read_object<RecipeHeader>()};
+  append_bytes(recipe.translations, reader.read_bytes(recipe.header.translation_size));
   append_bytes(recipe.edits, reader.read_bytes(recipe.header.edit_size));
   for (int index = 0; index < recipe.header.run_count && !reader.has_failed(); ++index) {
     const RecipeRun run = recipe.runs.emplace_back(reader.read_object<RecipeRun>());
@@ -108,8 +191,9 @@ std::optional<Recipe> read_recipe(ByteReader& reader) {
   return reader.has_failed() ? std::nullopt : std::optional(std::move(recipe));
 }
 
-void apply_edits(Bytes edits, MutableBytes input) {
-  for (ByteReader reader(edits); !reader.is_empty();) {
+void apply_edits(const Recipe& recipe, MutableBytes input) {
+  apply_translations(recipe.translations, input);
+  for (ByteReader reader(recipe.edits); !reader.is_empty();) {
     const auto header = reader.read_object<EditHeader>();
     for (unsigned mask = header.word_mask; mask != 0; mask &= mask - 1) {
       const auto word = reader.read_object<Word>();

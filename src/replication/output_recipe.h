@@ -3,12 +3,16 @@
 // A recipe describes the outputs of one batch as edits of its input, so that a successor can
 // rebuild identical bytes without running a function. See journal/output-encodings.md.
 //
-// It is a RecipeHeader, the edits, and `run_count` times RecipeRun. An edit is the 16-bit index of
-// a 64-byte block of the input, a mask with one bit for each changed 16-bit word, and those words.
+// It is a RecipeHeader, the translations, the edits, and `run_count` times RecipeRun.
+// - Translations are groups of consecutive frames: a FrameEdit::Kind, a 16-bit frame count, and for
+//   kSource and kDestination one FrameEdit::Endpoint per frame.
+// - An edit is the 16-bit index of a 64-byte block of the input, a mask with one bit for each
+//   changed 16-bit word, and those words. Edits are applied after the translations.
 
 #include <optional>
 
 #include "base/bytes.h"
+#include "packet/frame_edit.h"
 
 namespace zinnia {
 
@@ -18,6 +22,7 @@ struct [[gnu::packed]] RecipeHeader {
   // Checkpoint.Link.serial
   uint32_t link_serial;
   uint32_t edit_size;
+  uint16_t translation_size;
   uint16_t run_count;
 };
 
@@ -32,8 +37,15 @@ struct [[gnu::packed]] RecipeRun {
 
 struct Recipe {
   RecipeHeader header;
+  ByteVector translations;
   ByteVector edits;
   std::vector<RecipeRun> runs;
+};
+
+// The frames of a batch, and the edit of each. `edits` is empty if they are unknown.
+struct ReportedEdits {
+  std::span<const MutableBytes> frames;
+  std::span<const FrameEdit> edits;
 };
 
 // Appends one recipe.
@@ -41,7 +53,7 @@ class RecipeWriter {
  public:
   // `original` is `input` as it was before the functions ran, or empty if they edit nothing.
   RecipeWriter(ByteVector& output, uint32_t link_serial, uint64_t input_offset, Bytes input,
-               Bytes original);
+               Bytes original, const ReportedEdits& reported = {});
 
   void add_run(const RecipeRun& run) {
     append_object(output_, run);
@@ -60,7 +72,7 @@ class RecipeWriter {
 // Returns nullopt if the recipe is malformed.
 std::optional<Recipe> read_recipe(ByteReader& reader);
 
-// Ignores edits outside `input`.
-void apply_edits(Bytes edits, MutableBytes input);
+// Changes `input` as the functions did. Ignores translations and edits that do not fit it.
+void apply_edits(const Recipe& recipe, MutableBytes input);
 
 }  // namespace zinnia

@@ -104,7 +104,7 @@ void OutputRecovery::apply_recipe(const Recipe& recipe, const SparseQueue& input
   ByteVector& batch = context_.slice.local.record;
   batch.resize(recipe.header.input_size);
   input.get_bytes().read(recipe.header.input_offset, batch);
-  apply_edits(recipe.edits, batch);
+  apply_edits(recipe, batch);
   for (const RecipeRun& run : recipe.runs) {
     const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
     if (link != nullptr && run.output_offset + run.size <= link->outputs->get_end()) {

@@ -6,6 +6,7 @@
 #include "packet/frame_builder.h"
 #include "packet/reply.h"
 #include "packet/rewrite.h"
+#include "replication/output_recipe.h"
 
 namespace zinnia::fuzz {
 namespace {
@@ -122,6 +123,33 @@ void check_outputs(std::span<const Pipeline::Output> outputs) {
   }
 }
 
+ByteVector encode_records(std::span<const MutableBytes> frames) {
+  ByteVector records;
+  for (const Bytes frame : frames) {
+    append_object(records, __builtin_bswap32(frame.size()));
+    append_bytes(records, frame);
+  }
+  return records;
+}
+
+// `original` has the records of `frames` as they were before `pipeline` processed them.
+void check_recipe(const Pipeline& pipeline, std::vector<MutableBytes> frames, ByteVector original) {
+  ByteVector edited = encode_records(frames);
+  size_t offset = 0;
+  for (MutableBytes& frame : frames) {
+    frame = MutableBytes(edited).subspan(offset + kRecordHeaderSize, frame.size());
+    offset += kRecordHeaderSize + frame.size();
+  }
+  ByteVector bytes;
+  RecipeWriter writer(bytes, 1, 0, edited, pipeline.edits_frames() ? Bytes(original) : Bytes(),
+                      {frames, pipeline.get_reported_edits()});
+  writer.add_run({});
+  writer.finish_recipe();
+  ByteReader reader(bytes);
+  apply_edits(read_recipe(reader).value_or(Recipe{}), original);
+  check_invariant(original == edited, "a recipe reproduces the edited frames");
+}
+
 void run_due_timers(Pipeline& pipeline, Time clock) {
   for (int step = 0; step < 4 && pipeline.get_next_timer(clock) <= clock; ++step) {
     check_outputs(pipeline.run_timers(clock));
@@ -166,7 +194,9 @@ void run_packets(Pipeline& pipeline, Bytes input, Time& clock) {
     batch.emplace_back(step.bytes);
     if ((step.control & kEndsBatch) != 0 || batch.size() == kMaxBatchSize ||
         &step == &steps.back()) {
+      ByteVector original = encode_records(batch);
       check_outputs(pipeline.process_frames(step.control & kFromOutside, batch, clock));
+      check_recipe(pipeline, batch, std::move(original));
       batch.clear();
       clock += 250ms * ((1 << (step.control >> 4)) - 1);
       run_due_timers(pipeline, clock);

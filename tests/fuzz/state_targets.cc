@@ -33,7 +33,7 @@ void apply_recipes(Bytes record) {
   ByteReader recipes(parse_batch(reader).value_or(BatchRecord{}).recipes);
   while (const std::optional<Recipe> recipe = read_recipe(recipes)) {
     ByteVector input(std::min<size_t>(recipe->header.input_size, kPageSize));
-    apply_edits(recipe->edits, input);
+    apply_edits(*recipe, input);
   }
 }
 

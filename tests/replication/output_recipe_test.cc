@@ -5,6 +5,10 @@
 #include <algorithm>
 #include <random>
 
+#include "base/protocol.h"
+#include "function/pipeline.h"
+#include "packet/frame_builder.h"
+
 namespace zinnia {
 namespace {
 
@@ -33,7 +37,7 @@ TEST(OutputRecipe, RebuildsRandomlyEditedInput) {
     const Recipe recipe = parse_recipe(write_recipe(edited, original, 1)).value_or(Recipe{});
     ASSERT_EQ(recipe.runs.size(), 1);
     ASSERT_EQ(size_t{recipe.header.input_size}, original.size());
-    apply_edits(recipe.edits, original);
+    apply_edits(recipe, original);
     ASSERT_EQ(original, edited) << "step " << step;
   }
 }
@@ -45,6 +49,80 @@ TEST(OutputRecipe, SizeDependsOnlyOnTheChangedWords) {
   EXPECT_EQ(write_recipe(edited, original, 1).size(), kFixedSize);
   edited[1000] = 1;
   EXPECT_EQ(write_recipe(edited, original, 1).size(), kFixedSize + 6 + 2);
+}
+
+class NatRecipe : public testing::Test {
+ protected:
+  NatRecipe() {
+    config_.add_ports()->set_name("inside");
+    config_.add_ports()->set_name("outside");
+  }
+
+  void add_nat(const std::string& pool) {
+    proto::FunctionSpec& function = *config_.add_functions();
+    function.set_id(config_.functions_size());
+    function.mutable_nat()->add_pool(pool);
+    ASSERT_TRUE(pipeline_.apply_config(config_).ok());
+  }
+
+  // Processes `frames` from the inside, checks that their recipe rebuilds them, and returns its
+  // size.
+  size_t check_batch(const std::vector<ByteVector>& frames) {
+    ByteVector records;
+    records.reserve(frames.size() * (kRecordHeaderSize + kMaxPacketSize));
+    std::vector<MutableBytes> bodies;
+    for (const ByteVector& frame : frames) {
+      append_object(records, __builtin_bswap32(frame.size()));
+      append_bytes(records, frame);
+      bodies.push_back(MutableBytes(records).last(frame.size()));
+    }
+    ByteVector original = records;
+    pipeline_.process_frames(0, bodies, 0s);
+    EXPECT_NE(original, records);
+    ByteVector bytes;
+    RecipeWriter writer(bytes, 1, 0, records, original, {bodies, pipeline_.get_reported_edits()});
+    writer.add_run({});
+    writer.finish_recipe();
+    apply_edits(parse_recipe(bytes).value_or(Recipe{}), original);
+    EXPECT_EQ(original, records);
+    return bytes.size();
+  }
+
+ private:
+  proto::VSwitchConfig config_;
+  HeapPageAllocator allocator_;
+  StateStore store_{allocator_};
+  DropCounters drops_;
+  Pipeline pipeline_{store_, drops_};
+};
+
+TEST_F(NatRecipe, TakesSixBytesForEachPacketOfAKnownSession) {
+  add_nat("198.51.100.1");
+  const std::vector frames(100, build_frame({}));
+  check_batch(frames);
+  EXPECT_EQ(check_batch(frames), sizeof(RecipeHeader) + sizeof(RecipeRun) + 4 + 6 * frames.size());
+}
+
+TEST_F(NatRecipe, RebuildsMixedBatchesAfterOneAndTwoTranslations) {
+  std::mt19937 random(1);
+  for (const char* pool : {"198.51.100.1", "203.0.113.1"}) {
+    add_nat(pool);
+    for (int step = 0; step < 30 && !HasFailure(); ++step) {
+      std::vector<ByteVector> frames{build_frame({})};
+      for (size_t count = random() % kMaxBatchSize; count > 0; --count) {
+        FrameSpec spec{.protocol =
+                           std::array{kProtocolTcp, kProtocolUdp, kProtocolIcmp}[random() % 3]};
+        spec.flags = spec.protocol == kProtocolTcp ? kTcpSyn : 8;
+        spec.source_port = 1000 + random() % 200;
+        spec.vlan_id = random() % 4 == 0 ? 7 : 0;
+        // A large packet gets a new identification, and one for the pool is translated twice.
+        spec.payload_size = random() % 4 == 0 ? 1000 : random() % 40;
+        spec.destination = random() % 8 == 0 ? pool : "192.0.2.1";
+        frames.push_back(random() % 16 == 0 ? ByteVector(kMinPacketSize) : build_frame(spec));
+      }
+      check_batch(frames);
+    }
+  }
 }
 
 TEST(OutputRecipe, WritesNothingForABatchWithoutOutputs) {
@@ -64,7 +142,7 @@ TEST(OutputRecipe, RefusesTruncationAndARunBeyondTheInput) {
 TEST(OutputRecipe, IgnoresEditsBeyondTheInput) {
   ByteVector buffer(100);
   const ByteVector bytes = write_recipe(ByteVector(100, 1), buffer, 100);
-  apply_edits(parse_recipe(bytes).value_or(Recipe{}).edits, MutableBytes(buffer).first(13));
+  apply_edits(parse_recipe(bytes).value_or(Recipe{}), MutableBytes(buffer).first(13));
   EXPECT_EQ(std::ranges::count(buffer, 1), 13);
 }
 

@@ -23,12 +23,13 @@ class IdentificationAllocator {
   IdentificationAllocator(StateStore& store, TableId id) : counters_(store, id) {}
 
   // Call this for an IPv4 packet after the translation of its addresses.
-  void update_packet(const Packet& packet, Time clock) {
+  void update_packet(PacketBatch& batch, const Packet& packet) {
     // The frame's size is the cheaper test, and decides for small packets.
     if (packet.max_fragment_size != 0 ||
         (packet.view.get_frame().size() > kMaxUnchangedSize &&
          get_ip_packet_size(packet.view) > kMaxUnchangedSize && can_router_fragment(packet.view))) {
-      replace_identification(packet.view, clock);
+      batch.report_edit(packet);
+      replace_identification(packet.view, batch.get_clock());
     }
   }
 

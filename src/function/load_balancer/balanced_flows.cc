@@ -239,7 +239,7 @@ inline void BalancedFlows<kAddressSize>::translate_packet(PacketBatch& batch, Pa
     rewrite_endpoint(view, PacketEnd::kDestination, partner.source, partner.get_source_port());
   }
   if (kAddressSize == 4 && has_new_source) {
-    context_.identifications.update_packet(packet, batch.get_clock());
+    context_.identifications.update_packet(batch, packet);
   }
   if (partner.get_side() == batch.get_side()) {
     batch.reverse_packet(packet);

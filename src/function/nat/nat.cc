@@ -49,10 +49,13 @@ bool is_icmp_error(const PacketView& view) {
   return view.is_icmp() && view.get_icmp_kind() == IcmpKind::kError;
 }
 
-[[gnu::always_inline]] inline void rewrite_packet(const PacketView& view, Side side,
-                                                  const NatSession& session) {
-  const uint32_t address = __builtin_bswap32(session.address);
-  rewrite_endpoint(view, get_local_end(side), view_object(address), session.port);
+[[gnu::always_inline]] inline FrameEdit rewrite_packet(const PacketView& view, Side side,
+                                                       const NatSession& session) {
+  const FrameEdit::Endpoint endpoint{
+      std::bit_cast<std::array<uint8_t, 4>>(__builtin_bswap32(session.address)), session.port};
+  rewrite_endpoint(view, get_local_end(side), endpoint.address, endpoint.port);
+  return {endpoint,
+          side == Side::kInside ? FrameEdit::Kind::kSource : FrameEdit::Kind::kDestination};
 }
 
 bool is_resource_refusal(proto::DropReason reason) {
@@ -169,7 +172,7 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
       if (session && can_have_session(view, kSide) && is_steady(view, kSide, *session.entry) &&
           ((!has_static_mappings && session->value.is_static == 0) ||
            is_current(kSide, *session.entry))) [[likely]] {
-        rewrite_packet(view, kSide, session->value);
+        batch.report_edit(packet, rewrite_packet(view, kSide, session->value));
       } else {
         if (trigger.count_slow_packet(index)) {
           prefetch_slow_path(kSide, lookups, members.data(), index);
@@ -180,7 +183,7 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
         }
       }
       if (kSide == Side::kInside) {
-        identifications_.update_packet(packet, clock_);
+        identifications_.update_packet(batch, packet);
         if (settings_.own_addresses.contains_address(load_be32(view.get_network_header() + 16))) {
           hairpin_packet(batch, packet);
         }
@@ -226,6 +229,7 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
 }
 
 [[gnu::noinline]] void Nat::process_packet(PacketBatch& batch, Packet& packet) {
+  batch.report_edit(packet);
   if (batch.get_side() == Side::kOutside && is_own_echo_request(packet.view)) {
     batch.answer_packet(packet, make_echo_reply(packet.view));
     return;
@@ -243,6 +247,7 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
 }
 
 [[gnu::noinline]] void Nat::hairpin_packet(PacketBatch& batch, Packet& packet) {
+  batch.report_edit(packet);
   PacketView inbound = packet.view;
   ByteVector reply;
   if (is_own_echo_request(packet.view)) {

@@ -23,6 +23,7 @@ class Nat final : public Function {
     settings_ = std::any_cast<const NatSettings&>(compiled);
   }
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
   Time get_next_timer() const override { return due_errors_.empty() ? kNever : Time::min(); }
