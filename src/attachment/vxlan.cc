@@ -1,6 +1,7 @@
 #include "attachment/vxlan.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "attachment/offload.h"
 #include "attachment/records.h"
@@ -44,7 +45,34 @@ size_t find_mss_option(const PacketView& view) {
   return 0;
 }
 
+bool parse_constant_frame(Bytes frame, PacketView& view) {
+  // PacketView does not write to the frame.
+  return view.parse_frame({const_cast<uint8_t*>(frame.data()), frame.size()}) == ParseResult::kOk;
+}
+
 }  // namespace
+
+size_t select_source_port(Bytes frame) {
+  PacketView view;
+  if (!parse_constant_frame(frame, view) ||
+      view.get_network_protocol() == NetworkProtocol::kOther) {
+    return 0;
+  }
+  uint32_t hash = 0;
+  const auto add_word = [&](const uint8_t* word) {
+    hash = (std::rotl(hash, 16) ^ load_be32(word)) * 0x9e3779b1U;
+  };
+  for (size_t offset = 0; offset < 2 * view.get_address_size(); offset += sizeof(hash)) {
+    add_word(view.get_source_address() + offset);
+  }
+  constexpr uint8_t kDontFragment = 0x40;
+  if (view.has_ports() && view.get_protocol() == kProtocolTcp &&
+      (view.get_network_protocol() == NetworkProtocol::kIpv6 ||
+       (view.get_network_header()[6] & kDontFragment) != 0)) {
+    add_word(view.get_transport_bytes().data());
+  }
+  return uint64_t{hash} * kVxlanSourcePortCount >> 32;
+}
 
 std::optional<VxlanPacket> take_vxlan_packet(MutableBytes& aggregate, size_t segment_size) {
   const bool is_split = segment_size > 0 && segment_size < aggregate.size();
@@ -111,8 +139,7 @@ uint16_t& VxlanCodec::find_path_mtu(Bytes address) {
 
 void VxlanCodec::learn_path_mtu(Bytes frame) {
   PacketView view;
-  // PacketView does not write to the frame.
-  if (view.parse_frame({const_cast<uint8_t*>(frame.data()), frame.size()}) != ParseResult::kOk) {
+  if (!parse_constant_frame(frame, view)) {
     return;
   }
   const size_t address_size = view.get_address_size();

@@ -21,6 +21,12 @@ struct VxlanPacket {
 // `segment_size`. Returns nothing if that packet has no valid VXLAN header.
 std::optional<VxlanPacket> take_vxlan_packet(MutableBytes& aggregate, size_t segment_size);
 
+inline constexpr size_t kVxlanSourcePortCount = 8;
+
+// Returns an index below kVxlanSourcePortCount that is the same for all frames of a flow, its
+// fragments included. Ports therefore count only for TCP segments that cannot be fragmented.
+size_t select_source_port(Bytes frame);
+
 // Translates between the frames of a virtual link and the packets of one VNI.
 //
 // A kernel VXLAN device on the same machine hands over packets with its offloads unfinished, and a

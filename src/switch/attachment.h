@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "attachment/vxlan.h"
 #include "node/host.h"
 #include "switch/poller.h"
 #include "switch/restart_channel.h"
@@ -80,6 +81,7 @@ class AttachmentContext {
   ByteVector buffer = ByteVector(kAttachmentBufferSize);
   ByteVector records;
   ByteVector datagrams;
+  std::array<ByteVector, kVxlanSourcePortCount> records_by_source_port;
   // By local address. A socket removes its own entry.
   std::map<Address, std::weak_ptr<VxlanSocket>> vxlan_sockets;
   // Drops that belong to no attachment, by counter name.

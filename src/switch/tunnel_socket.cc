@@ -18,6 +18,8 @@ namespace {
 // free.
 constexpr int kSocketBufferSize = 16 << 20;
 constexpr size_t kMaxAggregateSize = 65536;
+// At a multiple of the page size, the starts of all buffers would share a few cache sets.
+constexpr size_t kBufferStride = kMaxAggregateSize + 8192 + 256;
 constexpr size_t kMaxBatchSize = 16;
 
 template <typename Value>
@@ -26,7 +28,7 @@ struct alignas(cmsghdr) ControlBuffer {
 };
 
 std::shared_ptr<ByteVector> allocate_buffer(size_t batch_size) {
-  return std::make_shared<ByteVector>(std::min(batch_size, kMaxBatchSize) * kMaxAggregateSize);
+  return std::make_shared<ByteVector>(std::min(batch_size, kMaxBatchSize) * kBufferStride);
 }
 
 void split_aggregate(MutableBytes remaining, size_t datagram_size,
@@ -168,7 +170,7 @@ void TunnelSocket::send_or_drop_datagrams(Address destination, Bytes datagrams,
 
 bool TunnelSocket::receive_datagrams(size_t max_aggregates,
                                      absl::FunctionRef<void(MutableBytes)> handler) {
-  const size_t batch_size = receive_buffer_->size() / kMaxAggregateSize;
+  const size_t batch_size = receive_buffer_->size() / kBufferStride;
   for (size_t total = 0; total < max_aggregates; total += batch_size) {
     if (receive_aggregates([&](Address /*source*/, MutableBytes aggregate, size_t datagram_size) {
           split_aggregate(aggregate, datagram_size, handler);
@@ -186,12 +188,12 @@ bool TunnelSocket::receive_aggregates(
     sockaddr_in source;
     ControlBuffer<int> control;
   };
-  const size_t batch_size = receive_buffer_->size() / kMaxAggregateSize;
+  const size_t batch_size = receive_buffer_->size() / kBufferStride;
   std::array<mmsghdr, kMaxBatchSize> messages;
   std::array<Slot, kMaxBatchSize> slots;
   for (size_t index = 0; index < batch_size; ++index) {
     Slot& slot = slots[index];
-    slot.buffer = {&(*receive_buffer_)[index * kMaxAggregateSize], kMaxAggregateSize};
+    slot.buffer = {&(*receive_buffer_)[index * kBufferStride], kMaxAggregateSize};
     messages[index] = {{.msg_name = &slot.source,
                         .msg_namelen = sizeof(slot.source),
                         .msg_iov = &slot.buffer,

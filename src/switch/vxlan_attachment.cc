@@ -76,11 +76,11 @@ namespace {
 class VxlanAttachment final : public AttachmentPort {
  public:
   VxlanAttachment(const VxlanConfig& config, std::shared_ptr<VxlanSocket> socket,
-                  TunnelSocket send_socket, AttachmentContext& context, AttachmentHandlers handlers,
-                  const InheritedPort* inherited)
+                  std::vector<TunnelSocket> send_sockets, AttachmentContext& context,
+                  AttachmentHandlers handlers, const InheritedPort* inherited)
       : config_(config),
         socket_(std::move(socket)),
-        send_socket_(std::move(send_socket)),
+        send_sockets_(std::move(send_sockets)),
         context_(context),
         handlers_(std::move(handlers)),
         codec_(config.vni, config.mtu) {
@@ -90,11 +90,11 @@ class VxlanAttachment final : public AttachmentPort {
     }
     if (inherited != nullptr) {
       append_bytes(unsent_records_, view_string(inherited->saved.output()));
-      ZINNIA_CHECK(unsent_records_.empty() || watch_output());
+      ZINNIA_CHECK(unsent_records_.empty() || watch_output(*blocked_socket_));
     }
   }
   ~VxlanAttachment() override {
-    context_.poller.unwatch_descriptor(send_socket_.get_descriptor());
+    context_.poller.unwatch_descriptor(blocked_socket_->get_descriptor());
     socket_->get_attachments().erase(get_key());
   }
 
@@ -129,7 +129,9 @@ class VxlanAttachment final : public AttachmentPort {
 
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {
     if (get_status().ok()) {
-      saved.add_descriptors(descriptors.add_descriptor(send_socket_.get_descriptor()));
+      for (const TunnelSocket& socket : send_sockets_) {
+        saved.add_descriptors(descriptors.add_descriptor(socket.get_descriptor()));
+      }
       socket_->save_sockets(saved, descriptors);
       saved.mutable_output()->assign(unsent_records_.begin(), unsent_records_.end());
     }
@@ -146,19 +148,35 @@ class VxlanAttachment final : public AttachmentPort {
  private:
   VxlanSocket::Key get_key() const { return {config_.remote.get_ip(), config_.vni}; }
 
-  bool watch_output() {
-    return context_.poller
-        .watch_descriptor(send_socket_.get_descriptor(), EPOLLOUT, output_handler_)
+  bool watch_output(const TunnelSocket& socket) {
+    blocked_socket_ = &socket;
+    return context_.poller.watch_descriptor(socket.get_descriptor(), EPOLLOUT, output_handler_)
         .ok();
   }
 
   void resume_output() {
-    context_.poller.unwatch_descriptor(send_socket_.get_descriptor());
+    context_.poller.unwatch_descriptor(blocked_socket_->get_descriptor());
     send_records(std::exchange(unsent_records_, {}));
     handlers_.on_egress_resumed();
   }
 
   void send_records(Bytes records) {
+    while (!records.empty()) {
+      const Bytes frame = take_record(records);
+      append_record(context_.records_by_source_port[select_source_port(frame)], frame);
+    }
+    for (size_t index = 0; index < kVxlanSourcePortCount; ++index) {
+      ByteVector& port_records = context_.records_by_source_port[index];
+      if (unsent_records_.empty()) {
+        send_from_socket(send_sockets_[index], port_records);
+      } else {
+        append_bytes(unsent_records_, port_records);
+      }
+      port_records.clear();
+    }
+  }
+
+  void send_from_socket(TunnelSocket& socket, Bytes records) {
     ByteVector& datagrams = context_.datagrams;
     // After a failed send, its frames are sent one by one, so that only those at fault are lost.
     const uint8_t* single_send_end = records.data();
@@ -167,8 +185,8 @@ class VxlanAttachment final : public AttachmentPort {
                         ? records.first(kRecordHeaderSize + load_be32(records.data()))
                         : records;
       const size_t datagram_size = codec_.take_datagrams(input, datagrams);
-      const int error = send_socket_.send_datagrams(config_.remote, datagrams, datagram_size);
-      if (error == EAGAIN && watch_output()) {
+      const int error = socket.send_datagrams(config_.remote, datagrams, datagram_size);
+      if (error == EAGAIN && watch_output(socket)) {
         unsent_records_.assign(records.begin(), records.end());
         return;
       }
@@ -187,8 +205,10 @@ class VxlanAttachment final : public AttachmentPort {
   VxlanConfig config_;
   std::shared_ptr<VxlanSocket> socket_;
   Poller::Handler output_handler_ = [this](uint32_t /*events*/) { resume_output(); };
-  // Its own source port lets ECMP and RSS tell this attachment from the others.
-  TunnelSocket send_socket_;
+  // Their source ports let ECMP and RSS spread this attachment's flows.
+  std::vector<TunnelSocket> send_sockets_;
+  // The one that `unsent_records_` wait for.
+  const TunnelSocket* blocked_socket_ = &send_sockets_.front();
   AttachmentContext& context_;
   AttachmentHandlers handlers_;
   VxlanCodec codec_;
@@ -211,7 +231,25 @@ absl::StatusOr<std::vector<TunnelSocket>> open_sockets(const VxlanConfig& config
     return TunnelSocket::open_socket_group(config.local, kQueueCount, kReceiveBatchSize,
                                            !config.floating_interface.empty());
   }
-  return adopt_sockets(*inherited, 1, inherited->saved.descriptors_size(), kReceiveBatchSize);
+  return adopt_sockets(*inherited, kVxlanSourcePortCount, inherited->saved.descriptors_size(),
+                       kReceiveBatchSize);
+}
+
+absl::StatusOr<std::vector<TunnelSocket>> open_send_sockets(const VxlanConfig& config,
+                                                            const InheritedPort* inherited) {
+  // A new source port could take another path, and reorder packets.
+  if (inherited != nullptr) {
+    return adopt_sockets(*inherited, 0, kVxlanSourcePortCount, 0);
+  }
+  std::vector<TunnelSocket> sockets;
+  while (sockets.size() < kVxlanSourcePortCount) {
+    absl::StatusOr<TunnelSocket> socket = TunnelSocket::open_send_socket(config.local.get_ip());
+    if (!socket.ok()) {
+      return socket.status();
+    }
+    sockets.push_back(*std::move(socket));
+  }
+  return sockets;
 }
 
 absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(const VxlanConfig& config,
@@ -300,13 +338,11 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
     return absl::UnavailableError(fmt::format("another attachment still uses VNI {} with remote {}",
                                               config->vni, format_address(config->remote)));
   }
-  // A new source port could take another path, and reorder packets.
-  auto send_socket = inherited != nullptr ? std::move(adopt_sockets(*inherited, 0, 1, 0).front())
-                                          : TunnelSocket::open_send_socket(config->local.get_ip());
-  if (!send_socket.ok()) {
-    return send_socket.status();
+  auto send_sockets = open_send_sockets(*config, inherited);
+  if (!send_sockets.ok()) {
+    return send_sockets.status();
   }
-  return std::make_unique<VxlanAttachment>(*config, *std::move(socket), *std::move(send_socket),
+  return std::make_unique<VxlanAttachment>(*config, *std::move(socket), *std::move(send_sockets),
                                            context, std::move(handlers), inherited);
 }
 

@@ -1,0 +1,101 @@
+#include "switch/vxlan_attachment.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "attachment/frames.h"
+#include "switch/tunnel_socket.h"
+#include "transport/loop_runner.h"
+
+namespace zinnia {
+namespace {
+
+using testing::SizeIs;
+
+constexpr uint32_t kLoopback = 0x7f000001;
+constexpr uint16_t kDontFragment = 0x4000;
+
+class VxlanAttachmentTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    proto::VxlanAttachment spec;
+    spec.set_vni(1);
+    spec.set_remote(format_address(remote_.get_address()));
+    // No other socket has this port on all addresses, because `remote_` is bound to it.
+    spec.set_listen(
+        format_address(Address::from_parts(kLoopback + 0x4789, remote_.get_address().get_port())));
+    auto attachment = create_vxlan_attachment(spec, context_, {}, nullptr);
+    ASSERT_TRUE(attachment.ok()) << attachment.status();
+    attachment_ = *std::move(attachment);
+  }
+
+  // Returns the frames that arrive, by their outer source port.
+  std::map<uint16_t, Frames> send_frames(const Frames& frames) {
+    EXPECT_EQ(attachment_->write_egress(join_records(frames)), EgressResult::kWritten);
+    std::map<uint16_t, Frames> received;
+    size_t frame_count = 0;
+    for (const Time deadline = read_clock() + kTestTimeout;
+         frame_count < frames.size() && read_clock() < deadline;) {
+      wait_until_readable(remote_.get_descriptor(), kTestTimeout);
+      remote_.receive_aggregates([&](Address source, MutableBytes aggregate, size_t size) {
+        for (; !aggregate.empty(); ++frame_count) {
+          append_bytes(received[source.get_port()].emplace_back(),
+                       take_vxlan_packet(aggregate, size).value_or(VxlanPacket{}).frame);
+        }
+      });
+    }
+    EXPECT_EQ(frame_count, frames.size());
+    return received;
+  }
+
+ private:
+  Poller poller_;
+  TaskQueue tasks_{poller_};
+  AttachmentContext context_{poller_, tasks_};
+  TunnelSocket remote_ = *TunnelSocket::open_socket(Address::from_parts(kLoopback, 0));
+  std::unique_ptr<AttachmentPort> attachment_;
+};
+
+TEST_F(VxlanAttachmentTest, ConnectionsUseAllSourcePortsAndEachStaysInOrderOnOne) {
+  for (FrameSpec spec : {FrameSpec{.protocol = kProtocolTcp, .fragment_field = kDontFragment},
+                         FrameSpec{kProtocolTcp, "fd00::1", "fd00::2"}}) {
+    std::map<uint16_t, Frames> expected;
+    std::map<uint16_t, uint16_t> source_ports;
+    Frames frames;
+    for (spec.source_port = 1000; spec.source_port < 1064; ++spec.source_port) {
+      const auto received = send_frames({build_frame(spec)});
+      ASSERT_THAT(received, SizeIs(1));
+      source_ports[spec.source_port] = received.begin()->first;
+    }
+    for (const size_t payload_size : {10, 90, 3}) {
+      spec.payload_size = payload_size;
+      for (const auto& [inner_port, outer_port] : source_ports) {
+        spec.source_port = inner_port;
+        frames.push_back(expected[outer_port].emplace_back(build_frame(spec)));
+      }
+    }
+    EXPECT_THAT(expected, SizeIs(kVxlanSourcePortCount));
+    EXPECT_EQ(send_frames(frames), expected);
+  }
+}
+
+TEST_F(VxlanAttachmentTest, FragmentsUseTheSourcePortOfTheirFlow) {
+  std::set<uint16_t> source_ports;
+  for (int host = 1; host <= 64; ++host) {
+    FrameSpec spec{host % 2 == 0 ? kProtocolUdp : kProtocolTcp, "10.0.0." + std::to_string(host)};
+    spec.payload_size = spec.protocol == kProtocolUdp ? 16 : 4;
+    Frames frames;
+    for (const uint16_t fragment_field : {0, 0x2000, 3}) {
+      spec.fragment_field = fragment_field;
+      frames.push_back(build_frame(spec));
+    }
+    const auto received = send_frames(frames);
+    ASSERT_THAT(received, SizeIs(1));
+    source_ports.insert(received.begin()->first);
+  }
+  EXPECT_THAT(source_ports, SizeIs(kVxlanSourcePortCount));
+}
+
+}  // namespace
+}  // namespace zinnia
