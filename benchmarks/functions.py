@@ -58,7 +58,7 @@ CASES = {
     "none": make_case([]),
     "firewall": make_case([FIREWALL]),
     "firewall-ipv6": make_case([FIREWALL], ipv6_share=1),
-    "firewall-1500": make_case([FIREWALL], 0.7e6, sizes=[{"bytes": 1514}]),
+    "firewall-1500": make_case([FIREWALL], 1.1e6, sizes=[{"bytes": 1514}]),
     "firewall-new": make_case([FIREWALL], 0, new_flows_per_s=2.5e6, **NEW_FLOWS),
     "firewall-new-1000-rules": make_case(
         [{"firewall": {"rules": UNMATCHED_RULES + [ALLOW_RULE], "timeouts": TIMEOUTS}}], 0,

@@ -62,7 +62,8 @@ def measure_kernel_path(session: Session, firewall: str, attachment: str,
 
 def measure_stream(session: Session, name: str, rate: float, seed: int) -> float | None:
     """Returns the packets or new flows per second of the CPU time of all switches and gateways."""
-    scenario = run.load_scenario(name, run.Overrides(hold_s=STREAM_HOLD_S, rate=rate))
+    scenario = run.load_scenario(name, run.Overrides(
+        hold_s=STREAM_HOLD_S, rate=rate, cpus_per_switch=1))
     report = session.run_scenario(name, scenario, seed)
     group = f"{name} at {rate / 1e6:.2f}M/s"
     if not session.summary.accept_report(group, report):
@@ -89,13 +90,13 @@ def measure_peer(session: Session) -> None:
     rates = DEFAULT_RATES | session.lossless_rates
     for seed in session.list_seeds(3):
         veth_rate = measure_kernel_path(session, "nftables", "tap")
-        for rate, min_ratio in [(rates["throughput"], 4), (1e6, None)]:
+        for rate, min_ratio in [(rates["throughput"], 4), (1e6, 2)]:
             add_comparison(session, f"packets, stream at {rate / 1e6:.2f}M/s", veth_rate,
                            measure_stream(session, "throughput", rate, seed), min_ratio)
         add_comparison(session, "packets, TAP", veth_rate,
                        measure_kernel_path(session, "zinnia", "tap"))
         add_comparison(session, "packets, VXLAN", measure_kernel_path(session, "nftables", "vxlan"),
-                       measure_kernel_path(session, "zinnia", "vxlan"))
+                       measure_kernel_path(session, "zinnia", "vxlan"), 1)
         add_comparison(session, f"new flows, stream at {rates['flow-setup'] / 1e6:.2f}M/s",
                        measure_kernel_path(session, "nftables", "tap", "new-flows"),
                        measure_stream(session, "flow-setup", rates["flow-setup"], seed), 4)

@@ -145,8 +145,12 @@ def measure_functions(session: Session) -> None:
             report = session.run_scenario(name, functions.make_scenario(case, 2), seed)
             if not session.summary.accept_report(name, report):
                 continue
+            packet_rate = report["steady"]["packets_per_primary_core_s"]
             session.summary.add_value(name, Figure("M packets/s per primary core"),
-                                      report["steady"]["packets_per_primary_core_s"] / 1e6)
+                                      packet_rate / 1e6)
+            if "sizes" in case.traffic:
+                session.summary.add_value(name, Figure("Gbit/s per primary core", at_least=10),
+                                          packet_rate * case.traffic["sizes"][0]["bytes"] * 8 / 1e9)
             if case.slice_count > 1:
                 session.summary.add_value(name, Figure("One-way p99, ms"),
                                           report["steady"]["one_way_p99_us"] / 1e3)

@@ -46,6 +46,7 @@ class Overrides:
     rate: float | None = None
     backups: int | None = None
     poll_us: int | None = None
+    cpus_per_switch: int | None = None
 
 
 def load_scenario(name: str, overrides: Overrides) -> dict[str, Any]:
@@ -65,11 +66,11 @@ def load_scenario(name: str, overrides: Overrides) -> dict[str, Any]:
             tenant["slice"]["backups"] = overrides.backups
             for vswitch in tenant["slice"]["vswitches"]:
                 del vswitch.get("initial_backups", [])[overrides.backups:]
-    if overrides.poll_us is not None:
-        for site in scenario["topology"]["sites"]:
-            for machine in site["machines"]:
-                for switch in machine["switches"]:
-                    switch["poll_us"] = overrides.poll_us
+    settings = {"poll_us": overrides.poll_us, "cpus_per_switch": overrides.cpus_per_switch}
+    for site in scenario["topology"]["sites"]:
+        for machine in site.get("machines", []):
+            for switch in machine["switches"]:
+                switch.update({key: value for key, value in settings.items() if value is not None})
     return scenario
 
 
@@ -130,6 +131,8 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--rate", type=int, help="offer this rate instead of searching")
     parser.add_argument("--backups", type=int, choices=[1, 2], help="backups per vswitch")
     parser.add_argument("--poll-us", type=int, help="as in zinnia-switch; 0 always sleeps")
+    parser.add_argument("--cpus-per-switch", type=int,
+                        help="1 runs each switch without --packet-cpu and --send-cpu")
     options = parser.parse_args(arguments)
     for name in options.scenarios:
         if name not in FIGURES:
