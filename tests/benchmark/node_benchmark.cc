@@ -1,7 +1,8 @@
-// The primary's time per packet, without system calls, when many slices share a packet rate. Its
-// input is recorded and replayed, so that the other nodes do not share its cache.
+// One node's time per packet, without system calls. Its input is recorded and replayed, so that the
+// other nodes do not share its cache.
 #include <benchmark/benchmark.h>
 
+#include <cmath>
 #include <random>
 
 #include "benchmark/benchmark_support.h"
@@ -10,31 +11,31 @@
 namespace zinnia {
 namespace {
 
-constexpr uint32_t kFlowsPerSlice = 1000;
-constexpr Duration kDuration = 400ms;
+constexpr uint32_t kFlowsPerSlice = 250;
+constexpr Duration kDuration = 200ms;
+// Ethernet, IPv4 and UDP.
+constexpr size_t kHeaderSize = 42;
 
-void replay_turns(WideFabric::Machine& primary, std::span<WideFabric::Turn> turns) {
-  for (WideFabric::Turn& turn : turns) {
-    for (ByteVector& datagram : turn.datagrams) {
-      primary.node.handle_datagram(datagram, turn.now);
-    }
-    primary.node.poll(turn.now);
-  }
-}
+struct Workload {
+  size_t slice_count;
+  int64_t packets_per_s;
+  // The gateways read their attachments at this interval, which is a multiple of `poll_interval`.
+  Duration ingress_interval;
+  Duration poll_interval;
+  std::span<const size_t> frame_sizes;
+  double zipf_exponent = 0;
+};
 
-[[gnu::noinline]] double measure_replay_ns(WideFabric::Machine& primary,
-                                           std::span<WideFabric::Turn> turns) {
-  const auto start = std::chrono::steady_clock::now();
-  replay_turns(primary, turns);
-  return static_cast<double>((std::chrono::steady_clock::now() - start).count());
-}
+constexpr std::array<size_t, 1> kSmallFrames{64};
+constexpr std::array<size_t, 1> kLargeFrames{1514};
+constexpr std::array<size_t, 12> kImix{64, 64, 64, 64, 64, 64, 64, 590, 590, 590, 590, 1514};
+// Most packets have a log record of their own.
+constexpr Workload kLonePackets{200, 100'000, 40us, 40us, kSmallFrames};
+// As in scenarios/thin-slices.yaml.
+constexpr Workload kThinSlices{200, 800'000, 1ms, 50us, kImix, 0.7};
+constexpr Workload kBulk{1, 800'000, 100us, 50us, kLargeFrames};
 
-void measure_thin_slices(benchmark::State& state) {
-  const auto slice_count = static_cast<size_t>(state.range(0));
-  WideFabric fabric(slice_count, get_allocator());
-  fabric.turn_duration = state.range(2) * 1us;
-  const size_t packets_per_turn = state.range(1) * fabric.turn_duration / 1s;
-  const size_t turn_count = kDuration / fabric.turn_duration;
+void open_flows(WideFabric& fabric, size_t slice_count) {
   for (size_t slice = 0; slice < slice_count; ++slice) {
     for (uint32_t flow = 0; flow < kFlowsPerSlice; ++flow) {
       fabric.send_packet(WideFabric::kInside, slice, flow);
@@ -43,34 +44,87 @@ void measure_thin_slices(benchmark::State& state) {
     fabric.run_turn();
   }
   fabric.run_until_idle();
-  const size_t setup_turn_count = fabric.primary_turns.size();
+}
+
+// Returns the number of packets.
+size_t run_workload(WideFabric& fabric, const Workload& workload) {
+  std::vector<double> weights;
+  for (size_t rank = 1; rank <= workload.slice_count; ++rank) {
+    weights.push_back(std::pow(rank, -workload.zipf_exponent));
+  }
+  std::discrete_distribution<size_t> slices(weights.begin(), weights.end());
   std::mt19937 random(1);
-  for (size_t turn = 0; turn < turn_count; ++turn) {
-    for (size_t index = 0; index < packets_per_turn; ++index) {
-      const size_t slice = random() % slice_count;
-      fabric.send_packet(index % 2, slice, random() % kFlowsPerSlice);
+  size_t packet_count = 0;
+  for (Duration time{}; time < kDuration; time += workload.poll_interval) {
+    const size_t due_count =
+        workload.packets_per_s * (time - time % workload.ingress_interval) / 1s;
+    for (; packet_count < due_count; ++packet_count) {
+      const size_t slice = slices(random);
+      const size_t frame_size = workload.frame_sizes[random() % workload.frame_sizes.size()];
+      fabric.send_packet(packet_count % 2, slice, random() % kFlowsPerSlice,
+                         frame_size - kHeaderSize);
     }
     fabric.run_turn();
   }
   fabric.run_until_idle();
+  return packet_count;
+}
 
+[[gnu::noinline]] void replay_turn(Node& node, const WideFabric::Turn& turn, MutableBytes input) {
+  for (const ByteVector& datagram : turn.datagrams) {
+    node.handle_datagram(input.first(datagram.size()), turn.now);
+    input = input.subspan(datagram.size());
+  }
+  for (const auto& [id, records] : turn.ingress) {
+    node.handle_ingress(id, input.first(records.size()), turn.now);
+    input = input.subspan(records.size());
+  }
+  node.poll(turn.now);
+}
+
+// Returns the time in the node. The copy to `input` stands for the kernel's, and is not timed.
+Duration replay_turns(Node& node, std::span<const WideFabric::Turn> turns) {
+  Duration duration{};
+  ByteVector input;
+  for (const WideFabric::Turn& turn : turns) {
+    input.clear();
+    for (const ByteVector& datagram : turn.datagrams) {
+      append_bytes(input, datagram);
+    }
+    for (const auto& [id, records] : turn.ingress) {
+      append_bytes(input, records);
+    }
+    const auto start = std::chrono::steady_clock::now();
+    replay_turn(node, turn, input);
+    duration += std::chrono::steady_clock::now() - start;
+  }
+  return duration;
+}
+
+void measure_node(benchmark::State& state, WideFabric::NodeIndex node, const Workload& workload) {
+  WideFabric fabric(workload.slice_count, get_allocator(), node);
+  fabric.turn_duration = workload.poll_interval;
+  open_flows(fabric, workload.slice_count);
+  const size_t setup_turn_count = fabric.recorded_turns.size();
+  const auto packet_count = static_cast<double>(run_workload(fabric, workload));
+  for (size_t slice = 0; slice < workload.slice_count; ++slice) {
+    if (!fabric.has_delivered_all(slice)) {
+      state.SkipWithError("packets were dropped in the recording");
+      return;
+    }
+  }
+  const std::span turns(fabric.recorded_turns);
   std::vector<double> costs_ns;
   while (state.KeepRunning()) {
-    std::vector<WideFabric::Turn> turns = fabric.primary_turns;
-    WideFabric::Machine primary(WideFabric::kPrimary, slice_count, get_allocator());
-    primary.is_output_discarded = true;
-    replay_turns(primary, std::span(turns).first(setup_turn_count));
-    costs_ns.push_back(measure_replay_ns(primary, std::span(turns).subspan(setup_turn_count)) /
-                       static_cast<double>(turn_count * packets_per_turn));
-    const proto::LoadReport report = primary.node.build_load_report(0);
-    for (size_t slice = 0; slice < slice_count; ++slice) {
-      const auto& sides = fabric.machines;
-      if (!fabric.has_delivered_all(slice) ||
-          report.endpoints(static_cast<int>(slice)).packets_out() !=
-              sides[0].delivered[slice].size() + sides[1].delivered[slice].size()) {
-        state.SkipWithError("packets were dropped in the recording or in the replay");
-        return;
-      }
+    WideFabric::Machine machine(node, workload.slice_count, get_allocator());
+    machine.is_output_discarded = true;
+    replay_turns(machine.node, turns.first(setup_turn_count));
+    costs_ns.push_back(replay_turns(machine.node, turns.subspan(setup_turn_count)) /
+                       (packet_count * 1ns));
+    if (machine.node.build_load_report(0).DebugString() !=
+        fabric.machines[node].node.build_load_report(0).DebugString()) {
+      state.SkipWithError("the load report of the replay differs from that of the recording");
+      return;
     }
   }
   std::ranges::sort(costs_ns);
@@ -78,13 +132,11 @@ void measure_thin_slices(benchmark::State& state) {
   state.counters["median_ns"] = costs_ns[costs_ns.size() / 2];
 }
 
-// The arguments are the slice count, the total packets per second and the microseconds per poll.
-BENCHMARK(measure_thin_slices)
-    ->Args({200, 100'000, 40})
-    ->Args({200, 1'000'000, 40})
-    ->Args({200, 800'000, 300})
-    ->Args({200, 800'000, 1000})
-    ->Iterations(7);
+BENCHMARK_CAPTURE(measure_node, lone_primary, WideFabric::kPrimary, kLonePackets)->Iterations(7);
+BENCHMARK_CAPTURE(measure_node, thin_primary, WideFabric::kPrimary, kThinSlices)->Iterations(7);
+BENCHMARK_CAPTURE(measure_node, thin_backup, WideFabric::kBackup, kThinSlices)->Iterations(7);
+BENCHMARK_CAPTURE(measure_node, thin_gateway, WideFabric::kInside, kThinSlices)->Iterations(7);
+BENCHMARK_CAPTURE(measure_node, bulk_primary, WideFabric::kPrimary, kBulk)->Iterations(7);
 
 }  // namespace
 }  // namespace zinnia

@@ -41,7 +41,7 @@ TEST_F(FrameDispatcherTest, ServesABurstOfSlicesInGroupsWithoutSleeping) {
   EXPECT_LT(count_served_slices(), kSliceCount / 2);
   for (size_t poll_count = 1; count_served_slices() < kSliceCount; ++poll_count) {
     ASSERT_LT(poll_count, kSliceCount / FrameDispatcher::kSlicesPerPoll);
-    ASSERT_LE(fabric_.machines[WideFabric::kPrimary].deadline, fabric_.primary_turns.back().now);
+    ASSERT_LE(fabric_.machines[WideFabric::kPrimary].deadline, fabric_.recorded_turns.back().now);
     fabric_.run_turn();
   }
 }

@@ -119,7 +119,8 @@ EgressResult WideFabric::Machine::write_egress(EndpointId id, Bytes records) {
   return EgressResult::kWritten;
 }
 
-WideFabric::WideFabric(size_t slice_count, PageAllocator& allocator) {
+WideFabric::WideFabric(size_t slice_count, PageAllocator& allocator, NodeIndex recorded_node)
+    : recorded_node(recorded_node) {
   sent_counts_.fill(std::vector<uint32_t>(slice_count));
   for (size_t index = 0; index < kNodeCount; ++index) {
     machines.emplace_back(index, slice_count, allocator);
@@ -139,25 +140,26 @@ void WideFabric::send_packet(size_t side, size_t slice, uint32_t flow, size_t pa
   // The number replaces the end of the payload, so the UDP checksum is left out.
   store_be32(&frame[frame.size() - 4], sent_counts_[side][slice]++);
   store_be16(&frame[40], 0);
-  ByteVector record;
-  append_record(record, frame);
-  machines[side].node.handle_ingress(get_endpoint_id(slice, side), record, now_);
+  append_record(next_turns_[side].ingress[get_endpoint_id(slice, side)], frame);
 }
 
 bool WideFabric::run_turn() {
-  std::array<std::vector<ByteVector>, kNodeCount> inputs;
+  std::array<Turn, kNodeCount> turns = std::exchange(next_turns_, {});
   for (size_t index = 0; index < kNodeCount; ++index) {
     for (Machine& sender : machines) {
-      std::ranges::move(sender.outputs[index], std::back_inserter(inputs[index]));
+      std::ranges::move(sender.outputs[index], std::back_inserter(turns[index].datagrams));
       sender.outputs[index].clear();
     }
   }
-  primary_turns.push_back({now_, inputs[kPrimary]});
+  recorded_turns.emplace_back(turns[recorded_node]).now = now_;
   bool has_work = false;
   for (size_t index = 0; index < kNodeCount; ++index) {
     Machine& machine = machines[index];
-    for (ByteVector& datagram : inputs[index]) {
+    for (ByteVector& datagram : turns[index].datagrams) {
       machine.node.handle_datagram(datagram, now_);
+    }
+    for (const auto& [id, records] : turns[index].ingress) {
+      machine.node.handle_ingress(id, records, now_);
     }
     machine.deadline = machine.node.poll(now_);
     has_work |= machine.deadline <= now_ ||

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 
 #include "node/node.h"
 
@@ -36,11 +37,13 @@ class WideFabric {
   struct Turn {
     Time now;
     std::vector<ByteVector> datagrams;
+    // The records of each attachment.
+    std::map<EndpointId, ByteVector> ingress;
   };
 
-  WideFabric(size_t slice_count, PageAllocator& allocator);
+  WideFabric(size_t slice_count, PageAllocator& allocator, NodeIndex recorded_node = kPrimary);
 
-  // Passes the next numbered packet of this side and slice to the gateway.
+  // Passes the next numbered packet of this side and slice to the gateway in the next turn.
   void send_packet(size_t side, size_t slice, uint32_t flow, size_t payload_size = 22);
   // Returns true if a node has input or work left.
   bool run_turn();
@@ -52,10 +55,12 @@ class WideFabric {
 
   Duration turn_duration = 40us;
   std::deque<Machine> machines;
-  std::vector<Turn> primary_turns;
+  NodeIndex recorded_node;
+  std::vector<Turn> recorded_turns;
 
  private:
   Time now_ = 1s;
+  std::array<Turn, kNodeCount> next_turns_{};
   std::array<std::vector<uint32_t>, 2> sent_counts_;
 };
 
