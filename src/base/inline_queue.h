@@ -1,9 +1,10 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
+#include <array>
 #include <cstddef>
+#include <cstdint>
+#include <memory>
 
 namespace zinnia {
 
@@ -13,59 +14,85 @@ namespace zinnia {
 template <typename T, size_t kInlineCount>
 class InlineQueue {
  public:
-  bool empty() const { return elements_.empty(); }
-  size_t size() const { return elements_.size() - head_; }
+  bool empty() const { return head_ == tail_; }
+  size_t size() const { return tail_ - head_; }
 
-  T* begin() { return elements_.data() + head_; }
-  T* end() { return elements_.data() + elements_.size(); }
-  const T* begin() const { return elements_.data() + head_; }
-  const T* end() const { return elements_.data() + elements_.size(); }
+  T* begin() { return data() + head_; }
+  T* end() { return data() + tail_; }
+  const T* begin() const { return data() + head_; }
+  const T* end() const { return data() + tail_; }
   T& operator[](size_t index) { return begin()[index]; }
   const T& operator[](size_t index) const { return begin()[index]; }
   T& front() { return *begin(); }
   const T& front() const { return *begin(); }
-  T& back() { return elements_.back(); }
-  const T& back() const { return elements_.back(); }
+  T& back() { return end()[-1]; }
+  const T& back() const { return end()[-1]; }
 
-  void push_back(const T& element) { elements_.push_back(element); }
-
-  void pop_front() {
-    ++head_;
-    compact_elements();
+  void push_back(T element) {
+    if (tail_ == capacity_) [[unlikely]] {
+      move_elements(size() + 1);
+    }
+    data()[tail_++] = std::move(element);
   }
 
-  void pop_back() { resize(size() - 1); }
+  void pop_front() { release_element(data()[head_++]); }
+  void pop_back() { release_element(data()[--tail_]); }
   void clear() { resize(0); }
 
   void resize(size_t count) {
-    elements_.resize(head_ + count);
-    compact_elements();
+    while (size() > count) {
+      pop_back();
+    }
+    while (size() < count) {
+      push_back({});
+    }
   }
 
-  // The storage, for WorkingSet::add_storage().
-  const T* data() const { return elements_.data(); }
-  size_t capacity() const { return elements_.capacity(); }
+  size_t capacity() const { return capacity_; }
+  bool is_inline() const { return heap_elements_ == nullptr; }
 
  private:
   // A backlog's storage is freed when it has drained.
   static constexpr size_t kMaxIdleCapacity = 1024;
 
-  // Moves at most one element for each that was removed.
-  void compact_elements() {
-    if (head_ < size()) {
-      return;
+  T* data() { return is_inline() ? inline_elements_.data() : heap_elements_.get(); }
+  const T* data() const { return is_inline() ? inline_elements_.data() : heap_elements_.get(); }
+
+  void release_element(T& element) {
+    if constexpr (!std::is_trivially_destructible_v<T>) {
+      element = {};
     }
-    std::move(begin(), end(), elements_.data());
-    elements_.resize(size());
-    head_ = 0;
-    if (empty() && capacity() > kMaxIdleCapacity) {
-      elements_.shrink_to_fit();
+    if (empty()) {
+      head_ = tail_ = 0;
+      if (capacity_ > kMaxIdleCapacity) [[unlikely]] {
+        heap_elements_.reset();
+        capacity_ = kInlineCount;
+      }
     }
   }
 
-  absl::InlinedVector<T, kInlineCount> elements_;
-  // The number of removed elements at the start of `elements_`.
-  size_t head_ = 0;
+  // Moves the elements to the start of a storage for at least `count`.
+  [[gnu::noinline]] void move_elements(size_t count) {
+    if (count <= std::max<size_t>(kInlineCount, capacity_ / 2)) {
+      std::move(begin(), end(), data());
+    } else {
+      capacity_ *= 2;
+      auto elements = std::make_unique<HeapArray>(capacity_);
+      std::move(begin(), end(), elements.get());
+      heap_elements_ = std::move(elements);
+    }
+    tail_ -= head_;
+    head_ = 0;
+  }
+
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays): a std::vector would add 16 bytes to every queue.
+  using HeapArray = T[];
+
+  std::unique_ptr<HeapArray> heap_elements_;
+  uint32_t head_ = 0;
+  uint32_t tail_ = 0;
+  uint32_t capacity_ = kInlineCount;
+  std::array<T, kInlineCount> inline_elements_{};
 };
 
 }  // namespace zinnia

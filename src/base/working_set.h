@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/inline_queue.h"
+
 namespace zinnia {
 
 // The addresses that one packet's processing reads. Code finds them by following pointers, one
@@ -42,6 +44,14 @@ class WorkingSet {
     const size_t count = std::min(std::max<size_t>(vector.size(), 1), vector.capacity());
     add_range(static_cast<const void*>(vector.data()),
               std::min(count * sizeof(*vector.data()), kMaxStorageBytes));
+  }
+
+  template <typename T, size_t kInlineCount>
+  void add_storage(const InlineQueue<T, kInlineCount>& queue) {
+    // The elements of a longer queue keep moving.
+    if (!queue.is_inline() && queue.size() <= kInlineCount) {
+      add_range(queue.begin(), sizeof(T));
+    }
   }
 
   // Adds a map's entries, each with the node header or control bytes that may precede it.

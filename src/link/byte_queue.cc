@@ -9,7 +9,7 @@ ByteQueue::ByteQueue(PageAllocator& allocator, uint64_t begin)
 
 ByteQueue::~ByteQueue() { trim(end_); }
 
-void ByteQueue::write(uint64_t offset, Bytes bytes) {
+void ByteQueue::write_pages(uint64_t offset, Bytes bytes) {
   while (!bytes.empty()) {
     const size_t index = get_page_index(offset);
     if (index >= pages_.size()) {
@@ -50,11 +50,6 @@ uint64_t ByteQueue::read_record_size(uint64_t offset) const {
   std::array<uint8_t, kRecordHeaderSize> header{};
   read(offset, header);
   return kRecordHeaderSize + load_be32(header.data());
-}
-
-MutableBytes ByteQueue::get_contiguous(uint64_t offset, uint64_t limit) const {
-  return {pages_[get_page_index(offset)] + get_page_offset(offset),
-          std::min(limit - offset, kPageSize - get_page_offset(offset))};
 }
 
 void ByteQueue::trim(uint64_t offset) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/bytes.h"
 #include "base/inline_queue.h"
 #include "base/page_allocator.h"
@@ -23,19 +25,26 @@ class ByteQueue {
   uint64_t get_size() const { return end_ - begin_; }
 
   // `offset` is at least get_begin(). Writing above get_end() leaves a gap that must not be read.
-  void write(uint64_t offset, Bytes bytes);
-  void append(Bytes bytes) { write(end_, bytes); }
+  void write(uint64_t offset, Bytes bytes) {
+    offset == end_ ? append(bytes) : write_pages(offset, bytes);
+  }
+
+  void append(Bytes bytes) {
+    if (!has_tail_room(bytes.size())) {
+      write_pages(end_, bytes);
+    } else if (!bytes.empty()) {
+      std::memcpy(take_tail_room(bytes.size()), bytes.data(), bytes.size());
+    }
+  }
 
   void append_record(Bytes body) {
-    const size_t size = kRecordHeaderSize + body.size();
-    if (tail_page_ == nullptr || get_page_offset(end_) + size >= kPageSize) {
+    if (!has_tail_room(kRecordHeaderSize + body.size())) {
       append_split_record(body);
       return;
     }
-    uint8_t* destination = tail_page_ + get_page_offset(end_);
+    uint8_t* destination = take_tail_room(kRecordHeaderSize + body.size());
     store_be32(destination, static_cast<uint32_t>(body.size()));
     std::memcpy(destination + kRecordHeaderSize, body.data(), body.size());
-    end_ += size;
   }
 
   void read(uint64_t offset, MutableBytes destination) const;
@@ -44,7 +53,10 @@ class ByteQueue {
   uint64_t read_record_size(uint64_t offset) const;
 
   // Returns the bytes from `offset` up to `limit` or the end of its page, whichever comes first.
-  MutableBytes get_contiguous(uint64_t offset, uint64_t limit) const;
+  MutableBytes get_contiguous(uint64_t offset, uint64_t limit) const {
+    return {pages_[get_page_index(offset)] + get_page_offset(offset),
+            std::min(limit - offset, kPageSize - get_page_offset(offset))};
+  }
 
   // Frees everything below `offset`, which may exceed get_end().
   void trim(uint64_t offset);
@@ -67,6 +79,13 @@ class ByteQueue {
  private:
   size_t get_page_index(uint64_t offset) const { return (offset - origin_) / kPageSize; }
   size_t get_page_offset(uint64_t offset) const { return (offset - origin_) % kPageSize; }
+  bool has_tail_room(size_t size) const {
+    return tail_page_ != nullptr && get_page_offset(end_) + size < kPageSize;
+  }
+  uint8_t* take_tail_room(size_t size) {
+    return tail_page_ + get_page_offset(std::exchange(end_, end_ + size));
+  }
+  void write_pages(uint64_t offset, Bytes bytes);
   void append_split_record(Bytes body);
   void free_page(uint8_t* page);
 

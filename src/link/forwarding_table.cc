@@ -25,6 +25,7 @@ bool ForwardingTable::is_movable_attachment(EndpointId endpoint_id) const {
 void ForwardingTable::update_location(EndpointId endpoint_id, const Location& location) {
   if (location.view > get_location(endpoint_id).view) {
     locations_[endpoint_id] = location;
+    ++change_count_;
     listener_(endpoint_id);
   }
 }

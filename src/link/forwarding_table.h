@@ -4,7 +4,6 @@
 
 #include <functional>
 
-#include "base/working_set.h"
 #include "link/wire.h"
 #include "zinnia/control.pb.h"
 
@@ -31,6 +30,8 @@ class ForwardingTable {
     const auto entry = locations_.find(endpoint_id);
     return entry == locations_.end() ? Location{} : entry->second;
   }
+  // Rises with each change of a location, so that a packet needs no lookup.
+  uint64_t get_change_count() const { return change_count_; }
   Redirect build_redirect(EndpointId endpoint_id) const;
   proto::ForwardingEntry build_entry(EndpointId endpoint_id) const;
   Fence get_fence(EndpointId endpoint_id) const;
@@ -45,8 +46,6 @@ class ForwardingTable {
   // `listener` is called after each change of a location or a fence. It must only schedule work.
   void set_listener(std::function<void(EndpointId)> listener) { listener_ = std::move(listener); }
 
-  void list_hot_memory(WorkingSet& set) const { set.add_entries(locations_); }
-
  private:
   struct Membership {
     Fence fence;
@@ -54,6 +53,7 @@ class ForwardingTable {
     bool is_movable_attachment = false;
   };
 
+  uint64_t change_count_ = 0;
   absl::flat_hash_map<EndpointId, Location> locations_;
   absl::flat_hash_map<EndpointId, Membership> memberships_;
   std::function<void(EndpointId)> listener_ = [](EndpointId) {};

@@ -1,9 +1,7 @@
 #pragma once
 
-// Every datagram of a busy link has a LinkHeader, which would take 5% of it. Each of its 64-bit
-// words is therefore a varint.
-
-#include <google/protobuf/io/coded_stream.h>
+// Every datagram of a busy link has a LinkHeader, which would take 5% of it. Its 64-bit words
+// therefore lose their high zero bytes. Their sizes precede them, so that no branch depends on one.
 
 #include <array>
 
@@ -13,37 +11,52 @@
 namespace zinnia {
 
 using LinkHeaderWords = std::array<uint64_t, sizeof(LinkHeader) / sizeof(uint64_t)>;
+// From the lowest bits on, the number of omitted bytes of each word.
+using LinkHeaderSizes = uint32_t;
+inline constexpr size_t kBitsPerWordSize = 3;
+static_assert(LinkHeaderWords().size() * kBitsPerWordSize <= 8 * sizeof(LinkHeaderSizes));
 
 class EncodedLinkHeader {
  public:
   explicit EncodedLinkHeader(const LinkHeader& header) {
-    uint8_t* end = bytes_.data();
-    for (const uint64_t word : std::bit_cast<LinkHeaderWords>(header)) {
-      end = google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(word, end);
+    const auto words = std::bit_cast<LinkHeaderWords>(header);
+    LinkHeaderSizes sizes = 0;
+    size_t size = sizeof(sizes);
+#pragma GCC unroll 16
+    for (size_t index = 0; index < words.size(); ++index) {
+      const unsigned omitted_count = std::countl_zero(words[index] | 1) / 8U;
+      sizes |= omitted_count << (index * kBitsPerWordSize);
+      store(&bytes_[size], words[index]);
+      size += sizeof(uint64_t) - omitted_count;
     }
-    size_ = end - bytes_.data();
+    store(bytes_.data(), sizes);
+    size_ = size;
   }
 
   Bytes get_bytes() const { return Bytes(bytes_).first(size_); }
 
  private:
-  static constexpr size_t kMaxVarintSize = 10;
-
-  std::array<uint8_t, kMaxVarintSize * LinkHeaderWords().size()> bytes_;
+  std::array<uint8_t, sizeof(LinkHeaderSizes) + sizeof(LinkHeader)> bytes_;
   size_t size_;
 };
 
-// Makes `reader` fail if the header is malformed.
-inline LinkHeader read_link_header(ByteReader& reader) {
+// Returns false unless a whole word can be read at each word's start, as in every link message.
+inline bool read_link_header(ByteReader& reader, LinkHeader& header) {
+  const auto sizes = reader.read_object<LinkHeaderSizes>();
   const Bytes bytes = reader.get_remaining();
-  google::protobuf::io::CodedInputStream input(bytes.data(), static_cast<int>(bytes.size()));
-  LinkHeaderWords words{};
-  bool is_valid = true;
-  for (uint64_t& word : words) {
-    is_valid &= input.ReadVarint64(&word);
+  size_t size = 0;
+#pragma GCC unroll 16
+  for (size_t index = 0; index < LinkHeaderWords().size(); ++index) {
+    if (size + sizeof(uint64_t) > bytes.size()) {
+      return false;
+    }
+    const unsigned omitted_count = (sizes >> (index * kBitsPerWordSize)) % sizeof(uint64_t);
+    store(reinterpret_cast<uint8_t*>(&header) + index * sizeof(uint64_t),
+          load<uint64_t>(&bytes[size]) & (UINT64_MAX >> (8 * omitted_count)));
+    size += sizeof(uint64_t) - omitted_count;
   }
-  reader.read_bytes(is_valid ? input.CurrentPosition() : SIZE_MAX);
-  return std::bit_cast<LinkHeader>(words);
+  reader.read_bytes(size);
+  return true;
 }
 
 }  // namespace zinnia

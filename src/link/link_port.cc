@@ -14,22 +14,27 @@ constexpr uint64_t kSendsPerRoundTrip = 3;
 
 std::optional<LinkMessage> parse_link_message(MessageType type, Bytes body) {
   ByteReader reader(body);
-  const LinkHeader header = read_link_header(reader);
-  const uint64_t freed = type == MessageType::kLinkAck ? reader.read_object<uint64_t>() : 0;
-  const auto build_message = [&](const auto& content) -> std::optional<LinkMessage> {
-    if (!content.has_value()) {
-      return std::nullopt;
+  // The one return statement lets the compiler build the result in place.
+  std::optional<LinkMessage> message(std::in_place);
+  const auto set_content = [&](const auto& content) {
+    if (content.has_value()) {
+      message->content = *content;
+    } else {
+      message.reset();
     }
-    return LinkMessage{header, *content, body, freed};
   };
-  switch (type) {
-    case MessageType::kLinkData:
-      return build_message(parse_segment(reader));
-    case MessageType::kLinkAck:
-      return build_message(parse_ack(reader));
-    default:
-      return build_message(parse_skip(reader));
+  message->body = body;
+  if (!read_link_header(reader, message->header)) {
+    message.reset();
+  } else if (type == MessageType::kLinkData) {
+    set_content(parse_segment(reader));
+  } else if (type == MessageType::kLinkAck) {
+    message->freed = reader.read_object<uint64_t>();
+    set_content(parse_ack(reader));
+  } else {
+    set_content(parse_skip(reader));
   }
+  return message;
 }
 
 proto::LinkStatus build_link_status(const ForwardingTable& forwarding, const LinkEnd& end,
@@ -73,8 +78,10 @@ void LinkPort::handle_message(const LinkMessage& message, Time now) {
   if (header.from_view.epoch < admission_.fence.epoch) {
     return;
   }
-  slice_.forwarding.update_location(get_end().peer_id,
-                                    {header.from_view, header.from_generation, header.origin});
+  if (header.from_view > sender_.peer_.view) {
+    slice_.forwarding.update_location(get_end().peer_id,
+                                      {header.from_view, header.from_generation, header.origin});
+  }
   if (!get_end().accepts(header)) {
     return;
   }

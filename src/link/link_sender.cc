@@ -33,6 +33,7 @@ void LinkSender::set_end(const LinkEnd& end) {
     is_end_committed_ = false;
   }
   end_ = end;
+  forwarding_change_count_ = 0;
 }
 
 void LinkSender::stage_cursor(uint64_t log_position) {
@@ -89,8 +90,15 @@ uint64_t LinkSender::find_transmitted_end() const {
   return end;
 }
 
+Location LinkSender::take_peer_change() {
+  const uint64_t change_count = slice_.forwarding.get_change_count();
+  return std::exchange(forwarding_change_count_, change_count) == change_count
+             ? Location{}
+             : slice_.forwarding.get_location(end_.peer_id);
+}
+
 void LinkSender::follow_peer() {
-  if (const Location peer = slice_.forwarding.get_location(end_.peer_id); peer.view > peer_.view) {
+  if (const Location peer = take_peer_change(); peer.view > peer_.view) {
     // What the former receiver held without committing it may be gone.
     const bool is_handoff = peer.view.term == 1 || peer_.view.epoch == 0;
     inherited_rate_ = get_bottleneck_rate();

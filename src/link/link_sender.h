@@ -121,6 +121,8 @@ class LinkSender {
     return released_.get_committed() > stream_.get_next_offset() + byte_count;
   }
   uint64_t count_records(uint64_t begin, uint64_t end) const;
+  // Returns an unknown location if the forwarding table is as at the last call.
+  Location take_peer_change();
   void follow_peer();
   void restart_stream(uint64_t offset);
   // Moves `stream_` to the first range that the receiver lacks and this sender holds.
@@ -142,6 +144,7 @@ class LinkSender {
   uint64_t allowed_size_ = 0;
   uint64_t queued_count_ = 0;
   Location peer_;
+  uint64_t forwarding_change_count_ = 0;
   uint64_t peer_committed_;
   // As the receiver in `peer_` has reported.
   uint64_t peer_received_;

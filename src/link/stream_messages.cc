@@ -8,16 +8,6 @@ constexpr uint64_t kMinSplitSize = 64;
 
 }  // namespace
 
-std::optional<Segment> parse_segment(ByteReader reader) {
-  const auto header = reader.read_object<SegmentHeader>();
-  const Bytes bytes = reader.get_remaining();
-  if (reader.has_failed() || header.offset > kMaxStreamOffset ||
-      (header.first_record != SegmentHeader::kNoRecord && header.first_record >= bytes.size())) {
-    return std::nullopt;
-  }
-  return Segment{header, bytes};
-}
-
 std::optional<Ack> parse_ack(ByteReader reader) {
   const auto header = reader.read_object<AckHeader>();
   if (reader.has_failed() || header.received > kMaxStreamOffset ||

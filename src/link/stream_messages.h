@@ -32,7 +32,15 @@ struct Ack {
 };
 
 // Each takes the rest of the message and returns nullopt if it is malformed.
-std::optional<Segment> parse_segment(ByteReader reader);
+inline std::optional<Segment> parse_segment(ByteReader reader) {
+  const auto header = reader.read_object<SegmentHeader>();
+  const Bytes bytes = reader.get_remaining();
+  if (reader.has_failed() || header.offset > kMaxStreamOffset ||
+      (header.first_record != SegmentHeader::kNoRecord && header.first_record >= bytes.size())) {
+    return std::nullopt;
+  }
+  return Segment{header, bytes};
+}
 std::optional<Ack> parse_ack(ByteReader reader);
 std::optional<Skip> parse_skip(ByteReader reader);
 

@@ -18,9 +18,10 @@ StreamReceiver::Sender& StreamReceiver::get_sender(Epoch epoch, Address address)
   if (sender != senders_.end()) {
     return *sender;
   }
-  std::erase_if(senders_, [&](const Sender& other) {
+  const auto is_finished = [&](const Sender& other) {
     return other.epoch < epoch && other.acked_consumed >= other.end && other.ack_deadline == kNever;
-  });
+  };
+  senders_.erase(std::remove_if(senders_.begin(), senders_.end(), is_finished), senders_.end());
   return senders_.emplace_back(Sender{epoch, address});
 }
 
@@ -43,7 +44,9 @@ void StreamReceiver::handle_segment(Sender& sender, const Segment& segment, Dura
   queue_.write(begin, segment.bytes.subspan(begin - offset));
   if (begin == received_) {
     received_ = end;
-    merge_ranges();
+    if (!is_next) {
+      merge_ranges();
+    }
   } else {
     const uint32_t record = segment.header.first_record;
     insert_range({begin, end, record == SegmentHeader::kNoRecord ? UINT64_MAX : offset + record});

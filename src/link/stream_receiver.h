@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include "base/saved_state.h"
@@ -25,16 +26,13 @@ class StreamReceiver {
   struct Sender {
     Epoch epoch;
     Address address;
-    // LinkHeader::detour of its latest message.
-    Address detour;
-    uint32_t serial = 0;
-    // The highest offset that it has transmitted, and the lowest that it can supply.
+    // The highest offset that it has transmitted.
     uint64_t end = 0;
-    uint64_t floor = 0;
     uint64_t acked_consumed = 0;
     // Its acknowledgements have listed every change of the ranges up to this one.
     uint64_t acked_change = 0;
     Time ack_deadline = kNever;
+    uint32_t serial = 0;
     // Its latest segment was in order and had SegmentHeader::allows_lazy_ack.
     bool is_lazy = false;
 
@@ -55,7 +53,7 @@ class StreamReceiver {
 
   // Returns the record of the sender in `epoch`, creating it if necessary.
   Sender& get_sender(Epoch epoch, Address address);
-  const std::vector<Sender>& get_senders() const { return senders_; }
+  std::span<const Sender> get_senders() const { return senders_; }
 
   // An acknowledgement becomes due after `ack_delay`, or at once if the segment is a probe, a
   // duplicate or out of order.
@@ -111,7 +109,7 @@ class StreamReceiver {
   // Bytes above received_: ascending, and separated by gaps.
   std::vector<Range> ranges_;
   uint64_t change_count_ = 0;
-  std::vector<Sender> senders_;
+  absl::InlinedVector<Sender, 1> senders_;
 };
 
 }  // namespace zinnia

@@ -162,7 +162,6 @@ bool HostedSlice::handle_range_message(MessageType type, ByteReader reader, Addr
 }
 
 void HostedSlice::list_hot_memory(WorkingSet& set) const {
-  context_.forwarding.list_hot_memory(set);
   set.add_owned_values(vswitches_);
   set.add_owned_values(attachments_);
 }

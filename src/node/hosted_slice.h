@@ -1,6 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "node/attachment.h"
 #include "node/hosted_vswitch.h"
@@ -26,8 +27,8 @@ struct SliceCacheState {
 // authenticated it, so no message can reach another tenant's endpoint.
 class HostedSlice {
  public:
-  using VSwitches = absl::btree_map<EndpointId, std::unique_ptr<HostedVSwitch>>;
-  using Attachments = absl::btree_map<EndpointId, std::unique_ptr<Attachment>>;
+  using VSwitches = boost::container::small_flat_map<EndpointId, std::unique_ptr<HostedVSwitch>, 2>;
+  using Attachments = boost::container::small_flat_map<EndpointId, std::unique_ptr<Attachment>, 2>;
 
   HostedSlice(SwitchContext& switch_context, SliceId id);
 

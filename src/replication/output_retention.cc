@@ -18,8 +18,8 @@ constexpr uint64_t kMaxPinnedLog = uint64_t{32} << 20;
 }  // namespace
 
 void OutputRetention::reset_ports(Time now) {
-  inputs_.assign(ports_.size(), {});
-  outputs_.assign(ports_.size(), {});
+  inputs_ = std::vector<Pins>(ports_.size());
+  outputs_ = std::vector<Output>(ports_.size());
   for (uint32_t port = 0; port < ports_.size(); ++port) {
     const Pin pin{0, log_.get_recipe_floor(), ports_[port]->get_sender().get_cursor(), now, port};
     for (size_t input_port = 0; input_port < ports_.size() && !is_secured(pin); ++input_port) {
@@ -32,7 +32,7 @@ void OutputRetention::reset_ports(Time now) {
 
 void OutputRetention::add_pin(uint32_t input_port, uint64_t input_offset, uint32_t output_port,
                               uint64_t output_end, Time now) {
-  InlineQueue<Pin, 2>& pins = inputs_[input_port];
+  Pins& pins = inputs_[input_port];
   if (!pins.empty() && pins.back().log_position == log_.get_position() &&
       pins.back().output_port == output_port) {
     pins.back().output_end = output_end;
@@ -49,7 +49,7 @@ void OutputRetention::unsettle_outputs(Time now) {
 }
 
 void OutputRetention::forget_literals(Time now) {
-  outputs_.assign(ports_.size(), {});
+  outputs_ = std::vector<Output>(ports_.size());
   unsettle_outputs(now);
 }
 
@@ -82,7 +82,7 @@ bool OutputRetention::is_port_settled(size_t port) const {
 
 void OutputRetention::release_pins(Time now) {
   for (uint32_t port = 0; port < ports_.size(); ++port) {
-    InlineQueue<Pin, 2>& pins = inputs_[port];
+    Pins& pins = inputs_[port];
     while (!pins.empty() && is_secured(pins.front())) {
       pins.pop_front();
     }

@@ -56,6 +56,7 @@ class OutputRetention {
     Time created_at;
     uint32_t output_port;
   };
+  using Pins = InlineQueue<Pin, 3>;
 
   struct Output {
     uint64_t unsettled_end = 0;
@@ -71,7 +72,7 @@ class OutputRetention {
   const ReplicaLog& log_;
   const LinkPorts& ports_;
   // Both by port.
-  std::vector<InlineQueue<Pin, 2>> inputs_;
+  std::vector<Pins> inputs_;
   std::vector<Output> outputs_;
   Time unsettled_since_ = kNever;
   // The bytes of literals since the outputs were settled, and their limit in this round.
