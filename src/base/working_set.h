@@ -1,38 +1,54 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <vector>
 
 #include "base/inline_queue.h"
 
 namespace zinnia {
+
+inline constexpr size_t kCacheLineSize = 64;
+
+// Starts to load the beginning of a range. The CPU's own prefetcher takes over on a longer one.
+void prefetch_bytes(const void* begin, size_t size);
 
 // The addresses that one packet's processing reads. Code finds them by following pointers, one
 // cache miss after another; a flat list loads them in parallel. The addresses are never
 // dereferenced, so an outdated or incomplete list costs only time. See journal/thin-slices.md.
 //
 // A class takes part with a method `list_hot_memory(WorkingSet&) const`, which adds the heap blocks
-// that the object owns. The object's own bytes are added by its owner.
+// that the object owns. The object's own bytes are added by its owner. A class with many members
+// that no packet reads has `list_hot_members` instead, which adds the other members too.
 class WorkingSet {
  public:
-  // Limits the cost of prefetch_lines(). Later additions are ignored.
+  // Limit the cost of prefetch_lines(). Later additions are ignored.
   static constexpr size_t kMaxLineCount = 512;
+  static constexpr size_t kMaxRangeCount = 63;
 
-  void clear() {
-    ranges_.clear();
-    line_count_ = 0;
-  }
+  void clear() { range_count_ = line_count_ = 0; }
+  bool is_full() const { return line_count_ == kMaxLineCount || range_count_ == kMaxRangeCount; }
+  size_t get_line_count() const { return line_count_; }
 
-  void add_range(const void* begin, size_t size) {
-    add_addresses(reinterpret_cast<uintptr_t>(begin), size);
+  void add_range(const void* begin, size_t size);
+
+  // Adds two members of an object, and those that are declared between them.
+  template <typename First, typename Last>
+  void add_members(const First& first, const Last& last) {
+    add_range(static_cast<const void*>(&first),
+              reinterpret_cast<uintptr_t>(&last + 1) - reinterpret_cast<uintptr_t>(&first));
   }
 
   // Adds the object that `pointer` owns, if any, and its heap blocks.
   template <typename Pointer>
   void add_owned(const Pointer& pointer) {
-    if (pointer != nullptr && line_count_ < kMaxLineCount) {
+    if (pointer == nullptr || is_full()) {
+      return;
+    }
+    if constexpr (requires { pointer->list_hot_members(*this); }) {
+      pointer->list_hot_members(*this);
+    } else {
       add_range(&*pointer, sizeof(*pointer));
       pointer->list_hot_memory(*this);
     }
@@ -46,51 +62,25 @@ class WorkingSet {
               std::min(count * sizeof(*vector.data()), kMaxStorageBytes));
   }
 
+  // The elements of a long queue keep moving, and are left out.
   template <typename T, size_t kInlineCount>
   void add_storage(const InlineQueue<T, kInlineCount>& queue) {
-    // The elements of a longer queue keep moving.
     if (!queue.is_inline() && queue.size() <= kInlineCount) {
       add_range(queue.begin(), sizeof(T));
     }
   }
 
-  // Adds a map's entries, each with the node header or control bytes that may precede it.
-  template <typename Map>
-  void add_entries(const Map& map) {
-    for (auto entry = map.begin(); entry != map.end() && line_count_ < kMaxLineCount; ++entry) {
-      add_addresses(reinterpret_cast<uintptr_t>(&*entry) - kNodeHeaderSize,
-                    kNodeHeaderSize + sizeof(*entry));
-    }
-  }
-
-  // Adds the entries of a map of owning pointers, and what they own.
-  template <typename Map>
-  void add_owned_values(const Map& map) {
-    add_entries(map);
-    for (auto entry = map.begin(); entry != map.end() && line_count_ < kMaxLineCount; ++entry) {
-      add_owned(entry->second);
-    }
-  }
-
+  // Loads what prefetch_lines() itself reads of a typical set.
+  void prefetch_list() const { prefetch_bytes(this, 3 * kCacheLineSize); }
   void prefetch_lines() const;
 
  private:
-  static constexpr size_t kLineSize = 64;
-  static constexpr size_t kMaxStorageBytes = 4 * kLineSize;
-  static constexpr size_t kNodeHeaderSize = 32;
+  static constexpr size_t kMaxStorageBytes = 6 * kCacheLineSize;
 
-  void add_addresses(uintptr_t begin, size_t size) {
-    const size_t count = std::min({(begin % kLineSize + size + kLineSize - 1) / kLineSize,
-                                   kLineSize - 1, kMaxLineCount - line_count_});
-    if (size > 0 && count > 0) {
-      ranges_.push_back(begin - begin % kLineSize + count);
-      line_count_ += count;
-    }
-  }
-
-  // Each is the address of a cache line plus a number of lines, which is below kLineSize.
-  std::vector<uintptr_t> ranges_;
-  size_t line_count_ = 0;
+  alignas(kCacheLineSize) uint32_t range_count_ = 0;
+  uint32_t line_count_ = 0;
+  // Each is the address of a cache line plus a number of lines, which is below kCacheLineSize.
+  std::array<uintptr_t, kMaxRangeCount> ranges_{};
 };
 
 }  // namespace zinnia

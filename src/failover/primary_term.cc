@@ -77,7 +77,7 @@ bool PrimaryTerm::have_followers_compiled(uint64_t config_version) const {
 // A follower that meets a configuration in the log before its control thread has compiled it stalls
 // its packet thread. The first one arrives with the update that creates each replica.
 void PrimaryTerm::update_config(Time now) {
-  const uint64_t version = context_.get_desired_config_version();
+  const uint64_t version = context_.desired_config_version;
   const uint64_t logged_version = log_.get_state().get_config().version();
   if (version > logged_version && log_.get_undecided_handoff() == nullptr) {
     config_deadline_ = std::min(config_deadline_, now + kConfigTimeout);
@@ -256,7 +256,9 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
   }
 }
 
-void PrimaryTerm::list_hot_memory(WorkingSet& set) const {
+void PrimaryTerm::list_hot_members(WorkingSet& set) const {
+  set.add_members(*this, gate_);
+  transfer_.list_hot_members(set);
   set.add_owned(shipper_);
   set.add_owned(primary_);
 }

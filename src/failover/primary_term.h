@@ -40,7 +40,7 @@ class PrimaryTerm {
   std::unique_ptr<Primary> take_primary() { return std::move(primary_); }
   std::unique_ptr<LogShipper> take_shipper() { return std::move(shipper_); }
 
-  void list_hot_memory(WorkingSet& set) const;
+  void list_hot_members(WorkingSet& set) const;
 
  private:
   void apply_instructions(Time now);

@@ -42,7 +42,7 @@ class Replica {
   PrimaryTerm* get_term() const { return term_.get(); }
   proto::ReplicaStatus build_status() const;
 
-  void list_hot_memory(WorkingSet& set) const;
+  void list_hot_members(WorkingSet& set) const;
 
  private:
   bool is_complete() const { return snapshots_.is_complete() && !follower_.has_failed(); }

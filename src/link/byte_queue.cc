@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace zinnia {
 
 ByteQueue::ByteQueue(PageAllocator& allocator, uint64_t begin)
@@ -9,16 +11,21 @@ ByteQueue::ByteQueue(PageAllocator& allocator, uint64_t begin)
 
 ByteQueue::~ByteQueue() { trim(end_); }
 
+uint8_t* ByteQueue::ensure_page(uint64_t offset) {
+  const size_t index = get_page_index(offset);
+  if (index >= pages_.size()) {
+    pages_.resize(index + 1);
+  }
+  uint8_t*& page = pages_[index];
+  if (page == nullptr) {
+    page = allocator_.allocate_page();
+  }
+  return page;
+}
+
 void ByteQueue::write_pages(uint64_t offset, Bytes bytes) {
   while (!bytes.empty()) {
-    const size_t index = get_page_index(offset);
-    if (index >= pages_.size()) {
-      pages_.resize(index + 1);
-    }
-    uint8_t*& page = pages_[index];
-    if (page == nullptr) {
-      page = allocator_.allocate_page();
-    }
+    uint8_t* page = ensure_page(offset);
     const size_t size = std::min(bytes.size(), kPageSize - get_page_offset(offset));
     std::memcpy(page + get_page_offset(offset), bytes.data(), size);
     bytes = bytes.subspan(size);
@@ -35,6 +42,24 @@ void ByteQueue::append_split_record(Bytes body) {
   store_be32(header.data(), static_cast<uint32_t>(body.size()));
   append(header);
   append(body);
+}
+
+MutableBytes ByteQueue::append_contiguous(size_t size) {
+  ZINNIA_CHECK(size < kPageSize);
+  if (!has_tail_room(size)) {
+    const size_t room = kPageSize - get_page_offset(end_);
+    end_ += size < room ? 0 : room;
+    tail_page_ = ensure_page(end_);
+  }
+  return {take_tail_room(size), size};
+}
+
+void ByteQueue::prefetch_range(uint64_t offset, uint64_t limit) const {
+  if (offset >= begin_ && offset < limit && get_page_index(offset) < pages_.size() &&
+      pages_[get_page_index(offset)] != nullptr) {
+    const Bytes bytes = get_contiguous(offset, limit);
+    prefetch_bytes(bytes.data(), bytes.size());
+  }
 }
 
 void ByteQueue::read(uint64_t offset, MutableBytes destination) const {

@@ -47,6 +47,13 @@ class ByteQueue {
     std::memcpy(destination + kRecordHeaderSize, body.data(), body.size());
   }
 
+  // Appends `size` bytes in one page, after a gap if necessary. The caller fills them.
+  MutableBytes append_contiguous(size_t size);
+
+  // Load the beginning of a range, or of the room for the next `size` bytes, if it has a page.
+  void prefetch_range(uint64_t offset, uint64_t limit) const;
+  void prefetch_tail(size_t size) const { prefetch_range(end_, end_ + size); }
+
   void read(uint64_t offset, MutableBytes destination) const;
 
   // Returns the size, header included, of the record that starts at `offset`.
@@ -85,6 +92,7 @@ class ByteQueue {
   uint8_t* take_tail_room(size_t size) {
     return tail_page_ + get_page_offset(std::exchange(end_, end_ + size));
   }
+  uint8_t* ensure_page(uint64_t offset);
   void write_pages(uint64_t offset, Bytes bytes);
   void append_split_record(Bytes body);
   void free_page(uint8_t* page);

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/working_set.h"
 #include "link/wire.h"
 #include "zinnia/control.pb.h"
 
@@ -45,6 +46,8 @@ class ForwardingTable {
 
   // `listener` is called after each change of a location or a fence. It must only schedule work.
   void set_listener(std::function<void(EndpointId)> listener) { listener_ = std::move(listener); }
+
+  void list_hot_members(WorkingSet& set) const { set.add_members(*this, change_count_); }
 
  private:
   struct Membership {

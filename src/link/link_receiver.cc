@@ -17,7 +17,7 @@ LinkReceiver::LinkReceiver(SliceContext& slice, EndpointCounters& counters, cons
     : slice_(slice),
       counters_(counters),
       end_(end),
-      queue_(slice.local.allocator, cursor),
+      queue_(slice.local.transient_allocator, cursor),
       stream_(queue_, 0) {
   stream_.enable_flow_control();
 }
@@ -104,11 +104,6 @@ void LinkReceiver::hand_off() {
   if (const Location peer = slice_.forwarding.get_location(end_.peer_id); peer.view.epoch != 0) {
     slice_.send_redirect(peer.address, end_.id);
   }
-}
-
-void LinkReceiver::list_hot_memory(WorkingSet& set) const {
-  stream_.list_hot_memory(set);
-  consumed_.list_hot_memory(set);
 }
 
 }  // namespace zinnia

@@ -26,6 +26,7 @@ class LinkReceiver {
 
   // The end of the consumed packets.
   uint64_t get_cursor() const { return stream_.get_position(); }
+  uint64_t count_unread_bytes() const { return stream_.get_received() - get_cursor(); }
 
   // Whether a successor might not get the unread packets again: their sender is a gateway that has
   // been replaced, or is on this machine.
@@ -43,7 +44,7 @@ class LinkReceiver {
   // Relays the unread bytes to this endpoint's new primary and redirects the sender to it.
   void hand_off();
 
-  void list_hot_memory(WorkingSet& set) const;
+  void list_hot_memory(WorkingSet& set) const { consumed_.list_hot_memory(set); }
 
  private:
   // Saves and restores the stream.

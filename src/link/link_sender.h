@@ -109,6 +109,9 @@ class LinkSender {
   // Asks the peer's replicas for a later location than the forwarding table has.
   void send_location_query() const;
 
+  void prefetch_unsent_bytes() const {
+    queue_->get_bytes().prefetch_range(stream_.get_next_offset(), released_.get_committed());
+  }
   void list_hot_memory(WorkingSet& set) const;
 
  private:

@@ -16,6 +16,7 @@ void SliceCipher::update_keys(const proto::SliceKeys& keys) {
     binding.session_id = has_key(binding.key_id) ? binding.session_id : 0;
   }
   keys_ = keys;
+  keys_version_ = keys.version();
   send_keys_.emplace(*derive_sender_secret(keys.send_key_id(), incarnation_));
   absl::erase_if(receive_keys_, [&](const auto& entry) { return !has_key(entry.first.first); });
 }

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "base/working_set.h"
 #include "link/frame_keys.h"
 #include "zinnia/control.pb.h"
 
@@ -37,7 +38,7 @@ class SliceCipher {
   // under keys that it lacks.
   void update_keys(const proto::SliceKeys& keys);
   const proto::SliceKeys& get_keys() const { return keys_; }
-  uint64_t get_keys_version() const { return keys_.version(); }
+  uint64_t get_keys_version() const { return keys_version_; }
   bool has_keys() const { return send_keys_.has_value(); }
   SliceId get_slice_id() const { return slice_id_; }
 
@@ -54,11 +55,18 @@ class SliceCipher {
     return binding != bindings_.end() ? *binding : bindings_.emplace_back(SliceBinding{address});
   }
 
+  void list_hot_members(WorkingSet& set) const {
+    set.add_members(*this, keys_version_);
+    set.add_storage(bindings_);
+  }
+
  private:
   // Returns nullopt if the slice has no key `key_id`.
   std::optional<Secret> derive_sender_secret(uint32_t key_id, const Incarnation& sender) const;
 
   SliceId slice_id_;
+  // Of `keys_`, which no packet reads.
+  uint64_t keys_version_ = 0;
   mutable absl::InlinedVector<SliceBinding, 5> bindings_;
   Incarnation incarnation_;
   proto::SliceKeys keys_;

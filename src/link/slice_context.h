@@ -25,6 +25,8 @@ struct SwitchContext {
   size_t max_literal_batch_bytes = 0;
   // Required by a primary.
   FunctionGuard* guard = nullptr;
+  // For bytes that normally live for one poll.
+  PageAllocator& transient_allocator = allocator;
   ActivityMeter activity;
   // Scratch space for the running task.
   RecordBatch batch;
@@ -68,12 +70,18 @@ struct SliceContext {
     return entry == quarantines.end() ? ByteRange{} : entry->second;
   }
 
+  void list_hot_members(WorkingSet& set) const {
+    set.add_members(*this, quarantines);
+    forwarding.list_hot_members(set);
+    cipher.list_hot_members(set);
+  }
+
   SwitchContext& local;
-  SliceCipher cipher;
-  ForwardingTable forwarding;
   TaskGroup tasks;
   // The latest Quarantine of each stream.
   std::map<LinkStreamId, ByteRange> quarantines;
+  ForwardingTable forwarding;
+  SliceCipher cipher;
 };
 
 // The traffic counters of one endpoint on one switch.

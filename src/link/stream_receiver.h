@@ -79,8 +79,6 @@ class StreamReceiver {
   uint64_t get_position() const { return position_; }
   uint64_t get_received() const { return received_; }
 
-  void list_hot_memory(WorkingSet& set) const { set.add_storage(senders_); }
-
   // For a restart in place.
   void save_state(proto::SavedLink& saved) const;
   void restore_state(const proto::SavedLink& saved);

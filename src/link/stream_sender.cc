@@ -55,6 +55,7 @@ void StreamSender::handle_ack(const Ack& ack, Time now) {
 void StreamSender::handle_consumed(uint64_t offset) {
   consumed_ = std::max(consumed_, std::min(offset, limit_));
   next_record_ = std::max(next_record_, consumed_);
+  has_consumed_segments_ = true;
 }
 
 uint64_t StreamSender::mark_received(SentSegment& segment) {
@@ -66,6 +67,7 @@ uint64_t StreamSender::mark_received(SentSegment& segment) {
 
 uint64_t StreamSender::advance_received(uint64_t offset) {
   offset = std::max(consumed_, std::min(offset, limit_));
+  has_consumed_segments_ = false;
   uint64_t byte_count = 0;
   while (!segments_.empty() && segments_.front().end <= offset) {
     byte_count += mark_received(segments_.front());
@@ -104,7 +106,9 @@ bool StreamSender::transmit(const StreamRoute& route, uint64_t limit, Time now) 
   attach_path(route.writer.get_path());
   limit_ = std::max(limit_, limit);
   // handle_consumed() leaves this to the next call, before the owner's trim can matter.
-  advance_received(consumed_);
+  if (has_consumed_segments_) {
+    advance_received(consumed_);
+  }
   const uint32_t first_serial = serial_ + 1;
   const bool had_bytes_in_flight = bytes_in_flight_ > 0;
   send_due_bytes(route, limit, now);

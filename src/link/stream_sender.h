@@ -120,6 +120,8 @@ class StreamSender {
   uint64_t retransmitted_bytes_ = 0;
   // Since the start or restart().
   bool has_progressed_ = false;
+  // `segments_` may start below `consumed_`.
+  bool has_consumed_segments_ = false;
 
   uint32_t serial_ = 0;
   uint32_t acked_serial_ = 0;

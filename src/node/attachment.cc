@@ -60,6 +60,7 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
       close_port();
     }
     spec_ = update.spec();
+    has_kernel_port_ = spec_.has_tap() || spec_.has_vxlan();
     update_routing();
   }
   if (update.limits().SerializeAsString() != limits_.SerializeAsString()) {
@@ -179,6 +180,9 @@ void Attachment::handle_forwarding_change(EndpointId endpoint_id) {
 void Attachment::handle_ingress(Bytes records, Time now) {
   task_.wake();
   last_ingress_time_ = now;
+  if (link_ != nullptr) {
+    link_->get_sender().get_queue().get_bytes().prefetch_tail(records.size());
+  }
   captures_.record_frames(records, false, now);
   for (std::optional<TokenBucket>* limit : {&packet_limit_, &byte_limit_}) {
     if (limit->has_value()) {
@@ -290,7 +294,7 @@ bool Attachment::write_egress(Time now) {
   LinkReceiver& receiver = link_->get_receiver();
   RecordBatch& batch = slice_.local.batch;
   size_t byte_count = 0;
-  size_t frame_budget = spec_.has_tap() || spec_.has_vxlan() ? kKernelFramesPerTurn : SIZE_MAX;
+  size_t frame_budget = has_kernel_port_ ? kKernelFramesPerTurn : SIZE_MAX;
   while (!is_egress_blocked_ && byte_count < kEgressBytesPerTurn && frame_budget > 0) {
     if (interface_.has_value()) {
       if (!write_records(interface_->get_output(), now)) {
@@ -381,7 +385,10 @@ proto::AttachmentStatus Attachment::build_status() const {
   return status;
 }
 
-void Attachment::list_hot_memory(WorkingSet& set) const {
+void Attachment::list_hot_members(WorkingSet& set) const {
+  set.add_members(*this, id_);
+  set.add_members(link_, last_ingress_time_);
+  set.add_members(packet_limit_, task_);
   set.add_range(&counters_, offsetof(EndpointCounters, drops));
   set.add_owned(link_);
 }

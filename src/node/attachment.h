@@ -40,7 +40,7 @@ class Attachment {
   // from another gateway.
   std::optional<RangeSource> find_outputs(const LinkStreamId& stream) const;
 
-  void list_hot_memory(WorkingSet& set) const;
+  void list_hot_members(WorkingSet& set) const;
 
   // For a restart in place. save_state() returns false during a move or a change of the link.
   // restore_state() follows apply_update() with the saved update.
@@ -98,6 +98,7 @@ class Attachment {
   std::optional<TokenBucket> byte_limit_;
   PeerMonitor::Watch watch_;
   bool has_peer_change_ = false;
+  bool has_kernel_port_ = false;
   bool needs_close_ = false;
   bool is_open_ = false;
   bool is_egress_blocked_ = false;

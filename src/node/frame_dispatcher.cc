@@ -7,19 +7,11 @@ namespace {
 constexpr size_t kCachedSliceCount = 32;
 constexpr Duration kCacheLifetime = 1ms;
 // This many uncached slices per poll are handled as their sections arrive, which saves the copy.
-constexpr size_t kSlicesOnArrival = 8;
-// A poll admits at least this fraction of the waiting slices, which spreads its system calls.
+constexpr size_t kSlicesOnArrival = 2;
+// A poll visits at least this fraction of the waiting slices, which spreads its system calls.
 constexpr size_t kBacklogDivisor = 8;
-// Listing a working set costs about half as much as prefetching it.
-constexpr uint32_t kPrefetchesPerListing = 16;
-// Beyond this size, copying a slice's sections costs more than loading the slice twice.
-constexpr size_t kMaxWaitingBytes = 32 * 1024;
-
-// Everything else is rare, or a commit waits for it.
-bool starts_with_link_message(Bytes messages) {
-  const MessageType type = ByteReader(messages).read_object<MessageHeader>().type;
-  return type == MessageType::kLinkData || type == MessageType::kLinkAck;
-}
+// Listing a working set costs more than prefetching it.
+constexpr uint32_t kPrefetchesPerListing = 128;
 
 }  // namespace
 
@@ -30,7 +22,9 @@ FrameDispatcher::FrameDispatcher(SwitchContext& context, const EndpointRegistry&
       activity_(context.activity),
       endpoints_(endpoints),
       rtt_prober_(rtt_prober),
-      drops_(drops) {}
+      drops_(drops),
+      link_queue_(context.transient_allocator),
+      replica_queue_(context.transient_allocator) {}
 
 SliceCipher* FrameDispatcher::find_cipher(SliceId slice_id) {
   HostedSlice* slice = endpoints_.find_slice(slice_id);
@@ -48,33 +42,29 @@ void FrameDispatcher::handle_section(SliceId slice_id, const SectionOrigin& orig
     drops_.count_drop(proto::DROP_REASON_TUNNEL_UNKNOWN_KEY);
     return;
   }
-  SliceCacheState& state = slice->get_cache_state();
-  ByteVector& sections = state.waiting_sections;
-  const bool needs_prefetch = !is_cached(state, now);
-  if (starts_with_link_message(messages)) {
-    if ((has_waiting_slices() || (needs_prefetch && admitted_count_ >= kSlicesOnArrival)) &&
-        sections.size() + messages.size() <= kMaxWaitingBytes) {
-      if (sections.empty()) {
-        if (!std::exchange(state.is_waiting, true)) {
-          waiting_ids_.push_back(slice_id);
-        }
-        if (!free_buffers_.empty()) {
-          sections = std::move(free_buffers_.back());
-          free_buffers_.pop_back();
-        }
-      }
-      append_object(sections, origin);
-      append_object(sections, messages.size());
-      append_bytes(sections, messages);
-      return;
-    }
-    admitted_count_ += needs_prefetch ? 1 : 0;
+  const auto handle_at_once = [&](const SectionOrigin& section_origin, Bytes section_messages) {
     prefetch_slice(*slice, now);
-    handle_waiting_sections(*slice, now);
+    handle_messages(*slice, section_origin, section_messages, now);
+  };
+  // Everything else is rare, or a commit waits for it.
+  const MessageType type = get_first_message_type(messages);
+  SectionQueue& queue = type == MessageType::kLinkData || type == MessageType::kLinkAck
+                            ? link_queue_
+                            : replica_queue_;
+  if (should_wait(*slice, queue, now) || queue.has_slice(slice_id)) {
+    queue.push_section(slice_id, origin, messages, handle_at_once);
   } else {
-    prefetch_slice(*slice, now);
+    handle_at_once(origin, messages);
   }
-  handle_messages(*slice, origin, messages, now);
+}
+
+bool FrameDispatcher::should_wait(HostedSlice& slice, const SectionQueue& queue, Time now) {
+  // A cached slice that overtook the others would make a log record for each packet.
+  if (!queue.is_empty() && activity_.is_shared()) {
+    return true;
+  }
+  return !is_cached(slice.get_cache_state(), now) &&
+         (activity_.is_shared() || ++admitted_count_ > kSlicesOnArrival);
 }
 
 void FrameDispatcher::prefetch_slice(HostedSlice& slice, Time now) {
@@ -82,41 +72,66 @@ void FrameDispatcher::prefetch_slice(HostedSlice& slice, Time now) {
   if (is_cached(state, now)) {
     return;
   }
-  state.working_set.prefetch_lines();
+  state.common_set.prefetch_lines();
   activity_.add_slice(state.activity_window);
   state.prefetch_serial = ++prefetch_count_;
   state.expiry = now + kCacheLifetime;
   if (state.prefetch_count++ % kPrefetchesPerListing == 0) {
-    state.working_set.clear();
-    state.working_set.add_owned(&slice);
+    slice.update_working_sets();
   }
 }
 
-void FrameDispatcher::admit_waiting_slices(Time now) {
-  const size_t count = std::max(kSlicesPerPoll, waiting_ids_.size() / kBacklogDivisor);
-  for (size_t index = 0; index < count && has_waiting_slices(); ++index) {
-    HostedSlice* slice = endpoints_.find_slice(waiting_ids_.front());
-    waiting_ids_.pop_front();
-    if (slice != nullptr) {
-      slice->get_cache_state().is_waiting = false;
-      prefetch_slice(*slice, now);
-      scheduler_.run_woken_tasks([&] { handle_waiting_sections(*slice, now); }, now);
-    }
+void FrameDispatcher::prefetch_entry(HostedSlice& slice, const SectionQueue::Entry& entry,
+                                     Time now) {
+  prefetch_slice(slice, now);
+  if (entry.has_packets) {
+    slice.get_cache_state().input_set.prefetch_lines();
   }
+  for (const Bytes section : entry.sections) {
+    prefetch_bytes(section.data(), section.size());
+  }
+}
+
+void FrameDispatcher::serve_replica_queue(Time now) {
+  inbox_.handle_local_sections(now);
+  serve_queue(replica_queue_, SIZE_MAX, now);
+}
+
+void FrameDispatcher::serve_link_queue(Time now) {
+  serve_queue(link_queue_,
+              std::max(kSlicesPerPoll, link_queue_.get_entries().size() / kBacklogDivisor), now);
   admitted_count_ = 0;
 }
 
-void FrameDispatcher::handle_waiting_sections(HostedSlice& slice, Time now) {
-  ByteVector& sections = slice.get_cache_state().waiting_sections;
-  if (sections.empty()) {
-    return;
+// A software pipeline: the lists of a slice are loaded two visits ahead, and their lines one.
+void FrameDispatcher::serve_queue(SectionQueue& queue, size_t max_count, Time now) {
+  const size_t count = std::min(max_count, queue.get_entries().size());
+  const auto prefetch_lists = [&](size_t index) {
+    const SectionQueue::Entry& entry = queue.get_entries()[index];
+    HostedSlice* slice = endpoints_.find_slice(entry.slice_id);
+    if (slice != nullptr) {
+      slice->get_cache_state().prefetch_lists(entry.has_packets);
+    }
+    return slice;
+  };
+  HostedSlice* slice = count > 0 ? prefetch_lists(0) : nullptr;
+  HostedSlice* next_slice = count > 1 ? prefetch_lists(1) : nullptr;
+  if (slice != nullptr) {
+    prefetch_entry(*slice, queue.get_entries()[0], now);
   }
-  for (ByteReader reader(sections); !reader.is_empty();) {
-    const auto origin = reader.read_object<SectionOrigin>();
-    handle_messages(slice, origin, reader.read_bytes(reader.read_object<size_t>()), now);
+  const auto handle_waiting = [&](const SectionOrigin& origin, Bytes messages) {
+    if (slice != nullptr) {
+      handle_messages(*slice, origin, messages, now);
+    }
+  };
+  for (size_t remaining_count = count; remaining_count > 0; --remaining_count) {
+    HostedSlice* later_slice = remaining_count > 2 ? prefetch_lists(2) : nullptr;
+    if (next_slice != nullptr) {
+      prefetch_entry(*next_slice, queue.get_entries()[1], now);
+    }
+    scheduler_.run_woken_tasks([&] { queue.pop_entry(handle_waiting); }, now);
+    slice = std::exchange(next_slice, later_slice);
   }
-  sections.clear();
-  free_buffers_.push_back(std::exchange(sections, {}));
 }
 
 void FrameDispatcher::handle_messages(HostedSlice& slice, const SectionOrigin& origin,

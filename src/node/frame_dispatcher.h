@@ -1,46 +1,48 @@
 #pragma once
 
-#include <deque>
-
-#include "link/inbox.h"
 #include "node/endpoint_registry.h"
 #include "node/rtt_prober.h"
+#include "node/section_queue.h"
 
 namespace zinnia {
 
 // Passes the messages of datagrams to their slices, in an order that suits the CPU cache.
 //
-// The state of hundreds of slices does not fit in the cache, so a slice is prefetched before its
-// input is handled. When many uncached slices have input at once, their link messages wait. Each
-// poll then serves some of them, oldest first and one at a time: prefetch, messages, tasks. The
-// round lengthens with the load, and so do the batches. See journal/slice-rounds.md.
+// The state of hundreds of slices does not fit in the cache, so the messages of uncached slices
+// wait. A poll then visits the slices one at a time, oldest first: it handles the messages of one
+// and runs its tasks while the memory of the next is loading. It visits every slice with messages
+// between replicas, and a bounded number with link messages. The round over those lengthens with
+// the load, and so do the batches. See journal/slice-rounds.md and journal/slice-visits.md.
 class FrameDispatcher final : private Inbox::Receiver {
  public:
-  // The least number of waiting slices that a poll serves.
-  static constexpr size_t kSlicesPerPoll = 16;
+  // The least number of slices with link messages that a poll visits. Each poll costs a send to
+  // most peers, and every packet waits for about two polls.
+  static constexpr size_t kSlicesPerPoll = 64;
 
   FrameDispatcher(SwitchContext& context, const EndpointRegistry& endpoints, RttProber& rtt_prober,
                   DropCounters& drops);
 
-  // Decrypts `datagram` in place. The link messages of one slice and peer stay in order.
+  // Decrypts `datagram` in place. The link messages of one slice and peer stay in order, and so do
+  // the others.
   void handle_datagram(MutableBytes datagram, Time now) { inbox_.handle_datagram(datagram, now); }
-  // Handles what endpoints on this switch have sent to each other.
-  void handle_local_messages(Time now) { inbox_.handle_local_sections(now); }
 
-  // Does nothing if `slice` is probably cached.
+  // Loads what every visit reads. Does nothing if that is probably cached.
   void prefetch_slice(HostedSlice& slice, Time now);
 
-  // Handles the messages of the slices that have waited longest, and runs the tasks that they wake.
-  // Called once in each poll.
-  void admit_waiting_slices(Time now);
-  bool has_waiting_slices() const { return !waiting_ids_.empty(); }
+  // Each poll calls both once. The first also takes what endpoints on this switch have sent to each
+  // other.
+  void serve_replica_queue(Time now);
+  void serve_link_queue(Time now);
+  bool has_waiting_slices() const { return !link_queue_.is_empty(); }
 
  private:
   bool is_cached(const SliceCacheState& state, Time now) const;
   SliceCipher* find_cipher(SliceId slice_id) override;
   void handle_section(SliceId slice_id, const SectionOrigin& origin, Bytes messages,
                       Time now) override;
-  void handle_waiting_sections(HostedSlice& slice, Time now);
+  bool should_wait(HostedSlice& slice, const SectionQueue& queue, Time now);
+  void prefetch_entry(HostedSlice& slice, const SectionQueue::Entry& entry, Time now);
+  void serve_queue(SectionQueue& queue, size_t max_count, Time now);
   void handle_messages(HostedSlice& slice, const SectionOrigin& origin, Bytes messages, Time now);
 
   Inbox inbox_;
@@ -49,12 +51,11 @@ class FrameDispatcher final : private Inbox::Receiver {
   const EndpointRegistry& endpoints_;
   RttProber& rtt_prober_;
   DropCounters& drops_;
-  // Slices with waiting messages, oldest first. One may have been removed or served since.
-  std::deque<SliceId> waiting_ids_;
-  // Former SliceCacheState::waiting_sections, the most recently used last.
-  std::vector<ByteVector> free_buffers_;
+  // A slice may have been removed since it entered a queue.
+  SectionQueue link_queue_;
+  SectionQueue replica_queue_;
   uint64_t prefetch_count_ = 0;
-  // Slices that were admitted on arrival since the last poll.
+  // Uncached slices that were visited on arrival since the last poll.
   size_t admitted_count_ = 0;
 };
 

@@ -4,6 +4,7 @@ namespace zinnia {
 
 HostedSlice::HostedSlice(SwitchContext& switch_context, SliceId id) : context_(switch_context, id) {
   context_.forwarding.set_listener([this](EndpointId endpoint_id) {
+    cache_state_.prefetch_count = 0;
     for (const auto& [vswitch_id, vswitch] : vswitches_) {
       vswitch->handle_forwarding_change(endpoint_id);
     }
@@ -161,9 +162,22 @@ bool HostedSlice::handle_range_message(MessageType type, ByteReader reader, Addr
   return !reader.has_failed();
 }
 
-void HostedSlice::list_hot_memory(WorkingSet& set) const {
-  set.add_owned_values(vswitches_);
-  set.add_owned_values(attachments_);
+void HostedSlice::update_working_sets() {
+  WorkingSet& set = cache_state_.common_set;
+  set.clear();
+  cache_state_.input_set.clear();
+  context_.list_hot_members(set);
+  set.add_members(vswitches_, attachments_);
+  for (const auto& [id, vswitch] : vswitches_) {
+    set.add_owned(vswitch);
+    if (const Replica* replica = vswitch->get_replica();
+        replica != nullptr && replica->get_term() != nullptr) {
+      replica->get_term()->get_primary().list_input_memory(cache_state_.input_set);
+    }
+  }
+  for (const auto& [id, attachment] : attachments_) {
+    set.add_owned(attachment);
+  }
 }
 
 }  // namespace zinnia

@@ -10,17 +10,24 @@ namespace zinnia {
 
 // What FrameDispatcher keeps for each slice.
 struct SliceCacheState {
+  void prefetch_lists(bool has_input) const {
+    __builtin_prefetch(this);
+    common_set.prefetch_list();
+    if (has_input) {
+      input_set.prefetch_list();
+    }
+  }
+
   // Of the latest prefetch: its number among those of all slices, and the end of its effect.
   uint64_t prefetch_serial = 0;
   Time expiry = Time::min();
-  // The slice is in the queue for a turn.
-  bool is_waiting = false;
-  // Each is a SectionOrigin, a size_t and messages.
-  ByteVector waiting_sections;
-  WorkingSet working_set;
+  // Since an endpoint of the slice last moved.
   uint32_t prefetch_count = 0;
   // See ActivityMeter::add_slice().
   Time activity_window = Time::min();
+  // What every visit reads, and what only the functions of a primary read.
+  WorkingSet common_set;
+  WorkingSet input_set;
 };
 
 // The endpoints of one slice on one switch. A message is dispatched only within the slice whose key
@@ -48,7 +55,7 @@ class HostedSlice {
   // malformed one.
   bool handle_messages(Bytes messages, Address sender, Time now);
 
-  void list_hot_memory(WorkingSet& set) const;
+  void update_working_sets();
 
  private:
   bool handle_message(MessageType type, Bytes body, Address sender, Time now);
@@ -57,7 +64,7 @@ class HostedSlice {
   bool handle_location_query(ByteReader reader, Time now);
   bool handle_range_message(MessageType type, ByteReader reader, Address sender, Time now);
 
-  alignas(64) SliceCacheState cache_state_;
+  SliceCacheState cache_state_;
   SliceContext context_;
   RangeTransfers transfers_{context_};
   VSwitches vswitches_;

@@ -48,11 +48,12 @@ bool HostedVSwitch::is_named(const proto::Placement& placement, const Incarnatio
 void HostedVSwitch::apply_update(const proto::VSwitchUpdate& update, ConfigPointer config,
                                  Time now) {
   desired_.placement = update.placement();
-  const uint64_t known_version = context_.get_desired_config_version();
+  const uint64_t known_version = context_.desired_config_version;
   if (config == nullptr && update.config().version() > known_version) {
     config = compile_config(update.config()).value_or(nullptr);
   }
   if (config != nullptr && config->spec.version() > known_version) {
+    context_.desired_config_version = config->spec.version();
     context_.configs.push_back(std::move(config));
   }
   update_replicas(now);
@@ -225,7 +226,8 @@ void HostedVSwitch::add_statistics(proto::EndpointStatistics& statistics) const 
   }
 }
 
-void HostedVSwitch::list_hot_memory(WorkingSet& set) const {
+void HostedVSwitch::list_hot_members(WorkingSet& set) const {
+  set.add_members(*this, replicas_);
   set.add_range(&context_.counters, offsetof(EndpointCounters, drops));
   for (const auto& replica : replicas_) {
     set.add_owned(replica);

@@ -44,7 +44,7 @@ class HostedVSwitch {
   const proto::VSwitchStatus& get_status() const { return status_; }
   void add_statistics(proto::EndpointStatistics& statistics) const;
 
-  void list_hot_memory(WorkingSet& set) const;
+  void list_hot_members(WorkingSet& set) const;
 
  private:
   void remove_obsolete_configs();

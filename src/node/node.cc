@@ -2,6 +2,7 @@
 
 #include <openssl/sha.h>
 
+#include "base/page_cache.h"
 #include "node/endpoint_queries.h"
 #include "node/frame_dispatcher.h"
 
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kEndpointsPerReportStep = 16;
 // A step of a copy takes up to 100 us, and a drain runs dozens of copies on one switch.
 constexpr size_t kBackgroundTasksPerPoll = 2;
+// An idle switch holds no pages, and those of one that sleeps this long leave the CPU's cache.
+constexpr Duration kMaxPageCacheIdleTime = 5ms;
 
 // Never zero. Two machines with the same ID cost only speed.
 uint64_t compute_machine_id(const std::string& machine) {
@@ -26,9 +29,10 @@ class Node::Implementation {
  public:
   Implementation(const NodeOptions& options, Host& host, PageAllocator& allocator)
       : host_(host),
+        page_cache_(allocator),
         outbox_(
             {options.address, options.incarnation, options.session_secret, options.datagram_size},
-            allocator, std::bind_front(&Host::send_datagrams, &host),
+            page_cache_, std::bind_front(&Host::send_datagrams, &host),
             std::bind_front(&Host::defer_datagrams, &host)),
         monitor_(scheduler_, outbox_, options.failure_timeout),
         context_{options.address,
@@ -40,7 +44,8 @@ class Node::Implementation {
                  monitor_,
                  compute_machine_id(options.machine),
                  options.max_literal_batch_bytes,
-                 &host},
+                 &host,
+                 page_cache_},
         endpoints_(context_, host, report_),
         rtt_prober_(scheduler_, monitor_, options.incarnation, report_),
         dispatcher_(context_, endpoints_, rtt_prober_, drops_) {
@@ -92,12 +97,12 @@ class Node::Implementation {
 
   Time poll(Time now) {
     outbox_.set_time(now);
-    dispatcher_.handle_local_messages(now);
+    dispatcher_.serve_replica_queue(now);
     for (const Priority priority : kPriorities) {
       scheduler_.run_tasks(priority, now,
                            priority == Priority::kBackground ? kBackgroundTasksPerPoll : SIZE_MAX);
       if (priority == Priority::kForeground) {
-        dispatcher_.admit_waiting_slices(now);
+        dispatcher_.serve_link_queue(now);
       }
       // With many slices, a separate send for the released packets delays more than it saves.
       if (priority != Priority::kPath &&
@@ -113,9 +118,13 @@ class Node::Implementation {
         report_.has_suspicions() || !report_.probed_rtts_ns().empty()) {
       host_.send_report(std::exchange(report_, {}));
     }
-    return !outbox_.has_local_sections() && !dispatcher_.has_waiting_slices()
-               ? scheduler_.get_next_deadline(now)
-               : now;
+    const Time deadline = !outbox_.has_local_sections() && !dispatcher_.has_waiting_slices()
+                              ? scheduler_.get_next_deadline(now)
+                              : now;
+    if (deadline > now + kMaxPageCacheIdleTime) {
+      page_cache_.release_pages();
+    }
+    return deadline;
   }
 
   proto::SwitchMessage build_full_report() const {
@@ -147,6 +156,7 @@ class Node::Implementation {
   }
 
   Host& host_;
+  PageCache page_cache_;
   Scheduler scheduler_;
   Outbox outbox_;
   PeerMonitor monitor_;

@@ -29,6 +29,11 @@ class BatchProcessor {
   // The last turn left input unread for lack of room, and there is room now.
   bool is_unblocked() const;
 
+  void list_hot_members(WorkingSet& set) const {
+    set.add_members(*this, is_blocked_);
+    pipeline_.list_hot_members(set);
+  }
+
  private:
   // The batch whose records an output may be one of.
   struct Input {

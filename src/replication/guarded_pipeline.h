@@ -34,6 +34,8 @@ class GuardedPipeline {
 
   uint64_t get_fault_count() const { return fault_count_; }
 
+  void list_hot_members(WorkingSet& set) const { set.add_members(*this, fault_count_); }
+
  private:
   // Returns false, with the tables and counters as before, if `call` has faulted. It processes
   // `input`, which is empty for timers.

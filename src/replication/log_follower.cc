@@ -69,7 +69,7 @@ void LogFollower::stop_following() {
 
 void LogFollower::send_ack(const ReplicaHeader& header, FollowerStatus::State state, Bytes ack,
                            Address destination) const {
-  const LogAckHeader ack_header{header, {state, session_, context_.get_desired_config_version()}};
+  const LogAckHeader ack_header{header, {state, session_, context_.desired_config_version}};
   context_.slice.get_writer(destination)
       .send_message(MessageType::kLogAck, view_object(ack_header), ack);
 }
@@ -90,12 +90,6 @@ void LogFollower::send_rejection(const ReplicaHeader& header, FollowerStatus::St
                                  Address sender) const {
   send_ack({context_.id, header.from_replica, replica_id_, header.view}, state,
            view_object(AckHeader{}), sender);
-}
-
-void LogFollower::list_hot_memory(WorkingSet& set) const {
-  if (stream_.has_value()) {
-    stream_->list_hot_memory(set);
-  }
 }
 
 }  // namespace zinnia

@@ -36,8 +36,6 @@ class LogFollower {
   // True after a malformed record. The replica then acknowledges nothing and counts for nothing.
   bool has_failed() const { return has_failed_; }
 
-  void list_hot_memory(WorkingSet& set) const;
-
  private:
   void send_ack(const ReplicaHeader& header, FollowerStatus::State state, Bytes ack,
                 Address destination) const;

@@ -4,7 +4,7 @@
 
 namespace zinnia {
 
-using LinkPorts = std::vector<std::unique_ptr<LinkPort>>;
+using LinkPorts = absl::InlinedVector<std::unique_ptr<LinkPort>, 2>;
 
 // Keeps every output of a primary recoverable by its successor.
 //

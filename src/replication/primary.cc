@@ -3,6 +3,8 @@
 namespace zinnia {
 namespace {
 
+constexpr size_t kTypicalRecordSize = 192;
+
 void write_link(const ReplicaState::Link& link, proto::Checkpoint::Link& entry) {
   entry.set_serial(link.serial);
   entry.set_peer_generation(link.end.peer_generation);
@@ -231,6 +233,12 @@ void Primary::log_peer_changes(Time now) {
 }
 
 void Primary::process_input(Time now) {
+  // The ends of these queues keep moving, so no WorkingSet has them.
+  log_.get_bytes().prefetch_tail(kTypicalRecordSize);
+  for (size_t port = 0; ports_.size() == 2 && port < 2; ++port) {
+    ports_[port]->get_sender().get_queue().get_bytes().prefetch_tail(
+        ports_[1 - port]->get_receiver().count_unread_bytes());
+  }
   const uint64_t position = log_.get_position();
   input_deadline_ = processor_.process_turn(now);
   if (log_.get_position() != position) {
@@ -241,6 +249,7 @@ void Primary::process_input(Time now) {
 void Primary::commit(uint64_t log_position) {
   for (const auto& port : ports_) {
     port->commit(log_position);
+    port->get_sender().prefetch_unsent_bytes();
   }
   retention_.commit(log_position);
   // A switch with many slices sends once per poll anyway.
@@ -307,12 +316,18 @@ void Primary::stop_receiving() {
   }
 }
 
-void Primary::list_hot_memory(WorkingSet& set) const {
-  set.add_storage(ports_);
+void Primary::list_hot_members(WorkingSet& set) const {
+  set.add_members(*this, retention_);
+  processor_.list_hot_members(set);
+  set.add_members(input_deadline_, recovery_);
   for (const auto& port : ports_) {
     set.add_owned(port);
   }
   retention_.list_hot_memory(set);
+}
+
+void Primary::list_input_memory(WorkingSet& set) const {
+  log_.get_state().list_hot_memory(set);
   log_.get_state().get_pipeline().list_hot_memory(set);
 }
 

@@ -67,7 +67,9 @@ class Primary {
   }
   bool has_backlog() const;
 
-  void list_hot_memory(WorkingSet& set) const;
+  void list_hot_members(WorkingSet& set) const;
+  // What only process_input() reads.
+  void list_input_memory(WorkingSet& set) const;
 
  private:
   // Returns the logged metadata, without configuration and links.

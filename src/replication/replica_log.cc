@@ -245,9 +245,13 @@ void ReplicaLog::undo_records(uint64_t position) {
   }
 }
 
-void ReplicaLog::list_hot_memory(WorkingSet& set) const {
-  state_.list_hot_memory(set);
+void ReplicaLog::list_hot_members(WorkingSet& set) const {
+  set.add_members(*this, history_);
   set.add_storage(uncommitted_);
+  if (!history_.get_starts().empty()) {
+    set.add_range(&history_.get_starts().back(), sizeof(ViewStart));
+  }
+  set.add_range(&state_.get_store(), sizeof(StateStore));
 }
 
 }  // namespace zinnia

@@ -73,7 +73,8 @@ class ReplicaLog {
   // one of them is committed or the logs have no view in common.
   bool undo_conflicts(std::span<const ViewStart> history);
 
-  void list_hot_memory(WorkingSet& set) const;
+  // Without the links and tables of the state.
+  void list_hot_members(WorkingSet& set) const;
 
  private:
   struct UncommittedRecord {

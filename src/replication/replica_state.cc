@@ -153,8 +153,11 @@ void ReplicaState::restore(const RestorePoint& point) {
 }
 
 void ReplicaState::list_hot_memory(WorkingSet& set) const {
-  set.add_owned(store_);
+  store_->list_hot_memory(set);
   set.add_storage(metadata_.links);
+  for (const Link& link : metadata_.links) {
+    set.add_range(link.outputs.get(), sizeof(SparseQueue));
+  }
 }
 
 }  // namespace zinnia

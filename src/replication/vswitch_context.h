@@ -8,10 +8,6 @@ namespace zinnia {
 
 // What the parts of one vswitch on one switch share.
 struct VSwitchContext {
-  uint64_t get_desired_config_version() const {
-    return configs.empty() ? 0 : configs.back()->spec.version();
-  }
-
   SliceContext& slice;
   RangeTransfers& transfers;
   EndpointId id;
@@ -21,6 +17,8 @@ struct VSwitchContext {
   Task& task;
   // Changes roles and reports the status. It is woken by whatever may affect either.
   Task& control_task;
+  // Of the last of `configs`, or zero.
+  uint64_t desired_config_version = 0;
   // From the controller, ascending by version: the newest, and those that the log may still bring.
   std::vector<ConfigPointer> configs;
 };

@@ -40,7 +40,7 @@ TEST_F(FrameDispatcherTest, ServesABurstOfSlicesInGroupsWithoutSleeping) {
   EXPECT_GE(count_served_slices(), FrameDispatcher::kSlicesPerPoll);
   EXPECT_LT(count_served_slices(), kSliceCount / 2);
   for (size_t poll_count = 1; count_served_slices() < kSliceCount; ++poll_count) {
-    ASSERT_LT(poll_count, kSliceCount / FrameDispatcher::kSlicesPerPoll);
+    ASSERT_LT(poll_count * FrameDispatcher::kSlicesPerPoll, kSliceCount);
     ASSERT_LE(fabric_.machines[WideFabric::kPrimary].deadline, fabric_.recorded_turns.back().now);
     fabric_.run_turn();
   }

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "link/byte_queue.h"
+#include "link/inbox.h"
+
+namespace zinnia {
+
+// Copies of received sections, grouped by slice in the order of each slice's first one. All slices
+// share one sequential buffer, so that an arrival touches no memory of its slice.
+class SectionQueue {
+ public:
+  // Beyond this size, copying a slice's sections costs more than loading the slice twice.
+  static constexpr size_t kMaxBytesPerSlice = size_t{32} * 1024;
+
+  using Handler = absl::FunctionRef<void(const SectionOrigin& origin, Bytes messages)>;
+
+  struct Entry {
+    SliceId slice_id = 0;
+    // A section starts with MessageType::kLinkData.
+    bool has_packets = false;
+    // Of all sections that were offered to this entry.
+    size_t byte_count = 0;
+    // No section of this entry or a later one lies below this offset of the buffer.
+    uint64_t buffer_offset = 0;
+    // Each is a SectionOrigin and messages.
+    InlineQueue<Bytes, 4> sections;
+  };
+
+  explicit SectionQueue(PageAllocator& allocator) : buffer_(allocator, 0) {}
+
+  // Oldest first. Every change invalidates them.
+  std::span<const Entry> get_entries() const { return {entries_.begin(), entries_.end()}; }
+  bool is_empty() const { return entries_.empty(); }
+  bool has_slice(SliceId slice_id) const { return !is_empty() && numbers_.contains(slice_id); }
+
+  // Copies a section. Once its slice's entry exceeds kMaxBytesPerSlice, the entry's sections and
+  // this one go to `overflow_handler` instead.
+  void push_section(SliceId slice_id, const SectionOrigin& origin, Bytes messages,
+                    Handler overflow_handler);
+  // Passes the sections of the oldest entry to `handler`, and removes the entry.
+  void pop_entry(Handler handler);
+
+ private:
+  ByteQueue buffer_;
+  InlineQueue<Entry, 1> entries_;
+  // For each slice in `entries_`, its index plus `popped_count_`.
+  absl::flat_hash_map<SliceId, uint64_t> numbers_;
+  uint64_t popped_count_ = 0;
+};
+
+// The value is invalid if `messages` is malformed.
+inline MessageType get_first_message_type(Bytes messages) {
+  return ByteReader(messages).read_object<MessageHeader>().type;
+}
+
+}  // namespace zinnia
