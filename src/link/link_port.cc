@@ -107,8 +107,10 @@ void LinkPort::commit(uint64_t log_position) {
 }
 
 Time LinkPort::transmit(Time now) {
+  const uint32_t serial = sender_.stream_.get_serial();
   const Time sender_deadline = sender_.transmit(now);
-  return std::min(sender_deadline, receiver_.send_acks(now));
+  return std::min(sender_deadline,
+                  receiver_.send_acks(now, sender_.stream_.get_serial() != serial));
 }
 
 Time LinkPort::transmit_coalesced(Time now) {

@@ -69,27 +69,27 @@ void LinkReceiver::consume_batch(const RecordBatch& batch) {
   queue_.trim(get_cursor());
 }
 
-Time LinkReceiver::send_acks(Time now) {
+Time LinkReceiver::send_acks(Time now, bool has_reverse_data) {
   const uint64_t freed = std::max(acked_freed_, std::min(consumed_.get_committed(), free_limit_));
   if (freed > acked_freed_ && sender_.from_view.epoch != 0) {
     stream_.get_sender(sender_count_, sender_.origin).schedule_ack(kFreeAckDelay, now);
   }
-  return stream_.send_acks(
-      consumed_.get_committed(), now, [&](const StreamReceiver::Sender& sender, Bytes ack) {
-        if (sender.epoch + 1 < sender_count_) {
-          return;
-        }
-        const bool is_latest = sender.epoch == sender_count_;
-        acked_freed_ = is_latest ? freed : acked_freed_;
-        const EncodedLinkHeader header(
-            end_.build_header(is_latest ? sender_.from_view : former_sender_view_, slice_.local));
-        const size_t size = sizeof(freed) + ack.size();
-        const MutableBytes body =
-            slice_.get_writer(sender.address)
-                .append_message(MessageType::kLinkAck, header.get_bytes(), size, size);
-        store(body.data(), freed);
-        std::ranges::copy(ack, &body[sizeof(freed)]);
-      });
+  const auto send_ack = [&](const StreamReceiver::Sender& sender, Bytes ack) {
+    if (sender.epoch + 1 < sender_count_) {
+      return;
+    }
+    const bool is_latest = sender.epoch == sender_count_;
+    acked_freed_ = is_latest ? freed : acked_freed_;
+    const EncodedLinkHeader header(
+        end_.build_header(is_latest ? sender_.from_view : former_sender_view_, slice_.local));
+    const size_t size = sizeof(freed) + ack.size();
+    const MutableBytes body =
+        slice_.get_writer(sender.address)
+            .append_message(MessageType::kLinkAck, header.get_bytes(), size, size);
+    store(body.data(), freed);
+    std::ranges::copy(ack, &body[sizeof(freed)]);
+  };
+  return stream_.send_acks(consumed_.get_committed(), now, send_ack, has_reverse_data);
 }
 
 void LinkReceiver::hand_off() {

@@ -38,8 +38,8 @@ class LinkReceiver {
   void stage_cursor(uint64_t log_position) { consumed_.stage_offset(get_cursor(), log_position); }
   void commit(uint64_t log_position) { consumed_.commit(log_position); }
 
-  // Returns the next deadline.
-  Time send_acks(Time now);
+  // See StreamReceiver.
+  Time send_acks(Time now, bool has_reverse_data = false);
 
   // Relays the unread bytes to this endpoint's new primary and redirects the sender to it.
   void hand_off();

@@ -125,14 +125,17 @@ void StreamReceiver::forward_unread(const StreamRoute& route, uint64_t max_bytes
 }
 
 Time StreamReceiver::send_acks(uint64_t consumed, Time now,
-                               absl::FunctionRef<void(const Sender&, Bytes)> send) {
+                               absl::FunctionRef<void(const Sender&, Bytes)> send,
+                               bool has_reverse_data) {
+  // A lazy acknowledgement leaves early if that saves a run of the caller's task, and earlier still
+  // if it saves one of the sender's too.
+  const Duration lazy_lead = kLazyAckDelay / (has_reverse_data ? 2 : 4);
   Time deadline = kNever;
   for (Sender& sender : senders_) {
     if (sender.acked_consumed < std::min(consumed, sender.end)) {
       sender.schedule_ack({}, now);
     }
-    // A lazy acknowledgement leaves early if that saves a run of the caller's task.
-    if (sender.ack_deadline > now + (sender.is_lazy ? kLazyAckDelay / 2 : Duration{})) {
+    if (sender.ack_deadline > now + (sender.is_lazy ? lazy_lead : Duration{})) {
       deadline = std::min(deadline, sender.ack_deadline);
       continue;
     }

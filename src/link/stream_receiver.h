@@ -73,8 +73,10 @@ class StreamReceiver {
   void forward_unread(const StreamRoute& route, uint64_t max_bytes) const;
 
   // Calls `send` for each sender that is due an acknowledgement or waits to learn `consumed`, with
-  // the encoded AckHeader and ranges. Returns the next deadline.
-  Time send_acks(uint64_t consumed, Time now, absl::FunctionRef<void(const Sender&, Bytes)> send);
+  // the encoded AckHeader and ranges. Returns the next deadline. `has_reverse_data` tells that the
+  // caller has just sent data to the senders.
+  Time send_acks(uint64_t consumed, Time now, absl::FunctionRef<void(const Sender&, Bytes)> send,
+                 bool has_reverse_data = false);
 
   uint64_t get_position() const { return position_; }
   uint64_t get_received() const { return received_; }

@@ -14,6 +14,8 @@ constexpr uint64_t kLiteralGrowthDivisor = 4;
 // What a blocked port may pin beyond the input of its own packets, and of the log.
 constexpr uint64_t kMaxUnrelatedInput = uint64_t{1} << 20;
 constexpr uint64_t kMaxPinnedLog = uint64_t{32} << 20;
+// A thin link is freed about once per kLazyAckDelay, so the records of that time share one pin.
+constexpr uint64_t kMaxMergedPinBytes = uint64_t{16} << 10;
 
 }  // namespace
 
@@ -33,8 +35,10 @@ void OutputRetention::reset_ports(Time now) {
 void OutputRetention::add_pin(uint32_t input_port, uint64_t input_offset, uint32_t output_port,
                               uint64_t output_end, Time now) {
   Pins& pins = inputs_[input_port];
-  if (!pins.empty() && pins.back().log_position == log_.get_position() &&
-      pins.back().output_port == output_port) {
+  if (!pins.empty() && pins.back().output_port == output_port &&
+      (pins.back().log_position == log_.get_position() ||
+       (input_offset < pins.back().input_offset + kMaxMergedPinBytes &&
+        now < pins.back().created_at + kLazyAckDelay))) {
     pins.back().output_end = output_end;
   } else {
     pins.push_back({input_offset, log_.get_position(), output_end, now, output_port});
