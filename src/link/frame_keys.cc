@@ -4,7 +4,10 @@
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
 
+#include <optional>
 #include <utility>
+
+#include "link/vaes_gcm.h"
 
 namespace zinnia {
 
@@ -12,6 +15,8 @@ struct FrameKey : std::enable_shared_from_this<FrameKey> {
   // The nonce divided by kNoncesPerKey. Apart from the reference count, which several threads
   // write.
   alignas(64) uint64_t phase = 0;
+  // Replaces `gcm` on CPUs where it is faster.
+  std::optional<VaesGcm> vaes_gcm;
   alignas(64) gcm_key_data gcm{};
 };
 
@@ -36,13 +41,19 @@ bool covers_nonce(const std::shared_ptr<const FrameKey>& key, uint64_t nonce) {
 std::shared_ptr<const FrameKey> derive_key(const Secret& secret, uint64_t nonce) {
   auto key = std::make_shared<FrameKey>();
   key->phase = nonce / kNoncesPerKey;
-  IMB_AES128_GCM_PRE(get_manager(), derive_secret(secret, view_object(key->phase)).data(),
-                     &key->gcm);
+  const auto bytes = load<VaesGcm::Block>(derive_secret(secret, view_object(key->phase)).data());
+  if (get_manager()->used_arch != IMB_ARCH_AVX512 && VaesGcm::is_supported()) {
+    key->vaes_gcm.emplace(bytes);
+  } else {
+    IMB_AES128_GCM_PRE(get_manager(), bytes.data(), &key->gcm);
+  }
   return key;
 }
 
-// Transforms `text` in place with `function`, the library's encryption or decryption.
-Tag run_gcm(aes_gcm_enc_dec_t function, const FrameKey& key, Address destination,
+enum class Direction { kEncrypt, kDecrypt };
+
+// Transforms `text` in place.
+Tag run_gcm(Direction direction, const FrameKey& key, Address destination,
             const DatagramHeader& datagram, const FrameHeader& frame, MutableBytes text) {
   const struct {
     Address destination;
@@ -52,11 +63,21 @@ Tag run_gcm(aes_gcm_enc_dec_t function, const FrameKey& key, Address destination
   // The 12-byte IV, padded because the library may load 16 bytes.
   std::array<uint8_t, 16> iv{};
   store(iv.data(), frame.nonce);
+  const Bytes associated_bytes =
+      view_object(associated_data)
+          .first(sizeof(associated_data) - sizeof(frame) + frame.get_wire_size());
+  static_assert(sizeof(associated_data) <= VaesGcm::kMaxAssociatedSize);
+  if (key.vaes_gcm.has_value()) {
+    return direction == Direction::kEncrypt
+               ? key.vaes_gcm->encrypt_text(iv, associated_bytes, text)
+               : key.vaes_gcm->decrypt_text(iv, associated_bytes, text);
+  }
+  const aes_gcm_enc_dec_t function =
+      direction == Direction::kEncrypt ? get_manager()->gcm128_enc : get_manager()->gcm128_dec;
   gcm_context_data context;
   Tag tag{};
   function(&key.gcm, &context, text.data(), text.data(), text.size(), iv.data(),
-           view_object(associated_data).data(),
-           sizeof(associated_data) - sizeof(frame) + frame.get_wire_size(), tag.data(), tag.size());
+           associated_bytes.data(), associated_bytes.size(), tag.data(), tag.size());
   return tag;
 }
 
@@ -91,7 +112,7 @@ void encrypt_frame(const FrameKey& key, Address destination, const DatagramHeade
   ByteReader reader(frame);
   const FrameHeader header = read_frame_header(reader);
   store(frame.last(kTagSize).data(),
-        run_gcm(get_manager()->gcm128_enc, key, destination, datagram, header,
+        run_gcm(Direction::kEncrypt, key, destination, datagram, header,
                 frame.subspan(header.get_wire_size(), header.size)));
 }
 
@@ -107,7 +128,7 @@ proto::DropReason ReceiveKeys::decrypt_frame(const ReceivedFrame& frame) {
   std::shared_ptr<const FrameKey> derived =
       covers_nonce(key_, nonce) ? nullptr : derive_key(secret_, nonce);
   const Tag tag =
-      run_gcm(get_manager()->gcm128_dec, derived != nullptr ? *derived : *key_, frame.destination,
+      run_gcm(Direction::kDecrypt, derived != nullptr ? *derived : *key_, frame.destination,
               frame.datagram, frame.header, frame.body.first(frame.header.size));
   if (CRYPTO_memcmp(tag.data(), frame.body.last(kTagSize).data(), kTagSize) != 0) {
     return proto::DROP_REASON_TUNNEL_UNAUTHENTICATED;
