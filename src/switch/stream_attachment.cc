@@ -11,9 +11,8 @@ static_assert(kAttachmentBufferSize > 2 * kMaxStreamRecordSize);
 
 // A new client waits for at most this many reads while the previous client has input left.
 constexpr size_t kMaxReadsBeforeReplacement = 256;
-// What the default buffer of a Unix socket holds of the smallest and of full-size frames, rounded
-// down. After such a read the client may have been blocked.
-constexpr ssize_t kMinHeavyReadSize = ssize_t{16} * 1024;
+// About half and all of the full-size frames that the default buffer of a Unix socket holds.
+constexpr ssize_t kMinHeavyReadSize = ssize_t{64} * 1024;
 constexpr ssize_t kMinBlockingReadSize = ssize_t{128} * 1024;
 
 class StreamAttachment final : public AttachmentPort {
