@@ -68,8 +68,8 @@ def load_scenario(name: str, overrides: Overrides) -> dict[str, Any]:
                 del vswitch.get("initial_backups", [])[overrides.backups:]
     settings = {"poll_us": overrides.poll_us, "cpus_per_switch": overrides.cpus_per_switch}
     for site in scenario["topology"]["sites"]:
-        for machine in site.get("machines", []):
-            for switch in machine["switches"]:
+        for machine in site["machines"]:
+            for switch in machine.get("switches", []):
                 switch.update({key: value for key, value in settings.items() if value is not None})
     return scenario
 
