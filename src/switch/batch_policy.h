@@ -16,7 +16,7 @@ class BatchPolicy {
 
   // For ActivityMeter::is_bulk(). No other thread could use the time saved on a dedicated CPU.
   static int64_t get_bulk_packet_rate(bool has_dedicated_cpu) {
-    return has_dedicated_cpu ? ActivityMeter::kHeavyPacketRate : 200'000;
+    return has_dedicated_cpu ? ActivityMeter::kHeavyPacketRate : kBulkPacketRate;
   }
 
   // True if so many slices are active that neither their timers nor spinning may start a batch
@@ -36,7 +36,7 @@ class BatchPolicy {
   bool is_timer_driven(const ActivityMeter& activity) const {
     const bool is_heavy = is_gateway_ ? activity.get_load_level() == LoadLevel::kHeavy
                                       : activity.has_heavy_log() && !activity.is_urgent();
-    return interval_ > Duration{} && (is_heavy || count_intervals(activity) > 0);
+    return interval_ > Duration{} && (is_heavy || count_shared_intervals(activity) > 0);
   }
 
   // The earliest start of the batch after the one that began at `start`, for the node's `deadline`.
@@ -54,7 +54,7 @@ class BatchPolicy {
   // the input of all of them in one batch.
   Duration get_ingress_delay(const ActivityMeter& activity, Duration unix_time) const {
     const auto interval_count =
-        std::max<uint64_t>(activity.is_bulk() ? 1 : 0, count_intervals(activity));
+        std::max<uint64_t>(count_bulk_intervals(activity), count_shared_intervals(activity));
     const Duration period = interval_ * static_cast<int64_t>(std::bit_floor(interval_count));
     return is_gateway_ && period > Duration{} ? period - unix_time % period : Duration{};
   }
@@ -64,11 +64,23 @@ class BatchPolicy {
   // Each `interval_` of the ingress period needs this many active slices and packets per second.
   static constexpr int64_t kSlicesPerInterval = 8;
   static constexpr int64_t kPacketRatePerInterval = 50'000;
+  // Or else this many packets per second.
+  static constexpr int64_t kBulkPacketRate = 200'000;
   static constexpr int64_t kMaxIntervalCount = 4;
 
-  static int64_t count_intervals(const ActivityMeter& activity) {
+  static int64_t count_shared_intervals(const ActivityMeter& activity) {
     return std::min({kMaxIntervalCount, activity.get_active_slice_count() / kSlicesPerInterval,
                      activity.get_packet_rate() / kPacketRatePerInterval});
+  }
+
+  static int64_t count_bulk_intervals(const ActivityMeter& activity) {
+    // The batch of a longer period would not fit in the primary's cache.
+    if (activity.get_load_level() == LoadLevel::kHeavy) {
+      return 1;
+    }
+    return activity.is_bulk()
+               ? std::min(kMaxIntervalCount, activity.get_packet_rate() / kBulkPacketRate)
+               : 0;
   }
 
   Duration interval_;

@@ -71,13 +71,23 @@ TEST(BatchPolicyTest, TheBackupOfAHeavyPrimaryIsTimerDrivenUnlessItHasUrgentWork
   EXPECT_FALSE(policy.is_timer_driven(activity));
 }
 
+TEST(BatchPolicyTest, IngressPeriodOfOneSliceGrowsWithItsRateUntilTheLoadIsHeavy) {
+  for (const auto& [packet_count, expected] :
+       {std::pair(1999, 0us), std::pair(2000, 300us), std::pair(4000, 600us),
+        std::pair(19'999, 1200us), std::pair(20'000, 300us)}) {
+    ActivityMeter activity = create_activity(1, packet_count);
+    activity.set_bulk_packet_rate(BatchPolicy::get_bulk_packet_rate(false));
+    EXPECT_EQ(BatchPolicy(300us, true).get_ingress_delay(activity, 0s), expected);
+  }
+}
+
 TEST(BatchPolicyTest, ADedicatedCpuKeepsTheLowestDelayAtAMillionPacketsPerSecond) {
   const BatchPolicy policy(300us, true);
   for (const bool has_dedicated_cpu : {false, true}) {
     ActivityMeter activity = create_activity(1, 10'000);
     activity.set_bulk_packet_rate(BatchPolicy::get_bulk_packet_rate(has_dedicated_cpu));
     EXPECT_EQ(policy.allows_spinning(activity, has_dedicated_cpu), has_dedicated_cpu);
-    EXPECT_EQ(policy.get_ingress_delay(activity, 0s), has_dedicated_cpu ? 0us : 300us);
+    EXPECT_EQ(policy.get_ingress_delay(activity, 0s), has_dedicated_cpu ? 0us : 1200us);
   }
 }
 
