@@ -122,6 +122,21 @@ void add_tenant_losses(const Observations& observations, const TenantResult& ten
                              tenant.meters.count_violations(verdict.lost));
 }
 
+// Adds the counters that judge the packets that arrived, and so also hold for an incomplete run.
+void add_arrivals(const Observations& observations, const traffic::Verdict& verdict,
+                  proto::Report::Packets& packets) {
+  packets.set_duplicated(verdict.duplicated);
+  packets.set_reordered(verdict.reordered);
+  packets.set_corrupted(verdict.corrupted);
+  packets.set_cross_tenant(verdict.cross_tenant);
+  packets.set_denied_delivered(verdict.denied_delivered);
+  packets.set_icmp_errors(verdict.icmp_errors);
+  if (observations.switch_rtt > 0s) {
+    packets.set_released_before_commit(
+        traffic::count_delays_below(observations.workload.traffic, observations.switch_rtt));
+  }
+}
+
 void add_traffic(const Observations& observations, proto::Report& report) {
   const proto::TrafficResults& results = observations.workload.traffic;
   const traffic::Verdict verdict = traffic::compute_verdict(results);
@@ -131,16 +146,7 @@ void add_traffic(const Observations& observations, proto::Report& report) {
   proto::Report::Packets& packets = *report.mutable_packets();
   packets.set_sent(verdict.sent);
   packets.set_delivered(verdict.delivered);
-  packets.set_duplicated(verdict.duplicated);
-  packets.set_reordered(verdict.reordered);
-  packets.set_corrupted(verdict.corrupted);
-  packets.set_cross_tenant(verdict.cross_tenant);
-  packets.set_denied_delivered(verdict.denied_delivered);
-  packets.set_icmp_errors(verdict.icmp_errors);
-  if (observations.switch_rtt > 0s) {
-    packets.set_released_before_commit(
-        traffic::count_delays_below(results, observations.switch_rtt));
-  }
+  add_arrivals(observations, verdict, packets);
   if (const auto delay = traffic::summarize_delay(results, {observations.measurement});
       delay.packet_count > 0) {
     packets.set_worst_delay_ms(
@@ -342,6 +348,18 @@ proto::Report build_report(const Observations& observations) {
   add_placement(observations, report);
   add_faults(observations, analysis, windows, report);
   add_violations(observations, report);
+  return report;
+}
+
+proto::Report build_aborted_report(const absl::Status& error, const Observations& observations) {
+  proto::Report report;
+  report.set_version(kReportVersion);
+  report.set_invalid_reason(std::string(error.message()));
+  if (const proto::TrafficResults& results = observations.workload.traffic;
+      !results.receivers().empty()) {
+    add_arrivals(observations, traffic::compute_verdict(results), *report.mutable_packets());
+    add_violations(observations, report);
+  }
   return report;
 }
 

@@ -45,6 +45,10 @@ struct Observations {
 
 proto::Report build_report(const Observations& observations);
 
+// The report of a run that `error` ended early, with the violations among the packets that had
+// arrived. Only `workload.traffic` and `switch_rtt` of `observations` need to be set.
+proto::Report build_aborted_report(const absl::Status& error, const Observations& observations);
+
 // `values` must not be empty.
 double compute_median(std::vector<double> values);
 

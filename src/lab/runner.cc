@@ -32,8 +32,23 @@ class Runner {
         workload_(lab, seed),
         progress_thread_([this](const std::stop_token& stop) { print_traffic_progress(stop); }) {}
 
-  absl::StatusOr<Observations> run_phases() {
+  proto::Report run_and_report(std::string* delay_plot) {
+    if (const absl::Status status = run_phases(); !status.ok()) {
+      observations_.workload.traffic.MergeFrom(workload_.collect_partial_results());
+      return build_aborted_report(status, observations_);
+    }
+    if (delay_plot != nullptr) {
+      *delay_plot = format_delay_plot(observations_);
+    }
+    return build_report(observations_);
+  }
+
+ private:
+  enum class Phase { kIdle, kOpening, kTraffic, kProbing };
+
+  absl::Status run_phases() {
     const proto::Scenario& file = lab_.get_scenario().file;
+    observations_.switch_rtt = from_seconds(file.topology().switch_rtt_ms() / 1e3);
     ZINNIA_RETURN_IF_ERROR(save_disks());
     ZINNIA_RETURN_IF_ERROR(lab_.create_slices());
     ZINNIA_RETURN_IF_ERROR(observe_slices());
@@ -55,7 +70,6 @@ class Runner {
         observations_.events,
         EventRunner(lab_, workload_, config_monitor_, slice_monitor, seed_).run_events());
     observations_.links = lab_.get_scenario().network.rules;
-    observations_.switch_rtt = from_seconds(file.topology().switch_rtt_ms() / 1e3);
     observations_.initial_placements = workload_.get_initial_placements();
     if (lab_.get_scenario().measures_steady_state) {
       ZINNIA_RETURN_IF_ERROR(measure_steady_state(slice_monitor));
@@ -74,12 +88,8 @@ class Runner {
     ZINNIA_RETURN_IF_ERROR(observe_slices());
     observations_.config_change_count = config_monitor_.get_change_count();
     observations_.replicas = slice_monitor.get_history();
-    ZINNIA_RETURN_IF_ERROR(lab_.get_cluster().check_processes());
-    return std::move(observations_);
+    return lab_.get_cluster().check_processes();
   }
-
- private:
-  enum class Phase { kIdle, kOpening, kTraffic, kProbing };
 
   absl::Status save_disks() {
     const bool needs_old_disks =
@@ -227,14 +237,15 @@ class Runner {
   std::jthread progress_thread_;
 };
 
-absl::StatusOr<Observations> observe_scenario(const Scenario& scenario,
-                                              const ClusterOptions& options, uint64_t seed) {
+absl::StatusOr<proto::Report> run_in_new_lab(const Scenario& scenario,
+                                             const ClusterOptions& options, uint64_t seed,
+                                             std::string* delay_plot) {
   print_progress("starting {} processes with seed {}; logs are in {}", scenario.nodes.size(), seed,
                  options.log_directory.string());
   ZINNIA_ASSIGN_OR_RETURN(const auto lab, Lab::start_lab(scenario, options));
   print_progress("the cluster is ready at {}",
                  fmt::join(lab->get_cluster().get_api_endpoints(), ","));
-  return Runner(*lab, seed).run_phases();
+  return Runner(*lab, seed).run_and_report(delay_plot);
 }
 
 }  // namespace
@@ -243,19 +254,12 @@ proto::Report run_scenario(const Scenario& scenario, const ClusterOptions& optio
                            std::string* delay_plot) {
   const std::vector<int> allowed_cpus = get_allowed_cpus();
   set_thread_cpus(scenario.shared_cpus);
-  const absl::StatusOr<Observations> observations = observe_scenario(scenario, options, seed);
-  set_thread_cpus(allowed_cpus);
-  proto::Report report;
-  if (observations.ok()) {
-    report = build_report(*observations);
-  } else {
-    report.set_version(kReportVersion);
-    report.set_invalid_reason(std::string(observations.status().message()));
-  }
   if (delay_plot != nullptr) {
-    *delay_plot = observations.ok() ? format_delay_plot(*observations) : "";
+    delay_plot->clear();
   }
-  return report;
+  const absl::StatusOr<proto::Report> report = run_in_new_lab(scenario, options, seed, delay_plot);
+  set_thread_cpus(allowed_cpus);
+  return report.ok() ? *report : build_aborted_report(report.status(), {});
 }
 
 }  // namespace zinnia::lab

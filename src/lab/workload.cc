@@ -180,6 +180,14 @@ proto::TrafficResults Workload::collect_medians() const {
   return results;
 }
 
+proto::TrafficResults Workload::collect_partial_results() const {
+  proto::TrafficResults results;
+  for (const auto& group : get_groups()) {
+    results.MergeFrom(group->engine->collect_results());
+  }
+  return results;
+}
+
 std::vector<InitialPlacement> Workload::get_initial_placements() const {
   const std::scoped_lock lock(mutex_);
   return initial_placements_;

@@ -75,6 +75,8 @@ class Workload {
   Time get_delivered_send_time() const;
   // As Engine::collect_medians(), for the tenants that have not been removed.
   proto::TrafficResults collect_medians() const;
+  // Likewise Engine::collect_results(), for a run that ends before finish_traffic() succeeds.
+  proto::TrafficResults collect_partial_results() const;
   std::vector<InitialPlacement> get_initial_placements() const;
 
  private:

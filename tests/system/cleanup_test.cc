@@ -146,6 +146,7 @@ TEST_F(CleanupTest, AfterADaemonCrashes) {
   EXPECT_EQ(process->wait_for_exit(), 1);
   const std::string output = read_file_or_empty(get_output_path());
   EXPECT_THAT(output, HasSubstr("s2 ended with exit code 137"));
+  EXPECT_THAT(output, HasSubstr("duplicated 0"));
   EXPECT_THAT(output, HasSubstr("Logs are kept in " + directory.string()));
   ASSERT_OK(check_no_leftovers());
 }
