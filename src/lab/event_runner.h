@@ -46,8 +46,10 @@ struct FaultRecord {
   Time repair_time{};
   // Those of the tenants that lost only backups or learners.
   std::vector<uint32_t> backup_tenants;
-  // Those of the tenants with a gateway whose process ended.
+  // Those of the tenants with a gateway whose process ended, and that had no standby.
   std::vector<uint32_t> gateway_tenants;
+  // Those of the tenants with a gateway that it hit, and that had a standby.
+  std::vector<uint32_t> standby_tenants;
   std::vector<LostReplica> lost_replicas;
   bool is_repaired = false;
   bool expects_no_loss = false;

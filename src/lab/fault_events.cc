@@ -60,9 +60,6 @@ size_t count_remaining_machines(const Cluster& cluster, const Nodes& lost_nodes)
 // Adds what `slice` loses with the process of `node`.
 void add_losses(const proto::SliceView& slice, uint32_t tenant, const NodeSpec& node,
                 size_t remaining_machine_count, FaultRecord& record) {
-  if (std::ranges::count(slice.attachments(), node.name, &proto::AttachmentView::gateway) > 0) {
-    record.gateway_tenants.push_back(tenant);
-  }
   for (const proto::VSwitchView& vswitch : slice.vswitches()) {
     if (holds_replica(vswitch, node.name)) {
       record.lost_replicas.push_back(
@@ -115,6 +112,13 @@ FaultRecord EventRunner::make_fault_record(const proto::Event& event, const Node
     record.injection.tenants.push_back(*id);
     if (!is_on_path) {
       record.backup_tenants.push_back(*id);
+    }
+    for (const proto::AttachmentView& attachment : slice.attachments()) {
+      if (std::ranges::count(nodes, attachment.gateway(), &NodeSpec::name) > 0 &&
+          (ends_processes || !attachment.standbys().empty())) {
+        (attachment.standbys().empty() ? record.gateway_tenants : record.standby_tenants)
+            .push_back(*id);
+      }
     }
     if (ends_processes) {
       for (const NodeSpec* node : nodes) {

@@ -1,6 +1,7 @@
 #include "lab/fault_report.h"
 
 #include <algorithm>
+#include <map>
 
 #include "lab/wait.h"
 #include "traffic/delay_analysis.h"
@@ -9,6 +10,7 @@ namespace zinnia::lab {
 namespace {
 
 using traffic::Window;
+using LostRanges = std::vector<traffic::LostRange>;
 
 // Given controllers and a spare machine, protection must return within this time.
 constexpr Duration kReprotectionLimit = 5s;
@@ -100,8 +102,6 @@ bool has_forked_state(const Observations& observations, const TenantResult& tena
          tenant.meters.count_violations(verdict.lost) > 0;
 }
 
-}  // namespace
-
 std::vector<Window> make_fault_windows(const Observations& observations, uint32_t tenant_id) {
   std::vector<Window> windows;
   for (const FaultRecord& fault : observations.events.faults) {
@@ -116,6 +116,71 @@ std::vector<Window> make_fault_windows(const Observations& observations, uint32_
     }
   }
   return windows;
+}
+
+// Both are of the same tenant.
+bool is_of_stream(const traffic::LostRange& range, const proto::StreamId& stream) {
+  return range.stream.path() == stream.path() && range.stream.reverse() == stream.reverse();
+}
+
+// Removes the losses of one gap of `stream` that were sent before `end`.
+void exempt_gap(const proto::StreamId& stream, uint64_t gap_begin, Time end, LostRanges& losses) {
+  std::erase_if(losses, [&](const traffic::LostRange& range) {
+    return is_of_stream(range, stream) && range.gap_begin == gap_begin && range.begin < end;
+  });
+}
+
+// The send times of the gaps of `stream`, by their first sequence number.
+std::map<uint64_t, Window> list_gaps(const proto::StreamId& stream, const LostRanges& losses) {
+  std::map<uint64_t, Window> gaps;
+  for (const traffic::LostRange& range : losses) {
+    if (is_of_stream(range, stream)) {
+      Window& gap = gaps.try_emplace(range.gap_begin, Window{range.begin}).first->second;
+      gap.end = std::max(gap.end, range.end);
+    }
+  }
+  return gaps;
+}
+
+// A takeover at the receiver of `stream` exempts one gap in each direction.
+void exempt_takeover(proto::StreamId stream, const proto::ReceiverRecord::Takeover& takeover,
+                     Time fault_time, LostRanges& losses) {
+  const Window window{fault_time - kInFlightTime, Time{takeover.time_ns()}};
+  // The packets for the lost gateway are the next to arrive. A backlog makes them older, not more.
+  std::map<uint64_t, Window> gaps = list_gaps(stream, losses);
+  if (const auto gap = gaps.find(takeover.sequence_end()); gap != gaps.end()) {
+    const Duration backlog = std::max<Duration>(window.begin - gap->second.begin, 0s);
+    exempt_gap(stream, gap->first, window.end - backlog, losses);
+  }
+  // Those from it are the last that the client sent there, however long they had waited.
+  stream.set_reverse(!stream.reverse());
+  gaps = list_gaps(stream, losses);
+  std::erase_if(gaps, [&](const auto& gap) { return gap.second.begin >= window.end; });
+  if (!gaps.empty() && gaps.rbegin()->second.end > window.begin) {
+    exempt_gap(stream, gaps.rbegin()->first, window.end, losses);
+  }
+}
+
+}  // namespace
+
+LostRanges list_unexempted_losses(const Observations& observations, uint32_t tenant_id,
+                                  traffic::Verdict verdict) {
+  for (const proto::ReceiverRecord& receiver : observations.workload.traffic.receivers()) {
+    for (const proto::ReceiverRecord::Takeover& takeover : receiver.takeovers()) {
+      const Time time{takeover.time_ns()};
+      std::optional<Time> fault_time;
+      for (const FaultRecord& fault : observations.events.faults) {
+        if (!fault.expects_no_loss && std::ranges::count(fault.standby_tenants, tenant_id) > 0 &&
+            fault.injection.begin <= time && time - kSettlingTime <= fault.get_end_time()) {
+          fault_time = std::max<std::optional<Time>>(fault_time, fault.injection.begin);
+        }
+      }
+      if (receiver.stream().tenant() == tenant_id && fault_time.has_value()) {
+        exempt_takeover(receiver.stream(), takeover, *fault_time, verdict.lost_ranges);
+      }
+    }
+  }
+  return traffic::list_lost_outside(verdict, make_fault_windows(observations, tenant_id));
 }
 
 bool has_protection_returned(const Observations& observations) {

@@ -7,11 +7,12 @@
 
 namespace zinnia::lab {
 
-// The send times in which `tenant_id` may lose packets. Only the end of a gateway's process opens a
-// window, or the loss of a second machine before protection has returned. No window depends on a
-// measured delay.
-std::vector<traffic::Window> make_fault_windows(const Observations& observations,
-                                                uint32_t tenant_id);
+// The losses in the `verdict` of `tenant_id` that are outside its fault windows, in the order of
+// their send times. Only the end of a gateway's process or a takeover from a faulty gateway opens a
+// window, or the loss of a second machine before protection has returned.
+std::vector<traffic::LostRange> list_unexempted_losses(const Observations& observations,
+                                                       uint32_t tenant_id,
+                                                       traffic::Verdict verdict);
 
 // Whether every vswitch that lost a replica, and has a machine for a new one, was protected again.
 bool has_protection_returned(const Observations& observations);

@@ -76,11 +76,15 @@ bool exceeds_contract(const Observations& observations, const TenantResult& tena
 
 void add_tenant_losses(const Observations& observations, const TenantResult& tenant,
                        proto::Report& report) {
-  const std::vector<Window> fault_windows = make_fault_windows(observations, tenant.id);
   const traffic::Verdict verdict =
       traffic::compute_verdict(observations.workload.traffic, tenant.id);
   uint64_t lost = verdict.lost;
-  uint64_t lost_outside = traffic::count_lost_outside(verdict, fault_windows);
+  const std::vector<traffic::LostRange> losses =
+      list_unexempted_losses(observations, tenant.id, verdict);
+  uint64_t lost_outside = 0;
+  for (const traffic::LostRange& range : losses) {
+    lost_outside += range.count;
+  }
   proto::Report::Packets& packets = *report.mutable_packets();
   if (lost > 0 && lost == get_drop_count(tenant, "rate_limit") &&
       exceeds_contract(observations, tenant)) {
@@ -91,6 +95,7 @@ void add_tenant_losses(const Observations& observations, const TenantResult& ten
   const bool has_fault =
       std::ranges::any_of(observations.events.faults, [&](const FaultRecord& fault) {
         return std::ranges::count(fault.gateway_tenants, tenant.id) > 0 ||
+               std::ranges::count(fault.standby_tenants, tenant.id) > 0 ||
                std::ranges::count(fault.lost_replicas, tenant.id, &LostReplica::tenant) > 0;
       });
   const uint64_t denied = verdict.denied_sent - verdict.denied_delivered;
@@ -109,7 +114,7 @@ void add_tenant_losses(const Observations& observations, const TenantResult& ten
     report.add_violations(fmt::format(
         "slice {} lost {} packets and {} flows; drop counters: {}; first losses by send time: {}",
         tenant.slice, lost_outside, verdict.state_lost, format_drops(tenant),
-        format_loss_times(traffic::list_lost_outside(verdict, fault_windows))));
+        format_loss_times(losses)));
   }
   packets.set_lost(packets.lost() + lost);
   packets.set_lost_outside_fault_window(packets.lost_outside_fault_window() + lost_outside);

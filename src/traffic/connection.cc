@@ -139,15 +139,20 @@ size_t Connection::find_unwritten_record() const {
   return boundary;
 }
 
-void Connection::handle_start_record(Socket& socket, Bytes view) {
+void Connection::handle_start_record(Socket& socket, Bytes view, size_t frame_count) {
   is_movable_ = true;
-  // The numbers start again when the slice is recreated, or when all who knew them have crashed.
-  if (std::ranges::lexicographical_compare(view, view_) &&
-      std::ranges::any_of(sockets_, &Socket::predates_view)) {
+  // The gateway repeats it on a new connection unless it is deposed. The numbers start again when
+  // the slice is recreated, or when all who knew them have crashed.
+  if (std::ranges::lexicographical_compare(view, view_) && socket.predates_view) {
+    close_socket(socket, ECONNABORTED);
     return;
   }
   for (Socket& other : sockets_) {
-    other.predates_view = other.is_connected;
+    other.predates_view = other.descriptor >= 0;
+  }
+  if (const auto epoch = load<uint64_t>(view_.data());
+      epoch != 0 && epoch != load<uint64_t>(view.data())) {
+    takeover_index_ = frame_count;
   }
   std::ranges::copy(view, view_.begin());
   if (active_ != nullptr && active_ != &socket) {
@@ -236,6 +241,7 @@ void Connection::receive_frames(size_t socket_index, std::vector<Bytes>& frames)
   Socket& socket = sockets_[socket_index];
   Buffer& input = socket.input;
   frames.clear();
+  takeover_index_.reset();
   if (socket.descriptor < 0) {
     return;
   }
@@ -262,14 +268,14 @@ void Connection::receive_frames(size_t socket_index, std::vector<Bytes>& frames)
       return;
     }
     const Bytes body(bytes + input.offset + kRecordHeaderSize, size);
+    input.offset += kRecordHeaderSize + size;
     if (size == view_.size()) {
-      handle_start_record(socket, body);
+      handle_start_record(socket, body, frames.size());
     } else if (size == 0 && is_movable_) {
       handle_stop_record(socket);
     } else if (&socket == active_) {
       frames.push_back(body);
     }
-    input.offset += kRecordHeaderSize + size;
   }
 }
 

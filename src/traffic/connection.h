@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,8 @@ class Connection {
   // Reads once and replaces `frames`, which are valid until the next call. A length above
   // kMaxPacketSize yields one empty frame and ends the connection.
   void receive_frames(size_t socket_index, std::vector<Bytes>& frames);
+  // If that call has read the start record of a takeover, the number of frames before it.
+  std::optional<size_t> get_takeover_index() const { return takeover_index_; }
 
   Time get_connect_time() const;
   bool is_connected() const { return active_ != nullptr; }
@@ -82,7 +85,7 @@ class Connection {
     int last_error = 0;
     bool is_connected = false;
     bool is_blocked = false;
-    // It has been connected since `view_` arrived.
+    // It was opened before `view_` arrived.
     bool predates_view = false;
     Time connect_time{};
     Buffer input;
@@ -98,15 +101,16 @@ class Connection {
   size_t send_bytes(Socket& socket, Bytes bytes);
   // The offset in the first chunk of the first record that is not completely written.
   size_t find_unwritten_record() const;
-  void handle_start_record(Socket& socket, Bytes view);
+  void handle_start_record(Socket& socket, Bytes view, size_t frame_count);
   void handle_stop_record(Socket& socket);
 
   int epoll_descriptor_;
   std::vector<Socket> sockets_;
   // The socket that carries the frames, or null.
   Socket* active_ = nullptr;
-  // The body of the highest start record.
+  // The body of the last start record that was followed: an epoch and a term.
   std::array<uint8_t, 12> view_{};
+  std::optional<size_t> takeover_index_;
   // Without start and stop records, the only socket is active whenever it is connected.
   bool is_movable_;
   // Never empty.

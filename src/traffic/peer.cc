@@ -356,6 +356,12 @@ void Peer::add_progress(Progress& progress) const {
 
 Duration Peer::take_max_delay() { return std::exchange(max_delay_ticks_, 0) * kTick; }
 
+void Peer::record_takeover(Time now) {
+  proto::ReceiverRecord::Takeover& takeover = *receiver_.add_takeovers();
+  takeover.set_time_ns(now.count());
+  takeover.set_sequence_end(tracker_.get_sequence_end());
+}
+
 void Peer::write_records(uint64_t unsent_count, proto::TrafficResults& results) {
   has_written_records_ = true;
   proto::SenderRecord& sender = *results.add_senders() = sender_;

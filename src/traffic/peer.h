@@ -60,6 +60,7 @@ class Peer {
   // Queues a bounded batch of the packets that are due.
   void send_due_packets(Time now);
   Time get_next_send_time() const;
+  void record_takeover(Time now);
 
   // GCC deletes a call to a function that only prefetches, unless it is inlined first.
   [[gnu::always_inline]] void prefetch_flow(uint32_t flow) const {

@@ -60,6 +60,7 @@ class SequenceTracker {
     return Arrival::kNewest;
   }
 
+  uint64_t get_sequence_end() const { return end_; }
   Time get_newest_send_time() const { return newest_send_time_; }
   void write_record(proto::ReceiverRecord& record) const;
 

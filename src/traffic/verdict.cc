@@ -24,6 +24,7 @@ void add_lost_ranges(const proto::SenderRecord& sender, const proto::ReceiverRec
   for (int gap = 0; gap <= receiver.gap_begins_size(); ++gap) {
     const bool is_tail = gap == receiver.gap_begins_size();
     uint64_t begin = is_tail ? receiver.sequence_end() : receiver.gap_begins(gap);
+    const uint64_t gap_begin = begin;
     const uint64_t end = is_tail ? sender.sent() : receiver.gap_ends(gap);
     while (begin < end && run < sender.run_lengths_size()) {
       const uint64_t run_end = run_begin + sender.run_lengths(run);
@@ -34,7 +35,7 @@ void add_lost_ranges(const proto::SenderRecord& sender, const proto::ReceiverRec
       }
       const uint64_t count = std::min(end, run_end) - begin;
       const Time time = sender.run_intervals(run) * kRunInterval;
-      verdict.lost_ranges.push_back({sender.stream(), count, time, time + kRunInterval});
+      verdict.lost_ranges.push_back({sender.stream(), count, time, time + kRunInterval, gap_begin});
       verdict.lost += count;
       begin += count;
     }

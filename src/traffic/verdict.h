@@ -26,6 +26,8 @@ struct LostRange {
   uint64_t count = 0;
   Time begin{};
   Time end{};
+  // The first sequence number of the gap that they are part of.
+  uint64_t gap_begin = 0;
 };
 
 // A packet that arrives only corrupted or at another tenant also counts as lost. Probes and packets

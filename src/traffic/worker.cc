@@ -200,14 +200,26 @@ void Worker::wait_for_events(Duration timeout) {
 void Worker::receive_packets(Port& port, size_t socket_index) {
   port.connection.receive_frames(socket_index, frames_);
   const Time now = get_time();
+  std::span<const Bytes> frames = frames_;
+  if (const std::optional<size_t> index = port.connection.get_takeover_index()) {
+    check_frames(port, frames.first(*index), now);
+    frames = frames.subspan(*index);
+    for (const std::unique_ptr<Peer>& peer : port.peers) {
+      peer->record_takeover(now);
+    }
+  }
+  check_frames(port, frames, now);
+}
+
+void Worker::check_frames(Port& port, std::span<const Bytes> frames, Time now) {
   const auto path_count = static_cast<uint32_t>(port.peers_by_path.size());
   // Parsing a group before checking it overlaps the cache misses on the flow table.
   std::array<ParsedFrame, 32> group;
-  for (size_t begin = 0; begin < frames_.size(); begin += group.size()) {
-    const size_t count = std::min(group.size(), frames_.size() - begin);
+  for (size_t begin = 0; begin < frames.size(); begin += group.size()) {
+    const size_t count = std::min(group.size(), frames.size() - begin);
     for (size_t index = 0; index < count; ++index) {
       ParsedFrame& parsed = group[index];
-      parsed.status = parse_frame(frames_[begin + index], parsed.packet);
+      parsed.status = parse_frame(frames[begin + index], parsed.packet);
       parsed.peer = port.peers_by_path[parsed.packet.tag.flow % path_count];
       parsed.flow = parsed.packet.tag.flow / path_count;
     }

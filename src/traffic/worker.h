@@ -68,6 +68,7 @@ class Worker {
   void wait_for_events(Duration timeout);
   void run_tasks();
   void receive_packets(Port& port, size_t socket_index);
+  static void check_frames(Port& port, std::span<const Bytes> frames, Time now);
   void flush_port(size_t index, Time now);
 
   Time origin_;

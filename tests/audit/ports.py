@@ -32,6 +32,8 @@ class StreamPort:
         self._queued = bytearray()
         self._active_index: int | None = None
         self._start_number = 0
+        # The connections that were open when that number arrived.
+        self._older_indexes: set[int] = set()
         self.is_ready = False
 
     def send_frame(self, frame: bytes) -> None:
@@ -56,6 +58,8 @@ class StreamPort:
     def exchange_frames(self, readable: list, writable: list) -> list[bytes]:
         frames = []
         for index, stream in list(self._sockets.items()):
+            if index not in self._sockets:
+                continue
             try:
                 if stream in writable:
                     del self._output[index][:stream.send(self._output[index])]
@@ -65,11 +69,25 @@ class StreamPort:
                 if stream in readable:
                     frames += self._receive_records(index)
             except OSError:
-                self._sockets.pop(index).close()
-                self._input[index].clear()
-                self._output[index].clear()
-                self.is_ready &= index != self._active_index
+                self._close_connection(index)
         return frames
+
+    def _close_connection(self, index: int) -> None:
+        self._sockets.pop(index).close()
+        self._input[index].clear()
+        self._output[index].clear()
+        self._older_indexes.discard(index)
+        self.is_ready &= index != self._active_index
+
+    def _handle_start_record(self, index: int, number: int) -> None:
+        if number < self._start_number and index in self._older_indexes:
+            self._close_connection(index)
+            return
+        if self.is_ready and self._active_index != index:
+            self._close_connection(self._active_index)
+        self._start_number = number
+        self._older_indexes = set(self._sockets)
+        self._activate_gateway(index)
 
     def _activate_gateway(self, index: int) -> None:
         self._active_index, self.is_ready = index, True
@@ -90,10 +108,8 @@ class StreamPort:
                 self._output[index] += bytes(4)
                 self.is_ready &= index != self._active_index
             elif len(record) == START_RECORD_LENGTH:
-                if (number := int.from_bytes(record, "big")) >= self._start_number:
-                    self._start_number = number
-                    self._activate_gateway(index)
-            elif index == self._active_index:
+                self._handle_start_record(index, int.from_bytes(record, "big"))
+            elif self.is_ready and index == self._active_index:
                 frames.append(record)
         return frames
 

@@ -131,6 +131,63 @@ TEST_F(ReportTest, AGatewayCrashExemptsItsTenantsUntilItsRepair) {
   EXPECT_FALSE(has_run_passed());
 }
 
+// Each direction sends packet N at N ms. The gateway of the forward stream's receiver crashes at 5
+// s and returns at 8 s, and a standby takes over at 5.08 s.
+class TakeoverReportTest : public ReportTest {
+ protected:
+  using Gaps = std::vector<std::pair<uint64_t, uint64_t>>;
+
+  TakeoverReportTest() {
+    sender.clear_run_lengths();
+    sender.clear_run_intervals();
+    for (uint32_t sequence = 0; sequence < 10'000; ++sequence) {
+      sender.add_run_lengths(1);
+      sender.add_run_intervals(10 * sequence);
+    }
+    sender.set_sent(10'000);
+    set_delivered_count(10'000);
+    (*observations.workload.traffic.add_senders() = sender).mutable_stream()->set_reverse(true);
+    (reverse_receiver = receiver).mutable_stream()->set_reverse(true);
+    receiver.add_takeovers()->set_time_ns(Time{5080ms}.count());
+    observations.events.faults = {
+        {.injection = {5s, 5s}, .repair_time = 8s, .standby_tenants = {1}, .is_repaired = true}};
+  }
+
+  double count_unexempted(proto::ReceiverRecord& record, const Gaps& gaps) {
+    record.clear_gap_begins();
+    record.clear_gap_ends();
+    for (const auto& [begin, end] : gaps) {
+      record.add_gap_begins(begin);
+      record.add_gap_ends(end);
+    }
+    return build_report(observations).packets().lost_outside_fault_window();
+  }
+
+  proto::ReceiverRecord& reverse_receiver = *observations.workload.traffic.add_receivers();
+};
+
+TEST_F(TakeoverReportTest, ExemptsWhatTheClientSentToTheLostGateway) {
+  EXPECT_EQ(count_unexempted(reverse_receiver, {{3000, 5080}}), 0);
+  EXPECT_EQ(count_unexempted(reverse_receiver, {{4950, 4952}, {4999, 5081}, {7000, 7004}}), 7);
+  receiver.clear_takeovers();
+  EXPECT_EQ(count_unexempted(reverse_receiver, {{5000, 5080}}), 80);
+}
+
+TEST_F(TakeoverReportTest, ExemptsWhatWasSentToTheLostGatewayButNoBacklogBehindIt) {
+  receiver.mutable_takeovers(0)->set_sequence_end(4999);
+  EXPECT_EQ(count_unexempted(receiver, {{4999, 5080}}), 0);
+  EXPECT_EQ(count_unexempted(receiver, {{4999, 5081}, {7000, 7004}}), 5);
+  receiver.mutable_takeovers(0)->set_sequence_end(4000);
+  EXPECT_EQ(count_unexempted(receiver, {{4000, 4180}}), 0);
+  EXPECT_EQ(count_unexempted(receiver, {{4000, 5080}}), 900);
+  EXPECT_EQ(count_unexempted(receiver, {{4000, 4080}, {5000, 5010}}), 10);
+}
+
+TEST_F(TakeoverReportTest, ExemptsNothingWithoutAFaultOfTheGateway) {
+  observations.events.faults[0].standby_tenants = {2};
+  EXPECT_EQ(count_unexempted(reverse_receiver, {{5000, 5080}}), 80);
+}
+
 TEST_F(ReportTest, ProtectionReturnsWithAnEpochThatLacksTheLostProcess) {
   lose_packet();
   observations.events.faults = {make_crash(10s, "s1")};

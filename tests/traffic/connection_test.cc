@@ -49,6 +49,10 @@ class ConnectionTest : public ::testing::Test {
   }
 
   bool has_active_gateway() const { return client_->is_connected(); }
+  bool has_client_closed(size_t index) const {
+    uint8_t byte = 0;
+    return recv(gateways_[index], &byte, 1, MSG_DONTWAIT) == 0;
+  }
 
  private:
   void accept_client(size_t index) {
@@ -66,12 +70,13 @@ class ConnectionTest : public ::testing::Test {
   Time now_{};
 };
 
-TEST_F(ConnectionTest, FollowsALowerStartRecordOnlyAfterEveryConnectionHasClosed) {
+TEST_F(ConnectionTest, FollowsALowerStartRecordOnlyOnANewerConnection) {
   send_start_record(0, 3);
   EXPECT_TRUE(has_active_gateway());
   restart_gateway(0);
   send_start_record(1, 2);
   EXPECT_FALSE(has_active_gateway());
+  EXPECT_TRUE(has_client_closed(1));
   restart_gateway(1);
   send_start_record(1, 2);
   EXPECT_TRUE(has_active_gateway());
