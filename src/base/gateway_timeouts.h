@@ -26,6 +26,9 @@ inline constexpr Duration kMaxLocalGatewayRtt = 2ms;
 inline constexpr Duration kTargetReadyTimeout = 5s;
 inline constexpr Duration kPortDrainTimeout = 2s;
 
+// The source of a move lets the target renew a floating address for this long plus two round trips.
+inline constexpr Duration kAttractionLeaseTime = 400ms;
+
 // The underlay must follow an announcement or a withdrawal of a floating address within this time.
 inline constexpr Duration kRouteConvergenceTime = 1s;
 // The underlay's delays from the remote endpoint to two gateways may differ by this much.
@@ -37,5 +40,6 @@ inline constexpr Duration kAddressLifetime = 2s;
 
 static_assert(kTransferDelay < kGatewayLeaseTime && kSuccessorTimeout < kDisputedTakeoverDelay);
 static_assert(kRouteConvergenceTime < kPortDrainTimeout);
+static_assert(kAttractionLeaseTime < kDisputedTakeoverDelay);
 
 }  // namespace zinnia

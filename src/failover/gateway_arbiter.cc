@@ -12,8 +12,12 @@ bool GatewayArbiter::has_majority() const {
              }) > 1;
 }
 
-Duration GatewayArbiter::get_lease_time(const Location& location) const {
-  return kGatewayLeaseTime + 2 * context_.slice.estimate_rtt(location.address);
+Time GatewayArbiter::get_commit_poll_time(Time now) const {
+  return now + (has_majority() ? kMinRetryInterval : kMaxRetryInterval);
+}
+
+Duration GatewayArbiter::get_lease_time(Address gateway) const {
+  return kGatewayLeaseTime + 2 * context_.slice.estimate_rtt(gateway);
 }
 
 GatewayArbiter::Search& GatewayArbiter::open_search(EndpointId id, const Location& location,
@@ -41,37 +45,112 @@ void GatewayArbiter::handle_message(const proto::GatewayMessage& message, Time n
   if (get_attachment_view(message) < location.view) {
     context_.slice.send_redirect(origin, id);
   }
+  if (message.has_state()) {
+    handle_state(message, is_located_there, now);
+    return;
+  }
   if (message.has_lease_request()) {
-    proto::GatewayMessage reply;
-    reply.mutable_lease_reply()->set_requested_at_ns(message.lease_request().requested_at_ns());
-    if (is_located_there && has_majority() &&
-        get_path_state(context_.slice, origin) != PathState::kUnreachable) {
-      const Duration duration = std::max(
-          get_lease_time(location),
-          std::min<Duration>(message.lease_request().duration_us() * 1us, kMaxGatewayLeaseTime));
-      reply.mutable_lease_reply()->set_duration_us(duration / 1us);
-      Time& lease_end = lease_ends_.try_emplace(id, now).first->second;
-      lease_end = std::max(lease_end, now + duration);
-      searches_.erase(id);
+    handle_lease_request(message, is_located_there, now);
+  } else if (message.has_confirmation_request()) {
+    handle_confirmation_request(message, link->end.peer_generation);
+  } else if (message.has_suspicion() && is_located_there) {
+    handle_suspicion(message, now);
+  }
+  context_.slice.send_redirect(origin, context_.id);
+}
+
+void GatewayArbiter::handle_lease_request(const proto::GatewayMessage& message,
+                                          bool is_located_there, Time now) {
+  const EndpointId id = message.location().endpoint_id();
+  const Address origin{message.origin()};
+  proto::GatewayMessage reply;
+  reply.mutable_lease_reply()->set_requested_at_ns(message.lease_request().requested_at_ns());
+  if (is_located_there && has_majority() &&
+      get_path_state(context_.slice, origin) != PathState::kUnreachable) {
+    const Duration duration = std::max(
+        get_lease_time(origin),
+        std::min<Duration>(message.lease_request().duration_us() * 1us, kMaxGatewayLeaseTime));
+    reply.mutable_lease_reply()->set_duration_us(duration / 1us);
+    Time& lease_end = lease_ends_.try_emplace(id, now).first->second;
+    lease_end = std::max(lease_end, now + duration);
+    if (searches_.erase(id) != 0) {
+      context_.control_task.wake();
     }
-    send_gateway_message(context_.slice, id, get_reply_route(message, id), reply);
-    context_.slice.send_redirect(origin, context_.id);
-  } else if (is_located_there && !message.state().is_standby()) {
+  }
+  send_gateway_message(context_.slice, id, get_reply_route(message, id), reply);
+}
+
+void GatewayArbiter::handle_state(const proto::GatewayMessage& message, bool is_located_there,
+                                  Time now) {
+  const EndpointId id = message.location().endpoint_id();
+  if (is_located_there && !message.state().is_standby()) {
     if (const auto search = searches_.find(id); search != searches_.end()) {
       search->second.start_time = now;
       search->second.is_vacant = false;
     }
   } else if (is_located_there || searches_.contains(id)) {
-    Search& search = open_search(id, location, now);
+    Search& search = open_search(id, context_.slice.forwarding.get_location(id), now);
     search.is_vacant |= is_located_there;
-    Answer& answer = search.answers.try_emplace(origin, Answer{{}, now, now}).first->second;
+    Answer& answer =
+        search.answers.try_emplace(Address{message.origin()}, Answer{{}, now, now}).first->second;
     answer = {message.state(), now,
               now - answer.time < kSuccessorTimeout ? answer.first_time : now};
     context_.control_task.wake();
   }
 }
 
-Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, Time now) const {
+// A wrong verdict would make a planned move lose packets, so it always counts as disputed.
+void GatewayArbiter::handle_suspicion(const proto::GatewayMessage& message, Time now) {
+  const EndpointId id = message.location().endpoint_id();
+  const Address suspect{message.suspicion().suspect()};
+  Suspicion& suspicion = suspicions_[id];
+  if (suspicion.suspect != suspect || now - suspicion.report_time >= kSuccessorTimeout) {
+    suspicion = {suspect, context_.slice.watch_peer(suspect), now};
+    context_.control_task.wake();
+  }
+  suspicion.report_time = now;
+  if (!has_majority() || get_path_state(context_.slice, suspect) != PathState::kUnreachable) {
+    suspicion.start_time = now;
+  } else if (now >= suspicion.start_time + get_lease_time(suspect) + kDisputedTakeoverDelay) {
+    proto::GatewayMessage reply;
+    *reply.mutable_verdict() = message.suspicion();
+    send_gateway_message(context_.slice, id, get_reply_route(message, id), reply);
+  }
+}
+
+void GatewayArbiter::handle_confirmation_request(const proto::GatewayMessage& message,
+                                                 uint32_t generation) {
+  const auto [entry, is_new] =
+      confirmations_.try_emplace({message.location().endpoint_id(), Address{message.origin()}});
+  if (is_new) {
+    proto::GatewayMessage::Confirmation& reply = *entry->second.reply.mutable_confirmation_reply();
+    reply.set_connected_at_ns(message.confirmation_request().connected_at_ns());
+    reply.set_generation(generation);
+    context_.control_task.wake();
+  }
+}
+
+// A deposed primary commits no barrier, so it confirms nothing.
+Time GatewayArbiter::send_confirmations(Primary& primary, Time now) {
+  for (auto entry = confirmations_.begin(); entry != confirmations_.end();) {
+    const auto [id, gateway] = entry->first;
+    Confirmation& confirmation = entry->second;
+    if (confirmation.log_position == 0) {
+      primary.append_barrier(now);
+      confirmation.log_position = log_.get_position();
+    }
+    if (log_.get_commit_position() < confirmation.log_position) {
+      ++entry;
+      continue;
+    }
+    send_gateway_message(context_.slice, id, {id, gateway}, confirmation.reply);
+    entry = confirmations_.erase(entry);
+  }
+  return confirmations_.empty() ? kNever : get_commit_poll_time(now);
+}
+
+Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, bool is_unclaimed,
+                                         Time now) const {
   const Location location = context_.slice.forwarding.get_location(id);
   const bool may_be_congested =
       context_.slice.estimate_rtt(location.address) > kMaxLocalGatewayRtt ||
@@ -80,26 +159,32 @@ Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, Ti
       granted != lease_ends_.end() && now < granted->second) {
     return {};
   }
-  std::tuple<bool, uint64_t, Address> best;
+  // A gateway that holds the tenant's frames is worth waiting for.
+  std::tuple<bool, bool, bool, uint64_t, Address> best;
   for (const auto& [address, answer] : search.answers) {
+    if (now - answer.time >= kSuccessorTimeout || !answer.state.is_open()) {
+      continue;
+    }
+    if (answer.state.is_sending_ingress() && !is_unclaimed) {
+      return {};
+    }
     // While no standby answers either, the fault may be here. After the heal, a standby's answer
     // can precede the active gateway's.
     const Time lease_end =
-        std::max(search.start_time, answer.first_time) + get_lease_time(location);
+        std::max(search.start_time, answer.first_time) + get_lease_time(location.address);
     const bool is_disputed =
         !search.is_vacant && (may_be_congested || answer.state.reaches_active_gateway());
-    if (answer.state.is_open() && now - answer.time < kSuccessorTimeout &&
-        now >= lease_end + (is_disputed ? kDisputedTakeoverDelay : Duration{})) {
-      // The hash spreads the attachments of one gateway over its standbys.
-      best = std::max(best, {answer.state.has_client(), mix_hash(id, address.value), address});
-    }
+    const bool is_due = now >= lease_end + (is_disputed ? kDisputedTakeoverDelay : Duration{});
+    // The hash spreads the attachments of one gateway over its standbys.
+    best = std::max(best, {answer.state.has_held_ingress(), is_due, answer.state.has_client(),
+                           mix_hash(id, address.value), is_due ? address : Address{}});
   }
   return std::get<Address>(best);
 }
 
 Time GatewayArbiter::send_takeover(EndpointId id, Search& search, Time now) {
   if (log_.get_commit_position() < search.log_position) {
-    return now + (has_majority() ? kMinRetryInterval : kMaxRetryInterval);
+    return get_commit_poll_time(now);
   }
   const Duration rtt = context_.slice.estimate_rtt(search.successor);
   search.takeover_deadline = std::min(search.takeover_deadline, now + kDisputedTakeoverDelay + rtt);
@@ -122,14 +207,18 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
   const bool is_unclaimed = end.peer_generation > location.generation;
   Search& search = open_search(id, location, now);
   search.is_vacant |= is_unclaimed;
-  if (!search.is_vacant && get_path_state(slice, location.address) != PathState::kUnreachable) {
+  const bool is_suspected =
+      search.is_vacant || get_path_state(slice, location.address) == PathState::kUnreachable;
+  // A takeover discards the link's outputs, but not the input that waits for it.
+  primary.set_link_suspended(id, is_suspected);
+  if (!is_suspected) {
     searches_.erase(id);
     return kNever;
   }
   if (search.log_position != 0) {
     return send_takeover(id, search, now);
   }
-  search.successor = has_majority() ? choose_successor(id, search, now) : Address{};
+  search.successor = has_majority() ? choose_successor(id, search, is_unclaimed, now) : Address{};
   if (search.successor != Address{}) {
     const uint32_t generation = std::max(end.peer_generation, location.generation) + 1;
     proto::GatewayMessage::Takeover& takeover = *search.takeover.mutable_takeover();
@@ -149,7 +238,7 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
       send_gateway_message(slice, id, {id, gateway}, query);
     }
   }
-  const Time lease_end = search.start_time + get_lease_time(location);
+  const Time lease_end = search.start_time + get_lease_time(location.address);
   return std::min(search.retry.get_deadline(), lease_end > now ? lease_end : kNever);
 }
 
@@ -162,9 +251,17 @@ Time GatewayArbiter::run(Primary& primary, Time now) {
     }
   }
   std::erase_if(searches_, [&](const auto& entry) {
-    return std::ranges::count(ends, entry.first, &LinkEnd::peer_id) == 0;
+    const bool is_obsolete = std::ranges::count(ends, entry.first, &LinkEnd::peer_id) == 0;
+    if (is_obsolete) {
+      primary.set_link_suspended(entry.first, false);
+    }
+    return is_obsolete;
   });
-  Time deadline = kNever;
+  std::erase_if(suspicions_, [&](const auto& entry) {
+    return now - entry.second.report_time >= kSuccessorTimeout;
+  });
+  Time deadline = std::min(send_confirmations(primary, now),
+                           suspicions_.empty() ? kNever : now + kSuccessorTimeout);
   for (const LinkEnd& end : ends) {
     deadline = std::min(deadline, run_search(primary, end, now));
   }

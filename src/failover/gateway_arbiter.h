@@ -11,6 +11,9 @@ namespace zinnia {
 // A takeover is a record that resets the link to a new generation. The primary that appended it
 // offers that generation to one standby, and only after the commit. Every output belongs to one
 // generation, so two gateways never deliver the same packet.
+//
+// It also decides whether one gateway of a move has lost the other, and confirms to a gateway with
+// a new stream client that no takeover has deposed it.
 class GatewayArbiter {
  public:
   GatewayArbiter(const VSwitchContext& context, const ReplicaLog& log)
@@ -45,11 +48,32 @@ class GatewayArbiter {
     Time takeover_deadline = kNever;
   };
 
+  // One gateway of a move reports that it does not reach the other.
+  struct Suspicion {
+    Address suspect;
+    PeerMonitor::Watch watch;
+    // Since when the reports have had no gap, and the suspect has been unreachable from here too.
+    Time start_time{};
+    Time report_time{};
+  };
+
+  struct Confirmation {
+    proto::GatewayMessage reply;
+    // It is sent when the log commits up to here. Zero until a barrier is appended.
+    uint64_t log_position = 0;
+  };
+
+  void handle_lease_request(const proto::GatewayMessage& message, bool is_located_there, Time now);
+  void handle_state(const proto::GatewayMessage& message, bool is_located_there, Time now);
+  void handle_suspicion(const proto::GatewayMessage& message, Time now);
+  void handle_confirmation_request(const proto::GatewayMessage& message, uint32_t generation);
+  Time send_confirmations(Primary& primary, Time now);
   bool has_majority() const;
-  Duration get_lease_time(const Location& location) const;
+  Time get_commit_poll_time(Time now) const;
+  Duration get_lease_time(Address gateway) const;
   Search& open_search(EndpointId id, const Location& location, Time now);
   // Returns Address{} if no standby may take over yet.
-  Address choose_successor(EndpointId id, const Search& search, Time now) const;
+  Address choose_successor(EndpointId id, const Search& search, bool is_unclaimed, Time now) const;
   Time run_search(Primary& primary, const LinkEnd& end, Time now);
   Time send_takeover(EndpointId id, Search& search, Time now);
 
@@ -58,6 +82,9 @@ class GatewayArbiter {
   // By attachment.
   std::map<EndpointId, Search> searches_;
   std::map<EndpointId, Time> lease_ends_;
+  std::map<EndpointId, Suspicion> suspicions_;
+  // By attachment and gateway.
+  std::map<std::pair<EndpointId, Address>, Confirmation> confirmations_;
 };
 
 }  // namespace zinnia

@@ -22,4 +22,15 @@ void send_gateway_message(const SliceContext& slice, EndpointId attachment_id,
       .send_message(MessageType::kGateway, view_string(message.SerializeAsString()));
 }
 
+void send_to_members(const SliceContext& slice, EndpointId attachment_id, EndpointId vswitch_id,
+                     const proto::GatewayMessage& message) {
+  const Address primary = slice.forwarding.get_location(vswitch_id).address;
+  send_gateway_message(slice, attachment_id, {vswitch_id, primary}, message);
+  for (const Address member : slice.forwarding.list_members(vswitch_id)) {
+    if (member != primary) {
+      send_gateway_message(slice, attachment_id, {vswitch_id, member}, message);
+    }
+  }
+}
+
 }  // namespace zinnia

@@ -15,6 +15,10 @@ struct GatewayRoute {
 void send_gateway_message(const SliceContext& slice, EndpointId attachment_id,
                           const GatewayRoute& route, proto::GatewayMessage message);
 
+// Sends to the vswitch's primary and its other members, of which one may have replaced it.
+void send_to_members(const SliceContext& slice, EndpointId attachment_id, EndpointId vswitch_id,
+                     const proto::GatewayMessage& message);
+
 inline GatewayRoute get_reply_route(const proto::GatewayMessage& request, EndpointId to_endpoint) {
   return {to_endpoint, Address{request.origin()}, Address{request.relay()}};
 }

@@ -75,7 +75,11 @@ class LinkSender {
   }
 
   // False while the path or the receiver holds back more released packets than a turn produces.
-  bool has_room() const { return !has_unsent_bytes(kMaxUnsentBytes); }
+  bool has_room() const { return !is_suspended_ && !has_unsent_bytes(kMaxUnsentBytes); }
+  // A suspended sender has no room, and still transmits. Returns whether that has changed.
+  bool set_suspended(bool is_suspended) {
+    return std::exchange(is_suspended_, is_suspended) != is_suspended;
+  }
   // More released packets wait than one send takes.
   bool has_backlog() const { return has_unsent_bytes(kPageSize); }
 
@@ -165,6 +169,7 @@ class LinkSender {
   bool is_end_committed_ = false;
   bool has_peer_answered_ = false;
   HoleState hole_state_ = HoleState::kOpen;
+  bool is_suspended_ = false;
   bool is_stalled_ = false;
   bool was_stalled_ = false;
   uint32_t unanswered_probe_count_ = 0;

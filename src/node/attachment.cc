@@ -206,7 +206,11 @@ void Attachment::handle_ingress(Bytes records, Time now) {
       if (byte_limit_) {
         byte_limit_->consume_tokens(static_cast<double>(frame.size()));
       }
-      link_ != nullptr ? forward_frame(frame, now) : role_->hold_frame(frame);
+      if (link_ == nullptr) {
+        role_->hold_frame(frame);
+      } else if (filter_ingress(frame, now)) {
+        link_->get_sender().offer_packet(frame);
+      }
     }
   }
 }
@@ -228,6 +232,9 @@ void Attachment::handle_gateway_message(const proto::GatewayMessage& message, Ti
 }
 
 void Attachment::resume_egress() {
+  if (role_ != nullptr) {
+    role_->handle_port_change();
+  }
   is_egress_blocked_ = false;
   task_.wake();
 }

@@ -59,11 +59,9 @@ class Attachment {
   std::unique_ptr<LinkPort> take_link();
   // Starts the link again unless `end_` continues it.
   void update_link();
-  // `frame` has passed the rate limits.
-  void forward_frame(Bytes frame, Time now) {
-    if (!interface_.has_value() || interface_->filter_ingress(frame, now)) {
-      link_->get_sender().offer_packet(frame);
-    }
+  // Returns whether the tenant's `frame` enters the link.
+  bool filter_ingress(Bytes frame, Time now) {
+    return !interface_.has_value() || interface_->filter_ingress(frame, now);
   }
   PortState get_port_state() const { return is_open_ ? host_.get_port_state(id_) : PortState{}; }
   void close_port();

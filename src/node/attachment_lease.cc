@@ -24,16 +24,12 @@ Time AttachmentLease::run(const SliceContext& slice, EndpointId attachment_id,
   request.mutable_lease_request()->set_requested_at_ns(now.count());
   request.mutable_lease_request()->set_duration_us(
       needs_renewals ? (kGatewayLeaseTime + 2 * round_trip_) / 1us : 0);
-  const Address primary = slice.forwarding.get_location(vswitch_id).address;
-  send_gateway_message(slice, attachment_id, {vswitch_id, primary}, request);
-  // Another member may have become the primary.
   if (expiry_ == Time::min() ||
       (unanswered_count_ > 1 && !is_valid(now + 2 * kLeaseRenewalInterval))) {
-    for (const Address member : slice.forwarding.list_members(vswitch_id)) {
-      if (member != primary) {
-        send_gateway_message(slice, attachment_id, {vswitch_id, member}, request);
-      }
-    }
+    send_to_members(slice, attachment_id, vswitch_id, request);
+  } else {
+    send_gateway_message(slice, attachment_id,
+                         {vswitch_id, slice.forwarding.get_location(vswitch_id).address}, request);
   }
   return next_request_time_;
 }

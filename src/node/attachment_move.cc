@@ -1,5 +1,7 @@
 #include "node/attachment_move.h"
 
+#include <fmt/format.h>
+
 namespace zinnia {
 namespace {
 
@@ -10,17 +12,26 @@ constexpr uint32_t kMaxUnansweredCount = 4;
 }  // namespace
 
 AttachmentMove::AttachmentMove(const SliceContext& slice, EndpointId attachment_id,
-                               proto::AttachmentMove request, bool is_floating)
+                               proto::AttachmentMove request, uint64_t version, bool is_floating)
     : slice_(slice),
       attachment_id_(attachment_id),
       request_(std::move(request)),
+      version_(version),
       is_floating_(is_floating) {}
 
 void AttachmentMove::handle_state(const proto::GatewayMessage& message) {
-  if (message.state().move_id() == request_.id()) {
-    target_ = message.state();
-    unanswered_count_ = message.relay() == 0 ? 0 : 2;
+  if (is_attracting() && message.state().token() != target_.token()) {
+    replace_target("has restarted");
+  } else if (is_attracting() && !message.state().is_open()) {
+    replace_target("has closed the port");
   }
+  target_ = message.state();
+  unanswered_count_ = message.relay() == 0 ? 0 : 2;
+}
+
+void AttachmentMove::replace_target(std::string_view cause) {
+  has_replaced_target_ = true;
+  refuse_move(fmt::format("gateway {} {}", request_.target().switch_name(), cause));
 }
 
 void AttachmentMove::cancel_move() {
@@ -51,7 +62,7 @@ std::string AttachmentMove::describe_obstacle(const Source& source) const {
   if (!target_.reaches_vswitch()) {
     return gateway + " does not reach the vswitch";
   }
-  return source.port.has_client && !target_.has_client()
+  return source.port.has_client() && !target_.has_client()
              ? "the stream client is not connected to " + gateway
              : "";
 }
@@ -69,23 +80,24 @@ void AttachmentMove::wait_for_target(const Source& source, Time now) {
 void AttachmentMove::wait_for_route(const Source& source, Time now) {
   if (!should_attract_ && source.port.is_settled) {
     should_attract_ = true;
-    stage_start_ = now;
     retry_ = {};
   }
-  if (target_.has_held_ingress() ||
-      (target_.is_attracting() && now >= stage_start_ + kRouteConvergenceTime)) {
+  if (!target_.is_attracting()) {
+    stage_start_ = now;
+  }
+  if (target_.has_held_ingress() || now >= stage_start_ + kRouteConvergenceTime) {
     enter_stage(Stage::kDraining, now);
-  } else if (now >= stage_start_ + kPortDrainTimeout) {
-    refuse_move("gateway " + request_.target().switch_name() + " has not announced the address");
   }
 }
 
 Time AttachmentMove::wait_for_drain(const Source& source, Time now) {
-  if (now >= stage_start_ + kPortDrainTimeout) {
+  if (is_floating_ && source.last_ingress_time >= stage_start_ + kPortDrainTimeout) {
+    refuse_move("the underlay still sends to the source");
+    return now;
+  }
+  if (!is_floating_ && now >= stage_start_ + kPortDrainTimeout) {
     const std::string obstacle = describe_obstacle(source);
-    refuse_move(!obstacle.empty() ? obstacle
-                : is_floating_    ? "the underlay still sends to the source"
-                                  : "the stream client has not answered the stop record");
+    refuse_move(obstacle.empty() ? "the stream client has not answered the stop record" : obstacle);
     return now;
   }
   if (port_mode_ != PortMode::kDraining && (is_floating_ || !source.has_unwritten_frames)) {
@@ -118,8 +130,12 @@ Time AttachmentMove::query_target(const Source& source, Time now) {
   if (retry_.is_due(now, rtt)) {
     retry_.record_attempt(now);
     proto::GatewayMessage message;
-    message.mutable_query()->set_move_id(request_.id());
-    message.mutable_query()->set_should_attract(should_attract_);
+    proto::GatewayMessage::Query& query = *message.mutable_query();
+    query.set_move_id(request_.id());
+    query.set_should_attract(should_attract_);
+    query.set_token(target_.token());
+    query.set_state_sent_at_ns(target_.sent_at_ns());
+    query.set_version(version_);
     send_gateway_message(
         slice_, attachment_id_,
         {attachment_id_, target, choose_relay(unanswered_count_++, source.primary)}, message);
@@ -128,7 +144,7 @@ Time AttachmentMove::query_target(const Source& source, Time now) {
 }
 
 Time AttachmentMove::run(const Source& source, Time now) {
-  stage_start_ = std::min(stage_start_, now);
+  stage_start_ = std::min(stage_start_, now) + (now - std::min(deadline_, now));
   if (target_.has_held_ingress()) {
     target_ingress_time_ = std::min(target_ingress_time_, now);
   }
@@ -145,9 +161,10 @@ Time AttachmentMove::run(const Source& source, Time now) {
       deadline = wait_for_drain(source, now);
       break;
     default:
-      return kNever;
+      return deadline_ = kNever;
   }
-  return stage_ != stage ? now : std::min(deadline, query_target(source, now));
+  deadline_ = std::max(now, stage_ != stage ? now : std::min(deadline, query_target(source, now)));
+  return deadline_;
 }
 
 }  // namespace zinnia

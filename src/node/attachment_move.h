@@ -7,7 +7,7 @@
 namespace zinnia {
 
 // A planned move at its source, up to the handoff. Until then the source may refuse the move, and
-// continues with nothing lost.
+// continues with nothing lost. Once the target may hold the tenant's frames, no silence makes it.
 class AttachmentMove {
  public:
   enum class Stage : uint8_t {
@@ -31,11 +31,14 @@ class AttachmentMove {
   };
 
   AttachmentMove(const SliceContext& slice, EndpointId attachment_id, proto::AttachmentMove request,
-                 bool is_floating);
+                 uint64_t version, bool is_floating);
 
   void handle_state(const proto::GatewayMessage& message);
   // Has no effect once the tenant may be sending to the target.
   void cancel_move();
+
+  // Takes a floating address back from a target that is lost, with the frames that it holds.
+  void replace_target(std::string_view cause);
 
   // Returns the next deadline.
   Time run(const Source& source, Time now);
@@ -47,6 +50,9 @@ class AttachmentMove {
   bool has_stopped_egress() const {
     return stage_ == Stage::kDraining && (!is_floating_ || target_ingress_time_ != kNever);
   }
+  // The tenant may be sending to the target.
+  bool is_attracting() const { return should_attract_ && stage_ < Stage::kReady; }
+  bool has_replaced_target() const { return has_replaced_target_; }
   uint64_t get_target_token() const { return target_.token(); }
   // Why the move was refused.
   const std::string& get_error() const { return error_; }
@@ -63,11 +69,15 @@ class AttachmentMove {
   const SliceContext& slice_;
   EndpointId attachment_id_;
   proto::AttachmentMove request_;
+  uint64_t version_;
   bool is_floating_;
   Stage stage_ = Stage::kPreparing;
+  // A pause of this process moves it, and so counts towards no timeout.
   Time stage_start_ = kNever;
+  Time deadline_ = kNever;
   PortMode port_mode_ = PortMode::kActive;
   bool should_attract_ = false;
+  bool has_replaced_target_ = false;
   // The latest answer. Its move ID is zero before the first.
   proto::GatewayMessage::State target_;
   // When the target was first known to receive the tenant's frames.

@@ -3,6 +3,8 @@
 #include "link/link_port.h"
 #include "node/attachment_lease.h"
 #include "node/attachment_move.h"
+#include "node/client_confirmation.h"
+#include "node/partner_monitor.h"
 
 namespace zinnia {
 
@@ -27,7 +29,9 @@ class AttachmentRole {
   void handle_activation();
   // Ends the gateway's view if the forwarding table has a later one.
   void follow_location();
-  void handle_port_opened() { port_mode_.reset(); }
+  void handle_port_opened();
+  // The host's PortState may have changed.
+  void handle_port_change() { has_port_change_ = true; }
 
   bool may_write_frames(Time now) const;
   bool may_take_egress() const { return !move_.has_value() || !move_->has_stopped_egress(); }
@@ -43,27 +47,55 @@ class AttachmentRole {
   // Outside a move, the token is all that a restart in place must keep.
   bool is_moving() const {
     return move_id_ != 0 || is_fetching() || unconfirmed_handoff_.has_value() ||
-           attraction_end_ != Time::min();
+           attraction_.has_value();
   }
   uint64_t get_token() const { return token_; }
   void set_token(uint64_t token) { token_ = token; }
 
  private:
+  // The part of a move's target while it attracts a floating address. It lasts until the outcome of
+  // the move is known.
+  struct Attraction {
+    uint64_t move_id = 0;
+    // Of an AttachmentUpdate that has the move.
+    uint64_t version = 0;
+    View source_view;
+    GatewayRoute source_route;
+    // The address is not renewed after this.
+    Time lease_end = Time::min();
+    ByteVector held_records;
+    bool is_ingress_notice_due = false;
+  };
+
   bool is_floating() const;
   Address get_primary() const;
   bool has_recent_proof(Address address, Time now) const;
+  // Whether the active gateway knows that no takeover has deposed it.
+  bool may_serve_tenant(Time now) const;
+  bool has_attraction_lease(Time now) const {
+    return attraction_.has_value() && now < attraction_->lease_end;
+  }
+  // The other gateway of a move while it may hold the tenant's packets, or else Address{}.
+  Address get_partner() const;
+  void handle_state(const proto::GatewayMessage& message);
+  void replace_partner();
   void handle_query(const proto::GatewayMessage& message, Time now);
   void accept_takeover(const proto::GatewayMessage::Takeover& takeover, Time now);
   void accept_handoff(const proto::GatewayMessage& message, Time now);
+  // `move_id` is zero for a primary.
+  proto::GatewayMessage build_state(uint64_t move_id, Time now) const;
   void send_state(const GatewayRoute& route, uint64_t move_id, Time now);
-  // Forwards them, or drops them on a standby.
-  void release_held_frames(Time now);
+  // Forwards the held frames, or drops them on a standby.
+  void end_attraction(Time now);
   // Returns the link, or null on a standby.
   std::unique_ptr<LinkPort> step_down();
   void abandon_link();
-  void start_handoff(Time now);
+  void start_handoff();
   Time run_move(Time now);
+  void finish_fetch();
   Time run_fetcher(Time now);
+  void run_attraction(Time now);
+  Time run_confirmation(Time now);
   Time run_standby(Time now);
   Time update_port_mode(Time now);
 
@@ -81,6 +113,11 @@ class AttachmentRole {
   View accepted_view_;
   // The active gateway, if it is another.
   PeerMonitor::Watch active_watch_;
+  bool has_port_change_ = false;
+  ClientConfirmation confirmation_;
+  PartnerMonitor partner_monitor_;
+  // See AttachmentStatus.
+  uint64_t takeover_move_id_ = 0;
 
   // While active.
   AttachmentLease lease_;
@@ -88,25 +125,16 @@ class AttachmentRole {
   std::unique_ptr<RangeClient> fetcher_;
   LinkStreamId fetched_stream_{};
   Address predecessor_;
-  PeerMonitor::Watch predecessor_watch_;
-  Duration fetch_wait_{};
-  Time last_fetch_time_{};
+  uint64_t fetched_move_id_ = 0;
 
   // After a handoff. The link still transmits its ingress, and supplies it to the target.
   std::unique_ptr<LinkPort> former_link_;
   std::optional<proto::GatewayMessage> unconfirmed_handoff_;
   Address successor_;
-  Time handoff_deadline_{};
   uint32_t handoff_count_ = 0;
   RetryTimer retry_;
 
-  // As the target of a move that attracts a floating address.
-  Time attraction_end_ = Time::min();
-  View source_view_;
-  GatewayRoute source_route_;
-  uint64_t attracting_move_id_ = 0;
-  ByteVector held_records_;
-  bool is_ingress_notice_due_ = false;
+  std::optional<Attraction> attraction_;
 };
 
 }  // namespace zinnia

@@ -34,8 +34,11 @@ enum class PortMode : uint8_t {
 };
 
 struct PortState {
-  // A stream client is connected.
-  bool has_client = false;
+  bool has_client() const { return client_serial != 0; }
+
+  // Differs for each connection of a stream client, and is zero without one. A new connection gets
+  // no start record before the next Host::set_port_mode().
+  uint64_t client_serial = 0;
   // The mode has taken effect, and all output is written. In kDraining, a stream client has also
   // read it and sent its last frame.
   bool is_settled = true;

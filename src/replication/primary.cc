@@ -175,6 +175,14 @@ void Primary::reset_link(EndpointId peer_id, uint32_t peer_generation, Time now)
   append_checkpoint(build_checkpoint(), now, nullptr, {peer_id, peer_generation});
 }
 
+void Primary::set_link_suspended(EndpointId peer_id, bool is_suspended) {
+  for (const auto& port : ports_) {
+    if (port->get_end().peer_id == peer_id && port->get_sender().set_suspended(is_suspended)) {
+      context_.task.wake();
+    }
+  }
+}
+
 void Primary::append_barrier(Time now) {
   log_.append_batch({}, {}, {}, retention_.get_recipe_floor(), now);
 }

@@ -24,6 +24,8 @@ class Primary {
   void refuse_epoch(Epoch epoch, Time now);
   // Starts the link to `peer_id` again, in a generation that no location has yet.
   void reset_link(EndpointId peer_id, uint32_t peer_generation, Time now);
+  // Input for a suspended link waits at its sender, as it does for a link without room.
+  void set_link_suspended(EndpointId peer_id, bool is_suspended);
   void append_barrier(Time now);
   void append_handoff(const proto::ReplicaSet& replica_set, Time now);
 

@@ -67,7 +67,7 @@ class StreamAttachment final : public AttachmentPort {
   }
 
   PortState get_state() const override {
-    return {client_.is_open(), output_.empty() && unanswered_stop_count_ == 0};
+    return {client_.is_open() ? client_serial_ : 0, output_.empty() && unanswered_stop_count_ == 0};
   }
 
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {
@@ -172,9 +172,10 @@ class StreamAttachment final : public AttachmentPort {
       client_ = std::move(client);
       if (!watch_client(EPOLLIN).ok()) {
         close_client();
-      } else if (started_view_.has_value()) {
-        send_control_record();
       }
+      ++client_serial_;
+      started_view_.reset();
+      handlers_.on_egress_resumed();
     }
   }
 
@@ -266,6 +267,7 @@ class StreamAttachment final : public AttachmentPort {
   std::unique_ptr<StreamListener> listener_;
   uint32_t listener_events_ = 0;
   FileDescriptor client_;
+  uint64_t client_serial_ = 1;
   size_t replacement_read_count_ = 0;
   ByteVector partial_record_;
   // The records of a partial write, of which `output_offset_` bytes are written.

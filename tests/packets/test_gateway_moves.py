@@ -3,6 +3,7 @@
 import json
 import os
 import pathlib
+import signal
 import struct
 import subprocess
 
@@ -59,8 +60,8 @@ class MobileSlice:
             sender.send_packets(PACKET)
             receiver.expect_packets(PACKET)
 
-    def start_move(self):
-        request = {"move": {"slice": "mobile", "vswitch": "lan", "to": "gw2"}}
+    def start_move(self, target="gw2"):
+        request = {"move": {"slice": "mobile", "vswitch": "lan", "to": target}}
         return self.cluster.call_api("POST", "operations", request)["id"]
 
     def wait_for_operation(self, operation_id):
@@ -139,6 +140,30 @@ def test_a_standby_takes_over_from_a_killed_gateway(tenant):
     assert tenant.get_lan()["takeover_count"] == "1"
     assert "mobile/lan: gateway gw2 has taken over from gw1" in run_cli(
         tenant.cluster, "events").stdout
+
+
+def test_a_deposed_gateway_sends_nothing_to_a_new_connection(tenant):
+    target = tenant.connect_client("lan-gw2")
+    restarted = tenant.cluster.restarted_switches.get("gw1")
+    process_id = restarted.pid if restarted else tenant.cluster.find_process("gw1")[0]
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        # The gateway handles the connection first when it resumes.
+        reconnected = tenant.connect_client("lan-gw1")
+        tenant.wan.send_packets(PACKET / "old")
+        epoch, _ = struct.unpack("!QI", target.receive_frame())
+        tenant.wan.send_packets(PACKET / "new")
+        while not target.receive_frame().endswith(b"new"):
+            pass
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    wait_until(lambda: tenant.get_lan()["standbys"] == ["gw1"], "gw1 as the standby")
+    operation_id = tenant.start_move("gw1")
+    assert target.receive_frame() == b""
+    target.send_packets(b"")
+    assert reconnected.receive_frame() == struct.pack("!QI", epoch, 1)
+    assert tenant.wait_for_operation(operation_id)["state"] == "STATE_SUCCEEDED"
+    tenant.expect_traffic(reconnected)
 
 
 STREAM = {"stream": {"listen": "unix:./unused"}}

@@ -4,6 +4,15 @@
 
 namespace zinnia::simulation {
 
+std::optional<size_t> Slice::find_side(EndpointId attachment_id) const {
+  for (size_t side = 0; side < 2; ++side) {
+    if (get_attachment_id(side) == attachment_id) {
+      return side;
+    }
+  }
+  return std::nullopt;
+}
+
 const proto::VSwitchView* Slice::find_vswitch(EndpointId id) const {
   const auto entry = std::ranges::find(view.vswitches(), id, &proto::VSwitchView::id);
   return entry != view.vswitches().end() ? &*entry : nullptr;

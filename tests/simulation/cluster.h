@@ -32,6 +32,8 @@ struct Slice {
   EndpointId get_attachment_id(size_t side) const {
     return is_created() ? view.attachments(static_cast<int>(side)).id() : 0;
   }
+  // Absent if the attachment belongs to another slice.
+  std::optional<size_t> find_side(EndpointId attachment_id) const;
   // Null if the vswitch belongs to another slice.
   const proto::VSwitchView* find_vswitch(EndpointId id) const;
 };

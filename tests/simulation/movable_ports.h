@@ -19,40 +19,51 @@ class MovablePorts : public Observer {
   explicit MovablePorts(Cluster& cluster) : cluster_(cluster) {}
 
   void handle_port_mode(SimulatedSwitch& gateway, EndpointId id, PortMode mode, const View& view);
+  // `status` is on its way to the controllers, which announce each takeover that it shows.
+  void handle_status(const SimulatedSwitch& gateway, const proto::AttachmentStatus& status);
+  // The stream client closes its connection to `gateway`, and opens another.
+  void reset_connection(SimulatedSwitch& gateway, EndpointId id);
+
+  bool is_movable(EndpointId id) const { return ports_.contains(id); }
   // Whether any gateway has been active.
   bool has_started(EndpointId id) const {
-    return ports_.contains(id) && ports_.at(id).gateway != nullptr;
+    return is_movable(id) && ports_.at(id).gateway != nullptr;
   }
-  // A stream client ignores every gateway but its current one.
+  // A stream client ignores every connection but its current one.
   bool is_egress_ignored(const SimulatedSwitch& gateway, EndpointId id) const;
 
  private:
+  using GatewayMask = std::bitset<kGatewayCount>;
+
   struct Port {
+    // Of the start record that the stream client follows.
     View view;
-    // The gateways that have crashed since `view` arrived, or were down then.
-    std::bitset<kGatewayCount> disconnected_gateways;
-    Time takeover_time = Time::min();
+    // The client's connections that were open when `view` arrived.
+    GatewayMask older_connections;
     // Null until one is active.
     SimulatedSwitch* gateway = nullptr;
+    // `gateway` has crashed or been replaced, and the tenant does not know.
+    bool is_gateway_lost = false;
+    // The latest of each gateway, and the view of the latest that showed an active one.
+    std::array<proto::AttachmentStatus, kGatewayCount> statuses;
+    View reported_view;
+    // Earlier impairments explain no further takeover.
+    Time min_impairment_time = Time::min();
   };
 
-  void handle_move_change(const proto::MoveView& before, const proto::MoveView& after) override;
   void handle_crash(const SimulatedSwitch& crashing) override;
   void handle_tick() override;
 
-  // Returns null while the API has not shown the attachment.
-  std::pair<Slice*, size_t> find_side(EndpointId id) const;
+  void publish_gateway(EndpointId id);
   void set_gateway(EndpointId id, SimulatedSwitch& gateway);
-  void handle_takeover(EndpointId id, Port& port);
+  void handle_start_record(SimulatedSwitch& gateway, EndpointId id, const View& view);
+  void report_gateway_loss(EndpointId id, size_t gateway_index);
+  void report_takeover(EndpointId id, const SimulatedSwitch& successor, bool resets_link);
   bool is_impaired(const SimulatedSwitch& gateway) const;
-  void report_failed_moves();
 
   Cluster& cluster_;
   std::map<EndpointId, Port> ports_;
-  // The slices of the unfinished attachment moves, by move ID. Both gateways take part in each.
-  std::map<uint64_t, const Slice*> moving_slices_;
-  std::array<Time, kGatewayCount> last_healthy_times_{};
-  Time last_impairment_time_ = Time::min();
+  std::array<Time, kGatewayCount> last_impairment_times_{Time::min(), Time::min()};
 };
 
 }  // namespace zinnia::simulation

@@ -7,6 +7,7 @@
 namespace zinnia::simulation {
 
 class SimulatedSwitch;
+struct PacketTag;
 struct Slice;
 
 // The events of the clients' record and of the injected faults. An observer must not call into a
@@ -16,8 +17,14 @@ class Observer {
   virtual ~Observer() = default;
 
   virtual void handle_crash(const SimulatedSwitch& /*crashing*/) {}
-  // A standby has taken over, or a gateway has failed or overflowed during an attachment's move.
-  virtual void handle_gateway_failure(const Slice& /*slice*/) {}
+  // A gateway of a movable attachment has crashed, or another has taken over from it.
+  virtual void handle_gateway_loss(EndpointId /*attachment_id*/, size_t /*gateway_index*/) {}
+  // A takeover has restarted the attachment's link.
+  virtual void handle_link_reset(EndpointId /*attachment_id*/) {}
+  // The target of a move reports that it needs nothing more from the source.
+  virtual void handle_ingress_transfer(EndpointId /*attachment_id*/, size_t /*gateway_index*/) {}
+  // A gateway has sent the start of a packet to a vswitch.
+  virtual void handle_gateway_transmission(const PacketTag& /*tag*/) {}
   virtual void handle_egress(EndpointId /*attachment_id*/, Bytes /*frame*/) {}
   // Slice::view and the moves have just been read from `api`.
   virtual void handle_views(const Reconciler& /*api*/) {}

@@ -93,7 +93,11 @@ struct Profile {
   Duration max_fault_duration = 1s;
   // Of a fault against a participant, after each step of a move or a failover.
   double targeted_fault_probability = 0;
+  // Of the reset of each stream connection to a movable attachment, at each tick.
+  double connection_reset_probability = 0;
 
+  // Either all attachments have standbys or none has.
+  bool has_standbys() const { return !slice_specs[0].attachments(0).gateways().empty(); }
   std::string format_summary() const;
 };
 

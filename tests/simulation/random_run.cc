@@ -84,6 +84,7 @@ RunResult run_with_faults(const RunOptions& options, uint64_t move_count, bool h
                    random.draw_option({Mobility::kStream, Mobility::kFloating}));
     }
   }
+  profile.connection_reset_probability = random.draw_option({0.0, 0.0, 0.005, 0.1});
   RandomRun run(options, std::move(profile), 30ms);
   Environment& environment = run.environment;
   while (!environment.is_stopped() && environment.counters["moves"] < move_count &&

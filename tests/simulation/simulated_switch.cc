@@ -2,6 +2,7 @@
 
 #include "node/hosted_vswitch.h"
 #include "simulation/cluster.h"
+#include "simulation/tenant_frame.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::simulation {
@@ -84,6 +85,17 @@ void SimulatedSwitch::send_datagrams(Address destination, Bytes datagrams, size_
   }
 }
 
+// Only observes which packets leave a gateway.
+bool SimulatedSwitch::defer_datagrams(const PlaintextDatagrams& datagrams) {
+  if (is_gateway() && environment_.profile.has_standbys() &&
+      datagrams.destination.get_port() > kGatewayCount) {
+    for (const PacketTag& tag : find_tags(datagrams.bytes)) {
+      cluster_.notify_observers(&Observer::handle_gateway_transmission, tag);
+    }
+  }
+  return false;
+}
+
 void SimulatedSwitch::receive_datagram(ByteVector datagram) {
   if (get_queue_length() < kMaxQueuedDatagrams) {
     post_action([this, datagram = std::move(datagram)]() mutable {
@@ -112,8 +124,9 @@ void SimulatedSwitch::set_port_mode(EndpointId id, PortMode mode, const View& vi
 
 PortState SimulatedSwitch::get_port_state(EndpointId id) const {
   const Port& port = open_attachments_.at(id);
-  return {!port.is_floating, environment_.get_time() >= port.settling_time &&
-                                 (port.is_floating || !is_egress_blocked())};
+  return {
+      port.is_floating ? 0 : port.client_serial,
+      environment_.get_time() >= port.settling_time && (port.is_floating || !is_egress_blocked())};
 }
 
 PortMode SimulatedSwitch::get_port_mode(EndpointId id) const {
@@ -128,6 +141,16 @@ bool SimulatedSwitch::can_accept_ingress(EndpointId id) const {
          (mode == PortMode::kActive || mode == PortMode::kYielding ||
           (mode == PortMode::kDraining && !get_port_state(id).is_settled) ||
           (is_floating(id) && cluster_.ports.has_started(id)));
+}
+
+void SimulatedSwitch::replace_client(EndpointId id) {
+  if (const auto port = open_attachments_.find(id);
+      port != open_attachments_.end() && !port->second.is_floating) {
+    environment_.write_trace("the client of port {} connects to {} again", id, name);
+    ++port->second.client_serial;
+    port->second.mode = PortMode::kStandby;
+    post_action([this, id] { node_->resume_egress(id); });
+  }
 }
 
 void SimulatedSwitch::send_ingress(EndpointId id, Bytes records) {
@@ -168,6 +191,9 @@ void SimulatedSwitch::unblock_egress() {
 
 void SimulatedSwitch::send_report(proto::SwitchMessage message) {
   cluster_.steps.read_report(*this, message);
+  for (const proto::AttachmentStatus& status : message.attachments()) {
+    cluster_.ports.handle_status(*this, status);
+  }
   const auto shared = std::make_shared<const proto::SwitchMessage>(std::move(message));
   for (size_t controller_index = 0; controller_index < kControllerCount; ++controller_index) {
     send_message(controller_index, shared);

@@ -29,6 +29,8 @@ class SimulatedSwitch : public Process, private Host {
   bool can_accept_ingress(EndpointId id) const;
   bool is_floating(EndpointId id) const { return open_attachments_.at(id).is_floating; }
   PortMode get_port_mode(EndpointId id) const;
+  // Does nothing unless `id` is an open stream attachment.
+  void replace_client(EndpointId id);
   void send_ingress(EndpointId id, Bytes records);
   // Blocks nest.
   void block_egress() { ++egress_block_count_; }
@@ -55,6 +57,7 @@ class SimulatedSwitch : public Process, private Host {
     PortMode mode = PortMode::kActive;
     // When the mode takes effect.
     Time settling_time = Time::min();
+    uint64_t client_serial = 1;
   };
 
   void handle_start() override;
@@ -62,6 +65,7 @@ class SimulatedSwitch : public Process, private Host {
   Time poll_core() override;
 
   void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
+  bool defer_datagrams(const PlaintextDatagrams& datagrams) override;
   absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) override;
   void close_attachment(EndpointId id) override { open_attachments_.erase(id); }
   void set_port_mode(EndpointId id, PortMode mode, const View& view) override;

@@ -70,7 +70,8 @@ void Tenant::probe_flows() {
 void Tenant::send_packet(size_t side, uint32_t flow_index, uint32_t size) {
   Sender& sender = senders_[side];
   const Flow& flow = flows_[flow_index];
-  Packet packet{flow_index, size, environment_.get_time(), sender.accepted_byte_count};
+  Packet packet{flow_index, size, environment_.get_time(), sender.accepted_byte_count,
+                slice_.gateways[side]->index};
   packet.is_overflow =
       !send_frame(side, side == 0 ? flow.tuple : flow.translated_tuple->get_reverse(),
                   sender.packets.size(), size);
@@ -90,12 +91,7 @@ bool Tenant::send_frame(size_t side, const FlowTuple& tuple, uint32_t sequence, 
   Sender& sender = senders_[side];
   if (std::exchange(sender.counting_gateway, &gateway) != &gateway) {
     sender.overflow_count = read_overflow_count();
-  } else if (sender.was_held && read_overflow_count() != sender.overflow_count) {
-    // A move is lossless only if the ingress queue has room for what its target has held.
-    sender.overflow_count = read_overflow_count();
-    cluster_.notify_observers(&Observer::handle_gateway_failure, slice_);
   }
-  sender.was_held = gateway.get_port_mode(slice_.get_attachment_id(side)) == PortMode::kAttracting;
   gateway.send_ingress(slice_.get_attachment_id(side), record);
 
   const uint64_t bits_per_s =

@@ -21,6 +21,7 @@ class Tenant : public Observer {
     Time sent_at;
     // The size of the side's earlier records that the gateway accepted.
     uint64_t offset;
+    size_t gateway_index;
     // The attachment's `queue_full` counter rose when this packet was sent.
     bool is_overflow = false;
   };
@@ -49,8 +50,6 @@ class Tenant : public Observer {
     // The last value of the attachment's `queue_full` counter at `counting_gateway`.
     uint64_t overflow_count = 0;
     const SimulatedSwitch* counting_gateway = nullptr;
-    // The last frame went to the target of a move.
-    bool was_held = false;
     // When the packets so far would have been sent at the contracted rate.
     Time conforming_time{};
   };

@@ -13,6 +13,11 @@ constexpr size_t kUdpOffset = 34;
 constexpr size_t kTagOffset = 42;
 constexpr size_t kFillOffset = kTagOffset + sizeof(PacketTag);
 
+Bytes get_headers() {
+  static const ByteVector headers = build_frame({.payload_size = 0});
+  return headers;
+}
+
 uint16_t compute_header_checksum(Bytes frame) {
   return compute_reference_checksum(frame.subspan(kIpOffset, kUdpOffset - kIpOffset));
 }
@@ -21,9 +26,8 @@ uint16_t compute_header_checksum(Bytes frame) {
 
 void append_frame_record(const FlowTuple& tuple, const PacketTag& tag, size_t size,
                          ByteVector& records) {
-  static const ByteVector header = build_frame({.payload_size = 0});
   append_object(records, __builtin_bswap32(size));
-  append_bytes(records, header);
+  append_bytes(records, get_headers());
   append_object(records, tag);
   records.resize(records.size() + size - kFillOffset, static_cast<uint8_t>(tag.sequence));
 
@@ -46,6 +50,18 @@ FlowTuple read_tuple(Bytes frame) {
 }
 
 PacketTag read_tag(Bytes frame) { return load<PacketTag>(&frame[kTagOffset]); }
+
+std::vector<PacketTag> find_tags(Bytes bytes) {
+  std::vector<PacketTag> tags;
+  while (const void* frame = memmem(bytes.data(), bytes.size(), get_headers().data(), kIpOffset)) {
+    bytes = bytes.subspan(static_cast<const uint8_t*>(frame) - bytes.data());
+    if (bytes.size() >= kFillOffset) {
+      tags.push_back(read_tag(bytes));
+    }
+    bytes = bytes.subspan(kIpOffset);
+  }
+  return tags;
+}
 
 bool is_frame_intact(Bytes frame) {
   return frame.size() >= kMinFrameSize && compute_header_checksum(frame) == 0 &&

@@ -38,6 +38,8 @@ void append_frame_record(const FlowTuple& tuple, const PacketTag& tag, size_t si
 // `frame` has at least kMinFrameSize bytes.
 FlowTuple read_tuple(Bytes frame);
 PacketTag read_tag(Bytes frame);
+// The tags of the frames whose headers are wholly inside `bytes`.
+std::vector<PacketTag> find_tags(Bytes bytes);
 // Checks the IPv4 header checksum and the payload.
 bool is_frame_intact(Bytes frame);
 

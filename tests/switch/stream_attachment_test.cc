@@ -106,6 +106,8 @@ TEST_F(StreamAttachmentTest, ResumesAfterPartialWrite) {
   EXPECT_EQ(attachment->write_egress(make_record(60, 1)), EgressResult::kDown);
   StreamClient client(address);
   dispatch_ready_events();
+  // A new client changes the port's state.
+  EXPECT_EQ(std::exchange(resume_count, 0), 1);
   const ByteVector expected = write_until_blocked(*attachment);
   EXPECT_EQ(resume_count, 0);
   ASSERT_TRUE(dispatch_until([&] { return client.read_input() == expected; }));
@@ -144,7 +146,8 @@ TEST_F(StreamAttachmentTest, NewClientStartsAtRecordBoundaryAndDropsAreCounted) 
   EXPECT_EQ(std::ranges::count(drops, proto::DROP_REASON_MALFORMED), 1);
   EXPECT_EQ(std::ranges::count(drops, proto::DROP_REASON_ATTACHMENT_DOWN),
             accepted_count - first.read_input().size() / 1004);
-  EXPECT_EQ(resume_count, 1);
+  // Once for each client, and once for the discarded output.
+  EXPECT_EQ(resume_count, 3);
   EXPECT_EQ(attachment->write_egress(make_record(80, 3)), EgressResult::kWritten);
   EXPECT_EQ(second.read_input(), make_record(80, 3));
 }

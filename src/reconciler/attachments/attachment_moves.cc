@@ -189,11 +189,19 @@ void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachme
   if (move == nullptr || step.has_writes()) {
     return;
   }
-  const auto finish_move = [&](MoveView::State state, const std::string& detail) {
+  const proto::AttachmentStatus& status = step.state.get_attachment_status(attachment);
+  const auto finish_move = [&](MoveView::State state, std::string detail) {
+    if (status.takeover_move_id() == request.id()) {
+      const std::string& gateway = update.spec().gateway();
+      const std::string& partner =
+          gateway == move->view().source() ? move->view().target() : move->view().source();
+      detail += fmt::format("{}gateway {} has taken over from {}", detail.empty() ? "" : ", and ",
+                            gateway, partner);
+      record_takeover(step, attachment, gateway, partner);
+    }
     set_final_state(step, request.id(), state, detail);
     step.edit_attachment(update.attachment_id()).mutable_update()->clear_move();
   };
-  const proto::AttachmentStatus& status = step.state.get_attachment_status(attachment);
   const proto::OperationRecord* operation = step.store.find_operation(move->view().operation_id());
   if (update.epoch() != request.source_epoch()) {
     finish_move(MoveView::STATE_ABORTED,

@@ -178,15 +178,10 @@ void record_active_gateway(Step& step, const proto::AttachmentRecord& attachment
     if (!is_later(status, update)) {
       continue;
     }
-    proto::AttachmentRecord& edited = step.edit_attachment(update.attachment_id());
     if (status.epoch() != update.epoch()) {
-      edited.set_takeover_count(attachment.takeover_count() + 1);
-      edited.set_replaced_gateway(update.spec().gateway());
-      step.events.push_back(fmt::format("attachment {}: gateway {} has taken over from {}",
-                                        get_full_name(attachment), member.switch_name(),
-                                        update.spec().gateway()));
+      record_takeover(step, attachment, member.switch_name(), update.spec().gateway());
     }
-    set_active_gateway(edited, member, status);
+    set_active_gateway(step.edit_attachment(update.attachment_id()), member, status);
     return;
   }
 }
@@ -270,6 +265,15 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
   }
   set_members(step, update, select_members(step.state, slice_spec, update));
   return absl::OkStatus();
+}
+
+void record_takeover(Step& step, const proto::AttachmentRecord& attachment,
+                     const std::string& successor, const std::string& replaced_gateway) {
+  proto::AttachmentRecord& edited = step.edit_attachment(attachment.update().attachment_id());
+  edited.set_takeover_count(attachment.takeover_count() + 1);
+  edited.set_replaced_gateway(replaced_gateway);
+  step.events.push_back(fmt::format("attachment {}: gateway {} has taken over from {}",
+                                    get_full_name(attachment), successor, replaced_gateway));
 }
 
 void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment) {

@@ -11,6 +11,10 @@ namespace zinnia::reconciler {
 // Checks attachment `index` of `slice` against the fleet, and writes its record if it has changed.
 absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index);
 
+// Counts the takeover, which raises GatewayTakeover.
+void record_takeover(Step& step, const proto::AttachmentRecord& attachment,
+                     const std::string& successor, const std::string& replaced_gateway);
+
 // Follows restarts, cordons, handoffs and takeovers.
 void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment);
 

@@ -26,6 +26,25 @@ std::string find_misplaced_replica(const Cluster& cluster, const proto::VSwitchV
   return "";
 }
 
+// The API, the gateways and the tenant must agree on the one active gateway.
+std::string find_misplaced_attachment(const Cluster& cluster, const Slice& slice,
+                                      const proto::SliceView& view) {
+  for (int side = 0; side < view.attachments_size(); ++side) {
+    const proto::AttachmentView& attachment = view.attachments(side);
+    for (const auto& host : cluster.switches) {
+      const bool is_named = host->name == attachment.gateway();
+      const PortMode mode = host->get_port_mode(attachment.id());
+      if (mode != (is_named ? PortMode::kActive : PortMode::kStandby) ||
+          is_named != (slice.gateways[side] == host.get())) {
+        return fmt::format("the tenant of {{{}}} uses {}, and the port of {} is in mode {}",
+                           attachment.ShortDebugString(), slice.gateways[side]->name, host->name,
+                           static_cast<int>(mode));
+      }
+    }
+  }
+  return "";
+}
+
 std::string find_unconverged_view(const Cluster& cluster, const Reconciler& api) {
   for (const auto& host : cluster.switches) {
     if (!is_registered(api, *host)) {
@@ -48,6 +67,9 @@ std::string find_unconverged_view(const Cluster& cluster, const Reconciler& api)
     }
     if (view.health() != proto::HEALTH_PROTECTED) {
       return fmt::format("{} is not protected: {}", slice.spec.name(), view.ShortDebugString());
+    }
+    if (std::string problem = find_misplaced_attachment(cluster, slice, view); !problem.empty()) {
+      return problem;
     }
     for (const proto::VSwitchView& vswitch : view.vswitches()) {
       if (std::string problem = find_misplaced_replica(cluster, vswitch); !problem.empty()) {

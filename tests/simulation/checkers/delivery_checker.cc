@@ -5,6 +5,8 @@ namespace {
 
 // Without a fault, a delivered packet leaves the ingress queue within this time.
 constexpr Duration kAcknowledgementTimeout = 500ms;
+// The last packets to leave a gateway are not seen if their headers span two datagrams.
+constexpr size_t kMaxUnseenPacketCount = 2;
 
 // The size that the manual states: 0.5 s at the contracted rate, and at least 4 MiB.
 uint64_t compute_ingress_queue_size(const proto::SliceSpec& spec) {
@@ -71,7 +73,8 @@ void DeliveryChecker::account_for_gap(const PacketTag& tag) {
     if (packet.is_overflow) {
       continue;
     }
-    if (sequence < direction.window_end || direction.awaits_link_restart || had_double_fault_) {
+    if (sequence < direction.window_end || direction.awaits_link_restart || had_double_fault_ ||
+        direction.exempt_sequences.contains(sequence)) {
       ++environment_.counters["packets.lost_in_fault_window"];
       continue;
     }
@@ -92,16 +95,57 @@ void DeliveryChecker::extend_window(size_t side, bool awaits_link_restart) {
 void DeliveryChecker::handle_crash(const SimulatedSwitch& crashing) {
   had_double_fault_ |= protection_.has_double_fault();
   for (size_t side = 0; side < 2; ++side) {
-    if (slice_.gateways[side] == &crashing) {
+    if (slice_.gateways[side] == &crashing && !environment_.profile.has_standbys()) {
       extend_window(side, false);
       extend_window(1 - side, true);
     }
   }
 }
 
-void DeliveryChecker::handle_gateway_failure(const Slice& slice) {
-  for (size_t side = 0; side < 2 && &slice == &slice_; ++side) {
-    extend_window(side, true);
+void DeliveryChecker::handle_gateway_loss(EndpointId attachment_id, size_t gateway_index) {
+  const std::optional<size_t> side = slice_.find_side(attachment_id);
+  if (!side.has_value()) {
+    return;
+  }
+  Direction& direction = directions_[*side];
+  const std::vector<Tenant::Packet>& packets = tenant_.get_packets(*side);
+  for (size_t sequence = direction.is_delivered.size(); sequence < packets.size(); ++sequence) {
+    if (gateway_index == (sequence < direction.transferred_count
+                              ? direction.target_gateway_index
+                              : packets[sequence].gateway_index)) {
+      direction.exempt_sequences.insert(sequence);
+    }
+  }
+}
+
+void DeliveryChecker::handle_link_reset(EndpointId attachment_id) {
+  const std::optional<size_t> side = slice_.find_side(attachment_id);
+  if (!side.has_value()) {
+    return;
+  }
+  Direction& direction = directions_[1 - *side];
+  const std::vector<Tenant::Packet>& packets = tenant_.get_packets(1 - *side);
+  size_t unseen_count = 0;
+  for (size_t sequence = direction.is_delivered.size();
+       sequence < packets.size() && unseen_count < kMaxUnseenPacketCount; ++sequence) {
+    direction.exempt_sequences.insert(sequence);
+    unseen_count +=
+        sequence >= direction.transmitted_count && !packets[sequence].is_overflow ? 1 : 0;
+  }
+}
+
+void DeliveryChecker::handle_ingress_transfer(EndpointId attachment_id, size_t gateway_index) {
+  if (const std::optional<size_t> side = slice_.find_side(attachment_id)) {
+    directions_[*side].transferred_count = tenant_.get_packets(*side).size();
+    directions_[*side].target_gateway_index = gateway_index;
+  }
+}
+
+void DeliveryChecker::handle_gateway_transmission(const PacketTag& tag) {
+  if (tag.slice_index == slice_.index && tag.side < 2 &&
+      tag.sequence < tenant_.get_packets(tag.side).size()) {
+    size_t& count = directions_[tag.side].transmitted_count;
+    count = std::max<size_t>(count, tag.sequence + 1);
   }
 }
 

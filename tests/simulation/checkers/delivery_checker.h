@@ -5,9 +5,11 @@
 
 namespace zinnia::simulation {
 
-// The packets of one slice arrive once and in order. A packet may be lost only in a fault window,
-// which a gateway's crash or a double fault opens, or as a counted overflow of a full ingress
-// queue.
+// The packets of one slice arrive once and in order. A packet may be lost only as a counted
+// overflow of a full ingress queue, or in a fault window. A double fault or the crash of a fixed
+// gateway opens one for all packets. The loss of a movable attachment's gateway opens one only for
+// those that it holds or the tenant sends to it, and for those on their way to it that have left
+// their own gateway.
 class DeliveryChecker : public Observer {
  public:
   DeliveryChecker(Cluster& cluster, const Tenant& tenant, const ProtectionTracker& protection);
@@ -22,6 +24,10 @@ class DeliveryChecker : public Observer {
   bool is_established(size_t side) const {
     return directions_[side].is_delivered.size() > directions_[side].window_end;
   }
+  // Whether the last packet from `side` need not arrive.
+  bool is_last_packet_exempt(size_t side) const {
+    return directions_[side].exempt_sequences.contains(tenant_.get_packets(side).size() - 1);
+  }
   Duration get_worst_delay() const { return worst_delay_; }
 
  private:
@@ -34,6 +40,13 @@ class DeliveryChecker : public Observer {
     // The window lasts until a packet from `window_end` on arrives, because the link restarts only
     // when both of its ends have heard from a controller.
     bool awaits_link_restart = false;
+    // The packets that the loss of a movable attachment's gateway may have cost.
+    std::set<size_t> exempt_sequences;
+    // Lower sequence numbers have been seen leaving their gateway.
+    size_t transmitted_count = 0;
+    // The last move has passed the lower sequence numbers to this gateway.
+    size_t transferred_count = 0;
+    size_t target_gateway_index = 0;
     // Packet::offset of the last delivered packet at recent ticks without a fault.
     std::deque<uint64_t> recent_offsets;
     // The gateway has had time to free its queue up to this Packet::offset.
@@ -43,7 +56,10 @@ class DeliveryChecker : public Observer {
 
   void handle_egress(EndpointId attachment_id, Bytes frame) override;
   void handle_crash(const SimulatedSwitch& crashing) override;
-  void handle_gateway_failure(const Slice& slice) override;
+  void handle_gateway_loss(EndpointId attachment_id, size_t gateway_index) override;
+  void handle_link_reset(EndpointId attachment_id) override;
+  void handle_ingress_transfer(EndpointId attachment_id, size_t gateway_index) override;
+  void handle_gateway_transmission(const PacketTag& tag) override;
   void handle_tick() override;
 
   void extend_window(size_t side, bool awaits_link_restart);

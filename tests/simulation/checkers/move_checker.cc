@@ -18,8 +18,7 @@ void MoveChecker::handle_move_change(const MoveView& before, const MoveView& aft
   }
   count_move(after);
   if (after.is_attachment()) {
-    environment.counters["moves.committed_by_gateways"] +=
-        after.state() == MoveView::STATE_COMMITTED ? 1 : 0;
+    check_attachment_move(after);
     return;
   }
   const proto::VSwitchView& vswitch =
@@ -32,6 +31,23 @@ void MoveChecker::handle_move_change(const MoveView& before, const MoveView& aft
       !restarted_vswitches_.contains({after.slice(), after.vswitch()})) {
     environment.report_violation("P5.move_outcome", "move {} to {} committed with {}", after.id(),
                                  after.target(), vswitch.ShortDebugString());
+  }
+}
+
+void MoveChecker::check_attachment_move(const MoveView& move) {
+  const bool is_committed = move.state() == MoveView::STATE_COMMITTED;
+  cluster_.environment.counters["moves.committed_by_gateways"] += is_committed ? 1 : 0;
+  const proto::AttachmentView& attachment =
+      *std::ranges::find(cluster_.get_slice(move.slice()).view.attachments(), move.vswitch(),
+                         &proto::AttachmentView::name);
+  const std::string& expected = is_committed ? move.target() : move.source();
+  const bool is_ended_by_takeover =
+      !is_committed &&
+      move.detail().starts_with("gateway " + attachment.gateway() + " has taken over");
+  if (cluster_.views.is_consecutive() && attachment.gateway() != expected &&
+      !is_ended_by_takeover) {
+    cluster_.environment.report_violation("P5.move_outcome", "move {{{}}} ended with {{{}}}",
+                                          move.ShortDebugString(), attachment.ShortDebugString());
   }
 }
 

@@ -6,7 +6,8 @@
 
 namespace zinnia::simulation {
 
-// P5, from the API's views. A move ends once, and its target is a member if it commits. Epochs
+// P5, from the API's views. A move ends once, and its target is a member if it commits. An
+// attachment ends at the target, or else at the source unless a takeover ends the move. Epochs
 // never go back, members are on distinct machines, and only an apply request changes a slice.
 class MoveChecker : public Observer {
  public:
@@ -17,6 +18,7 @@ class MoveChecker : public Observer {
   void handle_state_loss(const Slice& slice, int vswitch_index) override;
   void handle_views(const Reconciler& api) override;
 
+  void check_attachment_move(const proto::MoveView& move);
   void count_move(const proto::MoveView& move);
   void check_members(const proto::VSwitchView& vswitch);
   void check_spec(Slice& slice, const proto::SliceSpec& spec);

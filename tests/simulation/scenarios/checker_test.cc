@@ -59,6 +59,35 @@ TEST(Checkers, EndAGatewaysFaultWindowAtTheNextDelivery) {
   EXPECT_THAT(scenario.environment.get_violations(), Contains(Key("P2.packet_loss")));
 }
 
+TEST(Checkers, ExcuseNoLossFromTheBacklogOfASurvivingGateway) {
+  Scenario scenario({.chain = {.mobility = Mobility::kStream}});
+  for (const size_t side : {0, 1}) {
+    scenario.start_fault(create_blocked_egress(scenario.get_gateway(side)), 1s);
+  }
+  scenario.start_traffic(200us, 1400);
+  scenario.run_for(400ms);
+  scenario.stop_traffic();
+  scenario.crash_processes({&scenario.get_gateway(1)});
+  scenario.run_for(400ms);
+  EXPECT_EQ(scenario.get_counter("gateway_takeovers"), 1);
+  forge_delivery(scenario, scenario.tenants[0].tenant.get_packets(0).size() - 1);
+  EXPECT_THAT(scenario.environment.get_violations(), Contains(Key("P2.packet_loss")));
+}
+
+TEST(Checkers, ReportAnAttachmentMoveThatCommitsAtItsSource) {
+  Scenario scenario({.chain = {.mobility = Mobility::kStream}});
+  scenario.request_move({3});
+  ASSERT_TRUE(scenario.run_until([&] { return scenario.cluster.views.is_consecutive(); }, 1s));
+  proto::MoveView move;
+  move.set_slice("slice0");
+  move.set_vswitch("lan");
+  move.set_is_attachment(true);
+  move.set_target("gw1");
+  move.set_state(proto::MoveView::STATE_COMMITTED);
+  scenario.cluster.notify_observers(&Observer::handle_move_change, proto::MoveView(), move);
+  EXPECT_THAT(scenario.environment.get_violations(), Contains(Key("P5.move_outcome")));
+}
+
 TEST(Checkers, CountASecondLossOnlyBeforeProtectionReturns) {
   for (const bool has_controllers : {false, true}) {
     Scenario scenario;

@@ -56,6 +56,17 @@ class GatewayScenario : public Scenario {
     return api.get_operation(id).value();
   }
 
+  // Moves `lan` with 3 MB of ingress to gw1, and returns the operation's ID just after the handoff.
+  uint64_t hand_off_backlog() {
+    start_traffic(200us, kMaxFrameSize);
+    run_for(450ms);
+    start_traffic(10ms);
+    const uint64_t id = move_lan("gw1");
+    EXPECT_TRUE(run_until(
+        [&] { return get_switch(0).get_port_mode(get_lan().id()) == PortMode::kStandby; }, 1s));
+    return id;
+  }
+
   void run_slowly_for(Duration duration) {
     start_traffic(10ms);
     run_for(duration);
@@ -67,6 +78,15 @@ class GatewayScenario : public Scenario {
     return options;
   }
 };
+
+// Both attachments start on gw0, and 1 MB/s connects the two vswitches.
+ScenarioOptions create_backlog_options() {
+  ScenarioOptions options = create_narrow_link_options();
+  options.chain.gateway_indexes = {0, 0};
+  options.gateway_sites = {0, 0};
+  options.profile.wan_bytes_per_s = 1'000'000;
+  return options;
+}
 
 constexpr auto kSucceeded = proto::OperationView::STATE_SUCCEEDED;
 
@@ -191,6 +211,96 @@ TEST_P(Gateway, MoveSurvivesACutBetweenTheGateways) {
     EXPECT_EQ(scenario.get_lan().gateway(), "gw1");
     scenario.expect_no_loss(150ms);
   });
+}
+
+// No message passes between the gateways, and no vswitch can decide a takeover.
+TEST_P(Gateway, MoveWaitsForACutBetweenTheGatewaysWithoutARelay) {
+  sweep_move([](GatewayScenario& scenario) {
+    scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_switch(1)}, 4s);
+    for (Process* host : scenario.list_hosts({0, 1, 2})) {
+      scenario.start_fault(create_pause(*host), 3s);
+    }
+    scenario.run_slowly_for(5s);
+    scenario.expect_no_loss(4500ms);
+    EXPECT_EQ(scenario.get_lan().takeover_count(), 0);
+  });
+}
+
+TEST_P(Gateway, MoveWaitsForAPauseOfBothGateways) {
+  sweep_move([](GatewayScenario& scenario) {
+    scenario.start_fault(create_pause(scenario.get_switch(0)), 3s);
+    scenario.start_fault(create_pause(scenario.get_switch(1)), 2980ms);
+    scenario.run_slowly_for(4s);
+    scenario.expect_no_loss(3500ms);
+    EXPECT_EQ(scenario.get_lan().takeover_count(), 0);
+  });
+}
+
+TEST_P(Gateway, SourceSendsItsBacklogThatTheTargetCannotFetch) {
+  GatewayScenario scenario(GetParam(), create_backlog_options());
+  scenario.hand_off_backlog();
+  scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_switch(1)}, 7s);
+  scenario.run_slowly_for(6s);
+  EXPECT_EQ(scenario.get_counter("moves.committed_by_gateways"), 1);
+  scenario.expect_no_loss(6s);
+  EXPECT_GT(scenario.tenants[0].delivery.get_worst_delay(), 2s);
+}
+
+TEST_P(Gateway, TakeoverFromTheTargetKeepsTheBacklogOfTheSource) {
+  GatewayScenario scenario(GetParam(), create_backlog_options());
+  scenario.hand_off_backlog();
+  scenario.crash_processes({&scenario.get_switch(1)}, 5s);
+  scenario.run_slowly_for(4s);
+  EXPECT_EQ(scenario.get_gateway(0).name, "gw0");
+  scenario.expect_no_violation();
+}
+
+TEST_P(Gateway, TargetTakesOverFromASourceThatIsLostWithItsBacklog) {
+  GatewayScenario scenario(GetParam(), create_backlog_options());
+  const uint64_t id = scenario.hand_off_backlog();
+  scenario.crash_processes({&scenario.get_switch(0)}, 5s);
+  EXPECT_THAT(scenario.wait_for_operation(id).moves(0).detail(),
+              HasSubstr("gw1 has taken over from gw0"));
+  EXPECT_FALSE(scenario.get_switch(0).is_alive());
+  EXPECT_EQ(scenario.get_lan().takeover_count(), 1);
+  scenario.expect_no_violation();
+}
+
+TEST_P(Gateway, TakeoverKeepsTheBacklogOfTheOtherAttachment) {
+  GatewayScenario scenario(GetParam());
+  scenario.start_fault(create_blocked_egress(scenario.get_switch(1)), 600ms);
+  scenario.start_traffic(200us, 1400);
+  scenario.run_for(400ms);
+  scenario.crash_processes({&scenario.get_switch(1)}, 2s);
+  scenario.run_slowly_for(1s);
+  scenario.expect_no_violation();
+  EXPECT_LT(scenario.count_lost_packets(), 500);
+}
+
+TEST_P(Gateway, VSwitchTakesNoInputForASuspectedGateway) {
+  GatewayScenario scenario(GetParam());
+  scenario.crash_processes({&scenario.get_switch(1)}, 1s);
+  scenario.run_for(200ms);
+  scenario.expect_no_violation();
+  EXPECT_LT(scenario.count_lost_packets(), 20ms / 200us);
+}
+
+// gw0 holds egress from before the takeover, and is the first to accept the client again.
+TEST(GatewayTakeover, DeposedGatewayDoesNotServeANewConnection) {
+  GatewayScenario scenario(Mobility::kStream);
+  SimulatedSwitch& deposed = scenario.get_switch(0);
+  scenario.start_fault(create_blocked_egress(deposed), 300ms);
+  scenario.run_for(20ms);
+  scenario.cut_paths({&deposed}, scenario.cluster.list_other_processes(deposed), 1s);
+  scenario.run_for(200ms);
+  for (const size_t index : {1, 0}) {
+    scenario.cluster.ports.reset_connection(scenario.get_switch(index), scenario.get_lan().id());
+    scenario.run_for(5ms);
+    scenario.start_fault(create_pause(scenario.get_switch(1)), 200ms);
+  }
+  scenario.run_for(300ms);
+  EXPECT_EQ(scenario.get_gateway(0).name, "gw1");
+  scenario.expect_no_violation();
 }
 
 TEST_P(Gateway, TrafficResumesAfterACrashOfEitherGatewayInAMove) {

@@ -1,0 +1,211 @@
+// The part of AttachmentRole in a planned move, at its source and at its target.
+#include "attachment/records.h"
+#include "node/attachment.h"
+#include "node/attachment_role.h"
+
+namespace zinnia {
+
+using proto::GatewayMessage;
+
+void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
+  const GatewayMessage::Query& query = message.query();
+  const uint64_t move_id = query.move_id();
+  const Location location = slice_.forwarding.get_location(id_);
+  const GatewayRoute route =
+      get_reply_route(message, move_id != 0 ? id_ : attachment_.end_.peer_id);
+  slice_.local.monitor.request_proof(move_id != 0 ? get_primary() : location.address, now);
+  if (query.should_attract() && query.token() == token_ &&
+      get_attachment_view(message) == location.view) {
+    if (!attraction_.has_value() || attraction_->version < query.version()) {
+      end_attraction(now);
+      attraction_ = {move_id, query.version(), location.view};
+    }
+    if (attraction_->move_id == move_id) {
+      attraction_->source_route = route;
+      attraction_->lease_end =
+          std::max(attraction_->lease_end, std::min(Time{query.state_sent_at_ns()}, now) +
+                                               kAttractionLeaseTime +
+                                               2 * slice_.estimate_rtt(location.address));
+    }
+  }
+  send_state(route, move_id, now);
+}
+
+void AttachmentRole::end_attraction(Time now) {
+  const std::optional<Attraction> attraction = std::exchange(attraction_, std::nullopt);
+  for (Bytes records = attraction.has_value() ? attraction->held_records : Bytes();
+       !records.empty();) {
+    const Bytes frame = take_record(records);
+    if (attachment_.link_ == nullptr) {
+      attachment_.counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
+    } else if (attachment_.filter_ingress(frame, now)) {
+      // hold_frame() has admitted it, whatever the backlog of the source.
+      attachment_.link_->get_sender().queue_packet(frame);
+    }
+  }
+}
+
+void AttachmentRole::hold_frame(Bytes frame) {
+  if (!attraction_.has_value()) {
+    attachment_.counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
+  } else if (attraction_->held_records.size() > get_retention_limit(attachment_.limits_)) {
+    attachment_.counters_.drops.count_drop(proto::DROP_REASON_QUEUE_FULL);
+  } else {
+    attraction_->is_ingress_notice_due |= attraction_->held_records.empty();
+    append_record(attraction_->held_records, frame);
+  }
+}
+
+void AttachmentRole::run_attraction(Time now) {
+  if (!attraction_.has_value()) {
+    return;
+  }
+  if (slice_.forwarding.get_location(id_).view != attraction_->source_view ||
+      (attachment_.version_ >= attraction_->version && move_id_ != attraction_->move_id)) {
+    end_attraction(now);
+  } else if (std::exchange(attraction_->is_ingress_notice_due, false)) {
+    send_state(attraction_->source_route, attraction_->move_id, now);
+  }
+}
+
+Address AttachmentRole::get_partner() const {
+  if (unconfirmed_handoff_.has_value()) {
+    return successor_;
+  }
+  if (is_fetching()) {
+    return predecessor_;
+  }
+  return move_.has_value() && move_->is_attracting()
+             ? Address{move_->get_request().target().address()}
+             : Address{};
+}
+
+void AttachmentRole::handle_state(const GatewayMessage& message) {
+  if (Address{message.origin()} == get_partner()) {
+    partner_monitor_.handle_answer();
+  }
+  if (move_.has_value() && message.state().move_id() == move_->get_request().id()) {
+    move_->handle_state(message);
+  } else if (unconfirmed_handoff_.has_value() &&
+             message.state().move_id() == unconfirmed_handoff_->handoff().move_id() &&
+             message.state().token() != unconfirmed_handoff_->handoff().token()) {
+    replace_partner();
+  }
+}
+
+void AttachmentRole::replace_partner() {
+  if (unconfirmed_handoff_.has_value()) {
+    // The target may have delivered packets, so only a reset of the link is safe.
+    unconfirmed_handoff_.reset();
+    retry_ = {};
+  } else if (is_fetching()) {
+    takeover_move_id_ = fetched_move_id_;
+    finish_fetch();
+  } else if (move_.has_value() && move_->is_attracting()) {
+    move_->replace_target("is unreachable");
+  }
+}
+
+Time AttachmentRole::run_move(Time now) {
+  if (!move_.has_value() || is_fetching()) {
+    return kNever;
+  }
+  std::optional<RoutedInterface>& interface = attachment_.interface_;
+  const AttachmentMove::Stage stage = move_->get_stage();
+  const Time deadline =
+      move_->run({.port = attachment_.get_port_state(),
+                  .has_unwritten_frames = interface.has_value() && !interface->get_output().empty(),
+                  .last_ingress_time = attachment_.last_ingress_time_,
+                  .primary = get_primary()},
+                 now);
+  attachment_.is_report_due_ |= move_->get_stage() != stage;
+  if (const uint64_t move_id = move_->get_request().id(); move_->has_replaced_target()) {
+    attachment_.is_report_due_ |= std::exchange(takeover_move_id_, move_id) != move_id;
+  }
+  if (move_->get_stage() == AttachmentMove::Stage::kReady) {
+    start_handoff();
+  }
+  return deadline;
+}
+
+void AttachmentRole::start_handoff() {
+  GatewayMessage message;
+  GatewayMessage::Handoff& handoff = *message.mutable_handoff();
+  if (attachment_.interface_.has_value()) {
+    handoff.set_neighbors(attachment_.interface_->get_neighbors().encode_recent_entries());
+  }
+  handoff.set_token(move_->get_target_token());
+  handoff.set_move_id(move_->get_request().id());
+  successor_ = Address{move_->get_request().target().address()};
+  former_link_ = step_down();
+  // Releases the tenant's last frames.
+  former_link_->stage_cursors(0);
+  former_link_->commit(0);
+  const LinkEnd& end = former_link_->get_end();
+  handoff.set_version(attachment_.port_version_);
+  handoff.mutable_port()->set_link_id(end.link_id);
+  handoff.mutable_port()->set_peer_id(end.peer_id);
+  *handoff.mutable_link() =
+      build_link_status(slice_.forwarding, end, former_link_->get_admission());
+  handoff.set_fence_version(former_link_->get_admission().fence.version);
+  handoff.set_egress_cursor(former_link_->get_receiver().get_cursor());
+  handoff.set_ingress_begin(former_link_->get_sender().get_queue().get_begin());
+  handoff.set_ingress_end(former_link_->get_sender().get_cursor());
+  unconfirmed_handoff_ = std::move(message);
+  handoff_count_ = 0;
+}
+
+void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
+  const GatewayMessage::Handoff& handoff = message.handoff();
+  const View view{message.location().epoch(), Term{message.location().term()} + 1};
+  if (handoff.token() != token_ || !attachment_.may_start_view(view) ||
+      std::max(handoff.egress_cursor(), handoff.ingress_end()) > kMaxStreamOffset ||
+      handoff.ingress_begin() > handoff.ingress_end() ||
+      handoff.ingress_end() - handoff.ingress_begin() > kMaxRetainedBytes) {
+    return;
+  }
+  const proto::LinkStatus& link = handoff.link();
+  const LinkEnd end{handoff.port().link_id(),        id_,
+                    handoff.port().peer_id(),        link.peer_generation(),
+                    message.location().generation(), view};
+  const auto ingress =
+      std::make_shared<SparseQueue>(slice_.local.allocator, handoff.ingress_begin());
+  ingress->extend(handoff.ingress_end());
+  attachment_.set_port(handoff.port(), handoff.version());
+  attachment_.link_ =
+      std::make_unique<LinkPort>(slice_, attachment_.counters_, end,
+                                 PeerAdmission{{handoff.fence_version(), link.fence_epoch()},
+                                               {link.accepted_epoch(), link.accepted_term()}},
+                                 handoff.egress_cursor(), ingress);
+  attachment_.start_view(view, end.generation);
+
+  fetcher_ = std::make_unique<RangeClient>(transfers_, ingress, LogPrefix{}, attachment_.task_);
+  fetched_stream_ = end.get_output_id();
+  predecessor_ = Address{message.origin()};
+  fetched_move_id_ = handoff.move_id();
+  if (attachment_.interface_.has_value()) {
+    attachment_.interface_->get_neighbors().learn_entries(view_string(handoff.neighbors()), now);
+  }
+  end_attraction(now);
+}
+
+void AttachmentRole::finish_fetch() {
+  attachment_.link_->get_sender().set_hole_state(HoleState::kAbandoned);
+  fetcher_.reset();
+  attachment_.is_report_due_ = true;
+}
+
+// The source also sends its ingress to the vswitch, so the holes are freed even without a path to
+// it. It has nothing more only after a crash.
+Time AttachmentRole::run_fetcher(Time now) {
+  if (!is_fetching()) {
+    return kNever;
+  }
+  const Time deadline = fetcher_->run(fetched_stream_, predecessor_, now);
+  if (fetcher_->is_exhausted() || attachment_.link_->get_sender().get_queue().get_holes().empty()) {
+    finish_fetch();
+  }
+  return deadline;
+}
+
+}  // namespace zinnia
