@@ -96,6 +96,12 @@ void Pipeline::recreate_functions(DropCounters& drops) {
   install_config(config_);
 }
 
+std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,
+                                                           std::span<const MutableBytes> frames,
+                                                           Time clock) {
+  return chain_->process_frames(port, frames, clock);
+}
+
 std::optional<uint32_t> Pipeline::run_functions(uint32_t port, std::span<const MutableBytes> frames,
                                                 Time clock) {
   return chain_->run_functions(port, frames, clock);

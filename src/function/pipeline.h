@@ -56,10 +56,7 @@ class Pipeline {
   // Processes at most kMaxBatchSize frames that arrived on `port`, and may edit them in place. The
   // result is in order, and valid until the next call while `frames` are.
   std::span<const Output> process_frames(uint32_t port, std::span<const MutableBytes> frames,
-                                         Time clock) {
-    run_functions(port, frames, clock);
-    return collect_outputs();
-  }
+                                         Time clock);
 
   // The first half of process_frames(). Returns a port if the outputs are exactly `frames` and all
   // leave there, in which case collect_outputs() need not follow.

@@ -11,7 +11,7 @@ namespace zinnia {
 
 enum class RecordType : uint32_t {
   // BatchHeader, `link_count` times LinkUpdate, LiteralHeader and bytes repeatedly, recipes
-  // (output_recipe.h), then the changed table entries.
+  // (output_recipe.h), then the changed table entries (section_codec.h).
   kBatch = 1,
   // proto::Checkpoint
   kCheckpoint,

@@ -1,7 +1,5 @@
 #include "replication/output_recipe.h"
 
-#include <tmmintrin.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -9,14 +7,12 @@
 
 #include "base/protocol.h"
 #include "packet/rewrite.h"
+#include "state/changed_words.h"
 
 namespace zinnia {
 namespace {
 
-// Addresses, ports and checksums consist of 16-bit words.
-using Word = uint16_t;
 constexpr size_t kBlockSize = 64;
-constexpr size_t kVectorSize = sizeof(__m128i);
 
 struct [[gnu::packed]] EditHeader {
   uint16_t block_index;
@@ -30,21 +26,7 @@ struct GroupHeader {
 
 constexpr size_t kMaxEditSize = sizeof(EditHeader) + kBlockSize;
 
-// For each mask of a vector's words, the byte shuffle that moves those words to the front.
-alignas(kVectorSize) constexpr auto kShuffles = [] {
-  std::array<std::array<uint8_t, kVectorSize>, 256> shuffles{};
-  for (size_t mask = 0; mask < shuffles.size(); ++mask) {
-    for (size_t index = 0, size = 0; index < kVectorSize; ++index) {
-      if (((mask >> (index / sizeof(Word))) & 1) != 0) {
-        shuffles[mask][size++] = static_cast<uint8_t>(index);
-      }
-    }
-  }
-  return shuffles;
-}();
-
-// Returns the end of the edit, which is `edit` if the blocks are equal. Which words differ is
-// unpredictable, so there is no branch on it. The tunnel's cipher already requires SSE4.2.
+// Returns the end of the edit, which is `edit` if the blocks are equal.
 [[gnu::always_inline, gnu::target("sse4.2")]] inline uint8_t* write_edit(const uint8_t* block,
                                                                          const uint8_t* original,
                                                                          size_t block_index,
@@ -52,13 +34,9 @@ alignas(kVectorSize) constexpr auto kShuffles = [] {
   uint8_t* end = edit + sizeof(EditHeader);
   uint32_t block_mask = 0;
 #pragma GCC unroll 4
-  for (size_t offset = 0; offset < kBlockSize; offset += kVectorSize) {
-    const auto words = load<__m128i>(block + offset);
-    const __m128i equal_words = _mm_cmpeq_epi16(words, load<__m128i>(original + offset));
-    const uint32_t mask = ~_mm_movemask_epi8(_mm_packs_epi16(equal_words, equal_words)) & 0xff;
-    store(end, _mm_shuffle_epi8(words, load<__m128i>(kShuffles[mask].data())));
-    end += std::popcount(mask) * sizeof(Word);
-    block_mask |= mask << (offset / sizeof(Word));
+  for (size_t offset = 0; offset < kBlockSize; offset += kWordVectorSize) {
+    block_mask |= gather_changed_words(block + offset, original + offset, end)
+                  << (offset / sizeof(ChangedWord));
   }
   store(edit, EditHeader{static_cast<uint16_t>(block_index), block_mask});
   return block_mask == 0 ? edit : end;
@@ -77,8 +55,8 @@ alignas(kVectorSize) constexpr auto kShuffles = [] {
   }
   std::array<uint8_t, kBlockSize> last_block{};
   std::array<uint8_t, kBlockSize> last_original{};
-  std::ranges::copy(input.subspan(offset), last_block.data());
-  std::ranges::copy(original.subspan(offset, input.size() - offset), last_original.data());
+  std::copy_n(input.data() + offset, input.size() - offset, last_block.data());
+  std::copy_n(original.data() + offset, input.size() - offset, last_original.data());
   end = write_edit(last_block.data(), last_original.data(), offset / kBlockSize, end);
   append_bytes(output, Bytes(buffer.data(), end));
 }
@@ -196,10 +174,11 @@ void apply_edits(const Recipe& recipe, MutableBytes input) {
   for (ByteReader reader(recipe.edits); !reader.is_empty();) {
     const auto header = reader.read_object<EditHeader>();
     for (unsigned mask = header.word_mask; mask != 0; mask &= mask - 1) {
-      const auto word = reader.read_object<Word>();
-      const size_t offset = header.block_index * kBlockSize + std::countr_zero(mask) * sizeof(Word);
+      const auto word = reader.read_object<ChangedWord>();
+      const size_t offset =
+          header.block_index * kBlockSize + std::countr_zero(mask) * sizeof(ChangedWord);
       if (offset < input.size()) {
-        std::memcpy(&input[offset], &word, std::min(sizeof(Word), input.size() - offset));
+        std::memcpy(&input[offset], &word, std::min(sizeof(ChangedWord), input.size() - offset));
       }
     }
   }

@@ -1,6 +1,7 @@
 #include "replication/replica_log.h"
 
 #include "base/check.h"
+#include "state/section_codec.h"
 
 namespace zinnia {
 namespace {
@@ -87,9 +88,10 @@ bool ReplicaLog::append_checkpoint(proto::Checkpoint checkpoint, Time now) {
 void ReplicaLog::append_batch(std::span<const LinkUpdate> updates,
                               std::span<const LiteralHeader> literals, Bytes recipes,
                               uint64_t recipe_floor, Time now) {
-  ByteVector& changes = context_.slice.local.record;
-  changes.clear();
-  state_.get_store().write_changes(changes);
+  ByteVector& sections = context_.slice.local.record;
+  sections.clear();
+  state_.get_store().write_changes(sections);
+  const Bytes changes = compress_sections(sections);
   BatchHeader header{static_cast<uint32_t>(updates.size()), 0,
                      static_cast<uint32_t>(recipes.size()),
                      static_cast<uint32_t>(position_ - recipe_floor)};

@@ -1,6 +1,7 @@
 #include "replication/replica_state.h"
 
 #include "base/check.h"
+#include "state/section_codec.h"
 
 namespace zinnia {
 namespace {
@@ -122,7 +123,9 @@ bool ReplicaState::apply_batch(const BatchRecord& batch) {
     }
     outputs.fill(header.offset, records);
   }
-  return batch.changes.empty() || store_->apply_changes(batch.changes);
+  ByteVector& sections = context_.slice.local.record;
+  return batch.changes.empty() ||
+         (decompress_sections(batch.changes, sections) && store_->apply_changes(sections));
 }
 
 ReplicaState::RestorePoint ReplicaState::create_restore_point(UndoLog::Mark mark,

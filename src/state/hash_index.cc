@@ -1,5 +1,7 @@
 #include "state/hash_index.h"
 
+#include <utility>
+
 namespace zinnia {
 namespace {
 
@@ -9,30 +11,41 @@ constinit const HashIndex::Bucket kEmptyBucket;
 
 constinit HashIndex::Bucket* const HashIndex::kEmptyPage = const_cast<Bucket*>(&kEmptyBucket);
 
-void HashIndex::erase_slot(uint32_t hash, Slot slot) {
-  Bucket* previous = nullptr;
-  Bucket* last = &get_bucket(hash);
-  while (last->next != kNoBucket) {
-    previous = last;
-    last = &overflow_[last->next];
+void HashIndex::erase_from_chain(Bucket& head, Slot slot) {
+  Bucket* previous = &head;
+  while (overflow_[previous->next].next != kNoBucket) {
+    previous = &overflow_[previous->next];
   }
-  for (Bucket* bucket = &get_bucket(hash);; bucket = &overflow_[bucket->next]) {
-    for (uint32_t matches = bucket->match_hash(hash); matches != 0; matches &= matches - 1) {
-      const int position = std::countr_zero(matches);
-      if (bucket->slots[position] != slot) {
-        continue;
-      }
-      --size_;
-      --last->count;
-      bucket->hashes[position] = last->hashes[last->count];
-      bucket->slots[position] = last->slots[last->count];
-      if (last->count == 0 && previous != nullptr) {
-        free_overflow_bucket(previous->next);
-        previous->next = kNoBucket;
-      }
-      return;
-    }
+  Bucket* bucket = &head;
+  while (bucket->find_slot(slot) >= bucket->count) {
+    bucket = &overflow_[bucket->next];
   }
+  Bucket& last = overflow_[previous->next];
+  replace_pair(*bucket, bucket->find_slot(slot), last);
+  if (last.count == 0) {
+    free_overflow_bucket(std::exchange(previous->next, kNoBucket));
+  }
+}
+
+void HashIndex::prefetch_chains(std::span<const uint32_t> hashes) const {
+  const Locator locator = get_locator();
+  std::array<const Bucket*, kMaxPrefetchCount> buckets;
+  size_t count = 0;
+  for (const uint32_t hash : hashes) {
+    buckets[count++] = &locator.get_bucket(hash);
+  }
+  prefetch_all(buckets.data(), count);
+  std::array<uint32_t, kMaxPrefetchCount> overflow_indexes;
+  size_t overflow_count = 0;
+  for (const Bucket* bucket : std::span(buckets).first(count)) {
+    overflow_indexes[overflow_count] = bucket->next;
+    overflow_count += bucket->next != kNoBucket ? 1 : 0;
+  }
+  for (const uint32_t index : std::span(overflow_indexes).first(overflow_count)) {
+    __builtin_prefetch(&overflow_[index]);
+  }
+  // Without a side effect, GCC would remove the calls of this function.
+  asm volatile("");
 }
 
 HashIndex::Bucket& HashIndex::extend_chain(Bucket& head) {

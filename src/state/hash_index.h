@@ -5,11 +5,24 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <span>
 
+#include "base/check.h"
 #include "state/paged_array.h"
 #include "state/slot.h"
 
 namespace zinnia {
+
+// A prefetch retires only after its TLB miss, so the fewer instructions lie between two of them,
+// the more misses overlap. Always inlined because GCC treats a function that only prefetches as
+// having no effect.
+template <typename T>
+[[gnu::always_inline]] inline void prefetch_all(T* const* addresses, size_t count) {
+#pragma GCC unroll 4
+  for (size_t index = 0; index < count; ++index) {
+    __builtin_prefetch(addresses[index]);
+  }
+}
 
 // A multimap from 32-bit hashes to slots, by linear hashing: it grows by splitting one cache-line
 // bucket at a time, and a split reads no table entry. See journal/state-tables.md.
@@ -17,6 +30,7 @@ class HashIndex {
  public:
   static constexpr uint32_t kBucketCapacity = 7;
   static constexpr uint32_t kNoBucket = ~uint32_t{0};
+  static constexpr size_t kMaxPrefetchCount = 256;
 
   // Every bucket of a chain but the last is full.
   struct alignas(64) Bucket {
@@ -26,10 +40,14 @@ class HashIndex {
     uint32_t find_hash(uint32_t hash) const {
       return std::countr_zero(match_lanes(hash) | 1U << kBucketCapacity);
     }
-    // Like match_hash(), but the bits from `count` on are arbitrary.
-    uint32_t match_lanes(uint32_t hash) const {
-      const auto* lanes = reinterpret_cast<const __m128i*>(this);
-      const __m128i pattern = _mm_set1_epi32(static_cast<int>(hash));
+    // Likewise for a slot.
+    uint32_t find_slot(Slot slot) const {
+      return std::countr_zero(match_lanes(slot, 1) | 1U << kBucketCapacity);
+    }
+    // Returns a bit for each word in a half of the bucket that equals `value`.
+    uint32_t match_lanes(uint32_t value, size_t half_index = 0) const {
+      const auto* lanes = reinterpret_cast<const __m128i*>(this) + 2 * half_index;
+      const __m128i pattern = _mm_set1_epi32(static_cast<int>(value));
       const __m128i words =
           _mm_packs_epi32(_mm_cmpeq_epi32(lanes[0], pattern), _mm_cmpeq_epi32(lanes[1], pattern));
       return _mm_movemask_epi8(_mm_packs_epi16(words, words));
@@ -54,12 +72,6 @@ class HashIndex {
       const uint32_t is_missing = index >= bucket_count_ ? 1 : 0;
       return PagedArray<Bucket>::get_element(pages_, index & (mask_ >> is_missing));
     }
-    // Always inlined because GCC treats a function that only prefetches as having no effect.
-    [[gnu::always_inline]] const Bucket* prefetch_bucket(uint32_t hash) const {
-      const Bucket* bucket = &get_bucket(hash);
-      __builtin_prefetch(bucket);
-      return bucket;
-    }
 
    private:
     Bucket* const* pages_;
@@ -78,8 +90,17 @@ class HashIndex {
       split_bucket();
     }
   }
-  // The pair must be present.
-  void erase_slot(uint32_t hash, Slot slot);
+  // The pair must be present, and no other may have `slot`.
+  void erase_slot(uint32_t hash, Slot slot) {
+    --size_;
+    if (Bucket& head = get_bucket(hash); head.next == kNoBucket) [[likely]] {
+      replace_pair(head, head.find_slot(slot), head);
+    } else {
+      erase_from_chain(head, slot);
+    }
+  }
+  // Starts loading the chains of at most kMaxPrefetchCount `hashes`.
+  void prefetch_chains(std::span<const uint32_t> hashes) const;
 
   // Returns the first slot with this hash that satisfies `predicate`, or kNoSlot.
   template <typename Predicate>
@@ -139,6 +160,14 @@ class HashIndex {
     bucket.hashes[position] = hash;
     bucket.slots[position] = slot;
   }
+  // Moves the last pair of `last` to `position` in `bucket`.
+  static void replace_pair(Bucket& bucket, uint32_t position, Bucket& last) {
+    ZINNIA_CHECK(position < bucket.count);
+    const uint32_t last_position = --last.count;
+    bucket.hashes[position] = last.hashes[last_position];
+    bucket.slots[position] = last.slots[last_position];
+  }
+  void erase_from_chain(Bucket& head, Slot slot);
   // Returns the last bucket of the chain, after appending one if it was full.
   Bucket& extend_chain(Bucket& head);
   void split_bucket();

@@ -8,11 +8,11 @@ namespace zinnia {
 namespace {
 
 // Cache misses of this many changes overlap.
-constexpr size_t kApplyBatchSize = 128;
+constexpr size_t kApplyBatchSize = HashIndex::kMaxPrefetchCount / 2;
 
 constexpr Duration kSweepInterval = 1s;
 // A sweep is spread over this time, because a burst of steps overloads a busy primary.
-constexpr Duration kSweepDuration = kSweepInterval * 3 / 4;
+constexpr Duration kSweepDuration = kSweepInterval * 7 / 8;
 constexpr Duration kMaxStepInterval = 1ms;
 // Reading a group's entries costs about as much as skipping this many groups.
 constexpr int kGroupReadCost = 32;
@@ -32,6 +32,14 @@ bool have_equal_keys(const uint8_t* left, const uint8_t* right, size_t key_size)
     difference |= load<uint64_t>(left + offset) ^ load<uint64_t>(right + offset);
   }
   return difference == 0;
+}
+
+// Calls `visit(index)` for each bit that is set.
+template <typename Visitor>
+[[gnu::always_inline]] inline void visit_bits(uint64_t bits, Visitor visit) {
+  for (; bits != 0; bits &= bits - 1) {
+    visit(static_cast<uint32_t>(std::countr_zero(bits)));
+  }
 }
 
 }  // namespace
@@ -84,18 +92,31 @@ void RawTable::write_header(size_t offset, size_t write_count, size_t deletion_c
                                        .function_id = id_.function_id});
 }
 
-void RawTable::write_changes(ByteVector& output) {
+// Writes the slots and their entries as in a section, and returns the end of the output.
+inline uint8_t* RawTable::copy_slots(SlotSet set, uint8_t* output) const {
+  const uint8_t* entries = storage_->slots.get_entry(set.first_slot);
+  visit_bits(set.bits, [&, entry_size = size_t{entry_size_}](uint32_t index) {
+    store(output, set.first_slot + index);
+    copy_entry(output + sizeof(Slot), entries + index * entry_size, entry_size);
+    output += sizeof(Slot) + entry_size;
+  });
+  return output;
+}
+
+[[gnu::target("popcnt")]] void RawTable::write_changes(ByteVector& output) {
   const SlotArray& slots = storage_->slots;
   const size_t entry_size = entry_size_;
+  for (const SlotSet& dirty : dirty_slots_) {
+    __builtin_prefetch(&slots.get_group(dirty.first_slot));
+  }
   size_t write_count = 0;
   size_t unique_count = 0;
-  for (DirtySlot dirty : dirty_slots_) {
-    const uint64_t new_bit = get_slot_bit(dirty.slot) & ~dirty.group->dirty;
-    dirty.group->dirty |= new_bit;
-    dirty.is_occupied = (dirty.group->occupied & new_bit) != 0 ? 1 : 0;
-    write_count += dirty.is_occupied;
-    dirty_slots_[unique_count] = dirty;
-    unique_count += new_bit != 0 ? 1 : 0;
+  for (SlotSet& dirty : dirty_slots_) {
+    SlotGroup& group = slots.get_group(dirty.first_slot);
+    dirty.bits &= ~group.dirty;
+    group.dirty |= dirty.bits;
+    write_count += std::popcount(dirty.bits & group.occupied);
+    unique_count += std::popcount(dirty.bits);
   }
   const size_t start = output.size();
   output.resize(start + sizeof(SectionHeader) + unique_count * sizeof(Slot) +
@@ -103,16 +124,16 @@ void RawTable::write_changes(ByteVector& output) {
   write_header(start, write_count, unique_count - write_count, output);
   uint8_t* write = output.data() + start + sizeof(SectionHeader);
   uint8_t* deletion = write + write_count * (sizeof(Slot) + entry_size);
-  for (const DirtySlot dirty : std::span(dirty_slots_).first(unique_count)) {
-    dirty.group->dirty = 0;
-    if (dirty.is_occupied != 0) {
-      copy_entry(write + sizeof(Slot), slots.get_entry(dirty.slot, entry_size), entry_size);
-      store(write, dirty.slot);
-      write += sizeof(Slot) + entry_size;
-    } else {
-      store(deletion, dirty.slot);
-      deletion += sizeof(Slot);
+  for (const SlotSet dirty : dirty_slots_) {
+    SlotGroup& group = slots.get_group(dirty.first_slot);
+    group.dirty = 0;
+    if (const uint64_t written_bits = dirty.bits & group.occupied) {
+      write = copy_slots({dirty.first_slot, written_bits}, write);
     }
+    visit_bits(dirty.bits & ~group.occupied, [&](uint32_t index) {
+      store(deletion, dirty.first_slot + index);
+      deletion += sizeof(Slot);
+    });
   }
   dirty_slots_.clear();
 }
@@ -152,7 +173,8 @@ void RawTable::apply_section(const TableSection& section, Source source) {
 
 // Three passes, each of which prefetches for the next: locate the entries, change them, and update
 // the index. The index is never searched by key here, so a key may be in two slots meanwhile.
-void RawTable::apply_range(const TableSection& section, size_t begin, size_t end, Source source) {
+[[gnu::flatten]] void RawTable::apply_range(const TableSection& section, size_t begin, size_t end,
+                                            Source source) {
   SlotArray& slots = storage_->slots;
   HashIndex& index = storage_->index;
   for (size_t position = begin; position < end; ++position) {
@@ -165,17 +187,15 @@ void RawTable::apply_range(const TableSection& section, size_t begin, size_t end
   }
 
   struct IndexUpdate {
-    uint32_t hash;
     Slot slot;
     bool is_insertion;
   };
   std::array<IndexUpdate, 2 * kApplyBatchSize> updates;
   size_t update_count = 0;
-  const HashIndex::Locator locator = index.get_locator();
+  std::array<uint32_t, updates.size()> hashes;
   const auto queue_update = [&](Slot slot, const uint8_t* entry, bool is_insertion) {
-    const uint32_t hash = hash_entry(entry);
-    locator.prefetch_bucket(hash);
-    updates[update_count++] = {hash, slot, is_insertion};
+    hashes[update_count] = hash_entry(entry);
+    updates[update_count++] = {slot, is_insertion};
   };
   for (size_t position = begin; position < end; ++position) {
     const Slot slot = section.get_slot(position);
@@ -205,32 +225,69 @@ void RawTable::apply_range(const TableSection& section, size_t begin, size_t end
     record_deadline(slot, get_deadline(entry));
   }
 
-  for (const IndexUpdate& update : std::span(updates).first(update_count)) {
-    if (update.is_insertion) {
-      index.insert_slot(update.hash, update.slot);
+  index.prefetch_chains(std::span(hashes).first(update_count));
+  for (size_t position = 0; position < update_count; ++position) {
+    if (updates[position].is_insertion) {
+      index.insert_slot(hashes[position], updates[position].slot);
     } else {
-      index.erase_slot(update.hash, update.slot);
+      index.erase_slot(hashes[position], updates[position].slot);
     }
   }
 }
 
-// Stores the group's expired slots in `expired`, returns their count, and sets the group's bound to
-// the earliest of the other deadlines.
-size_t RawTable::collect_expired(Slot first_slot, Tick now, Slot* expired) {
+// Returns a bit for each expired slot of the group, and sets the group's bound to the earliest of
+// the other deadlines.
+uint64_t RawTable::find_expired_slots(Slot first_slot, Tick now) {
   SlotGroup& group = storage_->slots.get_group(first_slot);
   const uint8_t* entries = storage_->slots.get_entry(first_slot);
-  size_t count = 0;
+  visit_bits(group.occupied, [&](uint32_t index) __attribute__((always_inline)) {
+    __builtin_prefetch(entries + index * entry_size_);
+  });
+  uint64_t expired_bits = 0;
   Tick earliest = kNoDeadline;
-  for (uint64_t bits = group.occupied; bits != 0; bits &= bits - 1) {
-    const uint32_t offset = std::countr_zero(bits);
-    const Tick deadline = get_deadline(entries + offset * entry_size_);
+  visit_bits(group.occupied, [&](uint32_t index) {
+    const Tick deadline = get_deadline(entries + index * entry_size_);
     const auto is_expired = static_cast<uint32_t>(deadline <= now);
-    expired[count] = first_slot + offset;
-    count += is_expired;
+    expired_bits |= uint64_t{is_expired} << index;
     earliest = std::min(earliest, deadline | -is_expired);
-  }
+  });
   group.earliest_deadline = earliest;
-  return count;
+  return expired_bits;
+}
+
+void RawTable::expire_slots(std::span<const SlotSet> sets, Tick now) {
+  SlotArray& slots = storage_->slots;
+  std::array<uint32_t, HashIndex::kMaxPrefetchCount> hashes;
+  static_assert(kMaxDeletionsPerStep + kSlotsPerGroup <= hashes.size());
+  size_t count = 0;
+  for (const SlotSet set : sets) {
+    const uint8_t* entries = slots.get_entry(set.first_slot);
+    visit_bits(set.bits, [&](uint32_t index) {
+      hashes[count++] = hash_entry(entries + index * entry_size_);
+    });
+  }
+  storage_->index.prefetch_chains(std::span(hashes).first(count));
+  const uint32_t* hash = hashes.data();
+  for (const SlotSet set : sets) {
+    if (expiry_handler_) {
+      visit_bits(set.bits,
+                 [&](uint32_t index) { expire_slot(set.first_slot + index, *hash++, now); });
+      continue;
+    }
+    // Equals erase_slot() for each slot.
+    const uint32_t* first_hash = hash;
+    visit_bits(set.bits, [&](uint32_t index) {
+      storage_->index.erase_slot(*hash++, set.first_slot + index);
+    });
+    const auto slot_count = static_cast<uint32_t>(hash - first_hash);
+    if (uint8_t* writes =
+            undo_log_.record_slots(*this, slot_count * (sizeof(Slot) + entry_size_))) {
+      copy_slots(set, writes);
+    }
+    slots.release_slots(set.first_slot, set.bits, slot_count);
+    erase_count_ += slot_count;
+    dirty_slots_.push_back(set);
+  }
 }
 
 void RawTable::expire_entries(Time clock) {
@@ -246,7 +303,8 @@ void RawTable::expire_entries(Time clock) {
                                 kMaxStepInterval);
   SlotArray& slots = storage_->slots;
   const Tick now = get_tick(clock);
-  std::array<Slot, kMaxDeletionsPerStep + kSlotsPerGroup> expired;
+  std::array<SlotSet, kMaxGroupsPerStep / kGroupReadCost> expired;
+  size_t set_count = 0;
   size_t count = 0;
   const size_t max_count = get_step_size();
   sweep_debt_ -= std::min(sweep_debt_, get_step_credit());
@@ -266,7 +324,10 @@ void RawTable::expire_entries(Time clock) {
       page_deadline = kNoDeadline;
     }
     if (slots.get_group(slot).earliest_deadline <= now) {
-      count += collect_expired(slot, now, &expired[count]);
+      if (const uint64_t bits = find_expired_slots(slot, now)) {
+        expired[set_count++] = {slot, bits};
+        count += std::popcount(bits);
+      }
       budget -= kGroupReadCost;
     }
     record_deadline(slot, slots.get_group(slot).earliest_deadline);
@@ -275,16 +336,7 @@ void RawTable::expire_entries(Time clock) {
   if (sweep_cursor_ >= slots.get_end_slot()) {
     sweep_cursor_ = kNoSlot;
   }
-
-  std::array<uint32_t, expired.size()> hashes;
-  const HashIndex::Locator locator = storage_->index.get_locator();
-  for (size_t position = 0; position < count; ++position) {
-    hashes[position] = hash_entry(slots.get_entry(expired[position]));
-    locator.prefetch_bucket(hashes[position]);
-  }
-  for (size_t position = 0; position < count; ++position) {
-    expire_slot(expired[position], hashes[position], now);
-  }
+  expire_slots(std::span(expired).first(set_count), now);
 }
 
 Time RawTable::get_next_expiry() const {

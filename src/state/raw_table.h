@@ -141,14 +141,10 @@ class RawTable {
   void list_hot_memory(WorkingSet& set) const;
 
  private:
-  struct DirtySlot {
-    DirtySlot(SlotGroup* slot_group, Slot dirty_slot) : group(slot_group), slot(dirty_slot) {}
-
-    // A group outlives its entries.
-    SlotGroup* group;
-    Slot slot;
-    // Set by write_changes().
-    uint32_t is_occupied = 0;
+  // Some slots of one group.
+  struct SlotSet {
+    Slot first_slot;
+    uint64_t bits;
   };
 
   static constexpr int kMaxGroupsPerStep = 1024;
@@ -158,15 +154,22 @@ class RawTable {
   size_t get_step_size() const {
     return expiry_handler_ ? kSlotsPerGroup / 2 : kMaxDeletionsPerStep;
   }
-  // A sweep may delete 3 entries for every 2 insertions.
-  static constexpr size_t kInsertionDebt = 3;
-  size_t get_step_credit() const { return 2 * get_step_size(); }
+  // A sweep may delete 9 entries for every 8 insertions. More would end it early, and make the load
+  // of each second uneven.
+  static constexpr size_t kInsertionDebt = 9;
+  size_t get_step_credit() const { return 8 * get_step_size(); }
 
   uint32_t hash_entry(const uint8_t* entry) const { return hasher_.compute_hash(entry, key_size_); }
 
   // The group is usually not in the cache, and even a prefetch would wait for the TLB. In
   // write_changes(), which removes the duplicates, these misses overlap.
-  void mark_dirty(Slot slot) { dirty_slots_.emplace_back(&storage_->slots.get_group(slot), slot); }
+  [[gnu::always_inline]] void mark_dirty(Slot slot) {
+    const Slot first_slot = slot - slot % kSlotsPerGroup;
+    if (dirty_slots_.empty() || dirty_slots_.back().first_slot != first_slot) {
+      dirty_slots_.emplace_back().first_slot = first_slot;
+    }
+    dirty_slots_.back().bits |= get_slot_bit(slot);
+  }
 
   void record_deadline(Slot slot, Tick deadline) {
     Tick& group_deadline = storage_->slots.get_group(slot).earliest_deadline;
@@ -176,10 +179,12 @@ class RawTable {
     earliest_deadline_ = std::min(earliest_deadline_, deadline);
   }
 
+  uint8_t* copy_slots(SlotSet set, uint8_t* output) const;
   void write_header(size_t offset, size_t write_count, size_t deletion_count,
                     ByteVector& output) const;
   void apply_range(const TableSection& section, size_t begin, size_t end, Source source);
-  size_t collect_expired(Slot first_slot, Tick now, Slot* expired);
+  uint64_t find_expired_slots(Slot first_slot, Tick now);
+  void expire_slots(std::span<const SlotSet> sets, Tick now);
 
   PageAllocator& allocator_;
   UndoLog& undo_log_;
@@ -190,7 +195,7 @@ class RawTable {
   uint32_t key_size_;
   uint32_t entry_size_;
   std::unique_ptr<TableStorage> storage_;
-  std::vector<DirtySlot> dirty_slots_;
+  std::vector<SlotSet> dirty_slots_;
   uint64_t erase_count_ = 0;
   const RawTable* base_ = nullptr;
   size_t uncopied_count_ = 0;

@@ -32,35 +32,6 @@ Slot SlotArray::allocate_in_next_group() {
   return slot;
 }
 
-void SlotArray::occupy_slot(Slot slot) {
-  const uint32_t page_number = get_page_number(slot);
-  Page& page = pages_[page_number];
-  if (page.entries == nullptr) {
-    page.entries = allocator_.allocate_page();
-    memory_bytes_ += kPageSize;
-  }
-  get_group(slot).occupied |= get_slot_bit(slot);
-  ++occupied_count_;
-  if (++page.occupied_count == slots_per_page_) {
-    full_pages_[page_number / 64] |= uint64_t{1} << (page_number % 64);
-  }
-}
-
-void SlotArray::release_slot(Slot slot) {
-  const uint32_t page_number = get_page_number(slot);
-  Page& page = pages_[page_number];
-  get_group(slot).occupied &= ~get_slot_bit(slot);
-  --occupied_count_;
-  open_group_ = kNoSlot;
-  page.first_free_group =
-      std::min<uint16_t>(page.first_free_group, get_index(slot) / kSlotsPerGroup);
-  full_pages_[page_number / 64] &= ~(uint64_t{1} << (page_number % 64));
-  first_free_word_ = std::min(first_free_word_, page_number / 64);
-  if (--page.occupied_count == 0) {
-    free_entries(page);
-  }
-}
-
 bool SlotArray::free_last_page() {
   if (pages_.empty()) {
     return false;

@@ -94,8 +94,36 @@ class SlotArray {
   uint8_t* get_entry(Slot slot, size_t entry_size) const {
     return pages_[get_page_number(slot)].entries + get_index(slot) * entry_size;
   }
-  void occupy_slot(Slot slot);
-  void release_slot(Slot slot);
+  void occupy_slot(Slot slot) {
+    const uint32_t page_number = get_page_number(slot);
+    Page& page = pages_[page_number];
+    if (page.entries == nullptr) [[unlikely]] {
+      page.entries = allocator_.allocate_page();
+      memory_bytes_ += kPageSize;
+    }
+    get_group(slot).occupied |= get_slot_bit(slot);
+    ++occupied_count_;
+    if (++page.occupied_count == slots_per_page_) {
+      full_pages_[page_number / 64] |= uint64_t{1} << (page_number % 64);
+    }
+  }
+  // Frees the `count` occupied slots in the group of `slot` that have a bit in `bits`.
+  void release_slots(Slot slot, uint64_t bits, uint32_t count) {
+    const uint32_t page_number = get_page_number(slot);
+    Page& page = pages_[page_number];
+    get_group(slot).occupied &= ~bits;
+    occupied_count_ -= count;
+    open_group_ = kNoSlot;
+    page.first_free_group =
+        std::min<uint16_t>(page.first_free_group, get_index(slot) / kSlotsPerGroup);
+    full_pages_[page_number / 64] &= ~(uint64_t{1} << (page_number % 64));
+    first_free_word_ = std::min(first_free_word_, page_number / 64);
+    page.occupied_count -= count;
+    if (page.occupied_count == 0) {
+      free_entries(page);
+    }
+  }
+  void release_slot(Slot slot) { release_slots(slot, get_slot_bit(slot), 1); }
   // A lower bound on the deadlines in the slot's page.
   Tick& get_page_deadline(Slot slot) { return pages_[get_page_number(slot)].earliest_deadline; }
 

@@ -78,7 +78,7 @@ class StateStore {
   std::optional<size_t> apply_snapshot(Bytes chunk);
   void finish_learning();
 
-  // Deletes entries whose deadline has passed: a bounded number, plus 1.5 for each insertion since
+  // Deletes entries whose deadline has passed: a bounded number, plus 9/8 for each insertion since
   // the last call. Only a primary calls it.
   void expire_entries(Time clock);
   // The time at which expire_entries() next has work, or kNever.

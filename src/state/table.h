@@ -61,6 +61,24 @@ class Table {
   // Ignores the deadline, so it changes nothing and may run on any replica.
   Reference find_stored_entry(const Key& key) const { return search_index(key, compute_hash(key)); }
 
+  // The same, with one cache miss less if the entry is in `likely_slot`, a valid slot.
+  Reference find_stored_entry(const Key& key, Slot likely_slot) const {
+    const SlotArray& slots = table_.get_storage().slots;
+    if (slots.has_metadata(likely_slot) && slots.is_occupied(likely_slot) &&
+        has_key(*get_entry(likely_slot), key)) [[likely]] {
+      return {get_entry(likely_slot), likely_slot};
+    }
+    return find_stored_entry(key);
+  }
+  // Starts loading what that reads.
+  [[gnu::always_inline]] void prefetch_slot(Slot slot) const {
+    const SlotArray& slots = table_.get_storage().slots;
+    if (slots.has_metadata(slot) && !slots.is_page_empty(slot)) {
+      __builtin_prefetch(&slots.get_group(slot));
+      prefetch_entry(slots.get_entry(slot, sizeof(Entry)), sizeof(Entry));
+    }
+  }
+
   // Calls `handler(entry, now)` on the primary just before an expired entry is erased. The handler
   // may write any table but this one, and its writes join the same change set.
   template <typename Handler>

@@ -10,7 +10,7 @@ UndoLog::~UndoLog() = default;
 
 void UndoLog::record_drop(std::unique_ptr<RawTable> table) {
   dropped_tables_.emplace_back(get_mark(), std::move(table));
-  append_image(nullptr, kNoSlot, {});
+  append_image(nullptr, 0);
 }
 
 UndoLog::Tables UndoLog::commit(Mark mark) {
@@ -33,12 +33,13 @@ UndoLog::Tables UndoLog::undo(Mark mark) {
   ZINNIA_CHECK(origin_ <= mark);
   while (get_mark() > mark) {
     const auto trailer = load<Trailer>(images_.data() + size_ - sizeof(Trailer));
-    size_ -= sizeof(Slot) + trailer.entry_size + sizeof(Trailer);
+    size_ -= trailer.image_size + sizeof(Trailer);
     if (RawTable* table = trailer.table) {
       const uint8_t* image = images_.data() + size_;
-      const size_t write_count = trailer.entry_size == 0 ? 0 : 1;
+      const size_t write_count = trailer.image_size / (sizeof(Slot) + table->get_entry_size());
+      const size_t deletion_count = write_count == 0 ? 1 : 0;
       table->apply_section(
-          {table->get_id(), table->get_entry_size(), write_count, 1 - write_count, image, image},
+          {table->get_id(), table->get_entry_size(), write_count, deletion_count, image, image},
           RawTable::Source::kLog);
     }
   }

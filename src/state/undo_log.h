@@ -29,9 +29,17 @@ class UndoLog {
 
   // `entry` is the slot's content before the write, or empty if the slot was free.
   [[gnu::always_inline]] void record_slot(RawTable& table, Slot slot, Bytes entry) {
-    if (is_recording_) {
-      append_image(&table, slot, entry);
+    if (uint8_t* image = record_slots(table, sizeof(Slot) + entry.size())) {
+      store(image, slot);
+      if (!entry.empty()) {
+        std::memcpy(image + sizeof(Slot), entry.data(), entry.size());
+      }
     }
+  }
+  // Returns `size` bytes that the caller fills like the writes of a section, or with one free slot.
+  // Returns null while recording is off.
+  [[gnu::always_inline]] uint8_t* record_slots(RawTable& table, size_t size) {
+    return is_recording_ ? append_image(&table, size) : nullptr;
   }
 
   // Keeps a dropped table until the drop is committed or undone.
@@ -44,23 +52,23 @@ class UndoLog {
   Tables undo(Mark mark);
 
  private:
-  // Follows a slot number and its entry.
+  // Follows an image.
   struct [[gnu::packed]] Trailer {
     // Null for a drop, which only needs a mark of its own.
     RawTable* table;
-    uint32_t entry_size;
+    uint32_t image_size;
   };
 
-  [[gnu::always_inline]] void append_image(RawTable* table, Slot slot, Bytes entry) {
-    const size_t size = sizeof(Slot) + entry.size() + sizeof(Trailer);
+  [[gnu::always_inline]] uint8_t* append_image(RawTable* table, size_t image_size) {
+    const size_t size = image_size + sizeof(Trailer);
     if (size_ + size > images_.size()) [[unlikely]] {
       images_.resize(2 * (size_ + size));
     }
     uint8_t* image = images_.data() + size_;
     size_ += size;
-    store(image, slot);
-    std::ranges::copy(entry, image + sizeof(Slot));
-    store(image + size - sizeof(Trailer), Trailer{table, static_cast<uint32_t>(entry.size())});
+    store(image + image_size, table);
+    store(image + image_size + offsetof(Trailer, image_size), static_cast<uint32_t>(image_size));
+    return image;
   }
 
   bool is_recording_ = false;

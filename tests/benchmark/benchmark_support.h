@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "function/pipeline.h"
+#include "state/section_codec.h"
 #include "state/table.h"
 
 namespace zinnia {
@@ -75,6 +76,15 @@ inline uint32_t pick_flow(uint64_t& counter, uint32_t flow_count) {
 struct Replica {
   explicit Replica(const proto::VSwitchConfig& config) {
     pipeline.apply_config(config).IgnoreError();
+  }
+
+  // What a primary does after each turn. Returns the change set as it is in the log.
+  Bytes commit_changes(ByteVector& buffer) {
+    buffer.clear();
+    store.write_changes(buffer);
+    store.set_undo_recording(true);
+    store.commit_changes(store.get_undo_mark());
+    return compress_sections(buffer);
   }
 
   StateStore store{get_allocator()};

@@ -10,6 +10,7 @@
 #include "function/pipeline.h"
 #include "packet/frame_builder.h"
 #include "packet/reply.h"
+#include "packet/rewrite.h"
 #include "state/batch_lookup.h"
 
 namespace zinnia {
@@ -231,6 +232,61 @@ void measure_expiry(benchmark::State& state) {
   state.counters["live_flows"] = static_cast<double>(live_count);
 }
 BENCHMARK(measure_expiry)->Iterations(1);
+
+// The traffic of scenarios/flow-setup.yaml at 2M flows per simulated second, with the undo log and
+// compression. Argument: the UDP timeout in ms. Times are per flow.
+void measure_flow_setup(benchmark::State& state) {
+  constexpr uint32_t kLiveFlowCount = 200 * kMaxBatchSize;
+  proto::VSwitchConfig config = make_config(1);
+  auto& timeouts = *config.mutable_functions(0)->mutable_firewall()->mutable_timeouts();
+  timeouts.set_udp_s(static_cast<double>(state.range(0)) / 1000);
+  timeouts.set_udp_stream_s(timeouts.udp_s());
+  Replica primary(config);
+  Replica follower(config);
+  const FrameSpec request{.payload_size = 22};
+  const std::array templates = {build_frame(request), build_frame(request.make_reply(0))};
+  std::vector frames(kMaxBatchSize, templates[0]);
+  const std::vector<MutableBytes> views(frames.begin(), frames.end());
+  std::array<CallTimer, 3> timers;
+  size_t log_size = 0;
+  Time clock{};
+  const auto send_batch = [&](uint32_t port, uint32_t flow) {
+    for (ByteVector& frame : frames) {
+      std::ranges::copy(templates[port], frame.begin());
+      PacketView view;
+      view.parse_frame(frame);
+      rewrite_endpoint(view, port == 0 ? PacketEnd::kSource : PacketEnd::kDestination,
+                       view_object(__builtin_bswap32(0x0a000000 + flow++)), 1000);
+    }
+    timers[0].time_call([&] { primary.pipeline.run_functions(port, views, clock); });
+  };
+  std::array<ByteVector, 2> buffers;
+  for (uint32_t flow = 0; state.KeepRunningBatch(kMaxBatchSize); flow += kMaxBatchSize) {
+    clock += kMaxBatchSize * 500ns;
+    send_batch(0, flow);
+    send_batch(1, flow);
+    send_batch(0, flow - std::min(flow, kLiveFlowCount));
+    Bytes changes;
+    timers[1].time_call([&] {
+      primary.pipeline.run_timers(clock);
+      changes = primary.commit_changes(buffers[0]);
+    });
+    log_size += changes.size();
+    timers[2].time_call([&] {
+      decompress_sections(changes, buffers[1]);
+      follower.store.apply_changes(buffers[1]);
+    });
+  }
+  timers[0].report_calls(state, "packets", state.iterations());
+  timers[1].report_calls(state, "expiry_and_log", state.iterations());
+  timers[2].report_calls(state, "follower", state.iterations());
+  state.counters["log_bytes"] = {static_cast<double>(log_size), benchmark::Counter::kAvgIterations};
+  if (primary.drops.get_total() != 0 ||
+      primary.store.compute_digest() != follower.store.compute_digest()) {
+    state.SkipWithError("packets were dropped, or the replicas differ");
+  }
+}
+BENCHMARK(measure_flow_setup)->Arg(3000)->Iterations(20'000'000);
 
 // Sends minimal packets of many flows through a NAT, with or without a firewall before it.
 class NatWorkload {

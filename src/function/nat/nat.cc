@@ -195,7 +195,8 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
 
 [[gnu::noinline]] void Nat::prefetch_slow_path(Side side, const NatSessions::Lookups& lookups,
                                                Packet* const* packets, size_t first_index) {
-  BatchLookup opposite_lookups(sessions_.get_table(get_opposite_side(side)));
+  NatSessions::SessionTable& opposite_table = sessions_.get_table(get_opposite_side(side));
+  BatchLookup opposite_lookups(opposite_table);
   std::array<NatEndpoint, kMaxProbeCount> new_endpoints;
   std::array<NatEndpoint, kMaxProbeCount> remote_endpoints;
   size_t new_count = 0;
@@ -206,7 +207,7 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
       new_endpoints[new_count] = lookups.get_key(index).local;
       remote_endpoints[new_count++] = lookups.get_key(index).remote;
     } else if (entry != nullptr && can_have_session(view, side) && !is_steady(view, side, *entry)) {
-      opposite_lookups.add_key(NatSessions::make_opposite_key(*entry));
+      opposite_table.prefetch_slot(lookups.get_slot(index));
     }
   }
   mappings_.prefetch_mappings(std::span(new_endpoints).first(new_count));
@@ -310,7 +311,7 @@ proto::DropReason Nat::track_packet(const PacketView& view, Side side, Reference
   }
   NatTcpConnection connection;
   if (view.get_protocol() == kProtocolTcp) {
-    const NatTcpConnection previous = sessions_.read_connection(side, *session.entry);
+    const NatTcpConnection previous = sessions_.read_connection(side, session);
     connection = previous;
     // The receiver validates a segment that does not seem to belong to the connection. A repeated
     // RST does not refresh the session (RFC 7857, section 7.1).

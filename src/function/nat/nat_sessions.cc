@@ -24,15 +24,16 @@ NatSessions::NatSessions(StateStore& store, uint64_t function_id, NatMappings& m
   }
 }
 
-NatSessions::Reference NatSessions::find_opposite_entry(Side side, const Entry& entry) {
-  return get_table(get_opposite_side(side)).find_stored_entry(make_opposite_key(entry));
+NatSessions::Reference NatSessions::find_opposite_entry(Side side, Reference session) {
+  return get_table(get_opposite_side(side))
+      .find_stored_entry(make_opposite_key(*session.entry), session.slot);
 }
 
-NatTcpConnection NatSessions::read_connection(Side side, const Entry& entry) {
-  NatTcpConnection connection{entry.value.tcp_state};
+NatTcpConnection NatSessions::read_connection(Side side, Reference session) {
+  NatTcpConnection connection{session->value.tcp_state};
   const auto index = static_cast<size_t>(side);
-  connection.sequences[index] = entry.value.tcp_sequence;
-  if (const Reference opposite = find_opposite_entry(side, entry)) {
+  connection.sequences[index] = session->value.tcp_sequence;
+  if (const Reference opposite = find_opposite_entry(side, session)) {
     connection.sequences[1 - index] = opposite->value.tcp_sequence;
   }
   return connection;
@@ -41,7 +42,7 @@ NatTcpConnection NatSessions::read_connection(Side side, const Entry& entry) {
 void NatSessions::update_session(Side side, Reference session, const NatTcpConnection& connection,
                                  Tick deadline) {
   const Side opposite_side = get_opposite_side(side);
-  const Reference opposite = find_opposite_entry(side, *session.entry);
+  const Reference opposite = find_opposite_entry(side, session);
   get_table(side).update_entry(session, apply_connection(session->value, connection, side),
                                deadline);
   if (opposite) {
@@ -52,8 +53,9 @@ void NatSessions::update_session(Side side, Reference session, const NatTcpConne
 }
 
 void NatSessions::release_session(Side side, const Entry& entry, Time clock) {
-  if (const Reference opposite = find_opposite_entry(side, entry)) {
-    get_table(get_opposite_side(side)).erase_entry(opposite);
+  SessionTable& opposite_table = get_table(get_opposite_side(side));
+  if (const Reference opposite = opposite_table.find_stored_entry(make_opposite_key(entry))) {
+    opposite_table.erase_entry(opposite);
   }
   mappings_.release_mapping(get_mapping(side, entry), clock);
 }

@@ -53,7 +53,7 @@ class NatSessions {
     return side == Side::kInside ? NatMapping{entry.key.local, get_translation(entry), is_static}
                                  : NatMapping{get_translation(entry), entry.key.local, is_static};
   }
-  NatTcpConnection read_connection(Side side, const Entry& entry);
+  NatTcpConnection read_connection(Side side, Reference session);
   void update_session(Side side, Reference session, const NatTcpConnection& connection,
                       Tick deadline);
   void erase_session(Side side, Reference session, Time clock);
@@ -64,7 +64,8 @@ class NatSessions {
                            const NatTcpConnection& connection, Tick deadline, Time clock);
 
  private:
-  Reference find_opposite_entry(Side side, const Entry& entry);
+  // The tables gain and lose their entries together, so a session has the same slot in both.
+  Reference find_opposite_entry(Side side, Reference session);
   void release_session(Side side, const Entry& entry, Time clock);
 
   NatMappings& mappings_;
