@@ -62,6 +62,8 @@ struct AttachmentHandlers {
 // The size of the buffer that all attachments of a gateway read into, which bounds the work per
 // attachment and dispatch.
 inline constexpr size_t kAttachmentBufferSize = size_t{256} * 1024;
+// After reading this much, an attachment calls Poller::retain_event().
+inline constexpr size_t kMinHeavyReadSize = size_t{64} * 1024;
 
 class VxlanSocket;
 

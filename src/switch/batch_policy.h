@@ -65,7 +65,7 @@ class BatchPolicy {
   static constexpr int64_t kSlicesPerInterval = 8;
   static constexpr int64_t kPacketRatePerInterval = 50'000;
   // Or else this many packets per second.
-  static constexpr int64_t kBulkPacketRate = 200'000;
+  static constexpr int64_t kBulkPacketRate = 100'000;
   static constexpr int64_t kMaxIntervalCount = 4;
 
   static int64_t count_shared_intervals(const ActivityMeter& activity) {

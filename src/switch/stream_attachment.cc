@@ -11,8 +11,7 @@ static_assert(kAttachmentBufferSize > 2 * kMaxStreamRecordSize);
 
 // A new client waits for at most this many reads while the previous client has input left.
 constexpr size_t kMaxReadsBeforeReplacement = 256;
-// About half and all of the full-size frames that the default buffer of a Unix socket holds.
-constexpr ssize_t kMinHeavyReadSize = ssize_t{64} * 1024;
+// About what the default buffer of a Unix socket holds of full-size frames.
 constexpr ssize_t kMinBlockingReadSize = ssize_t{128} * 1024;
 
 class StreamAttachment final : public AttachmentPort {
@@ -199,7 +198,7 @@ class StreamAttachment final : public AttachmentPort {
       }
       return false;
     }
-    if (size >= kMinHeavyReadSize) {
+    if (std::cmp_greater_equal(size, kMinHeavyReadSize)) {
       poller_.retain_event(size >= kMinBlockingReadSize);
     }
     const Bytes input = buffer_.first(partial_record_.size() + size);

@@ -194,8 +194,8 @@ class TapAttachment final : public AttachmentPort {
         handlers_.on_drop(*reason);
       }
     }
-    if (!is_drained) {
-      context_.poller.retain_event(true);
+    if (!is_drained || records.size() >= kMinHeavyReadSize) {
+      context_.poller.retain_event(!is_drained);
     }
     handlers_.on_ingress(records);
   }

@@ -312,8 +312,10 @@ void VxlanSocket::receive_packets(Queue& queue) {
     is_drained = queue.socket.receive_aggregates(handle_aggregate);
   }
   deliver_records();
+  if (!is_drained || byte_count >= kMinHeavyReadSize) {
+    context_.poller.retain_event(!is_drained);
+  }
   if (!is_drained) {
-    context_.poller.retain_event(true);
     const uint64_t count = queue.socket.read_receive_drop_count();
     if (count > queue.overflow_count) {
       context_.drop_counts["vxlan_receive_overflow"] +=

@@ -73,7 +73,7 @@ TEST(BatchPolicyTest, TheBackupOfAHeavyPrimaryIsTimerDrivenUnlessItHasUrgentWork
 
 TEST(BatchPolicyTest, IngressPeriodOfOneSliceGrowsWithItsRateUntilTheLoadIsHeavy) {
   for (const auto& [packet_count, expected] :
-       {std::pair(1999, 0us), std::pair(2000, 300us), std::pair(4000, 600us),
+       {std::pair(999, 0us), std::pair(1000, 300us), std::pair(2000, 600us),
         std::pair(19'999, 1200us), std::pair(20'000, 300us)}) {
     ActivityMeter activity = create_activity(1, packet_count);
     activity.set_bulk_packet_rate(BatchPolicy::get_bulk_packet_rate(false));
