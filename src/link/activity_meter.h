@@ -25,7 +25,8 @@ class ActivityMeter {
   void set_bulk_packet_rate(int64_t packets_per_s) { bulk_packet_rate_ = packets_per_s; }
 
   // Tenant packets that a primary or an attachment has handled.
-  void add_packets(uint64_t count) {
+  void add_packets(uint64_t count, uint64_t byte_count = 0) {
+    byte_count_ += static_cast<int64_t>(byte_count);
     packet_count_ += static_cast<int64_t>(count);
     has_urgent_work_ |= count > 0;
   }
@@ -45,6 +46,8 @@ class ActivityMeter {
   void update_window(Time now) {
     if (const Duration elapsed = now - window_start_; elapsed >= kWindow) {
       packet_rate_ = packet_count_ * 1s / elapsed;
+      has_heavy_bytes_ =
+          std::exchange(byte_count_, 0) >= kHeavyBytesPerMicrosecond * (elapsed / 1us);
       had_urgent_work_ = has_urgent_work_;
       has_urgent_work_ = false;
       had_heavy_log_ = std::exchange(has_heavy_log_, false);
@@ -60,7 +63,7 @@ class ActivityMeter {
   bool is_bulk() const { return packet_rate_ >= bulk_packet_rate_; }
 
   LoadLevel get_load_level() const {
-    if (packet_rate_ >= kHeavyPacketRate) {
+    if (packet_rate_ >= kHeavyPacketRate || (is_bulk() && has_heavy_bytes_)) {
       return LoadLevel::kHeavy;
     }
     return is_bulk() ? LoadLevel::kBulk : LoadLevel::kLight;
@@ -80,17 +83,20 @@ class ActivityMeter {
   bool is_urgent() const { return has_urgent_work_ || had_urgent_work_; }
 
  private:
+  static constexpr int64_t kHeavyBytesPerMicrosecond = 500;
   static constexpr int kMinSharedSliceCount = 8;
   static constexpr Duration kWindow = 10ms;
 
   Time window_start_{};
   int64_t packet_count_ = 0;
+  int64_t byte_count_ = 0;
   int64_t packet_rate_ = 0;
   int64_t bulk_packet_rate_ = kHeavyPacketRate;
   int slice_count_ = 0;
   int active_slice_count_ = 0;
   bool has_urgent_work_ = false;
   bool had_urgent_work_ = false;
+  bool has_heavy_bytes_ = false;
   bool has_heavy_log_ = false;
   bool had_heavy_log_ = false;
 };

@@ -192,7 +192,7 @@ void Attachment::handle_ingress(Bytes records, Time now) {
   for (ByteReader reader(records); !reader.is_empty();) {
     const Bytes frame = reader.read_bytes(__builtin_bswap32(reader.read_object<uint32_t>()));
     ++counters_.packets_in;
-    slice_.local.activity.add_packets(1);
+    slice_.local.activity.add_packets(1, frame.size());
     counters_.bytes_in += frame.size();
     if (frame.size() < kMinPacketSize || frame.size() > kMaxPacketSize) {
       counters_.drops.count_drop(proto::DROP_REASON_MALFORMED);
@@ -327,7 +327,7 @@ bool Attachment::write_egress(Time now) {
     }
     byte_count += batch.bytes.size();
     frame_budget -= batch.bodies.size();
-    slice_.local.activity.add_packets(batch.bodies.size());
+    slice_.local.activity.add_packets(batch.bodies.size(), batch.bytes.size());
     slice_.tasks.add_cost(batch.bodies.size(), batch.bytes.size());
     receiver.consume_batch(batch);
   }

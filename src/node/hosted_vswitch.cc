@@ -182,9 +182,11 @@ Time HostedVSwitch::run(Time now) {
   Time deadline = kNever;
   for (const auto& replica : replicas_) {
     const uint64_t packet_count = counters.packets_in;
-    const uint64_t byte_count = counters.bytes_in + replica->get_log().get_position();
+    const uint64_t input_byte_count = counters.bytes_in;
+    const uint64_t byte_count = input_byte_count + replica->get_log().get_position();
     deadline = std::min(deadline, replica->run(now));
-    context_.slice.local.activity.add_packets(counters.packets_in - packet_count);
+    context_.slice.local.activity.add_packets(counters.packets_in - packet_count,
+                                              counters.bytes_in - input_byte_count);
     context_.slice.tasks.add_cost(
         counters.packets_in - packet_count,
         counters.bytes_in + replica->get_log().get_position() - byte_count);

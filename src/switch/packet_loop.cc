@@ -89,17 +89,19 @@ void PacketLoop::read_tunnel() {
   size_t byte_count = 0;
   const auto handle_datagram = [&](MutableBytes datagram) {
     byte_count += datagram.size();
+    node_.handle_datagram(datagram, now_);
+  };
+  const auto update_time = [&] {
     // An arrival time from before a preemption would shorten the path's minimum round-trip time.
     if (const Time now = read_clock(); now - now_ > kMaxClockLag) {
       now_ = now;
     }
-    node_.handle_datagram(datagram, now_);
   };
   for (size_t count = 0;
        count < kMaxAggregatesPerBatch && (is_stalled || byte_count < kBytesPerBatch);
        count += kAggregatesPerRead) {
     const Time read_time = now_;
-    if (tunnel_.receive_datagrams(kAggregatesPerRead, handle_datagram) &&
+    if (tunnel_.receive_datagrams(kAggregatesPerRead, handle_datagram, update_time) &&
         now_ - read_time < kStallThreshold) {
       drain_time_ = now_;
       return;

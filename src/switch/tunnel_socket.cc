@@ -169,10 +169,12 @@ void TunnelSocket::send_or_drop_datagrams(Address destination, Bytes datagrams,
 }
 
 bool TunnelSocket::receive_datagrams(size_t max_aggregates,
-                                     absl::FunctionRef<void(MutableBytes)> handler) {
+                                     absl::FunctionRef<void(MutableBytes)> handler,
+                                     absl::FunctionRef<void()> on_aggregate) {
   const size_t batch_size = receive_buffer_->size() / kBufferStride;
   for (size_t total = 0; total < max_aggregates; total += batch_size) {
     if (receive_aggregates([&](Address /*source*/, MutableBytes aggregate, size_t datagram_size) {
+          on_aggregate();
           split_aggregate(aggregate, datagram_size, handler);
         })) {
       return true;

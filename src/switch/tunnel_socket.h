@@ -47,8 +47,10 @@ class TunnelSocket {
 
   // Passes each waiting datagram to `handler`, until none is left or the kernel has returned about
   // `max_aggregates` GRO aggregates. A datagram is valid during the call. Returns whether none is
-  // left.
-  bool receive_datagrams(size_t max_aggregates, absl::FunctionRef<void(MutableBytes)> handler);
+  // left. `on_aggregate` runs before the datagrams of each aggregate.
+  bool receive_datagrams(
+      size_t max_aggregates, absl::FunctionRef<void(MutableBytes)> handler,
+      absl::FunctionRef<void()> on_aggregate = [] {});
 
   // Passes one batch of aggregates to `handler`, each with its source and the size of its
   // datagrams. Returns whether none is left.

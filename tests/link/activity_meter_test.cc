@@ -22,6 +22,18 @@ TEST(ActivityMeter, TrafficIsBulkFromTwoMillionPacketsPerSecond) {
   }
 }
 
+TEST(ActivityMeter, OnlyBulkTrafficIsHeavyFromFourGigabitsPerSecond) {
+  ActivityMeter meter;
+  meter.add_packets(4000, 5'000'000);
+  meter.update_window(10ms);
+  EXPECT_EQ(meter.get_load_level(), LoadLevel::kLight);
+  meter.set_bulk_packet_rate(100'000);
+  EXPECT_EQ(meter.get_load_level(), LoadLevel::kHeavy);
+  meter.add_packets(4000, 4'999'999);
+  meter.update_window(20ms);
+  EXPECT_EQ(meter.get_load_level(), LoadLevel::kBulk);
+}
+
 TEST(ActivityMeter, AShortBurstIsNotBulk) {
   ActivityMeter meter;
   Time now = 1s;
