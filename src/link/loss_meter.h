@@ -25,7 +25,8 @@ class LossMeter {
     is_lossy_ = is_lossy_ ? score_ > 0 : score_ >= kLossyScore;
     interval_count_ = std::min(interval_count_ + 1, kMinIntervalCount);
     total_count_ = lost_count_ = 0;
-    interval_end_ = now + std::max(kDefaultFailureTimeout, kRttsPerInterval * rtt);
+    // After pauses, `rtt` can be seconds, and the verdict must not last for several of those.
+    interval_end_ = now + std::clamp(kRttsPerInterval * rtt, kDefaultFailureTimeout, kMaxInterval);
   }
 
   bool is_lossy() const { return is_lossy_; }
@@ -43,6 +44,7 @@ class LossMeter {
   static constexpr int64_t kMinSampleCount = 8;
   // Congestion control needs about this long to end a loss that the sender causes itself.
   static constexpr int kRttsPerInterval = 4;
+  static constexpr Duration kMaxInterval = kRttsPerInterval * kMaxUsableRtt;
   static constexpr double kMaxLossRatio = 0.2;
   static constexpr double kLossyScore = 1.5;
   static constexpr double kMaxLowLossRatio = kMaxLossRatio / 2;

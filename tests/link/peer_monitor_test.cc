@@ -154,6 +154,19 @@ TEST_F(PeerMonitorTest, PersistentlySlowPathIsDegraded) {
   EXPECT_LT(wait_for_state(PathState::kDegraded), 3000);
 }
 
+// A series of pauses makes round trips of seconds, which count as losses.
+TEST(LossMeter, VerdictDoesNotLastForSeveralOfTheRoundTripsOfAPause) {
+  LossMeter meter;
+  Time now{};
+  while (!meter.is_lossy()) {
+    meter.add_datagrams(10, 10, 8s, now += 40s);
+  }
+  for (const Time end = now + 2s; now < end; now += 10ms) {
+    meter.add_datagrams(10, 0, 1ms, now);
+  }
+  EXPECT_FALSE(meter.is_lossy());
+}
+
 TEST_F(PeerMonitorTest, RestartedPeerIsUnreachableUnderItsFormerIncarnationOnly) {
   const Incarnation former = network[1].incarnation;
   EXPECT_EQ(monitor.get_state(peer, former), PathState::kReachable);
