@@ -76,9 +76,22 @@ bool Election::has_usable_primary(Time now) const {
   return state != PathState::kUnreachable;
 }
 
+// A replica without the handoff cannot judge the primary. It stays with its last vote for a while,
+// because each new term restarts its catching up, and two rivals would depose each other without
+// end.
+bool Election::grants_early_pre_vote(const ReplicaHeader& header, Time now) {
+  const Ballot& ballot = ballots_[header.view.epoch];
+  if (ballot.voted_id == 0 || ballot.voted_id == header.from_replica ||
+      now >= ballot.started_at + kSuccessorTimeout) {
+    return true;
+  }
+  context_.slice.local.monitor.check_liveness(ballot.candidate_address);
+  return get_path_state(context_.slice, ballot.candidate_address) > PathState::kDegraded;
+}
+
 bool Election::grants_pre_vote(const ReplicaHeader& header, const Vote& vote, Time now) {
   if (header.view.epoch > log_.get_view().epoch) {
-    return true;
+    return grants_early_pre_vote(header, now);
   }
   if (const proto::Member* primary = find_primary()) {
     if (primary->replica_id() == header.from_replica) {
@@ -98,10 +111,12 @@ bool Election::grants_pre_vote(const ReplicaHeader& header, const Vote& vote, Ti
   return false;
 }
 
-bool Election::grants_vote(const ReplicaHeader& header, const Vote& vote, Time now) {
+bool Election::grants_vote(const ReplicaHeader& header, const Vote& vote, Address sender,
+                           Time now) {
   Ballot& ballot = ballots_[header.view.epoch];
   if (ballot.voted_id == 0 && vote.log >= log_.get_prefix()) {
     ballot.voted_id = header.from_replica;
+    ballot.candidate_address = sender;
     ballot.started_at = now;
   }
   return ballot.voted_id == header.from_replica;
@@ -116,8 +131,8 @@ bool Election::handle_vote(const ReplicaHeader& header, const Vote& vote, Addres
     return false;
   }
   if (vote.kind == kRequest) {
-    send_vote(grants_vote(header, vote, now) ? kGrant : kRefusal, header.view, header.from_replica,
-              sender);
+    send_vote(grants_vote(header, vote, sender, now) ? kGrant : kRefusal, header.view,
+              header.from_replica, sender);
     return false;
   }
   if (header.view != get_view() || find_member(get_members(), id_) == nullptr ||

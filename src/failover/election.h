@@ -69,6 +69,8 @@ class Election {
     Time started_at{};
     // The term will have no primary, as far as this replica can tell.
     bool is_vacant = false;
+    // The switch of `voted_id`, if that replica requested the vote.
+    Address candidate_address{};
   };
 
   View get_view(Epoch epoch) const;
@@ -79,8 +81,9 @@ class Election {
   // with the other members.
   Time measure_other_paths(Time now);
   Time request_votes(Time now);
+  bool grants_early_pre_vote(const ReplicaHeader& header, Time now);
   bool grants_pre_vote(const ReplicaHeader& header, const Vote& vote, Time now);
-  bool grants_vote(const ReplicaHeader& header, const Vote& vote, Time now);
+  bool grants_vote(const ReplicaHeader& header, const Vote& vote, Address sender, Time now);
   void send_vote(Vote::Kind kind, const View& view, ReplicaId to, Address address) const;
 
   const VSwitchContext& context_;
