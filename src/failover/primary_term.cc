@@ -98,7 +98,8 @@ void PrimaryTerm::apply_instructions(Time now) {
   const proto::ReplicaSet& pending = placement.pending();
   const bool is_moving =
       pending.epoch() > header_.view.epoch &&
-      header_.view.epoch == (is_alone_ ? placement.fence_epoch() : placement.current().epoch());
+      header_.view.epoch == (is_alone_ ? placement.fence_epoch() : placement.current().epoch()) &&
+      (placement.tentative_term() == 0 || placement.tentative_term() == header_.view.term);
   update_config(now);
   // A new learner has compiled only the newest configuration, so its log starts with that. Those of
   // an earlier term join at once, while the log that they lack is still held.
@@ -109,6 +110,7 @@ void PrimaryTerm::apply_instructions(Time now) {
     return;
   }
   shipper_->retain_followers(pending.members());
+  shipper_->set_tentative(is_moving && placement.tentative_term() != 0);
   shipper_->set_hedging(!is_moving || placement.phase() != Placement::PHASE_ARMED);
   const ReplicaState& state = log_.get_state();
   if (is_moving && placement.phase() == Placement::PHASE_ABORTING &&
@@ -197,7 +199,10 @@ Time PrimaryTerm::run(Time now) {
   if (is_alone_) {
     log_.commit(log_.get_position());
   }
-  shipper_->trim_log();
+  // A survivor keeps its log for the fenced members, which may return at any time.
+  if (!is_alone_ || log_.get_bytes().get_size() > kMaxLogTail / 2) {
+    shipper_->trim_log();
+  }
   const Time log_deadline = shipper_->transmit(now);
   const Time link_deadline = primary_->transmit(now);
   return std::min(

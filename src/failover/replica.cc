@@ -38,6 +38,11 @@ bool Replica::is_fenced() const {
   return std::max(log_.get_view(), follower_.get_view()).epoch < desired_.placement.fence_epoch();
 }
 
+// A replica that catches up with a survivor is still in a fenced epoch.
+bool Replica::may_campaign() const {
+  return is_complete() && is_member() && log_.get_view().epoch >= desired_.placement.fence_epoch();
+}
+
 Replica::Role Replica::decide_role(Time now) const {
   if (term_ != nullptr) {
     return ReplicaStatus::ROLE_PRIMARY;
@@ -48,14 +53,11 @@ Replica::Role Replica::decide_role(Time now) const {
   if (is_fenced()) {
     return ReplicaStatus::ROLE_FENCED;
   }
-  if (!is_member()) {
-    return log_.get_view().term == 0 ? ReplicaStatus::ROLE_RETIRED : ReplicaStatus::ROLE_FOLLOWER;
+  if (!is_member() && log_.get_view().term == 0) {
+    return ReplicaStatus::ROLE_RETIRED;
   }
-  // A replica that catches up with a survivor is still in a fenced epoch.
-  return log_.get_view().epoch < desired_.placement.fence_epoch() ||
-                 election_.has_usable_primary(now)
-             ? ReplicaStatus::ROLE_FOLLOWER
-             : ReplicaStatus::ROLE_CANDIDATE;
+  return may_campaign() && !election_.has_usable_primary(now) ? ReplicaStatus::ROLE_CANDIDATE
+                                                              : ReplicaStatus::ROLE_FOLLOWER;
 }
 
 void Replica::follow_log(Time now) {
@@ -156,6 +158,7 @@ void Replica::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   draining_primary_.reset();
   authored_view_ = {replica_set.epoch(), replica_set.term()};
   election_.become_primary(authored_view_, now);
+  snapshots_.set_primary_term(authored_view_.term);
   term_ = std::make_unique<PrimaryTerm>(context_, desired_, log_, replica_set, generation,
                                         std::move(primary), now);
   follow_log(now);
@@ -263,9 +266,7 @@ Time Replica::run_control(Time now) {
   if (term_ != nullptr) {
     return std::min(deadline, term_->run_control(now));
   }
-  const bool may_campaign =
-      is_complete() && is_member() && log_.get_view().epoch >= placement.fence_epoch();
-  return std::min(deadline, may_campaign ? election_.run(now) : kNever);
+  return std::min(deadline, may_campaign() ? election_.run(now) : kNever);
 }
 
 // A backup watches the neighbors too, so that it has their sessions and RTTs when it takes over.
@@ -273,7 +274,8 @@ void Replica::update_watches() {
   std::vector<Address> addresses =
       list_neighbor_addresses(context_.slice, log_.get_state().get_config());
   for (const Members* members :
-       {&log_.get_state().get_replica_set().members(), &desired_.placement.pending().members()}) {
+       {&log_.get_state().get_replica_set().members(), &desired_.placement.current().members(),
+        &desired_.placement.pending().members()}) {
     for (const proto::Member& member : *members) {
       addresses.push_back({member.address()});
     }

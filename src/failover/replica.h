@@ -48,6 +48,7 @@ class Replica {
   bool is_complete() const { return snapshots_.is_complete() && !follower_.has_failed(); }
   bool is_member() const;
   bool is_fenced() const;
+  bool may_campaign() const;
   Role decide_role(Time now) const;
   bool lacks_majority() const;
 

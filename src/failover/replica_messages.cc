@@ -70,6 +70,7 @@ bool Replica::handle_log_start(ByteReader reader, Address sender, Time now) {
   }
   enter_view(header.view, now);
   step_down();
+  snapshots_.set_primary_term(0);
   handoff_shipper_.reset();
   if (header.view.term != 0) {
     election_.handle_primary(header);

@@ -164,7 +164,7 @@ void Scheduler::evaluate_vswitch(const VSwitchStep& vswitch) {
   }
   repair_ids_.insert(vswitch.placement.vswitch_id());
   mark_dirty(kRepairsKey);
-  vswitch.step.schedule_retry(kRepairRetryInterval);
+  vswitch.step.schedule_retry(kMemberFailureTimeout);
 }
 
 // Reservations on one switch conflict, so separate transactions would run one after another.
@@ -217,7 +217,7 @@ void Scheduler::run_task(const std::string& key, Time now, double unix_time_s) {
   evaluate_record(key, step, task);
   if (!key.starts_with(kVSwitchPrefix) && !check_placement_writes(step).ok()) {
     step.writes.clear();
-    step.schedule_retry(kRepairRetryInterval);
+    step.schedule_retry(kMemberFailureTimeout);
   }
   const int64_t revision = state_.store.get_mod_revision(key);
   if (!step.has_writes() || std::exchange(task.due_revision, revision) != revision) {

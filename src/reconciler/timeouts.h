@@ -17,10 +17,9 @@ inline constexpr Duration kMaxWatchDelay = 100ms;
 // A switch sends a load report each second. Without any message for this long it is unreachable.
 inline constexpr Duration kSilenceTimeout = 3500ms;
 // A member that its primary has not reached for this long is replaced, and a set that has had no
-// majority for this long is fenced. A shorter pause costs no copy.
+// majority for this long is fenced. A shorter pause costs no copy. A step that waits for a switch
+// is evaluated again at this interval.
 inline constexpr Duration kMemberFailureTimeout = 300ms;
-// A repair or a recovery that waits for a switch is evaluated again at this interval.
-inline constexpr Duration kRepairRetryInterval = 500ms;
 
 // A queued move aborts if it cannot be planned for this long. It exceeds the takeover delays, so a
 // replica that can reach the target starts the move first.

@@ -126,7 +126,7 @@ void LogShipper::update_commit_deadline(Time now) {
 
 Time LogShipper::advance_limit(Follower& follower, Time now) {
   const bool is_voter = follower.is_voter();
-  const uint64_t end = is_hedging_ && !is_voter ? log_.get_commit_position() : log_.get_position();
+  const uint64_t end = is_hedging_ && !is_voter ? get_apply_limit(follower) : log_.get_position();
   // A learner may not exist yet. The retransmissions to all learners of a drain would fill a link.
   const bool is_unconfirmed =
       follower.start.learner_position != LogStart::kNone && follower.session == 0;
@@ -165,7 +165,7 @@ void LogShipper::send_start(Follower& follower, const LogDataHeader& header, Tim
 
 Time LogShipper::transmit_to(Follower& follower, Time now) {
   Time deadline = advance_limit(follower, now);
-  const uint64_t commit_position = log_.get_commit_position();
+  const uint64_t commit_position = get_apply_limit(follower);
   const bool awaits_commit =
       !follower.is_voter() && follower.announced_commit < std::min(commit_position, follower.limit);
   if (!follower.needs_start && !awaits_commit && follower.stream.is_idle(follower.limit)) {

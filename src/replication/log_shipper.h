@@ -43,6 +43,9 @@ class LogShipper {
   // Off at first. A handoff needs it off, because it waits for particular followers.
   void set_hedging(bool is_hedging) { is_hedging_ = is_hedging; }
 
+  // Makes learners apply uncommitted records too. See Placement.tentative_term.
+  void set_tentative(bool is_tentative) { is_tentative_ = is_tentative; }
+
   void handle_ack(const LogAckHeader& header, const Ack& ack, Time now);
 
   // Sends the log and returns the next deadline.
@@ -91,6 +94,10 @@ class LogShipper {
     Time limit_time = Time::min();
   };
 
+  // The commit position that `follower` is told.
+  uint64_t get_apply_limit(const Follower& follower) const {
+    return is_tentative_ && !follower.is_voter() ? log_.get_position() : log_.get_commit_position();
+  }
   void locate_follower(Follower& follower, uint32_t session, const Ack& ack);
   void update_commit_deadline(Time now);
   // Advances `follower.limit` unless hedging defers it. Returns the end of the deferral, or kNever.
@@ -108,6 +115,7 @@ class LogShipper {
   std::vector<ReplicaId> lagging_ids_;
   uint64_t commit_position_ = 0;
   bool is_hedging_ = false;
+  bool is_tentative_ = false;
   // The voter that last advanced commit_position_, or zero.
   ReplicaId fastest_voter_id_ = 0;
   // The commit is late if it has not reached timed_position_ at commit_deadline_.

@@ -47,6 +47,11 @@ void SnapshotExchange::update_learning() {
   }
 }
 
+void SnapshotExchange::set_primary_term(Term term) {
+  primary_term_ = term;
+  std::erase_if(servers_, [](const auto& entry) { return entry.second->is_tentative(); });
+}
+
 void SnapshotExchange::drop_former_learners() {
   std::erase_if(servers_, [&](const auto& entry) { return find_learner(entry.first) == nullptr; });
 }
@@ -80,16 +85,17 @@ bool SnapshotExchange::handle_message(MessageType type, Bytes body, Time now) {
 void SnapshotExchange::handle_request(const SnapshotHeader& header,
                                       const SnapshotRequest& request) {
   const proto::Learner* learner = find_learner(header.learner_id);
+  const bool has_requested_log = placement_.tentative_term() != 0
+                                     ? placement_.tentative_term() == primary_term_
+                                     : log_.get_commit_position() >= request.min_position;
   if (learner == nullptr || learner->snapshot_source().replica_id() != replica_id_ ||
-      !is_complete_ || log_.get_view().epoch != request.epoch ||
-      log_.get_commit_position() < request.min_position) {
+      !is_complete_ || log_.get_view().epoch != request.epoch || !has_requested_log) {
     return;
   }
   std::unique_ptr<SnapshotServer>& server = servers_[header.learner_id];
   if (server == nullptr || server->get_attempt() < header.attempt) {
     server = std::make_unique<SnapshotServer>(context_, log_, header,
-                                              Address{learner->member().address()},
-                                              placement_.copy_bytes_per_s());
+                                              Address{learner->member().address()}, placement_);
   }
 }
 

@@ -27,6 +27,10 @@ class SnapshotExchange {
     }
   }
 
+  // The term of which this replica holds every record as the primary, or zero once it may undo
+  // some. A change ends the tentative copies, whose chunks must all be from one log.
+  void set_primary_term(Term term);
+
   // Ends the copies for learners that the placement no longer names.
   void drop_former_learners();
 
@@ -46,6 +50,7 @@ class SnapshotExchange {
   const proto::Placement& placement_;
   bool is_complete_;
   uint64_t attempt_ = 0;
+  Term primary_term_ = 0;
   // Stays after completion, to acknowledge retransmissions.
   std::unique_ptr<SnapshotClient> client_;
   std::map<ReplicaId, std::unique_ptr<SnapshotServer>> servers_;

@@ -9,17 +9,19 @@ constexpr int kChunksPerTurn = 4;
 }  // namespace
 
 SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaLog& log,
-                               const SnapshotHeader& header, Address learner, uint64_t bytes_per_s)
+                               const SnapshotHeader& header, Address learner,
+                               const proto::Placement& placement)
     : context_(context),
       log_(log),
       header_(header),
       learner_(learner),
+      is_tentative_(placement.tentative_term() != 0),
       queue_(context.slice.local.allocator, 0),
       stream_(queue_, 0, TrafficClass::kSnapshot),
       task_(context.slice.local.scheduler, Priority::kBackground,
             [this](Time now) { return run(now); }) {
-  if (bytes_per_s != 0) {
-    const auto rate = static_cast<double>(bytes_per_s);
+  if (placement.copy_bytes_per_s() != 0) {
+    const auto rate = static_cast<double>(placement.copy_bytes_per_s());
     rate_limit_.emplace(rate, rate / 500);
   }
   task_.wake();
@@ -67,7 +69,7 @@ Time SnapshotServer::scan_tables(Time now) {
         return rate_limit_->get_ready_time();
       }
     }
-    if (log_.get_commit_position() < log_.get_position()) {
+    if (!is_tentative_ && log_.get_commit_position() < log_.get_position()) {
       uncommitted_.push_back({log_.get_position(), queue_.get_end(), cursor_});
     }
     record.resize(sizeof(SnapshotRecordHeader));

@@ -14,14 +14,14 @@ struct SnapshotRecordHeader {
 
 // Scans a complete replica's tables for one learner, in the background. The replica is normally a
 // backup, which keeps the copy off the loaded primary. A learner cannot undo a chunk, so each is
-// sent only when the state that it shows is committed.
+// sent only when the state that it shows is committed, unless the copy is tentative.
 class SnapshotServer {
  public:
-  // A `bytes_per_s` of zero means no cap.
   SnapshotServer(const VSwitchContext& context, const ReplicaLog& log, const SnapshotHeader& header,
-                 Address learner, uint64_t bytes_per_s);
+                 Address learner, const proto::Placement& placement);
 
   uint64_t get_attempt() const { return header_.attempt; }
+  bool is_tentative() const { return is_tentative_; }
   void handle_ack(const Ack& ack, Time now);
 
   // The log has committed or undone records.
@@ -42,6 +42,7 @@ class SnapshotServer {
   const ReplicaLog& log_;
   SnapshotHeader header_;
   Address learner_;
+  bool is_tentative_;
   ByteQueue queue_;
   StreamSender stream_;
   std::optional<TokenBucket> rate_limit_;

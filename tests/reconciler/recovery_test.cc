@@ -199,13 +199,15 @@ TEST_F(RecoveryTest, OneBackupOfTwoWaitsForAnother) {
 TEST_F(RecoveryTest, PausedBackupsRejoinWithoutACopyIfNoSpareExists) {
   remove_spares();
   const uint64_t replica_id = get_status("s2").replica_id();
+  const uint64_t version = read_placement().version();
   lose_switch("s2");
   lose_switch("s3");
   run_for(40s);
   EXPECT_EQ(get_core().get_slice("acme")->health(), proto::HEALTH_UNAVAILABLE);
   resume_switch("s2");
   resume_switch("s3");
-  expect_recovery("s1");
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_EQ(read_placement().version(), version);
   EXPECT_EQ(get_status("s2").replica_id(), replica_id);
 }
 
@@ -214,10 +216,11 @@ TEST_F(RecoveryTest, AllBackupsLaggingRejoinAsLearners) {
   const std::vector<uint64_t> ids{get_status("s2").replica_id(), get_status("s3").replica_id()};
   ASSERT_TRUE(run_until([&] {
     get_status("s1").mutable_lagging_replica_ids()->Assign(ids.begin(), ids.end());
-    return read_placement().learners_size() == 2;
+    return read_placement().learners_size() == 1;
   }));
   expect_recovery("s1");
   EXPECT_GT(get_status("s2").replica_id(), ids[1]);
+  EXPECT_GT(get_status("s3").replica_id(), ids[1]);
 }
 
 TEST_F(RecoveryTest, LossOfTheSurvivorLeavesTheOtherMemberAbleToContinue) {
@@ -278,7 +281,10 @@ TEST_F(RecoveryTest, NewMembersWithoutTheHandoffWaitForTheFormerSet) {
   set_handoff_delivery(true);
   expect_long_wait("machine-s3");
   resume_switch("s3");
-  expect_recovery("s3");
+  ASSERT_TRUE(run_until([&] { return read_placement().survivor_id() != 0; }));
+  EXPECT_EQ(read_members()[0], "s3");
+  // The survivor is not in the new set, so the move starts again.
+  expect_recovery("w1");
 }
 
 TEST_F(RecoveryTest, StateIsDeclaredLostOnlyWhenEveryMissingReplicaHasRestarted) {

@@ -59,6 +59,11 @@ void ApiViews::read_slices(const Reconciler& api) {
     if (!slice.is_created()) {
       cluster_.environment.write_trace("created: {}", view.ShortDebugString());
     }
+    for (const proto::VSwitchView& vswitch : view.vswitches()) {
+      if (!vswitch.backups().empty()) {
+        last_sets_[vswitch.id()] = list_members(vswitch);
+      }
+    }
     slice.view = std::move(view);
   }
 }
@@ -77,7 +82,12 @@ void ApiViews::read_moves(const Reconciler& api) {
 }
 
 Switches ApiViews::list_members(const proto::VSwitchView& vswitch) const {
-  return find_switches(cluster_, vswitch.primary(), vswitch.backups());
+  Switches members = find_switches(cluster_, vswitch.primary(), vswitch.backups());
+  if (members.size() == 1 && last_sets_.contains(vswitch.id())) {
+    const SimulatedSwitch* survivor = members.front();
+    std::ranges::remove_copy(last_sets_.at(vswitch.id()), std::back_inserter(members), survivor);
+  }
+  return members;
 }
 
 Switches ApiViews::list_pending_members(const proto::VSwitchView& vswitch) const {

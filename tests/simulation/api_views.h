@@ -32,7 +32,7 @@ class ApiViews {
   bool is_current() const;
   // Whether exactly one transaction lies between these views and the previous ones.
   bool is_consecutive() const { return revision_ == previous_revision_ + 1; }
-  // The primary, then the backups.
+  // The primary, then the backups. A survivor has none, so the last set's members follow it.
   Switches list_members(const proto::VSwitchView& vswitch) const;
   // The same for the set that a move is forming. Empty unless one has started.
   Switches list_pending_members(const proto::VSwitchView& vswitch) const;
@@ -50,6 +50,8 @@ class ApiViews {
   // Pairs of a vswitch ID and its state_lost_at_s.
   std::set<std::pair<uint64_t, double>> state_losses_;
   std::map<uint64_t, proto::MoveView> moves_;
+  // By vswitch ID, the members in the latest view that had backups.
+  std::map<uint64_t, Switches> last_sets_;
 };
 
 }  // namespace zinnia::simulation

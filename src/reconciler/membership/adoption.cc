@@ -93,7 +93,7 @@ void adopt_placement(const VSwitchStep& vswitch) {
   started_at = std::min(started_at, vswitch.step.now);
   const Placement& newest = find_newest_placement(vswitch.state, vswitch.placement);
   if (!is_latest_placement(vswitch, newest)) {
-    vswitch.step.schedule_retry(kRepairRetryInterval);
+    vswitch.step.schedule_retry(kMemberFailureTimeout);
     return;
   }
   Placement& edited = vswitch.edit_placement();
@@ -115,6 +115,7 @@ void adopt_placement(const VSwitchStep& vswitch) {
   // The store has no record of the change in progress, which may have advanced further.
   if (newest.has_pending()) {
     edited.set_phase(Placement::PHASE_ABORTING);
+    edited.clear_tentative_term();
   }
   if (newest.survivor_id() != 0) {
     vswitch.edit_record().mutable_superseded_set()->set_epoch(newest.current().epoch());

@@ -30,16 +30,19 @@ std::string describe_failed_members(const ClusterState& state, const Placement& 
 
 std::string describe_recovery(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   const Placement& placement = vswitch.placement();
-  if (placement.survivor_id() != 0 && state.is_reachable(get_primary(placement.current()))) {
+  const Evidence evidence = is_fenced(placement) ? Evidence::kFenced : Evidence::kPredicted;
+  const RecoveryDecision decision = decide_recovery(state, vswitch, evidence);
+  if (placement.survivor_id() != 0 ? state.is_reachable(get_primary(placement.current()))
+                                   : decision.action == RecoveryDecision::Action::kContinue &&
+                                         state.get_primary_status(placement).lacks_majority()) {
     return fmt::format("{}; switch {} holds the state and {}",
                        describe_failed_members(state, placement),
                        get_primary(placement.current()).switch_name(),
                        placement.has_pending() ? "is copying it to its backups"
                                                : "needs a backup on another machine");
   }
-  const Evidence evidence = is_fenced(placement) ? Evidence::kFenced : Evidence::kPredicted;
   std::vector<std::string> names;
-  for (const std::string& name : decide_recovery(state, vswitch, evidence).awaited_switches) {
+  for (const std::string& name : decision.awaited_switches) {
     names.push_back(state.describe_switch(name));
   }
   if (!names.empty()) {

@@ -40,12 +40,6 @@ double estimate_move_time_s(const VSwitchStep& vswitch, const proto::MoveRecord&
   return time_s;
 }
 
-// Null also for a pending set that was adopted from the switches.
-const proto::MoveRecord* find_started_move(const VSwitchStep& vswitch) {
-  const proto::MoveRecord* move = vswitch.find_first_move();
-  return move != nullptr && move->view().state() != MoveView::STATE_QUEUED ? move : nullptr;
-}
-
 // The moves that must copy before `move` is armed, and whose failure stops it.
 std::vector<const proto::MoveRecord*> list_siblings(const StoreCache& store,
                                                     const proto::MoveRecord& move) {
@@ -102,12 +96,6 @@ const proto::Member& choose_snapshot_source(const VSwitchStep& vswitch,
   return local != sources.end() ? **local : *sources.front();
 }
 
-bool is_copy_complete(const ClusterState& state, const Placement& placement) {
-  return std::ranges::all_of(placement.learners(), [&](const proto::Learner& learner) {
-    return state.has_complete_replica(placement, learner.member());
-  });
-}
-
 // Like find_member_failure(), and keeps the switch out of the next attempt unless it only needs a
 // new copy from a survivor.
 std::optional<MemberFailure> exclude_failed_member(const VSwitchStep& vswitch) {
@@ -155,19 +143,34 @@ bool are_siblings_ready(const ClusterState& state, const proto::MoveRecord& move
   });
 }
 
+// The switches that have failed in a recent move, or have long been unreachable for the primary.
+std::set<std::string> list_failed_switches(const VSwitchStep& vswitch) {
+  std::set<std::string> names = vswitch.list_failed_learners();
+  for (const proto::Member* backup : list_backups(vswitch.placement.current())) {
+    if (vswitch.has_been_unreachable(*backup, kMemberFailureTimeout)) {
+      names.insert(backup->switch_name());
+    }
+  }
+  return names;
+}
+
 void advance_queued(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
   const std::string& target = move.view().target();
   if (is_at_destination(vswitch.state, vswitch.record, target, move.backups())) {
     finish_move(vswitch, move, MoveView::STATE_COMMITTED, "already on switch " + target);
     return;
   }
-  ReplicaSelector selector(vswitch.state, vswitch.list_failed_learners());
+  const std::set<std::string> failed_switches = list_failed_switches(vswitch);
+  ReplicaSelector selector(vswitch.state, failed_switches);
+  auto backups = move.backups();
   if (move.rollback()) {
     // No drain has reported the source as safe to stop: see add_blockers().
     selector.exempt_from_cordon(target);
+    // A rollback prefers its recorded backups, but does not depend on them.
+    const auto has_failed = [&](const std::string& name) { return failed_switches.contains(name); };
+    backups.erase(std::remove_if(backups.begin(), backups.end(), has_failed), backups.end());
   }
-  // A rollback prefers its recorded backups, but does not depend on them.
-  auto names = selector.select_move_replicas(vswitch.record, target, move.backups());
+  auto names = selector.select_move_replicas(vswitch.record, target, backups);
   if (!names.ok() && move.rollback()) {
     names = selector.select_move_replicas(vswitch.record, target, {});
   }
@@ -217,6 +220,9 @@ void advance_copying(const VSwitchStep& vswitch, const proto::MoveRecord& move) 
     }
     return;
   }
+  if (placement.tentative_term() != 0) {
+    return;
+  }
   if (!are_siblings_ready(state, move)) {
     vswitch.step.schedule_retry(kSiblingPollInterval);
   } else if (std::ranges::none_of(placement.pending().members(), [&](const proto::Member& member) {
@@ -247,6 +253,17 @@ void advance_armed(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
 }
 
 }  // namespace
+
+const proto::MoveRecord* find_started_move(const VSwitchStep& vswitch) {
+  const proto::MoveRecord* move = vswitch.find_first_move();
+  return move != nullptr && move->view().state() != MoveView::STATE_QUEUED ? move : nullptr;
+}
+
+bool is_copy_complete(const ClusterState& state, const Placement& placement) {
+  return std::ranges::all_of(placement.learners(), [&](const proto::Learner& learner) {
+    return state.has_complete_replica(placement, learner.member());
+  });
+}
 
 bool is_at_destination(const ClusterState& state, const proto::VSwitchRecord& vswitch,
                        const std::string& target,
@@ -352,9 +369,7 @@ void interrupt_move(const VSwitchStep& vswitch, const std::string& reason) {
     return;
   }
   const proto::MoveRecord& move = *started_move;
-  if (!vswitch.placement.has_pending()) {
-    finish_move(vswitch, move, MoveView::STATE_COMMITTED, "after the handoff, " + reason);
-  } else if (const auto stop = find_stop_request(vswitch.state.store, move)) {
+  if (const auto stop = find_stop_request(vswitch.state.store, move)) {
     finish_move(vswitch, move, stop->state, stop->detail);
   } else if (move.view().operation_id() == 0 || !move.view().reason().empty() ||
              move.attempt_count() >= kMaxMoveAttempts ||
@@ -404,7 +419,8 @@ void advance_move(const VSwitchStep& vswitch) {
     advance_armed(vswitch, *move);
   } else if (move->view().state() != MoveView::STATE_QUEUED) {
     finish_if_committed(vswitch, *move, placement.current().epoch());
-  } else if (!is_recovering(placement) && !find_stop_request(vswitch.state.store, *move)) {
+  } else if (!is_recovering(placement) && vswitch.timers.fence_needed_since == kNever &&
+             !find_stop_request(vswitch.state.store, *move)) {
     advance_queued(vswitch, *move);
   }
 }

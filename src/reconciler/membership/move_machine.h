@@ -20,8 +20,13 @@ void set_final_state(Step& step, uint64_t move_id, proto::MoveView::State state,
 void finish_move(const VSwitchStep& vswitch, const proto::MoveRecord& move,
                  proto::MoveView::State state, const std::string& detail);
 // Drops the pending set, if any. Its move is queued again, or ends if it has been cancelled, is a
-// repair, is the planner's or has no attempt left. A move whose handoff is recorded commits.
+// repair, is the planner's or has no attempt left.
 void interrupt_move(const VSwitchStep& vswitch, const std::string& reason);
+
+// The first move, unless it is queued. Null also for a pending set that was adopted from the
+// switches. Without a pending set, its handoff is recorded and its new set has yet to commit.
+const proto::MoveRecord* find_started_move(const VSwitchStep& vswitch);
+bool is_copy_complete(const ClusterState& state, const proto::Placement& placement);
 
 // Whether `vswitch` has `target` as its present and planned primary, and all of `backups`.
 bool is_at_destination(const ClusterState& state, const proto::VSwitchRecord& vswitch,

@@ -16,26 +16,65 @@ using Action = RecoveryDecision::Action;
 constexpr const char* kMajorityLost = "the replica set lost its majority";
 constexpr int kMaxDiscardedViewRanges = 8;
 
+// A controller replica that hears no gateway of the slice may be cut off itself, together with a
+// member that would be a useless survivor.
+bool hears_any_gateway(const VSwitchStep& vswitch) {
+  const ClusterState& state = vswitch.state;
+  const auto is_responsive = std::bind_front(&ClusterState::is_responsive, &state);
+  return std::ranges::any_of(
+      state.store.get_slice_of(vswitch.record).attachment_ids(), [&](EndpointId id) {
+        const proto::AttachmentRecord* attachment = state.store.find_attachment(id);
+        return attachment != nullptr &&
+               (is_responsive(make_gateway_member(*attachment)) ||
+                std::ranges::any_of(attachment->update().members(), is_responsive));
+      });
+}
+
+// Whether the fence waits for a tentative copy. Until the fence, a member that returns restores the
+// majority at once and without a controller, whatever the others have committed meanwhile.
+bool awaits_tentative_copy(const VSwitchStep& vswitch, const RecoveryDecision& prediction) {
+  const ClusterState& state = vswitch.state;
+  const Placement& placement = vswitch.placement;
+  const auto may_return = [&](const proto::Member* backup) {
+    return !state.is_gone(*backup) && !state.is_lagging(placement, *backup);
+  };
+  const bool has_undecided_move = placement.has_pending() ? is_handoff_possible(placement)
+                                                          : find_started_move(vswitch) != nullptr;
+  return placement.survivor_id() == 0 && !has_undecided_move &&
+         prediction.survivor == &get_primary(placement.current()) &&
+         state.get_primary_status(placement).lacks_majority() &&
+         std::ranges::any_of(list_backups(placement.current()), may_return) &&
+         (placement.tentative_term() == 0 || !is_copy_complete(state, placement));
+}
+
 // A fence stops whatever still runs, so it is raised only if a rule is expected to end it.
 void fence_if_needed(const VSwitchStep& vswitch) {
-  const ReplicaId survivor_id = vswitch.placement.survivor_id();
+  const ClusterState& state = vswitch.state;
+  const Placement& placement = vswitch.placement;
+  const ReplicaId survivor_id = placement.survivor_id();
   if (vswitch.record.state_loss_accepted()) {
     fence_replicas(vswitch, "an operator forced a recovery");
     return;
   }
-  bool is_needed = false;
-  if (survivor_id != 0 || assess_majority(vswitch.state, vswitch.record) >= Majority::kDoubtful) {
-    const RecoveryDecision prediction =
-        decide_recovery(vswitch.state, vswitch.record, Evidence::kPredicted);
-    is_needed =
-        prediction.action != Action::kWait &&
-        (prediction.survivor == nullptr || prediction.survivor->replica_id() != survivor_id);
-    vswitch.step.schedule_retry(kRepairRetryInterval);
+  RecoveryDecision prediction;
+  if (survivor_id != 0 || assess_majority(state, vswitch.record) >= Majority::kDoubtful) {
+    prediction = decide_recovery(state, vswitch.record, Evidence::kPredicted);
+    vswitch.step.schedule_retry(kMemberFailureTimeout);
   }
-  if (vswitch.step.has_elapsed(
+  const bool is_needed =
+      prediction.action != Action::kWait &&
+      (prediction.survivor == nullptr || prediction.survivor->replica_id() != survivor_id) &&
+      (survivor_id == 0 || state.is_gone(get_primary(placement.current())) ||
+       hears_any_gateway(vswitch));
+  if (!vswitch.step.has_elapsed(
           track_condition(vswitch.timers.fence_needed_since, is_needed, vswitch.step.now),
           kMemberFailureTimeout)) {
+    return;
+  }
+  if (!awaits_tentative_copy(vswitch, prediction)) {
     fence_replicas(vswitch, survivor_id != 0 ? "the survivor failed" : kMajorityLost);
+  } else if (placement.has_pending() && placement.tentative_term() == 0) {
+    interrupt_move(vswitch, kMajorityLost);
   }
 }
 
@@ -78,21 +117,43 @@ void require_unchanged_neighbors(const VSwitchStep& vswitch) {
   }
 }
 
+// A complete tentative copy of `survivor` continues as its repair. Any other move ends its attempt.
+void settle_move(const VSwitchStep& vswitch, const proto::Member& survivor) {
+  const Placement& placement = vswitch.placement;
+  const proto::MoveRecord* move = find_started_move(vswitch);
+  if (move != nullptr && placement.tentative_term() != 0 &&
+      placement.pending().planned_primary_id() == survivor.replica_id() &&
+      is_copy_complete(vswitch.state, placement)) {
+    vswitch.edit_placement().mutable_pending()->set_epoch(vswitch.allocate_epoch());
+    vswitch.edit_placement().clear_tentative_term();
+    return;
+  }
+  if (move != nullptr && !placement.has_pending() &&
+      has_replica(placement.current(), survivor.replica_id())) {
+    finish_move(vswitch, *move, proto::MoveView::STATE_COMMITTED,
+                fmt::format("after the handoff, {}", kMajorityLost));
+  } else {
+    interrupt_move(vswitch, kMajorityLost);
+  }
+  for (const proto::Learner& learner : placement.learners()) {
+    vswitch.retire_member(learner.member());
+  }
+}
+
 void name_survivor(const VSwitchStep& vswitch, const proto::Member& survivor) {
   const Placement& placement = vswitch.placement;
   require_unchanged_neighbors(vswitch);
   record_discarded_views(vswitch, survivor);
-  interrupt_move(vswitch, kMajorityLost);
+  settle_move(vswitch, survivor);
   if (!vswitch.record.has_superseded_set()) {
     *vswitch.edit_record().mutable_superseded_set() = placement.current();
   }
-  for (const proto::Member* member : list_replicas(placement)) {
-    const proto::ReplicaStatus& status = vswitch.state.get_replica_status(placement, *member);
+  for (const proto::Member& member : placement.current().members()) {
+    const proto::ReplicaStatus& status = vswitch.state.get_replica_status(placement, member);
     const bool is_incomplete = status.fence_epoch() == placement.fence_epoch() &&
                                status.role() == proto::ReplicaStatus::ROLE_LEARNER;
-    if (member != &survivor && (!has_replica(placement.current(), member->replica_id()) ||
-                                is_incomplete || member->incarnation() == survivor.incarnation())) {
-      vswitch.retire_member(*member);
+    if (&member != &survivor && (is_incomplete || member.incarnation() == survivor.incarnation())) {
+      vswitch.retire_member(member);
     }
   }
   vswitch.set_primary(survivor, {placement.fence_epoch(), 1});
@@ -145,13 +206,17 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const proto::Member* su
 void resolve_fence(const VSwitchStep& vswitch) {
   Step& step = vswitch.step;
   vswitch.timers.fence_needed_since = kNever;
-  step.schedule_retry(kRepairRetryInterval);
+  step.schedule_retry(kMemberFailureTimeout);
   const RecoveryDecision decision = decide_recovery(step.state, vswitch.record, Evidence::kFenced);
   const bool is_forced = vswitch.record.state_loss_accepted();
   // A forced recovery waits until each switch has answered or counts as unreachable, since an
   // answer may make the loss smaller or unnecessary.
   const Time forced_since = track_condition(vswitch.timers.forced_since, is_forced, step.now);
   if (decision.action == Action::kContinue) {
+    if (!hears_any_gateway(vswitch) &&
+        !step.has_elapsed(vswitch.timers.phase_started_at, kSilenceTimeout)) {
+      return;
+    }
     for (const auto& [id, survivor] : decision.group) {
       VSwitchTimers neighbor_timers;
       name_survivor(

@@ -13,8 +13,11 @@ namespace {
 // A survivor has no followers to report on, so the answers to the fence stand in.
 bool can_follow_survivor(const ClusterState& state, const proto::Placement& placement,
                          const proto::Member& backup) {
-  return state.is_reachable(backup) &&
-         !state.is_path_broken(get_primary(placement.current()), backup) &&
+  const proto::Member& survivor = get_primary(placement.current());
+  // A survivor from an earlier set may share its machine with a member.
+  return state.is_reachable(backup) && !state.is_path_broken(survivor, backup) &&
+         state.get_identity(survivor.switch_name()).machine() !=
+             state.get_identity(backup.switch_name()).machine() &&
          state.get_replica_status(placement, backup).fence_epoch() == placement.fence_epoch();
 }
 
@@ -41,7 +44,7 @@ RepairNeed classify_backups(const VSwitchStep& vswitch) {
 }
 
 std::string describe_repair(const VSwitchStep& vswitch, const RepairNeed& need) {
-  if (is_recovering(vswitch.placement)) {
+  if (is_recovering(vswitch.placement) || need.is_tentative) {
     return "automatic repair after the loss of the majority";
   }
   std::set<std::string> names = need.failed_backups;
@@ -55,6 +58,59 @@ std::string describe_repair(const VSwitchStep& vswitch, const RepairNeed& need) 
              : fmt::format("automatic repair after the failure of {}", fmt::join(names, ", "));
 }
 
+absl::StatusOr<std::vector<std::string>> select_repair_replicas(const VSwitchStep& vswitch,
+                                                                const RepairNeed& need,
+                                                                ReplicaSelector& selector) {
+  const proto::SliceSpec& spec = vswitch.state.store.get_slice_of(vswitch.record).spec();
+  // Traffic waits for the first backup, which must not wait for a second. The next repair adds
+  // that.
+  const bool is_stopped = need.is_tentative || is_recovering(vswitch.placement);
+  const PlacementRequest request{
+      .primary = get_primary(vswitch.placement.current()).switch_name(),
+      .required_backups = need.kept_backups,
+      .backup_count = is_stopped ? std::max<uint32_t>(need.kept_backups.size(), 1) : spec.backups(),
+      .site_diversity = spec.site_diversity()};
+  std::set<std::string> excluded = vswitch.list_failed_learners();
+  excluded.insert(need.failed_backups.begin(), need.failed_backups.end());
+  selector.set_excluded_switches(std::move(excluded));
+  auto names = selector.select_replicas(vswitch.record, request);
+  if (!names.ok() && is_stopped) {
+    selector.set_excluded_switches(need.failed_backups);
+    names = selector.select_replicas(vswitch.record, request);
+  }
+  return names;
+}
+
+RepairNeed make_tentative_need(const VSwitchStep& vswitch) {
+  RepairNeed need{.is_tentative = true};
+  for (const proto::Member* backup : list_backups(vswitch.placement.current())) {
+    if (!vswitch.state.is_gone(*backup)) {
+      need.failed_backups.insert(backup->switch_name());
+    }
+  }
+  return need;
+}
+
+// Replaces a survivor's learner by the fenced members that have returned.
+void resume_with_fenced_members(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
+  const ClusterState& state = vswitch.state;
+  const proto::ReplicaSet& current = vswitch.placement.current();
+  const uint32_t backup_count = state.store.get_slice_of(vswitch.record).spec().backups();
+  std::vector<std::string> names{get_primary(current).switch_name()};
+  for (const std::string& name : classify_backups(vswitch).kept_backups) {
+    const proto::Member& member = *find_member(current, state.get_identity(name).incarnation());
+    // A replica cannot undo what it has committed in a discarded view.
+    const View view = get_log_view(state.get_replica_status(vswitch.placement, member));
+    if (names.size() <= backup_count && !is_discarded(vswitch.record, view)) {
+      names.push_back(name);
+    }
+  }
+  if (names.size() > 1) {
+    vswitch.drop_pending_set();
+    start_move(vswitch, vswitch.step.edit_move(move.view().id()), names);
+  }
+}
+
 }  // namespace
 
 std::optional<RepairNeed> find_repair_need(const VSwitchStep& vswitch) {
@@ -62,15 +118,24 @@ std::optional<RepairNeed> find_repair_need(const VSwitchStep& vswitch) {
   const proto::Placement& placement = vswitch.placement;
   const proto::Member& primary = get_primary(placement.current());
   const proto::ReplicaStatus& status = state.get_primary_status(placement);
-  // A queued move chooses healthy backups itself. Only a survivor hands off without a majority.
   if (placement.phase() != proto::Placement::PHASE_STABLE ||
       !is_confirmed(state.store, placement) || status.replica_id() != primary.replica_id() ||
-      (!is_recovering(placement) && (status.lacks_majority() || !is_idle(vswitch.record)))) {
+      find_started_move(vswitch) != nullptr) {
+    return std::nullopt;
+  }
+  if (!is_recovering(placement) && status.lacks_majority()) {
+    // A fence that is due and has not been raised waits for this copy.
+    return vswitch.step.has_elapsed(vswitch.timers.fence_needed_since, kMemberFailureTimeout)
+               ? std::optional(make_tentative_need(vswitch))
+               : std::nullopt;
+  }
+  // A queued move chooses healthy backups itself.
+  if (!is_recovering(placement) && !is_idle(vswitch.record)) {
     return std::nullopt;
   }
   const proto::SliceSpec& spec = state.store.get_slice_of(vswitch.record).spec();
   RepairNeed need = classify_backups(vswitch);
-  if (spec.site_diversity()) {
+  if (spec.site_diversity() && !is_recovering(placement)) {
     const std::string& site = state.get_identity(primary.switch_name()).site();
     std::erase_if(need.kept_backups,
                   [&](const std::string& name) { return state.get_identity(name).site() == site; });
@@ -86,19 +151,7 @@ std::optional<RepairNeed> find_repair_need(const VSwitchStep& vswitch) {
 bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSelector& selector) {
   const proto::SliceSpec& spec = vswitch.state.store.get_slice_of(vswitch.record).spec();
   const std::string& primary = get_primary(vswitch.placement.current()).switch_name();
-  std::set<std::string> excluded = vswitch.list_failed_learners();
-  excluded.insert(need.failed_backups.begin(), need.failed_backups.end());
-  selector.set_excluded_switches(std::move(excluded));
-  // Traffic waits for a survivor's first backup, so one that needs no copy is not made to wait for
-  // a learner. The next repair adds that.
-  const bool resumes_first = vswitch.record.has_superseded_set() && !need.kept_backups.empty();
-  const auto requested_count =
-      static_cast<uint32_t>(resumes_first ? need.kept_backups.size() : spec.backups());
-  const auto names =
-      selector.select_replicas(vswitch.record, {.primary = primary,
-                                                .required_backups = need.kept_backups,
-                                                .backup_count = requested_count,
-                                                .site_diversity = spec.site_diversity()});
+  const auto names = select_repair_replicas(vswitch, need, selector);
   if (!names.ok()) {
     return false;
   }
@@ -112,9 +165,36 @@ bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSel
   proto::MoveRecord& move = enqueue_move(vswitch.step, vswitch.record, 0, primary);
   move.mutable_view()->set_reason(describe_repair(vswitch, need));
   start_move(vswitch, move, *names);
+  if (need.is_tentative) {
+    proto::Placement& edited = vswitch.edit_placement();
+    edited.set_tentative_term(edited.current().term());
+    *edited.mutable_learners(0)->mutable_snapshot_source() = get_primary(edited.current());
+  }
   auto& move_ids = *vswitch.edit_record().mutable_move_ids();
   std::rotate(move_ids.begin(), move_ids.end() - 1, move_ids.end());
   return true;
+}
+
+void drop_needless_copy(const VSwitchStep& vswitch) {
+  const ClusterState& state = vswitch.state;
+  const proto::Placement& placement = vswitch.placement;
+  if (placement.phase() != proto::Placement::PHASE_COPYING || is_fenced(placement)) {
+    return;
+  }
+  // Another controller replica may have started the copy on later reports than this one has.
+  const bool has_current_report =
+      state.get_switch_status(placement, get_primary(placement.current())).placement_version() >=
+      placement.version();
+  if (placement.tentative_term() != 0) {
+    if (placement.tentative_term() != placement.current().term() ||
+        (has_current_report && !state.get_primary_status(placement).lacks_majority())) {
+      interrupt_move(vswitch, "its primary no longer waits for a majority");
+    }
+  } else if (const proto::MoveRecord* move = find_started_move(vswitch);
+             move != nullptr && placement.survivor_id() != 0 && has_current_report &&
+             !is_copy_complete(state, placement)) {
+    resume_with_fenced_members(vswitch, *move);
+  }
 }
 
 }  // namespace zinnia::reconciler

@@ -12,6 +12,8 @@ struct RepairNeed {
   size_t usable_count = 0;
   // The move is needed even if it gains no backup.
   bool is_unconditional = false;
+  // See Placement.tentative_term.
+  bool is_tentative = false;
 };
 
 // Empty unless backups have failed, are missing or are in excess, and a move can start.
@@ -20,5 +22,8 @@ std::optional<RepairNeed> find_repair_need(const VSwitchStep& vswitch);
 // Starts a move with the primary unchanged, ahead of any queued move, and returns whether it did. A
 // backup that may come back is dropped only together with gaining a new one.
 bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSelector& selector);
+
+// Ends a recovery's copy when a member returns with which traffic can resume at once.
+void drop_needless_copy(const VSwitchStep& vswitch);
 
 }  // namespace zinnia::reconciler

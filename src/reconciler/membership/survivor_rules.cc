@@ -29,17 +29,12 @@ std::vector<const proto::LinkStatus*> list_links(const ReplicaStatus& status, En
   return links;
 }
 
-// A deposed primary may hold uncommitted input that a recovery of `neighbor` has discarded since.
-bool holds_discarded_input(const ReplicaStatus& status, const proto::VSwitchRecord& neighbor) {
-  for (const proto::LinkStatus* link : list_links(status, neighbor.placement().vswitch_id())) {
-    for (const proto::VSwitchRecord::DiscardedViews& range : neighbor.discarded_views()) {
-      if (get_accepted_view(*link) > View{range.log_epoch(), range.log_term()} &&
-          link->accepted_epoch() < range.fence_epoch()) {
-        return true;
-      }
-    }
-  }
-  return false;
+// Whether a recovery of a neighbor has since discarded a view from which the log holds input.
+bool holds_discarded_input(const StoreCache& store, const ReplicaStatus& status) {
+  return std::ranges::any_of(status.links(), [&](const proto::LinkStatus& link) {
+    const proto::VSwitchRecord* neighbor = store.find_vswitch(link.peer_id());
+    return neighbor != nullptr && is_discarded(*neighbor, get_accepted_view(link));
+  });
 }
 
 // The complete replicas of one vswitch that have answered its fence.
@@ -87,11 +82,12 @@ class FencedReplicas {
   }
 
   // Learners come last, and of equal logs the first in the placement wins. Positions are current
-  // only after a fence.
+  // only after a fence, and a survivor's report may predate its epoch.
   const proto::Member* find_latest_log() const {
     const auto latest = std::ranges::max_element(members_, {}, [&](const proto::Member* member) {
       const ReplicaStatus& status = get_status(*member);
-      return std::tuple(has_been_member(*member), get_log_view(status),
+      return std::tuple(member->replica_id() == placement.survivor_id(), has_been_member(*member),
+                        get_log_view(status),
                         evidence == Evidence::kFenced ? status.log_position() : 0,
                         status.is_log_author());
     });
@@ -145,7 +141,7 @@ class FencedReplicas {
  private:
   bool has_answered(const proto::Member& member) const {
     if (!state.is_reachable(member) || evidence == Evidence::kPredicted) {
-      return state.is_reachable(member);
+      return state.is_responsive(member);
     }
     const ReplicaStatus& status = get_status(member);
     return status.replica_id() != 0
@@ -194,16 +190,21 @@ class NeighborProof {
       return Result::kRefuted;
     }
     decision_.group[replicas.placement.vswitch_id()] = survivor;
-    if (replicas.intersects_all_commits(*survivor)) {
-      return Result::kProved;
-    }
     const ReplicaStatus& status = replicas.get_status(*survivor);
+    const StoreCache& store = replicas.state.store;
+    const bool has_discarded_input =
+        has_usable_links(replicas, status) && holds_discarded_input(store, status);
+    if (replicas.intersects_all_commits(*survivor)) {
+      // The recovery of a group discards views that have exchanged packets with each other.
+      return has_discarded_input && is_discarded(replicas.record, get_log_view(status))
+                 ? Result::kRefuted
+                 : Result::kProved;
+    }
     // An empty log does not say which generations of the neighbors its successors may have met.
-    if (!holds_whole_view(status) ||
+    if (!holds_whole_view(status) || has_discarded_input ||
         (has_usable_links(replicas, status) && status.links().empty())) {
       return Result::kRefuted;
     }
-    const StoreCache& store = replicas.state.store;
     Result result = Result::kProved;
     // A link of the log's configuration that the store lacks has a neighbor that cannot answer.
     for (const proto::LinkStatus& link : status.links()) {
@@ -256,7 +257,7 @@ class NeighborProof {
     }
     const bool has_answered = replicas.evidence == Evidence::kFenced
                                   ? is_enforced
-                                  : replicas.state.is_reachable(reporter);
+                                  : replicas.state.is_responsive(reporter);
     return has_answered ? Result::kProved : await_switch(reporter.switch_name());
   }
 
@@ -287,8 +288,7 @@ class NeighborProof {
     const ClusterState& state = replicas.state;
     const Placement& placement = neighbor.placement();
     const EndpointId id = placement.vswitch_id();
-    if (has_link_restarted(replicas, survivor, id, placement.generation()) ||
-        (has_usable_links(replicas, survivor) && holds_discarded_input(survivor, neighbor))) {
+    if (has_link_restarted(replicas, survivor, id, placement.generation())) {
       return Result::kRefuted;
     }
     const FencedReplicas neighbor_replicas(state, neighbor, replicas.evidence);

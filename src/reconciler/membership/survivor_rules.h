@@ -10,7 +10,7 @@ namespace zinnia::reconciler {
 enum class Evidence {
   // The answers to the present fence. Only these justify a decision.
   kFenced,
-  // Assumes that every reachable switch answers a fence with what it last reported.
+  // Assumes that every responsive switch answers a fence with what it last reported.
   kPredicted,
 };
 

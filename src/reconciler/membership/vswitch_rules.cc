@@ -5,6 +5,7 @@
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/recovery.h"
+#include "reconciler/membership/repair.h"
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/state/retirement.h"
 #include "reconciler/timeouts.h"
@@ -39,7 +40,7 @@ void remove_retired_members(const VSwitchStep& vswitch) {
     members.erase(std::remove_if(members.begin(), members.end(), is_gone), members.end());
   } else {
     // A sender's report triggers an evaluation, but its loss does not.
-    vswitch.step.schedule_retry(kRepairRetryInterval);
+    vswitch.step.schedule_retry(kMemberFailureTimeout);
   }
 }
 
@@ -52,8 +53,9 @@ void reconcile_vswitch(const VSwitchStep& vswitch) {
   }
   vswitch.timers.adoption_started_at = kNever;
   // In order of precedence: what the replicas have decided is recorded before anything else.
-  for (const auto apply_rule : {record_handoff, record_election, advance_recovery, advance_move,
-                                stop_queued_moves, remove_retired_members}) {
+  for (const auto apply_rule :
+       {record_handoff, record_election, advance_recovery, drop_needless_copy, advance_move,
+        stop_queued_moves, remove_retired_members}) {
     apply_rule(vswitch);
     if (vswitch.step.has_writes()) {
       return;

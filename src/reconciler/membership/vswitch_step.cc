@@ -84,6 +84,7 @@ void VSwitchStep::drop_pending_set() const {
   edited.clear_pending();
   edited.clear_learners();
   edited.clear_copy_bytes_per_s();
+  edited.clear_tentative_term();
 }
 
 void VSwitchStep::retire_member(const proto::Member& member) const {

@@ -144,16 +144,8 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
   view.set_name(state.store.get_config(vswitch).name());
   view.set_id(placement.vswitch_id());
   view.set_primary(get_primary(set).switch_name());
-  // A survivor from an earlier set may share its machine with a fenced member.
-  std::set<std::string> machines{state.get_identity(view.primary()).machine()};
-  for (const proto::Member* backup : list_backups(set)) {
-    if (machines.insert(state.get_identity(backup->switch_name()).machine()).second ||
-        !vswitch.has_superseded_set()) {
-      view.add_backups(backup->switch_name());
-    }
-  }
   if (vswitch.has_superseded_set()) {
-    // A survivor is the primary of an epoch of its own, which a further fence does not change.
+    // A survivor is the only member of an epoch of its own, which a further fence does not change.
     view.set_epoch(vswitch.discarded_views().empty()
                        ? placement.fence_epoch()
                        : vswitch.discarded_views().rbegin()->fence_epoch());
@@ -161,6 +153,9 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
   } else {
     view.set_epoch(set.epoch());
     view.set_term(set.term());
+    for (const proto::Member* backup : list_backups(set)) {
+      view.add_backups(backup->switch_name());
+    }
   }
   view.set_failover_count(vswitch.failover_count());
   view.set_config_version(

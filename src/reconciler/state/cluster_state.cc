@@ -36,6 +36,12 @@ View get_log_view(const proto::ReplicaStatus& status) {
   return {status.log_epoch(), status.log_term()};
 }
 
+bool is_discarded(const proto::VSwitchRecord& vswitch, View view) {
+  return std::ranges::any_of(vswitch.discarded_views(), [&](const auto& range) {
+    return view > View{range.log_epoch(), range.log_term()} && view.first < range.fence_epoch();
+  });
+}
+
 proto::Member make_gateway_member(const proto::AttachmentRecord& attachment) {
   proto::Member member;
   member.set_switch_name(attachment.update().spec().gateway());
@@ -91,6 +97,17 @@ bool ClusterState::is_gone(const proto::Member& member) const {
 
 bool ClusterState::is_reachable(const proto::Member& member) const {
   return get_unreachable_since(member) == kNever;
+}
+
+bool ClusterState::is_responsive(const proto::Member& member) const {
+  const Session* session = observations.find_session(member.incarnation());
+  const auto is_refuted = [&](const IncarnationId& incarnation) {
+    const Session& reporter = *observations.find_session(incarnation);
+    return session->last_heard > reporter.suspicions.at(member.address()) ||
+           is_suspecting(observations, member, reporter.identity.address());
+  };
+  return is_reachable(member) && !observations.has_unrefuted_suspicion(*session) &&
+         std::ranges::all_of(observations.get_suspecting_switches(member.address()), is_refuted);
 }
 
 Time ClusterState::get_unreachable_since(const proto::Member& member) const {

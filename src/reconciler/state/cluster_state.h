@@ -43,6 +43,9 @@ struct ClusterState {
   bool is_gone(const proto::Member& member) const;
   // Whether the process is connected to this controller replica, so that its reports are current.
   bool is_reachable(const proto::Member& member) const;
+  // Reachable, and heard since any suspicion began that it does not return. A lost or cut-off
+  // process stays reachable for kSilenceTimeout.
+  bool is_responsive(const proto::Member& member) const;
   // kNever if it is reachable.
   Time get_unreachable_since(const proto::Member& member) const;
   // Whether either switch suspects the other.
@@ -83,5 +86,7 @@ struct ClusterState {
 
 proto::Member make_gateway_member(const proto::AttachmentRecord& attachment);
 View get_log_view(const proto::ReplicaStatus& status);
+// Whether a recovery of `vswitch` has continued from an earlier log than one of `view`.
+bool is_discarded(const proto::VSwitchRecord& vswitch, View view);
 
 }  // namespace zinnia::reconciler

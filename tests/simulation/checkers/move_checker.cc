@@ -1,5 +1,7 @@
 #include "simulation/checkers/move_checker.h"
 
+#include <bit>
+
 namespace zinnia::simulation {
 
 using proto::MoveView;
@@ -24,11 +26,12 @@ void MoveChecker::handle_move_change(const MoveView& before, const MoveView& aft
   const proto::VSwitchView& vswitch =
       *std::ranges::find(cluster_.get_slice(after.slice()).view.vswitches(), after.vswitch(),
                          &proto::VSwitchView::name);
-  // The new set may already have elected another of its members, or have been lost as a whole.
+  // The new set may already have elected another of its members.
   if (after.state() == MoveView::STATE_COMMITTED && cluster_.views.is_consecutive() &&
       vswitch.primary() != after.target() &&
-      std::ranges::count(vswitch.backups(), after.target()) == 0 &&
-      !restarted_vswitches_.contains({after.slice(), after.vswitch()})) {
+      (std::ranges::count(after.backups(), vswitch.primary()) == 0 ||
+       std::ranges::count(cluster_.views.list_members(vswitch), after.target(), &Process::name) ==
+           0)) {
     environment.report_violation("P5.move_outcome", "move {} to {} committed with {}", after.id(),
                                  after.target(), vswitch.ShortDebugString());
   }
@@ -68,12 +71,7 @@ void MoveChecker::count_move(const MoveView& move) {
                                                        : "moves.cancelled"];
 }
 
-void MoveChecker::handle_state_loss(const Slice& slice, int vswitch_index) {
-  restarted_vswitches_.emplace(slice.spec.name(), slice.spec.vswitches(vswitch_index).name());
-}
-
 void MoveChecker::handle_views(const Reconciler& api) {
-  restarted_vswitches_.clear();
   for (Slice& slice : cluster_.slices) {
     for (const proto::VSwitchView& vswitch : slice.view.vswitches()) {
       check_members(vswitch);
@@ -87,14 +85,20 @@ void MoveChecker::handle_views(const Reconciler& api) {
 
 void MoveChecker::check_members(const proto::VSwitchView& vswitch) {
   const uint64_t previous_epoch = std::exchange(epochs_[vswitch.id()], vswitch.epoch());
-  if (vswitch.epoch() == previous_epoch) {
-    return;
+  Switches members = cluster_.views.list_members(vswitch);
+  members.resize(vswitch.backups_size() + 1);
+  uint64_t member_mask = 0;
+  uint64_t machine_mask = 0;
+  for (const SimulatedSwitch* member : members) {
+    member_mask |= uint64_t{1} << member->index;
+    machine_mask |= uint64_t{1} << member->machine;
   }
-  std::set<size_t> machines;
-  for (const SimulatedSwitch* member : cluster_.views.list_members(vswitch)) {
-    machines.insert(member->machine);
+  if (std::exchange(member_masks_[vswitch.id()], member_mask) != member_mask &&
+      vswitch.epoch() == previous_epoch) {
+    cluster_.environment.report_violation("P3.replica_set", "the members changed in one epoch: {}",
+                                          vswitch.ShortDebugString());
   }
-  if (vswitch.epoch() < previous_epoch || std::ssize(machines) != vswitch.backups_size() + 1) {
+  if (vswitch.epoch() < previous_epoch || std::popcount(machine_mask) != std::ssize(members)) {
     cluster_.environment.report_violation(
         "P5.replica_set", "epoch {} was followed by a lower epoch or a shared machine: {}",
         previous_epoch, vswitch.ShortDebugString());

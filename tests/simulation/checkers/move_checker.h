@@ -6,16 +6,16 @@
 
 namespace zinnia::simulation {
 
-// P5, from the API's views. A move ends once, and its target is a member if it commits. An
+// P5, from the API's views. A move ends once, and its new set has the primary if it commits. An
 // attachment ends at the target, or else at the source unless a takeover ends the move. Epochs
-// never go back, members are on distinct machines, and only an apply request changes a slice.
+// never go back, each has one set of members on distinct machines, and only an apply request
+// changes a slice.
 class MoveChecker : public Observer {
  public:
   explicit MoveChecker(Cluster& cluster) : cluster_(cluster) { cluster.add_observer(*this); }
 
  private:
   void handle_move_change(const proto::MoveView& before, const proto::MoveView& after) override;
-  void handle_state_loss(const Slice& slice, int vswitch_index) override;
   void handle_views(const Reconciler& api) override;
 
   void check_attachment_move(const proto::MoveView& move);
@@ -26,9 +26,8 @@ class MoveChecker : public Observer {
   Cluster& cluster_;
   // The latest values, by vswitch ID and by slice index.
   std::map<EndpointId, uint64_t> epochs_;
+  std::map<EndpointId, uint64_t> member_masks_;
   std::map<size_t, uint64_t> generations_;
-  // Pairs of slice and vswitch names that have raised StateLost since the previous views.
-  std::set<std::pair<std::string, std::string>> restarted_vswitches_;
 };
 
 }  // namespace zinnia::simulation

@@ -106,6 +106,21 @@ TEST(Commit, OnlyOneOfTwoCandidatesOfATermIsElected) {
   scenario.expect_no_loss(1500ms);
 }
 
+// Only the target receives the handoff. It tells the gateways and the controllers, and crashes.
+TEST(Commit, OldMembersStayUntilTheNewSetHasTheHandoff) {
+  Scenario scenario({.host_sites = {0, 1, 1, 0, 0, 0}});
+  const ReplicaLog& log =
+      scenario.get_host(0).find_replica(scenario.get_vswitch_view().id())->get_log();
+  scenario.start_traffic(1ms);
+  scenario.request_move({3, 4, 5});
+  ASSERT_TRUE(scenario.run_until([&] { return log.get_undecided_handoff() != nullptr; }, 1s));
+  scenario.cut_paths(scenario.list_hosts({4, 5}), scenario.list_hosts({0, 1, 2, 3}), 200ms);
+  scenario.run_for(100ms);
+  scenario.crash_processes(scenario.list_hosts({3}), 500ms);
+  scenario.run_for(2s);
+  scenario.expect_no_loss(500ms);
+}
+
 // Leaves 1.4 MB of committed outputs that no host can deliver for 6 s.
 void build_output_backlog(Scenario& scenario, PathEffect effect = kCut) {
   SimulatedSwitch& gateway = scenario.get_gateway(1);

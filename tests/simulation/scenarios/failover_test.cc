@@ -1,5 +1,6 @@
 // Hosts 0, 1 and 2 start as the primary and its backups. All times are virtual.
 
+#include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -169,6 +170,30 @@ TEST(Partition, Chained) {
   scenario.run_for(6s);
   EXPECT_EQ(scenario.get_step_times().size(), step_count);
   scenario.expect_no_loss(kMaxOutage);
+}
+
+// Hosts 0 and 1 find each other lossy. Host 2 misses the handoff for some `cut_delay`, and must not
+// support each of them against the other while it catches up.
+TEST(Partition, MemberWithoutTheHandoffCausesNoSeriesOfElections) {
+  for (Duration cut_delay = 10ms; cut_delay <= 22ms; cut_delay += 1ms) {
+    SCOPED_TRACE(fmt::format("cut_delay {} ms", cut_delay / 1ms));
+    Scenario scenario({.slice_count = 2, .host_sites = {0, 0, 1}});
+    scenario.request_move({1, 0, 2});
+    ASSERT_TRUE(scenario.wait_for_move());
+    scenario.start_traffic(200us);
+    scenario.start_fault(create_path_fault(scenario.cluster, kLossBurst, scenario.list_hosts({0}),
+                                           scenario.list_hosts({1}), PathDirection::kInbound),
+                         300ms);
+    scenario.run_for(300ms);
+    const Replica& replica = *scenario.get_host(0).find_replica(scenario.get_vswitch_view().id());
+    scenario.request_move({0, 1, 2});
+    scenario.run_for(cut_delay);
+    scenario.cut_paths(scenario.list_hosts({2}), scenario.list_hosts({0, 1}), 3ms,
+                       PathDirection::kInbound);
+    scenario.run_for(200ms);
+    EXPECT_LE(replica.get_log().get_view().term, 5);
+    scenario.expect_no_loss(kMaxPartitionOutage);
+  }
 }
 
 TEST(WrongSuspicion, ShortPauseLosesAndCopiesNothing) {

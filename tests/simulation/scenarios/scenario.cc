@@ -112,17 +112,27 @@ void Scenario::cut_paths(const Processes& side, const Processes& others, Duratio
   start_fault(create_path_fault(cluster, kCut, side, others, direction), duration);
 }
 
+void Scenario::isolate_processes(const Processes& side, Duration duration,
+                                 PathDirection direction) {
+  const Processes others = cluster.list_processes(
+      [&](const Process& process) { return std::ranges::count(side, &process) == 0; });
+  cut_paths(side, others, duration, direction);
+}
+
 void Scenario::isolate_controllers(Duration duration) {
   cut_paths(cluster.list_controllers(), cluster.list_processes([](const Process&) { return true; }),
             duration);
 }
 
-void Scenario::request_move(const std::vector<size_t>& host_indexes, int vswitch_index) {
+void Scenario::request_move(const std::vector<size_t>& host_indexes,
+                            std::optional<int> vswitch_index) {
   proto::OperationRequest request;
   request.set_idempotency_key(std::to_string(cluster.allocate_id()));
   proto::MoveRequest& move = *request.mutable_move();
   move.set_slice(get_slice_view().name());
-  move.set_vswitch(get_slice_view().vswitches(vswitch_index).name());
+  if (vswitch_index.has_value()) {
+    move.set_vswitch(get_vswitch_view(*vswitch_index).name());
+  }
   move.set_to(get_host(host_indexes.front()).name);
   for (const size_t index : std::span(host_indexes).subspan(1)) {
     move.add_backups(get_host(index).name);

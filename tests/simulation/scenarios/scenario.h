@@ -33,6 +33,9 @@ class Scenario : public Simulation, private Observer {
   SimulatedSwitch& get_host(size_t index) { return *cluster.switches.at(kGatewayCount + index); }
   Processes list_hosts(std::initializer_list<size_t> indexes);
   const proto::SliceView& get_slice_view() const { return cluster.slices[0].view; }
+  const proto::VSwitchView& get_vswitch_view(int index = 0) const {
+    return get_slice_view().vswitches(index);
+  }
   uint64_t get_counter(const std::string& name) { return environment.counters[name]; }
   // When moves and failovers have taken steps. A scenario with the same script repeats them.
   const std::set<Time>& get_step_times() const { return step_times_; }
@@ -52,9 +55,13 @@ class Scenario : public Simulation, private Observer {
   void crash_processes(const Processes& processes, Duration duration = 8s);
   void cut_paths(const Processes& side, const Processes& others, Duration duration,
                  PathDirection direction = PathDirection::kBoth);
+  // Cuts the paths between `side` and every process outside it.
+  void isolate_processes(const Processes& side, Duration duration,
+                         PathDirection direction = PathDirection::kBoth);
   void isolate_controllers(Duration duration);
-  // `host_indexes` has the new primary, and then no backups or all of them.
-  void request_move(const std::vector<size_t>& host_indexes, int vswitch_index = 0);
+  // `host_indexes` has the new primary, and then no backups or all of them. Without
+  // `vswitch_index`, the whole slice moves.
+  void request_move(const std::vector<size_t>& host_indexes, std::optional<int> vswitch_index = 0);
   // Cancels the last requested move as soon as its request is answered.
   void cancel_move();
 
