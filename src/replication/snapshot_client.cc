@@ -46,6 +46,7 @@ Time SnapshotClient::run(Time now) {
     }
     return retry_.get_deadline(rtt);
   }
+  watch_.reset();
   const Time deadline = apply_chunks(now);
   stream_.send_acks(stream_.get_position(), now, [&](const StreamReceiver::Sender&, Bytes ack) {
     writer.send_message(MessageType::kSnapshotAck, view_object(header_), ack);

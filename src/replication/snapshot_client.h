@@ -40,7 +40,8 @@ class SnapshotClient {
   uint64_t entry_count_ = 0;
   bool has_failed_ = false;
   Task task_;
-  // Wakes `task_` when the round-trip time to the source is first measured.
+  // Wakes `task_` when the round-trip time to the source is first measured. It ends with the first
+  // answer, because a lasting suspicion would keep a restarted source out of every repair.
   PeerMonitor::Watch watch_;
 };
 

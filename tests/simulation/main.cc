@@ -46,7 +46,8 @@ void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& r
                              options.compares_moves
                                  ? "--compare-moves"
                                  : fmt::format("--moves {}{}", options.move_count,
-                                               options.has_standbys ? " --standbys" : ""));
+                                               options.has_standbys ? " --standbys" : ""))
+              << std::flush;
   }
   summary.digest ^= result.digest;
   ++summary.totals["seeds"];

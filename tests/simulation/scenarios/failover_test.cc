@@ -78,6 +78,18 @@ TEST(Failover, RepairFinishesBeforeThePrimaryCrashesToo) {
   scenario.expect_no_loss(kMaxOutage);
 }
 
+// Host 3 copies from host 1, which is later the only spare.
+TEST(Failover, RepairUsesAFormerSnapshotSourceThatHasRestarted) {
+  Scenario scenario({.host_sites = {0, 0, 0, 0}});
+  scenario.request_move({0, 2, 3});
+  ASSERT_TRUE(scenario.wait_for_move());
+  scenario.crash_processes(scenario.list_hosts({1}), 3s);
+  scenario.run_for(4s);
+  crash_primary(scenario);
+  EXPECT_EQ(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
+  scenario.expect_no_loss(kMaxOutage);
+}
+
 TEST(Failover, RestoresOutputsThatTheNetworkLostBeforeTheCrash) {
   for (const auto& [packet_interval, cut_duration] :
        {std::pair{50us, 10ms}, {1000us, 400ms}, {500us, 2000ms}}) {
