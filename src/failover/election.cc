@@ -73,7 +73,8 @@ bool Election::has_usable_primary(Time now) const {
              context_.slice.local.monitor.has_low_loss(Address{member.address()});
     });
   }
-  return state != PathState::kUnreachable;
+  return state != PathState::kUnreachable ||
+         context_.slice.local.monitor.may_be_congested(Address{primary->address()});
 }
 
 // A replica without the handoff cannot judge the primary. It stays with its last vote for a while,

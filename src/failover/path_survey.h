@@ -7,8 +7,8 @@
 
 namespace zinnia {
 
-// One series of questions. Every path that an answer calls usable has carried full-size datagrams
-// in both directions since the series began.
+// One series of questions. Every path that an answer calls usable has answered
+// PeerMonitor::request_proof() since the series began.
 class PathSurvey {
  public:
   // `header` has no addressee.

@@ -11,6 +11,7 @@ struct PeerMonitor::Peer {
     std::optional<Incarnation> incarnation;
     Time proof_time = Time::min();
     bool has_low_loss = false;
+    bool may_be_congested = false;
 
     bool operator==(const Status&) const = default;
   };
@@ -83,6 +84,11 @@ PathState PeerMonitor::get_state(Address address, const Incarnation& incarnation
 bool PeerMonitor::is_silent(Address address) const {
   const Peer* peer = find_peer(address);
   return peer != nullptr && peer->prober.is_silent();
+}
+
+bool PeerMonitor::may_be_congested(Address address) const {
+  const Peer* peer = find_peer(address);
+  return peer != nullptr && peer->status.may_be_congested;
 }
 
 void PeerMonitor::expect_reply(Address address, Time now) {
@@ -162,7 +168,8 @@ Time PeerMonitor::run_prober(Peer& peer, Time now) {
 
 void PeerMonitor::publish_state(Peer& peer) {
   const Peer::Status status{peer.prober.get_state(), peer.tunnel.path.get_incarnation(),
-                            peer.prober.get_proof_time(), peer.prober.has_low_loss()};
+                            peer.prober.get_proof_time(), peer.prober.has_low_loss(),
+                            peer.prober.may_be_congested()};
   if (status == peer.status) {
     return;
   }

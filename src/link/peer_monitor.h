@@ -33,12 +33,17 @@ class PeerMonitor {
   // Whether `address` is kUnreachable, and no datagram has arrived from it since that verdict.
   bool is_silent(Address address) const;
 
+  // Whether `address` has just become kUnreachable while its own probes arrive. A queue in front of
+  // it then explains the verdict as well as a one-way cut does.
+  bool may_be_congested(Address address) const;
+
   // Notes that a message which needs a reply was just appended to the outbox.
   void expect_reply(Address address, Time now);
 
   // Probes a watched peer with a small datagram, unless an acknowledgement is outstanding.
   void check_liveness(Address address);
   // Probes a watched peer at once, with a datagram of the path's full size that is answered by one.
+  // Both are small if that has succeeded in the last 10 s.
   // The result is a get_proof_time() from `min_time` on, or kUnreachable.
   void request_proof(Address address, Time min_time);
   // When the latest answered full-size probe was sent, or Time::min().

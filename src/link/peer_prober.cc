@@ -16,6 +16,8 @@ constexpr uint32_t kSteadyBatchCount = 16;
 constexpr uint32_t kMaxProofProbeCount = 16;
 // Each unanswered full-size probe adds this to the interval, because it may have caused the loss.
 constexpr Duration kProofBackoffPerByte = 2us;
+// Further proofs have no padding for this long. That of one move could take 40 ms of 20 Mbit/s.
+constexpr Duration kFullSizeProofLifetime = 10s;
 
 }  // namespace
 
@@ -23,9 +25,8 @@ void PeerProber::add_cipher(const SliceCipher& cipher) {
   if (ciphers_.empty()) {
     // Whatever is known about an unwatched peer may be outdated.
     liveness_ = PathState::kUnknown;
-    is_one_way_ = is_idle_check_ = has_timed_out_ = false;
-    probe_count_ = 0;
-    silence_ = {};
+    is_one_way_ = is_idle_check_ = false;
+    reset_silence();
   }
   ciphers_.push_back(&cipher);
   if (cipher.get_binding(tunnel_.address).tunnel == nullptr) {
@@ -64,6 +65,10 @@ void PeerProber::handle_header(const DatagramSummary& datagram, Time now) {
           std::min(next_probe_time_, std::max(now, last_probe_time_ + get_failure_timeout()));
     }
     has_unverified_process_ |= !is_same_process;
+    if (is_same_process && probe_count_ > 0 && !datagram.has_messages &&
+        datagram.header.ack_request == AckRequest::kImmediate) {
+      ++peer_probe_count_;
+    }
     return;
   }
   if (is_same_process) {
@@ -72,8 +77,13 @@ void PeerProber::handle_header(const DatagramSummary& datagram, Time now) {
     path_stalls_ = {};
   }
   liveness_ = PathState::kReachable;
-  has_unverified_process_ = has_timed_out_ = false;
-  probe_count_ = 0;
+  has_unverified_process_ = false;
+  reset_silence();
+}
+
+void PeerProber::reset_silence() {
+  has_timed_out_ = may_be_congested_ = false;
+  probe_count_ = peer_probe_count_ = 0;
   silence_ = {};
 }
 
@@ -100,7 +110,8 @@ void PeerProber::handle_probe(const PeerProbe& probe, Time now) {
       send_reply(PeerProbe::Type::kMtuReply, 0);
       break;
     case PeerProbe::Type::kProofRequest:
-      send_reply(PeerProbe::Type::kProofReply, search.get_datagram_size());
+      send_reply(PeerProbe::Type::kProofReply,
+                 probe.datagram_size == 0 ? 0 : search.get_datagram_size());
       break;
     case PeerProbe::Type::kMtuReply:
       if (mtu_probe_.has_value() && probe.datagram_size == search.get_probe_size()) {
@@ -111,6 +122,7 @@ void PeerProber::handle_probe(const PeerProbe& probe, Time now) {
     case PeerProbe::Type::kProofReply:
       unanswered_proof_count_ = 0;
       proof_time_ = std::max(proof_time_, std::min(Time(probe.sent_at_ns), now));
+      full_size_proof_time_ = probe.datagram_size == 0 ? full_size_proof_time_ : proof_time_;
       remaining_proof_count_ = proof_time_ >= min_proof_time_ ? 0 : remaining_proof_count_;
       break;
   }
@@ -216,6 +228,7 @@ Duration PeerProber::advance_silence() {
   has_timed_out_ |= silence_ >= timeout;
   if (silence_ >= timeout + (is_idle_check_ ? kMaxUsableRtt : 0ms)) {
     liveness_ = PathState::kUnreachable;
+    may_be_congested_ = peer_probe_count_ >= 2 && silence_ < timeout + kMaxSuspectProbeInterval;
   }
   Duration interval = get_probe_interval();
   // Hundreds of new or congested paths may share one link, which their probes must not fill.
@@ -267,7 +280,9 @@ Time PeerProber::probe_full_size(Time now) {
     return kNever;
   }
   const RttEstimator& rtt = path_.get_rtt();
-  const size_t size = path_.get_mtu_search().get_datagram_size();
+  const size_t size = now < full_size_proof_time_ + kFullSizeProofLifetime
+                          ? 0
+                          : path_.get_mtu_search().get_datagram_size();
   const Duration retry_interval =
       (rtt.has_sample() ? rtt.get_smoothed() + rtt.get_ack_margin() : kDefaultFailureTimeout) +
       kProofBackoffPerByte * static_cast<int64_t>(size * unanswered_proof_count_);
@@ -276,7 +291,8 @@ Time PeerProber::probe_full_size(Time now) {
     return probe_time;
   }
   if (tunnel_.has_confirmed_session()) {
-    outbox_.send_probe(tunnel_, {now.count(), 0, PeerProbe::Type::kProofRequest}, size);
+    outbox_.send_probe(
+        tunnel_, {now.count(), static_cast<uint32_t>(size), PeerProbe::Type::kProofRequest}, size);
     unanswered_proof_count_ = std::min(unanswered_proof_count_ + 1, kMaxProofProbeCount);
   }
   // A path without a verdict is being probed anyway.

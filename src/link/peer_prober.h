@@ -58,6 +58,7 @@ class PeerProber {
 
   PathState get_state() const;
   bool is_silent() const { return get_state() == PathState::kUnreachable && !is_one_way_; }
+  bool may_be_congested() const { return may_be_congested_; }
   bool has_low_loss() const {
     return measurement_end_ != kNever && get_state() == PathState::kReachable &&
            path_.has_low_loss();
@@ -88,6 +89,7 @@ class PeerProber {
   Duration get_probe_interval() const;
   // Adds the wait that has just ended to the silence, and returns the next wait.
   Duration advance_silence();
+  void reset_silence();
   void end_idle_check(Time now);
   void send_ack_request(Time now);
 
@@ -105,6 +107,7 @@ class PeerProber {
 
   // Since the last acknowledgement.
   uint32_t probe_count_ = 0;
+  uint32_t peer_probe_count_ = 0;
   Duration silence_{};
   Time last_probe_time_{};
   Time next_probe_time_ = kNever;
@@ -113,6 +116,7 @@ class PeerProber {
   uint64_t probe_number_ = 0;
   // The silence has reached get_failure_timeout().
   bool has_timed_out_ = false;
+  bool may_be_congested_ = false;
   // kUnknown, kReachable or kUnreachable.
   PathState liveness_ = PathState::kUnknown;
   // A datagram has arrived since the peer became unreachable, and has acknowledged nothing new.
@@ -130,6 +134,7 @@ class PeerProber {
   Time measurement_end_ = kNever;
   std::optional<MtuProbe> mtu_probe_;
   Time proof_time_ = Time::min();
+  Time full_size_proof_time_ = Time::min();
   Time min_proof_time_ = Time::min();
   Time last_proof_probe_time_ = Time::min();
   uint32_t remaining_proof_count_ = 0;

@@ -121,7 +121,7 @@ struct MessageHeader {
 };
 
 struct PeerProbe {
-  // A proof and its reply both have their path's full size.
+  // A proof and its reply both have their path's full size, unless `datagram_size` is zero.
   enum class Type : uint32_t { kMtuRequest, kMtuReply, kProofRequest, kProofReply };
 
   // The prober's clock and the size of its datagram, which the reply repeats.

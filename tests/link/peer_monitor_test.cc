@@ -85,6 +85,43 @@ TEST_F(PeerMonitorTest, WrongSuspicionDoublesTheTimeoutWhichThenDecays) {
   EXPECT_LT(measure_detection_ms(100ms), 13);
 }
 
+TEST_F(PeerMonitorTest, RecurringWrongSuspicionsDecaySlowly) {
+  for (int round = 0; round < 8; ++round) {
+    start_traffic();
+    measure_detection_ms(40ms);
+    traffic.reset();
+    network.run_for(20s);
+  }
+  start_traffic();
+  EXPECT_GE(measure_detection_ms(40ms), 40);
+  traffic.reset();
+  network.run_for(3 * kMaxStallHalfLife);
+  start_traffic();
+  EXPECT_LT(measure_detection_ms(40ms), 13);
+}
+
+TEST_F(PeerMonitorTest, RecurringCutsAreNoWrongSuspicions) {
+  for (int round = 0; round < 8; ++round) {
+    start_traffic();
+    network.set_loss(1);
+    EXPECT_LT(wait_for_state(PathState::kUnreachable), 13);
+    network.run_for(30ms);
+    network.set_loss(0);
+    traffic.reset();
+    network.run_for(20s);
+  }
+}
+
+TEST_F(PeerMonitorTest, IdlePeerHasALongerTimeoutUntilItIsNeeded) {
+  network.run_for(3s);
+  network.pause_switch(1, 10s);
+  network.directions = {};
+  network.run_until([&] { return network.directions[0].datagram_count > 0; }, 3s);
+  EXPECT_GE(wait_for_state(PathState::kUnreachable, 300ms), 300);
+  monitor.check_liveness(peer);
+  EXPECT_LT(wait_for_state(PathState::kUnreachable), 1);
+}
+
 TEST_F(PeerMonitorTest, OwnStallCausesNoSuspicion) {
   start_traffic();
   wake_count = 0;
