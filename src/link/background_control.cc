@@ -25,9 +25,16 @@ constexpr Duration kQueueingDelayPerRtt = 400us;
 constexpr Duration kMinLongRtt = 4ms;
 constexpr Duration kMinLongPathSchedulingDelay = 8ms;
 constexpr int kSlowRoundCount = 16;
+// Long enough to regain half of the window.
+constexpr int kSlowRoundCountAfterLoss = 48;
 constexpr int kJitterWeight = 4;
 // Both directions of a path may be delayed at once.
 constexpr int kNoiseWeight = 2;
+// The window grows despite this much loss. At a policer or a short queue, that growth soon causes
+// more, and every loss then reduces the window for kPolicerLifetime.
+constexpr double kMaxRandomLossRatio = 0.1;
+constexpr double kMaxExcessLostSegments = 12;
+constexpr Duration kPolicerLifetime = 10s;
 
 }  // namespace
 
@@ -60,6 +67,8 @@ void BackgroundControl::handle_delivery(const Delivery& delivery, Time now) {
       delivery.byte_count, queue_.get_base_rtt(),
       kQueueingDelayPerRtt + std::max(2 * kJitterWeight * queue_.get_jitter(), queue_.get_noise()),
       now);
+  excess_lost_bytes_ = std::max(
+      0.0, excess_lost_bytes_ - kMaxRandomLossRatio * static_cast<double>(delivery.byte_count));
   // Growth fades as the queue builds.
   const double headroom = 1 - 1.0 * queue_.get_queueing_delay() / get_max_queueing_delay();
   if (delivery.was_limited && headroom > 0) {
@@ -86,11 +95,32 @@ double BackgroundControl::get_growth_per_rtt() const {
                                         window_ * safe_share}));
 }
 
-void BackgroundControl::handle_loss(uint64_t byte_count, Time /*sent_at*/, Time /*now*/) {
-  // In proportion, so that sparse random loss only slows the growth.
-  set_window(window_ - 4 * static_cast<double>(byte_count));
+bool BackgroundControl::tolerate_loss(uint64_t byte_count, Time now) {
+  if (now < policed_until_) {
+    return false;
+  }
+  excess_lost_bytes_ += static_cast<double>(byte_count);
+  const auto segment_size = static_cast<double>(std::max(byte_count, kKibibyte));
+  if (excess_lost_bytes_ <= kMaxExcessLostSegments * segment_size + kMaxRandomLossRatio * window_) {
+    return true;
+  }
+  policed_until_ = now + kPolicerLifetime;
+  excess_lost_bytes_ = 0;
+  return false;
+}
+
+void BackgroundControl::handle_loss(uint64_t byte_count, Time sent_at, Time now) {
   has_seen_loss_ = true;
-  slow_round_count_ = kSlowRoundCount;
+  if (tolerate_loss(byte_count, now)) {
+    return;
+  }
+  if (sent_at > loss_event_time_) {
+    loss_event_time_ = now;
+    loss_event_window_ = window_ / 2;
+  }
+  set_window(std::max(window_ - 4 * static_cast<double>(byte_count),
+                      std::min(window_, loss_event_window_)));
+  slow_round_count_ = kSlowRoundCountAfterLoss;
 }
 
 void BackgroundControl::set_window(double byte_count) {

@@ -29,6 +29,8 @@ class BackgroundControl final : public CongestionControl {
   static constexpr uint64_t kMaxSchedulingWindow = 1024 * kKibibyte;
 
   void finish_round(Time now);
+  // Returns false if the recent loss is too heavy to be random.
+  bool tolerate_loss(uint64_t byte_count, Time now);
   double get_growth_per_rtt() const;
   void set_window(double byte_count);
   bool is_long_path() const;
@@ -43,6 +45,13 @@ class BackgroundControl final : public CongestionControl {
   bool was_round_late_ = false;
   // Since the window last started. A loss shows that the network is the limit, not a CPU.
   bool has_seen_loss_ = false;
+  // The cumulative sum of the lost bytes beyond the share that may be random.
+  double excess_lost_bytes_ = 0;
+  // Until then, every loss counts as congestion.
+  Time policed_until_ = Time::min();
+  // The losses of everything sent before `loss_event_time_` reduce the window only this far.
+  double loss_event_window_ = 0;
+  Time loss_event_time_ = Time::min();
   // The window grows exponentially again after this many further rounds without congestion.
   int slow_round_count_ = 0;
   CapacityProbe probe_;
