@@ -33,6 +33,11 @@ void InteractiveControl::handle_delivery(const Delivery& delivery, Time now) {
                                            (delivery.arrived_share - (1 - kHeavyLossRatio)),
                          kMinWindowUnderHeavyLoss, kMinWindowWithoutQueue);
   set_window(static_cast<double>(window_));
+  // An idle period must not lower the measured delivery rate.
+  if (delivery.rtt.has_value() &&
+      now - round_.last_delivery_time > 2 * std::max(*delivery.rtt, kMinRoundDuration)) {
+    round_ = {.start_time = now};
+  }
   const bool is_same_batch = std::exchange(round_.last_delivery_time, now) == now;
   round_.batch_bytes = (is_same_batch ? round_.batch_bytes : 0) + byte_count;
   round_.max_batch_bytes = std::max(round_.max_batch_bytes, round_.batch_bytes);
@@ -119,15 +124,31 @@ void InteractiveControl::set_window(double byte_count) {
       std::clamp<double>(byte_count, std::min<double>(kMinWindow, loss_floor_), kMaxWindow));
 }
 
-uint64_t InteractiveControl::get_rate() const {
-  return static_cast<uint64_t>(static_cast<double>(window_) /
-                               (1.0 * (get_base_rtt() + kTargetDelay) / 1s));
+Bottleneck InteractiveControl::describe_bottleneck() const {
+  const auto convert_to_us = [](Duration duration) {
+    return static_cast<uint32_t>(duration / 1us);
+  };
+  return {.window = static_cast<uint32_t>(window_),
+          .loss_floor = static_cast<uint32_t>(loss_floor_),
+          .loss_ppm = static_cast<uint32_t>(loss_ratio_ * 1e6),
+          .min_rtt_us = convert_to_us(get_rtt().get_minimum()),
+          .base_rtt_us = convert_to_us(get_base_rtt()),
+          .smoothed_rtt_us = convert_to_us(get_rtt().get_smoothed()),
+          .rtt_variation_us = convert_to_us(get_rtt().get_variation())};
 }
 
-void InteractiveControl::limit_rate(uint64_t bytes_per_s) {
-  set_window(
-      std::min(static_cast<double>(window_),
-               static_cast<double>(bytes_per_s) * (1.0 * (get_base_rtt() + kTargetDelay) / 1s)));
+void InteractiveControl::inherit_state(const Bottleneck& bottleneck) {
+  loss_floor_ =
+      std::clamp<double>(bottleneck.loss_floor, kMinWindowUnderHeavyLoss, kMinWindowWithoutQueue);
+  loss_ratio_ = bottleneck.loss_ppm / 1e6;
+  raised_base_rtt_ = bottleneck.base_rtt_us * 1us;
+  set_window(bottleneck.window);
+}
+
+void InteractiveControl::limit_rate(const Bottleneck& bottleneck) {
+  const double rtt_ratio =
+      1.0 * (get_base_rtt() + kTargetDelay) / (bottleneck.base_rtt_us * 1us + kTargetDelay);
+  set_window(std::min(static_cast<double>(window_), bottleneck.window * rtt_ratio));
 }
 
 void InteractiveControl::handle_loss(uint64_t byte_count, Time sent_at, Time /*now*/) {

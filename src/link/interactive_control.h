@@ -4,6 +4,19 @@
 
 namespace zinnia {
 
+// What a congested path has learned of its bottleneck, for the path that takes over one of its
+// streams. A handoff record holds these bytes.
+struct Bottleneck {
+  // Zero if no bottleneck is known.
+  uint32_t window = 0;
+  uint32_t loss_floor = 0;
+  uint32_t loss_ppm = 0;
+  uint32_t min_rtt_us = 0;
+  uint32_t base_rtt_us = 0;
+  uint32_t smoothed_rtt_us = 0;
+  uint32_t rtt_variation_us = 0;
+};
+
 // The congestion control of a path's packets and logs. Their rate is policed at ingress, so the
 // window starts large and has a high minimum: it exists to drain a backlog at the rate of the path.
 //
@@ -19,9 +32,11 @@ class InteractiveControl final : public CongestionControl {
   void handle_outage_end(Time now) override;
   void handle_transmission(uint64_t byte_count, Time now) override;
   bool is_window_reduced() const { return window_ < kWindowAfterOutage; }
-  // The bytes per second that the window stands for.
-  uint64_t get_rate() const;
-  void limit_rate(uint64_t bytes_per_s);
+  Bottleneck describe_bottleneck() const;
+  // Continues with the state of a path that has the same route.
+  void inherit_state(const Bottleneck& bottleneck);
+  // Only limits the window to the rate of a path that has another route.
+  void limit_rate(const Bottleneck& bottleneck);
 
   uint64_t get_window() const override { return window_; }
   uint64_t get_burst_size() const override;

@@ -74,15 +74,25 @@ void LinkSender::restart_stream(uint64_t offset) {
 }
 
 void LinkSender::assume_in_flight(uint64_t offset) {
-  in_flight_end_ = std::clamp(offset, in_flight_end_, get_cursor());
-  in_flight_deadline_ = kNever;
+  foreign_flight_ = {std::clamp(offset, foreign_flight_.end, get_cursor())};
+}
+
+void LinkSender::inherit_bottleneck(const Bottleneck& bottleneck) {
+  inherited_bottleneck_ =
+      bottleneck.window == 0 ? nullptr : std::make_unique<Bottleneck>(bottleneck);
+}
+
+bool LinkSender::has_backlog() const {
+  const uint64_t window = stream_.get_window();
+  return has_unsent_bytes(kPageSize) ||
+         (window != 0 && get_cursor() > peer_received_ + window + window / 2);
 }
 
 uint64_t LinkSender::find_transmitted_end() const {
-  uint64_t end = std::max(peer_committed_, queue_->get_begin());
+  uint64_t end = std::max({peer_committed_, queue_->get_begin(), foreign_flight_.end});
   const uint64_t limit = stream_.get_next_offset();
   if (queue_->overlaps_hole({end, limit})) {
-    return 0;
+    return end;
   }
   while (end < limit && end + queue_->get_bytes().read_record_size(end) <= limit) {
     end += queue_->get_bytes().read_record_size(end);
@@ -98,34 +108,31 @@ Location LinkSender::take_peer_change() {
 }
 
 void LinkSender::follow_peer() {
-  if (const Location peer = take_peer_change(); peer.view > peer_.view) {
-    // What the former receiver held without committing it may be gone.
-    const bool is_handoff = peer.view.term == 1 || peer_.view.epoch == 0;
-    inherited_rate_ = get_bottleneck_rate();
+  const Location peer = take_peer_change();
+  const bool has_moved = peer.view > peer_.view;
+  if (has_moved) {
+    if (peer_.view.epoch != 0) {
+      // What the former receiver held without committing it may be gone. After a handoff it is
+      // relayed. Sending it again is faster, unless the path is the bottleneck.
+      inherit_bottleneck(find_bottleneck());
+      const bool is_congested = inherited_bottleneck_ != nullptr || has_backlog();
+      const uint64_t relayed_end = is_congested ? find_transmitted_end() : foreign_flight_.end;
+      foreign_flight_ = {peer.view.term == 1 ? relayed_end : 0};
+    }
     peer_ = peer;
     peer_received_ = peer_committed_;
     has_peer_answered_ = false;
     probe_timer_ = {};
     unanswered_probe_count_ = 0;
-    // After a handoff it is relayed. Sending it again is faster, unless the path is the bottleneck.
-    if (const uint64_t end = is_handoff && has_backlog() ? find_transmitted_end() : 0) {
-      assume_in_flight(end);
-    } else {
-      range_.begin = UINT64_MAX;
-      in_flight_end_ = is_handoff ? in_flight_end_ : 0;
-      in_flight_deadline_ = kNever;
-    }
   }
-  align_stream();
+  align_stream(has_moved);
 }
 
-void LinkSender::align_stream() {
+void LinkSender::align_stream(bool must_restart) {
   // After a handoff, the replica that shares the queue trims it too.
   peer_committed_ = std::max(peer_committed_, queue_->get_begin());
   peer_received_ = std::max(peer_received_, peer_committed_);
-  // A stream that has transmitted those bytes itself goes on repairing their losses.
-  uint64_t offset = range_.begin < in_flight_end_ ? std::max(peer_committed_, range_.begin)
-                                                  : std::max(peer_committed_, in_flight_end_);
+  uint64_t offset = std::max(peer_committed_, foreign_flight_.end);
   for (const ByteRange& hole : queue_->get_holes()) {
     if (hole.end > peer_received_) {
       break;
@@ -133,7 +140,7 @@ void LinkSender::align_stream() {
     offset = std::max(offset, hole.end);
   }
   const ByteRange known = queue_->find_known_range(offset);
-  if (known.begin < range_.begin || known.begin > stream_.get_consumed()) {
+  if (must_restart || known.begin < range_.begin || known.begin > stream_.get_consumed()) {
     restart_stream(known.begin);
   }
   range_.end = known.end == get_cursor() ? UINT64_MAX : known.end;
@@ -149,8 +156,8 @@ void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
     is_stalled_ = false;
   }
   if (header.link.from_view == peer_.view && header.link.to_view == end_.view) {
-    if (in_flight_end_ != 0 && (ack.header.received > peer_received_ || !has_peer_answered_)) {
-      in_flight_deadline_ = now + 2 * (slice_.estimate_rtt(peer_.address) + kMinRetryInterval);
+    if (foreign_flight_.end != 0 && (ack.header.received > peer_received_ || !has_peer_answered_)) {
+      foreign_flight_.deadline = now + 2 * (slice_.estimate_rtt(peer_.address) + kMinRetryInterval);
     }
     peer_received_ = std::max(peer_received_, ack.header.received);
     has_peer_answered_ = true;
@@ -174,31 +181,35 @@ uint64_t LinkSender::get_send_limit() const {
   if (!is_behind_hole()) {
     return limit;
   }
-  const bool may_have_hole = !has_peer_answered_ && in_flight_end_ == 0;
+  const bool may_have_hole = !has_peer_answered_ && foreign_flight_.end == 0;
   return std::min(limit, range_.begin + (may_have_hole ? kMaxBytesAboveHole : 0));
 }
 
-void LinkSender::verify_in_flight(Time now) {
-  // A partly transmitted record may follow.
-  if (peer_committed_ <= in_flight_end_ && !is_drained() && now < in_flight_deadline_) {
-    return;
+void LinkSender::resolve_foreign_flight(Time now) {
+  follow_peer();
+  const uint64_t end = is_behind_hole() ? foreign_flight_.end : stream_.get_next_offset();
+  if (peer_committed_ >= foreign_flight_.end) {
+    foreign_flight_ = {};
+  } else if (!queue_->overlaps_hole({peer_committed_, end})) {
+    foreign_flight_ = {};
+    align_stream(true);
+    stream_.adopt_bytes(end, now);
+  } else if (now >= foreign_flight_.deadline) {
+    const bool is_lost = peer_received_ < foreign_flight_.end;
+    foreign_flight_ = {};
+    align_stream(is_lost);
   }
-  if (now >= in_flight_deadline_) {
-    range_.begin = UINT64_MAX;
-  }
-  in_flight_end_ = 0;
-  in_flight_deadline_ = kNever;
 }
 
 Time LinkSender::transmit(Time now) {
-  if (in_flight_end_ != 0 && is_end_committed_) {
-    verify_in_flight(now);
+  if (foreign_flight_.end != 0 && is_end_committed_) {
+    resolve_foreign_flight(now);
   }
   freeing_deadline_ = is_drained() && queue_->get_begin() < peer_committed_
                           ? std::min(freeing_deadline_, now + kFreeingTimeout)
                           : kNever;
   const bool needs_probes =
-      queue_->get_begin() < inherited_end_ || in_flight_end_ != 0 || now >= freeing_deadline_;
+      queue_->get_begin() < inherited_end_ || foreign_flight_.end != 0 || now >= freeing_deadline_;
   if (is_drained()) {
     if (!needs_probes && stream_.is_idle(0)) {
       return freeing_deadline_;
@@ -220,8 +231,8 @@ Time LinkSender::transmit(Time now) {
   const EncodedLinkHeader header(end_.build_header(peer_.view, slice_.local));
   const StreamRoute route{slice_.get_writer(peer_.address), MessageType::kLinkData,
                           header.get_bytes()};
-  if (inherited_rate_ != 0) {
-    route.writer.get_path().inherit_bottleneck_rate(std::exchange(inherited_rate_, 0));
+  if (inherited_bottleneck_ != nullptr) {
+    route.writer.get_path().inherit_bottleneck(*std::exchange(inherited_bottleneck_, nullptr));
   }
   const Time probe_deadline = needs_probes ? probe_retained_bytes(route, now) : freeing_deadline_;
   const uint64_t limit = std::max(get_send_limit(), range_.begin);
@@ -229,7 +240,7 @@ Time LinkSender::transmit(Time now) {
     counters_.retransmitted_bytes += stream_.take_retransmitted_bytes();
   }
   query_location(std::max(unanswered_probe_count_, stream_.get_unanswered_probe_count()));
-  return std::min({probe_deadline, in_flight_deadline_, stream_.get_deadline(limit, now)});
+  return std::min({probe_deadline, foreign_flight_.deadline, stream_.get_deadline(limit, now)});
 }
 
 // The stream asks only about uncommitted bytes that it has sent itself.

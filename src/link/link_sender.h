@@ -29,17 +29,22 @@ class LinkSender {
 
   const LinkEnd& get_end() const { return end_; }
   void set_end(const LinkEnd& end);
-  void set_retention_limit(uint64_t byte_count) { retention_limit_ = allowed_size_ = byte_count; }
-
-  // The stream below the record boundary `offset` is on its way by another route. It is not sent
-  // again, and later packets do not wait for it, unless the receiver stops making progress.
-  void assume_in_flight(uint64_t offset);
-  // See Path. An inherited rate applies to the path of the next transmission.
-  uint64_t get_bottleneck_rate() const {
-    return std::max(inherited_rate_, stream_.get_bottleneck_rate(has_backlog()));
+  void set_retention_limit(uint64_t byte_count) {
+    retention_limit_ = allowed_size_ = byte_count;
+    // The inverse of get_retention_limit().
+    stream_.set_max_rate(2 * byte_count);
   }
-  void inherit_bottleneck_rate(uint64_t bytes_per_s) { inherited_rate_ = bytes_per_s; }
-  // The end of the last wholly transmitted record, or zero if a hole precedes it.
+
+  // The stream below the record boundary `offset` is on its way by another route. Later packets do
+  // not wait for it, and only its losses are sent again.
+  void assume_in_flight(uint64_t offset);
+  // See Path. An inherited bottleneck applies to the path of the next transmission.
+  Bottleneck find_bottleneck() const {
+    return inherited_bottleneck_ != nullptr ? *inherited_bottleneck_
+                                            : stream_.find_bottleneck(has_backlog());
+  }
+  void inherit_bottleneck(const Bottleneck& bottleneck);
+  // The record boundary below which the whole stream is received or in flight.
   uint64_t find_transmitted_end() const;
 
   void set_hole_state(HoleState state) { hole_state_ = state; }
@@ -81,7 +86,7 @@ class LinkSender {
     return std::exchange(is_suspended_, is_suspended) != is_suspended;
   }
   // More released packets wait than one send takes.
-  bool has_backlog() const { return has_unsent_bytes(kPageSize); }
+  bool has_backlog() const;
 
   Duration get_rtt() const { return stream_.get_rtt(); }
 
@@ -122,6 +127,15 @@ class LinkSender {
   // Saves and restores the stream.
   friend class LinkPort;
 
+  // What assume_in_flight() has declared, until the queue holds those bytes and `stream_` adopts
+  // them.
+  struct ForeignFlight {
+    // Zero if there is none.
+    uint64_t end = 0;
+    // It counts as lost if the receiver makes no progress until then.
+    Time deadline = kNever;
+  };
+
   static constexpr uint64_t kMaxUnsentBytes = uint64_t{256} << 10;
 
   bool has_unsent_bytes(uint64_t byte_count) const {
@@ -132,11 +146,14 @@ class LinkSender {
   Location take_peer_change();
   void follow_peer();
   void restart_stream(uint64_t offset);
-  // Moves `stream_` to the first range that the receiver lacks and this sender holds.
-  void align_stream();
+  // Moves `stream_` to the first range that the receiver lacks and this sender holds. With
+  // `must_restart`, it also forgets what it has transmitted.
+  void align_stream(bool must_restart);
   uint64_t get_send_limit() const;
-  void verify_in_flight(Time now);
-  bool is_behind_hole() const { return std::max(peer_received_, in_flight_end_) < range_.begin; }
+  void resolve_foreign_flight(Time now);
+  bool is_behind_hole() const {
+    return std::max(peer_received_, foreign_flight_.end) < range_.begin;
+  }
   Time probe_retained_bytes(const StreamRoute& route, Time now);
   void query_location(uint32_t unanswered_count);
 
@@ -157,10 +174,8 @@ class LinkSender {
   uint64_t peer_received_;
   // The end of the predecessor's packets.
   uint64_t inherited_end_;
-  // Zero unless assume_in_flight() holds.
-  uint64_t in_flight_end_ = 0;
-  Time in_flight_deadline_ = kNever;
-  uint64_t inherited_rate_ = 0;
+  ForeignFlight foreign_flight_;
+  std::unique_ptr<Bottleneck> inherited_bottleneck_;
   // What `stream_` may read. It ends at UINT64_MAX unless a hole follows.
   ByteRange range_;
   // The first record since `end_` changed. A successor must know to which generation packets went,

@@ -123,7 +123,9 @@ void Path::handle_ack(const DatagramHeader& header, const Incarnation& sender, T
                   now);
   send_loss_.add_datagrams(count, rtt_.get_latest() > kMaxUsableRtt ? int64_t{count} : lost_count,
                            rtt_.get_minimum(), now);
-  if (lost_count > 0) {
+  if (lost_count < 0) {
+    rtt_.handle_reordering(now);
+  } else if (lost_count > 0) {
     if (last_large_number_ > acked_number_ - count) {
       mtu_search_.handle_datagram_loss();
     }
@@ -153,19 +155,27 @@ void Path::report_delivery(const SentDatagram& sum, Delivery delivery, Time now)
   }
 }
 
-uint64_t Path::get_bottleneck_rate(bool has_backlog) const {
+Bottleneck Path::find_bottleneck(bool has_backlog) const {
   const bool is_congested = interactive_control_.is_window_reduced() &&
                             (has_backlog || rtt_.get_minimum() > kMaxCleanRtt);
-  return is_congested ? interactive_control_.get_rate() : 0;
+  return is_congested ? interactive_control_.describe_bottleneck() : Bottleneck{};
 }
 
-void Path::inherit_bottleneck_rate(uint64_t bytes_per_s) {
-  // Other streams may be showing that this path is faster.
-  const auto bytes_in_flight =
-      static_cast<double>(get_budget(TrafficClass::kPackets).get_bytes_in_flight());
-  if (rtt_.has_sample() &&
-      bytes_in_flight < static_cast<double>(bytes_per_s) * (rtt_.get_smoothed() / 1.0s)) {
-    interactive_control_.limit_rate(bytes_per_s);
+void Path::inherit_bottleneck(const Bottleneck& bottleneck) {
+  // Other streams may be measuring this path already.
+  if (!rtt_.has_sample() ||
+      2 * get_budget(TrafficClass::kPackets).get_bytes_in_flight() >= bottleneck.window) {
+    return;
+  }
+  const Duration minimum = bottleneck.min_rtt_us * 1us;
+  const Duration smoothed = bottleneck.smoothed_rtt_us * 1us;
+  const Duration variation = bottleneck.rtt_variation_us * 1us;
+  const Duration margin = std::max(4 * variation, minimum / 4);
+  if (rtt_.get_minimum() >= minimum - margin && rtt_.get_minimum() <= smoothed + margin) {
+    rtt_.inherit_estimates(minimum, smoothed, variation);
+    interactive_control_.inherit_state(bottleneck);
+  } else {
+    interactive_control_.limit_rate(bottleneck);
   }
 }
 

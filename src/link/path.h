@@ -64,12 +64,12 @@ class Path {
   SendBudget& get_budget(TrafficClass traffic_class) {
     return budgets_[get_budget_index(traffic_class)];
   }
-  // The bytes per second to which congestion limits packets, or zero if no limit is known. On a
-  // short path only a backlog shows one, because a busy host reduces the window too.
-  uint64_t get_bottleneck_rate(bool has_backlog) const;
-  // A stream arrives from a path with that rate, which probably has the same bottleneck. This
-  // path's window may never have been tested.
-  void inherit_bottleneck_rate(uint64_t bytes_per_s);
+  // Empty unless congestion limits packets. On a short path only a backlog shows that, because a
+  // busy host reduces the window too.
+  Bottleneck find_bottleneck(bool has_backlog) const;
+  // A stream arrives from a path that probably has the same bottleneck. This path's window may be
+  // outdated, or never have been tested.
+  void inherit_bottleneck(const Bottleneck& bottleneck);
   // Counts stream bytes in the latest datagram, and requests its acknowledgement.
   void add_stream_bytes(TrafficClass traffic_class, size_t byte_count, Time now);
   // Queues the task `task_id` in the SendBudget.

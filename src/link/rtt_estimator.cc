@@ -48,11 +48,19 @@ void RttEstimator::add_sample(Duration rtt, Duration ack_delay, Time now) {
   smoothed_ += (sample - smoothed_) / 8;
 }
 
+void RttEstimator::inherit_estimates(Duration minimum, Duration smoothed, Duration variation) {
+  minimums_.front() = std::min(minimums_.front(), minimum);
+  latest_ = smoothed_ = std::max(smoothed, get_minimum());
+  variation_ = variation;
+}
+
 Duration RttEstimator::get_ack_margin() const { return std::max(4 * variation_, kMinAckMargin); }
 
 Duration RttEstimator::get_loss_delay() const {
   const Duration rtt = std::max(smoothed_, limit_sample(latest_, smoothed_));
-  return rtt + std::max(rtt / 8, kMinReorderingMargin);
+  const bool is_reordering = reordering_time_ + 2 * kMinimumWindow > window_end_;
+  return rtt + std::max({rtt / 8, kMinReorderingMargin,
+                         is_reordering ? std::min(4 * variation_, rtt) : Duration{}});
 }
 
 }  // namespace zinnia

@@ -13,11 +13,18 @@ class RttEstimator {
   // `rtt` includes `ack_delay`, the time for which the peer held its acknowledgement.
   void add_sample(Duration rtt, Duration ack_delay, Time now);
 
+  // Takes over the estimates of another path with the same route. The samples of this one may be
+  // outdated, or all include the queue that the other has built.
+  void inherit_estimates(Duration minimum, Duration smoothed, Duration variation);
+  // A datagram has arrived after a later one.
+  void handle_reordering(Time now) { reordering_time_ = now; }
+
   bool has_sample() const { return window_end_ != Time::min(); }
-  // Of the last 10 to 20 s. Each of the three is zero without a sample.
+  // Of the last 10 to 20 s. Each of the four is zero without a sample.
   Duration get_minimum() const { return std::ranges::min(minimums_); }
   Duration get_smoothed() const { return smoothed_; }
   Duration get_latest() const { return latest_; }
+  Duration get_variation() const { return variation_; }
 
   // How much later than the round-trip time an acknowledgement may normally arrive.
   Duration get_ack_margin() const;
@@ -37,6 +44,7 @@ class RttEstimator {
   Duration smoothed_{};
   Duration variation_{};
   Duration latest_{};
+  Time reordering_time_ = Time::min();
 };
 
 }  // namespace zinnia

@@ -8,6 +8,12 @@ namespace {
 // A sender that retains more wants prompt acknowledgements.
 constexpr uint64_t kMaxLazyBytes = uint64_t{32} * 1024;
 constexpr uint64_t kMinReceiverBacklog = uint64_t{256} * 1024;
+// A path's window grows only while streams wait for it, so a small one must not also be their own
+// limit. Pacing makes them wait for a larger one.
+constexpr uint64_t kMinStreamWindow = uint64_t{128} * 1024;
+// The boundaries of the original segments are unknown, so a repair exceeds its gap by up to twice
+// this.
+constexpr uint64_t kAdoptedSegmentSize = 512;
 constexpr Duration kMaxProbeInterval = 100ms;
 // Probes back off only to this interval while a backlog of more than a window waits.
 constexpr Duration kBacklogProbeInterval = 20ms;
@@ -27,9 +33,28 @@ void StreamSender::restart(uint64_t begin) {
   clean_period_ = 0;
   segments_.clear();
   consumed_ = next_offset_ = next_record_ = begin;
-  bytes_in_flight_ = receiver_backlog_ = 0;
+  bytes_in_flight_ = adopted_end_ = receiver_backlog_ = 0;
   loss_check_time_ = kNever;
   probe_count_ = unanswered_probe_count_ = 0;
+}
+
+void StreamSender::adopt_bytes(uint64_t end, Time now) {
+  adopted_end_ = end;
+  limit_ = std::max(limit_, end);
+  probe_timer_start_ = now;
+  while (next_offset_ < end) {
+    const uint64_t segment_end = std::min(next_offset_ + kAdoptedSegmentSize, end);
+    segments_.push_back({next_offset_, segment_end, next_record_, now, serial_ + 1});
+    bytes_in_flight_ += segment_end - next_offset_;
+    advance_next_offset(segment_end);
+  }
+}
+
+void StreamSender::advance_next_offset(uint64_t offset) {
+  next_offset_ = std::max(next_offset_, offset);
+  while (next_record_ < next_offset_) {
+    next_record_ += queue_.read_record_size(next_record_);
+  }
 }
 
 void StreamSender::handle_ack(const Ack& ack, Time now) {
@@ -79,10 +104,7 @@ uint64_t StreamSender::advance_received(uint64_t offset) {
     segment.begin = segment.record = consumed_;
   }
   // A relay or a former sender may have supplied bytes that this sender has not transmitted.
-  next_offset_ = std::max(next_offset_, offset);
-  while (next_record_ < next_offset_) {
-    next_record_ += queue_.read_record_size(next_record_);
-  }
+  advance_next_offset(offset);
   return byte_count;
 }
 
@@ -207,7 +229,8 @@ uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, 
   uint64_t byte_count = 0;
   uint64_t repairs_in_flight = 0;
   loss_check_time_ = kNever;
-  for (SentSegment& segment : segments_) {
+  for (auto iterator = segments_.begin(); iterator != segments_.end(); ++iterator) {
+    SentSegment& segment = *iterator;
     if (segment.begin >= reported_end_ || repairs_in_flight >= window) {
       break;
     }
@@ -220,10 +243,24 @@ uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, 
         loss_check_time_ = std::min(loss_check_time_, loss_time);
         continue;
       }
-      path_->get_budget(traffic_class_)
-          .get_control()
-          .handle_loss(segment.end - segment.begin, segment.sent_at, now);
-      byte_count += retransmit(route, segment, now);
+      // Adopted segments are small, so adjacent ones share their messages.
+      const auto run_end =
+          std::find_if(iterator + 1, segments_.end(), [&](const SentSegment& next) {
+            return next.end > adopted_end_ || next.is_received || next.serial != segment.serial ||
+                   byte_count + next.begin - segment.begin >= budget;
+          });
+      if (segment.end > adopted_end_) {
+        path_->get_budget(traffic_class_)
+            .get_control()
+            .handle_loss(segment.end - segment.begin, segment.sent_at, now);
+      }
+      SentSegment run = segment;
+      run.end = (run_end - 1)->end;
+      byte_count += retransmit(route, run, now);
+      std::for_each(iterator, run_end, [&](SentSegment& part) {
+        part.serial = run.serial;
+        part.sent_at = now;
+      });
     }
     repairs_in_flight += segment.end - segment.begin;
   }
@@ -289,15 +326,19 @@ uint64_t StreamSender::count_sendable_bytes(uint64_t limit) const {
   if (next_offset_ >= limit) {
     return 0;
   }
-  // A receiver needs only enough to stay busy until more can arrive, at 1 byte per ns. The backlogs
-  // of hundreds of links would otherwise exceed its cache and its reserve of pages.
+  // A receiver needs only enough to stay busy until more can arrive. The backlogs of hundreds of
+  // links would otherwise exceed its cache and its reserve of pages, and a move to a shorter path
+  // would push megabytes back into the ingress queue.
   if (receiver_backlog_ > kMinReceiverBacklog &&
-      receiver_backlog_ > kMinReceiverBacklog + path_->get_rtt().get_minimum().count()) {
+      receiver_backlog_ >
+          kMinReceiverBacklog + max_bytes_per_us_ * (path_->get_rtt().get_minimum() / 1us)) {
     return 0;
   }
   const uint64_t window = get_window();
-  return std::min(limit - next_offset_,
-                  window - std::min(window, std::max(bytes_in_flight_, receiver_backlog_)));
+  const uint64_t own_bytes = std::min(bytes_in_flight_, next_offset_ - adopted_end_);
+  const uint64_t stream_window = std::max(window, kMinStreamWindow);
+  return std::min({limit - next_offset_, stream_window - std::min(stream_window, own_bytes),
+                   window - std::min(window, receiver_backlog_)});
 }
 
 Time StreamSender::get_deadline(uint64_t limit, Time now) const {

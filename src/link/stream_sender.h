@@ -24,6 +24,16 @@ class StreamSender {
   // Starts again from the record boundary `begin`, for a receiver that may hold nothing above it.
   void restart(uint64_t begin);
 
+  // Counts the bytes up to `end` as transmitted, because another sender or a relay has them in
+  // flight. Only those that a later transmission overtakes are sent again.
+  void adopt_bytes(uint64_t end, Time now);
+
+  // A receiver's unread bytes are limited to about one round trip at this rate.
+  void set_max_rate(uint64_t bytes_per_s) {
+    max_bytes_per_us_ =
+        static_cast<uint32_t>(std::min<uint64_t>(bytes_per_s / 1'000'000, kMaxBytesPerUs));
+  }
+
   // Changes between kLog and kPackets, which share one window.
   void set_traffic_class(TrafficClass traffic_class) { traffic_class_ = traffic_class; }
 
@@ -54,13 +64,17 @@ class StreamSender {
   uint64_t get_consumed() const { return consumed_; }
   // The first byte that was neither transmitted nor acknowledged.
   uint64_t get_next_offset() const { return next_offset_; }
+  // Those that the receiver holds and cannot read until a repair arrives.
+  uint64_t count_bytes_above_gaps() const {
+    return segments_.empty() ? 0 : next_offset_ - segments_.front().begin - bytes_in_flight_;
+  }
   // The number of probes sent since the last acknowledgement.
   uint32_t get_unanswered_probe_count() const { return unanswered_probe_count_; }
   uint64_t take_retransmitted_bytes() { return std::exchange(retransmitted_bytes_, 0); }
   // Each describes the path of the latest transmit(), and is zero before the first.
   uint64_t get_window() const;
-  uint64_t get_bottleneck_rate(bool has_backlog) const {
-    return path_ == nullptr ? 0 : path_->get_bottleneck_rate(has_backlog);
+  Bottleneck find_bottleneck(bool has_backlog) const {
+    return path_ == nullptr ? Bottleneck{} : path_->find_bottleneck(has_backlog);
   }
   Duration get_loss_delay() const;
   Duration get_rtt() const {
@@ -74,6 +88,9 @@ class StreamSender {
   void set_serial(uint32_t serial) { serial_ = acked_serial_ = serial; }
 
  private:
+  // No receiver reads faster.
+  static constexpr uint32_t kMaxBytesPerUs = 1000;
+
   struct SentSegment {
     uint64_t begin;
     uint64_t end;
@@ -93,6 +110,7 @@ class StreamSender {
   uint64_t repair_losses(const StreamRoute& route, uint64_t budget, Time now);
   uint64_t retransmit(const StreamRoute& route, SentSegment& segment, Time now);
   void send_probe(const StreamRoute& route, Time now);
+  void advance_next_offset(uint64_t offset);
   uint64_t mark_received(SentSegment& segment);
   uint64_t advance_received(uint64_t offset);
   uint64_t mark_ranges(const Ack& ack);
@@ -116,6 +134,8 @@ class StreamSender {
   uint64_t next_record_;
   uint64_t limit_;
   uint64_t bytes_in_flight_ = 0;
+  // The bytes below it take no part of the window.
+  uint64_t adopted_end_ = 0;
   uint64_t receiver_backlog_ = 0;
   uint64_t retransmitted_bytes_ = 0;
   // Since the start or restart().
@@ -123,6 +143,7 @@ class StreamSender {
   // `segments_` may start below `consumed_`.
   bool has_consumed_segments_ = false;
 
+  uint32_t max_bytes_per_us_ = kMaxBytesPerUs;
   uint32_t serial_ = 0;
   uint32_t acked_serial_ = 0;
   // The last acknowledgement describes the stream below this offset completely.

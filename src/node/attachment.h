@@ -36,6 +36,12 @@ class Attachment {
 
   PacketCaptures& get_captures() { return captures_; }
   proto::AttachmentStatus build_status() const;
+  // The bytes that count against the limit of the ingress queue.
+  uint64_t get_queue_size() const {
+    return link_ == nullptr
+               ? 0
+               : link_->get_sender().get_cursor() - link_->get_sender().get_peer_committed();
+  }
   // The tenant's packets that the vswitch may fetch again. Absent while some are still on their way
   // from another gateway.
   std::optional<RangeSource> find_outputs(const LinkStreamId& stream) const;

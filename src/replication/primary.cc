@@ -54,8 +54,10 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   for (size_t port = 0; port < ports_.size(); ++port) {
     LinkSender& sender = ports_[port]->get_sender();
     sender.set_hole_state(HoleState::kOpen);
-    if (handoff != nullptr && std::cmp_less(port, handoff->bottleneck_rates_size())) {
-      sender.inherit_bottleneck_rate(handoff->bottleneck_rates(static_cast<int>(port)));
+    if (handoff != nullptr && std::cmp_less(port, handoff->bottlenecks_size())) {
+      sender.inherit_bottleneck(
+          ByteReader(view_string(handoff->bottlenecks(static_cast<int>(port))))
+              .read_object<Bottleneck>());
     }
     if (handoff != nullptr && std::cmp_less(port, handoff->transmitted_ends_size())) {
       sender.assume_in_flight(handoff->transmitted_ends(static_cast<int>(port)));
@@ -191,7 +193,8 @@ void Primary::append_handoff(const proto::ReplicaSet& replica_set, Time now) {
   proto::Handoff handoff;
   *handoff.mutable_replica_set() = replica_set;
   for (const auto& port : ports_) {
-    handoff.add_bottleneck_rates(port->get_sender().get_bottleneck_rate());
+    const Bottleneck bottleneck = port->get_sender().find_bottleneck();
+    handoff.add_bottlenecks(&bottleneck, sizeof(bottleneck));
   }
   if (has_backlog()) {
     for (const auto& port : ports_) {

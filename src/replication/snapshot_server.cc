@@ -60,7 +60,9 @@ Time SnapshotServer::scan_tables(Time now) {
   ByteVector& record = context_.slice.local.record;
   for (int index = 0; index < kChunksPerTurn; ++index) {
     // The queue includes what the learner has not applied yet, so this also limits its backlog.
-    if (is_scan_finished_ || queue_.get_size() > stream_.get_window() + 2 * kChunkSize) {
+    if (is_scan_finished_ || queue_.get_size() > stream_.get_window() +
+                                                     stream_.count_bytes_above_gaps() +
+                                                     2 * kChunkSize) {
       return kNever;
     }
     if (rate_limit_.has_value()) {

@@ -205,6 +205,50 @@ TEST_F(SharedPathTest, CopySurvivesRandomLoss) {
   EXPECT_LT(transfer_bytes(1, 5'000'000), 2);
 }
 
+TEST_F(SharedPathTest, HeavyRandomLossDoesNotStarveACopy) {
+  for (const double probability : {0.01, 0.03, 0.06}) {
+    create_link(10ms, 2e9);
+    network->set_loss(probability);
+    add_stream(TrafficClass::kSnapshot);
+    EXPECT_LT(transfer_bytes(1, 30'000'000), 1.5) << "loss " << probability;
+  }
+}
+
+// A policer gives no warning through the delay, and its losses also hit the tenants' packets.
+TEST_F(SharedPathTest, CopiesCauseLittleLossAtAPolicer) {
+  for (const size_t pair_count : {1, 5}) {
+    create_link(10ms, 150e6, pair_count);
+    TestNetwork::Direction& link = network->directions[0];
+    link.is_policer = true;
+    link.queue_limit = 5ms;
+    for (size_t pair = 0; pair < pair_count; ++pair) {
+      add_stream(TrafficClass::kSnapshot, pair);
+    }
+    EXPECT_LT(transfer_bytes(pair_count, 60'000'000 / pair_count), 6) << pair_count << " pairs";
+    EXPECT_LT(1000 * link.overflow_count / link.datagram_count, 70) << pair_count << " pairs";
+  }
+}
+
+TEST_F(SharedPathTest, AdoptingSenderRepairsOnlyWhatWasLost) {
+  create_link(20ms, 2e9);
+  TestStream& stream = add_stream(TrafficClass::kPackets);
+  transfer_bytes(1, 100'000);
+  network->run_for(200ms);
+  for (const double loss_probability : {0, 1, 0}) {
+    network->set_loss(loss_probability);
+    stream.queue_bytes(loss_probability == 0 ? 100'000 : 10'000);
+    network->run_for(3ms);
+  }
+  StreamSender& sender = stream.get_sender();
+  const uint64_t end = sender.get_next_offset();
+  stream.restart_sender();
+  sender.adopt_bytes(end, network->now);
+  network->directions[0].datagram_count = 0;
+  EXPECT_LT(transfer_bytes(1, 1000), 0.05);
+  EXPECT_NEAR(sender.take_retransmitted_bytes(), 12'000, 2000);
+  EXPECT_LT(network->directions[0].datagram_count, 20);
+}
+
 TEST_F(SharedPathTest, RestartedCopyKeepsTheWindowOfItsPath) {
   create_link(20ms, 2e9);
   TestStream& copy = add_stream(TrafficClass::kSnapshot);

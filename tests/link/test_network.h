@@ -66,6 +66,8 @@ class TestNetwork {
     // Zero for no limit. Datagrams that would wait longer than `queue_limit` are dropped.
     double bytes_per_s = 0;
     Duration queue_limit = 1s;
+    // No datagram waits, so that `queue_limit` is the depth of a token bucket.
+    bool is_policer = false;
     Time idle_time{};
     size_t overflow_count = 0;
     size_t datagram_count = 0;

@@ -38,6 +38,7 @@ class TestStream {
     traffic_task_.wake();
   }
 
+  StreamSender& get_sender() { return sender_; }
   void restart_sender() { sender_.restart(sender_.get_consumed()); }
   uint64_t get_delivered_bytes() const { return receiver_.get_position(); }
   bool is_delivered() const { return get_delivered_bytes() == send_queue_.get_end(); }
