@@ -51,9 +51,7 @@ void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& r
   }
   summary.digest ^= result.digest;
   ++summary.totals["seeds"];
-  for (const auto& [name, count] : result.counters) {
-    summary.totals[name] += count;
-  }
+  add_counters(result.counters, summary.totals);
 }
 
 Summary run_seeds(const ProgramOptions& options) {

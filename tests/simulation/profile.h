@@ -73,8 +73,6 @@ struct Profile {
   double unknown_result_probability = 0;
 
   size_t max_flow_count = 1000;
-  // A tenant keeps to the lower of this and its contracted rate.
-  uint64_t max_tenant_bits_per_s = UINT64_MAX;
   Duration packet_interval = 10ms;
   // Of a period of 20,000 packets/s, after each step of a move or a failover.
   double busy_period_probability = 0;

@@ -10,14 +10,17 @@ struct RunResult {
   Counters counters;
 };
 
+RunResult collect_result(Environment& environment);
+void add_counters(const Counters& counters, Counters& totals);
+
 // Runs the seed's profile. Faults and requests stop after `move_count` moves, or after a minute of
 // virtual time. The result depends on the arguments alone. With `has_standbys`, attachments move
 // and fail over too.
 RunResult run_with_faults(const RunOptions& options, uint64_t move_count,
                           bool has_standbys = false);
 
-// Runs the seed's traffic, bursts, slow readers and narrow links twice: without and with moves. If
-// the first run loses no packet, the second must lose none.
+// Runs the seed's traffic, bursts, slow readers and narrow links without and with moves. Each move
+// may need only the further room in the ingress queues that one round trip plus 3 ms fills.
 RunResult compare_with_and_without_moves(const RunOptions& options);
 
 }  // namespace zinnia::simulation

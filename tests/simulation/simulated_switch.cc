@@ -1,5 +1,6 @@
 #include "simulation/simulated_switch.h"
 
+#include "node/attachment.h"
 #include "node/hosted_vswitch.h"
 #include "simulation/cluster.h"
 #include "simulation/tenant_frame.h"
@@ -156,6 +157,9 @@ void SimulatedSwitch::replace_client(EndpointId id) {
 void SimulatedSwitch::send_ingress(EndpointId id, Bytes records) {
   post_action([this, id, records = ByteVector(records.begin(), records.end())] {
     node_->handle_ingress(id, records, read_clock());
+    if (const Attachment* attachment = node_->find_attachment(id)) {
+      peak_queue_sizes[id] = std::max(peak_queue_sizes[id], attachment->get_queue_size());
+    }
   });
 }
 

@@ -20,10 +20,14 @@ Simulation::Simulation(const RunOptions& options, Profile profile)
   }
 }
 
-void Simulation::finish_run() {
+void Simulation::wait_for_end_of_faults() {
   while (!environment.is_stopped() && cluster.active_fault_count > 0) {
-    environment.run_for(kStep);
+    environment.run_for(kTickInterval);
   }
+}
+
+void Simulation::finish_run() {
+  wait_for_end_of_faults();
   environment.write_trace("all faults have ended");
   const auto find_problem = [&] {
     const std::string problem = find_unconverged_state(cluster);

@@ -32,6 +32,7 @@ class Simulation {
   // Waits until the faults have ended and the cluster has converged, probes every link and flow,
   // and checks the final state. The caller has stopped its traffic, requests and faults.
   void finish_run();
+  void wait_for_end_of_faults();
   // Includes the losses that are no violation.
   uint64_t count_lost_packets();
 

@@ -94,8 +94,7 @@ bool Tenant::send_frame(size_t side, const FlowTuple& tuple, uint32_t sequence, 
   }
   gateway.send_ingress(slice_.get_attachment_id(side), record);
 
-  const uint64_t bits_per_s =
-      std::min(slice_.spec.limits().bits_per_s(), environment_.profile.max_tenant_bits_per_s);
+  const uint64_t bits_per_s = slice_.spec.limits().bits_per_s();
   sender.conforming_time = std::max(sender.conforming_time, environment_.get_time()) +
                            compute_transfer_time(record.size(), bits_per_s / 8);
   const uint64_t overflow_count = read_overflow_count();
