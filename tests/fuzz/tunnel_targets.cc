@@ -256,7 +256,8 @@ void run_failover_input(Bytes input) {
     if (phase == 2) {
       fabric.relocate_attachment(TestFabric::kIngressId, 6, 2);
     }
-    fabric.run_for(phase == 1 ? 100ms : 1200ms);
+    // No packet waits for the paused primary, which lengthens its failure timeout.
+    fabric.run_for(kMaxUsableRtt + (phase == 1 ? 100ms : 1200ms));
     fabric.is_paused[std::exchange(silent_node, 0)] = false;
     fabric.run_for(100ms);
   }
