@@ -53,7 +53,6 @@ class MutationTest : public ProgramTest, public ::testing::WithParamInterface<st
     absl::StatusOr<Scenario> scenario = load_scenario(kScenarioDirectory + GetParam() + ".yaml");
     ASSERT_OK(scenario);
     scenario->measures_steady_state = false;
-    scenario->delivery_timeout = 1s;
     for (proto::Event& event : *scenario->file.mutable_events()) {
       event.set_repeat(std::min(event.repeat(), max_repeat_count));
     }
