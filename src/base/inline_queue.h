@@ -48,15 +48,16 @@ class InlineQueue {
     }
   }
 
+  // The storage, for WorkingSet::add_storage().
+  const T* data() const { return is_inline() ? inline_elements_.data() : heap_elements_.get(); }
   size_t capacity() const { return capacity_; }
-  bool is_inline() const { return heap_elements_ == nullptr; }
 
  private:
   // A backlog's storage is freed when it has drained.
   static constexpr size_t kMaxIdleCapacity = 1024;
 
   T* data() { return is_inline() ? inline_elements_.data() : heap_elements_.get(); }
-  const T* data() const { return is_inline() ? inline_elements_.data() : heap_elements_.get(); }
+  bool is_inline() const { return heap_elements_ == nullptr; }
 
   void release_element(T& element) {
     if constexpr (!std::is_trivially_destructible_v<T>) {

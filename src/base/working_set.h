@@ -65,8 +65,8 @@ class WorkingSet {
   // The elements of a long queue keep moving, and are left out.
   template <typename T, size_t kInlineCount>
   void add_storage(const InlineQueue<T, kInlineCount>& queue) {
-    if (!queue.is_inline() && queue.size() <= kInlineCount) {
-      add_range(queue.begin(), sizeof(T));
+    if (queue.capacity() > kInlineCount && queue.capacity() * sizeof(T) <= kMaxStorageBytes) {
+      add_range(queue.data(), queue.capacity() * sizeof(T));
     }
   }
 

@@ -180,7 +180,9 @@ void Replica::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
     body.resize(early_messages_.read_record_size(offset) - kRecordHeaderSize);
     early_messages_.read(offset + kRecordHeaderSize, body);
     early_messages_.trim(offset + kRecordHeaderSize + body.size());
-    term_->handle_link_message(*parse_link_message(MessageType::kLinkData, body), now);
+    if (LinkMessage message; parse_link_message(MessageType::kLinkData, body, message)) {
+      term_->handle_link_message(message, now);
+    }
   }
   context_.task.wake();
   context_.control_task.wake();

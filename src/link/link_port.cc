@@ -12,29 +12,27 @@ constexpr uint64_t kSendsPerRoundTrip = 3;
 
 }  // namespace
 
-std::optional<LinkMessage> parse_link_message(MessageType type, Bytes body) {
+bool parse_link_message(MessageType type, Bytes body, LinkMessage& message) {
   ByteReader reader(body);
-  // The one return statement lets the compiler build the result in place.
-  std::optional<LinkMessage> message(std::in_place);
+  if (!read_link_header(reader, message.header)) {
+    return false;
+  }
+  message.body = body;
+  message.freed = type == MessageType::kLinkAck ? reader.read_object<uint64_t>() : 0;
   const auto set_content = [&](const auto& content) {
     if (content.has_value()) {
-      message->content = *content;
-    } else {
-      message.reset();
+      message.content = *content;
     }
+    return content.has_value();
   };
-  message->body = body;
-  if (!read_link_header(reader, message->header)) {
-    message.reset();
-  } else if (type == MessageType::kLinkData) {
-    set_content(parse_segment(reader));
-  } else if (type == MessageType::kLinkAck) {
-    message->freed = reader.read_object<uint64_t>();
-    set_content(parse_ack(reader));
-  } else {
-    set_content(parse_skip(reader));
+  switch (type) {
+    case MessageType::kLinkData:
+      return set_content(parse_segment(reader));
+    case MessageType::kLinkAck:
+      return set_content(parse_ack(reader));
+    default:
+      return set_content(parse_skip(reader));
   }
-  return message;
 }
 
 proto::LinkStatus build_link_status(const ForwardingTable& forwarding, const LinkEnd& end,

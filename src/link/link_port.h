@@ -17,7 +17,8 @@ struct LinkMessage {
   uint64_t freed = 0;
 };
 
-std::optional<LinkMessage> parse_link_message(MessageType type, Bytes body);
+// Returns false if `body` is malformed.
+bool parse_link_message(MessageType type, Bytes body, LinkMessage& message);
 
 // What one end of a link knows about its peer's primaries. A recovery of the peer without a
 // majority depends on it.

@@ -87,7 +87,7 @@ Time LinkReceiver::send_acks(Time now, bool has_reverse_data) {
         slice_.get_writer(sender.address)
             .append_message(MessageType::kLinkAck, header.get_bytes(), size, size);
     store(body.data(), freed);
-    std::ranges::copy(ack, &body[sizeof(freed)]);
+    std::copy(ack.begin(), ack.end(), &body[sizeof(freed)]);
   };
   return stream_.send_acks(consumed_.get_committed(), now, send_ack, has_reverse_data);
 }

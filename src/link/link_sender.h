@@ -120,6 +120,7 @@ class LinkSender {
 
   void prefetch_unsent_bytes() const {
     queue_->get_bytes().prefetch_range(stream_.get_next_offset(), released_.get_committed());
+    stream_.prefetch_next_segment();
   }
   void list_hot_memory(WorkingSet& set) const;
 

@@ -151,7 +151,8 @@ class MessageWriter {
   }
 
   void send_message(MessageType type, Bytes header, Bytes payload = {}) const {
-    std::ranges::copy(payload, append_message(type, header, payload.size(), payload.size()).data());
+    std::copy(payload.begin(), payload.end(),
+              append_message(type, header, payload.size(), payload.size()).data());
   }
 
   Path& get_path() const { return outbox_.get_binding(destination_, cipher_).tunnel->path; }

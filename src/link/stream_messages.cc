@@ -51,7 +51,7 @@ void forward_segment(const StreamRoute& route, const Segment& segment) {
     const MutableBytes room =
         append_segment(route, segment.get_end() - bytes.size(), bytes.size(), segment.header.serial,
                        segment.header.offset + segment.header.first_record);
-    std::ranges::copy(bytes.first(room.size()), room.data());
+    std::copy_n(bytes.begin(), room.size(), room.data());
     bytes = bytes.subspan(room.size());
   } while (!bytes.empty());
 }

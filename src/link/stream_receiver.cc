@@ -81,7 +81,7 @@ bool StreamReceiver::peek_records(size_t max_count, RecordBatch& batch) const {
   size_t size = 0;
   while (batch.bodies.size() < max_count && size + kRecordHeaderSize <= page.size()) {
     // Each length locates the next, so without this every cache miss would be waited for in turn.
-    __builtin_prefetch(page.data() + size + kPrefetchDistance);
+    __builtin_prefetch(page.data() + std::min(size + kPrefetchDistance, page.size()));
     const size_t body_size = load_be32(page.data() + size);
     if (size + kRecordHeaderSize + body_size > page.size()) {
       break;

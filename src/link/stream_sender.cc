@@ -7,6 +7,8 @@ namespace {
 
 // A sender that retains more wants prompt acknowledgements.
 constexpr uint64_t kMaxLazyBytes = uint64_t{32} * 1024;
+// Of a typical lazy acknowledgement.
+constexpr size_t kSegmentsPerAck = 12;
 constexpr uint64_t kMinReceiverBacklog = uint64_t{256} * 1024;
 // A path's window grows only while streams wait for it, so a small one must not also be their own
 // limit. Pacing makes them wait for a larger one.
@@ -58,6 +60,8 @@ void StreamSender::advance_next_offset(uint64_t offset) {
 }
 
 void StreamSender::handle_ack(const Ack& ack, Time now) {
+  prefetch_bytes(segments_.begin(),
+                 std::min(segments_.size(), kSegmentsPerAck) * sizeof(SentSegment));
   const uint64_t previous_consumed = consumed_;
   handle_consumed(ack.header.consumed);
   acked_serial_ = get_later_serial(acked_serial_, ack.header.serial);

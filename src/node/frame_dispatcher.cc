@@ -81,15 +81,16 @@ void FrameDispatcher::prefetch_slice(HostedSlice& slice, Time now) {
   }
 }
 
-void FrameDispatcher::prefetch_entry(HostedSlice& slice, const SectionQueue::Entry& entry,
+void FrameDispatcher::prefetch_entry(HostedSlice& slice, const SectionQueue& queue, size_t index,
                                      Time now) {
+  const SectionQueue::Entry& entry = queue.get_entries()[index];
   prefetch_slice(slice, now);
   if (entry.has_packets) {
     slice.get_cache_state().input_set.prefetch_lines();
   }
-  for (const Bytes section : entry.sections) {
-    prefetch_bytes(section.data(), section.size());
-  }
+  queue.visit_sections(entry, [](const SectionOrigin& /*origin*/, Bytes messages) {
+    prefetch_bytes(messages.data(), messages.size());
+  });
 }
 
 void FrameDispatcher::serve_replica_queue(Time now) {
@@ -117,7 +118,7 @@ void FrameDispatcher::serve_queue(SectionQueue& queue, size_t max_count, Time no
   HostedSlice* slice = count > 0 ? prefetch_lists(0) : nullptr;
   HostedSlice* next_slice = count > 1 ? prefetch_lists(1) : nullptr;
   if (slice != nullptr) {
-    prefetch_entry(*slice, queue.get_entries()[0], now);
+    prefetch_entry(*slice, queue, 0, now);
   }
   const auto handle_waiting = [&](const SectionOrigin& origin, Bytes messages) {
     if (slice != nullptr) {
@@ -127,7 +128,7 @@ void FrameDispatcher::serve_queue(SectionQueue& queue, size_t max_count, Time no
   for (size_t remaining_count = count; remaining_count > 0; --remaining_count) {
     HostedSlice* later_slice = remaining_count > 2 ? prefetch_lists(2) : nullptr;
     if (next_slice != nullptr) {
-      prefetch_entry(*next_slice, queue.get_entries()[1], now);
+      prefetch_entry(*next_slice, queue, 1, now);
     }
     scheduler_.run_woken_tasks([&] { queue.pop_entry(handle_waiting); }, now);
     slice = std::exchange(next_slice, later_slice);

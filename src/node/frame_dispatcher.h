@@ -33,7 +33,7 @@ class FrameDispatcher final : private Inbox::Receiver {
   // other.
   void serve_replica_queue(Time now);
   void serve_link_queue(Time now);
-  bool has_waiting_slices() const { return !link_queue_.is_empty(); }
+  size_t count_waiting_slices() const { return link_queue_.get_entries().size(); }
 
  private:
   bool is_cached(const SliceCacheState& state, Time now) const;
@@ -41,7 +41,7 @@ class FrameDispatcher final : private Inbox::Receiver {
   void handle_section(SliceId slice_id, const SectionOrigin& origin, Bytes messages,
                       Time now) override;
   bool should_wait(HostedSlice& slice, const SectionQueue& queue, Time now);
-  void prefetch_entry(HostedSlice& slice, const SectionQueue::Entry& entry, Time now);
+  void prefetch_entry(HostedSlice& slice, const SectionQueue& queue, size_t index, Time now);
   void serve_queue(SectionQueue& queue, size_t max_count, Time now);
   void handle_messages(HostedSlice& slice, const SectionOrigin& origin, Bytes messages, Time now);
 

@@ -90,14 +90,14 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
 }
 
 bool HostedSlice::handle_link_message(MessageType type, Bytes body, Time now) {
-  const std::optional<LinkMessage> message = parse_link_message(type, body);
-  if (!message.has_value()) {
+  LinkMessage message;
+  if (!parse_link_message(type, body, message)) {
     return false;
   }
-  if (Attachment* attachment = find_attachment(message->header.to_endpoint)) {
-    attachment->handle_link_message(*message, now);
-  } else if (HostedVSwitch* vswitch = find_vswitch(message->header.to_endpoint)) {
-    vswitch->handle_link_message(*message, now);
+  if (Attachment* attachment = find_attachment(message.header.to_endpoint)) {
+    attachment->handle_link_message(message, now);
+  } else if (HostedVSwitch* vswitch = find_vswitch(message.header.to_endpoint)) {
+    vswitch->handle_link_message(message, now);
   }
   return true;
 }

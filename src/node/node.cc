@@ -104,9 +104,8 @@ class Node::Implementation {
       if (priority == Priority::kForeground) {
         dispatcher_.serve_link_queue(now);
       }
-      // With many slices, a separate send for the released packets delays more than it saves.
       if (priority != Priority::kPath &&
-          (priority != Priority::kRelease || !context_.activity.is_shared())) {
+          (priority != Priority::kRelease || should_flush_releases())) {
         outbox_.flush();
       }
     }
@@ -118,7 +117,7 @@ class Node::Implementation {
         report_.has_suspicions() || !report_.probed_rtts_ns().empty()) {
       host_.send_report(std::exchange(report_, {}));
     }
-    const Time deadline = !outbox_.has_local_sections() && !dispatcher_.has_waiting_slices()
+    const Time deadline = !outbox_.has_local_sections() && dispatcher_.count_waiting_slices() == 0
                               ? scheduler_.get_next_deadline(now)
                               : now;
     if (deadline > now + kMaxPageCacheIdleTime) {
@@ -148,6 +147,12 @@ class Node::Implementation {
   }
 
  private:
+  // With many slices, a separate send for released packets pays only ahead of much new input.
+  bool should_flush_releases() const {
+    return !context_.activity.is_shared() ||
+           dispatcher_.count_waiting_slices() >= FrameDispatcher::kSlicesPerPoll / 2;
+  }
+
   void add_suspicions(proto::SwitchMessage& report) const {
     proto::Suspicions& suspicions = *report.mutable_suspicions();
     for (const Address address : monitor_.get_suspects()) {

@@ -22,10 +22,12 @@ class SectionQueue {
     bool has_packets = false;
     // Of all sections that were offered to this entry.
     size_t byte_count = 0;
-    // No section of this entry or a later one lies below this offset of the buffer.
-    uint64_t buffer_offset = 0;
-    // Each is a SectionOrigin and messages.
-    InlineQueue<Bytes, 4> sections;
+    // No section of this entry or a later one lies below these.
+    uint64_t min_buffer_offset = 0;
+    uint64_t min_section_number = 0;
+    // The ends of a linked list, which is empty if the first is zero.
+    uint64_t first_section_number = 0;
+    uint64_t last_section_number = 0;
   };
 
   explicit SectionQueue(PageAllocator& allocator) : buffer_(allocator, 0) {}
@@ -33,7 +35,8 @@ class SectionQueue {
   // Oldest first. Every change invalidates them.
   std::span<const Entry> get_entries() const { return {entries_.begin(), entries_.end()}; }
   bool is_empty() const { return entries_.empty(); }
-  bool has_slice(SliceId slice_id) const { return !is_empty() && numbers_.contains(slice_id); }
+  bool has_slice(SliceId slice_id) const;
+  void visit_sections(const Entry& entry, Handler handler) const;
 
   // Copies a section. Once its slice's entry exceeds kMaxBytesPerSlice, the entry's sections and
   // this one go to `overflow_handler` instead.
@@ -43,11 +46,24 @@ class SectionQueue {
   void pop_entry(Handler handler);
 
  private:
+  struct Section {
+    SectionOrigin origin{};
+    // In `buffer_`.
+    Bytes messages;
+    // Of the same slice, or zero.
+    uint64_t next_number = 0;
+  };
+
+  void take_sections(Entry& entry, Handler handler);
+
   ByteQueue buffer_;
+  // The elements of each are numbered consecutively.
+  InlineQueue<Section, 1> sections_;
   InlineQueue<Entry, 1> entries_;
-  // For each slice in `entries_`, its index plus `popped_count_`.
-  absl::flat_hash_map<SliceId, uint64_t> numbers_;
-  uint64_t popped_count_ = 0;
+  uint64_t first_section_number_ = 1;
+  uint64_t first_entry_number_ = 1;
+  // Of each slice's latest entry.
+  absl::flat_hash_map<SliceId, uint64_t> entry_numbers_;
 };
 
 // The value is invalid if `messages` is malformed.

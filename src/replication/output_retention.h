@@ -46,7 +46,12 @@ class OutputRetention {
   void stage_literals();
   void commit(uint64_t log_position);
 
-  void list_hot_memory(WorkingSet& set) const { set.add_storage(inputs_); }
+  void list_hot_memory(WorkingSet& set) const {
+    set.add_storage(inputs_);
+    for (const Pins& pins : inputs_) {
+      set.add_storage(pins);
+    }
+  }
 
  private:
   struct Pin {
@@ -56,7 +61,7 @@ class OutputRetention {
     Time created_at;
     uint32_t output_port;
   };
-  using Pins = InlineQueue<Pin, 3>;
+  using Pins = InlineQueue<Pin, 4>;
 
   struct Output {
     uint64_t unsettled_end = 0;
