@@ -13,6 +13,7 @@
 #include "switch/config_compiler.h"
 #include "switch/controller_session.h"
 #include "switch/gateway_restart.h"
+#include "switch/packet_heap.h"
 #include "switch/packet_loop.h"
 #include "switch/page_arena.h"
 #include "transport/cpu_affinity.h"
@@ -26,12 +27,6 @@ void convert_to_unix_time(proto::CapturePage& page) {
     packet.set_time_ns(packet.time_ns() + offset.count());
   }
 }
-
-// With glibc's defaults the packet thread would unmap heap blocks of 128 KiB or more as it frees
-// them, and fault them in again at the next use.
-constexpr int kHeapRetentionBytes = 16 << 20;
-// Covers the default --capacity-flows: a table takes about half a byte of heap for each entry.
-constexpr size_t kPrefaultedHeapBytes = kHeapRetentionBytes * 3 / 4;
 
 using ConnectionId = ControllerSession::ConnectionId;
 
@@ -64,14 +59,6 @@ absl::Status reserve_cpus(const SwitchOptions& options) {
   }
   set_thread_cpus(cpus);
   return absl::OkStatus();
-}
-
-// Grows the calling thread's heap ahead of use. Growth costs page faults and an mprotect() that
-// waits for the control thread's changes of the address space.
-void prefault_heap() {
-  ByteVector block(kPrefaultedHeapBytes);
-  // Keeps the compiler from removing the allocation.
-  explicit_bzero(block.data(), block.size());
 }
 
 proto::SwitchEnvelope wrap_report(proto::SwitchMessage report) {
@@ -199,6 +186,10 @@ class SwitchDaemon {
   }
 
   bool handle_tick() {
+    if (heap_.has_value() && packet_loop_->get_node().get_activity().is_shared()) {
+      control_loop_.post_task([heap = *heap_] { heap.collapse_into_huge_pages(); });
+      heap_.reset();
+    }
     next_load_id_ = packet_loop_->get_node().extend_load_report(next_load_id_, partial_load_);
     if (next_load_id_ != 0) {
       return false;
@@ -225,9 +216,10 @@ class SwitchDaemon {
 
   void start_packet_thread() {
     packet_thread_ = std::thread([this] {
+      heap_.emplace();
       if (packet_cpu_.has_value()) {
         set_thread_cpus({*packet_cpu_});
-        prefault_heap();
+        heap_->prefault_pages();
       }
       packet_loop_->run();
     });
@@ -275,6 +267,8 @@ class SwitchDaemon {
   uint64_t logged_send_failure_count_ = 0;
   // State of the packet thread.
   PagePool pool_;
+  // Empty once it has huge pages, which cost too much memory for thousands of idle switches.
+  std::optional<PacketHeap> heap_;
   // The periodic load report so far, and the endpoint at which it continues.
   proto::LoadReport partial_load_;
   EndpointId next_load_id_ = 0;
@@ -284,8 +278,7 @@ class SwitchDaemon {
 }  // namespace
 
 absl::Status run_switch(const SwitchOptions& options) {
-  mallopt(M_MMAP_THRESHOLD, kHeapRetentionBytes);
-  mallopt(M_TRIM_THRESHOLD, kHeapRetentionBytes);
+  retain_freed_heap();
   std::signal(SIGUSR2, SIG_IGN);
   auto found = find_predecessor();
   if (!found.ok()) {
