@@ -16,15 +16,16 @@ constexpr uint32_t kPrefetchesPerListing = 128;
 }  // namespace
 
 FrameDispatcher::FrameDispatcher(SwitchContext& context, const EndpointRegistry& endpoints,
-                                 RttProber& rtt_prober, DropCounters& drops)
+                                 RttProber& rtt_prober, DropCounters& drops,
+                                 PageAllocator& section_allocator)
     : inbox_(context.outbox, context.monitor, *this, drops),
       scheduler_(context.scheduler),
       activity_(context.activity),
       endpoints_(endpoints),
       rtt_prober_(rtt_prober),
       drops_(drops),
-      link_queue_(context.transient_allocator),
-      replica_queue_(context.transient_allocator) {}
+      link_queue_(section_allocator),
+      replica_queue_(section_allocator) {}
 
 SliceCipher* FrameDispatcher::find_cipher(SliceId slice_id) {
   HostedSlice* slice = endpoints_.find_slice(slice_id);
@@ -109,6 +110,8 @@ void FrameDispatcher::serve_queue(SectionQueue& queue, size_t max_count, Time no
   const size_t count = std::min(max_count, queue.get_entries().size());
   const auto prefetch_lists = [&](size_t index) {
     const SectionQueue::Entry& entry = queue.get_entries()[index];
+    queue.prefetch_list(entry);
+    __builtin_prefetch(&entry + 1);
     HostedSlice* slice = endpoints_.find_slice(entry.slice_id);
     if (slice != nullptr) {
       slice->get_cache_state().prefetch_lists(entry.has_packets);

@@ -20,7 +20,7 @@ class FrameDispatcher final : private Inbox::Receiver {
   static constexpr size_t kSlicesPerPoll = 64;
 
   FrameDispatcher(SwitchContext& context, const EndpointRegistry& endpoints, RttProber& rtt_prober,
-                  DropCounters& drops);
+                  DropCounters& drops, PageAllocator& section_allocator);
 
   // Decrypts `datagram` in place. The link messages of one slice and peer stay in order, and so do
   // the others.

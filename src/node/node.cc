@@ -29,10 +29,11 @@ class Node::Implementation {
  public:
   Implementation(const NodeOptions& options, Host& host, PageAllocator& allocator)
       : host_(host),
-        page_cache_(allocator),
+        datagram_pages_(allocator),
+        input_pages_(allocator),
         outbox_(
             {options.address, options.incarnation, options.session_secret, options.datagram_size},
-            page_cache_, std::bind_front(&Host::send_datagrams, &host),
+            datagram_pages_, std::bind_front(&Host::send_datagrams, &host),
             std::bind_front(&Host::defer_datagrams, &host)),
         monitor_(scheduler_, outbox_, options.failure_timeout),
         context_{options.address,
@@ -45,10 +46,10 @@ class Node::Implementation {
                  compute_machine_id(options.machine),
                  options.max_literal_batch_bytes,
                  &host,
-                 page_cache_},
+                 input_pages_},
         endpoints_(context_, host, report_),
         rtt_prober_(scheduler_, monitor_, options.incarnation, report_),
-        dispatcher_(context_, endpoints_, rtt_prober_, drops_) {
+        dispatcher_(context_, endpoints_, rtt_prober_, drops_, datagram_pages_) {
     context_.activity.set_bulk_packet_rate(options.bulk_packet_rate);
   }
 
@@ -121,7 +122,8 @@ class Node::Implementation {
                               ? scheduler_.get_next_deadline(now)
                               : now;
     if (deadline > now + kMaxPageCacheIdleTime) {
-      page_cache_.release_pages();
+      datagram_pages_.release_pages();
+      input_pages_.release_pages();
     }
     return deadline;
   }
@@ -161,7 +163,9 @@ class Node::Implementation {
   }
 
   Host& host_;
-  PageCache page_cache_;
+  // For bytes that live for about one poll, and for one visit of a slice.
+  PageCache datagram_pages_;
+  PageCache input_pages_;
   Scheduler scheduler_;
   Outbox outbox_;
   PeerMonitor monitor_;

@@ -5,6 +5,7 @@ namespace {
 
 // `entry_numbers_` is cleared above this size, because it keeps the IDs of removed slices.
 constexpr size_t kMaxRememberedSliceCount = 4096;
+constexpr size_t kPrefetchDistance = 2048;
 
 }  // namespace
 
@@ -36,6 +37,10 @@ void SectionQueue::push_section(SliceId slice_id, const SectionOrigin& origin, B
   const MutableBytes copy = buffer_.append_contiguous(messages.size());
   std::copy(messages.begin(), messages.end(), copy.begin());
   sections_.push_back({origin, copy});
+  // A store that misses the cache holds up every later one.
+  const uint64_t prefetch_end = buffer_.get_end() + kPrefetchDistance;
+  buffer_.prefetch_range(prefetch_end - std::min(copy.size(), kPrefetchDistance), prefetch_end);
+  prefetch_bytes(sections_.end(), 4 * sizeof(Section));
   if (entry.first_section_number == 0) {
     entry.first_section_number = section_number;
   } else {
@@ -50,6 +55,14 @@ void SectionQueue::visit_sections(const Entry& entry, Handler handler) const {
     const Section& section = sections_[number - first_section_number_];
     handler(section.origin, section.messages);
     number = section.next_number;
+  }
+}
+
+void SectionQueue::prefetch_list(const Entry& entry) const {
+  if (entry.first_section_number != 0) {
+    for (const uint64_t number : {entry.first_section_number, entry.last_section_number}) {
+      prefetch_bytes(&sections_[number - first_section_number_], 2 * sizeof(Section));
+    }
   }
 }
 

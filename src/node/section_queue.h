@@ -37,6 +37,8 @@ class SectionQueue {
   bool is_empty() const { return entries_.empty(); }
   bool has_slice(SliceId slice_id) const;
   void visit_sections(const Entry& entry, Handler handler) const;
+  // Loads most of what visit_sections() itself reads.
+  void prefetch_list(const Entry& entry) const;
 
   // Copies a section. Once its slice's entry exceeds kMaxBytesPerSlice, the entry's sections and
   // this one go to `overflow_handler` instead.

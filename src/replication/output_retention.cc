@@ -15,7 +15,7 @@ constexpr uint64_t kLiteralGrowthDivisor = 4;
 constexpr uint64_t kMaxUnrelatedInput = uint64_t{1} << 20;
 constexpr uint64_t kMaxPinnedLog = uint64_t{32} << 20;
 // A thin link is freed about once per kLazyAckDelay, so the records of that time share one pin.
-constexpr uint64_t kMaxMergedPinBytes = uint64_t{16} << 10;
+constexpr uint64_t kMaxMergedPinBytes = uint64_t{32} << 10;
 
 }  // namespace
 

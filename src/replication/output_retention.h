@@ -48,6 +48,7 @@ class OutputRetention {
 
   void list_hot_memory(WorkingSet& set) const {
     set.add_storage(inputs_);
+    set.add_storage(outputs_);
     for (const Pins& pins : inputs_) {
       set.add_storage(pins);
     }
