@@ -57,4 +57,4 @@ delay of 30 to 47 ms. Without the wait, `thin-slices` gave 729,000 packets per C
 - **One log stream and acknowledgement for all vswitches of a pair.** It would remove the second visit per packet, but one tenant's lost
   datagram would delay the others' commits.
 - **Several source ports per tunnel.** Each pair of switches already has its own 5-tuple and one thread at each end. More ports would reorder
-  a path's datagrams and give it several MTUs. VXLAN attachments, which shared one 5-tuple per remote, each have a port now.
+  a path's datagrams and give it several MTUs. VXLAN attachments [choose a port by flow](ingress-moderation.md#source-ports).
