@@ -210,6 +210,7 @@ void FunctionChain::run_reversed_batches() {
 
 void FunctionChain::list_hot_memory(WorkingSet& set) const {
   set.add_storage(functions_);
+  reassembler_.list_hot_memory(set);
   set.add_storage(batch_.packets_);
   if (edits_frames_) {
     set.add_storage(batch_.edits_);

@@ -40,6 +40,8 @@ class Reassembler {
   void expire_datagrams(Time clock);
   Time get_next_expiry() const { return datagrams_.get_entry_count() == 0 ? kNever : next_scan_; }
 
+  void list_hot_memory(WorkingSet& set) const { datagrams_.list_hot_memory(set); }
+
  private:
   static constexpr size_t kChunkSize = 520;
 

@@ -6,6 +6,8 @@ namespace {
 // One turn's share of the packet thread, for each port.
 constexpr size_t kPacketsPerTurn = 4 * kMaxBatchSize;
 constexpr size_t kBytesPerTurn = 256 * 1024;
+// While no other slice is active, longer turns spread the system calls of a backlog.
+constexpr size_t kPacketsPerExclusiveTurn = 3 * kPacketsPerTurn;
 
 // A link without traffic gets a record when the backups can free this much.
 constexpr uint64_t kMaxUnloggedFreedBytes = uint64_t{1} << 20;
@@ -50,9 +52,12 @@ bool BatchProcessor::process_port(uint32_t port, Time clock, Time now) {
   RecordBatch& batch = context_.slice.local.batch;
   size_t packet_count = 0;
   size_t byte_count = 0;
+  const size_t max_packet_count = context_.slice.local.activity.get_active_slice_count() > 1
+                                      ? kPacketsPerTurn
+                                      : kPacketsPerExclusiveTurn;
   // Recreating the functions is slow, so a fault ends the turn.
   const auto has_budget = [&, fault_count = pipeline_.get_fault_count()] {
-    return packet_count < kPacketsPerTurn && byte_count < kBytesPerTurn &&
+    return packet_count < max_packet_count && byte_count < kBytesPerTurn &&
            pipeline_.get_fault_count() == fault_count;
   };
   while (has_budget() &&

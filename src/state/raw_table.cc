@@ -58,6 +58,8 @@ RawTable::RawTable(PageAllocator& allocator, UndoLog& undo_log, std::vector<RawT
 [[gnu::flatten]] Slot RawTable::insert_slot(uint32_t hash, Tick deadline) {
   const Slot slot = storage_->slots.allocate_slot();
   if (slot != kNoSlot) {
+    // Later insertions usually take the next slots.
+    __builtin_prefetch(storage_->slots.get_entry(slot) + kWritePrefetchDistance);
     mark_used();
     undo_log_.record_slot(*this, slot, {});
     record_deadline(slot, deadline);

@@ -41,7 +41,9 @@ class RawTable {
 
   TableId get_id() const { return id_; }
   size_t get_entry_size() const { return entry_size_; }
-  size_t get_entry_count() const { return storage_->slots.get_occupied_count() + uncopied_count_; }
+  size_t get_entry_count() const {
+    return is_used_ ? storage_->slots.get_occupied_count() + uncopied_count_ : 0;
+  }
   const KeyHasher& get_hasher() const { return hasher_; }
   const TableStorage& get_storage() const { return *storage_; }
   Tick get_deadline(const uint8_t* entry) const {
@@ -186,10 +188,11 @@ class RawTable {
   uint64_t find_expired_slots(Slot first_slot, Tick now);
   void expire_slots(std::span<const SlotSet> sets, Tick now);
 
+  // First, for Table::list_hot_memory().
+  bool is_used_ = false;
   PageAllocator& allocator_;
   UndoLog& undo_log_;
   std::vector<RawTable*>& used_tables_;
-  bool is_used_ = false;
   KeyHasher hasher_;
   TableId id_;
   uint32_t key_size_;

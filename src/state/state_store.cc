@@ -98,14 +98,24 @@ void StateStore::write_changes(ByteVector& output) {
   }
 }
 
+RawTable* StateStore::find_table(TableId id) const {
+  // Unlike the nodes of the map, these are in the working set.
+  if (const auto used = std::ranges::find(used_tables_, id, &RawTable::get_id);
+      used != used_tables_.end()) {
+    return *used;
+  }
+  const auto entry = tables_.find(id);
+  return entry == tables_.end() ? nullptr : entry->second.get();
+}
+
 bool StateStore::validate_sections(Bytes sections, bool is_snapshot) const {
   for (ByteReader reader(sections); !reader.is_empty();) {
     const std::optional<TableSection> section = read_section(reader);
     if (!section || (is_snapshot && section->deletion_count != 0)) {
       return false;
     }
-    const auto table = tables_.find(section->table);
-    if (table == tables_.end() ? !is_snapshot : !table->second->is_valid_section(*section)) {
+    const RawTable* table = find_table(section->table);
+    if (table == nullptr ? !is_snapshot : !table->is_valid_section(*section)) {
       return false;
     }
   }
@@ -119,7 +129,7 @@ bool StateStore::apply_changes(Bytes changes) {
   const auto source = learning_ ? RawTable::Source::kLogWhileLearning : RawTable::Source::kLog;
   for (ByteReader reader(changes); !reader.is_empty();) {
     const TableSection section = *read_section(reader);
-    tables_.at(section.table)->apply_section(section, source);
+    find_table(section.table)->apply_section(section, source);
   }
   return true;
 }
@@ -161,8 +171,8 @@ std::optional<size_t> StateStore::apply_snapshot(Bytes chunk) {
   for (ByteReader reader(chunk); !reader.is_empty();) {
     const TableSection section = *read_section(reader);
     // The log has dropped an unknown table already, or will create it and carry all its entries.
-    if (const auto table = tables_.find(section.table); table != tables_.end()) {
-      table->second->apply_section(section, RawTable::Source::kSnapshot);
+    if (RawTable* table = find_table(section.table)) {
+      table->apply_section(section, RawTable::Source::kSnapshot);
     }
     entry_count += section.write_count;
   }

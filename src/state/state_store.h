@@ -100,6 +100,8 @@ class StateStore {
   void list_hot_memory(WorkingSet& set) const;
 
  private:
+  // Null if there is no such table.
+  RawTable* find_table(TableId id) const;
   bool validate_sections(Bytes sections, bool is_snapshot) const;
 
   PageAllocator& allocator_;

@@ -100,17 +100,20 @@ class Table {
   // find_entry() must have reported `key` as absent. Returns false if the table holds 4 GiB.
   Reference insert_entry(const Key& key, uint32_t hash, const Value& value, Tick deadline) {
     // An invalid argument must fault before the index has a slot without a key.
-    const Entry content{key, value, deadline};
+    const Key key_copy = key;
+    const Value value_copy = value;
     const Slot slot = table_.insert_slot(hash, deadline);
     if (slot == kNoSlot) {
       return {};
     }
     Entry* entry = get_entry(slot);
-    *entry = content;
+    entry->key = key_copy;
+    entry->value = value_copy;
+    entry->deadline = deadline;
     return {entry, slot};
   }
 
-  void update_entry(Reference reference, const Value& value, Tick deadline) {
+  [[gnu::always_inline]] void update_entry(Reference reference, const Value& value, Tick deadline) {
     auto* entry = const_cast<Entry*>(reference.entry);
     table_.prepare_update(reference.slot, view_object(*entry), deadline);
     entry->value = value;
@@ -129,6 +132,10 @@ class Table {
       visit(*reinterpret_cast<const Entry*>(entry));
     });
   }
+
+  // StateStore lists the tables that have had an entry. This adds what get_entry_count() reads of
+  // any other.
+  void list_hot_memory(WorkingSet& set) const { set.add_range(&table_, 1); }
 
  private:
   friend class BatchLookup<Key, Value>;

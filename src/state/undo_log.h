@@ -11,6 +11,10 @@ namespace zinnia {
 
 class RawTable;
 
+// A store that misses the cache delays every later load that store forwarding cannot serve, so
+// sequential writers prefetch this many bytes ahead.
+inline constexpr size_t kWritePrefetchDistance = 256;
+
 // The before-images of a primary's uncommitted writes. A mark is a point in their sequence.
 class UndoLog {
  public:
@@ -65,6 +69,7 @@ class UndoLog {
       images_.resize(2 * (size_ + size));
     }
     uint8_t* image = images_.data() + size_;
+    __builtin_prefetch(image + kWritePrefetchDistance);
     size_ += size;
     store(image + image_size, table);
     store(image + image_size + offsetof(Trailer, image_size), static_cast<uint32_t>(image_size));

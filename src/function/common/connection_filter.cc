@@ -67,7 +67,8 @@ inline const DeadlineRange& ConnectionFilter::get_deadlines(const PacketView& vi
 inline bool ConnectionFilter::is_steady(const PacketView& view, Side side,
                                         const TrackedConnection& connection, Tick deadline) const {
   return !view.is_source_routed() &&
-         ((view.has_ports() && is_steady_packet(connection, view, side)) ||
+         ((view.has_ports() ? is_steady_packet(connection, view, side)
+                            : connection.state == ConnectionState::kReplied) ||
           (connection.state == ConnectionState::kUnreplied && connection.originator == side)) &&
          get_deadlines(view, connection.state).contains(deadline);
 }
@@ -105,17 +106,17 @@ proto::DropReason ConnectionFilter::update_flow(PacketBatch& batch, const Packet
         (current.state == ConnectionState::kTimeWait || current.state == ConnectionState::kReset)) {
       return open_flow(batch, packet, view, lookup);
     }
-    if (current.state == ConnectionState::kSynSent && batch.get_side() == current.originator &&
+    if (current.state == ConnectionState::kSynSent && lookup.get_side() == current.originator &&
         (view.get_tcp_flags() & (kTcpSyn | kTcpRst)) == 0 &&
         (settings_.has_midstream_pickup || settings_.has_liberal_window)) {
       // The SYN-ACK bypassed the filter.
-      next = start_tcp_connection(packet.view, batch.get_side());
+      next = start_tcp_connection(packet.view, lookup.get_side());
     }
     // This SYN may become a new connection.
     proto::DropReason reason =
         is_syn && current.was_established != 0 ? policy_(batch, packet) : kForward;
     if (reason == kForward) {
-      reason = tcp_tracker_.track_segment(next, packet.view, batch.get_side(), batch.get_clock());
+      reason = tcp_tracker_.track_segment(next, packet.view, lookup.get_side(), batch.get_clock());
     }
     if (reason != kForward) {
       const bool is_tolerated = settings_.has_liberal_window &&
@@ -123,7 +124,7 @@ proto::DropReason ConnectionFilter::update_flow(PacketBatch& batch, const Packet
                                 (view.get_tcp_flags() & kTcpRst) == 0;
       return is_tolerated ? kForward : reason;
     }
-  } else if (batch.get_side() != current.originator) {
+  } else if (lookup.get_side() != current.originator) {
     next.state = ConnectionState::kReplied;
   }
   const DeadlineRange& deadlines = get_deadlines(view, next.state);
@@ -142,15 +143,23 @@ proto::DropReason ConnectionFilter::update_flow(PacketBatch& batch, const Packet
 template <typename Lookup>
 proto::DropReason ConnectionFilter::open_flow(PacketBatch& batch, const Packet& packet,
                                               const PacketView& view, Lookup& lookup) {
-  TrackedConnection connection{.originator = batch.get_side()};
   if (view.get_protocol() == kProtocolTcp) {
-    if (!can_open_connection(view.get_tcp_flags())) {
-      return proto::DROP_REASON_NO_STATE;
-    }
-    connection = start_tcp_connection(packet.view, batch.get_side());
-  } else if (view.is_icmp() && view.get_icmp_kind() != IcmpKind::kQuery) {
+    return can_open_connection(view.get_tcp_flags())
+               ? admit_flow(batch, packet, view, lookup,
+                            start_tcp_connection(packet.view, lookup.get_side()))
+               : proto::DROP_REASON_NO_STATE;
+  }
+  if (view.is_icmp() && view.get_icmp_kind() != IcmpKind::kQuery) {
     return filter_icmp(batch, packet);
   }
+  static constexpr TrackedConnection kUnreplied{.originator = Lookup::get_side()};
+  return admit_flow(batch, packet, view, lookup, kUnreplied);
+}
+
+template <typename Lookup>
+proto::DropReason ConnectionFilter::admit_flow(PacketBatch& batch, const Packet& packet,
+                                               const PacketView& view, Lookup& lookup,
+                                               const TrackedConnection& connection) {
   if (!view.has_valid_transport_checksum()) {
     return proto::DROP_REASON_BAD_CHECKSUM;
   }

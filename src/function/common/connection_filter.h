@@ -69,6 +69,9 @@ class ConnectionFilter {
   template <typename Lookup>
   proto::DropReason open_flow(PacketBatch& batch, const Packet& packet, const PacketView& view,
                               Lookup& lookup);
+  template <typename Lookup>
+  proto::DropReason admit_flow(PacketBatch& batch, const Packet& packet, const PacketView& view,
+                               Lookup& lookup, const TrackedConnection& connection);
   // For ICMP other than an echo request, without a flow of its own.
   proto::DropReason filter_icmp(PacketBatch& batch, const Packet& packet);
   // True if a TCP segment with `flags` may create a flow.

@@ -20,20 +20,16 @@ template <Plain Value>
 class FlowTable {
  public:
   // The entry of one packet's flow, which may not exist.
-  template <size_t kAddressSize>
+  template <size_t kAddressSize, Side kSide>
   class Lookup {
    public:
     [[gnu::always_inline]] Lookup(FlowTable& flows,
                                   BatchLookup<FlowKey<kAddressSize>, Value>& batch, size_t index,
-                                  Side side, Tick now)
-        : flows_(flows),
-          batch_(batch),
-          index_(index),
-          side_(side),
-          entry_(batch.find_entry(index, now)) {}
+                                  Tick now)
+        : flows_(flows), batch_(batch), index_(index), entry_(batch.find_entry(index, now)) {}
 
-    // The batch's side, as a constant in an inlined visitor.
-    Side get_side() const { return side_; }
+    // The batch's side, as a constant.
+    static constexpr Side get_side() { return kSide; }
     bool has_entry() const { return static_cast<bool>(entry_); }
     const Value& get_value() const { return entry_->value; }
     Slot get_slot() const { return entry_.slot; }
@@ -57,7 +53,6 @@ class FlowTable {
     FlowTable& flows_;
     const BatchLookup<FlowKey<kAddressSize>, Value>& batch_;
     size_t index_;
-    Side side_;
     typename Table<FlowKey<kAddressSize>, Value>::Reference entry_;
   };
 
@@ -155,7 +150,7 @@ class FlowTable {
     const size_t count = lookups.get_count();
     const Tick now = get_tick(clock_);
     for (size_t index = 0; index < count; ++index) {
-      Lookup<kAddressSize> lookup(*this, lookups, index, kSide, now);
+      Lookup<kAddressSize, kSide> lookup(*this, lookups, index, now);
       visit(*members[index], lookup);
     }
     return count;

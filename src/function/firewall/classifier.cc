@@ -122,7 +122,7 @@ std::optional<uint32_t> Classifier::find_identity(uint64_t identity) const {
   return entry == indexes_by_identity_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-std::optional<size_t> Classifier::find_rule(const PacketView& view, Side side) const {
+size_t Classifier::search_rules(const PacketView& view, Side side) const {
   const auto find_address_row = [&](const EndpointFields& fields, const uint8_t* address) {
     return view.get_network_protocol() == NetworkProtocol::kIpv4
                ? fields.ipv4_address.find_row(load_be32(address), word_count_)
@@ -148,7 +148,7 @@ std::optional<size_t> Classifier::find_rule(const PacketView& view, Side side) c
       return word * 64 + std::countr_zero(matches);
     }
   }
-  return std::nullopt;
+  return kNoRule;
 }
 
 }  // namespace zinnia

@@ -23,7 +23,10 @@ class Classifier {
   std::optional<uint32_t> find_identity(uint64_t identity) const;
 
   // Returns the index of the rule for an IP packet that came from `side`.
-  std::optional<size_t> find_rule(const PacketView& view, Side side) const;
+  std::optional<size_t> find_rule(const PacketView& view, Side side) const {
+    const size_t index = search_rules(view, side);
+    return index == kNoRule ? std::nullopt : std::optional(index);
+  }
 
  private:
   // The values of one field, divided into intervals within which the same rules match.
@@ -65,7 +68,11 @@ class Classifier {
     Field<uint16_t> port;
   };
 
+  static constexpr size_t kNoRule = SIZE_MAX;
+
   void add_rule(uint32_t index);
+  // GCC returns an optional through the stack, with a load that store forwarding cannot serve.
+  size_t search_rules(const PacketView& view, Side side) const;
 
   std::vector<Rule> rules_;
   absl::flat_hash_map<uint64_t, uint32_t> indexes_by_identity_;
