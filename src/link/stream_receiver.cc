@@ -6,6 +6,8 @@ namespace zinnia {
 namespace {
 
 constexpr size_t kPrefetchDistance = 4096;
+// Another segment probably follows one of this size.
+constexpr size_t kMinBulkSegmentSize = 1024;
 constexpr size_t kMaxStoredRanges = 4096;
 
 }  // namespace
@@ -43,6 +45,9 @@ void StreamReceiver::handle_segment(Sender& sender, const Segment& segment, Dura
   const uint64_t begin = std::max(offset, received_);
   queue_.write(begin, segment.bytes.subspan(begin - offset));
   if (begin == received_) {
+    if (end - begin >= kMinBulkSegmentSize) {
+      queue_.prefetch_tail(end - begin);
+    }
     received_ = end;
     if (!is_next) {
       merge_ranges();

@@ -221,6 +221,9 @@ uint64_t StreamSender::send_new_bytes(const StreamRoute& route, uint64_t limit, 
         write_segment(route, next_offset_, limit, next_record_,
                       allows_lazy_ack ? SegmentMode::kLazyAck : SegmentMode::kNormal, now);
     segments_.push_back({next_offset_, end, record, now, serial_});
+    if (end < limit) {
+      queue_.prefetch_range(end, std::min(limit, 2 * end - next_offset_));
+    }
     bytes_in_flight_ += end - next_offset_;
     next_offset_ = end;
   }
