@@ -96,6 +96,19 @@ def is_data_prefix(prefix, event):
             and (event[2] - prefix[2]) % 2**32 < 2**31)
 
 
+def list_resets(packets):
+    """The resets of connections that their sender had not closed.
+
+    A closed socket answers a late segment, such as the acknowledgement of its retransmitted FIN,
+    with a reset whose sequence number follows that FIN.
+    """
+    segments = [packet for packet in packets if packet.flow[0] == "tcp"]
+    fin_ends = {(packet.flow, packet.fields.end) for packet in segments
+                if packet.fields.flags & FIN}
+    return [packet for packet in segments if packet.fields.flags & RST
+            and (packet.flow, packet.fields.sequence) not in fin_ends]
+
+
 def find_differences(sent, received, end_time):
     """Describes each flow whose packets before `end_time` did not arrive once and in order."""
     received_flows = collect_events(received)
