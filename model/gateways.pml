@@ -7,9 +7,16 @@
  */
 #include "common.pml"
 
-#define GATEWAY_COUNT 3
 #define PACKET_COUNT 2
+#ifdef SCENARIO_STREAM_CLIENT
+#define GATEWAY_COUNT 2
+#define MAX_RESTARTS 0
+#define HAS_CLIENT true
+#else
+#define GATEWAY_COUNT 3
 #define MAX_RESTARTS 1
+#define HAS_CLIENT false
+#endif
 /* The source of the planned move, and its target. */
 #define SOURCE 0
 #define TARGET 1
@@ -22,6 +29,8 @@ typedef Gateway {
   /* The latest that it has started. */
   byte view;
   byte token;
+  /* What the vswitch has confirmed since the stream client connected, or zero. */
+  byte min_generation;
   /* The next output to deliver. */
   byte cursor
 }
@@ -55,7 +64,13 @@ byte ingress_holder_mask = get_bit(SOURCE);
 bool is_fetching;
 bool is_source_stopped;
 
+/* The start record that the stream client follows, and its connections that were open then. */
+byte client_view;
+byte client_gateway = GATEWAY_COUNT;
+byte older_connection_mask;
+
 hidden byte gateway_index;
+hidden byte is_delivered_in_order;
 hidden byte is_delivered_once;
 hidden byte is_move_lossless;
 
@@ -78,6 +93,7 @@ inline start_view(message) {
 
 #define can_deliver() \
   (gateways[self].is_active && gateways[self].cursor < output_count && \
+   ((client_gateway == self && client_view == gateways[self].view) || !HAS_CLIENT) && \
    (output_generations[gateways[self].cursor % PACKET_COUNT] == get_generation(gateways[self].view) || \
     FAULT_TAKEOVER_KEEPS_LINK))
 
@@ -86,6 +102,8 @@ inline deliver_output() {
   check_property(is_delivered_once, !has_bit(delivered_mask, gateways[self].cursor));
   check_property(is_move_lossless,
                  generation > 1 || delivered_mask == get_bit(gateways[self].cursor) - 1);
+  check_property(is_delivered_in_order,
+                 !HAS_CLIENT || delivered_mask < get_bit(gateways[self].cursor));
   add_bits(delivered_mask, get_bit(gateways[self].cursor));
   gateways[self].cursor++
 }
@@ -109,8 +127,30 @@ inline forget_attachment() {
   printf("gateway %d restarts\n", self)
 }
 
+#define can_follow_start_record() \
+  (gateways[self].is_active && \
+   ((gateways[self].min_generation != 0 && \
+     get_generation(gateways[self].view) >= gateways[self].min_generation) || \
+    FAULT_SERVE_UNCONFIRMED_CLIENT) && \
+   (gateways[self].view >= client_view || !has_bit(older_connection_mask, self) || \
+    FAULT_FOLLOW_LOWER_START_RECORD))
+
+inline reset_connection() {
+  gateways[self].min_generation = 0;
+  remove_bits(older_connection_mask, get_bit(self));
+  client_gateway = (client_gateway == self -> GATEWAY_COUNT : client_gateway)
+}
+
 proctype run_gateway(byte self) {
   do
+  :: STEP(HAS_CLIENT, reset_connection())
+  :: STEP(HAS_CLIENT && gateways[self].min_generation == 0,
+          gateways[self].min_generation = generation)
+  :: STEP(HAS_CLIENT && appended_generations[0] == 0 && FAULT_CONFIRM_WITHOUT_COMMIT,
+          gateways[self].min_generation = 1)
+  :: STEP(HAS_CLIENT && can_follow_start_record(),
+          client_view = gateways[self].view; client_gateway = self;
+          older_connection_mask = get_bit(GATEWAY_COUNT) - 1)
   :: STEP(can_deliver(), deliver_output())
   :: STEP(can_start(handoff), start_view(handoff))
   :: STEP(can_start(offers[0]), start_view(offers[0]))
@@ -145,7 +185,7 @@ proctype run_primary(byte self) {
   :: STEP(primary < self, primary = self; printf("primary %d is elected\n", self))
   :: STEP(primary == self && output_count < PACKET_COUNT,
           output_generations[output_count] = generation; output_count++)
-  :: STEP(primary == self && ingress_state != FREED,
+  :: STEP(primary == self && ingress_state != FREED && !HAS_CLIENT,
           ingress_state = (ingress_state == UNCOMMITTED -> COMMITTED : FREED))
   :: STEP(primary == self && appended_generations[self] == 0,
           appended_generations[self] = generation + 1)
@@ -166,7 +206,9 @@ init {
     gateways[SOURCE].view = make_view(1, 0);
     run run_gateway(0);
     run run_gateway(1);
+#if GATEWAY_COUNT > 2
     run run_gateway(2);
+#endif
     run run_primary(0);
     run run_primary(1)
   }

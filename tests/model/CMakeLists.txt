@@ -97,3 +97,16 @@ zinnia_add_model_test(gateways MOVE_AND_TAKEOVERS
   TAKEOVER_KEEPS_LINK=is_delivered_once
   OFFER_BEFORE_COMMIT=is_delivered_once
   SUCCESSOR_REPEATS_OFFER=is_delivered_once)
+zinnia_add_model_test(gateways STREAM_CLIENT
+  SERVE_UNCONFIRMED_CLIENT=is_delivered_in_order
+  CONFIRM_WITHOUT_COMMIT=is_delivered_in_order
+  FOLLOW_LOWER_START_RECORD=is_delivered_in_order)
+
+zinnia_add_model_test(attachment_move WITHOUT_TAKEOVER
+  ATTRACTION_TIMEOUT=is_lost_only_with_gateway
+  HOLD_TIMEOUT=is_lost_only_with_gateway
+  HANDOFF_TIMEOUT=is_lost_only_with_gateway
+  FETCH_TIMEOUT=is_lost_only_with_gateway)
+zinnia_add_model_test(attachment_move WITH_TAKEOVERS
+  ATTRACT_WITHOUT_LEASE=is_route_live
+  RESET_BEFORE_SOURCE_DRAINS=is_lost_only_with_gateway)
