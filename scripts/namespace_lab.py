@@ -98,7 +98,7 @@ class Cluster:
                 words = path.read_text().replace("=", "\0").split("\0")
             except OSError:
                 continue
-            if words[0].endswith("/zinnia-switch") and words[words.index("--name") + 1] == name:
+            if words[0].endswith("zinnia-switch") and words[words.index("--name") + 1] == name:
                 return int(path.parent.name)
         raise LookupError(f"switch {name} is not running")
 

@@ -14,6 +14,7 @@
 #include <csignal>
 
 #include "link/wire.h"
+#include "switch/restart_request.h"
 #include "transport/cpu_affinity.h"
 
 namespace zinnia {
@@ -25,8 +26,6 @@ using google::protobuf::Empty;
 constexpr uint32_t kRestartVersion = 1;
 // Holds the number of the successor's end of the channel.
 constexpr char kChannelVariable[] = "ZINNIA_RESTART_CHANNEL";
-// For the successor's start-up, and for the end of attachment moves and backlogs.
-constexpr Duration kRestartTimeout = 30s;
 // Bounds the pause that an unresponsive successor causes.
 constexpr Duration kHandoverTimeout = 1s;
 constexpr Duration kStartPollInterval = 2ms;
@@ -139,6 +138,7 @@ void GatewayRestart::wait_for_signal() {
     wait_for_signal();
     if (channel_ != nullptr) {
       spdlog::warn("ignoring SIGUSR2: a restart in place is in progress");
+      report_restart_outcome(absl::AbortedError("another restart in place is in progress"));
     } else if (const absl::Status status = start_temporary_process(); !status.ok()) {
       abort_restart(status);
     }
@@ -246,8 +246,11 @@ void GatewayRestart::abort_restart(const absl::Status& cause) {
     kill(child_id_, SIGKILL);
     waitpid(std::exchange(child_id_, 0), nullptr, 0);
   }
-  spdlog::error("the restart in place failed, and the gateway {}: {}",
-                is_temporary_ ? "stops" : "continues unchanged", std::string(cause.message()));
+  const std::string error =
+      fmt::format("the restart in place failed, and the gateway {}: {}",
+                  is_temporary_ ? "stops" : "continues unchanged", std::string(cause.message()));
+  spdlog::error("{}", error);
+  report_restart_outcome(absl::AbortedError(error));
   // The supervisor replaces the main process, whose successor needs the sockets.
   if (is_temporary_) {
     loop_.stop();
@@ -270,6 +273,7 @@ void GatewayRestart::take_over(
   if (const pid_t child_id = predecessor.offer.temporary_process_id(); child_id > 0) {
     waitpid(child_id, nullptr, 0);
     spdlog::info("restarted in place");
+    report_restart_outcome(absl::OkStatus());
     return;
   }
   is_temporary_ = true;

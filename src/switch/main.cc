@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "link/wire.h"
+#include "switch/restart_request.h"
 #include "switch/switch_daemon.h"
 #include "transport/cpu_features.h"
 #include "transport/daemon.h"
@@ -90,17 +91,36 @@ void define_options(CLI::App& app, SwitchOptions& options) {
   });
 }
 
+// Like --help, the option acts at once and ends the parsing.
+void define_restart_option(CLI::App& app) {
+  const auto restart_gateway = [](pid_t process_id) {
+    const absl::Status status = request_restart(process_id);
+    if (!status.ok()) {
+      fmt::print(stderr, "zinnia-switch: {}\n", std::string(status.message()));
+    }
+    throw CLI::RuntimeError(status.ok() ? 0 : 1);
+  };
+  app.add_option_function<pid_t>(
+         "--restart", restart_gateway,
+         "Only restart this running gateway in place, and wait for the outcome")
+      ->type_name("PID")
+      ->trigger_on_parse();
+}
+
 int run_program(int argument_count, char** arguments) {
   CLI::App app("Runs one switch of a Zinnia fabric.", "zinnia-switch");
   SwitchOptions options;
   options.arguments.assign(arguments, arguments + argument_count);
   define_options(app, options);
+  define_restart_option(app);
   std::string log_format = "text";
   app.add_option("--log-format", log_format, "Format of the log on standard error")
       ->check(CLI::IsMember({"text", "json"}))
       ->capture_default_str();
   try {
     app.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& outcome) {
+    return outcome.get_exit_code();
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitCode;
   }

@@ -6,20 +6,22 @@ import namespace_lab as lab
 from namespace_test_base import run_tests
 from real_traffic_test import CaptureTest, Tenant
 
-RESTART_COUNT = 30
-
 
 class GatewayRestartTest(CaptureTest):
+    restart_count = 30
+
+    def restart_gateway(self, name):
+        (log_path,) = self.directory.rglob(f"{name}.log")
+        lab.restart_gateway(self.cluster.find_switch_pid(name), log_path)
+
     def test_restarts_lose_nothing(self):
         # The two VXLAN slices share each gateway's sockets.
         tenants = [Tenant(self, "tap", 4), Tenant(self, "vxlan", 4), Tenant(self, "vxlan", 6)]
         for tenant in tenants:
             tenant.start_traffic()
         flows = [tenant.wait_for_traffic() for tenant in tenants]
-        for index in range(RESTART_COUNT):
-            name = f"gw{index % 2 + 1}"
-            (log_path,) = self.directory.rglob(f"{name}.log")
-            lab.restart_gateway(self.cluster.find_switch_pid(name), log_path)
+        for index in range(self.restart_count):
+            self.restart_gateway(f"gw{index % 2 + 1}")
             for tenant in tenants:
                 tenant.check_new_connection()
         end_time = time.time()

@@ -4,11 +4,11 @@ import concurrent.futures
 import contextlib
 import os
 import pathlib
-import re
 import shutil
 import signal
 import socket
 import struct
+import subprocess
 import tempfile
 import threading
 import time
@@ -26,12 +26,18 @@ MAX_FRAMES_IN_FLIGHT = 2000
 MAX_FRAME_COUNT = 5_000_000
 
 
+def request_restart(program, process_id):
+    return subprocess.run([program, "--restart", str(process_id)], capture_output=True, text=True,
+                          check=False)
+
+
 class Gateway:
     """A gateway whose program is a symbolic link that the test can change."""
 
-    def __init__(self, cluster, name):
+    def __init__(self, cluster, name, original_program=None):
         self.name = name
-        self.original_program, *options = cluster.kill_switch(name)
+        program, *options = cluster.kill_switch(name)
+        self.original_program = original_program or program
         self.program = cluster.directory / f"{name}-program"
         self.log_path = cluster.directory / f"{name}.log"
         self.install_program(self.original_program)
@@ -48,15 +54,10 @@ class Gateway:
         self.program.unlink(missing_ok=True)
         self.program.symlink_to(path)
 
-    def list_outcomes(self):
-        return re.findall("restarted in place|the restart in place failed.*",
-                          self.log_path.read_text())
-
-    def restart_in_place(self, expected_outcome="restarted in place"):
-        outcome_count = len(self.list_outcomes())
-        self.process.send_signal(signal.SIGUSR2)
-        (outcome,) = wait_until(lambda: self.list_outcomes()[outcome_count:], "the restart")
-        assert expected_outcome in outcome
+    def restart_in_place(self, expected_error=""):
+        result = request_restart(self.original_program, self.process.pid)
+        assert result.returncode == bool(expected_error), result.stderr
+        assert expected_error in result.stderr
         assert self.process.poll() is None
 
 
@@ -155,6 +156,18 @@ def test_the_gateway_resumes_if_its_successor_hangs_in_the_handover(cluster, cre
         gateway.restart_in_place()
 
 
+def test_the_request_fails_if_the_main_process_stops(cluster):
+    gateway = cluster.gateways[0]
+    script = cluster.directory / "failing-program"
+    script.write_text(f'#!/bin/sh\n[ $$ != {gateway.process.pid} ] && '
+                      f'exec {gateway.original_program} "$@"')
+    script.chmod(0o700)
+    gateway.install_program(script)
+    result = request_restart(gateway.original_program, gateway.process.pid)
+    cluster.gateways[0] = Gateway(cluster, gateway.name, gateway.original_program)
+    assert (result.returncode, result.stderr) == (1, "zinnia-switch: the gateway has stopped\n")
+
+
 def test_a_partial_record_and_unread_output_survive(cluster, create_slice):
     tenant = create_slice(METER, limits={"bits_per_s": 10**10})
     frames = [FRAME + struct.pack("!I", number) * 200 for number in range(20000)]
@@ -194,4 +207,5 @@ def test_a_switch_with_flow_state_ignores_the_signal(cluster, create_slice):
     with check_lossless_traffic(tenant):
         os.kill(process[0], signal.SIGUSR2)
         time.sleep(0.2)
+        assert "is not a running gateway" in request_restart(process[1][0], process[0]).stderr
     assert cluster.find_process(primary) == process
