@@ -8,9 +8,9 @@
 namespace zinnia::fuzz {
 
 std::span<const FuzzTarget* const> get_targets() {
-  static constexpr std::array kTargets = {&kHeadersTarget,   &kPacketsTarget,   &kAttachmentsTarget,
-                                          &kStreamTarget,    &kDatagramsTarget, &kMessagesTarget,
-                                          &kFailoversTarget, &kLogTarget,       &kSnapshotsTarget};
+  static constexpr std::array kTargets = {
+      &kHeadersTarget,  &kPacketsTarget,   &kAttachmentsTarget, &kStreamTarget, &kDatagramsTarget,
+      &kMessagesTarget, &kFailoversTarget, &kGatewaysTarget,    &kLogTarget,    &kSnapshotsTarget};
   return kTargets;
 }
 

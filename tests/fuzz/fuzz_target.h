@@ -27,6 +27,7 @@ extern const FuzzTarget kStreamTarget;
 extern const FuzzTarget kDatagramsTarget;
 extern const FuzzTarget kMessagesTarget;
 extern const FuzzTarget kFailoversTarget;
+extern const FuzzTarget kGatewaysTarget;
 extern const FuzzTarget kLogTarget;
 extern const FuzzTarget kSnapshotsTarget;
 

@@ -6,6 +6,7 @@
 #include "link/session.h"
 #include "link/slice_cipher.h"
 #include "node/test_fabric.h"
+#include "zinnia/gateway.pb.h"
 
 namespace zinnia::fuzz {
 namespace {
@@ -156,6 +157,39 @@ void run_message_input(Bytes input) {
   fabric.run_for(50ms);
 }
 
+// Delivers `datagram` to node `to` after passing each message of its first frame to `edit_message`.
+void inject_edited_messages(TestFabric& fabric, size_t to, Bytes datagram,
+                            const std::function<void(MessageType, ByteVector&)>& edit_message) {
+  ByteReader frames(datagram.subspan(sizeof(DatagramHeader)));
+  const bool is_session = read_frame_header(frames).type == FrameHeader::Type::kSession;
+  const auto edit_sections = [&](ByteVector& text) {
+    ByteReader sections(text);
+    ByteVector result;
+    append_bytes(result,
+                 sections.read_bytes(is_session ? 0 : sizeof(SessionOffer) - sizeof(PublicKey)));
+    while (!sections.is_empty()) {
+      auto header = sections.read_object<SliceSectionHeader>();
+      if (header.slice_id == SliceSectionHeader::kProbe) {
+        return;
+      }
+      ByteVector messages;
+      for (ByteReader reader(sections.read_bytes(header.size)); !reader.is_empty();) {
+        const auto [type, size] = reader.read_object<MessageHeader>();
+        ByteVector body;
+        append_bytes(body, reader.read_bytes(size));
+        edit_message(type, body);
+        append_object(messages, MessageHeader{type, static_cast<uint16_t>(body.size())});
+        append_bytes(messages, body);
+      }
+      header.size = static_cast<uint16_t>(messages.size());
+      append_object(result, header);
+      append_bytes(result, messages);
+    }
+    text = std::move(result);
+  };
+  fabric.inject_datagram(to, edit_datagram(TestFabric::get_address(to), datagram, edit_sections));
+}
+
 // A step's control byte selects a message: the remainder of a division by kMessageTypeCount is its
 // type, and the quotient is the number of earlier messages of that type.
 class MessageEditor {
@@ -164,23 +198,14 @@ class MessageEditor {
 
   explicit MessageEditor(Bytes input) : steps_(parse_steps(input)) {}
 
-  // The sections follow `prefix_size` other bytes.
-  void edit_sections(ByteVector& text, size_t prefix_size) {
-    ByteReader reader(text);
-    ByteVector result;
-    append_bytes(result, reader.read_bytes(prefix_size));
-    while (!reader.is_empty()) {
-      auto header = reader.read_object<SliceSectionHeader>();
-      const Bytes body = reader.read_bytes(header.size);
-      if (header.slice_id == SliceSectionHeader::kProbe) {
-        return;
-      }
-      const ByteVector messages = edit_messages(body);
-      header.size = static_cast<uint16_t>(messages.size());
-      append_object(result, header);
-      append_bytes(result, messages);
+  void edit_message(MessageType type, ByteVector& body) {
+    seen_types_.insert(type);
+    const size_t control =
+        message_counts_[type]++ * kMessageTypeCount + static_cast<size_t>(type) - 1;
+    if (const auto step = std::ranges::find(steps_, control, &Step::control);
+        step != steps_.end()) {
+      apply_edit(body, step->bytes);
     }
-    text = std::move(result);
   }
 
   // The steps apply again to the next messages.
@@ -194,25 +219,6 @@ class MessageEditor {
   }
 
  private:
-  ByteVector edit_messages(Bytes messages) {
-    ByteVector result;
-    for (ByteReader reader(messages); !reader.is_empty();) {
-      const auto [type, size] = reader.read_object<MessageHeader>();
-      ByteVector body;
-      append_bytes(body, reader.read_bytes(size));
-      seen_types_.insert(type);
-      const size_t control =
-          message_counts_[type]++ * kMessageTypeCount + static_cast<size_t>(type) - 1;
-      if (const auto step = std::ranges::find(steps_, control, &Step::control);
-          step != steps_.end()) {
-        apply_edit(body, step->bytes);
-      }
-      append_object(result, MessageHeader{type, static_cast<uint16_t>(body.size())});
-      append_bytes(result, body);
-    }
-    return result;
-  }
-
   std::vector<Step> steps_;
   std::map<MessageType, size_t> message_counts_;
   std::set<MessageType> seen_types_;
@@ -236,12 +242,8 @@ void run_failover_input(Bytes input) {
     if (phase < first_phase) {
       return true;
     }
-    ByteReader reader(datagram.subspan(sizeof(DatagramHeader)));
-    const bool is_session = read_frame_header(reader).type == FrameHeader::Type::kSession;
-    const size_t prefix_size = is_session ? 0 : sizeof(SessionOffer) - sizeof(PublicKey);
-    fabric.inject_datagram(
-        to, edit_datagram(TestFabric::get_address(to), datagram,
-                          [&](ByteVector& text) { editor.edit_sections(text, prefix_size); }));
+    inject_edited_messages(fabric, to, datagram,
+                           std::bind_front(&MessageEditor::edit_message, &editor));
     return false;
   };
   fabric.run_for(2ms);
@@ -292,6 +294,103 @@ std::vector<ByteVector> make_failover_seeds() {
   return seeds;
 }
 
+constexpr int kFirstGatewayKind = proto::GatewayMessage::kQuery;
+constexpr int kGatewayKindCount = proto::GatewayMessage::kVerdict - kFirstGatewayKind + 1;
+
+// Runs a move of both attachments, one whose target is lost, and a takeover. A step's control byte
+// selects a message as in MessageEditor, by its kind. Its bytes are appended, and so replace
+// fields.
+void run_gateway_input(Bytes input) {
+  constexpr size_t kStandby = TestFabric::kNodeCount - 1;
+  const std::vector<Step> steps = parse_steps(input);
+  std::map<int, int> message_counts;
+  bool is_attraction_fatal = false;
+  TestFabric fabric;
+  fabric.filter = [&](size_t, size_t to, Bytes datagram) {
+    inject_edited_messages(fabric, to, datagram, [&](MessageType type, ByteVector& body) {
+      proto::GatewayMessage message;
+      if (type != MessageType::kGateway ||
+          !message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+        return;
+      }
+      fabric.is_paused[0] |= is_attraction_fatal && message.query().should_attract();
+      const int kind = message.kind_case() - kFirstGatewayKind;
+      const int control = message_counts[kind]++ * kGatewayKindCount + kind;
+      if (const auto step = std::ranges::find(steps, control, &Step::control);
+          step != steps.end()) {
+        append_bytes(
+            body, Bytes(step->bytes).first(std::min(step->bytes.size(), kMaxUnsplitMessageSize)));
+      }
+    });
+    return false;
+  };
+  const auto run_until_sent = [&](int kind) {
+    const auto count_sent = [&] {
+      const auto entry = message_counts.find(kind - kFirstGatewayKind);
+      return entry == message_counts.end() ? 0 : entry->second;
+    };
+    fabric.run_until([&, former_count = count_sent()] { return count_sent() > former_count; }, 2s);
+    fabric.run_for(20ms);
+  };
+  fabric.packet_interval = 1ms;
+  fabric.publish_movable_attachments();
+  fabric.run_for(5ms);
+  fabric.publish_movable_attachments(kStandby);
+  fabric.run_for(30ms);
+  fabric.packet_interval = 50ms;
+  is_attraction_fatal = true;
+  fabric.publish_movable_attachments(0, 1);
+  run_until_sent(proto::GatewayMessage::kVerdict);
+  is_attraction_fatal = false;
+  fabric.is_paused = {};
+  fabric.is_paused[kStandby] = true;
+  run_until_sent(proto::GatewayMessage::kTakeover);
+  check_invariant(
+      !input.empty() || std::ssize(message_counts) ==
+                            proto::GatewayMessage::descriptor()->oneof_decl(0)->field_count(),
+      "every kind of gateway message is sent");
+}
+
+// Encodings of `field` that each set one scalar field, at any depth, to an extreme value.
+std::vector<std::string> list_extreme_fields(const google::protobuf::FieldDescriptor& field) {
+  std::vector<std::string> encodings;
+  if (field.message_type() != nullptr) {
+    for (int index = 0; index < field.message_type()->field_count(); ++index) {
+      for (const std::string& inner : list_extreme_fields(*field.message_type()->field(index))) {
+        google::protobuf::UnknownFieldSet fields;
+        fields.AddLengthDelimited(field.number(), inner);
+        fields.SerializeToString(&encodings.emplace_back());
+      }
+    }
+    return encodings;
+  }
+  for (const uint64_t value : {uint64_t{1} << 63, (uint64_t{1} << 63) - 1, uint64_t{1000}}) {
+    google::protobuf::UnknownFieldSet fields;
+    field.type() == google::protobuf::FieldDescriptor::TYPE_FIXED64
+        ? fields.AddFixed64(field.number(), value)
+        : fields.AddVarint(field.number(), value);
+    fields.SerializeToString(&encodings.emplace_back());
+  }
+  return encodings;
+}
+
+std::vector<ByteVector> make_gateway_seeds() {
+  std::vector<ByteVector> seeds(1);
+  const google::protobuf::Descriptor& descriptor = *proto::GatewayMessage::descriptor();
+  for (int index = 0; index < descriptor.field_count(); ++index) {
+    const int number = descriptor.field(index)->number();
+    for (const std::string& encoding : list_extreme_fields(*descriptor.field(index))) {
+      const size_t kind = number >= kFirstGatewayKind ? number - kFirstGatewayKind
+                                                      : seeds.size() % kGatewayKindCount;
+      ByteVector& seed = seeds.emplace_back();
+      for (const size_t message_index : {0, 1, 2, 3, 4, 5}) {
+        append_step(seed, message_index * kGatewayKindCount + kind, view_string(encoding));
+      }
+    }
+  }
+  return seeds;
+}
+
 std::vector<ByteVector> make_message_seeds() {
   std::vector<ByteVector> seeds(1);
   for (uint8_t index = 0; index < 200; ++index) {
@@ -308,5 +407,6 @@ std::vector<ByteVector> make_message_seeds() {
 const FuzzTarget kDatagramsTarget = {"datagrams", run_datagram_input, make_datagram_seeds, 20000};
 const FuzzTarget kMessagesTarget = {"messages", run_message_input, make_message_seeds, 500};
 const FuzzTarget kFailoversTarget = {"failovers", run_failover_input, make_failover_seeds, 200};
+const FuzzTarget kGatewaysTarget = {"gateways", run_gateway_input, make_gateway_seeds, 40};
 
 }  // namespace zinnia::fuzz

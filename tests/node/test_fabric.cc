@@ -92,6 +92,13 @@ class TestFabric::Machine : public Host {
 
   absl::Status open_attachment(EndpointId, const proto::AttachmentSpec&) override { return {}; }
   void close_attachment(EndpointId) override {}
+  PortState get_port_state(EndpointId id) const override { return {id == kEgressId ? 1U : 0U}; }
+
+  void set_port_mode(EndpointId id, PortMode mode, const View&) override {
+    if (mode == PortMode::kAttracting || mode == PortMode::kActive) {
+      fabric_.gateway_nodes_[id] = index_;
+    }
+  }
 
   EgressResult write_egress(EndpointId id, Bytes records) override {
     if (fabric_.blocked_attachments.contains(id)) {
@@ -211,6 +218,41 @@ void TestFabric::publish_attachments() {
     *update.mutable_limits() = config_.limits();
   }
   machines_[0]->node.handle_control(message, now_);
+}
+
+void TestFabric::publish_movable_attachments(std::optional<size_t> target, uint32_t source_term) {
+  proto::ControllerMessage message;
+  const uint64_t version = next_id_++;
+  for (const EndpointId id : {kIngressId, kEgressId}) {
+    proto::ForwardingEntry& entry = *message.add_forwarding() = create_entry(id, 1, get_address(0));
+    entry.set_version(version);
+    entry.set_is_movable_attachment(true);
+    entry.add_member_addresses(get_address(0).value);
+    entry.add_member_addresses(get_address(kNodeCount - 1).value);
+  }
+  for (size_t node = 1; node < kNodeCount - 1; ++node) {
+    machines_[node]->node.handle_control(message, get_clock(node));
+  }
+  for (const EndpointId id : {kIngressId, kEgressId}) {
+    proto::AttachmentUpdate& update = *message.add_attachments();
+    update = create_attachment(id, 1, create_member(0));
+    update.set_version(version);
+    *update.add_members() = create_member(kNodeCount - 1);
+    *update.mutable_spec() = parse_text<proto::AttachmentSpec>(
+        id == kIngressId ? "site: 'core' vxlan {}"
+                         : "site: 'core' stream {} addresses: '192.0.2.254/24'");
+    if (target.has_value()) {
+      proto::AttachmentMove& move = *update.mutable_move();
+      move.set_id(version);
+      *move.mutable_target() = create_member(*target);
+      move.set_source_epoch(1);
+      move.set_source_term(source_term);
+    }
+  }
+  for (const size_t node : {size_t{0}, kNodeCount - 1}) {
+    machines_[node]->node.handle_control(message, get_clock(node));
+  }
+  publish_placement();
 }
 
 TestFabric::~TestFabric() = default;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <random>
 #include <set>
 
@@ -59,6 +60,9 @@ class TestFabric {
   // Starts the attachment's next epoch on `node` at offset zero. In generation 1 that stands in for
   // a failover, and in a later one for a restart of the gateway.
   void relocate_attachment(EndpointId id, size_t node, uint32_t generation);
+  // Gives both attachments a standby on the last node. The ingress gets a floating address, and the
+  // egress a stream client. Unless `target` is absent, their active gateway moves them there.
+  void publish_movable_attachments(std::optional<size_t> target = {}, uint32_t source_term = 0);
   // Replaces node 0 by a new process of the same incarnation, which no controller informs.
   void restart_gateway();
   void inject_datagram(size_t node, ByteVector datagram);
