@@ -4,18 +4,6 @@
 #include "zinnia/restart.pb.h"
 
 namespace zinnia {
-namespace {
-
-constexpr size_t kMaxEncodedEntryCount = 25;
-
-struct EncodedEntry {
-  uint64_t address_high;
-  uint64_t address_low;
-  MacAddress mac_address;
-  uint16_t is_ipv6;
-};
-
-}  // namespace
 
 bool NeighborCache::resolve_frame(const HostAddress& neighbor, MutableBytes frame, Time now) {
   if (const auto found = index_.find(neighbor);
@@ -73,26 +61,6 @@ void NeighborCache::learn_address(const HostAddress& neighbor, const MacAddress&
   handlers_.send_records(queue);
   if (resolved_.size() > kMaxResolvedCount) {
     erase_entry(resolved_.begin());
-  }
-}
-
-std::string NeighborCache::encode_recent_entries() const {
-  ByteVector encoded;
-  auto entry = resolved_.end();
-  std::advance(entry, -static_cast<int>(std::min(resolved_.size(), kMaxEncodedEntryCount)));
-  for (; entry != resolved_.end(); ++entry) {
-    append_object(encoded, EncodedEntry{absl::Uint128High64(entry->address.value),
-                                        absl::Uint128Low64(entry->address.value),
-                                        entry->mac_address, entry->address.is_ipv6});
-  }
-  return {encoded.begin(), encoded.end()};
-}
-
-void NeighborCache::learn_entries(Bytes encoded, Time now) {
-  for (ByteReader reader(encoded); reader.get_remaining().size() >= sizeof(EncodedEntry);) {
-    const auto entry = reader.read_object<EncodedEntry>();
-    learn_address({absl::MakeUint128(entry.address_high, entry.address_low), entry.is_ipv6 != 0},
-                  entry.mac_address, true, now);
   }
 }
 

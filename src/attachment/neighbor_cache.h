@@ -41,9 +41,6 @@ class NeighborCache {
   void learn_address(const HostAddress& neighbor, const MacAddress& mac_address, bool may_create,
                      Time now);
 
-  // The most recently used bindings, in at most 600 bytes, for learn_entries() at another gateway.
-  std::string encode_recent_entries() const;
-  void learn_entries(Bytes encoded, Time now);
   void drop_waiting_frames();
 
   // Repeats requests and ends resolutions that have failed.
@@ -52,7 +49,7 @@ class NeighborCache {
     return unresolved_.empty() ? kNever : unresolved_.front().next_request_time;
   }
 
-  // For a restart in place.
+  // For a restart in place or a move.
   void save_state(proto::SavedAttachment& saved) const;
   void restore_state(const proto::SavedAttachment& saved, Time now);
 

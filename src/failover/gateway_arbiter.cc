@@ -111,6 +111,7 @@ void GatewayArbiter::handle_suspicion(const proto::GatewayMessage& message, Time
   suspicion.report_time = now;
   if (!has_majority() || get_path_state(context_.slice, suspect) != PathState::kUnreachable) {
     suspicion.start_time = now;
+    context_.slice.local.monitor.check_liveness(suspect);
   } else if (now >= suspicion.start_time + get_lease_time(suspect) + kDisputedTakeoverDelay) {
     proto::GatewayMessage reply;
     *reply.mutable_verdict() = message.suspicion();

@@ -2,10 +2,18 @@
 #include "attachment/records.h"
 #include "node/attachment.h"
 #include "node/attachment_role.h"
+#include "zinnia/restart.pb.h"
 
 namespace zinnia {
+namespace {
 
 using proto::GatewayMessage;
+
+// Leaves room for the other fields of a Handoff in kMaxUnsplitMessageSize.
+constexpr size_t kNeighborsPartSize = 512;
+constexpr size_t kNeighborsWindowSize = 128 * kNeighborsPartSize;
+
+}  // namespace
 
 void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
   const GatewayMessage::Query& query = message.query();
@@ -70,7 +78,7 @@ void AttachmentRole::run_attraction(Time now) {
 
 Address AttachmentRole::get_partner() const {
   if (unconfirmed_handoff_.has_value()) {
-    return successor_;
+    return unconfirmed_handoff_->target;
   }
   if (is_fetching()) {
     return predecessor_;
@@ -87,9 +95,15 @@ void AttachmentRole::handle_state(const GatewayMessage& message) {
   if (move_.has_value() && message.state().move_id() == move_->get_request().id()) {
     move_->handle_state(message);
   } else if (unconfirmed_handoff_.has_value() &&
-             message.state().move_id() == unconfirmed_handoff_->handoff().move_id() &&
-             message.state().token() != unconfirmed_handoff_->handoff().token()) {
-    replace_partner();
+             message.state().move_id() == unconfirmed_handoff_->message.handoff().move_id()) {
+    PendingHandoff& pending = *unconfirmed_handoff_;
+    const size_t size = message.state().neighbors_size();
+    if (message.state().token() != pending.message.handoff().token()) {
+      replace_partner();
+    } else if (size > pending.acked_size && size < pending.neighbors.size()) {
+      pending.acked_size = size;
+      retry_ = size >= pending.sent_size ? RetryTimer() : retry_;
+    }
   }
 }
 
@@ -99,7 +113,7 @@ void AttachmentRole::replace_partner() {
     unconfirmed_handoff_.reset();
     retry_ = {};
   } else if (is_fetching()) {
-    takeover_move_id_ = fetched_move_id_;
+    takeover_move_id_ = received_move_id_;
     finish_fetch();
   } else if (move_.has_value() && move_->is_attracting()) {
     move_->replace_target("is unreachable");
@@ -129,14 +143,17 @@ Time AttachmentRole::run_move(Time now) {
 }
 
 void AttachmentRole::start_handoff() {
-  GatewayMessage message;
-  GatewayMessage::Handoff& handoff = *message.mutable_handoff();
+  PendingHandoff pending{.target = {move_->get_request().target().address()}};
   if (attachment_.interface_.has_value()) {
-    handoff.set_neighbors(attachment_.interface_->get_neighbors().encode_recent_entries());
+    proto::SavedAttachment saved;
+    attachment_.interface_->get_neighbors().save_state(saved);
+    pending.neighbors = saved.SerializeAsString();
+    // Its waiting frames must not count as drops.
+    attachment_.interface_.reset();
   }
+  GatewayMessage::Handoff& handoff = *pending.message.mutable_handoff();
   handoff.set_token(move_->get_target_token());
   handoff.set_move_id(move_->get_request().id());
-  successor_ = Address{move_->get_request().target().address()};
   former_link_ = step_down();
   // Releases the tenant's last frames.
   former_link_->stage_cursors(0);
@@ -151,8 +168,33 @@ void AttachmentRole::start_handoff() {
   handoff.set_egress_cursor(former_link_->get_receiver().get_cursor());
   handoff.set_ingress_begin(former_link_->get_sender().get_queue().get_begin());
   handoff.set_ingress_end(former_link_->get_sender().get_cursor());
-  unconfirmed_handoff_ = std::move(message);
-  handoff_count_ = 0;
+  unconfirmed_handoff_ = std::move(pending);
+}
+
+void AttachmentRole::send_handoff() {
+  PendingHandoff& pending = *unconfirmed_handoff_;
+  const GatewayRoute route{id_, pending.target,
+                           choose_relay(pending.attempt_count++, get_primary())};
+  GatewayMessage::Handoff& handoff = *pending.message.mutable_handoff();
+  handoff.set_neighbors_size(pending.neighbors.size());
+  pending.sent_size = pending.acked_size;
+  do {
+    handoff.set_neighbors_offset(pending.sent_size);
+    handoff.set_neighbors(pending.neighbors.substr(pending.sent_size, kNeighborsPartSize));
+    pending.sent_size += handoff.neighbors().size();
+    send_gateway_message(slice_, id_, route, pending.message);
+  } while (pending.sent_size <
+           std::min(pending.neighbors.size(), pending.acked_size + kNeighborsWindowSize));
+}
+
+bool AttachmentRole::receive_neighbors(const GatewayMessage::Handoff& handoff) {
+  if (std::exchange(received_move_id_, handoff.move_id()) != handoff.move_id()) {
+    received_neighbors_.clear();
+  }
+  if (handoff.neighbors_offset() == received_neighbors_.size()) {
+    received_neighbors_ += handoff.neighbors();
+  }
+  return received_neighbors_.size() >= handoff.neighbors_size();
 }
 
 void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
@@ -161,7 +203,8 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
   if (handoff.token() != token_ || !attachment_.may_start_view(view) ||
       std::max(handoff.egress_cursor(), handoff.ingress_end()) > kMaxStreamOffset ||
       handoff.ingress_begin() > handoff.ingress_end() ||
-      handoff.ingress_end() - handoff.ingress_begin() > kMaxRetainedBytes) {
+      handoff.ingress_end() - handoff.ingress_begin() > kMaxRetainedBytes ||
+      !receive_neighbors(handoff)) {
     return;
   }
   const proto::LinkStatus& link = handoff.link();
@@ -182,9 +225,9 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
   fetcher_ = std::make_unique<RangeClient>(transfers_, ingress, LogPrefix{}, attachment_.task_);
   fetched_stream_ = end.get_output_id();
   predecessor_ = Address{message.origin()};
-  fetched_move_id_ = handoff.move_id();
-  if (attachment_.interface_.has_value()) {
-    attachment_.interface_->get_neighbors().learn_entries(view_string(handoff.neighbors()), now);
+  if (proto::SavedAttachment saved; saved.ParseFromString(std::exchange(received_neighbors_, {})) &&
+                                    attachment_.interface_.has_value()) {
+    attachment_.interface_->get_neighbors().restore_state(saved, now);
   }
   end_attraction(now);
 }

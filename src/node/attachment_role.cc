@@ -153,6 +153,7 @@ GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
                             port_mode_->first == PortMode::kAttracting && port.is_settled);
     state.set_has_held_ingress(!attraction_->held_records.empty());
   }
+  state.set_neighbors_size(move_id == received_move_id_ ? received_neighbors_.size() : 0);
   state.set_is_sending_ingress(former_link_ != nullptr &&
                                !former_link_->get_sender().is_drained() &&
                                !former_link_->get_sender().is_stalled());
@@ -200,9 +201,7 @@ Time AttachmentRole::run_standby(Time now) {
   if (retry_.is_due(now)) {
     retry_.record_attempt(now);
     if (unconfirmed_handoff_.has_value()) {
-      send_gateway_message(slice_, id_,
-                           {id_, successor_, choose_relay(handoff_count_++, get_primary())},
-                           *unconfirmed_handoff_);
+      send_handoff();
     } else {
       send_to_members(slice_, id_, attachment_.end_.peer_id, build_state(0, now));
     }

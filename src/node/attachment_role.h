@@ -67,6 +67,17 @@ class AttachmentRole {
     bool is_ingress_notice_due = false;
   };
 
+  // A handoff that the target is not known to have started.
+  struct PendingHandoff {
+    proto::GatewayMessage message;
+    Address target;
+    std::string neighbors;
+    // The ends of the acknowledged and of the transmitted parts of `neighbors`.
+    size_t acked_size = 0;
+    size_t sent_size = 0;
+    uint32_t attempt_count = 0;
+  };
+
   bool is_floating() const;
   Address get_primary() const;
   bool has_recent_proof(Address address, Time now) const;
@@ -91,6 +102,9 @@ class AttachmentRole {
   std::unique_ptr<LinkPort> step_down();
   void abandon_link();
   void start_handoff();
+  void send_handoff();
+  // Returns whether `received_neighbors_` is complete.
+  bool receive_neighbors(const proto::GatewayMessage::Handoff& handoff);
   Time run_move(Time now);
   void finish_fetch();
   Time run_fetcher(Time now);
@@ -125,16 +139,16 @@ class AttachmentRole {
   std::unique_ptr<RangeClient> fetcher_;
   LinkStreamId fetched_stream_{};
   Address predecessor_;
-  uint64_t fetched_move_id_ = 0;
 
   // After a handoff. The link still transmits its ingress, and supplies it to the target.
   std::unique_ptr<LinkPort> former_link_;
-  std::optional<proto::GatewayMessage> unconfirmed_handoff_;
-  Address successor_;
-  uint32_t handoff_count_ = 0;
+  std::optional<PendingHandoff> unconfirmed_handoff_;
   RetryTimer retry_;
 
+  // As the target of a move.
   std::optional<Attraction> attraction_;
+  uint64_t received_move_id_ = 0;
+  std::string received_neighbors_;
 };
 
 }  // namespace zinnia

@@ -11,6 +11,7 @@ Time PartnerMonitor::run(const SliceContext& slice, EndpointId attachment_id, En
                          Address partner, Time now) {
   if (std::exchange(partner_, partner) != partner) {
     watch_ = partner != Address{} ? slice.watch_peer(partner) : nullptr;
+    next_check_time_ = now + kLeaseRenewalInterval;
     suspicion_start_ = kNever;
   }
   if (partner == Address{}) {
@@ -29,6 +30,7 @@ Time PartnerMonitor::run(const SliceContext& slice, EndpointId attachment_id, En
     send_to_members(slice, attachment_id, vswitch_id, message);
   } else {
     suspicion_start_ = kNever;
+    slice.local.monitor.check_liveness(partner);
   }
   return next_check_time_;
 }

@@ -9,8 +9,9 @@ import subprocess
 
 import pytest
 from scapy.layers.inet import IP, UDP
+from scapy.layers.l2 import ARP, Ether
 
-from harness import TIMEOUT_S, Attachment, wait_until
+from harness import ETHERNET, TIMEOUT_S, Attachment, wait_until
 
 PACKET = IP(src="10.0.0.1", dst="192.0.2.1") / UDP(sport=1000, dport=7000)
 
@@ -95,6 +96,40 @@ def test_a_client_changes_gateways_without_loss(tenant):
     tenant.cluster.call_api("PUT", "slices/mobile", {**tenant.spec, "limits": {"flows": 5000}})
     assert tenant.get_lan()["gateway"] == "gw2"
     tenant.expect_traffic(target)
+
+
+def test_a_move_keeps_every_neighbor_and_the_frames_that_wait_for_one(tenant):
+    def build_arp(operation, host):
+        return ARP(op=operation, psrc=f"10.0.0.{host}", pdst="10.0.0.1", hwsrc=ETHERNET.src)
+
+    def build_datagram(host):
+        return IP(src="192.0.2.1", dst=f"10.0.0.{host}") / UDP() / (b"x" * 1400)
+
+    def receive_first(client, predicate):
+        return next(filter(predicate, iter(client.receive_frame, None)))
+
+    def is_arp_for(host):
+        return lambda frame: ARP in Ether(frame) and Ether(frame).pdst == f"10.0.0.{host}"
+
+    tenant.spec["attachments"][0].update(addresses=["10.0.0.1/24"], mac_address=ETHERNET.dst)
+    tenant.cluster.call_api("PUT", "slices/mobile", tenant.spec)
+    receive_first(tenant.source, is_arp_for(1))
+    tenant.source.send_packets(*(build_arp("who-has", host) for host in range(3, 200)))
+    receive_first(tenant.source, is_arp_for(199))
+    tenant.wan.send_packets(*[build_datagram(2)] * 100, build_datagram(199))
+    receive_first(tenant.source, lambda frame: IP in Ether(frame))
+
+    target = tenant.connect_client("lan-gw2")
+    operation_id = tenant.start_move()
+    receive_first(tenant.source, lambda frame: frame == b"")
+    tenant.source.send_packets(b"")
+    receive_first(target, lambda frame: len(frame) > 12 and is_arp_for(2)(frame))
+    target.send_packets(build_arp("is-at", 2))
+    tenant.wan.send_packets(build_datagram(3))
+    destinations = [Ether(receive_first(target, lambda frame: IP in Ether(frame)))[IP].dst
+                    for _ in range(101)]
+    assert sorted(destinations) == ["10.0.0.2"] * 100 + ["10.0.0.3"]
+    assert tenant.wait_for_operation(operation_id)["state"] == "STATE_SUCCEEDED"
 
 
 def test_a_move_aborts_unless_the_client_is_connected_to_the_target(tenant):

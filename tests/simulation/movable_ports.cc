@@ -95,7 +95,7 @@ void MovablePorts::handle_status(const SimulatedSwitch& gateway,
     return;
   }
   const bool is_new_view = view != View{previous.epoch(), previous.term()};
-  if (std::exchange(port.reported_view, view).epoch != 0 && is_new_view && view.term == 0) {
+  if (is_new_view && view.epoch > 1 && view.term == 0) {
     report_takeover(id, gateway, true);
   } else if (status.takeover_move_id() != previous.takeover_move_id()) {
     report_takeover(id, gateway, false);

@@ -44,9 +44,8 @@ class MovablePorts : public Observer {
     SimulatedSwitch* gateway = nullptr;
     // `gateway` has crashed or been replaced, and the tenant does not know.
     bool is_gateway_lost = false;
-    // The latest of each gateway, and the view of the latest that showed an active one.
+    // The latest of each gateway.
     std::array<proto::AttachmentStatus, kGatewayCount> statuses;
-    View reported_view;
     // Earlier impairments explain no further takeover.
     Time min_impairment_time = Time::min();
   };

@@ -56,14 +56,18 @@ class GatewayScenario : public Scenario {
     return api.get_operation(id).value();
   }
 
-  // Moves `lan` with 3 MB of ingress to gw1, and returns the operation's ID just after the handoff.
+  // Moves `lan` with 5 MB of ingress to gw1, and returns the operation's ID just after the handoff.
+  // The backlog stays for another second.
   uint64_t hand_off_backlog() {
+    for (Process* host : list_hosts({4, 5, 6})) {
+      start_fault(create_pause(*host), 1900ms);
+    }
     start_traffic(200us, kMaxFrameSize);
-    run_for(450ms);
+    run_for(750ms);
     start_traffic(10ms);
     const uint64_t id = move_lan("gw1");
     EXPECT_TRUE(run_until(
-        [&] { return get_switch(0).get_port_mode(get_lan().id()) == PortMode::kStandby; }, 1s));
+        [&] { return get_switch(1).get_port_mode(get_lan().id()) == PortMode::kActive; }, 1s));
     return id;
   }
 
@@ -79,13 +83,10 @@ class GatewayScenario : public Scenario {
   }
 };
 
-// Both attachments start on gw0, and 1 MB/s connects the two vswitches.
+// Both attachments start on gw0, and hosts 4 to 6 hold a second vswitch.
 ScenarioOptions create_backlog_options() {
-  ScenarioOptions options = create_narrow_link_options();
-  options.chain.gateway_indexes = {0, 0};
-  options.gateway_sites = {0, 0};
-  options.profile.wan_bytes_per_s = 1'000'000;
-  return options;
+  return {.chain = {.vswitch_count = 2, .gateway_indexes = {0, 0}, .bits_per_s = 100'000'000},
+          .host_sites = std::vector<size_t>(7)};
 }
 
 constexpr auto kSucceeded = proto::OperationView::STATE_SUCCEEDED;
@@ -238,16 +239,18 @@ TEST_P(Gateway, MoveWaitsForAPauseOfBothGateways) {
 
 TEST_P(Gateway, SourceSendsItsBacklogThatTheTargetCannotFetch) {
   GatewayScenario scenario(GetParam(), create_backlog_options());
+  scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_switch(1)}, 5s);
   scenario.hand_off_backlog();
-  scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_switch(1)}, 7s);
-  scenario.run_slowly_for(6s);
+  scenario.run_slowly_for(1s);
+  EXPECT_EQ(scenario.get_counter("moves.committed_by_gateways"), 0);
+  scenario.run_for(2s);
   EXPECT_EQ(scenario.get_counter("moves.committed_by_gateways"), 1);
-  scenario.expect_no_loss(6s);
-  EXPECT_GT(scenario.tenants[0].delivery.get_worst_delay(), 2s);
+  scenario.expect_no_loss(3s);
 }
 
 TEST_P(Gateway, TakeoverFromTheTargetKeepsTheBacklogOfTheSource) {
   GatewayScenario scenario(GetParam(), create_backlog_options());
+  scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_switch(1)}, 1s);
   scenario.hand_off_backlog();
   scenario.crash_processes({&scenario.get_switch(1)}, 5s);
   scenario.run_slowly_for(4s);
@@ -257,6 +260,7 @@ TEST_P(Gateway, TakeoverFromTheTargetKeepsTheBacklogOfTheSource) {
 
 TEST_P(Gateway, TargetTakesOverFromASourceThatIsLostWithItsBacklog) {
   GatewayScenario scenario(GetParam(), create_backlog_options());
+  scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_switch(1)}, 1s);
   const uint64_t id = scenario.hand_off_backlog();
   scenario.crash_processes({&scenario.get_switch(0)}, 5s);
   EXPECT_THAT(scenario.wait_for_operation(id).moves(0).detail(),
