@@ -7,7 +7,7 @@ because Debian 12's `intel-ipsec-mb` then uses 128-bit AES instructions although
 
 ## Options
 
-ns per encryption with a 128-bit key and 52 bytes of associated data, as the best of 300 rounds in one run on a loaded Zen 5. No Zen 3 was timed.
+ns per encryption with a 128-bit key and 52 bytes of associated data, as the best of 300 rounds in one run on a loaded Zen 5. The cipher alone was not timed on Zen 3.
 
 | Implementation | 64 bytes | 300 | 1,316 |
 |---|---|---|---|
@@ -26,6 +26,7 @@ cluster in which switches chose either implementation at random passed a scenari
 
 ## What remains
 
+A primary on Zen 3 carries 5.3 to 6.7 Gbit/s, against 4.7 for 0.1.0 in an earlier measurement.
 Zen 5 does not use `VaesGcm`. Its saturated primary carries 5.9 to 6.2 Gbit/s, against 5.6 to 6.4 before, so **the target is missed**. Its 2.0 us per frame, from the profile:
 
 | Part | us | In the roofline |

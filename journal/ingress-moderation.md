@@ -75,6 +75,7 @@ The last five rows are a later run, after [cheaper visits](slice-rounds.md).
 
 The whole scenario on 20 cores gained less: 11.95 cores before and 10.8 after, and 8.3 with a period of 4 ms. **On an idle Zen 3 the period alone gained nothing**: 68,000 against 70,000,
 in one run each. Its switches are busy 80% of the time, so a batch probably outlasts the interval, and time saved goes into smaller batches.
+With the cheaper visits and [cipher](cipher-choice.md) too, Zen 3 reached 84,000 to 97,000 without the events, at a p99 of 9 ms, and 110,000 with a period of 2.4 ms.
 
 **The target is missed**, and no setting comes near it. An estimate of the whole scenario's roofline, from its counts and the costs above:
 
