@@ -21,6 +21,9 @@ from event_scenarios import EVENT_SCENARIOS
 from summary import describe_failure
 
 ROOT = pathlib.Path(__file__).resolve().parents[1]
+CONTROLLER_RTT_MS = 30
+# By this time, switches and controllers have given up connections that are partitioned from time 0.
+CRASH_TIME_S = 5
 COMMON_FIGURES = [
     "excess_us.move_max", "excess_us.control_max", "moves.median_duration_s", "moves.elections",
     "steady.one_way_p50_us", "steady.one_way_p99_us"]
@@ -47,6 +50,20 @@ class Overrides:
     backups: int | None = None
     poll_us: int | None = None
     cpus_per_switch: int | None = None
+    controllers: str | None = None
+
+
+def build_crash_events(events: list[dict[str, Any]], controllers: str) -> list[dict[str, Any]]:
+    """Returns one run of the first crash in `events`, with `controllers` distant or absent."""
+    crash = next((event["crash"] for event in events for event in event.get("cycle", [event])
+                  if "crash" in event), None)
+    if crash is None:
+        raise ValueError("--controllers needs a scenario with a crash event")
+    fault = {"target": {"name": "c*", "count": 3}, "channels": ["control"],
+             "duration_s": CRASH_TIME_S + crash["duration_s"]}
+    return [{"partition": fault} if controllers == "absent" else
+            {"impair": fault | {"impairment": {"delay_ms": CONTROLLER_RTT_MS / 2}}},
+            {"at_s": CRASH_TIME_S, "crash": crash}]
 
 
 def load_scenario(name: str, overrides: Overrides) -> dict[str, Any]:
@@ -71,6 +88,8 @@ def load_scenario(name: str, overrides: Overrides) -> dict[str, Any]:
         for machine in site["machines"]:
             for switch in machine.get("switches", []):
                 switch.update({key: value for key, value in settings.items() if value is not None})
+    if overrides.controllers is not None:
+        scenario["events"] = build_crash_events(scenario.get("events", []), overrides.controllers)
     return scenario
 
 
@@ -133,6 +152,9 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--poll-us", type=int, help="as in zinnia-switch; 0 always sleeps")
     parser.add_argument("--cpus-per-switch", type=int,
                         help="1 runs each switch without --packet-cpu and --send-cpu")
+    parser.add_argument("--controllers", choices=["distant", "absent"],
+                        help=f"run one crash with the controllers {CONTROLLER_RTT_MS} ms away or "
+                        "unreachable")
     options = parser.parse_args(arguments)
     for name in options.scenarios:
         if name not in FIGURES:
