@@ -118,13 +118,24 @@ absl::StatusOr<std::map<std::string, PortPlan>> plan_ports(
   return ports;
 }
 
+// The largest factor by which `rate_changes` raise a rate of `port`.
+double find_peak_factor(const PortPlan& port) {
+  double factor = 1;
+  for (const PathPlan& path : port.paths) {
+    for (const proto::RateChange& change : path.get_profile().rate_changes()) {
+      factor = std::max(factor, change.factor());
+    }
+  }
+  return factor;
+}
+
 // Gives each port, busiest first, to the thread with the least load.
 std::vector<std::vector<PortPlan>> assign_ports(std::map<std::string, PortPlan> ports,
                                                 size_t thread_count) {
   std::multimap<double, PortPlan, std::greater<>> ports_by_rate;
   double total_rate = 0;
   for (auto& [address, port] : ports) {
-    const double rate = port.get_packet_rate() + 1;
+    const double rate = port.get_packet_rate() * find_peak_factor(port) + 1;
     total_rate += rate;
     ports_by_rate.emplace(rate, std::move(port));
   }
