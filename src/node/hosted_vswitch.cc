@@ -5,6 +5,10 @@ namespace {
 
 // Bounds the memory of a replica whose log has stopped.
 constexpr size_t kMaxConfigCount = 8;
+// Each step of a handoff or an election changes the status, and packets would wait while it is
+// encoded and the control thread is woken. One report follows after about these durations instead.
+constexpr Duration kStatusDelay = 3ms;
+constexpr Duration kCandidateStatusDelay = 25ms;
 
 // Returns the IDs under which `placement` names this process, ascending.
 std::set<ReplicaId> list_replica_ids(const proto::Placement& placement,
@@ -36,8 +40,17 @@ HostedVSwitch::HostedVSwitch(SliceContext& slice, RangeTransfers& transfers, End
           slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); },
           &slice.tasks),
       context_{slice, transfers, id, counters, reclaimer, task_, control_task_},
-      control_task_(slice.local.scheduler, Priority::kForeground,
-                    [this](Time now) { return run_control(now); }),
+      control_task_(slice.local.scheduler, Priority::kPath,
+                    [this](Time now) {
+                      const Time deadline = run_control(now);
+                      schedule_status(now);
+                      return deadline;
+                    }),
+      status_task_(slice.local.scheduler, Priority::kBackground,
+                   [this](Time now) {
+                     report_status(now);
+                     return kNever;
+                   }),
       report_(report) {}
 
 bool HostedVSwitch::is_named(const proto::Placement& placement, const Incarnation& incarnation) {
@@ -58,7 +71,7 @@ void HostedVSwitch::apply_update(const proto::VSwitchUpdate& update, ConfigPoint
   }
   update_replicas(now);
   // A fence must hold before the next message is handled.
-  control_task_.set_deadline(run_control(now));
+  report_status(now);
   task_.wake();
 }
 
@@ -196,21 +209,38 @@ Time HostedVSwitch::run(Time now) {
 
 Time HostedVSwitch::run_control(Time now) {
   remove_obsolete_configs();
+  Time deadline = kNever;
+  for (const auto& replica : replicas_) {
+    deadline = std::min(deadline, replica->run_control(now));
+  }
+  return deadline;
+}
+
+void HostedVSwitch::schedule_status(Time now) {
+  unreported_since_ = std::min(unreported_since_, now);
+  has_campaigned_ |=
+      std::ranges::count(replicas_, proto::ReplicaStatus::ROLE_CANDIDATE, &Replica::get_role) > 0;
+  status_task_.set_deadline(unreported_since_ +
+                            (has_campaigned_ ? kCandidateStatusDelay : kStatusDelay));
+}
+
+void HostedVSwitch::report_status(Time now) {
+  // The roles must match the logs.
+  control_task_.set_deadline(run_control(now));
+  unreported_since_ = kNever;
+  has_campaigned_ = false;
   status_.Clear();
   status_.set_vswitch_id(context_.id);
   status_.set_slice_id(context_.slice.cipher.get_slice_id());
   status_.set_placement_version(desired_.placement.version());
   status_.set_keys_version(context_.slice.cipher.get_keys_version());
-  Time deadline = kNever;
   for (const auto& replica : replicas_) {
-    deadline = std::min(deadline, replica->run_control(now));
     *status_.add_replicas() = replica->build_status();
   }
   if (std::string key = encode_status_key(status_); key != status_key_) {
     status_key_ = std::move(key);
     *report_.add_vswitches() = status_;
   }
-  return deadline;
 }
 
 void HostedVSwitch::add_statistics(proto::EndpointStatistics& statistics) const {

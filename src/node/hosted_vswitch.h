@@ -52,12 +52,19 @@ class HostedVSwitch {
   void relay_segment(LinkHeader header, const Segment& segment, const Location& location, Time now);
   Time run(Time now);
   Time run_control(Time now);
+  void schedule_status(Time now);
+  // Calls run_control(), and adds the status to `report_` if it has changed.
+  void report_status(Time now);
 
   Task task_;
   VSwitchContext context_;
   // Ascending by ID.
   absl::InlinedVector<std::unique_ptr<Replica>, 1> replicas_;
   Task control_task_;
+  Task status_task_;
+  // Both describe the runs of `control_task_` since the last report_status().
+  Time unreported_since_ = kNever;
+  bool has_campaigned_ = false;
   proto::SwitchMessage& report_;
   DesiredVSwitch desired_;
   proto::VSwitchStatus status_;
