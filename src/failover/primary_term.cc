@@ -10,7 +10,6 @@ using proto::Placement;
 constexpr Duration kMaxCommitLateness = 2ms;
 // A follower that has not compiled a new configuration after this long probably has no controller.
 constexpr Duration kConfigTimeout = 500ms;
-constexpr Duration kConfigPollInterval = 2ms;
 
 }  // namespace
 
@@ -82,15 +81,11 @@ void PrimaryTerm::update_config(Time now) {
   if (version > logged_version && log_.get_undecided_handoff() == nullptr) {
     config_deadline_ = std::min(config_deadline_, now + kConfigTimeout);
     if (logged_version != 0 && now < config_deadline_ && !have_followers_compiled(version)) {
-      if (config_poll_time_ == kNever || now >= config_poll_time_) {
-        config_poll_time_ = now + kConfigPollInterval;
-        primary_->append_barrier(now);
-      }
       return;
     }
     primary_->apply_config(*context_.configs.back(), now);
   }
-  config_deadline_ = config_poll_time_ = kNever;
+  config_deadline_ = kNever;
 }
 
 void PrimaryTerm::apply_instructions(Time now) {
@@ -124,14 +119,15 @@ void PrimaryTerm::apply_instructions(Time now) {
              gate_->is_armed() != is_armed) {
     gate_ =
         std::make_unique<HandoffGate>(context_, header_, ++last_series_, log_, pending, is_armed);
-    // Its acknowledgements tell which learners have become complete.
-    primary_->append_barrier(now);
   }
 }
 
 void PrimaryTerm::handle_log_ack(const LogAckHeader& header, const Ack& ack, Time now) {
   const uint64_t former_position = shipper_->get_commit_position();
   shipper_->handle_ack(header, ack, now);
+  if (config_deadline_ != kNever && have_followers_compiled(context_.desired_config_version)) {
+    context_.control_task.wake();
+  }
   const uint64_t position = shipper_->get_commit_position();
   if (position == former_position) {
     return;
@@ -216,7 +212,7 @@ Time PrimaryTerm::run_control(Time now) {
   if (log_.get_undecided_handoff() != nullptr) {
     return kNever;
   }
-  return std::min({config_poll_time_, gate_ != nullptr ? gate_->survey_paths(now) : kNever,
+  return std::min({config_deadline_, gate_ != nullptr ? gate_->survey_paths(now) : kNever,
                    transfer_.run(*shipper_, gate_ == nullptr, now),
                    transfer_.get_successor_id() == 0 ? arbiter_.run(*primary_, now) : kNever});
 }

@@ -61,13 +61,11 @@ class PrimaryTerm {
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<LogShipper> shipper_;
   std::unique_ptr<HandoffGate> gate_;
+  // When a configuration that waits for the followers is applied regardless, or kNever.
+  Time config_deadline_ = kNever;
   uint64_t last_series_ = 0;
   TransferPolicy transfer_;
   GatewayArbiter arbiter_{context_, log_};
-  // While a new configuration waits for the followers: when it is applied regardless, and when
-  // they are next polled. Otherwise kNever.
-  Time config_deadline_ = kNever;
-  Time config_poll_time_ = kNever;
   // When the handoff that started this term was appended, until the first commit.
   Time handoff_time_ = kNever;
   Duration handoff_pause_{};

@@ -43,6 +43,11 @@ bool Replica::may_campaign() const {
   return is_complete() && is_member() && log_.get_view().epoch >= desired_.placement.fence_epoch();
 }
 
+bool Replica::is_status_awaited() const {
+  return context_.desired_config_version > log_.get_state().get_config().version() ||
+         (role_ == ReplicaStatus::ROLE_FOLLOWER && !is_member());
+}
+
 Replica::Role Replica::decide_role(Time now) const {
   if (term_ != nullptr) {
     return ReplicaStatus::ROLE_PRIMARY;
@@ -214,9 +219,9 @@ Time Replica::run_follower(Time now) {
   const bool has_more_records = follower_.apply_records(
       snapshots_.is_complete() ? kApplyBytesPerTurn : kLearnBytesPerTurn, now);
   snapshots_.update_learning();
-  follower_.send_acks(snapshots_.is_complete(), now);
+  const Time ack_deadline = follower_.send_acks(snapshots_.is_complete(), now);
   follow_log(now);
-  const Time deadline = std::min(has_more_records ? now : kNever, ship_handoff(now));
+  const Time deadline = std::min(has_more_records ? now : ack_deadline, ship_handoff(now));
   if (draining_primary_ != nullptr && now < drain_deadline_) {
     return std::min({deadline, drain_deadline_, draining_primary_->transmit(now)});
   }
@@ -264,6 +269,7 @@ Time Replica::run_control(Time now) {
   }
   update_watches();
   role_ = decide_role(now);
+  follower_.set_status_awaited(is_status_awaited());
   const Time deadline = responder_.run(now);
   if (term_ != nullptr) {
     return std::min(deadline, term_->run_control(now));

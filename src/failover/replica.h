@@ -48,6 +48,8 @@ class Replica {
   bool is_complete() const { return snapshots_.is_complete() && !follower_.has_failed(); }
   bool is_member() const;
   bool is_fenced() const;
+  // The primary needs it to log a new configuration, or a handoff to this replica's set.
+  bool is_status_awaited() const;
   bool may_campaign() const;
   Role decide_role(Time now) const;
   bool lacks_majority() const;

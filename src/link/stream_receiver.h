@@ -68,6 +68,12 @@ class StreamReceiver {
   void skip_gap(uint64_t limit);
 
   void forget_senders() { senders_.clear(); }
+  // Makes an acknowledgement to every sender due.
+  void schedule_acks(Time now) {
+    for (Sender& sender : senders_) {
+      sender.schedule_ack({}, now);
+    }
+  }
 
   // Sends up to `max_bytes` of the unread bytes as segments.
   void forward_unread(const StreamRoute& route, uint64_t max_bytes) const;

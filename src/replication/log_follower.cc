@@ -74,9 +74,22 @@ void LogFollower::send_ack(const ReplicaHeader& header, FollowerStatus::State st
       .send_message(MessageType::kLogAck, view_object(ack_header), ack);
 }
 
-void LogFollower::send_acks(bool is_complete, Time now) {
+void LogFollower::set_status_awaited(bool is_awaited) {
+  if (!is_awaited) {
+    status_timer_.reset();
+  } else if (status_timer_ == nullptr) {
+    status_timer_ = std::make_unique<RetryTimer>();
+    context_.task.wake();
+  }
+}
+
+Time LogFollower::send_acks(bool is_complete, Time now) {
   if (!stream_.has_value()) {
-    return;
+    return kNever;
+  }
+  if (status_timer_ != nullptr && status_timer_->is_due(now)) {
+    status_timer_->record_attempt(now);
+    stream_->schedule_acks(now);
   }
   using enum FollowerStatus::State;
   const FollowerStatus::State state = has_failed_ ? kLagging : is_complete ? kComplete : kLearning;
@@ -84,6 +97,7 @@ void LogFollower::send_acks(bool is_complete, Time now) {
       log_.get_commit_position(), now, [&](const StreamReceiver::Sender& sender, Bytes ack) {
         send_ack({context_.id, sender.epoch, replica_id_, view_}, state, ack, sender.address);
       });
+  return status_timer_ != nullptr ? status_timer_->get_deadline() : kNever;
 }
 
 void LogFollower::send_rejection(const ReplicaHeader& header, FollowerStatus::State state,

@@ -28,7 +28,11 @@ class LogFollower {
   // Leaves get_view(), and discards the bytes that were not applied. No primary has counted them.
   void stop_following();
 
-  void send_acks(bool is_complete, Time now);
+  // Every acknowledgement carries this replica's completeness and compiled configuration. While the
+  // primary waits for either, acknowledgements are repeated even if no log arrives.
+  void set_status_awaited(bool is_awaited);
+  // Returns the next deadline.
+  Time send_acks(bool is_complete, Time now);
   // Answers a message that this replica could not use.
   void send_rejection(const ReplicaHeader& header, FollowerStatus::State state,
                       Address sender) const;
@@ -52,6 +56,8 @@ class LogFollower {
   // The log is kept from here on, in case this replica becomes the primary.
   uint64_t tail_ = 0;
   bool has_failed_ = false;
+  // Null unless the status is awaited.
+  std::unique_ptr<RetryTimer> status_timer_;
 };
 
 }  // namespace zinnia
