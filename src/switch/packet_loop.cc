@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "base/time_slice.h"
 #include "transport/event_loop.h"
 
 namespace zinnia {
@@ -65,6 +66,7 @@ void PacketLoop::run() {
   prctl(PR_SET_NAME, "zinnia-packet");
   // The default slack would delay every deadline by up to 50 us.
   prctl(PR_SET_TIMERSLACK, 1);
+  shorten_time_slice();
   guard_ = std::make_unique<FaultGuard>();
   now_ = read_clock();
   while (true) {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/time.h"
+#include "base/time_slice.h"
 
 namespace zinnia {
 
@@ -38,7 +38,8 @@ class SpinPolicy {
 
  private:
   static constexpr int kWeight = 8;
-  static constexpr Duration kPreemptionThreshold = 500us;
+  // One turn of another packet thread exceeds it.
+  static constexpr Duration kPreemptionThreshold = kShortTimeSlice * 5 / 6;
   static constexpr Duration kSuspension = 50ms;
 
   Duration limit_;

@@ -13,6 +13,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "base/time_slice.h"
 #include "traffic/client.h"
 #include "traffic/server.h"
 
@@ -134,6 +135,7 @@ void Worker::run_tasks() {
 void Worker::run_loop(const std::stop_token& stop_token) {
   // The default timer slack would add up to 50 us to every sleep.
   prctl(PR_SET_TIMERSLACK, 1000);
+  shorten_time_slice();
   Time next_round{};
   while (!stop_token.stop_requested()) {
     Time now = get_time();
