@@ -10,6 +10,8 @@ using proto::Placement;
 constexpr Duration kMaxCommitLateness = 2ms;
 // A follower that has not compiled a new configuration after this long probably has no controller.
 constexpr Duration kConfigTimeout = 500ms;
+// A longer path may be narrow, and the commit of a handoff must not queue behind relayed input.
+constexpr Duration kMaxEarlyRelayRtt = 1ms;
 
 }  // namespace
 
@@ -179,6 +181,21 @@ void PrimaryTerm::run_handoff_gate(Time now) {
   }
 }
 
+// The target then has input when it learns of the commit, one hop before this replica could send
+// it.
+void PrimaryTerm::relay_input(const proto::ReplicaSet& next_set) {
+  const proto::Member* member = find_member(next_set.members(), next_set.planned_primary_id());
+  if (member == nullptr || member->replica_id() == header_.from_replica) {
+    return;
+  }
+  const Address target{member->address()};
+  if (context_.slice.local.monitor.get_rtt(target).value_or(kNever) < kMaxEarlyRelayRtt) {
+    for (const auto& port : primary_->get_ports()) {
+      port->get_receiver().relay_new_input({.view = {next_set.epoch(), 1}, .address = target});
+    }
+  }
+}
+
 Time PrimaryTerm::run(Time now) {
   if (log_.get_undecided_handoff() == nullptr) {
     primary_->follow_peers(now);
@@ -201,6 +218,9 @@ Time PrimaryTerm::run(Time now) {
   }
   const Time log_deadline = shipper_->transmit(now);
   const Time link_deadline = primary_->transmit(now);
+  if (const proto::Handoff* handoff = log_.get_undecided_handoff()) {
+    relay_input(handoff->replica_set());
+  }
   return std::min(
       {log_deadline, link_deadline, takes_input(now) ? primary_->get_input_deadline() : kNever});
 }

@@ -49,6 +49,7 @@ class PrimaryTerm {
   void add_pending_followers(const proto::Placement& placement, Time now);
   bool takes_input(Time now) const;
   void run_handoff_gate(Time now);
+  void relay_input(const proto::ReplicaSet& next_set);
 
   const VSwitchContext& context_;
   const DesiredVSwitch& desired_;

@@ -92,15 +92,24 @@ Time LinkReceiver::send_acks(Time now, bool has_reverse_data) {
   return stream_.send_acks(consumed_.get_committed(), now, send_ack, has_reverse_data);
 }
 
-void LinkReceiver::hand_off() {
-  const Location successor = slice_.forwarding.get_location(end_.id);
+void LinkReceiver::relay_input(const Location& successor) {
   if (sender_.from_view.epoch != 0) {
     LinkHeader header = sender_;
     header.to_view = successor.view;
     stream_.forward_unread({slice_.get_writer(successor.address), MessageType::kLinkData,
                             EncodedLinkHeader(header).get_bytes()},
-                           kMaxRelayBytes);
+                           std::exchange(relayed_end_, stream_.get_received()), kMaxRelayBytes);
   }
+}
+
+void LinkReceiver::relay_new_input(const Location& successor) {
+  if (stream_.get_received() > relayed_end_) {
+    relay_input(successor);
+  }
+}
+
+void LinkReceiver::hand_off() {
+  relay_input(slice_.forwarding.get_location(end_.id));
   if (const Location peer = slice_.forwarding.get_location(end_.peer_id); peer.view.epoch != 0) {
     slice_.send_redirect(peer.address, end_.id);
   }

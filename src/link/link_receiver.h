@@ -41,7 +41,9 @@ class LinkReceiver {
   // See StreamReceiver.
   Time send_acks(Time now, bool has_reverse_data = false);
 
-  // Relays the unread bytes to this endpoint's new primary and redirects the sender to it.
+  // While a handoff commits: relays to its target the unread bytes that no earlier call has.
+  void relay_new_input(const Location& successor);
+  // Relays the other unread bytes to this endpoint's new primary and redirects the sender to it.
   void hand_off();
 
   void list_hot_memory(WorkingSet& set) const { consumed_.list_hot_memory(set); }
@@ -49,6 +51,8 @@ class LinkReceiver {
  private:
   // Saves and restores the stream.
   friend class LinkPort;
+
+  void relay_input(const Location& successor);
 
   SliceContext& slice_;
   EndpointCounters& counters_;
@@ -66,6 +70,7 @@ class LinkReceiver {
   uint64_t acked_freed_ = 0;
   // Gaps below this offset are abandoned.
   uint64_t skip_limit_ = 0;
+  uint64_t relayed_end_ = 0;
 };
 
 }  // namespace zinnia

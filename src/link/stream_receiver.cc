@@ -116,7 +116,8 @@ void StreamReceiver::skip_gap(uint64_t limit) {
   merge_ranges();
 }
 
-void StreamReceiver::forward_unread(const StreamRoute& route, uint64_t max_bytes) const {
+void StreamReceiver::forward_unread(const StreamRoute& route, uint64_t begin,
+                                    uint64_t max_bytes) const {
   const auto forward_range = [&](const Range& range) {
     const uint64_t end = std::min(range.end, position_ + max_bytes);
     for (uint64_t offset = range.begin; offset < end;) {
@@ -125,7 +126,7 @@ void StreamReceiver::forward_unread(const StreamRoute& route, uint64_t max_bytes
       offset += room.size();
     }
   };
-  forward_range({position_, received_, position_});
+  forward_range({std::max(begin, position_), received_, position_});
   std::ranges::for_each(ranges_, forward_range);
 }
 

@@ -75,8 +75,8 @@ class StreamReceiver {
     }
   }
 
-  // Sends up to `max_bytes` of the unread bytes as segments.
-  void forward_unread(const StreamRoute& route, uint64_t max_bytes) const;
+  // Sends the first `max_bytes` of the unread bytes as segments, except those below `begin`.
+  void forward_unread(const StreamRoute& route, uint64_t begin, uint64_t max_bytes) const;
 
   // Calls `send` for each sender that is due an acknowledgement or waits to learn `consumed`, with
   // the encoded AckHeader and ranges. Returns the next deadline. `has_reverse_data` tells that the
