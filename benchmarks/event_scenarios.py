@@ -33,6 +33,8 @@ class EventScenario:
     # The runs, and the moves or faults of each, without --full. None keeps the file's events.
     quick_run_count: int = 1
     quick_repeat_count: int | None = None
+    # It also runs with one crash, once for each of run.CONTROLLER_VARIANTS.
+    has_controller_variants: bool = False
 
 
 # By field: its group in the report, its label, and the factor that converts to the label's unit.
@@ -40,6 +42,7 @@ FIELDS = {
     "move_max_median": ("excess_us", "Median move's worst excess delay, ms", 1e-3),
     "control_max_median": ("excess_us", "Its control, ms", 1e-3),
     "move_max": ("excess_us", "Worst move's excess delay, ms", 1e-3),
+    "update_max": ("excess_us", "Worst update's excess delay, a failover included, ms", 1e-3),
     "one_way_p99_us": ("steady", "Steady one-way p99, ms", 1e-3),
     "one_way_p50_us": ("steady", "Steady one-way median, ms", 1e-3),
     "worst_delay_ms": ("packets", "Worst one-way delay, ms", 1),
@@ -103,6 +106,9 @@ LOAD_SCENARIOS = {
         ReportFigure(Figure("Thousand packets per second of all cores", at_least=150),
                      "steady.packets_per_total_core_s")]),
     "drain": EventScenario([make_worst_move_figure(3), *list_figures(safe_to_stop_s=1)]),
+    **{name: EventScenario([make_worst_move_figure(3), *list_figures(safe_to_stop_s=None)])
+       for name in ("drain-large-tenants", "drain-small-tenants", "drain-service-chains")},
+    "rule-update": EventScenario(list_figures(move_max=5, update_max=None, outage_max_ms=None)),
     "wan-drain": EventScenario(list_figures(move_max=12, safe_to_stop_s=3.5)),
     "wan-copy-jitter": EventScenario(list_figures(median_duration_s=1.5)),
     "controller-partition": EventScenario(list_figures(unrequested=0, median_delay_ms=3)),
@@ -112,9 +118,11 @@ LOAD_SCENARIOS = {
 }
 FAILOVER_SCENARIOS = {
     "failover": EventScenario(list_figures(
-        outage_median_ms=20, outage_max_ms=50, backup_outage_max_ms=None, lost=0), 2, 10),
-    "peak-crash": EventScenario(list_figures(outage_max_ms=50)),
-    "crash-300-primaries": EventScenario(list_figures(outage_max_ms=50, reprotection_max_s=5)),
+        outage_median_ms=20, outage_max_ms=50, backup_outage_max_ms=None, lost=0), 2, 10,
+        has_controller_variants=True),
+    "peak-crash": EventScenario(list_figures(outage_max_ms=50), has_controller_variants=True),
+    "crash-300-primaries": EventScenario(list_figures(outage_max_ms=50, reprotection_max_s=5),
+                                         has_controller_variants=True),
     "isolated-site": EventScenario(list_figures(worst_delay_ms=50)),
     "deposed-primary": EventScenario(list_figures(worst_delay_ms=150)),
     "lossy-primary": EventScenario(list_figures(worst_delay_ms=500)),

@@ -8,7 +8,7 @@ from typing import Any
 
 import functions
 import run
-from event_scenarios import EventScenario
+from event_scenarios import EventScenario, ReportFigure, list_figures
 from summary import Figure, Summary, describe_failure
 
 Spec = dict[str, Any]
@@ -55,19 +55,28 @@ def extract_plot(page: str) -> str:
     return match[0] + "\n"
 
 
+def add_figures(summary: Summary, name: str, report: Spec, figures: list[ReportFigure]) -> None:
+    if not summary.accept_report(name, report):
+        return
+    for item in figures:
+        try:
+            summary.add_value(name, item.figure, item.compute_value(report))
+        except KeyError as error:
+            summary.failures.append(f"{name}: the report has no field {error}")
+
+
 def measure_events(session: Session, scenarios: dict[str, EventScenario]) -> None:
     for name, settings in scenarios.items():
-        overrides = run.Overrides(
-            repeat=None if session.options.full else settings.quick_repeat_count)
-        for seed in session.list_seeds(settings.quick_run_count):
-            report = session.run_scenario(name, run.load_scenario(name, overrides), seed)
-            if not session.summary.accept_report(name, report):
-                continue
-            for item in settings.figures:
-                try:
-                    session.summary.add_value(name, item.figure, item.compute_value(report))
-                except KeyError as error:
-                    session.summary.failures.append(f"{name}: the report has no field {error}")
+        repeat_count = None if session.options.full else settings.quick_repeat_count
+        variants = [(name, run.Overrides(repeat=repeat_count), settings.figures)]
+        if settings.has_controller_variants:
+            variants += [(f"{name}-{variant}-controllers", run.Overrides(controllers=variant),
+                          list_figures(outage_max_ms=50, lost=0))
+                         for variant in run.CONTROLLER_VARIANTS]
+        for label, overrides, figures in variants:
+            for seed in session.list_seeds(settings.quick_run_count):
+                report = session.run_scenario(label, run.load_scenario(name, overrides), seed)
+                add_figures(session.summary, label, report, figures)
 
 
 def is_lossless(report: Spec) -> bool:

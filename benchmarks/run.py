@@ -21,6 +21,7 @@ from event_scenarios import EVENT_SCENARIOS
 from summary import describe_failure
 
 ROOT = pathlib.Path(__file__).resolve().parents[1]
+CONTROLLER_VARIANTS = ["distant", "absent"]
 CONTROLLER_RTT_MS = 30
 # By this time, switches and controllers have given up connections that are partitioned from time 0.
 CRASH_TIME_S = 5
@@ -58,7 +59,8 @@ def build_crash_events(events: list[dict[str, Any]], controllers: str) -> list[d
     crash = next((event["crash"] for event in events for event in event.get("cycle", [event])
                   if "crash" in event), None)
     if crash is None:
-        raise ValueError("--controllers needs a scenario with a crash event")
+        sys.exit("--controllers needs a scenario with a crash event, such as peak-crash")
+    crash = {"duration_s": CRASH_TIME_S} | crash
     fault = {"target": {"name": "c*", "count": 3}, "channels": ["control"],
              "duration_s": CRASH_TIME_S + crash["duration_s"]}
     return [{"partition": fault} if controllers == "absent" else
@@ -152,7 +154,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--poll-us", type=int, help="as in zinnia-switch; 0 always sleeps")
     parser.add_argument("--cpus-per-switch", type=int,
                         help="1 runs each switch without --packet-cpu and --send-cpu")
-    parser.add_argument("--controllers", choices=["distant", "absent"],
+    parser.add_argument("--controllers", choices=CONTROLLER_VARIANTS,
                         help=f"run one crash with the controllers {CONTROLLER_RTT_MS} ms away or "
                         "unreachable")
     options = parser.parse_args(arguments)

@@ -84,6 +84,9 @@ def test_the_lab_accepts_every_changed_scenario(tmp_path):
                   for name, settings in EVENT_SCENARIOS.items()]
     scenarios += [run.load_scenario(name, run.Overrides(hold_s=3, rate=rate))
                   for name, rate in kernel_sections.DEFAULT_RATES.items()]
+    scenarios += [run.load_scenario(name, run.Overrides(controllers=variant))
+                  for name, settings in EVENT_SCENARIOS.items() if settings.has_controller_variants
+                  for variant in run.CONTROLLER_VARIANTS]
     path = tmp_path / "scenario.yaml"
     for scenario in scenarios:
         path.write_text(yaml.safe_dump(scenario))
