@@ -41,7 +41,7 @@ TEST_F(ConfigUpdateTest, ThePrimaryServesWhileItWaitsForEveryBackup) {
   fabric.run_for(200ms);
   EXPECT_EQ(fabric.get_config(1), former_config);
   EXPECT_LT(fabric.sent_count - fabric.delivered.size(), 20);
-  // Without traffic, only the primary's polls are acknowledged.
+  // Without traffic, no acknowledgement of the log reports the compiled version.
   fabric.packets_per_interval = 0;
   fabric.run_for(100ms);
   reconnect_node();
