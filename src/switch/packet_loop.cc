@@ -17,7 +17,7 @@ namespace {
 constexpr Duration kFixedBatchCost = 50us;
 constexpr Duration kTickInterval = 1s;
 constexpr Duration kTickStepInterval = 1ms;
-constexpr size_t kMaxTasksPerBatch = 16;
+constexpr size_t kMaxTasksPerBatch = 8;
 constexpr size_t kAggregatesPerRead = 32;
 // A batch reads on until it has this much. A limit on the count alone would leave a standing queue
 // in the socket when peers send small datagrams more often than this thread polls.

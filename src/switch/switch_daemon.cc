@@ -14,6 +14,7 @@
 #include "switch/controller_session.h"
 #include "switch/gateway_restart.h"
 #include "switch/packet_heap.h"
+#include "switch/message_parts.h"
 #include "switch/packet_loop.h"
 #include "switch/page_arena.h"
 #include "transport/cpu_affinity.h"
@@ -100,11 +101,9 @@ class SwitchDaemon {
                   },
               .on_message =
                   [this, index](ConnectionId id, proto::ControllerMessage message) {
-                    auto configs = compiler_.take_configs(message);
-                    packet_loop_->post_task([this, index, id, message = std::move(message),
-                                             configs = std::move(configs)] {
-                      handle_message(index, id, message, configs);
-                    });
+                    for (proto::ControllerMessage& part : split_message(std::move(message))) {
+                      post_message(index, id, std::move(part));
+                    }
                   },
           },
           tls));
@@ -213,6 +212,14 @@ class SwitchDaemon {
   }
 
   // These run on the control thread.
+
+  void post_message(size_t session_index, ConnectionId id, proto::ControllerMessage message) {
+    auto configs = compiler_.take_configs(message);
+    packet_loop_->post_task(
+        [this, session_index, id, message = std::move(message), configs = std::move(configs)] {
+          handle_message(session_index, id, message, configs);
+        });
+  }
 
   void start_packet_thread() {
     packet_thread_ = std::thread([this] {
