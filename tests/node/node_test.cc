@@ -288,7 +288,7 @@ TEST(Node, DeposedPrimaryUndoesAConfigurationChange) {
   fabric.run_for(500ms - 200us);
   fabric.filter = [](size_t from, size_t, Bytes) { return from != 1; };
   fabric.run_for(200us + 1ms);
-  ASSERT_EQ(fabric.get_status(1).config_version(), 2);
+  ASSERT_EQ(fabric.build_current_status(1).config_version(), 2);
   ASSERT_THAT(fabric.get_statistics(1).entry_count(),
               testing::AllOf(testing::Gt(0), testing::Lt(30)));
   ASSERT_TRUE(fabric.wait_for_primary({2, 3}));
@@ -404,7 +404,8 @@ TEST(Node, RetiredMembersPassOnTheHandoffAfterAWithdrawnFence) {
   TestFabric fabric;
   ASSERT_TRUE(fabric.copy_state({1, 4, 5}));
   fabric.arm_move();
-  ASSERT_TRUE(fabric.run_until([&] { return fabric.get_status(1).undecided_epoch() != 0; }));
+  ASSERT_TRUE(
+      fabric.run_until([&] { return fabric.build_current_status(1).undecided_epoch() != 0; }));
   fabric.placement.set_fence_epoch(100);
   publish_placement_to(fabric, {4, 5});
   fabric.run_for(10ms);

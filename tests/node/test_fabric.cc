@@ -471,6 +471,10 @@ uint64_t TestFabric::compute_digest(size_t node) const {
 
 const ReplicaStatus& TestFabric::get_status(size_t node) const { return machines_[node]->status; }
 
+ReplicaStatus TestFabric::build_current_status(size_t node) const {
+  return machines_[node]->node.find_vswitch(kVSwitchId)->get_replica()->build_status();
+}
+
 const proto::Suspicions& TestFabric::get_suspicions(size_t node) const {
   return machines_[node]->suspicions;
 }

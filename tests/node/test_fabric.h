@@ -47,8 +47,9 @@ class TestFabric {
   // Raises the rate, and with it the retention of the links from 4 MiB.
   void set_contracted_rate(uint64_t bits_per_s);
   void publish_placement();
-  // Of the latest replica on `node`.
+  // Of the latest replica on `node`: as last reported, and as it is now.
   const proto::ReplicaStatus& get_status(size_t node) const;
+  proto::ReplicaStatus build_current_status(size_t node) const;
   const proto::Suspicions& get_suspicions(size_t node) const;
   proto::EndpointStatistics get_statistics(size_t node) const;
   ConfigPointer get_config(size_t node) const;
