@@ -14,6 +14,9 @@ constexpr size_t kKernelFramesPerTurn = 128;
 // A stalled gateway reads its backlog at once, which must not count as a burst of the tenant's.
 constexpr double kBurstSeconds = 0.25;
 constexpr double kMinBurstPackets = 64;
+// After a move or failover of its vswitch, an ingress queue holds half as much again for this long.
+// One that was nearly full would otherwise drop what the pause adds to its backlog.
+constexpr Duration kQueueReserveDuration = 10s;
 
 std::optional<TokenBucket> create_limit(double rate, double min_burst) {
   if (rate == 0) {
@@ -141,8 +144,28 @@ void Attachment::update_link() {
                                        std::make_shared<SparseQueue>(slice_.local.allocator, 0));
   }
   link_->set_end(end);
-  link_->set_limits(limits_);
+  apply_queue_limit();
   link_->follow_fence();
+}
+
+void Attachment::apply_queue_limit() {
+  if (link_ == nullptr) {
+    return;
+  }
+  link_->set_limits(limits_);
+  if (reserve_end_ != kNever) {
+    link_->get_sender().set_retention_limit(get_retention_limit(limits_) * 3 / 2);
+  }
+}
+
+void Attachment::track_peer(const Location& peer, Time now) {
+  watch_ = peer.view.epoch != 0 ? slice_.watch_peer(peer.address) : nullptr;
+  const Location former = std::exchange(peer_, peer);
+  if (former.view.epoch != 0 &&
+      (former.view.epoch != peer.view.epoch || former.address != peer.address)) {
+    reserve_end_ = now + kQueueReserveDuration;
+    apply_queue_limit();
+  }
 }
 
 std::optional<RangeSource> Attachment::find_outputs(const LinkStreamId& stream) const {
@@ -365,10 +388,13 @@ Time Attachment::run(Time now) {
   is_report_due_ |= std::exchange(reported_keys_version_, keys_version) != keys_version;
   if (std::exchange(is_report_due_, false)) {
     *report_.add_attachments() = build_status();
-    const Location peer = slice_.forwarding.get_location(end_.peer_id);
-    watch_ = peer.view.epoch != 0 ? slice_.watch_peer(peer.address) : nullptr;
+    track_peer(slice_.forwarding.get_location(end_.peer_id), now);
   }
-  return std::min({open_deadline, role_deadline, link_deadline});
+  if (now >= reserve_end_) {
+    reserve_end_ = kNever;
+    apply_queue_limit();
+  }
+  return std::min({open_deadline, role_deadline, link_deadline, reserve_end_});
 }
 
 proto::AttachmentStatus Attachment::build_status() const {

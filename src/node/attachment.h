@@ -65,6 +65,9 @@ class Attachment {
   std::unique_ptr<LinkPort> take_link();
   // Starts the link again unless `end_` continues it.
   void update_link();
+  void apply_queue_limit();
+  // Follows the link's receiver to `peer`.
+  void track_peer(const Location& peer, Time now);
   // Returns whether the tenant's `frame` enters the link.
   bool filter_ingress(Bytes frame, Time now) {
     return !interface_.has_value() || interface_->filter_ingress(frame, now);
@@ -101,6 +104,9 @@ class Attachment {
   std::optional<TokenBucket> packet_limit_;
   std::optional<TokenBucket> byte_limit_;
   PeerMonitor::Watch watch_;
+  Location peer_;
+  // Until then the ingress queue has a reserve. kNever if it has none.
+  Time reserve_end_ = kNever;
   bool has_peer_change_ = false;
   bool has_kernel_port_ = false;
   bool needs_close_ = false;

@@ -1,6 +1,5 @@
 // Design rule 3: a move loses no packet that would have arrived without it, given a path that is no
 // narrower and an ingress queue with room for one round trip plus 3 ms.
-#include "link/link_end.h"
 #include "simulation/fault_injector.h"
 #include "simulation/operator.h"
 #include "simulation/random_run.h"
@@ -118,23 +117,20 @@ bool has_shared_bottleneck(const Profile& profile) {
          profile.switch_locations[0].site == profile.switch_locations[1].site;
 }
 
-void check_queue_growth(ComparisonRun& run, QueueSizes control_sizes) {
+void check_queue_growth(ComparisonRun& run, const QueueSizes& control_sizes) {
   Environment& environment = run.environment;
   const Profile& profile = environment.profile;
   const auto move_count = static_cast<int64_t>(environment.counters["moves.committed"]);
   const Duration pause = move_count * (compute_max_rtt(profile) + kPauseBeyondRoundTrip);
-  // Jitter alone shifts a megabyte between competing sides. Only their sum has a definite size
-  // without moves, and each is known to fit the configured queue.
-  if (has_shared_bottleneck(profile)) {
-    control_sizes[0] = control_sizes[1] = get_retention_limit(profile.slice_specs.front().limits());
-  }
   const QueueSizes sizes = run.compute_required_queue_sizes();
   const QueueSizes rooms =
       build_queue_sizes([&](size_t side) { return run.compute_max_arrivals(side, pause); });
-  for (size_t index = 0; index < sizes.size(); ++index) {
+  // Jitter alone shifts a megabyte between competing sides, so only their sum has a definite size.
+  const size_t first_index = has_shared_bottleneck(profile) ? sizes.size() - 1 : 0;
+  for (size_t index = first_index; index < sizes.size(); ++index) {
     if (sizes[index] > control_sizes[index] + rooms[index]) {
       environment.report_violation(
-          "P2.loss_by_moves",
+          "P2.backlog_by_moves",
           "{} must queue {} bytes with {} moves and at most {} without, although only {} bytes "
           "arrive in {} us",
           kQueueNames[index], sizes[index], move_count, control_sizes[index], rooms[index],
@@ -162,6 +158,11 @@ RunResult compare_runs(const RunOptions& options, Profile profile) {
   }
   ComparisonRun run(options, profile, kControlRunCount, true);
   ++run.environment.counters["comparisons"];
+  if (run.count_lost_packets() > 0) {
+    run.environment.report_violation("P2.loss_by_moves",
+                                     "{} packets were lost with moves, and none without",
+                                     run.count_lost_packets());
+  }
   check_queue_growth(run, control_sizes);
   return collect_result(run.environment);
 }

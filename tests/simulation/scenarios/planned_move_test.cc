@@ -48,6 +48,27 @@ TEST(PlannedMove, RepeatedMovesDoNotDelayABacklog) {
   EXPECT_EQ(scenario.get_counter("moves.committed"), 24);
 }
 
+TEST(PlannedMove, GivesTheIngressQueueATemporaryReserve) {
+  Scenario scenario;
+  uint64_t& peak_size =
+      scenario.get_gateway(0).peak_queue_sizes[scenario.cluster.slices[0].get_attachment_id(0)];
+  const auto measure_queue_mib = [&] {
+    peak_size = 0;
+    scenario.start_traffic(200us, 1400);
+    scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 1500ms);
+    scenario.run_for(1500ms);
+    scenario.stop_traffic();
+    scenario.run_for(10s);
+    return static_cast<double>(peak_size) / (1 << 20);
+  };
+  EXPECT_NEAR(measure_queue_mib(), 4, 0.01);
+  scenario.request_move({3});
+  EXPECT_TRUE(scenario.wait_for_move());
+  EXPECT_NEAR(measure_queue_mib(), 6, 0.01);
+  EXPECT_NEAR(measure_queue_mib(), 4, 0.01);
+  scenario.expect_no_violation();
+}
+
 // The backlog reaches 94% of the ingress queue.
 TEST(PlannedMove, LeavesADistantSiteWhileTheTenantDoesNotRead) {
   for (const Duration wan_delay : {1ms, 6ms, 15ms}) {
