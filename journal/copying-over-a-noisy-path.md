@@ -66,7 +66,24 @@ of the machine. An idle machine has not been tried.
 - **A half-life of 0.25 s.** Drifts took over 20 s again.
 - **A higher limit only at a small window or after late rounds.** A drift of 8 ms took from 1.5 to 113 s, depending on the constants.
 
-## Open
+## Random loss
 
-Random loss still starves a copy: 30 MB took 2.3 s with 1%, and over 20 s with 3%. A weaker response would also raise the
-loss that copies cause at a policer, so none was tried.
+Each lost byte took four from the window, so random loss starved a copy. A weaker response would raise the loss that copies cause at a policer,
+where the delay gives no warning.
+
+| Option | Result |
+|---|---|
+| Learn the loss ratio at small windows, and discount it | Not built. Twenty small copies at a policer would learn each other's loss. |
+| Compare with the loss of small probes | Not built. Acknowledgements count losses, and do not name them. |
+| Ignore up to 10%. If the growing window causes more, every loss counts for 10 s. | Chosen |
+
+The first test of a policer showed an older defect: the losses of one overflow went on reducing the window while they were repaired, and held it at 2 KiB
+for 0.5 s. One overflow now at most halves it.
+
+| Over 10 ms, in virtual time | Before | After |
+|---|---|---|
+| 30 MB with 1%, 3% and 6% loss in each direction | 2.1 s, over 20 s, over 20 s | 0.44, 0.45, 0.48 s |
+| 60 MB through a policer of 150 Mbit/s: time and loss | over 20 s, 9.9% | 4.1 s, 2.0% |
+| The same in five copies | 8.2 s, 10.5% | 3.8 s, 5.2% |
+
+The tolerance itself adds 0.3 percentage points of loss at the policer. Random loss near or above 10% still starves a copy.
