@@ -46,7 +46,7 @@ struct PortState {
 
 // Everything that a Node does to the outside. The daemon implements it with sockets and the
 // simulator with queues. No method may block or call back into the node, except
-// for Node::count_ingress_drop().
+// for Node::count_ingress_drop() and Node::get_slice_id().
 class Host : public FunctionGuard {
  public:
   // Sends `datagrams`, which holds consecutive datagrams of `datagram_size` bytes of which only the

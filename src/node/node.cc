@@ -216,6 +216,11 @@ Time Node::poll(Time now) { return implementation_->poll(now); }
 
 const ActivityMeter& Node::get_activity() const { return implementation_->get_activity(); }
 
+SliceId Node::get_slice_id(EndpointId id) const {
+  HostedSlice* slice = implementation_->get_endpoints().find_slice_of(id);
+  return slice == nullptr ? 0 : slice->get_context().cipher.get_slice_id();
+}
+
 proto::QueryReply Node::answer_query(const proto::Query& query, Time now) {
   proto::QueryReply reply;
   if (query.has_statistics()) {

@@ -73,6 +73,8 @@ class Node {
   Time poll(Time now);
 
   const ActivityMeter& get_activity() const;
+  // Zero if the switch does not hold the endpoint.
+  SliceId get_slice_id(EndpointId id) const;
 
   proto::QueryReply answer_query(const proto::Query& query, Time now);
 

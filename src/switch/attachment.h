@@ -57,6 +57,8 @@ struct AttachmentHandlers {
   std::function<void()> on_egress_resumed;
   // May also run from a task of AttachmentContext::tasks.
   std::function<void()> on_status_changed;
+  // For Poller::watch_descriptor(), if a descriptor carries the input of this attachment alone.
+  size_t ingress_group = 0;
 };
 
 // The size of the buffer that all attachments of a gateway read into, which bounds the work per

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/protocol.h"
 #include "link/activity_meter.h"
 
 namespace zinnia {
@@ -12,6 +13,8 @@ namespace zinnia {
 // that is where packets wait longest. See journal/ingress-moderation.md.
 class BatchPolicy {
  public:
+  static constexpr int64_t kGroupCount = 7;
+
   BatchPolicy(Duration interval, bool is_gateway) : interval_(interval), is_gateway_(is_gateway) {}
 
   // For ActivityMeter::is_bulk(). No other thread could use the time saved on a dedicated CPU.
@@ -54,9 +57,37 @@ class BatchPolicy {
   // the input of all of them in one batch.
   Duration get_ingress_delay(const ActivityMeter& activity, Duration unix_time) const {
     const auto interval_count =
-        std::max<uint64_t>(count_bulk_intervals(activity), count_shared_intervals(activity));
+        is_staggered(activity)
+            ? 1
+            : std::max<uint64_t>(count_bulk_intervals(activity), count_shared_intervals(activity));
     const Duration period = interval_ * static_cast<int64_t>(std::bit_floor(interval_count));
     return is_gateway_ && period > Duration{} ? period - unix_time % period : Duration{};
+  }
+
+  // A gateway with very many slices staggers its reads: one group of slices in each interval. A
+  // slice then has fewer and larger batches, and its primary no bursts. The result is from 1 to
+  // kGroupCount, and the same on every gateway. See journal/slice-visits.md.
+  static size_t get_ingress_group(SliceId slice_id) {
+    // Slice IDs are often an arithmetic progression.
+    constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+    const uint64_t product = slice_id * kMultiplier;
+    return 1 + (((product ^ (product >> 32)) * kMultiplier) >> 32) % kGroupCount;
+  }
+
+  // A bit for each ingress group that a read at `unix_time` skips, because the group's turn has not
+  // come since the read at `previous_time`. Group 0, of shared descriptors, keeps the usual period.
+  uint64_t get_deferred_groups(const ActivityMeter& activity, Duration previous_time,
+                               Duration unix_time) const {
+    if (!is_staggered(activity) || unix_time < previous_time) {
+      return 0;
+    }
+    const int64_t previous_turn = previous_time / interval_;
+    const int64_t current_turn = unix_time / interval_;
+    uint64_t groups = previous_turn / kMaxIntervalCount == current_turn / kMaxIntervalCount ? 1 : 0;
+    for (int64_t turn = current_turn + 1; turn <= previous_turn + kGroupCount; ++turn) {
+      groups |= uint64_t{2} << (turn % kGroupCount);
+    }
+    return groups;
   }
 
  private:
@@ -67,6 +98,13 @@ class BatchPolicy {
   // Or else this many packets per second.
   static constexpr int64_t kBulkPacketRate = 100'000;
   static constexpr int64_t kMaxIntervalCount = 4;
+  static constexpr int64_t kMinStaggeredSliceCount = 48;
+  static constexpr int64_t kMinStaggeredPacketRate = 150'000;
+
+  bool is_staggered(const ActivityMeter& activity) const {
+    return interval_ > Duration{} && activity.get_active_slice_count() >= kMinStaggeredSliceCount &&
+           activity.get_packet_rate() >= kMinStaggeredPacketRate;
+  }
 
   static int64_t count_shared_intervals(const ActivityMeter& activity) {
     return std::min({kMaxIntervalCount, activity.get_active_slice_count() / kSlicesPerInterval,

@@ -31,6 +31,7 @@ constexpr Duration kMaxClockLag = 100us;
 constexpr Duration kMinPacingSleep = 20us;
 // Between the reads of an attachment whose socket buffer could fill within an ingress period.
 constexpr Duration kHeavyIngressInterval = 300us;
+static_assert(BatchPolicy::kGroupCount < Poller::GroupSet().size());
 
 constexpr Duration kFaultLogInterval = 1s;
 // Nothing acknowledges the notice of a stopping process.
@@ -186,7 +187,10 @@ void PacketLoop::wait_with_moderation(Time now, Time deadline) {
     now = read_clock();
   }
   if (now >= next_ingress_time_ || poller_.has_remaining_events()) {
-    poller_.wait_for_events(Duration::zero());
+    const Duration previous_time = std::exchange(ingress_unix_time_, read_unix_time());
+    poller_.wait_for_events(
+        Duration::zero(),
+        batch_policy_.get_deferred_groups(node_.get_activity(), previous_time, ingress_unix_time_));
     schedule_ingress();
   }
 }
@@ -266,6 +270,7 @@ absl::Status PacketLoop::create_port(EndpointId id, const proto::AttachmentSpec&
           .on_drop = [this, id](proto::DropReason reason) { node_.count_ingress_drop(id, reason); },
           .on_egress_resumed = [this, id] { node_.resume_egress(id); },
           .on_status_changed = [this, id] { node_.reopen_attachment(id); },
+          .ingress_group = BatchPolicy::get_ingress_group(node_.get_slice_id(id)),
       },
       spec.has_tap() && opened_tap_names_[id] == spec.tap().name(), inherited);
   if (!attachment.ok()) {

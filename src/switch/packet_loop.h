@@ -99,6 +99,8 @@ class PacketLoop final : private Host {
   bool has_dedicated_cpu_;
   // kNever while attachments are read as their input arrives.
   Time next_ingress_time_ = kNever;
+  // Of the latest moderated read.
+  Duration ingress_unix_time_{};
   Time batch_start_{};
   Time now_{};
   // When the tunnel socket was last empty.

@@ -22,8 +22,9 @@ Poller::Poller() : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll
 }
 
 absl::Status Poller::watch_descriptor(const FileDescriptor& descriptor, uint32_t events,
-                                      Handler& handler) {
+                                      Handler& handler, size_t group) {
   epoll_event event{.events = events, .data = {.ptr = &handler}};
+  event.data.u64 += group;
   if (epoll_ctl(epoll_.get_value(), EPOLL_CTL_MOD, descriptor.get_value(), &event) != 0 &&
       epoll_ctl(epoll_.get_value(), EPOLL_CTL_ADD, descriptor.get_value(), &event) != 0) {
     return make_errno_status("epoll_ctl");
@@ -36,12 +37,27 @@ void Poller::unwatch_descriptor(const FileDescriptor& descriptor) {
   retained_events_.clear();
 }
 
-bool Poller::wait_for_events(Duration timeout) {
+bool Poller::wait_for_events(Duration timeout, GroupSet deferred_groups) {
+  if (has_remaining_events_) {
+    events_.resize(2 * events_.size());
+  }
   const timespec limit = convert_timeout(timeout);
   // The only possible error is EINTR.
-  event_count_ = std::max(
+  const size_t ready_count = std::max(
       0, epoll_pwait2(epoll_.get_value(), events_.data(), events_.size(), &limit, nullptr));
-  has_remaining_events_ = event_count_ == events_.size();
+  has_remaining_events_ = ready_count == events_.size();
+  event_count_ = 0;
+  for (epoll_event event : std::span(events_).first(ready_count)) {
+    const size_t group = event.data.u64 % deferred_groups.size();
+    event.data.u64 -= group;
+    const auto has_same_handler = [&](const epoll_event& other) {
+      return other.data.ptr == event.data.ptr;
+    };
+    if (event.events != EPOLLIN || !deferred_groups[group] ||
+        std::ranges::any_of(retained_events_, has_same_handler)) {
+      events_[event_count_++] = event;
+    }
+  }
   retained_events_.clear();
   return event_count_ > 0;
 }

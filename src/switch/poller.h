@@ -2,7 +2,7 @@
 
 #include <sys/epoll.h>
 
-#include <array>
+#include <bitset>
 #include <functional>
 #include <vector>
 
@@ -18,18 +18,21 @@ class Poller {
   // Receives the epoll event mask. The event may be stale if an earlier handler of the same
   // dispatch replaced the descriptor.
   using Handler = std::function<void(uint32_t events)>;
+  // Indexed by the `group` of watch_descriptor(), which shares a word with the handler's address.
+  using GroupSet = std::bitset<alignof(Handler)>;
 
   Poller();
 
   // Adds `descriptor`, or changes its event mask. Closing the descriptor removes it. `handler` must
   // outlive the descriptor and must not be destroyed between a wait and its dispatch.
-  absl::Status watch_descriptor(const FileDescriptor& descriptor, uint32_t events,
-                                Handler& handler);
+  absl::Status watch_descriptor(const FileDescriptor& descriptor, uint32_t events, Handler& handler,
+                                size_t group = 0);
   // For a descriptor that outlives its handler.
   void unwatch_descriptor(const FileDescriptor& descriptor);
 
   // Waits for at most `timeout`, with nanosecond resolution. Returns whether any event is ready.
-  bool wait_for_events(Duration timeout);
+  // It ignores a descriptor of `deferred_groups` that is only readable and has no retained event.
+  bool wait_for_events(Duration timeout, GroupSet deferred_groups = {});
   // Runs the handlers of the events that the last wait returned. Without a wait since the last
   // dispatch, it runs those that called retain_event() in that one.
   void dispatch_events();
@@ -45,7 +48,7 @@ class Poller {
 
  private:
   FileDescriptor epoll_;
-  std::array<epoll_event, 128> events_{};
+  std::vector<epoll_event> events_{128};
   size_t event_count_ = 0;
   std::vector<epoll_event> retained_events_;
   Handler* running_handler_ = nullptr;

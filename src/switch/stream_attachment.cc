@@ -139,7 +139,7 @@ class StreamAttachment final : public AttachmentPort {
 
   // Changing the events of a watched descriptor cannot fail.
   absl::Status watch_client(uint32_t events) {
-    return poller_.watch_descriptor(client_, events, client_handler_);
+    return poller_.watch_descriptor(client_, events, client_handler_, handlers_.ingress_group);
   }
 
   // Returns the number of bytes written, or -1 if the connection has failed.

@@ -151,7 +151,8 @@ class TapAttachment final : public AttachmentPort {
     const absl::StatusOr<FileDescriptor>& descriptor = device_->descriptor;
     const bool is_down = descriptor.ok() && must_be_up && !is_device_up(*descriptor);
     status_ = descriptor.ok() ? context_.poller.watch_descriptor(
-                                    *descriptor, is_down ? EPOLLIN | EPOLLOUT : EPOLLIN, handler_)
+                                    *descriptor, is_down ? EPOLLIN | EPOLLOUT : EPOLLIN, handler_,
+                                    handlers_.ingress_group)
                               : descriptor.status();
     is_watched_ = status_.ok();
     is_opening_ = is_watched_ && is_down;
