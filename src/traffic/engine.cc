@@ -23,6 +23,8 @@ constexpr Duration kPollInterval = 5ms;
 constexpr Duration kAcceptTime = 100ms;
 constexpr double kPacketRatePerThread = 1e6;
 constexpr size_t kPortsPerThread = 200;
+// With CPUs to spare. A pass over 200 ports takes a millisecond, which counts as delay.
+constexpr size_t kPortsPerPinnedThread = 64;
 constexpr int kMaxPathCount = 256;
 
 absl::Status validate_tenant(const proto::TenantTraffic& tenant) {
@@ -131,7 +133,7 @@ double find_peak_factor(const PortPlan& port) {
 
 // Gives each port, busiest first, to the thread with the least load.
 std::vector<std::vector<PortPlan>> assign_ports(std::map<std::string, PortPlan> ports,
-                                                size_t thread_count) {
+                                                size_t thread_count, size_t pinned_cpu_count) {
   std::multimap<double, PortPlan, std::greater<>> ports_by_rate;
   double total_rate = 0;
   for (auto& [address, port] : ports) {
@@ -144,6 +146,8 @@ std::vector<std::vector<PortPlan>> assign_ports(std::map<std::string, PortPlan> 
         std::clamp<size_t>(std::max<size_t>(std::ceil(total_rate / kPacketRatePerThread),
                                             (ports.size() + kPortsPerThread - 1) / kPortsPerThread),
                            1, std::max(1U, std::thread::hardware_concurrency() / 2));
+    thread_count =
+        std::max(thread_count, std::min(ports.size() / kPortsPerPinnedThread, pinned_cpu_count));
   }
   std::vector<std::vector<PortPlan>> plans(std::min(thread_count, ports.size()));
   std::vector<double> loads(plans.size());
@@ -253,7 +257,8 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::create(std::vector<proto::Tenant
   auto state = std::make_unique<State>();
   state->origin = options.origin.value_or(read_clock());
   state->has_both_sides = options.run_clients && options.run_servers;
-  for (std::vector<PortPlan>& plans : assign_ports(*std::move(ports), options.thread_count)) {
+  for (std::vector<PortPlan>& plans :
+       assign_ports(*std::move(ports), options.thread_count, options.cpus.size())) {
     std::optional<int> cpu;
     if (!options.cpus.empty()) {
       cpu = options.cpus[state->workers.size() % options.cpus.size()];
