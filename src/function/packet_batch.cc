@@ -4,8 +4,6 @@
 #include <limits>
 #include <utility>
 
-#include "packet/rewrite.h"
-
 namespace zinnia {
 
 void PacketBatch::originate_packet(ByteVector frame, Side side, const Packet* cause) {
@@ -22,6 +20,7 @@ void PacketBatch::reverse_packet(Packet& packet) {
   constexpr size_t kMacAddressSize = 6;
   uint8_t* destination = packet.view.get_frame().data();
   std::swap_ranges(destination, destination + kMacAddressSize, destination + kMacAddressSize);
+  report_edit(packet);
   reverse_packets_.push_back(packet);
   reverse_packets_.back().order = std::numeric_limits<uint16_t>::max();
   consume_packet(packet);

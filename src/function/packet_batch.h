@@ -8,7 +8,7 @@
 #include "base/drop_counters.h"
 #include "base/time.h"
 #include "packet/frame_edit.h"
-#include "packet/packet_view.h"
+#include "packet/rewrite.h"
 
 namespace zinnia {
 
@@ -65,6 +65,21 @@ class PacketBatch {
       edit.kind = FrameEdit::Kind::kArbitrary;
     }
     recorded = edit;
+  }
+  // Calls rewrite_endpoint() and reports it. `view` is that of `packet`, possibly specialized.
+  template <size_t kAddressSize>
+  [[gnu::always_inline]] void translate_endpoint(const Packet& packet, const PacketView& view,
+                                                 PacketEnd end,
+                                                 const std::array<uint8_t, kAddressSize>& address,
+                                                 uint16_t port) {
+    rewrite_endpoint(view, end, address, port);
+    if constexpr (kAddressSize == 4) {
+      report_edit(packet, {{address, port},
+                           end == PacketEnd::kSource ? FrameEdit::Kind::kSource
+                                                     : FrameEdit::Kind::kDestination});
+    } else {
+      report_edit(packet);
+    }
   }
 
   void drop_packet(Packet& packet, proto::DropReason reason) {

@@ -71,8 +71,7 @@ class UndoLog {
     uint8_t* image = images_.data() + size_;
     __builtin_prefetch(image + kWritePrefetchDistance);
     size_ += size;
-    store(image + image_size, table);
-    store(image + image_size + offsetof(Trailer, image_size), static_cast<uint32_t>(image_size));
+    store(image + image_size, Trailer{table, static_cast<uint32_t>(image_size)});
     return image;
   }
 

@@ -161,7 +161,8 @@ void run_due_timers(Pipeline& pipeline, Time clock) {
 const proto::VSwitchConfig& get_config(uint8_t selector) {
   static const std::array<proto::VSwitchConfig, kConfigCount> configs = {
       make_config({kFirewall, kMeter}), make_config({kNat}), make_config({kLoadBalancer, kRouter}),
-      make_config({kPolicer, kFirewall, kLoadBalancer, kNat, kMeter, kRouter})};
+      make_config({kPolicer, kFirewall, kLoadBalancer, kNat, kMeter, kRouter}),
+      make_config({kLoadBalancer})};
   return configs[selector % kConfigCount];
 }
 

@@ -5,7 +5,7 @@
 
 namespace zinnia::fuzz {
 
-inline constexpr uint8_t kConfigCount = 4;
+inline constexpr uint8_t kConfigCount = 5;
 
 // Returns one of kConfigCount configurations, which together contain every function. Port 0 is the
 // inside and port 1 the outside.

@@ -232,11 +232,13 @@ inline void BalancedFlows<kAddressSize>::translate_packet(PacketBatch& batch, Pa
   const Key partner = value.get_partner();
   const bool has_new_source = load<IpAddress>(view.get_source_address()) != partner.destination;
   if (has_new_source || view.get_source_port() != partner.get_destination_port()) {
-    rewrite_endpoint(view, PacketEnd::kSource, partner.destination, partner.get_destination_port());
+    batch.translate_endpoint(packet, view, PacketEnd::kSource, partner.destination,
+                             partner.get_destination_port());
   }
   if (load<IpAddress>(view.get_destination_address()) != partner.source ||
       view.get_destination_port() != partner.get_source_port()) {
-    rewrite_endpoint(view, PacketEnd::kDestination, partner.source, partner.get_source_port());
+    batch.translate_endpoint(packet, view, PacketEnd::kDestination, partner.source,
+                             partner.get_source_port());
   }
   if (kAddressSize == 4 && has_new_source) {
     context_.identifications.update_packet(batch, packet);
@@ -265,6 +267,7 @@ bool BalancedFlows<kAddressSize>::translate_error(PacketBatch& batch, Packet& pa
     return true;
   }
   const Key partner = entry->value.get_partner();
+  batch.report_edit(packet);
   rewrite_endpoint(quoted, PacketEnd::kSource, partner.source, partner.get_source_port());
   rewrite_endpoint(quoted, PacketEnd::kDestination, partner.destination,
                    partner.get_destination_port());

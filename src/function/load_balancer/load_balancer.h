@@ -22,6 +22,7 @@ class LoadBalancer final : public Function {
   void use_compiled(const std::any& compiled) override {
     context_.pool.set_services(std::any_cast<const BackendPool::CompiledServices&>(compiled));
   }
+  bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
   Time get_next_timer() const override;

@@ -49,13 +49,12 @@ bool is_icmp_error(const PacketView& view) {
   return view.is_icmp() && view.get_icmp_kind() == IcmpKind::kError;
 }
 
-[[gnu::always_inline]] inline FrameEdit rewrite_packet(const PacketView& view, Side side,
-                                                       const NatSession& session) {
-  const FrameEdit::Endpoint endpoint{
-      std::bit_cast<std::array<uint8_t, 4>>(__builtin_bswap32(session.address)), session.port};
-  rewrite_endpoint(view, get_local_end(side), endpoint.address, endpoint.port);
-  return {endpoint,
-          side == Side::kInside ? FrameEdit::Kind::kSource : FrameEdit::Kind::kDestination};
+std::array<uint8_t, 4> get_address_bytes(const NatSession& session) {
+  return NatEndpoint(session.address, 0, 0).get_address_bytes();
+}
+
+void rewrite_packet(const PacketView& view, Side side, const NatSession& session) {
+  rewrite_endpoint(view, get_local_end(side), get_address_bytes(session), session.port);
 }
 
 bool is_resource_refusal(proto::DropReason reason) {
@@ -172,7 +171,8 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
       if (session && can_have_session(view, kSide) && is_steady(view, kSide, *session.entry) &&
           ((!has_static_mappings && session->value.is_static == 0) ||
            is_current(kSide, *session.entry))) [[likely]] {
-        batch.report_edit(packet, rewrite_packet(view, kSide, session->value));
+        batch.translate_endpoint(packet, view, get_local_end(kSide),
+                                 get_address_bytes(session->value), session->value.port);
       } else {
         if (trigger.count_slow_packet(index)) {
           prefetch_slow_path(kSide, lookups, members.data(), index);
