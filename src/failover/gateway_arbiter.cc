@@ -73,6 +73,8 @@ void GatewayArbiter::handle_lease_request(const proto::GatewayMessage& message,
     reply.mutable_lease_reply()->set_duration_us(duration / 1us);
     Time& lease_end = lease_ends_.try_emplace(id, now).first->second;
     lease_end = std::max(lease_end, now + duration);
+    // The tenant's packets for a crashed gateway cause no traffic here.
+    context_.slice.local.monitor.probe_frequently(origin, now + 2 * kLocationCheckInterval);
     if (searches_.erase(id) != 0) {
       context_.control_task.wake();
     }

@@ -93,6 +93,10 @@ class LinkSender {
   // The end of the queued packets.
   uint64_t get_cursor() const { return queue_->get_end(); }
   uint64_t get_peer_committed() const { return peer_committed_; }
+  // Takes a predecessor's value, below which the queue does not count against the retention limit.
+  void inherit_peer_committed(uint64_t offset) {
+    peer_committed_ = std::clamp(offset, peer_committed_, get_cursor());
+  }
   const SparseQueue& get_queue() const { return *queue_; }
   RangeSource get_range_source() const { return {queue_, released_.get_committed()}; }
   bool is_stalled() const { return is_stalled_; }

@@ -13,6 +13,8 @@ inline constexpr Duration kDefaultFailureTimeout = 10ms;
 inline constexpr Duration kMaxUsableRtt = 400ms;
 // Between the probes of an idle path. Stalls never raise the failure timeout above it.
 inline constexpr Duration kIdleProbeInterval = 2s;
+// The same for a peer whose failure may cost packets that this switch does not see.
+inline constexpr Duration kFrequentProbeInterval = 100ms;
 // The effect of a stall or a wrong suspicion on the failure timeout halves in this time.
 inline constexpr Duration kStallHalfLife = 4s;
 // Each wrong suspicion that recurs doubles the half-life, up to this. Twice this time without one

@@ -104,6 +104,13 @@ void PeerMonitor::check_liveness(Address address) {
   }
 }
 
+void PeerMonitor::probe_frequently(Address address, Time end) {
+  if (Peer* peer = find_peer(address)) {
+    peer->prober.probe_frequently(end);
+    peer->task.wake();
+  }
+}
+
 void PeerMonitor::request_proof(Address address, Time min_time) {
   if (Peer* peer = find_peer(address); peer != nullptr && peer->prober.is_watched()) {
     peer->prober.request_proof(min_time);

@@ -42,6 +42,8 @@ class PeerMonitor {
 
   // Probes a watched peer with a small datagram, unless an acknowledgement is outstanding.
   void check_liveness(Address address);
+  // Probes an idle path every kFrequentProbeInterval until `end`.
+  void probe_frequently(Address address, Time end);
   // Probes a watched peer at once, with a datagram of the path's full size that is answered by one.
   // Both are small if that has succeeded in the last 10 s.
   // The result is a get_proof_time() from `min_time` on, or kUnreachable.

@@ -203,7 +203,8 @@ Time PeerProber::get_first_probe_time() const {
     return last_ack_time + std::min(interval / 2, idle_interval_);
   }
   if (!is_peer_busy()) {
-    return last_ack_time + idle_interval_;
+    return last_ack_time +
+           (last_ack_time < frequent_probing_end_ ? kFrequentProbeInterval : idle_interval_);
   }
   // Its messages do not show that the peer hears this switch.
   return std::min(last_ack_time + std::min(get_failure_timeout(), idle_interval_),

@@ -50,6 +50,7 @@ class PeerProber {
 
   void handle_datagram(const DatagramSummary& datagram, Time now);
   void check_liveness() { is_check_requested_ = true; }
+  void probe_frequently(Time end) { frequent_probing_end_ = end; }
   void request_proof(Time min_time);
   void measure_loss(Time now);
 
@@ -126,6 +127,7 @@ class PeerProber {
   bool is_check_requested_ = false;
   // Doubles up to kIdleProbeInterval, because the first round trips may include the peer's start.
   Duration idle_interval_ = kIdleProbeInterval / 32;
+  Time frequent_probing_end_ = Time::min();
 
   Time last_message_time_ = Time::min();
   uint32_t steady_batch_count_ = 0;

@@ -93,6 +93,7 @@ void LinkPort::save_state(proto::SavedLink& saved) const {
   const SparseQueue& ingress = sender_.get_queue();
   save_range(ingress.get_bytes(), {ingress.get_begin(), ingress.get_end()},
              *saved.mutable_ingress());
+  saved.set_ingress_committed(sender_.get_peer_committed());
   saved.set_segment_serial(sender_.stream_.get_serial());
   receiver_.stream_.save_state(saved);
 }
@@ -108,6 +109,7 @@ std::unique_ptr<LinkPort> LinkPort::restore_link(SliceContext& slice, EndpointCo
   ingress->append_records(view_string(saved.ingress().content()));
   auto link = std::make_unique<LinkPort>(slice, counters, end, admission,
                                          saved.egress().at(0).begin(), ingress);
+  link->sender_.inherit_peer_committed(saved.ingress_committed());
   link->sender_.stream_.set_serial(saved.segment_serial());
   link->receiver_.stream_.restore_state(saved);
   link->stage_cursors(0);

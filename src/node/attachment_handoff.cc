@@ -167,6 +167,7 @@ void AttachmentRole::start_handoff() {
   handoff.set_fence_version(former_link_->get_admission().fence.version);
   handoff.set_egress_cursor(former_link_->get_receiver().get_cursor());
   handoff.set_ingress_begin(former_link_->get_sender().get_queue().get_begin());
+  handoff.set_ingress_committed(former_link_->get_sender().get_peer_committed());
   handoff.set_ingress_end(former_link_->get_sender().get_cursor());
   unconfirmed_handoff_ = std::move(pending);
 }
@@ -220,6 +221,7 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
                                  PeerAdmission{{handoff.fence_version(), link.fence_epoch()},
                                                {link.accepted_epoch(), link.accepted_term()}},
                                  handoff.egress_cursor(), ingress);
+  attachment_.link_->get_sender().inherit_peer_committed(handoff.ingress_committed());
   attachment_.start_view(view, end.generation);
 
   fetcher_ = std::make_unique<RangeClient>(transfers_, ingress, LogPrefix{}, attachment_.task_);
