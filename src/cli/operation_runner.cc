@@ -15,7 +15,7 @@ using Operation = proto::OperationView;
 constexpr int kProgressBarWidth = 20;
 
 std::string format_route(const proto::MoveView& move) {
-  if (!move.reason().empty()) {
+  if (!move.reason().empty() && !move.is_attachment()) {
     return fmt::format("{}: {} [{}] -> {} [{}]", format_vswitch_path(move.slice(), move.vswitch()),
                        move.source(), join_names(move.former_backups()), move.target(),
                        join_names(move.backups()));
@@ -79,10 +79,12 @@ void print_result(const Operation& operation, Console& console) {
   for (const proto::MoveView& move : operation.moves()) {
     std::string outcome = format_enum(move.state());
     if (is_plan) {
-      outcome = fmt::format("would copy {} entries", move.entries_total());
+      outcome = move.is_attachment() ? "would move"
+                                     : fmt::format("would copy {} entries", move.entries_total());
     } else if (move.state() == proto::MoveView::STATE_COMMITTED) {
-      outcome += fmt::format(" in {}, {} entries copied", format_move_duration(move),
-                             move.entries_copied());
+      outcome += " in " + format_move_duration(move);
+      outcome +=
+          move.is_attachment() ? "" : fmt::format(", {} entries copied", move.entries_copied());
     }
     console.print_line(fmt::format("{} {}{}", format_route(move), outcome,
                                    format_detail(is_plan ? move.reason() : move.detail())));

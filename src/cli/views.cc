@@ -189,6 +189,11 @@ void print_switch_details(const proto::SwitchView& view, Console& console) {
     replicas.push_back({name, "backup"});
   }
   console.print_section("Replicas", replicas);
+  std::vector<Row> attachments{{"ATTACHMENT"}};
+  for (const std::string& name : view.attachments()) {
+    attachments.push_back({name});
+  }
+  console.print_section("Active attachments", attachments);
 }
 
 void print_move_details(const proto::MoveView& move, Console& console) {

@@ -154,7 +154,9 @@ def test_a_dry_run_lists_moves_and_blockers(tenant):
     plan = json.loads(run_cli(tenant.cluster, "drain", "gw1", "--dry-run", "-o", "json").stdout)
     assert [(move["vswitch"], move["target"]) for move in plan["moves"]] == [("lan", "gw2")]
     assert plan["safe_to_stop"] == ["gw1"]
-    assert run_cli(tenant.cluster, "move", "mobile/lan", "--to", "gw2", "--dry-run").returncode == 0
+    result = run_cli(tenant.cluster, "move", "mobile/lan", "--to", "gw2", "--dry-run")
+    assert result.returncode == 0 and "mobile/lan: gw1 -> gw2 would move" in result.stdout
+    assert "mobile/lan" in run_cli(tenant.cluster, "describe", "switch", "gw1").stdout
     assert "s1 is not one of its gateways (gw1, gw2)" in run_cli(
         tenant.cluster, "move", "mobile/lan", "--to", "s1").stdout
     assert "attachment mobile/wan, which cannot move: its slice file names one" in run_cli(

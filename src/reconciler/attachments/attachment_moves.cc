@@ -79,9 +79,9 @@ uint64_t start_attachment_move(Step& step, const proto::AttachmentRecord& attach
   return id;
 }
 
-class DrainPlanner {
+class AttachmentPlanner {
  public:
-  DrainPlanner(const ClusterState& state, const proto::OperationRecord& operation)
+  AttachmentPlanner(const ClusterState& state, const proto::OperationRecord& operation)
       : state_(state), operation_(operation) {
     for (const uint64_t id : state.store.list_move_ids(operation)) {
       const proto::MoveRecord& move = *state.store.find_move(id);
@@ -92,7 +92,7 @@ class DrainPlanner {
   }
 
   // Chooses the gateway with the fewest active attachments. Each is tried once in an operation.
-  void add_attachment(const proto::AttachmentRecord& attachment, AttachmentPlan& plan) {
+  void add_evacuation(const proto::AttachmentRecord& attachment, AttachmentPlan& plan) {
     const proto::AttachmentUpdate& update = attachment.update();
     std::vector<std::string> candidates;
     std::vector<std::string> obstacles;
@@ -120,11 +120,24 @@ class DrainPlanner {
         .second.set_reason("drains switch " + update.spec().gateway());
   }
 
+  void add_return(const proto::AttachmentRecord& attachment, AttachmentPlan& plan) const {
+    const proto::AttachmentUpdate& update = attachment.update();
+    const std::string& home = attachment.home_gateway();
+    const std::string& site = operation_.view().request().rebalance().site();
+    if (!home.empty() && home != update.spec().gateway() && !update.has_move() &&
+        (site.empty() || site == state_.get_identity(home).site()) &&
+        !failures_.contains({update.attachment_id(), home}) &&
+        describe_obstacle(state_, attachment, home).empty()) {
+      plan.moves.emplace_back(&attachment, build_view(attachment, home))
+          .second.set_reason("returns to gateway " + home);
+    }
+  }
+
  private:
   size_t& get_count(const std::string& gateway) {
     const auto [entry, is_new] = counts_.try_emplace(gateway);
     if (is_new) {
-      entry->second = count_active_attachments(state_.store, gateway);
+      entry->second = list_active_attachments(state_.store, gateway).size();
     }
     return entry->second;
   }
@@ -164,6 +177,9 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
   }
   if (request.to() == update.spec().gateway()) {
     step.require_unchanged(make_key(kAttachmentPrefix, update.attachment_id()));
+    if (is_movable(update.spec()) && attachment.home_gateway() != request.to()) {
+      step.edit_attachment(update.attachment_id()).set_home_gateway(request.to());
+    }
     return absl::OkStatus();
   }
   const std::string obstacle = is_movable(update.spec())
@@ -209,6 +225,9 @@ void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachme
   } else if (update.term() != request.source_term()) {
     if (View{status.epoch(), status.term()} == View{update.epoch(), update.term()} &&
         !status.is_fetching()) {
+      if (operation != nullptr && operation->view().request().has_move()) {
+        step.edit_attachment(update.attachment_id()).set_home_gateway(update.spec().gateway());
+      }
       finish_move(MoveView::STATE_COMMITTED, "");
     }
   } else if (status.refused_move_id() == request.id()) {
@@ -226,14 +245,20 @@ void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachme
 AttachmentPlan plan_attachment_moves(const ClusterState& state,
                                      const proto::OperationRecord& operation) {
   AttachmentPlan plan;
-  std::optional<DrainPlanner> planner;
+  std::optional<AttachmentPlanner> planner;
+  if (operation.view().request().has_rebalance()) {
+    planner.emplace(state, operation);
+    for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
+      planner->add_return(record->attachment(), plan);
+    }
+  }
   for (const std::string& name : operation.vacated_switches()) {
     for (const EndpointId id : state.store.get_indexes().attachments_by_gateway.get_values(name)) {
       const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
       if (!is_movable(attachment.update().spec())) {
         plan.blockers.push_back(describe_gateway_use(attachment, name));
       } else if (attachment.update().spec().gateway() == name && !attachment.update().has_move()) {
-        (planner ? *planner : planner.emplace(state, operation)).add_attachment(attachment, plan);
+        (planner ? *planner : planner.emplace(state, operation)).add_evacuation(attachment, plan);
       }
     }
   }

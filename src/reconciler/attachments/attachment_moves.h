@@ -18,7 +18,8 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
 // Passes on a cancellation, or records the outcome.
 void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachment);
 
-// What remains to be done for the active attachments of the switches that a drain vacates.
+// What remains to be done for the active attachments of the switches that a drain vacates, or
+// for the displaced attachments in a rebalance.
 struct AttachmentPlan {
   std::vector<std::pair<const proto::AttachmentRecord*, proto::MoveView>> moves;
   std::vector<std::string> blockers;

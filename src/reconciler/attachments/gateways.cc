@@ -78,7 +78,7 @@ std::string choose_first_gateway(const ClusterState& state, const proto::Attachm
   return std::ranges::min(list_allowed_gateways(state.store, spec), {}, [&](const auto& name) {
     return std::tuple(!is_in_service(state.store, state.get_identity(name)),
                       !state.is_reachable(state.make_member(name)),
-                      spec.site().empty() ? 0 : count_active_attachments(state.store, name));
+                      spec.site().empty() ? 0 : list_active_attachments(state.store, name).size());
   });
 }
 
@@ -257,6 +257,9 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
   } else if (!is_bound) {
     update.set_had_tap_device(spec.has_tap());
   }
+  if (std::ranges::count(names, attachment.home_gateway()) == 0) {
+    attachment.set_home_gateway(spec.gateway());
+  }
   *update.mutable_spec() = std::move(spec);
   *update.mutable_limits() = slice_spec.limits();
   *update.mutable_port() = slice.attachment_ports[index];
@@ -321,11 +324,16 @@ std::vector<std::string> list_ready_standbys(const ClusterState& state,
   return names;
 }
 
-size_t count_active_attachments(const StoreCache& store, const std::string& gateway) {
-  return std::ranges::count_if(
-      store.get_indexes().attachments_by_gateway.get_values(gateway), [&](EndpointId id) {
-        return store.find_attachment(id)->update().spec().gateway() == gateway;
-      });
+std::vector<const proto::AttachmentRecord*> list_active_attachments(const StoreCache& store,
+                                                                    const std::string& gateway) {
+  std::vector<const proto::AttachmentRecord*> attachments;
+  for (const EndpointId id : store.get_indexes().attachments_by_gateway.get_values(gateway)) {
+    if (const auto* attachment = store.find_attachment(id);
+        attachment->update().spec().gateway() == gateway) {
+      attachments.push_back(attachment);
+    }
+  }
+  return attachments;
 }
 
 std::string get_full_name(const proto::AttachmentRecord& attachment) {

@@ -26,7 +26,8 @@ std::vector<std::string> list_allowed_gateways(const StoreCache& store,
 std::vector<std::string> list_ready_standbys(const ClusterState& state,
                                              const proto::AttachmentRecord& attachment);
 
-size_t count_active_attachments(const StoreCache& store, const std::string& gateway);
+std::vector<const proto::AttachmentRecord*> list_active_attachments(const StoreCache& store,
+                                                                    const std::string& gateway);
 
 // Returns SLICE/ATTACHMENT.
 std::string get_full_name(const proto::AttachmentRecord& attachment);

@@ -241,6 +241,10 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
           state.store.get_full_name(vswitch);
     }
   }
+  for (const proto::AttachmentRecord* attachment :
+       list_active_attachments(state.store, identity.name())) {
+    view.add_attachments(get_full_name(*attachment));
+  }
   return view;
 }
 

@@ -173,6 +173,33 @@ TEST_P(Gateway, DrainOfTheLastGatewayNamesTheBlocker) {
   scenario.expect_no_loss(10ms);
 }
 
+TEST(GatewayMove, RebalanceReturnsAnAttachmentAfterADrainOrTakeoverButNotAfterAMove) {
+  GatewayScenario scenario(Mobility::kStream);
+  scenario.start_traffic(10ms);
+  const auto run_rebalance = [&] {
+    proto::OperationRequest request;
+    request.mutable_rebalance();
+    EXPECT_EQ(scenario.wait_for_operation(scenario.submit_operation(request).value().id()).state(),
+              kSucceeded);
+    return scenario.get_gateway(0).name;
+  };
+  EXPECT_EQ(scenario.drain_switch("gw0").state(), kSucceeded);
+  EXPECT_EQ(run_rebalance(), "gw1");
+  proto::OperationRequest request;
+  request.mutable_uncordon()->set_name("gw0");
+  EXPECT_TRUE(scenario.submit_operation(request).ok());
+  EXPECT_EQ(run_rebalance(), "gw0");
+  EXPECT_EQ(scenario.wait_for_operation(scenario.move_lan("gw1")).state(), kSucceeded);
+  EXPECT_EQ(run_rebalance(), "gw1");
+  scenario.expect_no_loss(10ms);
+
+  scenario.crash_processes({&scenario.get_switch(1)}, 1s);
+  scenario.run_slowly_for(2s);
+  EXPECT_THAT(scenario.cluster.controllers[0]->get_reconciler().get_switch("gw0")->attachments(),
+              ::testing::UnorderedElementsAre("slice0/lan", "slice0/wan"));
+  EXPECT_EQ(run_rebalance(), "gw1");
+}
+
 TEST_P(Gateway, MoveToATargetWithoutAPathAbortsOrIsCancelled) {
   GatewayScenario scenario(GetParam(), {.chain = {.gateway_indexes = {0, 0}}});
   scenario.start_traffic(10ms);
@@ -287,6 +314,15 @@ TEST_P(Gateway, VSwitchTakesNoInputForASuspectedGateway) {
   scenario.run_for(200ms);
   scenario.expect_no_violation();
   EXPECT_LT(scenario.count_lost_packets(), 20ms / 200us);
+}
+
+TEST_P(Gateway, StandbyTakesOverFromAnIdleGateway) {
+  GatewayScenario scenario(GetParam());
+  scenario.stop_traffic();
+  scenario.run_for(5s);
+  scenario.crash_processes({&scenario.get_switch(0)}, 1s);
+  scenario.run_for(650ms);
+  EXPECT_EQ(scenario.get_gateway(0).name, "gw1");
 }
 
 // gw0 holds egress from before the takeover, and is the first to accept the client again.

@@ -1,0 +1,44 @@
+"""The audit's stream client follows the start records as docs/gateways.md describes."""
+import contextlib
+import select
+import socket
+
+from harness import TIMEOUT_S, wait_until
+from layout import Layout, Machine, Tenant
+from ports import StreamPort
+
+
+def test_a_lower_start_record_counts_only_on_a_newer_connection():
+    with contextlib.ExitStack() as stack:
+        first = stack.enter_context(socket.create_server(("127.0.17.1", 0)))
+        port_number = first.getsockname()[1]
+        second = stack.enter_context(socket.create_server(("127.0.17.2", port_number)))
+        machines = {name: Machine(name, f"127.0.17.{index + 1}", "", "", {})
+                    for index, name in enumerate(("gw1", "gw2", "client"))}
+        tenant = Tenant("acme", 1, "client", ["gw1"], [port_number], [], standbys=[["gw2"]])
+        activations = []
+        client = StreamPort(Layout(machines, [tenant], 0, {}, []), tenant, 0, activations.append)
+
+        def poll_until(condition):
+            def poll_client():
+                client.exchange_frames(*select.select(*client.prepare_poll(), [], 0)[:2])
+                return condition()
+            wait_until(poll_client, "the client's reaction")
+
+        def accept_client(listener):
+            poll_until(lambda: select.select([listener], [], [], 0)[0])
+            connection = stack.enter_context(listener.accept()[0])
+            connection.settimeout(TIMEOUT_S)
+            return connection
+
+        def send_start_record(connection, number):
+            connection.sendall((12).to_bytes(4, "big") + number.to_bytes(12, "big"))
+
+        older_connection = accept_client(second)
+        send_start_record(accept_client(first), 3)
+        poll_until(lambda: activations)
+        send_start_record(older_connection, 2)
+        newer_connection = accept_client(second)
+        assert activations == [0]
+        send_start_record(newer_connection, 2)
+        poll_until(lambda: activations == [0, 1])
