@@ -29,7 +29,6 @@ class WorkingSet {
 
   void clear() { range_count_ = line_count_ = 0; }
   bool is_full() const { return line_count_ == kMaxLineCount || range_count_ == kMaxRangeCount; }
-  size_t get_line_count() const { return line_count_; }
 
   void add_range(const void* begin, size_t size);
 
