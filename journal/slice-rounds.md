@@ -40,6 +40,8 @@ reading one socket buffer for each write of the generator. Neither shrinks by tu
 - A byte is copied four times in user space: into the waiting buffer, the input queue, the output queue and the datagram. Handing pages from
   the input queue to the output queue would remove one copy and one cold destination. It was not built.
 
+[slice-visits.md](slice-visits.md) continues from here.
+
 ## Copies
 
 Each copy was a background task with a step of up to 56 KiB in every poll, so twenty copies made a poll 2 ms longer. A poll now runs two

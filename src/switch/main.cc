@@ -66,7 +66,7 @@ void define_options(CLI::App& app, SwitchOptions& options) {
   add_integer_option(app, "--poll-us", options.poll_us, 0, 1'000'000,
                      "Longest spin before sleeping while traffic is dense; 0 always sleeps");
   add_integer_option(app, "--batch-interval-us", options.batch_interval_us, 0, 500,
-                     "Wait between batches under load, up to four times as long for a gateway's "
+                     "Wait between batches under load, up to seven times as long for a gateway's "
                      "input; 0 disables it");
   app.add_option("--packet-cpu", options.packet_cpu,
                  "Run the packet thread on this CPU, and the other threads on the remaining ones");
