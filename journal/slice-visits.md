@@ -87,7 +87,7 @@ decides which, so both directions arrive together. `thin-slices` on Zen 3, in th
 | **Staggered, with 6 generator threads instead of 2** | 3.3, 3.7, 16.5 | 8.9, 10.7, 654 |
 | The same with five groups, once | 3.8 | 9.4 |
 
-The machine was slower in the third round, and the primary has no margin. Staggering costs 9 to 13% more CPU time over all switches, because gateways and backups run more
+The machine was slower in the third round, and the primary has no margin. Staggering costs 10 to 15% more CPU time over all switches, because gateways and backups run more
 batches. The generator's change is one of the instrument: each thread served 200 sockets in turn, and that time counted as delay.
 
 `peak-drain`'s gateways have 40 slices and are not staggered. Two groups with a period of 2.4 ms gave 110,000 against 97,000 there, for 0.4 ms more delay, in one pair.
