@@ -41,4 +41,4 @@ which one byte shuffle per 16 bytes gathers. Saturated `throughput` with a milli
 
 The aim of staying within 10% of c969974 is missed: the gap is 17%, and 22% in the last three pairs, which alternated. In the primary's profile,
 `memmove` rose from 2.7% to 6.3%, the kernel's copy of sends from 2.4% to 4.3%, and finding the edits takes 2.8%. Encryption still takes 12.6% although decryption
-fell from 9.8% to 6.7% with the shorter key. Functions that report their own edits would save the copy and the comparison of each batch. That was not built.
+fell from 9.8% to 6.7% with the shorter key. Functions that [report their own edits](log-compression.md) came later.
