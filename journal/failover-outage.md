@@ -31,3 +31,15 @@ to raise the failure timeout under load, but it was 10 to 12 ms at every suspici
 | The successor has rebuilt its outputs | 19 to 24 | 34 |
 
 The trace's clock was aligned by taking the first suspicion as 10 ms. The rest of an outage was not traced.
+
+## Run-queue waits, and distant controllers
+
+A later trace of `peak-crash` found no slow step in the protocol. Each of the hops from the suspicion to the egress waits for a batch, and batches last 2 to 5 ms while the
+backlog drains. The longest outage of that run included a wait of 6.5 ms in the kernel's run queue. [Shorter time slices](preemption-during-moves.md) and
+[coalesced reports](handoff-pause.md) followed. Longest outages in ms, one run per cell, with one crash in the last two columns:
+
+| Load | f674e84 | 26c473b | Controllers 30 ms away | Absent |
+|---|---|---|---|---|
+| `peak-crash` | 40.7 | 36.7 | 30.9 | 26.8 |
+| `crash-300-primaries` | 34.9 | 29.9 | 27.7 | 33.7, at f674e84 |
+| `failover` | | | 15.5 | 15.5 |

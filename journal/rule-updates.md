@@ -43,3 +43,6 @@ batches unrelated to an update reached 0.49 ms. That is one run each.
 
 What still grows with the configuration on the packet thread: copying the record into the log, copying a NAT's
 static mappings, and updating a load balancer's backend records, which are state.
+
+On an idle 32-core Zen 3 virtual machine, one run of f674e84 had a worst one-way delay of 0.9 to 1.8 ms around the four updates alone, and 0.7 to 3.3 ms around the eight
+during moves, with a control of 2.8. The update during a failover had 14.4 ms, which is no more than a failover alone.
