@@ -15,7 +15,7 @@
 | 720 | Two batches of about 250 µs have worked off the queue, with cold caches |
 
 Each step changed a status. Encoding it came before the poll's packets were sent, and waking the control thread then took another 20 to 35 µs,
-four times on the target alone. An election does the same for each vswitch, and wakes three controllers and etcd when the CPUs are needed most.
+three times on the target alone. An election does the same for each vswitch, and wakes three controllers and etcd when the CPUs are needed most.
 
 ## Changes
 

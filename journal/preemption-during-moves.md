@@ -11,7 +11,7 @@ its wait in the kernel's run queue (`/proc/thread-self/schedstat`). Each of the 
 packet was in flight.
 
 The guess was that copies take the packet threads' time. Around the seven worst delays of `peak-drain` they took at most 12% of the
-busiest thread. Instead, one thread had stopped for 2 to 6 ms, often in a run queue, with half of the 32 cores idle. A drain makes the controllers
+busiest thread. Instead, one thread had stopped for 2 to 6 ms, often in a run queue, although cores were idle. A drain makes the controllers
 and etcd use four cores in bursts. In a scheduler trace of a smaller drain on 18 cores, a packet thread that waited over 1.5 ms was behind
 another packet thread for 59% of that time, a controller for 29% and etcd for 4%, typically with 3 to 6 cores idle.
 
@@ -70,3 +70,6 @@ short slice. The two runs had 21 and 30 elections that no fault explains, where 
 
 Copies do not yield on a machine without spare cores. With all of `peak-drain` on 20 cores of a busy machine, f674e84 had a control of 96 ms, and its drains built
 a backlog of 1 s. One run of 26c473b still had 151 ms against a control of 17, and 359 ms in the window of a restart.
+
+With 20 concurrent moves, and 12 switches, 2 gateways and the controllers on 8 cores, the changes gain nothing measurable. In alternating runs the worst excess delay
+was 33 and 22 ms, against 30 and 28 for f674e84, with controls of 7 to 12.

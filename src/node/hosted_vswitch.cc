@@ -40,6 +40,7 @@ HostedVSwitch::HostedVSwitch(SliceContext& slice, RangeTransfers& transfers, End
           slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); },
           &slice.tasks),
       context_{slice, transfers, id, counters, reclaimer, task_, control_task_},
+      // At this priority, the packets of a poll leave first.
       control_task_(slice.local.scheduler, Priority::kPath,
                     [this](Time now) {
                       const Time deadline = run_control(now);
