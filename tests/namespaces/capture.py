@@ -103,7 +103,7 @@ def list_resets(packets):
     with a reset whose sequence number follows that FIN.
     """
     segments = [packet for packet in packets if packet.flow[0] == "tcp"]
-    fin_ends = {(packet.flow, packet.fields.end) for packet in segments
+    fin_ends = {(packet.flow, (packet.fields.end + 1) % 2**32) for packet in segments
                 if packet.fields.flags & FIN}
     return [packet for packet in segments if packet.fields.flags & RST
             and (packet.flow, packet.fields.sequence) not in fin_ends]
