@@ -208,10 +208,9 @@ Time LinkSender::transmit(Time now) {
   freeing_deadline_ = is_drained() && queue_->get_begin() < peer_committed_
                           ? std::min(freeing_deadline_, now + kFreeingTimeout)
                           : kNever;
-  const bool needs_probes =
-      queue_->get_begin() < inherited_end_ || foreign_flight_.end != 0 || now >= freeing_deadline_;
+  const bool has_unfreed_bytes = queue_->get_begin() < inherited_end_ || now >= freeing_deadline_;
   if (is_drained()) {
-    if (!needs_probes && stream_.is_idle(0)) {
+    if (!has_unfreed_bytes && foreign_flight_.end == 0 && stream_.is_idle(0)) {
       return freeing_deadline_;
     }
   } else {
@@ -222,6 +221,8 @@ Time LinkSender::transmit(Time now) {
   if (!is_end_committed_ || peer_.view.epoch == 0 || peer_.generation != end_.peer_generation) {
     return kNever;
   }
+  // follow_peer() may have started a foreign flight, for which `stream_` has no timer.
+  const bool needs_probes = has_unfreed_bytes || foreign_flight_.end != 0;
   // Most runs of the task are for the log or for another link.
   if (!needs_probes) {
     if (const Time deadline = stream_.get_idle_deadline(get_send_limit()); deadline > now) {

@@ -1,5 +1,6 @@
 // Planned moves and backlogs, with no crash or pause.
 
+#include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -46,6 +47,51 @@ TEST(PlannedMove, RepeatedMovesDoNotDelayABacklog) {
   }
   scenario.expect_no_loss(1300ms);
   EXPECT_EQ(scenario.get_counter("moves.committed"), 24);
+}
+
+// Traffic at a constant rate makes the bound exact, which the bursts of --compare-moves do not. The
+// gateways are equally far from the source and the target.
+TEST(PlannedMove, QueuesOnlyWhatArrivesInOneRoundTripPlusThreeMilliseconds) {
+  constexpr Duration kPacketInterval = 250us;
+  for (const Duration wan_delay : {1ms, 10ms}) {
+    Scenario scenario({.host_sites = {0, 0, 0, 1, 1, 1},
+                       .gateway_sites = {2, 2},
+                       .profile = {.wan_delay = wan_delay}});
+    const uint64_t& peak_size =
+        scenario.get_gateway(0).peak_queue_sizes[scenario.cluster.slices[0].get_attachment_id(0)];
+    scenario.start_traffic(kPacketInterval, kMaxFrameSize);
+    scenario.run_for(500ms);
+    const uint64_t control_size = peak_size;
+    scenario.request_move({3, 4, 5});
+    EXPECT_TRUE(scenario.wait_for_move());
+    scenario.run_for(200ms);
+    EXPECT_LE(peak_size, control_size + (2 * wan_delay + 3ms) / kPacketInterval * kMaxFrameSize)
+        << "wan_delay " << wan_delay / 1ms << " ms";
+    scenario.expect_no_violation();
+  }
+}
+
+// The gateway's path has been congested, so it assumes that the source relays its last packet. The
+// redirect is the last message that it receives.
+TEST(PlannedMove, RepairsTheLastPacketOfAnIdleSender) {
+  ScenarioOptions options = create_narrow_link_options();
+  options.gateway_sites = {1, 1};
+  Scenario scenario(options);
+  const ReplicaLog& log =
+      scenario.get_host(0).find_replica(scenario.get_vswitch_view().id())->get_log();
+  scenario.start_traffic(222us, kMaxFrameSize);
+  scenario.run_for(500ms);
+  scenario.stop_traffic();
+  scenario.run_for(2s);
+  scenario.request_move({3});
+  ASSERT_TRUE(scenario.run_until([&, view = log.get_view()] { return log.get_view() > view; }, 1s));
+  scenario.isolate_controllers(3s);
+  scenario.isolate_processes({&scenario.get_gateway(0)}, 500us, PathDirection::kOutbound);
+  const uint64_t delivered_count = scenario.get_counter("packets.delivered");
+  scenario.tenants[0].tenant.send_packets(0, 1);
+  scenario.run_for(500ms);
+  EXPECT_EQ(scenario.get_counter("packets.delivered"), delivered_count + 1);
+  scenario.expect_no_loss(1300ms);
 }
 
 TEST(PlannedMove, GivesTheIngressQueueATemporaryReserve) {
