@@ -38,12 +38,17 @@ bool awaits_tentative_copy(const VSwitchStep& vswitch, const RecoveryDecision& p
   const auto may_return = [&](const proto::Member* backup) {
     return !state.is_gone(*backup) && !state.is_lagging(placement, *backup);
   };
+  // Its switch may be the only one for a learner, and it leaves the set only after the fence.
+  const auto needs_retirement = [&](const proto::Member* backup) {
+    return state.is_lagging(placement, *backup) && state.is_reachable(*backup);
+  };
   const bool has_undecided_move = placement.has_pending() ? is_handoff_possible(placement)
                                                           : find_started_move(vswitch) != nullptr;
   return placement.survivor_id() == 0 && !has_undecided_move &&
          prediction.survivor == &get_primary(placement.current()) &&
          state.get_primary_status(placement).lacks_majority() &&
          std::ranges::any_of(list_backups(placement.current()), may_return) &&
+         std::ranges::none_of(list_backups(placement.current()), needs_retirement) &&
          (placement.tentative_term() == 0 || !is_copy_complete(state, placement));
 }
 

@@ -100,6 +100,23 @@ TEST(Recovery, MembersOfASurvivorsEpochDoNotChange) {
   scenario.expect_no_loss(2500ms);
 }
 
+// Host 1 falls behind the retained log while no controller can replace it. There is no spare.
+TEST(Recovery, LaggingBackupGetsTheCopyWhileTheOtherIsLost) {
+  Scenario scenario({.chain = {.bits_per_s = 2'000'000'000},
+                     .host_sites = {0, 0, 0},
+                     .is_first_host_on_gateway_machine = true});
+  const Replica& primary = *scenario.get_host(0).find_replica(scenario.get_vswitch_view().id());
+  scenario.isolate_controllers(2s);
+  scenario.start_fault(create_pause(scenario.get_host(1)), 2s);
+  scenario.start_traffic(10us, kMaxFrameSize);
+  ASSERT_TRUE(scenario.run_until(
+      [&] { return !primary.build_status().lagging_replica_ids().empty(); }, 2s));
+  scenario.start_traffic(10ms);
+  scenario.crash_processes(scenario.list_hosts({2}));
+  scenario.run_for(5s);
+  scenario.expect_no_loss(3s);
+}
+
 // In these tests a copy takes longer than the fault, and traffic must not wait for it.
 TEST(ShortFault, PausedBackupsResumeWithoutAController) {
   Scenario scenario;

@@ -14,6 +14,9 @@ Profile build_profile(const ScenarioOptions& options) {
   for (const size_t site : options.host_sites) {
     profile.switch_locations.push_back({site, machine++});
   }
+  if (options.is_first_host_on_gateway_machine) {
+    profile.switch_locations[kGatewayCount] = profile.switch_locations[0];
+  }
   for (ProcessLocation& location : profile.controller_locations) {
     location = {options.controller_site, machine++};
   }

@@ -19,6 +19,8 @@ struct ScenarioOptions {
   // Of `lan` and `wan`.
   std::array<size_t, 2> gateway_sites{};
   size_t controller_site = 0;
+  // Host 0 then logs the outputs for the input of gateway 0 literally.
+  bool is_first_host_on_gateway_machine = false;
   // The scenario fills in the locations and the slices.
   Profile profile;
 };
