@@ -1,12 +1,13 @@
 # Each NAME.mutation gives a program with one deliberate fault. With a `scenario`, it is a variant of
 # the scripted tests, and that test must fail. Otherwise it is a variant of the simulator, which runs
-# seeds until one fails with the `expected` violation.
+# seeds, with `options` if there are any, until one fails with the `expected` violation.
 file(GLOB mutations CONFIGURE_DEPENDS *.mutation)
 add_custom_target(mutated_simulators)
 foreach(mutation IN LISTS mutations)
   cmake_path(GET mutation STEM name)
   zinnia_read_mutation_field(${mutation} scenario)
   zinnia_read_mutation_field(${mutation} expected)
+  zinnia_read_mutation_field(${mutation} options)
   if(scenario)
     zinnia_add_mutant(${name} ${mutation} zinnia_simulation GTest::gmock GTest::gtest_main)
     target_sources(${name} PRIVATE $<TARGET_OBJECTS:simulation_test>)
@@ -16,8 +17,8 @@ foreach(mutation IN LISTS mutations)
     zinnia_add_mutant(${name} ${mutation} zinnia_simulation_main)
     set(failure "failed: ${expected}")
     add_test(NAME simulation.Mutation.${name}
-             COMMAND bash -c [[grep -m 1 -E "$1" <("$0" --seeds 5000 --keep-going); kill $!]]
-                     $<TARGET_FILE:${name}> "${failure}")
+             COMMAND bash -c [[grep -m 1 -E "$1" <("$0" --seeds 5000 --keep-going "${@:2}"); kill $!]]
+                     $<TARGET_FILE:${name}> "${failure}" ${options})
   endif()
   add_dependencies(mutated_simulators ${name})
   set_tests_properties(simulation.Mutation.${name} PROPERTIES LABELS unit TIMEOUT 900
