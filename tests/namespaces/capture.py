@@ -96,17 +96,19 @@ def is_data_prefix(prefix, event):
             and (event[2] - prefix[2]) % 2**32 < 2**31)
 
 
-def list_resets(packets):
-    """The resets of connections that their sender had not closed.
+def list_resets(sent, received, end_time):
+    """The resets of connections that their sender had not closed, and those that it never sent.
 
     A closed socket answers a late segment, such as the acknowledgement of its retransmitted FIN,
-    with a reset whose sequence number follows that FIN.
+    with a reset whose sequence number follows that FIN. `sent` is complete only until `end_time`.
     """
-    segments = [packet for packet in packets if packet.flow[0] == "tcp"]
+    segments = [packet for packet in sent + received if packet.flow[0] == "tcp"]
     fin_ends = {(packet.flow, (packet.fields.end + 1) % 2**32) for packet in segments
                 if packet.fields.flags & FIN}
+    sent_packets = {(packet.flow, packet.fields) for packet in sent}
     return [packet for packet in segments if packet.fields.flags & RST
-            and (packet.flow, packet.fields.sequence) not in fin_ends]
+            and ((packet.flow, packet.fields.sequence) not in fin_ends
+                 or (packet.time < end_time and (packet.flow, packet.fields) not in sent_packets))]
 
 
 def find_differences(sent, received, end_time):

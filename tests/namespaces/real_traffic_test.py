@@ -93,7 +93,7 @@ class CaptureTest(NamespaceTest):
             host_capture.stop_capture()
         client, server = (host_capture.read_packets() for host_capture in tenant.captures)
         for sent, received in ((client[0], server[1]), (server[0], client[1])):
-            self.assertEqual(capture.list_resets(sent + received), [])
+            self.assertEqual(capture.list_resets(sent, received, end_time), [])
             self.assertEqual(capture.find_differences(sent, received, end_time), [])
         self.check_comparison_detects_faults(client[0], server[1], end_time)
         print(f"{tenant.name}: {tenant.download_path.stat().st_size} bytes downloaded, "
