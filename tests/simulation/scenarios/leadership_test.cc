@@ -112,7 +112,7 @@ TEST(Leadership, TimeoutsAdaptToCpuContention) {
     fleet.start_fault(create_pause(target), fleet.random.draw_scaled_duration(1ms, 100ms));
   });
   fleet.run_for(30s);
-  EXPECT_LE(fleet.count_primary_changes(40s), 24);
+  EXPECT_LE(fleet.count_primary_changes(40s), 8);
 }
 
 TEST(Leadership, SurvivesAnOverloadedNetwork) {
@@ -123,7 +123,7 @@ TEST(Leadership, SurvivesAnOverloadedNetwork) {
     fleet.repeat_on_switches(1ms, [&](SimulatedSwitch& target) {
       fleet.send_cross_traffic(target, fleet.random.draw_duration(1200us));
     });
-    EXPECT_LE(fleet.count_primary_changes(4s), 16)
+    EXPECT_LE(fleet.count_primary_changes(4s), 8)
         << "queue of " << max_queueing_delay / 1ms << " ms";
   }
 }
@@ -133,7 +133,7 @@ TEST(Leadership, SurvivesLossOnAllPaths) {
   Fleet fleet;
   fleet.start_traffic(2ms);
   fleet.environment.profile.loss_probability = 0.2;
-  EXPECT_LE(fleet.count_primary_changes(5s), 8);
+  EXPECT_LE(fleet.count_primary_changes(5s), 4);
 }
 
 TEST(Leadership, SurvivesOneBurstIntoABusyPrimary) {
