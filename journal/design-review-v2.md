@@ -87,3 +87,49 @@ A second model, which wrote none of these changes, judged them by reading alone.
 | System tests use the default failure timeout (2b02c9f). | Stricter about loss. Slightly weaker for P3 and P5: they wait for the expected primary instead of reading it once, and a restarted controller must show the epoch instead of the primary. |
 | The audit uses the default failure timeout, pauses the controllers instead of a backup, and pauses for 8 s instead of 15. | Stricter about loss. 8 s exceeds the armed timeout of 5 s, and the move must still succeed. Slightly weaker for P5: after any election, a move's target may be a backup. |
 | `gateway-drain` is exempt from the snapshot mutation; the list of known failures is deleted. | Not weaker: an attachment has no snapshot, and three more tests must pass. |
+
+## Second review: the changes since f674e84
+
+A model that wrote none of them read every change to `src` and `proto`, and scripted its suspicions on the simulator.
+It found two stalls, and no loss or duplication. The random runs miss both: their traffic rarely stops, and
+no backup falls 128 MiB behind.
+
+| Interleaving | Effect | Fix | Test |
+|---|---|---|---|
+| A sender whose path was congested loses its last packet, and its receiver moves. It counted the whole tail as relayed, after it had decided that it needs no probe. | The packet waited for the next one, 6 s in the script. | The decision follows `follow_peer()`. | `RepairsTheLastPacketOfAnIdleSender` |
+| One backup lags, the other is lost, and there is no spare. The fence waited for a tentative copy, and the lagging switch can become a learner only after the fence. | No traffic until the lost machine returned | A reachable lagging backup ends the wait. | `LaggingBackupGetsTheCopyWhileTheOtherIsLost` |
+
+| Refuted suspicion | Why it is safe |
+|---|---|
+| A tentative learner keeps records that its primary later undoes. | It counts them as committed, so it refuses the conflicting history. 120 runs lost nothing: the backups returned, with and without controllers, or the primary or learner failed, at 20 instants around the copy. |
+| A takeover waits for the source's ingress, which waits for a suspended link whose takeover waits in turn. | The 2 s stall limit would end it. With two backlogs and a crash after both handoffs, the takeovers took 0.09 and 0.94 s. |
+| An early pre-vote is withheld for good. | Only for the successor timeout. Votes are unchanged. |
+| A merged pin frees input early. | It has the oldest input offset and the newest output end. |
+| Input that was relayed before a failed handoff is stale. | It has the same offsets in the same stream, and the fence applies when it is read. |
+| An edit's zero padding overwrites the next record. | That byte is the top of a length, which is zero. |
+| Compression, group expiry or the link header overruns a buffer. | The worst cases fit: 17 bytes for 16, 32 groups and 255 hashes. Each word's load is checked. |
+| A split controller message starts a survivor before its neighbors' fences. | They are inside its own update. |
+| `VaesGcm` reads beyond a buffer or repeats a counter. | Its test passes under AddressSanitizer and UndefinedBehaviorSanitizer. The counter has 64 bits instead of 32, which differs only beyond 64 GiB. Nonces and the constant-time tag comparison are shared with the library's path. |
+
+The first two rows were scripted, and the others only read.
+
+Open:
+
+- A busy gateway reads VXLAN every 1.2 ms, so the 100 us before a floating address's handoff no longer guarantee one more read. The tolerated skew is then about 3.9 ms instead of 5. Not scripted, because the simulator has no moderation.
+- A path's proof is full-size only once in 10 s. If its MTU falls meanwhile, a move commits and relies on MTU discovery.
+- The liveness checker reports a stall that it should excuse: two connected backups are cut off from everything else, and the controllers are lost just after the fence (4 of those 120 runs).
+
+| Change to a test | Verdict |
+|---|---|
+| `--compare-moves` (b06bce5, 5766e59) | It states rule 3, and demands no loss with the same configured queue. **It is insensitive:** 9 to 62 moves allow 1.5 to 6.8 MB, and the peak follows the blocked readers. A target that stalls for 30, 100 or 300 ms fails 0 of 20, 1 of 20 and 4 of 6 seeds. Room for only one move is exceeded in 2 of 100 seeds without any fault, because pauses add up. Added: the mutation `stall_after_handoff`, and `QueuesOnlyWhatArrivesInOneRoundTripPlusThreeMilliseconds`, which a stall of 10 ms fails. |
+| Four limits of the `Leadership` tests doubled or tripled (5766e59). | **Weaker.** Three are restored. That of rare stalls stays at 24: 1 of 26 fault schedules gives 16 changes, and the others at most 8. |
+| `capture.list_resets` accepts a reset after a FIN. | **Too wide:** it also accepted one that no host had sent. That is reported again. |
+| The mutants run with the default delivery timeout. | As strict: each test still requires its mutation's own counter. |
+| Liveness excuses a stall only without two connected members (9333ddd). | Stricter, and too strict in the case above |
+| The traffic tests' relay waits for a pending connection (9807608). | A fixture's race. No assertion changed. |
+| One edit takes 6 + 2 bytes instead of 3 + 8. | As exact, for the new format |
+| Takeovers in the simulator's delivery and move checkers, and in the lab | Stricter: they exempt particular packets. The lab now also exempts a takeover from a paused gateway, as the promise does, and then does not compare its drop counters. |
+| The `failovers` fuzzer waits 400 ms longer. | The same assertions. The time only lets every message type occur. |
+| Three reconciler tests of recovery | They follow the new steps, and each gains an assertion. |
+| `free_old_members_early` has a scenario instead of a seed search. | As strict, and deterministic |
+| Node tests read a transient status directly; the dispatcher's poll count; the stream attachment's resume count; the batch policy's slice count | The same properties under new mechanisms |
