@@ -2,12 +2,13 @@
 
 #include <absl/random/random.h>
 
+#include "base/clock.h"
+
 namespace zinnia {
 namespace {
 
-// The interval is random, so that a switch does not close all of its connections at once.
-constexpr int kMinCheckIntervalMs = 500;
-constexpr int kMaxCheckIntervalMs = 1500;
+// The delay is random, so that a switch does not close all of its connections at once.
+constexpr int kMaxShutdownDelayMs = 500;
 
 }  // namespace
 
@@ -35,22 +36,30 @@ void Stream::start_handshake(TlsPurpose purpose,
 }
 
 void Stream::schedule_session_check() {
-  thread_local absl::InsecureBitGen random;
-  check_timer_->expires_after(1ms *
-                              absl::Uniform(random, kMinCheckIntervalMs, kMaxCheckIntervalMs));
-  check_timer_->async_wait(
-      [this, timer = std::weak_ptr(check_timer_)](boost::system::error_code error) {
-        if (error || timer.expired() || !socket_.is_open()) {
-          return;
-        }
-        const SSL* session = tls_->native_handle();
-        if (SSL_get0_peer_certificate(session) == nullptr ||
-            identity_->check_session(session, checked_version_)) {
-          schedule_session_check();
-        } else {
-          std::ignore = socket_.shutdown(Socket::shutdown_both, error);
-        }
-      });
+  // All streams of a process share one wake-up per second.
+  static const Duration kPhase = absl::Uniform(absl::BitGen(), 0, 1000) * 1ms;
+  start_timer(1s - (read_clock() + kPhase) % 1s, [this] {
+    const SSL* session = tls_->native_handle();
+    if (SSL_get0_peer_certificate(session) == nullptr ||
+        identity_->check_session(session, checked_version_)) {
+      schedule_session_check();
+      return;
+    }
+    start_timer(absl::Uniform(absl::BitGen(), 0, kMaxShutdownDelayMs) * 1ms, [this] {
+      boost::system::error_code ignored;
+      std::ignore = socket_.shutdown(Socket::shutdown_both, ignored);
+    });
+  });
+}
+
+void Stream::start_timer(Duration delay, std::function<void()> callback) {
+  check_timer_->expires_after(delay);
+  check_timer_->async_wait([this, timer = std::weak_ptr(check_timer_),
+                            callback = std::move(callback)](boost::system::error_code error) {
+    if (!error && !timer.expired() && socket_.is_open()) {
+      callback();
+    }
+  });
 }
 
 std::optional<Principal> Stream::get_peer_principal() const {

@@ -67,6 +67,8 @@ class Stream {
   using TlsStream = boost::asio::ssl::stream<Socket&>;
 
   void schedule_session_check();
+  // `callback` does not run once this stream is closed or destroyed.
+  void start_timer(Duration delay, std::function<void()> callback);
 
   Socket socket_;
   TlsIdentityPointer identity_;
