@@ -1,6 +1,7 @@
 """Divides the output of `zinnia-lab expand` among hosts. Every host computes the same layout."""
 
 import dataclasses
+import itertools
 import pathlib
 from typing import Any
 
@@ -22,25 +23,27 @@ class Daemon:
 
 
 class HostLayout:
-    """The scenario's machines go to `switch_hosts` in turn. Each controller host runs one replica.
+    """The scenario's sites go to `regions` in turn, and their machines to the region's hosts in
+    turn. Each controller host runs one replica.
 
     Hosts are IPv4 addresses. A host keeps its files in the subdirectory of `directory` that has its
     address as the name.
     """
 
-    def __init__(self, scenario: dict[str, Any], switch_hosts: list[str],
+    def __init__(self, scenario: dict[str, Any], regions: list[list[str]],
                  controller_hosts: list[str], directory: pathlib.Path) -> None:
         self.switches = scenario["switches"]
         self.tenants = scenario["tenants"]
         self.controller_names = {host: f"c{number}"
                                  for number, host in enumerate(controller_hosts, start=1)}
         self.directory = directory
-        machine_indexes: dict[str, int] = {}
-        self.hosts_by_switch = {
-            switch["name"]: switch_hosts[
-                machine_indexes.setdefault(switch["machine"], len(machine_indexes))
-                % len(switch_hosts)]
-            for switch in self.switches}
+        sites_by_machine = {switch["machine"]: switch["site"] for switch in self.switches}
+        hosts_by_site = dict(zip(dict.fromkeys(sites_by_machine.values()),
+                                 itertools.cycle([itertools.cycle(hosts) for hosts in regions])))
+        hosts_by_machine = {machine: next(hosts_by_site[site])
+                            for machine, site in sites_by_machine.items()}
+        self.hosts_by_switch = {switch["name"]: hosts_by_machine[switch["machine"]]
+                                for switch in self.switches}
 
     def list_controller_endpoints(self, port: int) -> list[str]:
         return [f"{host}:{port}" for host in self.controller_names]
@@ -74,14 +77,17 @@ class HostLayout:
             for item in spec["attachments"]]}
             for spec in (tenant["slice"] for tenant in self.tenants)]
 
-    def list_traffic(self, host: str) -> list[dict[str, Any]]:
+    def list_traffic(self, host: str, rate_factor: float) -> list[dict[str, Any]]:
         """Returns every tenant's TenantTraffic, with only the addresses that are on `host`."""
         def resolve_path(spec: dict[str, Any], path: dict[str, Any]) -> dict[str, Any]:
             ends = {side: self.locate_attachment(spec, path[side]) for side in SIDES}
             return {"weight": path.get("weight", 1),
                     **{side: socket for side, (owner, socket) in ends.items() if owner == host}}
 
-        return [{"id": tenant_id, "profile": tenant["traffic"],
+        def scale_rate(profile: dict[str, Any]) -> dict[str, Any]:
+            return {**profile, "packets_per_s": profile.get("packets_per_s", 0) * rate_factor}
+
+        return [{"id": tenant_id, "profile": scale_rate(tenant["traffic"]),
                  "paths": [resolve_path(tenant["slice"], path) for path in tenant["paths"]]}
                 for tenant_id, tenant in enumerate(self.tenants, start=1) if "traffic" in tenant]
 

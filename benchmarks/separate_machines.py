@@ -64,7 +64,8 @@ def serve_daemons(layout: HostLayout, options: argparse.Namespace) -> int:
 def generate_traffic(layout: HostLayout, options: argparse.Namespace) -> bytes:
     """Returns the TrafficResults of this host's generators, or nothing if one of them failed."""
     directory: pathlib.Path = layout.directory / options.host
-    write_documents(directory / "traffic.yaml", layout.list_traffic(options.host))
+    write_documents(directory / "traffic.yaml",
+                    layout.list_traffic(options.host, options.rate_factor))
     children = {side: start_child(
         ["zinnia-lab", "generate", str(directory / "traffic.yaml"), "--side", f"{side}s",
          "--output", str(directory / f"{side}s.bin"), *options.generate_options],
@@ -133,7 +134,8 @@ def parse_options() -> argparse.Namespace:
 
     parser = argparse.ArgumentParser(description=__doc__, fromfile_prefix_chars="@")
     parser.add_argument("--scenario", required=True)
-    parser.add_argument("--switch-hosts", type=resolve_hosts, required=True, metavar="HOST,...")
+    parser.add_argument("--switch-hosts", type=resolve_hosts, required=True, metavar="HOST,...",
+                        action="append", dest="regions", help="repeat it for each region")
     parser.add_argument("--controller-hosts", type=resolve_hosts, required=True, metavar="HOST,...")
     parser.add_argument("--host", type=socket.gethostbyname, required=True, help="this host")
     parser.add_argument("--directory", type=pathlib.Path, required=True,
@@ -142,9 +144,13 @@ def parse_options() -> argparse.Namespace:
     serve = commands.add_parser("serve", help="run this host's daemons until SIGTERM")
     serve.add_argument("--ca", required=True, help="a copy of the output of `zinnia pki init`")
     serve.set_defaults(command=serve_daemons)
-    commands.add_parser("traffic", help="run this host's generators, with the further options of "
-                        "`zinnia-lab generate`").set_defaults(command=run_traffic)
+    traffic = commands.add_parser("traffic", help="run this host's generators, with the further "
+                                  "options of `zinnia-lab generate`")
+    traffic.add_argument("--rate-factor", type=float, default=1,
+                         help="multiplies each tenant's packets_per_s")
+    traffic.set_defaults(command=run_traffic)
     options, other_arguments = parser.parse_known_args()
+    options.switch_hosts = [host for hosts in options.regions for host in hosts]
     options.generate_options = other_arguments
     if options.generate_options and options.command is serve_daemons:
         parser.error(f"unrecognized arguments: {' '.join(options.generate_options)}")
@@ -158,7 +164,7 @@ def main() -> int:
     options = parse_options()
     try:
         scenario = json.loads(subprocess.check_output(["zinnia-lab", "expand", options.scenario]))
-        return int(options.command(HostLayout(scenario, options.switch_hosts,
+        return int(options.command(HostLayout(scenario, options.regions,
                                               options.controller_hosts,
                                               options.directory.absolute()), options))
     except (OSError, subprocess.CalledProcessError) as error:

@@ -44,9 +44,15 @@ absl::Status reject_overwrite(const std::string& output_path,
 }
 
 absl::StatusOr<bool> check_files(const std::vector<std::string>& paths,
+                                 const std::vector<NamedWindow>& windows,
                                  const std::string& report_path) {
   ZINNIA_RETURN_IF_ERROR(reject_overwrite(report_path, paths));
-  ZINNIA_ASSIGN_OR_RETURN(const proto::Report report, check_result_files(paths));
+  ZINNIA_ASSIGN_OR_RETURN(proto::TrafficResults results, load_result_files(paths));
+  if (!windows.empty()) {
+    ZINNIA_ASSIGN_OR_RETURN(const std::string table, format_window_delays(results, windows));
+    std::cout << table << "\n";
+  }
+  const proto::Report report = check_results(std::move(results));
   std::cout << format_report(report);
   ZINNIA_RETURN_IF_ERROR(
       write_report(report_path, format_json_message(report, JsonLayout::kIndented)));
@@ -160,6 +166,13 @@ int run_command(int argc, char** argv) {
   CLI::App* check = app.add_subcommand("check", "Join the outputs of `generate` into a verdict");
   check->add_option("FILE", result_paths, "Outputs of both sides")->required();
   check->add_option("--report", options.report_path, "Write the measurements to this JSON file");
+  std::vector<NamedWindow> windows;
+  check
+      ->add_option("--window", windows,
+                   "Print the delay between two times, in seconds from --start-time. The first "
+                   "window is the baseline of the excess delay")
+      ->type_name("NAME BEGIN END")
+      ->allow_extra_args(false);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
@@ -174,7 +187,7 @@ int run_command(int argc, char** argv) {
   } else if (validate->parsed() || expand->parsed()) {
     passed = print_scenario(scenario_path, expand->parsed());
   } else if (check->parsed()) {
-    passed = check_files(result_paths, options.report_path);
+    passed = check_files(result_paths, windows, options.report_path);
   } else if (const absl::Status status = generate->parsed() ? generate_traffic(generator_options)
                                          : !up->parsed()    ? stop_background_lab()
                                          : foreground

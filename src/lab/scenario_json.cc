@@ -11,6 +11,7 @@ std::string format_scenario_json(const Scenario& scenario) {
   for (const NodeSpec& node : scenario.nodes) {
     if (node.kind != NodeSpec::Kind::kController) {
       switches.push_back({{"name", node.name},
+                          {"site", node.site},
                           {"machine", node.machine},
                           {"nice", node.nice_increment},
                           {"options", node.options}});

@@ -12,6 +12,7 @@
 #include "lab/report.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
+#include "traffic/delay_analysis.h"
 #include "traffic/engine.h"
 #include "traffic/sequence.h"
 
@@ -21,6 +22,8 @@ namespace {
 // The servers must be connected before the first flow opens.
 constexpr Duration kConnectTime = 2s;
 constexpr Duration kMaxStartDelay = 1h;
+// The longest setup and traffic together.
+constexpr Duration kMaxRunDuration = 25h;
 
 absl::StatusOr<std::vector<proto::TenantTraffic>> load_tenants(
     const std::vector<std::string>& paths) {
@@ -118,9 +121,8 @@ absl::Status run_generator(const GeneratorOptions& options) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<proto::Report> check_result_files(const std::vector<std::string>& paths) {
-  Observations observations;
-  proto::TrafficResults& results = observations.workload.traffic;
+absl::StatusOr<proto::TrafficResults> load_result_files(const std::vector<std::string>& paths) {
+  proto::TrafficResults results;
   for (const std::string& path : paths) {
     std::ifstream input(path, std::ios::binary);
     proto::TrafficResults part;
@@ -136,7 +138,11 @@ absl::StatusOr<proto::Report> check_result_files(const std::vector<std::string>&
     results.MergeFrom(part);
   }
   ZINNIA_RETURN_IF_ERROR(validate_streams(results));
+  return results;
+}
 
+proto::Report check_results(proto::TrafficResults results) {
+  Observations observations;
   Time end{};
   for (const proto::SenderRecord& sender : results.senders()) {
     const proto::StreamId& stream = sender.stream();
@@ -150,11 +156,40 @@ absl::StatusOr<proto::Report> check_result_files(const std::vector<std::string>&
       end = std::max<Time>(end, (interval + int64_t{1}) * traffic::kRunInterval);
     }
   }
+  observations.workload.traffic = std::move(results);
   observations.traffic_window = observations.measurement = {.end = end};
   proto::Report report = build_report(observations);
   // The files say nothing about the cluster, or about the time at which the setup ended.
   report.clear_load();
   return report;
+}
+
+absl::StatusOr<std::string> format_window_delays(const proto::TrafficResults& results,
+                                                 const std::vector<NamedWindow>& windows) {
+  std::optional<traffic::ExcessAnalysis> analysis;
+  std::string table = fmt::format("{:<16} {:>9} {:>9} {:>9} {:>15} {:>15}\n", "window", "p50_ms",
+                                  "p99_ms", "max_ms", "excess_p99_ms", "excess_max_ms");
+  for (const auto& [name, begin_s, end_s] : windows) {
+    if (!(begin_s >= 0 && begin_s < end_s && end_s <= to_seconds(kMaxRunDuration))) {
+      return absl::InvalidArgumentError(
+          fmt::format("--window {} {} {}: expected 0 <= BEGIN < END <= {}", name, begin_s, end_s,
+                      kMaxRunDuration / 1s));
+    }
+    const traffic::Window window{from_seconds(begin_s), from_seconds(end_s)};
+    if (!analysis.has_value()) {
+      analysis.emplace(results, traffic::Baseline{window});
+    }
+    const std::optional<traffic::ExcessDelay> excess = analysis->compute_excess_delay(window);
+    if (!excess.has_value()) {
+      return absl::InvalidArgumentError(fmt::format(
+          "--window {} {} {}: no delivered packet was sent in that time", name, begin_s, end_s));
+    }
+    const traffic::DelaySummary delay = traffic::summarize_delay(results, {window});
+    table += fmt::format("{:<16} {:>9.1f} {:>9.1f} {:>9.1f} {:>15.1f} {:>15.1f}\n", name,
+                         delay.p50_us / 1e3, delay.p99_us / 1e3, delay.max_us / 1e3,
+                         excess->worst_second_p99_us / 1e3, excess->max_us / 1e3);
+  }
+  return table;
 }
 
 }  // namespace zinnia::lab

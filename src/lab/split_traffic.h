@@ -6,9 +6,11 @@
 
 #include <cstdint>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "zinnia/report.pb.h"
+#include "zinnia/traffic.pb.h"
 
 namespace zinnia::lab {
 
@@ -32,6 +34,15 @@ struct GeneratorOptions {
 absl::Status run_generator(const GeneratorOptions& options);
 
 // Joins the files that run_generator() wrote.
-absl::StatusOr<proto::Report> check_result_files(const std::vector<std::string>& paths);
+absl::StatusOr<proto::TrafficResults> load_result_files(const std::vector<std::string>& paths);
+
+proto::Report check_results(proto::TrafficResults results);
+
+// A name, and the beginning and end in seconds from GeneratorOptions::start_time_s.
+using NamedWindow = std::tuple<std::string, double, double>;
+
+// Returns a table with the delay and the excess delay in each window. The first is the baseline.
+absl::StatusOr<std::string> format_window_delays(const proto::TrafficResults& results,
+                                                 const std::vector<NamedWindow>& windows);
 
 }  // namespace zinnia::lab

@@ -45,6 +45,13 @@ def test_the_checker_joins_both_sides(create_slice, tmp_path, timeout_s, exit_co
     assert report["valid"]
     assert report["flows"]["probed"] == 100
     assert report["flows"]["state_lost"] == lost_count
+    table = run_program("check", "--window", "first", "6", "7", "--window", "second", "7", "8",
+                        *paths).stdout.splitlines()
+    assert [row.split()[0] for row in table[:3]] == ["window", "first", "second"]
+    _, _, max_ms, _, excess_max_ms = map(float, table[2].split()[1:])
+    assert 0 <= excess_max_ms <= max_ms
+    for window, expected_error in ((("8", "7"), "BEGIN < END"), (("900", "901"), "no delivered")):
+        assert expected_error in run_program("check", *paths, "--window", "w", *window).stderr
     for incomplete_paths in (paths[:1], paths * 2):
         assert "one file from --side clients" in run_program("check", *incomplete_paths).stderr
     assert "is not an output" in run_program("check", tmp_path / "traffic.yaml").stderr
