@@ -3,25 +3,23 @@ description: >
   Consolidates 2,000 switch processes in 64 sites. 400 slices of 1 to 20 firewalls, 2,060 in all,
   hold 40 million flows, each of which crosses 1.5 firewalls on average. Needs 32 cores and about
   40 GiB of memory.
-# The switches' wake-ups fill every core, so a live switch can be silent for far more than 30 ms. Their
-# nice values keep CPU time for the controllers and the generator.
 topology:
   sites:
     - name: core
       count: 4
       machines:
-        - {name: core-host, count: 13, switches: [{name: cs, count: 8, nice: 14, capacity: {flows: 3000000}}]}
-        - {name: core-gateway, count: 6, switches: [{name: cg, gateway: true, nice: 10}]}
+        - {name: core-host, count: 13, switches: [{name: cs, count: 8, capacity: {flows: 3000000}}]}
+        - {name: core-gateway, count: 6, switches: [{name: cg, gateway: true}]}
     - name: edge
       count: 60
       machines:
-        - {name: edge-host, count: 5, switches: [{name: es, count: 5, nice: 15, capacity: {flows: 600000}}]}
-        - {name: edge-gateway, switches: [{name: eg, gateway: true, nice: 10}]}
+        - {name: edge-host, count: 5, switches: [{name: es, count: 5, capacity: {flows: 600000}}]}
+        - {name: edge-gateway, switches: [{name: eg, gateway: true}]}
 # Each slice starts in the site of its first gateway.
 tenants:
   - count: 120
     zipf_exponent: 0.6
-    traffic: {packets_per_s: 80000, persistent_flows: 30001000, zipf_exponent: 1}
+    traffic: {packets_per_s: 80000, persistent_flows: 30001000, zipf_exponent: 1, warm_up_window: 4096}
     slice:
       name: large
       limits: {flows: 4000000}

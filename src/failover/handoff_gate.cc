@@ -1,6 +1,12 @@
 #include "failover/handoff_gate.h"
 
 namespace zinnia {
+namespace {
+
+// A survey costs about 36 datagrams, and the armed gate proves every path again.
+constexpr Duration kProvenSurveyDelay = 400ms;
+
+}  // namespace
 
 HandoffGate::HandoffGate(const VSwitchContext& context, const ReplicaHeader& header,
                          uint64_t series, const ReplicaLog& log, proto::ReplicaSet pending,
@@ -41,7 +47,8 @@ Time HandoffGate::survey_paths(Time now) {
       }
     }
   }
-  return survey_.ask_members(pending_.members(), addresses, now);
+  return survey_.ask_members(pending_.members(), addresses, now,
+                             are_paths_proven_ && !is_armed_ ? kProvenSurveyDelay : Duration{});
 }
 
 bool HandoffGate::has_applied(const LogShipper& shipper, const proto::Member& member,
@@ -72,7 +79,8 @@ HandoffGate::Action HandoffGate::get_action(const LogShipper& shipper, Time now)
     const Duration rtt = std::max(context_.slice.estimate_rtt(Address{target->address()}),
                                   context_.slice.estimate_rtt(Address{backup->address()})) +
                          shipper.get_commit_rtt().value_or(Duration{});
-    if (now - barrier_time_ <= rtt + allowed_lag_) {
+    if (now - barrier_time_ <=
+        rtt + allowed_lag_ + context_.slice.local.get_contention_margin() / 2) {
       return Action::kHandOff;
     }
     allowed_lag_ += std::max(allowed_lag_, rtt / 4) / 8;

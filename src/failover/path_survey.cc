@@ -8,9 +8,11 @@ constexpr size_t kMaxAddressesPerRequest = 40;
 
 }  // namespace
 
-Time PathSurvey::ask_members(const Members& members, std::span<const Address> addresses, Time now) {
-  if (!retry_.is_due(now)) {
-    return retry_.get_deadline();
+Time PathSurvey::ask_members(const Members& members, std::span<const Address> addresses, Time now,
+                             Duration added_delay) {
+  added_delay += context_.slice.local.get_contention_margin();
+  if (!retry_.is_due(now, added_delay)) {
+    return retry_.get_deadline(added_delay);
   }
   retry_.record_attempt(now);
   while (!addresses.empty()) {
@@ -29,7 +31,7 @@ Time PathSurvey::ask_members(const Members& members, std::span<const Address> ad
       }
     }
   }
-  return retry_.get_deadline();
+  return retry_.get_deadline(added_delay);
 }
 
 void PathSurvey::handle_reply(ReplicaId replica_id, ByteReader reader) {

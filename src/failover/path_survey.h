@@ -19,8 +19,9 @@ class PathSurvey {
   void require_low_loss() { survey_.needs_low_loss = 1; }
   bool needs_low_loss() const { return survey_.needs_low_loss != 0; }
 
-  // Repeats the question at growing intervals. Returns the next deadline.
-  Time ask_members(const Members& members, std::span<const Address> addresses, Time now);
+  // Repeats the question at growing intervals, plus `added_delay`. Returns the next deadline.
+  Time ask_members(const Members& members, std::span<const Address> addresses, Time now,
+                   Duration added_delay = {});
 
   // `reader` is behind the ReplicaHeader.
   void handle_reply(ReplicaId replica_id, ByteReader reader);

@@ -41,8 +41,10 @@ uint64_t Path::add_datagram(Time now) {
 void Path::request_ack(AckRequest request, Time now) {
   // The first sample of the round-trip time must not include a delay.
   next_request_ = rtt_.has_sample() ? std::max(next_request_, request) : AckRequest::kImmediate;
-  if (std::exchange(requested_number_, sent_number_) <= acked_number_) {
-    request_time_ = now;
+  OutstandingRequest& outstanding =
+      request == AckRequest::kDeferred ? deferred_request_ : prompt_request_;
+  if (std::exchange(outstanding.number, sent_number_) <= acked_number_) {
+    outstanding.sent_at = now;
     if (task_ != nullptr) {
       task_->wake();
     }
@@ -84,7 +86,9 @@ void Path::record_arrival(const DatagramHeader& header, const Incarnation& sende
   if (header.ack_request != AckRequest::kNone) {
     const bool is_urgent = header.ack_request == AckRequest::kImmediate || advance > 1 ||
                            ++unacked_count_ >= kMaxUnackedCount;
-    ack_deadline_ = std::min(ack_deadline_, is_urgent ? now : now + kMaxAckDelay);
+    const Duration delay =
+        header.ack_request == AckRequest::kDeferred ? kDeferredAckDelay : kMaxAckDelay;
+    ack_deadline_ = std::min(ack_deadline_, is_urgent ? now : now + delay);
   }
 }
 
@@ -107,7 +111,9 @@ void Path::handle_ack(const DatagramHeader& header, const Incarnation& sender, T
   }
   const SentDatagram acked = remove_datagrams(sent_number_ - acked_number_);
   if (!sent_datagrams_.empty()) {
-    request_time_ = std::max(request_time_, sent_datagrams_.front().sent_at);
+    for (OutstandingRequest* request : {&prompt_request_, &deferred_request_}) {
+      request->sent_at = std::max(request->sent_at, sent_datagrams_.front().sent_at);
+    }
   }
   // A longer delay belongs to a datagram that asked for no acknowledgement, or to a stall.
   const Duration delay = ack.delay_us * 1us;
@@ -186,9 +192,9 @@ void Path::add_stream_bytes(TrafficClass traffic_class, size_t byte_count, Time 
   sent_datagrams_.back().byte_counts[get_budget_index(traffic_class)] += byte_count;
   get_budget(traffic_class).add_bytes_in_flight(byte_count);
   // A snapshot's window has no room for a delay.
-  request_ack(
-      traffic_class == TrafficClass::kSnapshot ? AckRequest::kImmediate : AckRequest::kDelayed,
-      now);
+  const AckRequest request =
+      is_clean_ && is_cpu_contended() ? AckRequest::kDeferred : AckRequest::kDelayed;
+  request_ack(traffic_class == TrafficClass::kSnapshot ? AckRequest::kImmediate : request, now);
 }
 
 std::shared_ptr<SendBudget::Waiter> Path::add_waiter(TrafficClass traffic_class, TaskId task_id) {
@@ -216,9 +222,13 @@ void Path::end_clean_period(Time now) {
 }
 
 Time Path::get_overdue_time() const {
-  return requested_number_ > acked_number_
-             ? std::max(request_time_ + rtt_.get_minimum(), last_ack_time_)
-             : kNever;
+  const auto get_due_time = [&](const OutstandingRequest& request, Duration delay) {
+    return request.number > acked_number_
+               ? std::max(request.sent_at + delay + rtt_.get_minimum(), last_ack_time_)
+               : kNever;
+  };
+  return std::min(get_due_time(prompt_request_, {}),
+                  get_due_time(deferred_request_, kDeferredAckDelay + kContendedAckMargin));
 }
 
 }  // namespace zinnia

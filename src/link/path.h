@@ -7,6 +7,7 @@
 
 #include "base/saved_state.h"
 #include "link/background_control.h"
+#include "link/cpu_contention.h"
 #include "link/interactive_control.h"
 #include "link/loss_meter.h"
 #include "link/mtu_search.h"
@@ -56,7 +57,9 @@ class Path {
   Time get_last_ack_time() const { return last_ack_time_; }
   uint64_t get_sent_number() const { return sent_number_; }
   // The highest number that asked for an acknowledgement.
-  uint64_t get_requested_number() const { return requested_number_; }
+  uint64_t get_requested_number() const {
+    return std::max(prompt_request_.number, deferred_request_.number);
+  }
   uint64_t get_acked_number() const { return acked_number_; }
   // Of the process that has acknowledged the highest number. A delayed datagram cannot change it.
   const std::optional<Incarnation>& get_incarnation() const { return incarnation_; }
@@ -83,6 +86,7 @@ class Path {
   // True if the path is short and has lost nothing for a while. Its streams then need no prompt
   // acknowledgements of their own to detect a loss.
   bool is_clean() const { return is_clean_; }
+  bool is_cpu_contended() const { return !is_local() && scheduler_->is_cpu_contended(); }
   // Changes whenever is_clean() turns false.
   uint64_t get_clean_period() const { return clean_period_; }
   // Wakes the task `task_id` at the end of the current clean period.
@@ -112,6 +116,12 @@ class Path {
     Time sent_at;
     // Stream bytes, indexed like `budgets_`.
     std::array<uint32_t, 2> byte_counts{};
+  };
+
+  struct OutstandingRequest {
+    // The highest number that asked for an acknowledgement, and when the oldest such one left.
+    uint64_t number = 0;
+    Time sent_at{};
   };
 
   static size_t get_budget_index(TrafficClass traffic_class) {
@@ -145,9 +155,8 @@ class Path {
   uint64_t sent_number_ = 0;
   uint64_t acked_number_ = 0;
   uint64_t last_large_number_ = 0;
-  // The highest number that asked for an acknowledgement, and when the oldest such one left.
-  uint64_t requested_number_ = 0;
-  Time request_time_{};
+  OutstandingRequest prompt_request_;
+  OutstandingRequest deferred_request_;
   AckRequest next_request_ = AckRequest::kNone;
   Time last_ack_time_ = Time::min();
   uint32_t acked_missing_count_ = 0;

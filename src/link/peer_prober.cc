@@ -177,11 +177,12 @@ Duration PeerProber::get_failure_timeout() const {
   const Duration stall =
       std::max({switch_stalls_.local.get_stall(), switch_stalls_.contention.get_stall(),
                 peer_stall_, path_stalls_.get_stall()});
-  return std::max(min_timeout_, StallMeter::compute_timeout(stall));
+  return std::max({min_timeout_, StallMeter::compute_timeout(stall),
+                   path_.is_cpu_contended() ? kContendedFailureTimeout : Duration{}});
 }
 
 bool PeerProber::is_peer_busy() const {
-  return steady_batch_count_ == kSteadyBatchCount &&
+  return steady_batch_count_ == kSteadyBatchCount && !path_.is_cpu_contended() &&
          path_.get_last_ack_time() < last_message_time_ + kDefaultFailureTimeout;
 }
 
@@ -251,7 +252,9 @@ Time PeerProber::probe_liveness(Time now) {
   }
   if (now >= next_probe_time_) {
     next_probe_time_ = now + advance_silence();
-    idle_interval_ = std::min(2 * idle_interval_, kIdleProbeInterval);
+    idle_interval_ =
+        std::min(2 * idle_interval_,
+                 path_.is_cpu_contended() ? kContendedIdleProbeInterval : kIdleProbeInterval);
     send_ack_request(now);
     last_probe_time_ = now;
     ++probe_count_;

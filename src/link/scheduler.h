@@ -106,6 +106,10 @@ class Scheduler {
   // The moving mean of how late timers run, which shows how long this thread waits for a CPU.
   Duration get_scheduling_delay() const { return scheduling_delay_; }
 
+  // See link/cpu_contention.h.
+  bool is_cpu_contended() const { return is_cpu_contended_; }
+  void set_cpu_contended(bool is_contended) { is_cpu_contended_ = is_contended; }
+
  private:
   friend class Task;
 
@@ -121,6 +125,7 @@ class Scheduler {
   // Indexed by timer ID.
   std::vector<Task*> tasks_;
   TaskId running_task_id_ = kNoTask;
+  bool is_cpu_contended_ = false;
   uint64_t round_ = 0;
   Duration scheduling_delay_{};
 };

@@ -13,6 +13,11 @@ namespace zinnia {
 
 // What all endpoints on a switch share.
 struct SwitchContext {
+  // How much later than the round trip a reply may be because threads wait for CPUs.
+  Duration get_contention_margin() const {
+    return scheduler.is_cpu_contended() ? kContendedAckMargin : Duration{};
+  }
+
   Address address;
   Incarnation incarnation;
   Duration failure_timeout;

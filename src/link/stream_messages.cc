@@ -38,10 +38,12 @@ MutableBytes append_segment(const StreamRoute& route, uint64_t offset, uint64_t 
       sizeof(SegmentHeader) + max_size);
   const MutableBytes room = body.subspan(sizeof(SegmentHeader));
   const bool has_record = record >= offset && record - offset < room.size();
+  const Duration ack_delay =
+      mode == SegmentMode::kLazyAck ? get_lazy_ack_delay(route.writer.get_path()) : Duration{};
   store(body.data(), SegmentHeader{offset, serial,
                                    has_record ? static_cast<uint16_t>(record - offset)
                                               : SegmentHeader::kNoRecord,
-                                   static_cast<uint16_t>(mode == SegmentMode::kLazyAck)});
+                                   static_cast<uint16_t>(ack_delay / 1ms)});
   return room;
 }
 

@@ -11,6 +11,11 @@ namespace zinnia {
 inline constexpr size_t kMaxAckRanges = 32;
 inline constexpr Duration kLazyAckDelay = 8ms;
 
+// How long the receiver of a stream on the clean `path` may hold its acknowledgement.
+inline Duration get_lazy_ack_delay(const Path& path) {
+  return path.is_cpu_contended() ? kDeferredAckDelay : kLazyAckDelay;
+}
+
 // Where a stream's messages go, and the header that precedes each.
 struct StreamRoute {
   MessageWriter writer;
@@ -46,7 +51,7 @@ std::optional<Skip> parse_skip(ByteReader reader);
 
 enum class SegmentMode {
   kNormal,
-  // Sets SegmentHeader::allows_lazy_ack.
+  // The acknowledgement may wait for get_lazy_ack_delay().
   kLazyAck,
   // Avoids a split, because the loss of either part would need the whole segment again.
   kRepair,

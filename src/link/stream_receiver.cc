@@ -32,7 +32,7 @@ void StreamReceiver::handle_segment(Sender& sender, const Segment& segment, Dura
   const uint64_t offset = segment.header.offset;
   const uint64_t end = segment.get_end();
   const bool is_next = offset == received_ && end > offset && ranges_.empty();
-  sender.is_lazy = is_next && segment.header.allows_lazy_ack != 0;
+  sender.lazy_ack_delay_ms = is_next ? segment.header.lazy_ack_delay_ms : 0;
   sender.schedule_ack(is_next ? ack_delay : Duration{}, now);
   if (end > position_ + window_ || (offset > received_ && ranges_.size() >= kMaxStoredRanges)) {
     return;
@@ -133,15 +133,16 @@ void StreamReceiver::forward_unread(const StreamRoute& route, uint64_t begin,
 Time StreamReceiver::send_acks(uint64_t consumed, Time now,
                                absl::FunctionRef<void(const Sender&, Bytes)> send,
                                bool has_reverse_data) {
-  // A lazy acknowledgement leaves early if that saves a run of the caller's task, and earlier still
-  // if it saves one of the sender's too.
-  const Duration lazy_lead = kLazyAckDelay / (has_reverse_data ? 2 : 4);
   Time deadline = kNever;
   for (Sender& sender : senders_) {
     if (sender.acked_consumed < std::min(consumed, sender.end)) {
       sender.schedule_ack({}, now);
     }
-    if (sender.ack_deadline > now + (sender.is_lazy ? lazy_lead : Duration{})) {
+    // A lazy acknowledgement leaves early if that saves a run of the caller's task, and earlier
+    // still if it saves one of the sender's too.
+    const Duration lazy_delay = sender.lazy_ack_delay_ms * 1ms;
+    const Duration lead = has_reverse_data ? lazy_delay - kLazyAckDelay / 2 : lazy_delay / 4;
+    if (sender.ack_deadline > now + std::max(lead, Duration{})) {
       deadline = std::min(deadline, sender.ack_deadline);
       continue;
     }

@@ -33,12 +33,13 @@ class StreamReceiver {
     uint64_t acked_change = 0;
     Time ack_deadline = kNever;
     uint32_t serial = 0;
-    // Its latest segment was in order and had SegmentHeader::allows_lazy_ack.
-    bool is_lazy = false;
+    // Of its latest segment, or zero if that was out of order.
+    uint16_t lazy_ack_delay_ms = 0;
 
-    // Makes an acknowledgement due after `delay`, or after kLazyAckDelay if the sender allows it.
+    // Makes an acknowledgement due after `delay`, or after the delay that the sender allows.
     void schedule_ack(Duration delay, Time now) {
-      ack_deadline = std::min(ack_deadline, now + (is_lazy ? kLazyAckDelay : delay));
+      ack_deadline =
+          std::min(ack_deadline, now + (lazy_ack_delay_ms != 0 ? lazy_ack_delay_ms * 1ms : delay));
     }
   };
 

@@ -304,7 +304,7 @@ Time StreamSender::get_probe_time() const {
   }
   const Duration timeout = path_->get_rtt().get_smoothed() + path_->get_rtt().get_ack_margin();
   if (probe_count_ == 0 && is_path_clean()) {
-    return probe_timer_start_ + timeout + 2 * kLazyAckDelay;
+    return probe_timer_start_ + timeout + get_lazy_ack_delay(*path_) + kLazyAckDelay;
   }
   Duration interval =
       std::min(timeout * (1 << std::min(probe_count_, 10U)), std::max(timeout, kMaxProbeInterval));

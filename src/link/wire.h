@@ -39,7 +39,8 @@ struct PathAck {
   uint32_t delay_us;
 };
 
-enum class AckRequest : uint8_t { kNone, kDelayed, kImmediate };
+// In the order of urgency. kDeferred allows kDeferredAckDelay.
+enum class AckRequest : uint8_t { kNone, kDeferred, kDelayed, kImmediate };
 
 struct DatagramHeader {
   uint8_t version;
@@ -144,8 +145,8 @@ struct SegmentHeader {
   // Index of the first record that starts in this segment, so that the records after an
   // irreparable gap can still be delivered.
   uint16_t first_record;
-  // Non-zero if the acknowledgement may wait for kLazyAckDelay.
-  uint16_t allows_lazy_ack;
+  // If non-zero, the acknowledgement may wait this long.
+  uint16_t lazy_ack_delay_ms;
 };
 
 struct AckHeader {

@@ -92,6 +92,7 @@ class Node::Implementation {
     }
   }
 
+  Scheduler& get_scheduler() { return scheduler_; }
   Outbox& get_outbox() { return outbox_; }
   EndpointRegistry& get_endpoints() { return endpoints_; }
   const ActivityMeter& get_activity() const { return context_.activity; }
@@ -219,6 +220,10 @@ const ActivityMeter& Node::get_activity() const { return implementation_->get_ac
 SliceId Node::get_slice_id(EndpointId id) const {
   HostedSlice* slice = implementation_->get_endpoints().find_slice_of(id);
   return slice == nullptr ? 0 : slice->get_context().cipher.get_slice_id();
+}
+
+void Node::set_cpu_contended(bool is_contended) {
+  implementation_->get_scheduler().set_cpu_contended(is_contended);
 }
 
 proto::QueryReply Node::answer_query(const proto::Query& query, Time now) {

@@ -75,6 +75,8 @@ class Node {
   const ActivityMeter& get_activity() const;
   // Zero if the switch does not hold the endpoint.
   SliceId get_slice_id(EndpointId id) const;
+  // See link/cpu_contention.h.
+  void set_cpu_contended(bool is_contended);
 
   proto::QueryReply answer_query(const proto::Query& query, Time now);
 

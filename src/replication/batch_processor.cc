@@ -75,8 +75,11 @@ bool BatchProcessor::process_port(uint32_t port, Time clock, Time now) {
 bool BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time clock, Time now) {
   SwitchContext& local = context_.slice.local;
   const LinkReceiver& receiver = ports_[port]->get_receiver();
+  const size_t max_literal_bytes = local.scheduler.is_cpu_contended()
+                                       ? kContendedLiteralBatchBytes
+                                       : local.max_literal_batch_bytes;
   const bool is_literal =
-      receiver.is_input_unprotected() || batch.bytes.size() <= local.max_literal_batch_bytes;
+      receiver.is_input_unprotected() || batch.bytes.size() <= max_literal_bytes;
   const Pipeline& pipeline = log_.get_state().get_pipeline();
   local.record.clear();
   if (pipeline.edits_frames()) {

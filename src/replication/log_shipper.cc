@@ -14,6 +14,20 @@ constexpr Duration kLearnerSendInterval = 8ms;
 // The log may get this fraction of a window ahead of a voter's path. Every packet waits behind it.
 constexpr uint64_t kUnsentLogDivisor = 4;
 
+struct HedgingDelays {
+  Duration send_interval;
+  Duration commit_margin;
+};
+
+HedgingDelays get_hedging_delays(const SwitchContext& local) {
+  if (local.scheduler.is_cpu_contended()) {
+    return {kContendedLogInterval, kContendedAckMargin};
+  }
+  return local.activity.is_shared()
+             ? HedgingDelays{kSharedDeferredSendInterval, kSharedCommitMargin}
+             : HedgingDelays{kDeferredSendInterval, {}};
+}
+
 }  // namespace
 
 LogShipper::LogShipper(const VSwitchContext& context, ReplicaId replica_id, ReplicaLog& log,
@@ -116,11 +130,10 @@ void LogShipper::update_commit_deadline(Time now) {
     commit_deadline_ = Time::min();
   } else if (commit_position_ >= timed_position_) {
     timed_position_ = log_.get_position();
-    commit_deadline_ =
-        timed_position_ > commit_position_
-            ? now + fastest->stream.get_loss_delay() +
-                  (context_.slice.local.activity.is_shared() ? kSharedCommitMargin : 0ms)
-            : kNever;
+    commit_deadline_ = timed_position_ > commit_position_
+                           ? now + fastest->stream.get_loss_delay() +
+                                 get_hedging_delays(context_.slice.local).commit_margin
+                           : kNever;
   }
 }
 
@@ -133,12 +146,12 @@ Time LogShipper::advance_limit(Follower& follower, Time now) {
   if (end <= follower.limit || is_unconfirmed) {
     return kNever;
   }
-  const Duration voter_interval = context_.slice.local.activity.is_shared()
-                                      ? kSharedDeferredSendInterval
-                                      : kDeferredSendInterval;
-  const Duration interval = is_voter ? voter_interval
-                                     : std::clamp(4 * context_.slice.estimate_rtt(follower.address),
-                                                  voter_interval, kLearnerSendInterval);
+  const Duration voter_interval = get_hedging_delays(context_.slice.local).send_interval;
+  const Duration interval =
+      is_voter
+          ? voter_interval
+          : std::min(std::max(4 * context_.slice.estimate_rtt(follower.address), voter_interval),
+                     kLearnerSendInterval);
   const Time commit_deadline = is_voter ? commit_deadline_ : kNever;
   if (is_hedging_ && follower.id != fastest_voter_id_ && end - follower.limit < kMaxDeferredBytes &&
       now < std::min(follower.limit_time + interval, commit_deadline)) {

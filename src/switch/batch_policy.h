@@ -5,6 +5,7 @@
 
 #include "base/protocol.h"
 #include "link/activity_meter.h"
+#include "link/cpu_contention.h"
 
 namespace zinnia {
 
@@ -16,6 +17,8 @@ class BatchPolicy {
   static constexpr int64_t kGroupCount = 7;
 
   BatchPolicy(Duration interval, bool is_gateway) : interval_(interval), is_gateway_(is_gateway) {}
+
+  void set_cpu_contended(bool is_contended) { is_cpu_contended_ = is_contended; }
 
   // For ActivityMeter::is_bulk(). No other thread could use the time saved on a dedicated CPU.
   static int64_t get_bulk_packet_rate(bool has_dedicated_cpu) {
@@ -30,7 +33,7 @@ class BatchPolicy {
 
   // False if batches are so far apart that spinning would save a small part of the delay.
   bool allows_spinning(const ActivityMeter& activity, bool has_dedicated_cpu) const {
-    return activity.is_urgent() && !is_shared(activity) &&
+    return activity.is_urgent() && !is_shared(activity) && !is_cpu_contended_ &&
            (has_dedicated_cpu || interval_ == Duration{} || !activity.is_bulk());
   }
 
@@ -56,6 +59,9 @@ class BatchPolicy {
   // it arrives. Gateways with synchronized clocks read at the same instants, so that a switch gets
   // the input of all of them in one batch.
   Duration get_ingress_delay(const ActivityMeter& activity, Duration unix_time) const {
+    if (is_cpu_contended_ && is_gateway_ && interval_ > Duration{}) {
+      return kContendedIngressPeriod - unix_time % kContendedIngressPeriod;
+    }
     const auto interval_count =
         is_staggered(activity)
             ? 1
@@ -123,6 +129,7 @@ class BatchPolicy {
 
   Duration interval_;
   bool is_gateway_;
+  bool is_cpu_contended_ = false;
 };
 
 }  // namespace zinnia

@@ -1,5 +1,6 @@
 #include "switch/packet_loop.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -43,6 +44,15 @@ long count_preemptions() {
   return usage.ru_nivcsw;
 }
 
+// Zero on a kernel without CONFIG_SCHED_INFO.
+SchedulerCounters read_scheduler_counters(const FileDescriptor& file) {
+  std::array<char, 64> text{};
+  std::ignore = pread(file.get_value(), text.data(), text.size() - 1, 0);
+  char* cursor = text.data();
+  const auto parse_number = [&] { return std::strtol(cursor, &cursor, 10); };
+  return {parse_number() * 1ns, parse_number() * 1ns, parse_number()};
+}
+
 }  // namespace
 
 PacketLoop::PacketLoop(const SwitchOptions& options, const NodeOptions& node_options,
@@ -68,6 +78,8 @@ void PacketLoop::run() {
   // The default slack would delay every deadline by up to 50 us.
   prctl(PR_SET_TIMERSLACK, 1);
   shorten_time_slice();
+  contention_policy_ = {};
+  scheduler_statistics_ = FileDescriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
   guard_ = std::make_unique<FaultGuard>();
   now_ = read_clock();
   while (true) {
@@ -118,11 +130,22 @@ Time PacketLoop::process_batch() {
   const bool has_tasks = tasks_.run_tasks(kMaxTasksPerBatch);
   const Time deadline = node_.poll(now_);
   if (now_ >= next_tick_time_) {
-    next_tick_time_ = now_ + (handlers_.on_tick() ? kTickInterval : kTickStepInterval);
+    run_tick();
   }
   return has_tasks || poller_.has_remaining_input() || poller_.has_remaining_events()
              ? now_
              : std::min(deadline, next_tick_time_);
+}
+
+void PacketLoop::run_tick() {
+  if (!handlers_.on_tick()) {
+    next_tick_time_ = now_ + kTickStepInterval;
+    return;
+  }
+  next_tick_time_ = now_ + kTickInterval;
+  contention_policy_.add_sample(read_scheduler_counters(scheduler_statistics_));
+  batch_policy_.set_cpu_contended(is_cpu_contended());
+  node_.set_cpu_contended(is_cpu_contended());
 }
 
 Time PacketLoop::pace_batches(Time now, Time deadline) {

@@ -5,6 +5,7 @@
 #include "node/node.h"
 #include "switch/attachment.h"
 #include "switch/batch_policy.h"
+#include "switch/contention_policy.h"
 #include "switch/fault_guard.h"
 #include "switch/page_pool.h"
 #include "switch/send_thread.h"
@@ -38,6 +39,7 @@ class PacketLoop final : private Host {
 
   Node& get_node() { return node_; }
   const TunnelSocket& get_tunnel() const { return tunnel_; }
+  bool is_cpu_contended() const { return contention_policy_.is_contended(); }
   // The time to pass to the node.
   Time get_time() const { return now_; }
 
@@ -59,6 +61,7 @@ class PacketLoop final : private Host {
   void read_tunnel();
   // Processes one batch of input. Returns the next deadline.
   Time process_batch();
+  void run_tick();
   // Sleeps until the BatchPolicy allows the next batch. Returns the time afterwards.
   Time pace_batches(Time now, Time deadline);
   void wait_for_next_batch(Time now, Time deadline);
@@ -96,6 +99,8 @@ class PacketLoop final : private Host {
   absl::flat_hash_map<EndpointId, std::string> opened_tap_names_;
   SpinPolicy spin_policy_;
   BatchPolicy batch_policy_;
+  ContentionPolicy contention_policy_;
+  FileDescriptor scheduler_statistics_;
   bool has_dedicated_cpu_;
   // kNever while attachments are read as their input arrives.
   Time next_ingress_time_ = kNever;

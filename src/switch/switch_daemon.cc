@@ -201,9 +201,11 @@ class SwitchDaemon {
     control_loop_.post_task(
         [this, surplus = pool_.take_surplus_pages(), used_count = pool_.get_used_page_count(),
          miss_count = pool_.get_reserve_miss_count(),
+         is_contended = packet_loop_->is_cpu_contended(),
          failure_count = tunnel.get_send_failure_count(), error = tunnel.get_last_send_error()] {
           spdlog::debug("{} pages in use; {} allocated without a reserve", used_count, miss_count);
           log_send_failures(failure_count, error);
+          log_cpu_contention(is_contended);
           arena_.return_pages(surplus);
           release_memory();
           compiler_.free_unused_configs();
@@ -246,6 +248,13 @@ class SwitchDaemon {
     }
   }
 
+  void log_cpu_contention(bool is_contended) {
+    if (std::exchange(has_logged_contention_, is_contended) != is_contended) {
+      spdlog::info(is_contended ? "CPU contention: batching packets and acknowledgements"
+                                : "CPU contention has ended");
+    }
+  }
+
   void supply_pages(size_t page_count) {
     PageList pages = arena_.prepare_pages(page_count);
     const size_t remaining_count = page_count - pages.size();
@@ -272,6 +281,7 @@ class SwitchDaemon {
   ConfigCompiler compiler_;
   std::vector<std::unique_ptr<ControllerSession>> sessions_;
   uint64_t logged_send_failure_count_ = 0;
+  bool has_logged_contention_ = false;
   // State of the packet thread.
   PagePool pool_;
   // Empty once it has huge pages, which cost too much memory for thousands of idle switches.

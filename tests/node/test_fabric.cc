@@ -483,6 +483,10 @@ proto::LoadReport TestFabric::get_load_report(size_t node) const {
   return machines_[node]->node.build_load_report(0);
 }
 
+void TestFabric::set_cpu_contended(size_t node, bool is_contended) {
+  machines_[node]->node.set_cpu_contended(is_contended);
+}
+
 const ActivityMeter& TestFabric::get_activity(size_t node) const {
   return machines_[node]->node.get_activity();
 }

@@ -56,6 +56,7 @@ class TestFabric {
   uint64_t compute_digest(size_t node) const;
   proto::LoadReport get_load_report(size_t node) const;
   const ActivityMeter& get_activity(size_t node) const;
+  void set_cpu_contended(size_t node, bool is_contended);
   static Address get_address(size_t node) { return Address::from_parts(0x7f000001, node + 1); }
   void resume_egress(EndpointId id = kEgressId);
   // Starts the attachment's next epoch on `node` at offset zero. In generation 1 that stands in for

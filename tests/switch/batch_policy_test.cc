@@ -116,6 +116,16 @@ TEST(BatchPolicyTest, IngressPeriodOfOneSliceGrowsWithItsRateUntilTheLoadIsHeavy
   }
 }
 
+TEST(BatchPolicyTest, AContendedGatewayReadsRarelyUnlessBatchingIsDisabled) {
+  const ActivityMeter activity = create_activity(1, 1);
+  for (const auto& [interval, expected] : {std::pair(300us, 17ms), std::pair(0us, 0ms)}) {
+    BatchPolicy policy(interval, true);
+    policy.set_cpu_contended(true);
+    EXPECT_EQ(policy.get_ingress_delay(activity, 3ms), expected);
+    EXPECT_FALSE(policy.allows_spinning(activity, false));
+  }
+}
+
 TEST(BatchPolicyTest, ADedicatedCpuKeepsTheLowestDelayAtAMillionPacketsPerSecond) {
   const BatchPolicy policy(300us, true);
   for (const bool has_dedicated_cpu : {false, true}) {
