@@ -15,6 +15,22 @@ using Cursor = proto::ExecutorRecord::Cursor;
 constexpr int kMaxDeferredMoves = 256;
 // Keeps a transaction within the store's operation limit and the block of reserved IDs.
 constexpr size_t kMaxMovesPerTransaction = 128;
+// A consolidation starts this many moves, then more at this rate and two for each that finishes.
+constexpr size_t kInitialMoveCount = 8;
+constexpr double kAddedMovesPerS = 16;
+
+// Copies that start together fault in their memory together, and a consolidation is not urgent.
+size_t count_slow_start_slots(const Step& step, const proto::OperationRecord& operation) {
+  const uint64_t id = operation.view().id();
+  const size_t active_count =
+      step.store.get_indexes().active_moves_by_operation.get_values(id).size();
+  const size_t started_count = operation.plan_size() - count_pending_moves(step.store, operation);
+  const size_t limit =
+      kInitialMoveCount + started_count - std::min(started_count, active_count) +
+      static_cast<size_t>(kAddedMovesPerS *
+                          std::max(step.unix_time_s - operation.created_at_s(), 0.0));
+  return limit - std::min(limit, active_count);
+}
 
 class Dispatcher {
  public:
@@ -29,6 +45,9 @@ class Dispatcher {
     free_slot_count_ = std::min(kMaxMovesPerTransaction,
                                 settings_.max_concurrent_moves() -
                                     std::min<size_t>(settings_.max_concurrent_moves(), ids.size()));
+    if (operation.view().request().has_consolidate()) {
+      free_slot_count_ = std::min(free_slot_count_, count_slow_start_slots(step, operation));
+    }
     for (auto id = ids.begin(); free_slot_count_ > 0 && id != ids.end(); ++id) {
       for (const proto::Member* member : list_replicas(step.store.find_vswitch(*id)->placement())) {
         ++move_counts_[member->switch_name()];
