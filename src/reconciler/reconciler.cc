@@ -289,6 +289,15 @@ ReconcilerOutput Reconciler::poll(Time now) {
 proto::ClusterStatus Reconciler::get_cluster_status() const {
   proto::ClusterStatus status = build_cluster_status(components_->state);
   status.set_controller(components_->options.replica_name);
+  if (!components_->has_snapshot) {
+    // The counts stay zero, because a client may place slices on the switches that they include.
+    // Without the store, every vswitch would also seem to belong to another one.
+    status.clear_problems();
+    status.add_problems(fmt::format(
+        "the store is not loaded yet; connected switches: {}",
+        std::ranges::count_if(components_->state.observations.get_sessions(),
+                              [](const auto& entry) { return entry.second.reachable; })));
+  }
   if (!components_->store_error.empty()) {
     status.add_problems(components_->store_error);
   }

@@ -110,6 +110,32 @@ TEST_F(FleetTest, CancellingStopsRunningAndPendingMovesUnderPerSwitchLimits) {
   EXPECT_TRUE(get_core().get_switch("s1")->cordoned());
 }
 
+TEST_F(FleetTest, AConsolidationRaisesItsConcurrencyGradually) {
+  create_spread_slice(40, 48, 0);
+  run_operation("configure { max_concurrent_moves: 32 max_moves_per_switch: 32 }");
+  set_copies_finish(false);
+  start_operation(parse_request("consolidate {}"));
+  ASSERT_TRUE(run_until([&] { return count_moves(MoveView::STATE_COPYING) > 0; }));
+  EXPECT_LE(count_moves(MoveView::STATE_COPYING), 12);
+  run_for(2s);
+  EXPECT_EQ(count_moves(MoveView::STATE_COPYING), 32);
+}
+
+TEST_F(FleetTest, StatusCountsConnectedSwitchesBeforeTheStoreIsLoaded) {
+  create_slice();
+  Reconciler restarted({.replica_name = "c0"}, now);
+  proto::SwitchMessage message;
+  *message.mutable_hello() = switches["s1"].hello;
+  *message.mutable_hello()->add_placements() = read_placement();
+  restarted.handle_switch_message(1, message, now);
+  EXPECT_EQ(restarted.get_cluster_status().connected_switch_count(), 0U);
+  EXPECT_THAT(restarted.get_cluster_status().problems(),
+              ElementsAre(HasSubstr("connected switches: 1")));
+  restarted.handle_disconnect(1, now);
+  EXPECT_THAT(restarted.get_cluster_status().problems(),
+              ElementsAre(HasSubstr("connected switches: 0")));
+}
+
 TEST_F(FleetTest, ADrainPrecedesAConsolidation) {
   create_spread_slice(12, 12, 0);
   run_operation("configure { max_concurrent_moves: 1 }");

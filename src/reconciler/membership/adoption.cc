@@ -15,7 +15,9 @@ using proto::Placement;
 
 const Placement& find_newest_placement(const ClusterState& state, const Placement& stored) {
   const Placement* newest = &stored;
-  for (const auto& [incarnation, session] : state.observations.get_sessions()) {
+  for (const IncarnationId& incarnation :
+       state.observations.get_reporting_switches(stored.vswitch_id())) {
+    const Session& session = *state.observations.find_session(incarnation);
     const Placement* reported = find_value(session.placements, stored.vswitch_id());
     if (reported != nullptr && reported->slice_id() == stored.slice_id() &&
         reported->version() > newest->version()) {
@@ -28,11 +30,14 @@ const Placement& find_newest_placement(const ClusterState& state, const Placemen
 // A status may be newer than the Hello before it, and the cache may be behind another replica's.
 bool is_superseded(const ClusterState& state, const Placement& placement) {
   return is_confirmed(state.store, placement) ||
-         std::ranges::any_of(state.observations.get_sessions(), [&](const auto& entry) {
-           const auto* status = find_value(entry.second.vswitches, placement.vswitch_id());
-           return status != nullptr && status->slice_id() == placement.slice_id() &&
-                  status->placement_version() > placement.version();
-         });
+         std::ranges::any_of(
+             state.observations.get_reporting_switches(placement.vswitch_id()),
+             [&](const IncarnationId& incarnation) {
+               const Session& session = *state.observations.find_session(incarnation);
+               const auto* status = find_value(session.vswitches, placement.vswitch_id());
+               return status != nullptr && status->slice_id() == placement.slice_id() &&
+                      status->placement_version() > placement.version();
+             });
 }
 
 // A replica can learn of an epoch from the log, without the placement that announced it.

@@ -86,6 +86,7 @@ std::optional<ConnectionId> Observations::open_session(ConnectionId connection,
   if (replaced) {
     close_connection(*replaced, now);
   }
+  index_reported_vswitches(session, false);
   session.identity = hello;
   session.identity.clear_placements();
   session.placements.clear();
@@ -98,7 +99,17 @@ std::optional<ConnectionId> Observations::open_session(ConnectionId connection,
   session.reported_suspicions.Clear();
   connections_[connection] = &session;
   incarnations_by_name_.update(hello.name(), hello.incarnation(), true);
+  index_reported_vswitches(session, true);
   return replaced;
+}
+
+void Observations::index_reported_vswitches(const Session& session, bool is_present) {
+  for (const auto& [id, placement] : session.placements) {
+    reporting_by_vswitch_.update(id, session.identity.incarnation(), is_present);
+  }
+  for (const auto& [id, status] : session.vswitches) {
+    reporting_by_vswitch_.update(id, session.identity.incarnation(), is_present);
+  }
 }
 
 void Observations::record_message(ConnectionId connection, const proto::SwitchMessage& message,
@@ -116,6 +127,9 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
   }
   for (const proto::VSwitchStatus& status : message.vswitches()) {
     record_status(session, session.vswitches, status.vswitch_id(), status);
+    reporting_by_vswitch_.update(
+        status.vswitch_id(), session.identity.incarnation(),
+        !status.removed() || session.placements.contains(status.vswitch_id()));
     if (status.removed()) {
       packet_rates_.erase(status.vswitch_id());
     }
@@ -203,6 +217,7 @@ void Observations::erase_session(const IncarnationId& incarnation) {
   if (const Session* session = find_session(incarnation)) {
     long_suspicions_.erase(session->identity.address());
     incarnations_by_name_.update(session->identity.name(), incarnation, false);
+    index_reported_vswitches(*session, false);
     sessions_.erase_value(incarnation);
   }
 }
