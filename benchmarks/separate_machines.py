@@ -32,7 +32,7 @@ def start_child(arguments: list[str], log_path: pathlib.Path) -> subprocess.Pope
 
 def serve_daemons(layout: HostLayout, options: argparse.Namespace) -> int:
     directory: pathlib.Path = layout.directory / options.host
-    directory.mkdir(parents=True)
+    (directory / "tls").mkdir(parents=True)
 
     def issue_certificate(role: str, name: str) -> str:
         path = str(directory / "tls" / name)
@@ -115,11 +115,13 @@ def run_traffic(layout: HostLayout, options: argparse.Namespace) -> int:
     checker_host = next(host for host in options.switch_hosts if host in hosts)
     if options.host not in hosts:
         return 0
+    # This may start before `serve` does.
+    directory: pathlib.Path = layout.directory / options.host
+    directory.mkdir(parents=True, exist_ok=True)
     if options.host != checker_host:
         results = generate_traffic(layout, options)
         send_results(results, options.host, checker_host)
         return 0 if results else 1
-    directory: pathlib.Path = layout.directory / options.host
     with socket.create_server((checker_host, RESULTS_PORT), backlog=len(hosts)) as listener:
         own_path = directory / f"results-{checker_host}.bin"
         own_path.write_bytes(generate_traffic(layout, options))

@@ -1,5 +1,6 @@
 """benchmarks/separate_machines.py, with a loopback address for each host."""
 
+import importlib
 import json
 import os
 import pathlib
@@ -101,6 +102,16 @@ def test_a_generator_that_fails_before_the_checker_starts_fails_the_check(hosts)
     wait_until(lambda: log_path.exists() and "--start-time" in log_path.read_text(), "the failure")
     assert hosts.run_traffic(hosts.addresses[:2])[0] == 2
     assert failing_host.wait() == 1
+
+
+def test_a_site_stays_within_one_region(monkeypatch):
+    monkeypatch.syspath_prepend(BENCHMARKS)
+    switches = [{"name": name, "site": name[0], "machine": name}
+                for name in ("a1", "b1", "b2", "b3", "c1", "c2")]
+    layout = importlib.import_module("host_layout").HostLayout(
+        {"switches": switches, "tenants": []}, [["east1", "east2"], ["west1", "west2"]], [], None)
+    assert list(layout.hosts_by_switch.values()) == [
+        "east1", "west1", "west2", "west1", "east2", "east1"]
 
 
 def test_every_timed_request_succeeds(hosts):
