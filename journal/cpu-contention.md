@@ -51,6 +51,9 @@ halves the threshold. The scenario's large tenants also open 4,096 flows per rou
 The sender's mode decides how long its peer may hold an acknowledgement, so switches need not agree. The price is a failover of up to
 0.4 s, and 110 ms to repair the loss of a stream's last datagram. With three quarters of its switches forced into the mode, the simulator passed 30 seeds.
 
+On [separate machines](separate-machines.md#a-load-that-the-network-carries) with 31 switches on 8 cores and a median CPU use of 74%, 12 of about 500
+switches entered the mode at least once.
+
 ## Wrong guesses
 
 - **Half the datagrams would take half the CPU time.** The first change saved about 10%, because the switches woke more often per datagram.

@@ -178,3 +178,47 @@ A second run, meant for the scenario's own rate, had no traffic or flows: the ge
 with the same loss of a host, and the spread 34 s. One of 2,060 vswitches was unprotected in the last status, and about three primaries changed per second on the idle machines;
 neither was investigated. All five controllers were then killed and restarted. Each logged connections from all 1,967 live
 switches within 4.6 to 6.1 s, but `zinnia status` showed them only after 15 to 21 s, and three replicas then still had no quorum. The target is 10 s.
+
+## A load that the network carries
+
+The hosts' tunnel carries about 60,000 datagrams/s each way, nearly regardless of their size. Twenty times the scenario's rates is a mean of only 233 Mbit/s per host, but
+its chains of 2 to 20 firewalls then have 1.5M visits per second, mostly by single packets. At three datagrams each, the least possible, that is 69,000 per host.
+
+Both runs had 64 hosts of 8 cores, five controllers of 4, and four regions 10 to 30 ms apart. Each site now lies within one region. The settings were the defaults,
+except for `--mtu 9000`. One host with 38 switches and no gateway lost power about 20 s into the consolidation. Each ran once, and the second had a later build.
+
+| | Every rate times 20 | 2M packets/s divided evenly among the 120 large tenants; the others unchanged |
+|---|---|---|
+| Datagrams/s sent by a host, in one region | 49,000 to 70,000 | 11,000 to 43,000 |
+| Packets lost | 7.6M of 407M, of which the largest tenant lost 7.0M | None of 448M |
+| Flows lost, duplicates, reordering | None | None |
+| One-way delay, setup included: median, p99, maximum | 40 ms, 28 s, 36 s | 28 ms, 344 ms, 8.1 s |
+| Consolidation | About 1,980 moves in 97 s | About 1,900 moves in 55 s; 4 aborted |
+| Spread | Unfinished | About 2,200 moves in 49 s |
+| Unrequested changes of a primary | About 4 per second logged by one controller | 428 in 160 s, by all five |
+
+The first was overloaded before any event: its control had 20 s of excess delay. In the second, every vswitch was protected after each operation.
+**The second run's excess delay and outage are unknown.** The output of `check --window` was truncated, and the machines were released before it was repeated.
+Whether the 8.1 s belong to the setup, a move or the lost host is unknown too. Most tunnel processes still used 0.8 to 0.9 cores, because a gateway sends every 100 us
+whatever the path's round trip.
+
+Batching at the ingress whenever most paths have a standing queue might let the first load fit. It was not built: the queue also appears during a burst
+or with jitter, and disappears once the batching works. Four more runs were abandoned: one that kept the large tenants' skew, one with a wrong scenario
+file, and two whose generators started before their directory existed. A longer wait for the servers, the first guess for the last two, changed nothing.
+
+## Restarting every controller
+
+Times are seconds from killing all five. The store had about 9,500 keys. In the first two columns its log began at the first entry, so each member replayed all of it.
+
+| | Before | After | After, with a short log |
+|---|---|---|---|
+| The last switch connects | 4 to 6 | 4.6 to 6.0 | 3.8 to 5.9 |
+| `status` reports that number | 14.5 to 17.7 | 4.9 to 6.1 | 3.9 to 6.0 |
+| Every member has exported its keys | 8.9 | 7.7 | 2.1 |
+| A majority has loaded the new store | 12.3 | 11.8 | 6.5 |
+| `status` has a quorum and the counts: first replica, last | 14.5, 17.7 | 14.7, over 18 | 9.4, over 13 |
+
+`status` used to show "0 of 0" until the store was loaded. It now gives the connected switches among its problems; the counts stay zero, because scripts wait for them.
+**The store itself still needs more than 10 s**, and confirming every placement took 20 to 24 s. Adoption scanned all 2,000 sessions for each vswitch, which was a quarter of the
+event loop's time after the load. It now uses an index, but the table shows no gain from that. What occupies the following seconds was not profiled again.
+A replay of 4.9 s took 4.3 s with `GOGC=800`, and 4.9 and 5.2 s with `--backend-batch-limit` 1,000 and 300, so neither is used.
