@@ -199,7 +199,7 @@ except for `--mtu 9000`. One host with 38 switches and no gateway lost power abo
 
 The first was overloaded before any event: its control had 20 s of excess delay. In the second, every vswitch was protected after each operation.
 **The second run's excess delay and outage are unknown.** The output of `check --window` was truncated, and the machines were released before it was repeated.
-Whether the 8.1 s belong to the setup, a move or the lost host is unknown too. Most tunnel processes still used 0.8 to 0.9 cores, because a gateway sends every 100 us
+Whether the 8.1 s belong to the setup, a move or the lost host is unknown too. Most tunnel processes still used 0.8 to 0.9 cores, probably because a gateway sends every 100 us
 whatever the path's round trip.
 
 Batching at the ingress whenever most paths have a standing queue might let the first load fit. It was not built: the queue also appears during a burst
