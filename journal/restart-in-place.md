@@ -36,3 +36,9 @@ All on 32 cores with a load average near 100, one run each. A handover's time in
   while the queues hold over 32 MiB. Sharing their pages instead of copying them would remove that limit.
 - The first test with datagram loss still passed when the bytes above a gap were not saved. With 2% of loss instead of 5%, and
   70 ms between restarts instead of 17, it fails as it should.
+
+## Under systemd
+
+The packaged unit first ran under Debian's systemd 252, as process 1 of private namespaces, and lost nothing over TAP, VXLAN and
+streams. But `ExecReload=kill` reported success before the restart had begun, so a script would have gone on to the next machine
+after a failed upgrade. `Type=notify-reload` needs systemd 253. `zinnia-switch --restart PID` now waits for the outcome.

@@ -275,6 +275,16 @@ TEST_P(Gateway, SourceSendsItsBacklogThatTheTargetCannotFetch) {
   scenario.expect_no_loss(3s);
 }
 
+// The burst arrives before the vswitch's first acknowledgement to the target.
+TEST(GatewayMove, TargetHasAsMuchRoomAsTheSource) {
+  ScenarioOptions options = create_backlog_options();
+  options.gateway_sites = {0, 1};
+  GatewayScenario scenario(Mobility::kStream, options);
+  scenario.hand_off_backlog();
+  scenario.tenants[0].tenant.send_packets(0, 500, kMaxFrameSize);
+  scenario.expect_no_loss(3s);
+}
+
 TEST_P(Gateway, TakeoverFromTheTargetKeepsTheBacklogOfTheSource) {
   GatewayScenario scenario(GetParam(), create_backlog_options());
   scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_switch(1)}, 1s);
