@@ -46,9 +46,9 @@ struct FaultRecord {
   Time repair_time{};
   // Those of the tenants that lost only backups or learners.
   std::vector<uint32_t> backup_tenants;
-  // Those of the tenants with a gateway whose process ended, and that had no standby.
+  // Those of the tenants with a fixed gateway whose process ended.
   std::vector<uint32_t> gateway_tenants;
-  // Those of the tenants with a gateway that it hit, and that had a standby.
+  // Those of the tenants with a movable attachment whose active gateway it hit.
   std::vector<uint32_t> standby_tenants;
   std::vector<LostReplica> lost_replicas;
   bool is_repaired = false;

@@ -114,10 +114,10 @@ FaultRecord EventRunner::make_fault_record(const proto::Event& event, const Node
       record.backup_tenants.push_back(*id);
     }
     for (const proto::AttachmentView& attachment : slice.attachments()) {
+      const bool is_movable = workload_.is_attachment_movable(*id, attachment.name());
       if (std::ranges::count(nodes, attachment.gateway(), &NodeSpec::name) > 0 &&
-          (ends_processes || !attachment.standbys().empty())) {
-        (attachment.standbys().empty() ? record.gateway_tenants : record.standby_tenants)
-            .push_back(*id);
+          (ends_processes || is_movable)) {
+        (is_movable ? record.standby_tenants : record.gateway_tenants).push_back(*id);
       }
     }
     if (ends_processes) {

@@ -155,6 +155,16 @@ std::optional<uint32_t> Workload::find_tenant_id(const std::string& slice) const
   return entry == ids_by_slice_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+bool Workload::is_attachment_movable(uint32_t tenant_id, const std::string& name) const {
+  return std::ranges::any_of(get_groups(), [&](const std::shared_ptr<Group>& group) {
+    const auto tenant = group->tenants_by_id.find(tenant_id);
+    return tenant != group->tenants_by_id.end() &&
+           std::ranges::any_of(tenant->second->slice().attachments(), [&](const auto& attachment) {
+             return attachment.name() == name && is_movable(attachment);
+           });
+  });
+}
+
 traffic::Progress Workload::get_progress() const {
   const std::scoped_lock lock(mutex_);
   traffic::Progress total = finished_progress_;

@@ -67,6 +67,8 @@ class Workload {
   absl::Status remove_tenant(const std::string& slice);
   // Nullopt if `slice` has no traffic.
   std::optional<uint32_t> find_tenant_id(const std::string& slice) const;
+  // As the scenario says. A controller that is cut off shows no standby.
+  bool is_attachment_movable(uint32_t tenant_id, const std::string& name) const;
 
   // Sums over all tenants, removed ones included.
   traffic::Progress get_progress() const;
