@@ -42,14 +42,28 @@ waste only if the queue happened to be nearly full. Its traffic also depended on
 - `P2.backlog_by_moves` compares the peaks, at any level of the queue. N pauses of T delay a stream by at most N T, so its queue may grow by the most that arrives in N T.
   Sides that compete are compared by their sum, and again one by one with a narrow link for each gateway.
 
-In 1,000 seeds the worst comparison used 81% of that room. With no inheritance, at least 3 of 42 seeds exceed it. With the table's changes turned off, the worst of 42 uses 93%,
+In the first 1,000 seeds the worst comparison used 96% of that room. With no inheritance, at least 3 of 42 seeds exceed it. With the table's changes turned off, the worst of 42 uses 93%,
 and 39% with them: the former product mostly kept the rule, and its failures were noise on top of waste.
 
 ## What failed
 
-- **A fairer congestion control,** to remove the noise. Tried in ten combinations: pacing by the smoothed RTT, smaller bursts, a least window of 4 KiB, no raised base RTT,
-  larger increments, and a fixed number of queued bytes per sender as in TCP Vegas. The control runs still differed by 195 to 290 kB, against 213 without them. In a queue of one
+- **A fairer congestion control,** to remove the noise. Tried in nine combinations: pacing by the smoothed RTT, smaller bursts, a least window of 4 KiB, no raised base RTT,
+  larger increments, and a fixed number of queued bytes per sender as in TCP Vegas. The control runs still differed by 195 to 290 kB, against 213 to 314 without them. In a queue of one
   or two datagrams, tail drops make the shares a random walk.
 - **A stream limit above every window.** Packets then kept the queue oscillating, and a copy beside them got under half of its share.
 - **Repairing adopted segments one by one.** Only two fitted a datagram, which wasted a fifth of it.
 - A successor whose outputs were all literals first took its whole queue for transmitted, and so took 3 MB more input.
+
+## Open
+
+**A few seeds in 1,000 still fail.** Seeds 1 to 1,000 all passed once, before the reserve and while a loss within the room was allowed. A few commits later, with the
+present test, nine failed: two lost packets, and seven exceeded the room, by up to 1 MB. Those seven also fail without the reserve. No commit was found to cause the difference.
+
+All seven have 20 Mbit/s with a queue of 100 ms. Two traces showed the same three things:
+
+- A window of 2 MiB fills such a queue before any loss reduces it, and until then a move has nothing to pass on.
+- The base RTT of a path is raised to the queue of other senders.
+- The RTT includes the reverse direction's queue, so a small window stays small while its own direction is mostly idle. This needs one-way delays, which were not built.
+
+A prototype cut an untested window at 16 ms of excess delay, raised the base RTT by at most 2 ms per round, and grew by at least 12 KiB per round. Among the 99 comparisons
+of that kind, failures fell from 4 to 2, and the worst growth of one queue from 4.0 to 1.2 MB. It is not in the product: it was not run on real hosts, whose stalls might cut the window too.
