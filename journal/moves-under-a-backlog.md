@@ -66,4 +66,4 @@ All seven have 20 Mbit/s with a queue of 100 ms. Two traces showed the same thre
 - The RTT includes the reverse direction's queue, so a small window stays small while its own direction is mostly idle. This needs one-way delays, which were not built.
 
 A prototype cut an untested window at 16 ms of excess delay, raised the base RTT by at most 2 ms per round, and grew by at least 12 KiB per round. Among the 99 comparisons
-of that kind, failures fell from 4 to 2, and the worst growth of one queue from 4.0 to 1.2 MB. It is not in the product: it was not run on real hosts, whose stalls might cut the window too.
+of that kind, on a later commit, the failing seeds fell from 3 to 2, and the worst growth of one queue from 4.0 to 1.2 MB. It is not in the product: it was not run on real hosts, whose stalls might cut the window too.
