@@ -91,7 +91,7 @@ A second model, which wrote none of these changes, judged them by reading alone.
 ## Second review: the changes since f674e84
 
 A model that wrote none of them read every change to `src` and `proto`, and scripted its suspicions on the simulator.
-It found two stalls, and no loss or duplication. The random runs miss both: their traffic rarely stops, and
+It reproduced two stalls, and no loss or duplication. The random runs miss both: their traffic rarely stops, and
 no backup falls 128 MiB behind.
 
 | Interleaving | Effect | Fix | Test |
@@ -115,7 +115,8 @@ The first two rows were scripted, and the others only read.
 
 Open:
 
-- A busy gateway reads VXLAN every 1.2 ms, so the 100 us before a floating address's handoff no longer guarantee one more read. The tolerated skew is then about 3.9 ms instead of 5. Not scripted, because the simulator has no moderation.
+- A busy gateway reads VXLAN every 1.2 ms, so the 100 us before a floating address's handoff no longer guarantee one more read. The tolerated skew is then about 3.9 ms instead of 5. **Under CPU contention it reads every 20 ms, so the source can hand off with unread frames and drop them (P2).** Not scripted, because the simulator has no moderation.
+- No simulator run has a CPU-contended switch. Only node tests cover that mode.
 - A path's proof is full-size only once in 10 s. If its MTU falls meanwhile, a move commits and relies on MTU discovery.
 - The liveness checker reports a stall that it should excuse: two connected backups are cut off from everything else, and the controllers are lost just after the fence (4 of those 120 runs).
 
@@ -132,4 +133,6 @@ Open:
 | The `failovers` fuzzer waits 400 ms longer. | The same assertions. The time only lets every message type occur. |
 | Three reconciler tests of recovery | They follow the new steps, and each gains an assertion. |
 | `free_old_members_early` has a scenario instead of a seed search. | As strict, and deterministic |
+| The lab polls over 400 vswitches at 1 ms each instead of every 100 ms. | Weaker for `nightly`, which sees the primaries only every 2 s. Its packet checks are unchanged. |
+| `nightly` lost its nice values, and warms up with a larger window. | The same load and checks |
 | Node tests read a transient status directly; the dispatcher's poll count; the stream attachment's resume count; the batch policy's slice count | The same properties under new mechanisms |
