@@ -175,10 +175,11 @@ bool RangeClient::select_range(const LinkStreamId& stream, Time now) {
 }
 
 void RangeClient::set_urgent_offset(uint64_t offset) {
-  if (std::exchange(urgent_offset_, offset) < offset &&
+  urgent_offset_ = offset;
+  if (offset != skip_offset_ &&
       offset > std::max(next_offset_, request_.range.begin) + kMaxRedundantBytes &&
       queue_->overlaps_hole({offset, UINT64_MAX})) {
-    next_offset_ = offset;
+    next_offset_ = skip_offset_ = offset;
     // A pass that skips holes cannot show that the holder lacks them.
     pass_hop_count_ = std::max<uint64_t>(pass_hop_count_, 1);
     download_.reset();
@@ -191,7 +192,7 @@ Time RangeClient::run(const LinkStreamId& stream, Address holder, Time now) {
   if (std::exchange(holder_, holder) != holder) {
     finish_pass(now);
     retry_ = pass_retry_ = {};
-    urgent_offset_ = 0;
+    skip_offset_ = 0;
     is_exhausted_ = false;
   }
   if (download_ != nullptr) {
@@ -208,6 +209,7 @@ Time RangeClient::run(const LinkStreamId& stream, Address holder, Time now) {
     const bool is_unfinished = download_ != nullptr && stream == request_.stream &&
                                download_->stream.get_position() < download_->end;
     if (is_unfinished || select_range(stream, now)) {
+      request_.urgent_offset = urgent_offset_;
       slice.get_writer(holder_).send_message(MessageType::kRangeRequest, view_object(request_),
                                              view_object(prefix_));
     }

@@ -68,6 +68,7 @@ class RangeClient {
   ~RangeClient();
 
   // A receiver waits for the holes above the record boundary `offset`, so they are fetched first.
+  // A holder that must rebuild them does that first too. Zero means that no receiver waits.
   void set_urgent_offset(uint64_t offset);
   // Returns the next deadline.
   Time run(const LinkStreamId& stream, Address holder, Time now);
@@ -107,6 +108,8 @@ class RangeClient {
   // The holder has been asked for everything below this offset.
   uint64_t next_offset_ = 0;
   uint64_t urgent_offset_ = 0;
+  // The last urgent offset to which a pass skipped.
+  uint64_t skip_offset_ = 0;
   RetryTimer retry_;
   // Spaces the passes over the holes.
   RetryTimer pass_retry_;

@@ -240,6 +240,8 @@ struct RangeHeader {
   ByteRange range;
   // In data: see RangeSource.
   uint64_t wait_hop_count = 0;
+  // In a request: see RangeClient::set_urgent_offset().
+  uint64_t urgent_offset = 0;
 };
 
 // A log up to `position`, whose last record is of `view`. The order is that of recency.

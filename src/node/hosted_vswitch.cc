@@ -174,7 +174,7 @@ RangeSource HostedVSwitch::find_outputs(const RangeHeader& request, const LogPre
   const PrimaryTerm* term = replicas_.empty() ? nullptr : replicas_.back()->get_term();
   uint64_t wait_hop_count = 0;
   if (prefix == LogPrefix{}) {
-    wait_hop_count = term == nullptr ? 1 : term->get_primary().count_wait_hops(request);
+    wait_hop_count = term == nullptr ? 1 : term->get_primary().handle_neighbor_request(request);
   }
   for (const auto& replica : replicas_) {
     // A primary that asks for its predecessor's outputs may have that predecessor on its own

@@ -37,11 +37,12 @@ bool OutputRecovery::is_finished() const {
   return true;
 }
 
-uint64_t OutputRecovery::count_wait_hops(const LinkStreamId& stream, ByteRange range) const {
+uint64_t OutputRecovery::handle_neighbor_request(const RangeHeader& request) {
   for (size_t port = 0; port < ports_.size(); ++port) {
     const ReplicaState::Link& link = log_.get_state().get_links()[port];
-    if (link.end.get_output_id() == stream && has_open_holes(port) &&
-        link.outputs->overlaps_hole(range)) {
+    if (link.end.get_output_id() == request.stream && has_open_holes(port) &&
+        link.outputs->overlaps_hole(request.range)) {
+      outputs_[link.serial].requested_offset = request.urgent_offset;
       // The routers of a ring must not wait for each other without end.
       const uint64_t hop_count = find_input_hop_count(link.serial).value_or(0);
       return hop_count < kMaxWaitHopCount ? hop_count + 1 : 0;
@@ -58,13 +59,19 @@ bool OutputRecovery::fills_hole(const Recipe& recipe, uint32_t link_serial) cons
   });
 }
 
+uint64_t OutputRecovery::get_urgent_offset(size_t port) const {
+  const uint64_t committed = ports_[port]->get_sender().get_peer_committed();
+  const auto output = outputs_.find(log_.get_state().get_links()[port].serial);
+  return output == outputs_.end() || output->second.requested_offset == 0
+             ? committed
+             : std::min(committed, output->second.requested_offset);
+}
+
 bool OutputRecovery::is_urgent(const Recipe& recipe) const {
   return std::ranges::any_of(recipe.runs, [&](const RecipeRun& run) {
     const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
-    return link != nullptr &&
-           run.output_offset + run.size > ports_[link - log_.get_state().get_links().data()]
-                                              ->get_sender()
-                                              .get_peer_committed();
+    return link != nullptr && run.output_offset + run.size >
+                                  get_urgent_offset(link - log_.get_state().get_links().data());
   });
 }
 
@@ -194,7 +201,7 @@ Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
   bool has_progress = false;
   for (size_t index = 0; index < holders_.size(); ++index) {
     RangeClient& client = *output.clients[index];
-    client.set_urgent_offset(ports_[port]->get_sender().get_peer_committed());
+    client.set_urgent_offset(get_urgent_offset(port));
     deadline = std::min(deadline, client.run(link.end.get_output_id(), holders_[index], now));
     if (client.take_progress()) {
       has_progress = true;

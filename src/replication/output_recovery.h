@@ -25,8 +25,8 @@ class OutputRecovery {
   // Every hole is filled, freed by its receiver, or abandoned.
   bool is_finished() const;
 
-  // Returns RangeSource::wait_hop_count for `range` of the output `stream`.
-  uint64_t count_wait_hops(const LinkStreamId& stream, ByteRange range) const;
+  // Notes which outputs the neighbor needs first, and returns RangeSource::wait_hop_count.
+  uint64_t handle_neighbor_request(const RangeHeader& request);
   // A holder has supplied a hole that could not be rebuilt, and that the log may have passed over.
   bool has_late_outputs() const { return has_late_outputs_; }
 
@@ -49,11 +49,15 @@ class OutputRecovery {
     std::vector<std::unique_ptr<RangeClient>> clients;
     // For how long no holder has supplied anything.
     Duration wait{};
+    // RangeHeader::urgent_offset in the receiver's latest request.
+    uint64_t requested_offset = 0;
   };
 
   bool has_open_holes(size_t port) const;
   // A `link_serial` of zero stands for every link.
   bool fills_hole(const Recipe& recipe, uint32_t link_serial) const;
+  // The outputs from here on are those that the receiver, or one further on, lacks.
+  uint64_t get_urgent_offset(size_t port) const;
   // Whether a receiver lacks one of the outputs of `recipe`.
   bool is_urgent(const Recipe& recipe) const;
   void collect_recipes();

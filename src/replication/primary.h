@@ -64,8 +64,8 @@ class Primary {
   bool is_settled() const { return retention_.is_settled(); }
   // A predecessor may have outputs that this replica lacks.
   bool is_recovering() const { return recovery_ != nullptr; }
-  uint64_t count_wait_hops(const RangeHeader& request) const {
-    return recovery_ != nullptr ? recovery_->count_wait_hops(request.stream, request.range) : 0;
+  uint64_t handle_neighbor_request(const RangeHeader& request) {
+    return recovery_ != nullptr ? recovery_->handle_neighbor_request(request) : 0;
   }
   bool has_backlog() const;
 

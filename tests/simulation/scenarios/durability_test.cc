@@ -188,6 +188,27 @@ TEST(Retention, OutputsSurviveThePauseOfTwoAdjacentPrimaries) {
   scenario.expect_no_loss(7s);
 }
 
+// The last vswitch holds a backlog, so the ingress retains 0.8 MB beyond a narrow link. The
+// successors of the other two need only the last few packets of that.
+TEST(Retention, AdjacentSuccessorsFirstRebuildWhatTheEgressLacks) {
+  Scenario scenario({.chain = {.vswitch_count = 3},
+                     .host_sites = std::vector<size_t>(11),
+                     .gateway_sites = {1, 0},
+                     .profile = {.wan_delay = 2ms, .wan_bytes_per_s = 1'000'000}});
+  scenario.request_move({0, 5, 6}, 1);
+  ASSERT_TRUE(scenario.wait_for_move());
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 1210ms);
+  scenario.start_traffic(2ms, 1400);
+  scenario.run_for(1200ms);
+  scenario.cut_paths(scenario.list_hosts({0}), scenario.list_hosts({8}), 20ms);
+  scenario.run_for(8ms);
+  scenario.crash_processes(scenario.list_hosts({0}));
+  scenario.stop_traffic();
+  const DeliveryChecker& delivery = scenario.tenants[0].delivery;
+  EXPECT_TRUE(scenario.run_until([&] { return !delivery.find_stall_start(0).has_value(); }, 600ms));
+  scenario.expect_no_loss(1300ms);
+}
+
 // The log is idle and the ingress has its acknowledgements, so no other message is unanswered.
 TEST(Retention, UnfreedInputRevealsTheCrashOfAnIdlePrimary) {
   Scenario scenario;
