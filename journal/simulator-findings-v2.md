@@ -86,5 +86,19 @@ Small changes move this figure by 70 ms or more in either direction.
 With all changes, seeds 1 to 800 and 5,001 to 6,000 made 183,635 moves, and only seed 654 failed.
 
 The first long run then failed seed 27. A survivor's repair waited for a learner whose reports were delayed, although a fenced backup was back with the whole
-state. The survivor now resumes with that backup first. docs/simulator.md has the run that followed. Seeds 1435 and 1902 also stall in a recovery without a
-majority, on 20 Mbit/s. The other five failures are not diagnosed.
+state. The survivor now resumes with that backup first.
+
+## The seven failures of 10,000 seeds
+
+These replay on f3354ce. The first guess, that most were due to a link of 20 Mbit/s, was right only for part of one.
+
+| Seed | Cause | Test |
+|---|---|---|
+| 886, 1902, 4870 | [A controller that was cut off](short-faults-without-a-majority.md#a-controller-that-is-cut-off) fenced a working survivor repeatedly. | `Recovery.ControllerThat*` |
+| 1435 | A survivor went on copying to two learners, although its backup had returned. | `ShortFault.*` |
+| 2692 | Two members found each other lossy. The third lacked the handoff, granted every pre-vote, and had to start catching up again in each term. After 600 terms in a quarter of a second, the logs had no view in common. It now keeps its vote for the successor timeout. | `Partition.MemberWithoutTheHandoff*`: 4 terms, and 13 without the rule |
+| 5418 | Both new members restarted around the handoff, and a former member became the survivor. The move was reported as committed, and now starts again. | `MoveOutcome.MoveStartsAgain*` |
+| 9527 | A path stayed degraded for 25 s without any loss. The loss meter's interval is four minimum round trips, and pauses can raise that minimum to seconds. The interval now has a limit. | `LossMeter.*` |
+
+Later runs found two more. A learner watched its snapshot source for ever, so a source that restarted stayed suspected and no repair used it. And
+when adjacent primaries failed together, the first rebuilt 4.7 MB in order, although the last lacked only the final 39 KB. A range request now names its urgent offset.

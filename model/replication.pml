@@ -55,6 +55,9 @@ proctype run_replica(byte self) {
           printf("replica %d receives a placement\n", self); replicas[self].placement_version++)
   :: STEP(can_start_alone(self), start_alone(self))
   :: PEER_STEP(can_add_backup, add_backup(self, peer_index))
+#ifdef TENTATIVE_LEARNER
+  :: STEP(can_copy_tentatively(self), copy_tentatively(self))
+#endif
 
   :: STEP(crash_count < MAX_CRASHES && has_bit(live_replicas, self), crash_replica(self))
   od

@@ -1,4 +1,4 @@
-/* Recovery without a majority, and the gateway: rules F1 to F5. */
+/* Recovery without a majority, and the gateway: rules F1 to F6. */
 
 hidden byte fenced_replicas, survivor, is_handoff_possible, is_gateway_proof;
 
@@ -162,3 +162,22 @@ inline add_backup(replica, peer) {
   add_bits(live_replicas, get_bit(peer));
   add_bits(named_replicas, get_bit(peer))
 }
+
+#ifdef TENTATIVE_LEARNER
+/* F6. The learner is in no set, and can never undo the records that it copies. */
+#define can_copy_tentatively(replica) \
+  (fence_count == 0 && is_primary(replica) && !has_bit(live_replicas, TENTATIVE_LEARNER))
+
+inline copy_tentatively(replica) {
+  printf("replica %d copies the whole log of replica %d\n", TENTATIVE_LEARNER, replica);
+  target_length = get_length(replica);
+  extend_log(replicas[TENTATIVE_LEARNER].log, replicas[replica].log, target_length);
+  replicas[TENTATIVE_LEARNER].log.commit_position = target_length;
+  replicas[TENTATIVE_LEARNER].log_view = replicas[replica].log_view;
+  replicas[TENTATIVE_LEARNER].view = replicas[replica].view;
+  replicas[TENTATIVE_LEARNER].is_complete = true;
+  add_bits(live_replicas, get_bit(TENTATIVE_LEARNER));
+  add_bits(named_replicas, get_bit(TENTATIVE_LEARNER));
+  IF FAULT_TENTATIVE_COPY_COMMITS THEN streams[replica].acknowledged_position = target_length END
+}
+#endif

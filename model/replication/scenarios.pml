@@ -51,6 +51,11 @@
 #define REPLICA_COUNT 3
 #define SCENARIO_BOUNDS(select) select(0, 1, 1, 2)
 
+#elif defined(SCENARIO_TENTATIVE_COPY)
+#define REPLICA_COUNT 4
+#define TENTATIVE_LEARNER 3
+#define SCENARIO_BOUNDS(select) select(1, 1, 0, 1)
+
 #elif defined(SCENARIO_FENCE_MOVE)
 #define REPLICA_COUNT 4
 #define PENDING_SET 14 /* {1, 2, 3} */

@@ -60,6 +60,8 @@ zinnia_add_model_test(replication FENCE_TWICE
   SURVIVOR_RELEASES=has_survivor_all_releases
   COUNT_WITHDRAWN_FENCE=is_release_consistent
   WITHDRAW_AFTER_SURVIVOR=is_only_writer)
+zinnia_add_model_test(replication TENTATIVE_COPY
+  TENTATIVE_COPY_COMMITS=has_survivor_all_releases)
 zinnia_add_model_test(replication FENCE_MOVE)
 zinnia_add_model_test(replication FENCE_PAIR_MOVE
   IGNORE_PENDING_SET=has_survivor_all_releases
