@@ -64,3 +64,9 @@ Under such a one-way cut, the worst delay fell from 2,957 ms to under 150 ms.
 
 The recovery of a group discards terms that may have exchanged packets. If one survivor was then lost, its two backups counted as proof although their log held
 input that the neighbor had discarded. Such a log is now refused. No model or seed has reached this case, which takes five machines.
+
+## Two time constants fewer
+
+A repair or recovery that waits is evaluated again after the member failure timeout, instead of an interval of its own. The freeing timeout (100 ms) and the
+settlement delay (50 ms) both measured how long a receiver may take to free packets, and are now one value. At 100 ms, a move under a backlog waited long enough
+to overflow the ingress queue in `Node.DoesNotSkipASourceThatFlowControlHoldsBack`, so it is 50 ms. The cost is one more probe where freeing takes longer; it was not measured.

@@ -23,14 +23,16 @@ inline constexpr Duration kTransferDelay = 20ms;
 // How long the planned primary must be healthy before it takes over again.
 inline constexpr Duration kRestorationDelay = 2s;
 
-// How long outputs that a follower could not rebuild may wait before they are logged literally.
-inline constexpr Duration kSettlementDelay = 50ms;
+// How long a sender waits for its receiver to free packets. An idle sender then probes the
+// receiver, which may have crashed, and a primary logs literally those that a follower could not
+// rebuild.
+inline constexpr Duration kFreeingTimeout = 50ms;
 
 // How long a primary asks the other replicas for outputs that it cannot rebuild.
 inline constexpr Duration kGapTimeout = 1s;
 
 static_assert(kMaxRetryInterval < kSuccessorTimeout && kSuccessorTimeout < kRestorationDelay);
-static_assert(kSettlementDelay + 10 * kMaxRetryInterval < kGapTimeout);
+static_assert(kFreeingTimeout + 10 * kMaxRetryInterval < kGapTimeout);
 
 // Spaces the repetitions of a request. The first is due at once. `rtt` is the current estimate of
 // the time that an answer takes.

@@ -8,9 +8,6 @@ constexpr uint64_t kMaxBytesAboveHole = uint64_t{16} << 10;
 
 // From this many unanswered probes on, each one also asks the receiver's other replicas.
 constexpr uint32_t kMinQueryProbeCount = 2;
-// An idle sender probes a receiver that has not freed its packets after this time. The receiver may
-// have crashed with their outputs, or its acknowledgement may be lost.
-constexpr Duration kFreeingTimeout = 2 * kMaxRetryInterval;
 
 }  // namespace
 

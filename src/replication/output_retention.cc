@@ -92,11 +92,11 @@ void OutputRetention::release_pins(Time now) {
     }
     ports_[port]->get_receiver().set_free_limit(pins.empty() ? UINT64_MAX
                                                              : pins.front().input_offset);
-    if (!pins.empty() && is_settled() && now - pins.front().created_at >= kSettlementDelay &&
+    if (!pins.empty() && is_settled() && now - pins.front().created_at >= kFreeingTimeout &&
         is_excessive(pins.front(), port)) {
       const uint32_t output_port = pins.front().output_port;
       outputs_[output_port].unsettled_end = ports_[output_port]->get_sender().get_cursor();
-      unsettled_since_ = now - kSettlementDelay;
+      unsettled_since_ = now - kFreeingTimeout;
     }
   }
   for (size_t port = 0; !is_settled() && port < ports_.size(); ++port) {
@@ -127,7 +127,7 @@ Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time
       continue;
     }
     const Time due_time =
-        std::max(unsettled_since_ + kSettlementDelay,
+        std::max(unsettled_since_ + kFreeingTimeout,
                  literal_bytes_ >= max_literal_bytes_ ? now + kMinRetryInterval : now);
     if (output.unsettled_end - begin > kLiteralBytesPerTurn && now < due_time) {
       deadline = std::min(deadline, due_time);
