@@ -97,6 +97,15 @@ Switches ApiViews::list_pending_members(const proto::VSwitchView& vswitch) const
              : find_switches(cluster_, entry->second.target(), entry->second.backups());
 }
 
+Switches ApiViews::list_former_members(const proto::VSwitchView& vswitch) const {
+  const Switches pending = list_pending_members(vswitch);
+  if (pending.empty() || vswitch.backups().empty() || pending != list_members(vswitch)) {
+    return {};
+  }
+  const proto::MoveView& move = moves_.at(vswitch.active_move_id());
+  return find_switches(cluster_, move.source(), move.former_backups());
+}
+
 Switches ApiViews::list_participants(const proto::VSwitchView& vswitch) const {
   Switches switches = list_members(vswitch);
   std::ranges::copy(list_pending_members(vswitch), std::back_inserter(switches));

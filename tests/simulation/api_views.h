@@ -36,7 +36,9 @@ class ApiViews {
   Switches list_members(const proto::VSwitchView& vswitch) const;
   // The same for the set that a move is forming. Empty unless one has started.
   Switches list_pending_members(const proto::VSwitchView& vswitch) const;
-  // Both lists together.
+  // The set that an unfinished move has left. Empty until its new set is the view's.
+  Switches list_former_members(const proto::VSwitchView& vswitch) const;
+  // The members and the pending members.
   Switches list_participants(const proto::VSwitchView& vswitch) const;
 
  private:

@@ -89,6 +89,9 @@ std::vector<LivenessChecker::Quorum> LivenessChecker::list_quorums() const {
       const int majority = members.empty() ? 0 : 2;
       quorums.push_back({create_mask(remove_lost_members(members, index)), majority});
     }
+    // Until its first commit, a new set may lack the end of the log, which only the old set has.
+    const Switches former_members = cluster_.views.list_former_members(vswitch);
+    quorums.push_back({create_mask(former_members), former_members.empty() ? 0 : 1});
   }
   return quorums;
 }
