@@ -100,5 +100,9 @@ These replay on f3354ce. The first guess, that most were due to a link of 20 Mbi
 | 5418 | Both new members restarted around the handoff, and a former member became the survivor. The move was reported as committed, and now starts again. | `MoveOutcome.MoveStartsAgain*` |
 | 9527 | A path stayed degraded for 25 s without any loss. The loss meter's interval is four minimum round trips, and pauses can raise that minimum to seconds. The interval now has a limit. | `LossMeter.*` |
 
-Later runs found two more. A learner watched its snapshot source for ever, so a source that restarted stayed suspected and no repair used it. And
+Later runs found three more. A member that had missed the handoff alternated between the new primary and the old members, and each change restarted its stream, for
+50 s. It now stays with a primary that works, and in a scripted case catches up in 1.3 s instead of 7.2 s. A learner watched its snapshot source for ever, so a source that restarted stayed suspected and no repair used it. And
 when adjacent primaries failed together, the first rebuilt 4.7 MB in order, although the last lacked only the final 39 KB. A range request now names its urgent offset.
+
+The liveness checker was wrong once more. A partition that began just as a handoff committed left the new set without the end of the log, and the checker expected it to serve. Until
+that set has committed, it now also requires one member of the old set.

@@ -82,12 +82,9 @@ bool Election::has_usable_primary(Time now) const {
 // end.
 bool Election::grants_early_pre_vote(const ReplicaHeader& header, Time now) {
   const Ballot& ballot = ballots_[header.view.epoch];
-  if (ballot.voted_id == 0 || ballot.voted_id == header.from_replica ||
-      now >= ballot.started_at + kSuccessorTimeout) {
-    return true;
-  }
-  context_.slice.local.monitor.check_liveness(ballot.candidate_address);
-  return get_path_state(context_.slice, ballot.candidate_address) > PathState::kDegraded;
+  return ballot.voted_id == 0 || ballot.voted_id == header.from_replica ||
+         now >= ballot.started_at + kSuccessorTimeout ||
+         !probe_switch(context_.slice, ballot.candidate_address);
 }
 
 bool Election::grants_pre_vote(const ReplicaHeader& header, const Vote& vote, Time now) {

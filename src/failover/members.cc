@@ -44,6 +44,11 @@ PathState get_path_state(const SliceContext& slice, const proto::Member& member)
   return slice.local.monitor.get_state(Address{member.address()}, incarnation);
 }
 
+bool probe_switch(const SliceContext& slice, Address address) {
+  slice.local.monitor.check_liveness(address);
+  return get_path_state(slice, address) <= PathState::kDegraded;
+}
+
 void PeerWatches::set_addresses(std::vector<Address> addresses) {
   remove_duplicates(addresses);
   if (addresses == addresses_) {

@@ -25,6 +25,9 @@ std::vector<Address> list_neighbor_addresses(const SliceContext& slice,
 PathState get_path_state(const SliceContext& slice, Address address);
 PathState get_path_state(const SliceContext& slice, const proto::Member& member);
 
+// Probes a watched switch, and returns whether it has answered so far.
+bool probe_switch(const SliceContext& slice, Address address);
+
 // Keeps peers under observation. Their changes wake the vswitch's control task.
 class PeerWatches {
  public:

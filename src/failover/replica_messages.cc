@@ -47,6 +47,12 @@ bool Replica::admit_message(const ReplicaHeader& header, Address sender) {
   return true;
 }
 
+bool Replica::is_following_primary_of(Epoch epoch, Time now) const {
+  const std::optional<Address> primary = follower_.find_recent_sender(now - kSuccessorTimeout);
+  return follower_.get_view() > View{epoch, 0} && primary.has_value() &&
+         probe_switch(context_.slice, *primary);
+}
+
 bool Replica::handle_log_start(ByteReader reader, Address sender, Time now) {
   const auto [header, progress] = reader.read_object<LogDataHeader>();
   const auto start = reader.read_object<LogStart>();
@@ -65,7 +71,9 @@ bool Replica::handle_log_start(ByteReader reader, Address sender, Time now) {
     follower_.send_rejection(header, FollowerStatus::State::kPastHandoff, sender);
     return true;
   }
-  if (!admit_message(header, sender)) {
+  // Each change of view restarts the stream, so alternating senders would deliver nothing.
+  if ((header.view.term == 0 && is_following_primary_of(header.view.epoch, now)) ||
+      !admit_message(header, sender)) {
     return true;
   }
   enter_view(header.view, now);

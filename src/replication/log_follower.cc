@@ -7,6 +7,13 @@ namespace zinnia {
 LogFollower::LogFollower(const VSwitchContext& context, ReplicaId replica_id, ReplicaLog& log)
     : context_(context), replica_id_(replica_id), log_(log) {}
 
+std::optional<Address> LogFollower::find_recent_sender(Time min_time) const {
+  if (!stream_.has_value() || stream_->get_senders().empty() || last_message_time_ < min_time) {
+    return std::nullopt;
+  }
+  return stream_->get_senders().back().address;
+}
+
 bool LogFollower::handle_start(const View& view, const LogStart& start,
                                std::span<const ViewStart> history) {
   if (view == view_) {
@@ -38,6 +45,7 @@ bool LogFollower::handle_start(const View& view, const LogStart& start,
 void LogFollower::handle_segment(const ReplicaHeader& header, const LogProgress& progress,
                                  const Segment& segment, Address sender, Time now) {
   stream_->handle_segment(stream_->get_sender(header.from_replica, sender), segment, {}, now);
+  last_message_time_ = now;
   commit_position_ = std::max(commit_position_, progress.commit_position);
   tail_ = std::max(tail_, progress.tail);
   context_.slice.local.activity.add_log_input(LoadLevel{progress.load_level});

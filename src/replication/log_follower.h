@@ -13,6 +13,9 @@ class LogFollower {
   // The view whose log is being received. Its epoch is zero if there is none.
   const View& get_view() const { return view_; }
 
+  // The switch that last sent a message of get_view(), unless that was before `min_time`.
+  std::optional<Address> find_recent_sender(Time min_time) const;
+
   // Takes a kLogStart. Unless it is of get_view(), the caller has run apply_committed_records(),
   // and conflicting records are undone. Returns false if this replica cannot follow that log.
   bool handle_start(const View& view, const LogStart& start, std::span<const ViewStart> history);
@@ -53,6 +56,7 @@ class LogFollower {
   uint32_t session_ = 0;
   uint64_t sync_position_ = LogStart::kNone;
   uint64_t commit_position_ = 0;
+  Time last_message_time_ = Time::min();
   // The log is kept from here on, in case this replica becomes the primary.
   uint64_t tail_ = 0;
   bool has_failed_ = false;

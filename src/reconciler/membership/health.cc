@@ -42,6 +42,7 @@ std::string describe_recovery(const ClusterState& state, const proto::VSwitchRec
                                                : "needs a backup on another machine");
   }
   std::vector<std::string> names;
+  names.reserve(decision.awaited_switches.size());
   for (const std::string& name : decision.awaited_switches) {
     names.push_back(state.describe_switch(name));
   }

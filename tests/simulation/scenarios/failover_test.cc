@@ -208,6 +208,23 @@ TEST(Partition, MemberWithoutTheHandoffCausesNoSeriesOfElections) {
   }
 }
 
+// The old members and the new primary all offer the missing log to host 5, over a narrow link.
+TEST(Partition, MemberThatMissesTheHandoffCatchesUpFromOneSender) {
+  Scenario scenario({.host_sites = {0, 0, 0, 0, 0, 1},
+                     .profile = {.wan_delay = 10ms, .wan_bytes_per_s = 500'000}});
+  // The move stays armed until the target reaches the gateway.
+  scenario.cut_paths(scenario.list_hosts({3}), {&scenario.get_gateway(1)}, 900ms);
+  scenario.request_move({3, 4, 5});
+  scenario.run_for(650ms);
+  scenario.start_traffic(1ms);
+  ASSERT_TRUE(scenario.wait_for_move());
+  scenario.start_traffic(10ms);
+  const proto::VSwitchView view = scenario.get_vswitch_view();
+  const ReplicaLog& log = scenario.get_host(5).find_replica(view.id())->get_log();
+  EXPECT_TRUE(scenario.run_until([&] { return log.get_view().epoch == view.epoch(); }, 3s));
+  scenario.expect_no_loss(kMaxOutage);
+}
+
 TEST(WrongSuspicion, ShortPauseLosesAndCopiesNothing) {
   for (const size_t host_index : {0, 1}) {
     for (const Duration duration : {20ms, 60ms, 190ms}) {
