@@ -110,9 +110,10 @@ Time AttachmentMove::wait_for_drain(const Source& source, Time now) {
         target_ingress_time_ != kNever
             ? std::max(target_ingress_time_, source.last_ingress_time) + kMaxUnderlaySkew
             : std::max(stage_start_, source.last_ingress_time) + kRouteConvergenceTime;
-    quiet_time_ = now < drain_time ? kNever : std::min(quiet_time_, now);
+    quiet_time_ =
+        std::min(now, source.port.unread_since) < drain_time ? kNever : std::min(quiet_time_, now);
     if (quiet_time_ == kNever || now < quiet_time_ + kQuietConfirmationDelay) {
-      return quiet_time_ == kNever ? drain_time : quiet_time_ + kQuietConfirmationDelay;
+      return now < drain_time ? drain_time : std::min(quiet_time_, now) + kQuietConfirmationDelay;
     }
   }
   if (port_mode_ == PortMode::kDraining && source.port.is_settled &&

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/function_guard.h"
 #include "base/protocol.h"
+#include "base/time.h"
 #include "base/view.h"
 #include "link/plaintext_datagrams.h"
 #include "zinnia/control.pb.h"
@@ -42,6 +43,8 @@ struct PortState {
   // The mode has taken effect, and all output is written. In kDraining, a stream client has also
   // read it and sent its last frame.
   bool is_settled = true;
+  // VXLAN input that arrived after this time may wait for the host's next ingress period.
+  Time unread_since = kNever;
 };
 
 // Everything that a Node does to the outside. The daemon implements it with sockets and the

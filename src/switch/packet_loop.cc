@@ -211,9 +211,12 @@ void PacketLoop::wait_with_moderation(Time now, Time deadline) {
   }
   if (now >= next_ingress_time_ || poller_.has_remaining_events()) {
     const Duration previous_time = std::exchange(ingress_unix_time_, read_unix_time());
-    poller_.wait_for_events(
-        Duration::zero(),
-        batch_policy_.get_deferred_groups(node_.get_activity(), previous_time, ingress_unix_time_));
+    const Poller::GroupSet deferred_groups =
+        batch_policy_.get_deferred_groups(node_.get_activity(), previous_time, ingress_unix_time_);
+    poller_.wait_for_events(Duration::zero(), deferred_groups);
+    if (!deferred_groups[0]) {
+      vxlan_read_time_ = now;
+    }
     schedule_ingress();
   }
 }
@@ -379,7 +382,9 @@ void PacketLoop::set_port_mode(EndpointId id, PortMode mode, const View& view) {
 }
 
 PortState PacketLoop::get_port_state(EndpointId id) const {
-  return attachments_.at(id)->get_state();
+  PortState state = attachments_.at(id)->get_state();
+  state.unread_since = next_ingress_time_ == kNever ? kNever : vxlan_read_time_;
+  return state;
 }
 
 EgressResult PacketLoop::write_egress(EndpointId id, Bytes records) {

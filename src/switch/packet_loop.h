@@ -106,6 +106,8 @@ class PacketLoop final : private Host {
   Time next_ingress_time_ = kNever;
   // Of the latest moderated read.
   Duration ingress_unix_time_{};
+  // Of the latest one that included the poller's group 0, which has the VXLAN sockets.
+  Time vxlan_read_time_{};
   Time batch_start_{};
   Time now_{};
   // When the tunnel socket was last empty.

@@ -127,7 +127,8 @@ PortState SimulatedSwitch::get_port_state(EndpointId id) const {
   const Port& port = open_attachments_.at(id);
   return {
       port.is_floating ? 0 : port.client_serial,
-      environment_.get_time() >= port.settling_time && (port.is_floating || !is_egress_blocked())};
+      environment_.get_time() >= port.settling_time && (port.is_floating || !is_egress_blocked()),
+      unread_since};
 }
 
 PortMode SimulatedSwitch::get_port_mode(EndpointId id) const {

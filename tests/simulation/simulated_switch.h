@@ -50,6 +50,8 @@ class SimulatedSwitch : public Process, private Host {
 
   // The active faults that limit the tenants' reading to Profile::slow_reader_bytes_per_s.
   int slow_reader_count = 0;
+  // Reported as PortState::unread_since.
+  Time unread_since = kNever;
   // The most bytes that each attachment's ingress queue has held.
   std::map<EndpointId, uint64_t> peak_queue_sizes;
 

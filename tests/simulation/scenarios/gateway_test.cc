@@ -124,6 +124,17 @@ TEST_P(Gateway, MovesLoseNothing) {
   EXPECT_THAT(scenario.get_lan().standbys(), ElementsAre("gw0"));
 }
 
+TEST(GatewayMove, AFloatingPortIsNotQuietWhileItIsUnread) {
+  GatewayScenario scenario(Mobility::kFloating);
+  scenario.get_switch(0).unread_since = scenario.environment.get_time();
+  const uint64_t id = scenario.move_lan("gw1");
+  scenario.run_for(500ms);
+  EXPECT_EQ(scenario.get_switch(0).get_port_mode(scenario.get_lan().id()), PortMode::kDraining);
+  scenario.get_switch(0).unread_since = kNever;
+  EXPECT_EQ(scenario.wait_for_operation(id).state(), kSucceeded);
+  scenario.expect_no_loss(510ms);
+}
+
 // The backups have not heard of the move, so the successor asks the former gateway for its input.
 TEST(GatewayMove, SuccessorOfThePrimaryFindsTheNewGateway) {
   GatewayScenario scenario(
