@@ -34,6 +34,7 @@ class ApiChecker:
         self._check_locations(other_calls)
         for name in self._slices & self._updated_slices:
             self._check_generations(name)
+        self._check_site_diversity()
         self._check_minorities()
         self._check_operations()
         outcomes = OutcomeChecker(self._layout, self._calls, other_calls, self._faults)
@@ -104,6 +105,17 @@ class ApiChecker:
                 self.verdict.add_violation("stale_read", description)
             elif generation > bisect.bisect_left(request_times, read["end"]):
                 self.verdict.add_violation("configuration_changed", description)
+
+    def _check_site_diversity(self) -> None:
+        names = {tenant.name for tenant in self._layout.tenants if tenant.site_diversity}
+        for read in self._reads:
+            for key, view in list_vswitches(read).items():
+                if key[0] not in names or view["health"] != "HEALTH_PROTECTED":
+                    continue
+                if len({self._layout.machines[name].site
+                        for name in (view["primary"], *view["backups"])}) == 1:
+                    self.verdict.add_violation("replicas_share_site",
+                                               f"{key} at {read['end']:.3f}: {view}")
 
     def _check_minorities(self) -> None:
         controllers = {machine.name for machine in self._layout.select_machines("controller")}

@@ -49,6 +49,8 @@ def check_records(layout: Layout, record_directory: Path, log_directory: Path,
     """Checks the records of `clients`, and needs the API calls of every client."""
     calls_by_client = {client.name: read_json_lines(record_directory / client.name / "api.jsonl")
                        for client in layout.select_machines("client")}
+    calls_by_client["injectors"] = [call for path in log_directory.rglob("*.requests.jsonl")
+                                    for call in read_json_lines(path)]
     all_calls = [call for calls in calls_by_client.values() for call in calls]
     observed = read_faults(log_directory)
     faults = select_injected_faults(observed, injections)

@@ -30,9 +30,15 @@ class Fault:
     end: float
     peer: str = ""
     note: str = ""
+    # The machines of the injection that explains the fault.
+    injected_machines: tuple[str, ...] = ()
 
     def list_machines(self) -> set[str]:
         return {self.machine, self.peer} - {""}
+
+    def list_faulty_machines(self) -> set[str]:
+        """The healthy end of a silence is not faulty."""
+        return self.list_machines() & set(self.injected_machines) if self.peer else {self.machine}
 
     def overlaps(self, start: float, end: float) -> bool:
         return self.start - TIME_TOLERANCE_S <= end and start <= self.end + TIME_TOLERANCE_S
@@ -83,6 +89,7 @@ class TenantFaults:
     def __init__(self, layout: Layout, tenant: Tenant, faults: list[Fault],
                  placements: PlacementHistory):
         self._tenant = tenant
+        self._placements = placements
         self._faults = [
             fault for fault in faults
             if fault.list_machines() <= placements.find_switches(fault.start, fault.end)
@@ -103,14 +110,15 @@ class TenantFaults:
                        if event.time < fault.start - TIME_TOLERANCE_S]
             indexes = (earlier[-1:] or [0]) + [
                 event.flow for event in events if 0 <= fault.start - event.time <= TIME_TOLERANCE_S]
-            if not fault.list_machines() & {gateways[index] for index in indexes}:
+            if not fault.list_faulty_machines() & {gateways[index] for index in indexes}:
                 continue
             resumed_at = min((event.time for event in events if event.time > fault.start),
                              default=math.inf)
             if fault.kind == "crash":
                 is_resumed = resumed_at < fault.end + RESTART_TIMEOUT_S
                 windows.append((fault.start, resumed_at if is_resumed else fault.end))
-            elif len(gateways) > 1 and resumed_at < fault.end + TAKEOVER_TIMEOUT_S:
+            elif (len(gateways) > 1 and resumed_at < fault.end + TAKEOVER_TIMEOUT_S
+                  and self._placements.has_takeover(side, fault.start, fault.end)):
                 windows.append((fault.start, resumed_at))
         return windows
 

@@ -1,5 +1,6 @@
 """Prints the seeded faults of the full audit, with times in seconds from the first."""
 import argparse
+import itertools
 import random
 from dataclasses import replace
 from pathlib import Path
@@ -15,12 +16,24 @@ CRASH_GAP_S = 5
 ISOLATION_S = 20
 # How long a fault that is aimed at a handoff waits for an armed move.
 TRIGGER_TIMEOUT_S = 1
+# The same if the injector first requests the move.
+REQUESTED_TRIGGER_TIMEOUT_S = 2
+# From the read of an armed move to the fault: up to four round trips between east and west.
+HANDOFF_OFFSETS_S = [0, 0.005, 0.01, 0.02, 0.04]
+# From a first fault to the second: the copy and the handoff of a repair, which starts after 0.3 s.
+REPAIR_OFFSETS_S = [0.33, 0.4, 0.5, 0.6]
 # From a first fault to the second: the failure timeout, then up to five round trips of an election.
 ELECTION_OFFSETS_S = [0.011, 0.013, 0.015, 0.018, 0.021, 0.025, 0.03, 0.04, 0.06]
 IMPAIRMENTS = ["loss 20%", "loss 80%", "delay 100ms 20ms", "rate 20mbit",
                "reorder 25% duplicate 10%"]
 
 Episode = list[Injection]
+
+
+def get_trigger_timeout(fault: Injection) -> float:
+    if not fault.trigger:
+        return 0
+    return TRIGGER_TIMEOUT_S if fault.trigger_offset_s is None else REQUESTED_TRIGGER_TIMEOUT_S
 
 
 class ScheduleBuilder:
@@ -94,17 +107,41 @@ class ScheduleBuilder:
             [Injection("partition", self._list_names(site="edge"), 0, ISOLATION_S),
              Injection("crash", [self._random.choice(self._list_names("host", "edge"))], 8, 12)]]
 
+    def draw_final_episodes(self) -> list[Episode]:
+        """A slow host, and faults at each offset into a handoff and into a repair."""
+        draw = self._draw_host_fault
+        episodes = [[draw("throttle", LONG_FAULT_S)]]
+        for offset_s, role in itertools.product(HANDOFF_OFFSETS_S, ("source", "target")):
+            episodes.append([draw(self._random.choice(["pause", "partition"]), 0.6, trigger=role,
+                                  trigger_offset_s=offset_s)])
+        for offset_s in REPAIR_OFFSETS_S:
+            first = draw("partition", 1.5)
+            episodes.append(
+                [first, Injection("pause", self._draw_neighbor(first), offset_s, offset_s + 0.6)])
+        return episodes + [[draw("crash", 0.5, trigger=role, trigger_offset_s=0)]
+                           for role in ("source", "target")]
+
+    def list_disk_limits(self, start: float, duration_s: float) -> list[Injection]:
+        """One controller's disk is slow, and later every controller's, beside the other faults."""
+        controllers = self._list_names("controller")
+        return [Injection("impairment", names, start + first * duration_s,
+                          start + last * duration_s, argument=limit)
+                for names, first, last, limit in [(controllers[:1], 0.1, 0.22, "disk 20iops"),
+                                                  (controllers, 0.68, 0.72, "disk 100iops")]]
+
 
 def build_schedule(layout: Layout, seed: int, round_count: int, start: float) -> list[Injection]:
-    builder, schedule = ScheduleBuilder(layout, seed), []
-    for episode in (episode for _ in range(round_count) for episode in builder.draw_round()):
+    builder, schedule, first_start = ScheduleBuilder(layout, seed), [], start
+    episodes = [episode for _ in range(round_count) for episode in builder.draw_round()]
+    for episode in episodes + builder.draw_final_episodes():
         schedule += [replace(fault, start=start + fault.start, end=start + fault.end)
                      for fault in episode]
-        start += max(fault.end + TRIGGER_TIMEOUT_S * bool(fault.trigger) for fault in episode)
+        start += max(fault.end + get_trigger_timeout(fault) for fault in episode)
         start += CRASH_GAP_S if any(
             fault.kind == "crash" and layout.machines[fault.machines[0]].role == "host"
             for fault in episode) else GAP_S
-    return schedule
+    schedule += builder.list_disk_limits(first_start, start - first_start)
+    return sorted(schedule, key=lambda fault: fault.start)
 
 
 def add_schedule_arguments(parser: argparse.ArgumentParser) -> None:

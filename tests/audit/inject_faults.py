@@ -1,25 +1,31 @@
 """Runs this machine's programs, and injects its share of the fault schedule. Needs root.
 
-It changes routes, so use a dedicated machine. It only logs impairments; the network adds them.
+It changes routes, so use a dedicated machine. It only logs impairments; an emulator adds them.
 """
 import argparse
 import dataclasses
 import os
+import random
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from api_client import ApiClient
-from fault_schedule import TRIGGER_TIMEOUT_S, add_schedule_arguments, build_schedule
+from fault_schedule import add_schedule_arguments, build_schedule, get_trigger_timeout
 from injections import Injection
 from layout import load_layout
+from operations import run_operation
 from records import JsonLog
 
 # A route to this device drops packets silently. A blackhole route would fail the sender's call.
 SINK_DEVICE = "audit-sink"
+# A throttled machine alternates between these.
+THROTTLE_STOP_S = 0.008
+THROTTLE_RUN_S = 0.002
 
 
 def run_ip_commands(commands: list[str]) -> None:
@@ -30,6 +36,14 @@ def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
 
 
+def throttle_process_group(group_id: int, end: float) -> None:
+    while time.time() < end:
+        os.killpg(group_id, signal.SIGSTOP)
+        time.sleep(THROTTLE_STOP_S)
+        os.killpg(group_id, signal.SIGCONT)
+        time.sleep(THROTTLE_RUN_S)
+
+
 class Injector:
     def __init__(self, arguments: argparse.Namespace):
         self.layout = load_layout(arguments.layout_directory / "layout.json")
@@ -37,7 +51,10 @@ class Injector:
         self._names = [name for name, machine in self.layout.machines.items()
                        if machine.address == arguments.address]
         self._log = JsonLog(arguments.log_directory / f"{self._names[0]}.injections.jsonl")
-        self._api = ApiClient(self.layout, None, arguments.layout_directory / "tls" / "injector")
+        tls_directory = arguments.layout_directory / "tls" / "injector"
+        self._api = ApiClient(self.layout, None, tls_directory)
+        request_log = JsonLog(arguments.log_directory / f"{self._names[0]}.requests.jsonl")
+        self._recorded_api = ApiClient(self.layout, request_log, tls_directory)
         self._processes: dict[str, subprocess.Popen] = {}
         run_ip_commands([f"link add {SINK_DEVICE} arp off up type bridge"])
         for name in self._names:
@@ -64,10 +81,28 @@ class Injector:
                          f"src {self._arguments.address}"
                          for address in addresses - {self._arguments.address}])
 
-    def _wait_for_armed_move(self, name: str, role: str) -> bool:
+    def _request_move(self, name: str, role: str) -> None:
+        """Moves an idle vswitch from `name` if `role` is source, and otherwise to it."""
+        targets = {tenant.name: tenant.targets for tenant in self.layout.tenants}
+        moves = [{"slice": view["name"], "vswitch": vswitch["name"], "to": target}
+                 for view in self._api.call_any("GET", "/slices?stale=true")[1]["slices"]
+                 for vswitch in view["vswitches"] if not int(vswitch["active_move_id"])
+                 for target in targets[view["name"]] if target != vswitch["primary"]
+                 and name == (vswitch["primary"] if role == "source" else target)]
+        if moves:
+            run_operation(self._recorded_api, {"move": random.choice(moves)})
+
+    def _wait_for_trigger(self, name: str, fault: Injection) -> bool:
+        if fault.trigger_offset_s is not None:
+            threading.Thread(target=self._request_move, args=(name, fault.trigger)).start()
+        is_armed = self._wait_for_armed_move(name, fault.trigger, get_trigger_timeout(fault))
+        time.sleep(fault.trigger_offset_s or 0)
+        return is_armed
+
+    def _wait_for_armed_move(self, name: str, role: str, timeout_s: float) -> bool:
         controller = next(machine.name for machine in self._api.controllers.values()
                           if machine.site == self.layout.machines[name].site)
-        deadline = time.monotonic() + TRIGGER_TIMEOUT_S
+        deadline = time.monotonic() + timeout_s
         while time.monotonic() < deadline:
             reply = self._api.call_controller(controller, "GET", "/moves?limit=30&stale=true")[1]
             if any(move["state"] == "STATE_ARMED"
@@ -82,14 +117,17 @@ class Injector:
                        or (fault.kind == "crash" and name in fault.machines)]
         if name not in fault.machines and not unreachable:
             return
-        if fault.trigger and not self._wait_for_armed_move(name, fault.trigger):
+        if fault.trigger and not self._wait_for_trigger(name, fault):
             fault = dataclasses.replace(fault, trigger="")
         start, process = time.time(), self._processes[name]
         if unreachable:
             self._change_routes("add", unreachable, metric)
         if fault.kind in ("crash", "pause"):
             os.killpg(process.pid, signal.SIGKILL if fault.kind == "crash" else signal.SIGSTOP)
-        sleep_until(start + fault.end - fault.start)
+        end = start + fault.end - fault.start
+        if fault.kind == "throttle":
+            throttle_process_group(process.pid, end)
+        sleep_until(end)
         if unreachable:
             self._change_routes("del", unreachable, metric)
         if fault.kind == "pause":

@@ -96,6 +96,11 @@ class OutcomeChecker:
                             and start < call["start"] < read["end"] for call in self._calls)
         if view["state"] != "STATE_SUCCEEDED" or is_uncordoned:
             return
+        for slice_view in read["reply"]["slices"]:
+            if any(gateway == machine for gateway, _ in slice_view["attachments"]):
+                self.verdict.add_violation(
+                    "drained_machine_in_use",
+                    f"an attachment of {slice_view['name']} on {machine} at {read['end']:.3f}")
         for key, vswitch in list_vswitches(read).items():
             if (machine in (vswitch["primary"], *vswitch["backups"])
                     and not self._has_crashed(machine, key, vswitch["epoch"], final_call["end"])):

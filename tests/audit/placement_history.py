@@ -6,6 +6,8 @@ from layout import Tenant
 
 # Covers the clock offsets, and the restart of a move after a failed attempt.
 LOCATION_TOLERANCE_S = 0.5
+# A controller records a takeover at most this long after the fault has ended.
+TAKEOVER_RECORD_TIMEOUT_S = 3
 
 
 def list_moves(calls: list[dict]) -> list[dict]:
@@ -19,8 +21,8 @@ class PlacementHistory:
         self._gateways = set(tenant.list_all_gateways())
         self._moves = [move for move in list_moves(calls)
                        if move["slice"] == tenant.name and move["started_at_s"]]
-        # (start, end, vswitches) of each read, in order of completion.
-        self._reads = sorted(((call["start"], call["end"], view["vswitches"]) for call in calls
+        # (start, end, slice view) of each read, in order of completion.
+        self._reads = sorted(((call["start"], call["end"], view) for call in calls
                               for view in call["reply"].get("slices", [])
                               if view["name"] == tenant.name), key=lambda read: read[1])
         self._read_ends = [read[1] for read in self._reads]
@@ -38,8 +40,18 @@ class PlacementHistory:
             self._moves_by_range[first, last] = [
                 move for move in self._moves if move["started_at_s"] <= latest
                 and earliest <= (move["finished_at_s"] or math.inf)]
-        return ([view for read in self._reads[max(first, 0):last + 1] for view in read[2]],
+        return ([view for read in self._reads[max(first, 0):last + 1]
+                 for view in read[2]["vswitches"]],
                 self._moves_by_range[first, last])
+
+    def has_takeover(self, side: int, start: float, end: float) -> bool:
+        """Whether the attachment's takeover count rose between the reads around the interval."""
+        reads = [(read_start, read_end, int(view["attachments"][side][1]))
+                 for read_start, read_end, view in self._reads]
+        before = max((count for _, read_end, count in reads if read_end < start), default=0)
+        after = min((count for read_start, _, count in reads
+                     if read_start > end + TAKEOVER_RECORD_TIMEOUT_S), default=0)
+        return after > before
 
     def find_switches(self, start: float, end: float) -> set[str]:
         """Returns the gateways, and every replica of the interval, learners included."""

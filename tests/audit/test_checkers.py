@@ -31,11 +31,12 @@ def make_call(time, reply, status=200, body=None):
             "status": status, "reply": reply}
 
 
-def make_read(time, generation="1", health="HEALTH_PROTECTED", **changes):
+def make_read(time, generation="1", health="HEALTH_PROTECTED", takeover_count="0", **changes):
     vswitch = {"name": "nat", "primary": "s1", "backups": ["s2", "s3"], "epoch": "2", "term": "1",
-               "config_version": "1", "state_lost_at_s": 0, **changes}
+               "config_version": "1", "state_lost_at_s": 0, "health": health, **changes}
     return make_call(time, {"slices": [
-        {"name": "acme", "generation": generation, "health": health, "vswitches": [vswitch]}]})
+        {"name": "acme", "generation": generation, "health": health, "vswitches": [vswitch],
+         "attachments": [("gw", takeover_count), ("gw", "0")]}]})
 
 
 def make_move(time, move_state="COMMITTED", to="s1", id="7", **changes):
@@ -71,9 +72,10 @@ def make_flows(**changes):
         {**entry, "vswitch": "balancer", "source": NAT_POOL[0], "source_port": 40000}]
 
 
-def find_packet_violations(events, flows=None, faults=(), tenant=TENANT):
+def find_packet_violations(events, flows=None, faults=(), tenant=TENANT, takeover_count="1"):
     """The API shows a failover from s1 to s2 between times 10 and 16."""
-    calls = [make_read(10), make_read(16, primary="s2", backups=["s1", "s3"], term="2")]
+    calls = [make_read(10), make_read(16, primary="s2", backups=["s1", "s3"], term="2"),
+             make_read(17, takeover_count=takeover_count)]
     checker = PacketChecker(tenant, TenantFaults(LAYOUT, tenant, list(faults),
                                                  PlacementHistory(tenant, calls)))
     checker.check_events(events)
@@ -171,10 +173,24 @@ def test_a_takeover_exempts_only_the_losses_since_a_fault_of_the_active_gateway(
         set() if is_cause else {"lost"})
 
 
+@pytest.mark.parametrize("isolated_machine, takeover_count, violations", [
+    ("gw", "1", set()), ("s1", "1", {"lost"}), ("gw", "0", {"lost"})])
+def test_a_takeover_from_a_healthy_gateway_and_a_planned_move_exempt_no_loss(
+        isolated_machine, takeover_count, violations):
+    events = [*make_events(), Event(CONNECTED, INSIDE, 12.1, flow=1)]
+    del events[3]
+    faults = select_injected_faults([Fault("silence", "gw", 11.9, 13, "s1")],
+                                    [Injection("partition", [isolated_machine], 11.9, 13)])
+    tenant = replace(TENANT, gateways=["gw", "other"], standbys=[["standby"], []])
+    assert find_packet_violations(events, faults=faults, tenant=tenant,
+                                  takeover_count=takeover_count) == violations
+
+
 def test_a_fault_of_one_host_exempts_no_delay():
     single = Injection("pause", ["s1"], 0, 3)
     others = [Injection("pause", ["gw"], 4, 7), Injection("partition", ["s1", "s2"], 8, 9),
-              Injection("crash", ["s1"], 10, 12), Injection("pause", ["s2"], 11, 12)]
+              Injection("crash", ["s1"], 10, 12), Injection("pause", ["s2"], 11, 12),
+              Injection("impairment", ["c1"], 0, 3)]
     assert remove_single_host_faults(LAYOUT, [single, *others]) == others
 
 
@@ -279,6 +295,8 @@ def test_a_modified_flow_table_is_rejected(rule, flows):
     ("wrong_location", [make_operation(2, "CANCELLED"), make_read(3)]),
     ("drained_machine_in_use",
      [make_operation(2, request={"drain": {"of": {"machine": "s3"}}}), make_read(3)]),
+    ("drained_machine_in_use",
+     [make_operation(2, request={"drain": {"of": {"machine": "gw"}}}), make_read(3)]),
 ])
 def test_a_modified_answer_is_rejected(rule, calls):
     assert find_api_violations(calls) == {rule}
@@ -345,6 +363,13 @@ def test_a_drained_machine_may_be_named_only_for_a_replica_that_had_crashed(star
     calls = [make_operation(2, request={"drain": {"of": {"machine": "s3"}}}), make_read(3)]
     assert find_api_violations(calls, [Fault("crash", "s3", start, end)]) == (
         set() if is_cause else {"drained_machine_in_use"})
+
+
+@pytest.mark.parametrize("site, violations", [("", {"replicas_share_site"}), ("west", set())])
+def test_a_protected_vswitch_with_site_diversity_spans_two_sites(site, violations):
+    layout = replace(LAYOUT, tenants=[replace(TENANT, site_diversity=True)],
+                     machines={**LAYOUT.machines, "s3": replace(LAYOUT.machines["s3"], site=site)})
+    assert find_api_violations([], layout=layout) == violations
 
 
 def test_only_a_controller_that_hears_a_majority_may_answer():
