@@ -16,8 +16,7 @@ FlowTuple create_tuple(size_t number) {
 }  // namespace
 
 Tenant::Tenant(Cluster& cluster, const Slice& slice)
-    : cluster_(cluster),
-      environment_(cluster.environment),
+    : environment_(cluster.environment),
       random_(environment_.random.draw_seed()),
       slice_(slice) {
   cluster.add_observer(*this);

@@ -64,7 +64,6 @@ class Tenant : public Observer {
   // Returns false if the gateway counted the frame as `queue_full`.
   bool send_frame(size_t side, const FlowTuple& tuple, uint32_t sequence, size_t size);
 
-  Cluster& cluster_;
   Environment& environment_;
   Random random_;
   const Slice& slice_;
