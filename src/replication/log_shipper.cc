@@ -197,10 +197,15 @@ Time LogShipper::transmit_to(Follower& follower, Time now) {
   }
   const StreamRoute route{context_.slice.get_writer(follower.address), MessageType::kLogData,
                           view_object(header)};
-  // A follower that catches up must not starve the packets on its path.
-  const bool is_behind =
-      commit_position > follower.stream.get_next_offset() + follower.stream.get_window();
-  follower.stream.set_traffic_class(is_behind ? TrafficClass::kPackets : TrafficClass::kLog);
+  // A follower that catches up must not starve the packets on its path. If no other voter answers,
+  // the vswitch's own packets wait for it. Term 0 only passes on a handoff, and has no voters.
+  const auto can_commit_instead = [&](const auto& other) {
+    return other.get() != &follower && other->is_voter() && other->is_answering();
+  };
+  const bool has_low_priority =
+      commit_position > follower.stream.get_next_offset() + follower.stream.get_window() &&
+      (view_.term == 0 || std::ranges::any_of(followers_, can_commit_instead));
+  follower.stream.set_traffic_class(has_low_priority ? TrafficClass::kPackets : TrafficClass::kLog);
   if (follower.stream.transmit(route, follower.limit, now)) {
     context_.counters.retransmitted_bytes += follower.stream.take_retransmitted_bytes();
   } else if (awaits_commit && follower.announced_commit < commit_position) {

@@ -25,7 +25,11 @@ void OutputRetention::reset_ports(Time now) {
   for (uint32_t port = 0; port < ports_.size(); ++port) {
     const Pin pin{0, log_.get_recipe_floor(), ports_[port]->get_sender().get_cursor(), now, port};
     for (size_t input_port = 0; input_port < ports_.size() && !is_secured(pin); ++input_port) {
-      inputs_[input_port].push_back(pin);
+      // No recipe returns a packet by its input port. With such a pin, two adjacent new primaries
+      // would each wait for the other to free their link.
+      if (input_port != port) {
+        inputs_[input_port].push_back(pin);
+      }
     }
   }
   unsettle_outputs(now);

@@ -121,6 +121,27 @@ TEST(Commit, OldMembersStayUntilTheNewSetHasTheHandoff) {
   scenario.expect_no_loss(500ms);
 }
 
+// The distant backup of slice 0 lacks 300 kB of log when the near one crashes. The logs of the
+// other slices then fill the path to it.
+TEST(Commit, LastBackupCatchesUpWithThePriorityOfOtherLogs) {
+  Scenario scenario({.slice_count = 3,
+                     .host_sites = {0, 0, 1},
+                     .is_first_host_on_gateway_machine = true,
+                     .profile = {.wan_delay = 5ms, .wan_bytes_per_s = 2'500'000}});
+  // The first burst reduces the path's initial window.
+  for (const Duration duration : {500ms, 5ms}) {
+    scenario.tenants[0].tenant.send_packets(0, 200, kMaxFrameSize);
+    scenario.run_for(duration);
+  }
+  scenario.crash_processes(scenario.list_hosts({1}), 4s);
+  scenario.tenants[0].tenant.send_packets(0, 1, kMaxFrameSize);
+  for (const size_t index : {1, 2}) {
+    scenario.tenants[index].tenant.send_packets(0, 2000, kMaxFrameSize);
+  }
+  scenario.expect_no_loss(4s);
+  EXPECT_LE(scenario.tenants[0].delivery.get_worst_delay() / 1ms, 700);
+}
+
 // Leaves 1.4 MB of committed outputs that no host can deliver for 6 s.
 void build_output_backlog(Scenario& scenario, PathEffect effect = kCut) {
   SimulatedSwitch& gateway = scenario.get_gateway(1);
@@ -186,6 +207,39 @@ TEST(Retention, OutputsSurviveThePauseOfTwoAdjacentPrimaries) {
     scenario.start_fault(create_pause(scenario.get_host(index)), 10s);
   }
   scenario.expect_no_loss(7s);
+}
+
+// Each successor inherits outputs for the other. Its only backup is behind a narrow link, so
+// logging them literally would take 6 s.
+TEST(Retention, AdjacentSuccessorsFreeTheirLinkInBothDirections) {
+  Scenario scenario({.chain = {.vswitch_count = 2},
+                     .host_sites = {0, 0, 1, 0, 0, 0, 1},
+                     .profile = {.wan_bytes_per_s = 500'000}});
+  scenario.isolate_controllers(2s);
+  for (const size_t side : {0, 1}) {
+    scenario.start_fault(create_blocked_egress(scenario.get_gateway(side)), 1s);
+    scenario.tenants[0].tenant.send_packets(side, 1000, kMaxFrameSize);
+  }
+  scenario.run_for(700ms);
+  scenario.crash_processes(scenario.list_hosts({0, 4}), 2s);
+  const auto count_retained_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (const auto& host : scenario.cluster.switches) {
+      const Replica* replica =
+          host->is_alive() ? host->find_replica(scenario.get_vswitch_view().id()) : nullptr;
+      if (replica != nullptr && replica->get_term() != nullptr) {
+        for (const ReplicaState::Link& link : replica->get_log().get_state().get_links()) {
+          byte_count += link.outputs->get_end() - link.outputs->get_begin();
+        }
+      }
+    }
+    return byte_count;
+  };
+  scenario.run_for(290ms);
+  EXPECT_GT(count_retained_bytes(), 2'000'000);
+  scenario.run_for(700ms);
+  EXPECT_EQ(count_retained_bytes(), 0);
+  scenario.expect_no_loss(1500ms);
 }
 
 // The last vswitch holds a backlog, so the ingress retains 0.8 MB beyond a narrow link. The
