@@ -106,3 +106,24 @@ when adjacent primaries failed together, the first rebuilt 4.7 MB in order, alth
 
 The liveness checker was wrong once more. A partition that began just as a handoff committed left the new set without the end of the log, and the checker expected it to serve. Until
 that set has committed, it now also requires one member of the old set.
+
+## Stalls behind a slow backup
+
+Any change alters a seed's whole run. Each fix below was therefore also enabled at a chosen virtual time, just before the fault, in a temporary build of the failing commit.
+
+| Seed | Cause | Change | Scripted case |
+|---|---|---|---|
+| 20239 on a76964a | A new primary pinned every input port for each inherited output. Two adjacent ones each waited for the other to free their link, also 25 s after the last delivery. Only literals end that cycle. At 8% loss they took over 5 s, and each repair started them again. | No recipe returns a packet by its input port, so that port is not pinned. | `Retention.AdjacentSuccessorsFree*`: 1.5 MB retained 0.7 s after the egress opens, now none |
+| 2529 on a76964a | A backup that is over a window behind has the priority of packets: one turn in 16 beside other logs. It kept that when the other backup crashed, and 128 KB did not commit in 2 s. | It has the low priority only while another voter answers. | `Commit.LastBackupCatchesUp*`: worst delay 1,656 ms, now 431 ms |
+
+The first guess for 20239 was that the armed timeout is too short for a lossy path. A longer one would have hidden the cycle.
+
+`--standbys` seeds 167 and 273 had failed `P2.early_overflow` on a build before 223c71d. Both dropped within 35 ms of an attachment's handoff, while the target was fetching. That is the case of
+`GatewayMove.TargetHasAsMuchRoomAsTheSource`, whose fix the build lacked. The seeds were not replayed with that fix.
+
+**Open: a survivor with a backlog.** In `--standbys` seed 415 of a development build, a survivor retained 4.1 MB of outputs, and its learner was across a shared link of 20 Mbit/s.
+A handoff waits until the learner has those outputs literally, and a survivor forwards nothing before its handoff, so traffic stopped for over 4 s. With both fixes enabled 5.9 s before the fence, the seed
+passes. From 3.9 s before it or later, it still fails. Two remedies were not built:
+
+- Hand off first and log the literals afterwards. A crash of the survivor in between would lose packets, unless the vswitch counts as degraded until then. The model must cover that first.
+- Resume with the fenced backup, which returned 0.1 s after the move was armed. That rule now applies only during the copy. The survivor would also have to stop logging literals while it has no follower: it appended all 4.1 MB in its first 53 ms.
