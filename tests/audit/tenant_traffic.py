@@ -16,6 +16,8 @@ from tcp_endpoint import TcpEndpoint
 
 TICK_S = 0.01
 FINAL_TIMEOUT_S = 90
+# VXLAN may reorder different flows, so earlier frames may follow the last one by this time.
+REORDER_TIMEOUT_S = 0.5
 FRAME_LENGTHS = [64, 64, 64, 65, 96, 128, 128, 201, 577, 1514]
 HOT_FLOW_COUNT = 4
 # One flow in this many is a TCP connection.
@@ -74,6 +76,7 @@ class TenantTraffic:
         deadline = time.monotonic() + FINAL_TIMEOUT_S
         while self._last_sent != self._last_received and time.monotonic() < deadline:
             self._exchange_frames(TICK_S)
+        self._exchange_frames(REORDER_TIMEOUT_S)
 
     def _send_random_frame(self) -> None:
         draw = self._random.random()
@@ -145,7 +148,7 @@ class TenantTraffic:
             self._record(event)
             if event.kind != RECEIVED:
                 continue
-            self._last_received[1 - side] = event.sequence
+            self._last_received[1 - side] = max(self._last_received[1 - side], event.sequence)
             if event.tcp_flags:
                 self._get_tcp_endpoint(event.flow, side).handle_segment(
                     event.get_segment(), event.length - PAYLOAD_OFFSETS[TCP])
