@@ -147,7 +147,10 @@ GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
   state.set_sent_at_ns(now.count());
   state.set_is_standby(attachment_.link_ == nullptr && !unconfirmed_handoff_.has_value());
   state.set_is_open(attachment_.is_open_);
-  state.set_has_client(port.has_client());
+  // After a takeover the client closes its connection to the deposed gateway, and a partition
+  // delays that. The connection counts again only when the client has answered its stop record.
+  const bool is_stopped = !port_mode_.has_value() || port_mode_->first == PortMode::kStandby;
+  state.set_has_client(port.has_client() && is_stopped && port.is_settled);
   if (attraction_.has_value() && (move_id == 0 || move_id == attraction_->move_id)) {
     state.set_is_attracting(has_attraction_lease(now) && port_mode_.has_value() &&
                             port_mode_->first == PortMode::kAttracting && port.is_settled);

@@ -1,5 +1,6 @@
 """The start and stop records of docs/gateways.md, and the commands that move an attachment."""
 
+import contextlib
 import json
 import os
 import pathlib
@@ -21,6 +22,21 @@ def run_cli(cluster, *arguments):
     return subprocess.run([program, *arguments], env=cluster.environment,
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
                           timeout=TIMEOUT_S, check=False)
+
+
+@contextlib.contextmanager
+def pause_switch(cluster, name):
+    restarted = cluster.restarted_switches.get(name)
+    process_id = restarted.pid if restarted else cluster.find_process(name)[0]
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        # The packet thread keeps running until another thread has taken the signal.
+        wait_until(lambda: all("State:\tT" in path.read_text() for path in
+                               pathlib.Path(f"/proc/{process_id}/task").glob("*/status")),
+                   f"every thread of {name} to stop")
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
 
 
 def build_spec(cluster, **lan):
@@ -181,10 +197,7 @@ def test_a_standby_takes_over_from_a_killed_gateway(tenant):
 
 def test_a_deposed_gateway_sends_nothing_to_a_new_connection(tenant):
     target = tenant.connect_client("lan-gw2")
-    restarted = tenant.cluster.restarted_switches.get("gw1")
-    process_id = restarted.pid if restarted else tenant.cluster.find_process("gw1")[0]
-    os.kill(process_id, signal.SIGSTOP)
-    try:
+    with pause_switch(tenant.cluster, "gw1"):
         # The gateway handles the connection first when it resumes.
         reconnected = tenant.connect_client("lan-gw1")
         tenant.wan.send_packets(PACKET / "old")
@@ -192,8 +205,6 @@ def test_a_deposed_gateway_sends_nothing_to_a_new_connection(tenant):
         tenant.wan.send_packets(PACKET / "new")
         while not target.receive_frame().endswith(b"new"):
             pass
-    finally:
-        os.kill(process_id, signal.SIGCONT)
     wait_until(lambda: tenant.get_lan()["standbys"] == ["gw1"], "gw1 as the standby")
     operation_id = tenant.start_move("gw1")
     assert target.receive_frame() == b""
@@ -201,6 +212,17 @@ def test_a_deposed_gateway_sends_nothing_to_a_new_connection(tenant):
     assert reconnected.receive_frame() == struct.pack("!QI", epoch, 1)
     assert tenant.wait_for_operation(operation_id)["state"] == "STATE_SUCCEEDED"
     tenant.expect_traffic(reconnected)
+
+
+def test_a_move_to_a_deposed_gateway_needs_the_answer_to_its_stop_record(tenant):
+    target = tenant.connect_client("lan-gw2")
+    with pause_switch(tenant.cluster, "gw1"):
+        assert target.receive_frame() > tenant.start_record
+    assert tenant.source.receive_frame() == b""
+    wait_until(lambda: tenant.get_lan()["standbys"] == ["gw1"], "gw1 as the standby")
+    detail = tenant.wait_for_operation(tenant.start_move("gw1"))["detail"]
+    assert "the stream client is not connected to gateway gw1" in detail
+    tenant.expect_traffic(target)
 
 
 STREAM = {"stream": {"listen": "unix:./unused"}}
