@@ -14,9 +14,11 @@ constexpr size_t kKernelFramesPerTurn = 128;
 // A stalled gateway reads its backlog at once, which must not count as a burst of the tenant's.
 constexpr double kBurstSeconds = 0.25;
 constexpr double kMinBurstPackets = 64;
-// After a move or failover of its vswitch, an ingress queue holds half as much again for this long.
-// One that was nearly full would otherwise drop what the pause adds to its backlog.
-constexpr Duration kQueueReserveDuration = 10s;
+// A move or failover of its vswitch gives an ingress queue a reserve. One that was nearly full
+// would otherwise drop what the pause adds to its backlog. Between these durations, the reserve
+// ends once the link has drained: a later backlog must not occupy the room for the next pause.
+constexpr Duration kMinQueueReserveDuration = 1s;
+constexpr Duration kMaxQueueReserveDuration = 10s;
 
 std::optional<TokenBucket> create_limit(double rate, double min_burst) {
   if (rate == 0) {
@@ -153,9 +155,25 @@ void Attachment::apply_queue_limit() {
     return;
   }
   link_->set_limits(limits_);
-  if (reserve_end_ != kNever) {
-    link_->get_sender().set_retention_limit(get_retention_limit(limits_) * 3 / 2);
+  if (reserve_share_ > 0) {
+    const auto limit = static_cast<double>(get_retention_limit(limits_));
+    link_->get_sender().set_retention_limit(static_cast<uint64_t>(limit * (1 + reserve_share_)));
   }
+}
+
+Time Attachment::expire_queue_reserve(Time now) {
+  if (reserve_share_ == 0) {
+    return kNever;
+  }
+  const bool is_drained = link_ != nullptr && link_->get_sender().is_drained();
+  const Time end_time =
+      reserve_start_time_ + (is_drained ? kMinQueueReserveDuration : kMaxQueueReserveDuration);
+  if (now < end_time) {
+    return end_time;
+  }
+  reserve_share_ = 0;
+  apply_queue_limit();
+  return kNever;
 }
 
 void Attachment::track_peer(const Location& peer, Time now) {
@@ -163,7 +181,9 @@ void Attachment::track_peer(const Location& peer, Time now) {
   const Location former = std::exchange(peer_, peer);
   if (former.view.epoch != 0 &&
       (former.view.epoch != peer.view.epoch || former.address != peer.address)) {
-    reserve_end_ = now + kQueueReserveDuration;
+    // The backlog may have filled an earlier reserve. The queue never exceeds twice its size.
+    reserve_share_ = (reserve_share_ + 1) / 2;
+    reserve_start_time_ = now;
     apply_queue_limit();
   }
 }
@@ -390,11 +410,7 @@ Time Attachment::run(Time now) {
     *report_.add_attachments() = build_status();
     track_peer(slice_.forwarding.get_location(end_.peer_id), now);
   }
-  if (now >= reserve_end_) {
-    reserve_end_ = kNever;
-    apply_queue_limit();
-  }
-  return std::min({open_deadline, role_deadline, link_deadline, reserve_end_});
+  return std::min({open_deadline, role_deadline, link_deadline, expire_queue_reserve(now)});
 }
 
 proto::AttachmentStatus Attachment::build_status() const {

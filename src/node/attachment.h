@@ -66,6 +66,8 @@ class Attachment {
   // Starts the link again unless `end_` continues it.
   void update_link();
   void apply_queue_limit();
+  // Returns the next deadline.
+  Time expire_queue_reserve(Time now);
   // Follows the link's receiver to `peer`.
   void track_peer(const Location& peer, Time now);
   // Returns whether the tenant's `frame` enters the link.
@@ -105,8 +107,9 @@ class Attachment {
   std::optional<TokenBucket> byte_limit_;
   PeerMonitor::Watch watch_;
   Location peer_;
-  // Until then the ingress queue has a reserve. kNever if it has none.
-  Time reserve_end_ = kNever;
+  // The ingress queue's reserve as a share of its normal size, and when it last grew.
+  double reserve_share_ = 0;
+  Time reserve_start_time_{};
   bool has_peer_change_ = false;
   bool has_kernel_port_ = false;
   bool needs_close_ = false;

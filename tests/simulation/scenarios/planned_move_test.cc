@@ -94,24 +94,54 @@ TEST(PlannedMove, RepairsTheLastPacketOfAnIdleSender) {
   scenario.expect_no_loss(1300ms);
 }
 
-TEST(PlannedMove, GivesTheIngressQueueATemporaryReserve) {
-  Scenario scenario;
+// Overflows the ingress queue of side 0 for 1.5 s. Returns its peak size in MiB.
+double overflow_ingress_queue(Scenario& scenario, Duration block_duration = 1500ms) {
   uint64_t& peak_size =
       scenario.get_gateway(0).peak_queue_sizes[scenario.cluster.slices[0].get_attachment_id(0)];
-  const auto measure_queue_mib = [&] {
-    peak_size = 0;
-    scenario.start_traffic(200us, 1400);
-    scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 1500ms);
-    scenario.run_for(1500ms);
-    scenario.stop_traffic();
-    scenario.run_for(10s);
-    return static_cast<double>(peak_size) / (1 << 20);
-  };
-  EXPECT_NEAR(measure_queue_mib(), 4, 0.01);
+  peak_size = 0;
+  scenario.start_traffic(200us, 1400);
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), block_duration);
+  scenario.run_for(1500ms);
+  scenario.stop_traffic();
+  return static_cast<double>(peak_size) / (1 << 20);
+}
+
+TEST(PlannedMove, GivesTheIngressQueueATemporaryReserve) {
+  Scenario scenario;
+  EXPECT_NEAR(overflow_ingress_queue(scenario), 4, 0.01);
+  scenario.run_for(10s);
   scenario.request_move({3});
   EXPECT_TRUE(scenario.wait_for_move());
-  EXPECT_NEAR(measure_queue_mib(), 6, 0.01);
-  EXPECT_NEAR(measure_queue_mib(), 4, 0.01);
+  EXPECT_NEAR(overflow_ingress_queue(scenario), 6, 0.01);
+  // The queue drains, which ends the reserve.
+  scenario.run_for(2s);
+  EXPECT_NEAR(overflow_ingress_queue(scenario), 4, 0.01);
+  scenario.run_for(10s);
+  scenario.expect_no_violation();
+}
+
+TEST(PlannedMove, ExtendsAReserveThatABacklogHasFilled) {
+  Scenario scenario;
+  scenario.request_move({3});
+  EXPECT_TRUE(scenario.wait_for_move());
+  EXPECT_NEAR(overflow_ingress_queue(scenario, 3s), 6, 0.01);
+  scenario.request_move({0});
+  EXPECT_TRUE(scenario.wait_for_move());
+  EXPECT_NEAR(overflow_ingress_queue(scenario), 7, 0.01);
+  scenario.run_for(10s);
+  scenario.expect_no_violation();
+}
+
+TEST(PlannedMove, EndsTheReserveOfAQueueThatNeverDrains) {
+  Scenario scenario({.host_sites = {1, 1, 1, 1}, .profile = {.wan_delay = 5ms}});
+  // Packets are always in flight.
+  scenario.start_traffic(1ms, 100);
+  scenario.request_move({3});
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.run_for(10s);
+  scenario.stop_traffic();
+  EXPECT_NEAR(overflow_ingress_queue(scenario), 4, 0.01);
+  scenario.run_for(10s);
   scenario.expect_no_violation();
 }
 
