@@ -5,6 +5,9 @@ namespace {
 
 // A survey costs about 36 datagrams, and the armed gate proves every path again.
 constexpr Duration kProvenSurveyDelay = 400ms;
+// After this long, a move that restores a backup accepts a longer pause. A barrier on a saturated
+// path takes so long that allowed_lag_ would not reach it before the controller aborts the move.
+constexpr Duration kRepairBarrierTimeout = 1s;
 
 }  // namespace
 
@@ -59,6 +62,17 @@ bool HandoffGate::has_applied(const LogShipper& shipper, const proto::Member& me
           get_path_state(context_.slice, member) != PathState::kUnreachable);
 }
 
+Duration HandoffGate::compute_repair_margin(Time now) const {
+  const Members& members = log_.get_state().get_replica_set().members();
+  const bool restores_backup =
+      pending_.members_size() > members.size() ||
+      std::ranges::any_of(members, [&](const proto::Member& member) {
+        return get_path_state(context_.slice, member) == PathState::kUnreachable;
+      });
+  return restores_backup ? std::max(now - first_barrier_time_ - kRepairBarrierTimeout, Duration{})
+                         : Duration{};
+}
+
 HandoffGate::Action HandoffGate::get_action(const LogShipper& shipper, Time now) {
   const Members& members = pending_.members();
   const proto::Member* target = find_member(members, pending_.planned_primary_id());
@@ -79,14 +93,15 @@ HandoffGate::Action HandoffGate::get_action(const LogShipper& shipper, Time now)
     const Duration rtt = std::max(context_.slice.estimate_rtt(Address{target->address()}),
                                   context_.slice.estimate_rtt(Address{backup->address()})) +
                          shipper.get_commit_rtt().value_or(Duration{});
-    if (now - barrier_time_ <=
-        rtt + allowed_lag_ + context_.slice.local.get_contention_margin() / 2) {
+    if (now - barrier_time_ <= rtt + allowed_lag_ + compute_repair_margin(now) +
+                                   context_.slice.local.get_contention_margin() / 2) {
       return Action::kHandOff;
     }
     allowed_lag_ += std::max(allowed_lag_, rtt / 4) / 8;
   }
   barrier_position_ = log_.get_position();
   barrier_time_ = now;
+  first_barrier_time_ = std::min(first_barrier_time_, now);
   return Action::kAppendBarrier;
 }
 

@@ -37,6 +37,8 @@ class HandoffGate {
 
  private:
   bool has_applied(const LogShipper& shipper, const proto::Member& member, uint64_t position) const;
+  // What a move that restores a backup adds to allowed_lag_. Requires an earlier barrier.
+  Duration compute_repair_margin(Time now) const;
 
   const VSwitchContext& context_;
   ReplicaId source_id_;
@@ -50,6 +52,7 @@ class HandoffGate {
   // The barrier is the record that starts here.
   uint64_t barrier_position_ = 0;
   Time barrier_time_ = kNever;
+  Time first_barrier_time_ = kNever;
   // Grows with each slow barrier, so that a move also completes on a loaded machine.
   Duration allowed_lag_ = 250us;
 };

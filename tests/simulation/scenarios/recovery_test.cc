@@ -117,6 +117,24 @@ TEST(Recovery, LaggingBackupGetsTheCopyWhileTheOtherIsLost) {
   scenario.expect_no_loss(3s);
 }
 
+// The literal logs of the other slices saturate the path to all backups and spares, so each barrier
+// of the handoff gate takes many round trips.
+TEST(Recovery, RepairHandsOffOverASaturatedPath) {
+  Scenario scenario({.slice_count = 3,
+                     .host_sites = {0, 1, 1, 1},
+                     .is_first_host_on_gateway_machine = true,
+                     .profile = {.wan_delay = 4ms, .wan_bytes_per_s = 1'000'000}});
+  for (const size_t index : {1, 2}) {
+    scenario.tenants[index].tenant.send_packets(0, 2000, kMaxFrameSize);
+  }
+  scenario.start_traffic(5ms);
+  scenario.run_for(500ms);
+  const uint64_t epoch = scenario.get_vswitch_view().epoch();
+  scenario.crash_processes(scenario.list_hosts({1}), 20ms);
+  EXPECT_TRUE(scenario.run_until([&] { return scenario.get_vswitch_view().epoch() > epoch; }, 3s));
+  scenario.expect_no_violation();
+}
+
 // In these tests a copy takes longer than the fault, and traffic must not wait for it.
 TEST(ShortFault, PausedBackupsResumeWithoutAController) {
   Scenario scenario;
