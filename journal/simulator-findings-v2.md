@@ -127,3 +127,26 @@ passes. From 3.9 s before it or later, it still fails. Two remedies were not bui
 
 - Hand off first and log the literals afterwards. A crash of the survivor in between would lose packets, unless the vswitch counts as degraded until then. The model must cover that first.
 - Resume with the fenced backup, which returned 0.1 s after the move was armed. That rule now applies only during the copy. The survivor would also have to stop logging literals while it has no follower: it appended all 4.1 MB in its first 53 ms.
+
+## A repair over a saturated path
+
+Seed 5722 on a76964a lost state: two members crashed 5.03 s apart, and the armed move had not handed off in between. Barriers took up to 400 ms on a saturated link of 20 Mbit/s.
+The allowed lag grows by an eighth per barrier, and had reached 72 ms at the armed timeout.
+
+A move that restores a backup now also allows the time by which it has timed barriers for more than 1 s. Other moves, and all that hand off sooner, keep their short pause. Faster growth for every move
+was not tried, because one scheduling delay would then lengthen an ordinary pause. The seed's move commits 1.3 s after the crash. The table has the time from the crash to the new set in
+`Recovery.RepairHandsOffOverASaturatedPath` and its variants, with datagrams of 1,372 bytes.
+
+| Link | Packet interval | Before | After |
+|---|---|---|---|
+| 8 Mbit/s | 5 ms (the test) | 5.1 s | 1.8 s |
+| 8 Mbit/s | 10 ms | 1.6 s | 1.6 s |
+| 4 Mbit/s | 5 ms | 18.8 s | 6.3 s |
+| 4 Mbit/s | 10 ms | 19.5 s | 4.3 s |
+| 2 Mbit/s | 50 ms | 19.7 s | 4.4 s |
+| 2 Mbit/s | 5 or 10 ms | over 20 s | over 20 s |
+
+**Open:**
+
+- With only this fix, seed 5722 misses the 5 s once more, at 16 s. That repair had to send about 4 MB of literals over the shared link. Repairs have no priority over other slices' logs.
+- The variant with 8 Mbit/s and 10 ms fails `liveness` in one of the two slices with a burst of 3 MB. It and the slower variants passed the final checks neither before nor after the change. They were not traced.
