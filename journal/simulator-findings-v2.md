@@ -116,6 +116,9 @@ Any change alters a seed's whole run. Each fix below was therefore also enabled 
 | 20239 on a76964a | A new primary pinned every input port for each inherited output. Two adjacent ones each waited for the other to free their link, also 25 s after the last delivery. Only literals end that cycle. At 8% loss they took over 5 s, and each repair started them again. | No recipe returns a packet by its input port, so that port is not pinned. | `Retention.AdjacentSuccessorsFree*`: 1.5 MB retained 0.7 s after the egress opens, now none |
 | 2529 on a76964a | A backup that is over a window behind has the priority of packets: one turn in 16 beside other logs. It kept that when the other backup crashed, and 128 KB did not commit in 2 s. | It has the low priority only while another voter answers. | `Commit.LastBackupCatchesUp*`: worst delay 1,656 ms, now 431 ms |
 
+Seed 7437 on a76964a had the same cycle. It kept 3.8 MB of delivered packets in each direction, which a survivor was still rebuilding over 20 Mbit/s after 5 s. With the pin fix alone,
+enabled before the last failovers, the same recovery happens and the seed passes.
+
 The first guess for 20239 was that the armed timeout is too short for a lossy path. A longer one would have hidden the cycle.
 
 `--standbys` seeds 167 and 273 had failed `P2.early_overflow` on a build before 223c71d. Both dropped within 35 ms of an attachment's handoff, while the target was fetching. That is the case of
