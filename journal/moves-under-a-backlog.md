@@ -30,8 +30,22 @@ A receiver's unread bytes now follow the contracted rate instead of 8 Gbit/s. `P
 With the waste gone, the former test would still have failed about 12 of 1,112 comparisons, as estimated from their peaks. A third run without any move also
 exceeded both control runs by up to 1.1 MB on one side. A queue that is nearly full can therefore overflow after any disturbance, however cheap.
 
-So a gateway now supplies the room that design rule 3 presupposes: for 10 s after its vswitch has moved or failed over, its queue holds half as much again.
+So a gateway now supplies the room that design rule 3 presupposes: for up to 10 s after its vswitch has moved or failed over, its queue holds half as much again.
 Under a lasting overload, that raises the queueing delay by half for that time. A move of a vswitch that is not next to the gateway gives no reserve.
+
+At first the reserve had one size and always lasted 10 s, and 2 to 4 of 1,000 seeds still lost packets. The congestion control was suspected, wrongly.
+In all four traced seeds the control runs had the reserve too, and had nearly filled its 6,291 kB. The moves then got no room of their own.
+
+| Seed | Source of the control runs' reserve | Required without moves | With moves |
+|---|---|---|---|
+| 625 | moves at the slice's creation, 2 s before the traffic | 5,986 kB | 6,357 kB |
+| 711 | the same | 6,237 kB | 6,722 kB |
+| 859 | the same | 6,075 kB | 6,306 kB |
+| 769 | changes of primary under congestion | 6,282 kB | 6,319 kB |
+
+Two changes followed, which were measured only together. From 1 s after the move, the reserve ends once the link has drained. Each further move halves the
+distance to twice the normal size: 6, 7, 7.5 MiB. That bounds the memory and the queueing delay, so many moves under one lasting backlog still exhaust the reserve.
+With the comparison unchanged, seeds 1 to 2,000 lose no packet in 46,119 committed moves. Where a control run now overflows the normal queue, the comparison shrinks its bursts.
 
 ## The test
 
@@ -56,14 +70,29 @@ and 39% with them: the former product mostly kept the rule, and its failures wer
 
 ## Open
 
-**A few seeds in 1,000 still fail.** Seeds 1 to 1,000 all passed once, before the reserve and while a loss within the room was allowed. A few commits later, with the
-present test, nine failed: two lost packets, and seven exceeded the room, by up to 1 MB. Those seven also fail without the reserve. No commit was found to cause the difference.
+**Ten of seeds 1 to 2,000 fail `P2.backlog_by_moves`,** by up to 1.3 MB: 434, 473, 709, 884, 1283, 1609, 1652, 1720, 1797 and 1927. None loses a packet. Which seeds fail changes with each commit.
+Some of it is noise. Seed 709 requires 2,166 kB with moves and at most 1,225 kB in the control runs, but 2,055 kB in a third run without moves. Seeds 434 and 473 show no such noise.
 
-All seven have 20 Mbit/s with a queue of 100 ms. Two traces showed the same three things:
+One of the ten has no narrow link, and was not traced. In an earlier seed of that kind, the bytes between a vswitch's input and a slow reader varied between 0.8 and 5.3 MB without any move,
+because the vswitch took up to 3.4 MB in a quarter of a second whenever its output reopened. The ingress queue's peak depended on the phase of that cycle.
+
+The other nine have 20 Mbit/s. Traces with a queue of 100 ms showed three things:
 
 - A window of 2 MiB fills such a queue before any loss reduces it, and until then a move has nothing to pass on.
 - The base RTT of a path is raised to the queue of other senders.
-- The RTT includes the reverse direction's queue, so a small window stays small while its own direction is mostly idle. This needs one-way delays, which were not built.
+- The RTT includes the reverse direction's queue, so a small window stays small while its own direction is mostly idle.
 
 A prototype cut an untested window at 16 ms of excess delay, raised the base RTT by at most 2 ms per round, and grew by at least 12 KiB per round. Among the 99 comparisons
 of that kind, on a later commit, the failing seeds fell from 3 to 2, and the worst growth of one queue from 4.0 to 1.2 MB. It is not in the product: it was not run on real hosts, whose stalls might cut the window too.
+
+[One-way delays](alternatives/one-way-delay.patch) put a timestamp into each acknowledgement, and exclude the reverse direction's queue from the control's RTT. They were expected to
+remove most failures, and did not. The same 99 comparisons, with the first reserve, and with the first row from an earlier commit:
+
+| Control | Failing seeds | Mean growth of the worse queue | Worst growth |
+|---|---|---|---|
+| The product's | 3 | 325 kB | 3,988 kB |
+| One-way delays | 2 | 322 kB | 1,980 kB |
+| Also an untested window cut at 8 ms above the target, and no base RTT raised by light traffic | 2 | 228 kB | 1,919 kB |
+
+Their traces show the untested window as the main cause that remains. Paths still overflowed the link's queue by hundreds of datagrams, and in one seed almost nothing passed the vswitch
+in one direction for 0.5 s while the link into it was full. A smaller initial window on long paths is the next thing to try.
