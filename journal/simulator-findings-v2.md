@@ -131,6 +131,9 @@ passes. From 3.9 s before it or later, it still fails. Two remedies were not bui
 - Hand off first and log the literals afterwards. A crash of the survivor in between would lose packets, unless the vswitch counts as degraded until then. The model must cover that first.
 - Resume with the fenced backup, which returned 0.1 s after the move was armed. That rule now applies only during the copy. The survivor would also have to stop logging literals while it has no follower: it appended all 4.1 MB in its first 53 ms.
 
+Seed 9743 on a76964a is also open. A settled survivor resumed with its fenced backup, which lacked 0.6 MB of log across 20 Mbit/s, while the path MTU fell in both directions. The handoff had not
+followed 1.9 s after arming, and the reason is not known. The pin fix does not help. The other two fixes were not tried on that run.
+
 ## A repair over a saturated path
 
 Seed 5722 on a76964a lost state: two members crashed 5.03 s apart, and the armed move had not handed off in between. Barriers took up to 400 ms on a saturated link of 20 Mbit/s.
