@@ -43,7 +43,10 @@ std::pair<ReplicaId, Duration> TransferPolicy::choose_candidate(const LogShipper
     }
     int cost = 0;
     for (const Address neighbor : neighbors) {
-      cost += get_path_cost(survey_->get_state(id, neighbor));
+      // A neighbor on this switch has the same bad paths, and would otherwise hold both here.
+      if (own_cost == 0 || neighbor != context_.slice.local.address) {
+        cost += get_path_cost(survey_->get_state(id, neighbor));
+      }
     }
     if (cost < best_cost) {
       best = {id, defers_to_neighbor ? kSuccessorTimeout : kTransferDelay};

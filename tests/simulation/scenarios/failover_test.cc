@@ -126,6 +126,27 @@ TEST(Failover, LossyPrimaryHandsOver) {
   scenario.expect_no_loss(500ms);
 }
 
+// The host's link narrows to 20 Mbit/s under 22 Mbit/s of traffic.
+TEST(Failover, AdjacentPrimariesLeaveASlowHost) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Scenario scenario({.seed = seed,
+                       .chain = {.vswitch_count = 2, .bits_per_s = 200'000'000},
+                       .host_sites = {1, 0, 0, 0, 0, 0, 0}});
+    scenario.request_move({0, 5, 6}, 1);
+    ASSERT_TRUE(scenario.wait_for_move());
+    scenario.start_traffic(500us, 1400);
+    scenario.run_for(200ms);
+    scenario.environment.profile.wan_bytes_per_s = 20'000'000 / 8;
+    scenario.environment.profile.max_queueing_delay = 10ms;
+    scenario.run_for(2s);
+    for (const int index : {0, 1}) {
+      EXPECT_NE(scenario.get_vswitch_view(index).primary(), scenario.get_host(0).name);
+    }
+    scenario.expect_no_loss(1s);
+  }
+}
+
 TEST(Partition, PrimaryLosesAGateway) {
   for (const bool loses_controllers : {false, true}) {
     SCOPED_TRACE(fmt::format("loses_controllers {}", loses_controllers));
