@@ -64,11 +64,13 @@ bool HandoffGate::has_applied(const LogShipper& shipper, const proto::Member& me
 
 Duration HandoffGate::compute_repair_margin(Time now) const {
   const Members& members = log_.get_state().get_replica_set().members();
-  const bool restores_backup =
-      pending_.members_size() > members.size() ||
-      std::ranges::any_of(members, [&](const proto::Member& member) {
+  // No repair starts during a move, so a set that has just lost a member accepts any pause.
+  if (std::ranges::any_of(members, [&](const proto::Member& member) {
         return get_path_state(context_.slice, member) == PathState::kUnreachable;
-      });
+      })) {
+    return now - barrier_time_;
+  }
+  const bool restores_backup = pending_.members_size() > members.size();
   return restores_backup ? std::max(now - first_barrier_time_ - kRepairBarrierTimeout, Duration{})
                          : Duration{};
 }

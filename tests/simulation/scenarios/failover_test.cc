@@ -147,6 +147,33 @@ TEST(Failover, AdjacentPrimariesLeaveASlowHost) {
   }
 }
 
+// The target runs once in 40 ms, so it applies every barrier late.
+TEST(Failover, ALaggingMoveDoesNotDelayProtection) {
+  Scenario scenario;
+  const auto run_with_slow_target = [&](int pause_count) {
+    for (int index = 0; index < pause_count; ++index) {
+      scenario.start_fault(create_pause(scenario.get_host(3)), 40ms);
+      scenario.run_for(40ms + 30us);
+    }
+  };
+  const auto is_armed = [&] {
+    const auto move = scenario.cluster.controllers[0]->get_reconciler().get_move(
+        scenario.get_vswitch_view().active_move_id());
+    return move.ok() && move->state() == proto::MoveView::STATE_ARMED;
+  };
+  scenario.start_traffic(5ms);
+  scenario.request_move({3, 4, 5});
+  for (int count = 0; count < 100 && !is_armed(); ++count) {
+    run_with_slow_target(1);
+  }
+  run_with_slow_target(5);
+  ASSERT_TRUE(is_armed());
+  scenario.crash_processes(scenario.list_hosts({1}));
+  run_with_slow_target(6);
+  EXPECT_EQ(scenario.get_vswitch_view().primary(), scenario.get_host(3).name);
+  scenario.expect_no_loss(200ms);
+}
+
 TEST(Partition, PrimaryLosesAGateway) {
   for (const bool loses_controllers : {false, true}) {
     SCOPED_TRACE(fmt::format("loses_controllers {}", loses_controllers));
