@@ -8,7 +8,7 @@ import tempfile
 import pytest
 from scapy.layers.inet import IP, UDP
 
-from harness import Cluster, wait_until
+from harness import SCENARIO, Cluster, wait_until
 
 PROGRAMS = pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"])
 METER = {"name": "meter", "meter": {}}
@@ -24,7 +24,9 @@ def start_mutant_cluster(monkeypatch):
         (directory / "zinnia-switch").symlink_to(
             PROGRAMS.parent / "tests/function_faults/switch_crashing_meter")
         monkeypatch.setenv("ZINNIA_BINARY_DIRECTORY", name)
-        cluster = Cluster(directory)
+        # The tests need a fixed primary, which any stall of 10 ms would replace.
+        cluster = Cluster(directory,
+                          SCENARIO.replace("topology:", "topology:\n  failure_timeout_ms: 1000"))
         yield cluster
         cluster.stop_processes()
 
