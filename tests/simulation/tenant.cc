@@ -16,9 +16,7 @@ FlowTuple create_tuple(size_t number) {
 }  // namespace
 
 Tenant::Tenant(Cluster& cluster, const Slice& slice)
-    : environment_(cluster.environment),
-      random_(environment_.random.draw_seed()),
-      slice_(slice) {
+    : environment_(cluster.environment), random_(environment_.random.draw_seed()), slice_(slice) {
   cluster.add_observer(*this);
 }
 
