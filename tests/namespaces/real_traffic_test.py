@@ -127,7 +127,9 @@ class RealTrafficTest(CaptureTest):
             list(pool.map(Tenant.move_repeatedly, tenants))
             # Links are ordered, so this also waits for every packet sent during the moves.
             self.assertEqual(list(pool.map(Tenant.wait_for_traffic, tenants)), flows)
-            self.assertEqual([self.get_primary(tenant) for tenant in tenants], ["s1"] * 4)
+            # After a wrong suspicion, the planned primary returns by itself.
+            lab.wait_until(lambda: all(self.get_primary(tenant) == "s1" for tenant in tenants),
+                           "s1 as every primary")
             self.cluster.kill_switch("s1")
             lab.wait_until(lambda: all(self.get_primary(tenant) != "s1" for tenant in tenants),
                            "failover")
