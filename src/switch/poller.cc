@@ -83,10 +83,10 @@ void Poller::retain_event(bool has_remaining_input) {
   }
 }
 
-void wait_until_readable(const FileDescriptor& descriptor, Duration timeout) {
+bool wait_until_readable(const FileDescriptor& descriptor, Duration timeout) {
   const timespec limit = convert_timeout(timeout);
   pollfd request{.fd = descriptor.get_value(), .events = POLLIN};
-  ppoll(&request, 1, &limit, nullptr);
+  return ppoll(&request, 1, &limit, nullptr) > 0;
 }
 
 }  // namespace zinnia

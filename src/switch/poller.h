@@ -56,7 +56,7 @@ class Poller {
   bool has_remaining_events_ = false;
 };
 
-// Waits for at most `timeout` until `descriptor` is readable.
-void wait_until_readable(const FileDescriptor& descriptor, Duration timeout);
+// Waits for at most `timeout` until `descriptor` is readable, and returns whether it is.
+bool wait_until_readable(const FileDescriptor& descriptor, Duration timeout);
 
 }  // namespace zinnia

@@ -38,7 +38,10 @@ class StreamAttachment final : public AttachmentPort {
 
   EgressResult write_egress(Bytes records) override {
     if (!client_.is_open()) {
-      return EgressResult::kDown;
+      // A client that has connected is accepted only in the next ingress period.
+      is_awaiting_accept_ =
+          listener_events_ == EPOLLIN && wait_until_readable(listener_->get_descriptor(), {});
+      return is_awaiting_accept_ ? EgressResult::kBlocked : EgressResult::kDown;
     }
     if (!output_.empty()) {
       return EgressResult::kBlocked;
@@ -166,6 +169,7 @@ class StreamAttachment final : public AttachmentPort {
     if (events != listener_events_) {
       watch_listener(events).IgnoreError();
     }
+    const bool was_awaited = std::exchange(is_awaiting_accept_, false);
     if (client.is_open()) {
       close_client();
       client_ = std::move(client);
@@ -174,6 +178,8 @@ class StreamAttachment final : public AttachmentPort {
       }
       ++client_serial_;
       started_view_.reset();
+    }
+    if (error == 0 || was_awaited) {
       handlers_.on_egress_resumed();
     }
   }
@@ -265,6 +271,8 @@ class StreamAttachment final : public AttachmentPort {
   Poller::Handler client_handler_;
   std::unique_ptr<StreamListener> listener_;
   uint32_t listener_events_ = 0;
+  // Egress is blocked for a connection in the listener's queue.
+  bool is_awaiting_accept_ = false;
   FileDescriptor client_;
   uint64_t client_serial_ = 1;
   size_t replacement_read_count_ = 0;

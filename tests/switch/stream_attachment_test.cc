@@ -115,6 +115,15 @@ TEST_F(StreamAttachmentTest, ResumesAfterPartialWrite) {
   EXPECT_EQ(attachment->write_egress(make_record(60, 1)), EgressResult::kWritten);
 }
 
+TEST_F(StreamAttachmentTest, EgressWaitsForAClientThatIsNotYetAccepted) {
+  const auto attachment = open_attachment().value();
+  const StreamClient client(address);
+  EXPECT_EQ(attachment->write_egress(make_record(60, 1)), EgressResult::kBlocked);
+  dispatch_ready_events();
+  EXPECT_EQ(resume_count, 1);
+  EXPECT_EQ(attachment->write_egress(make_record(60, 1)), EgressResult::kWritten);
+}
+
 TEST_F(StreamAttachmentTest, OversizedLengthClosesConnection) {
   const auto attachment = open_attachment().value();
   StreamClient client(address);
