@@ -26,6 +26,8 @@ class Attachment {
 
   // `update` is at least as new as the last.
   void apply_update(const proto::AttachmentUpdate& update);
+  // Whether this gateway is active in a view later than `view`.
+  bool is_active_after(const View& view) const { return link_ != nullptr && end_.view > view; }
   void handle_forwarding_change(EndpointId endpoint_id);
 
   void handle_ingress(Bytes records, Time now);

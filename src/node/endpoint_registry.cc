@@ -124,6 +124,13 @@ void EndpointRegistry::apply_update(const proto::AttachmentUpdate& update) {
     return std::ranges::equal(view_string(named.incarnation()), context_.incarnation);
   };
   if (update.deleted() || (!is_local(update) && std::ranges::none_of(update.members(), is_local))) {
+    // The removal of a standby can arrive after it has become active. The controller then records
+    // the later view, and makes this gateway a member again.
+    if (const Attachment* attachment = find_attachment(id);
+        !update.deleted() && attachment != nullptr &&
+        attachment->is_active_after({update.epoch(), update.term()})) {
+      return;
+    }
     remove_endpoint(id, update.deleted());
     proto::AttachmentStatus& status = *report_.add_attachments();
     status.set_attachment_id(id);

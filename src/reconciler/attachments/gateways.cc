@@ -173,7 +173,14 @@ void set_members(Step& step, proto::AttachmentUpdate& update,
 
 void record_active_gateway(Step& step, const proto::AttachmentRecord& attachment) {
   const proto::AttachmentUpdate& update = attachment.update();
-  for (const proto::Member& member : update.members()) {
+  std::vector<proto::Member> candidates(update.members().begin(), update.members().end());
+  // A standby may have become active before it learned of its removal from the members.
+  for (const std::string& name : list_allowed_gateways(step.store, update.spec())) {
+    if (std::ranges::count(update.members(), name, &proto::Member::switch_name) == 0) {
+      candidates.push_back(step.state.make_member(name));
+    }
+  }
+  for (const proto::Member& member : candidates) {
     const proto::AttachmentStatus& status = step.state.get_attachment_status(attachment, member);
     if (!is_later(status, update)) {
       continue;

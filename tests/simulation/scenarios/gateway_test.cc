@@ -184,6 +184,21 @@ TEST_P(Gateway, DrainOfTheLastGatewayNamesTheBlocker) {
   scenario.expect_no_loss(10ms);
 }
 
+TEST_P(Gateway, StandbyThatTakesOverBeforeItLearnsOfItsCordonStaysActive) {
+  GatewayScenario scenario(GetParam(), {.chain = {.gateway_indexes = {0, 0}}});
+  scenario.start_traffic(10ms);
+  scenario.cut_paths(scenario.cluster.list_controllers(), {&scenario.get_switch(1)}, 1s);
+  scenario.start_fault(create_pause(scenario.get_switch(0)), 400ms);
+  scenario.run_for(500ms);
+  proto::OperationRequest request;
+  request.mutable_cordon()->set_name("gw1");
+  EXPECT_TRUE(scenario.submit_operation(request).ok());
+  scenario.run_for(4s);
+  EXPECT_EQ(scenario.get_lan().gateway(), "gw1");
+  EXPECT_EQ(scenario.get_lan().takeover_count(), 1);
+  scenario.expect_no_violation();
+}
+
 TEST(GatewayMove, RebalanceReturnsAnAttachmentAfterADrainOrTakeoverButNotAfterAMove) {
   GatewayScenario scenario(Mobility::kStream);
   scenario.start_traffic(10ms);
