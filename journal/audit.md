@@ -2,8 +2,8 @@
 
 The lab's checker and the simulator were written beside the implementation, and may share its
 assumptions. `tests/audit` was written from the design, the manual and the API's message definitions.
-The source was read only after its first findings. [The last section](#the-second-protocol) has the current
-set-up and result; those before it concern the first protocol.
+The source was read only after its first findings. [The second protocol](#the-second-protocol) has the current
+set-up, and [run 15](#run-15) the current result. The sections before them concern the first protocol.
 
 ## Design
 
@@ -368,7 +368,7 @@ It also had 105 moves of attachments, 117 drains, 10 consolidations, 10 spreads 
 traffic, but three times a tenant with replicas in other sites lost about 0.6 s. No run had a duplicate, a reordering, a cross-tenant packet
 or lost state. The worst delay from one host's fault was 1.2 s, under a limit of 20 Mbit/s; from one host's crash it was 146 ms.
 
-| Open finding | Evidence |
+| Finding | Evidence |
 |---|---|
 | `wrong_location` (P5) | The target of a whole-slice move paused for 3 s after three commits. Each rollback kept it as a backup and therefore aborted, so a vswitch stayed on a third switch. The operation reported this. |
 | `replica_sets_differ` (P3) | Four times, a survivor's list of backups lost a member without a new epoch, while the vswitch was unavailable. The primary was the same in every read. |
@@ -379,3 +379,69 @@ Aiming through the API is weak: only 6 of the 21 faults that waited for an armed
 follow the first by 11 to 60 ms. Which step of an election each one hit was not observed.
 
 The unit tests reject a modified record for each rule. The broken builds were not repeated for this protocol.
+
+## Runs 14 and 15
+
+The layout, the seed and the 141 faults are those of run 13, on machines with 4 cores and clients with 8. The schedule gained 23 faults, for 522 s in all:
+the two disk limits, a host that is stopped for 8 ms of every 10, 12 faults 0 to 40 ms after the arming of a move that the injector requests, and four
+pairs whose second fault is timed for the repair. Before run 14 the checker became stricter. A takeover exempts losses only if the
+fault was the gateway's own and the API counted it, which would have rejected the needless takeovers of runs 11 and 12. A drained gateway must hold
+no attachment, and `site_diversity` must span two sites. No rule changed afterwards.
+
+| Run | Commit | Packets | Committed moves of a primary | Lost, before exemptions | Findings |
+|---|---|---|---|---|---|
+| Rehearsal, the new faults of hosts only | 48f7e72 | 2,539,441 | 1,056 | 0 | None. One client's machine stalled often, and was replaced. |
+| 14 | 0effc5e | 27,428,484 | 5,515 | 11,068 | 678 `lost`, 6,976 `delayed`, 1 `wrong_location` |
+| Gateway stress 1 | b5ed6d5 | 8,296,867 | 3,004 | 322,840 | 39,264 `lost` |
+| Gateway stress 2 | With the change of b0f7ed5 | 8,002,773 | 2,900 | 240,064 | 3,295 `lost` |
+| 15 | b0f7ed5 | 28,574,953 | 6,644 | 15,357 | None |
+
+Each ran once. The fixes b5ed6d5 and b0f7ed5 were written as part of the audit, so run 15 is not independent of those two.
+
+### Run 14
+
+None of run 13's findings recurred.
+
+| Finding | Evidence and cause | Outcome |
+|---|---|---|
+| A planned move of attachments lost 678 packets (P2). | A drain returned them to a deposed gateway 0.5 s after its partition had healed. The client had closed that connection, but the gateway still counted it, probably because the FIN waited in TCP's backoff. Only egress was lost, and only where the start record came late. | b5ed6d5: a connection counts only once its stop record is answered. |
+| One host at 20 Mbit/s delayed a busy tenant by 2.7 s. | Its firewall left the host after 0.4 s, but two adjacent primaries stayed. Each counted the other as a neighbor that no backup reaches well. | 6a2c0df. The same fault cost 0.62 s in run 15, with other placements. |
+| `wrong_location` | A vswitch committed to a host at 20 Mbit/s and failed over from it. A repair removed the host before the whole-slice move had ended. | No defect: the rule exempts a target's crash, pause or partition, but no impairment. It is unchanged. |
+
+A stall of 12 s after one crash in the isolated site looked like a fourth finding, which the checker had exempted. That vswitch had a backup
+outside the site, so it had lost two members. The client had an error too: VXLAN now reorders different flows, and it waited 180 s for a
+last frame that had already arrived.
+
+### The gateway stress
+
+The schedule has nine faults of gateways, and only one of them exposed the lost packets. A temporary variant therefore injected
+70 crashes, pauses and partitions of gateways, each for 1 s and one every 2 s, while each client drained a gateway 0.2 s after the last drain. It committed about 1,000 moves of attachments
+in 170 s.
+
+It found a second defect. A cordon removes a standby from the members, and that update could reach a gateway that had meanwhile taken over or
+accepted a handoff. The gateway closed the port, and the controller never recorded its view. A tenant lost up to 2 s of traffic. With b0f7ed5 the gateway ignores a removal from an
+earlier view, and the controller reads every allowed gateway's status. `StandbyThatTakesOverBeforeItLearnsOfItsCordonStaysActive` reproduces it.
+
+The 3,295 packets of the second stress were examined for three of that client's five tenants, and by their first examples for the other two. They belong to one partition of a move's target, after which
+the source took over. The manual allows this loss, but the checker opens a window only for the gateway that the client uses. The rule is unchanged, so
+that verdict is not clean.
+
+**Open**, from the source and not reproduced: a drain lists only the recorded attachments as blockers, so it may report such a gateway as safe to stop
+before the controller has seen its takeover.
+
+### Run 15
+
+It also had 115 moves of attachments, 158 drains, 11 consolidations, 11 spreads and 1,500 live updates. Every loss belongs to a takeover: 8,120 packets after a gateway's crash,
+3,306 after a pause and 3,931 after a partition.
+
+| Fault | Worst delay |
+|---|---|
+| One host's crash | 0.28 s |
+| Any other fault of one host | 0.64 s |
+| Two hosts, for up to 1.5 s | 1.6 s |
+| A gateway's partition of 1 s | 1.8 s, without a loss |
+| A site's partition of 1.5 s | 2.4 s |
+| A site's isolation of 20 s | 20.1 s, only for the tenant that crossed it |
+
+Requesting the move improved the aim: 10 of those 12 faults saw it armed, against 12 of the 21 that only wait. 49 faults began between the arming and the end of a move that
+included their machine. Which step of a handoff or an election each one hit was still not observed.
