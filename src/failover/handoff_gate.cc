@@ -22,12 +22,24 @@ HandoffGate::HandoffGate(const VSwitchContext& context, const ReplicaHeader& hea
       armed_position_(log.get_position()),
       survey_(context, header, series) {}
 
-Time HandoffGate::survey_paths(Time now) {
+std::vector<Address> HandoffGate::list_required_neighbors(Time now) {
   std::vector<Address> addresses =
       list_neighbor_addresses(context_.slice, log_.get_state().get_config());
-  std::erase_if(addresses, [&](Address neighbor) {
+  const auto is_unreachable = [&](Address neighbor) {
     return get_path_state(context_.slice, neighbor) == PathState::kUnreachable;
-  });
+  };
+  neighbor_loss_time_ =
+      std::ranges::any_of(addresses, is_unreachable) ? std::min(neighbor_loss_time_, now) : kNever;
+  // A short stall of a neighbor must not admit a new primary that is cut off from it.
+  if (pending_.planned_primary_id() == source_id_ ||
+      neighbor_loss_time_ <= now - kSuccessorTimeout) {
+    std::erase_if(addresses, is_unreachable);
+  }
+  return addresses;
+}
+
+Time HandoffGate::survey_paths(Time now) {
+  std::vector<Address> addresses = list_required_neighbors(now);
   for (const proto::Member& member : pending_.members()) {
     addresses.push_back({member.address()});
   }

@@ -36,6 +36,8 @@ class HandoffGate {
   bool is_armed() const { return is_armed_; }
 
  private:
+  // The neighbors to which the new members must prove a path.
+  std::vector<Address> list_required_neighbors(Time now);
   bool has_applied(const LogShipper& shipper, const proto::Member& member, uint64_t position) const;
   // What a move that restores a backup adds to allowed_lag_. Requires an earlier barrier.
   Duration compute_repair_margin(Time now) const;
@@ -49,6 +51,8 @@ class HandoffGate {
   PathSurvey survey_;
   bool are_paths_proven_ = false;
   std::vector<std::pair<ReplicaId, Address>> missing_paths_;
+  // Since when some neighbor has been unreachable from the source.
+  Time neighbor_loss_time_ = kNever;
   // The barrier is the record that starts here.
   uint64_t barrier_position_ = 0;
   Time barrier_time_ = kNever;

@@ -174,6 +174,17 @@ TEST(Failover, ALaggingMoveDoesNotDelayProtection) {
   scenario.expect_no_loss(200ms);
 }
 
+TEST(Partition, AGatewayPauseAdmitsNoMoveToATargetThatIsCutOffFromIt) {
+  Scenario scenario;
+  scenario.start_traffic(500us);
+  scenario.cut_paths(scenario.list_hosts({3}), {&scenario.get_gateway(1)}, 8s);
+  scenario.request_move({3});
+  scenario.run_for(300ms);
+  scenario.start_fault(create_pause(scenario.get_gateway(1)), 100ms);
+  EXPECT_FALSE(scenario.wait_for_move());
+  scenario.expect_no_loss(200ms);
+}
+
 TEST(Partition, PrimaryLosesAGateway) {
   for (const bool loses_controllers : {false, true}) {
     SCOPED_TRACE(fmt::format("loses_controllers {}", loses_controllers));
