@@ -33,3 +33,9 @@ A primary with a bad path now leaves neighbors on its own switch out of its back
 | 40% loss | 176; 159; 157 | the same |
 
 Neighbors on another switch of the same machine can still tie.
+
+## The waived proof
+
+The opposite mistake was in the same gate. It waived the proof of a path as soon as the source suspected that neighbor, so that a dead gateway blocks no drain. Once in about ten runs of the
+whole test suite, a stall of a gateway thus let `move-to-unreachable-target` commit; nothing was lost, and a failover followed within 45 ms. A move to another primary now waits until the
+neighbor has been unreachable for 200 ms. A longer stall still admits it. Repairs do not wait.
