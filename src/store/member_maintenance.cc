@@ -83,6 +83,8 @@ absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
   std::map<std::string, std::vector<std::string>> names_by_digest;
   std::map<std::string, size_t> verified_counts;
   names_by_digest[*own_digest].push_back(view.self.name);
+  // A voter has no digest until it has applied `version`.
+  bool has_all_digests = true;
   for (const MemberReport& peer : view.peers) {
     if (!peer.has_quorum) {
       continue;
@@ -90,11 +92,14 @@ absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
     if (const auto digest = context_.read_digest(peer.name, version); digest.ok()) {
       names_by_digest[*digest].push_back(peer.name);
       verified_counts[*digest] += peer.is_verified ? 1 : 0;
+    } else {
+      has_all_digests = false;
     }
   }
   const size_t majority = view.self.member_names.size() / 2 + 1;
   comparison_problem_.clear();
-  if (names_by_digest.extract(*own_digest).mapped().size() >= majority && names_by_digest.empty()) {
+  if (names_by_digest.extract(*own_digest).mapped().size() >= majority && names_by_digest.empty() &&
+      has_all_digests) {
     context_.get_report().is_verified = true;
     context_.get_storage().mark_verified(directory_);
     next_comparison_time_ = read_clock() + context_.get_options().comparison_interval;

@@ -145,8 +145,16 @@ def test_joining_member_keeps_its_directory_while_a_voter_differs(group):
     group.write_value("c1", KEY, VALUE)
     database = group.find_file("c1", DATABASE)
     wait_until(lambda: VALUE.encode() in database.read_bytes(), "the commit of the database")
-    flip_bit(database, VALUE)
     group.stop_controllers("c2")
+
+    def corrupt_database():
+        """A concurrent commit of etcd can write the page again without the flipped bit."""
+        if VALUE.encode() in database.read_bytes():
+            flip_bit(database, VALUE)
+            return False
+        return group.read_values(KEY)[0] != VALUE
+
+    wait_until(corrupt_database, "a corrupted value in c1")
     (directory,) = group.list_member_directories("c2")
     group.start_controllers("c2")
     group.wait_for_voters()
