@@ -112,7 +112,10 @@ class TenantFaults:
                 event.flow for event in events if 0 <= fault.start - event.time <= TIME_TOLERANCE_S]
             if not fault.list_faulty_machines() & {gateways[index] for index in indexes}:
                 continue
-            resumed_at = min((event.time for event in events if event.time > fault.start),
+            # A dying process can close its connection before its listener, so a connection to the
+            # only gateway counts from that gateway's restart.
+            earliest = fault.end if fault.kind == "crash" and len(gateways) == 1 else fault.start
+            resumed_at = min((event.time for event in events if event.time > earliest),
                              default=math.inf)
             if fault.kind == "crash":
                 is_resumed = resumed_at < fault.end + RESTART_TIMEOUT_S
