@@ -445,3 +445,9 @@ It also had 115 moves of attachments, 158 drains, 11 consolidations, 11 spreads 
 
 Requesting the move improved the aim: 10 of those 12 faults saw it armed, against 12 of the 21 that only wait. 49 faults began between the arming and the end of a move that
 included their machine. Which step of a handoff or an election each one hit was still not observed.
+
+## A connection to a dying gateway
+
+One local audit flagged 84 lost packets of one tenant, from side 0. Its records were not kept, and a repetition timed out, so the cause is unconfirmed. The probable one is that the client
+reconnected while the gateway was being killed, which ended the fault window at once. In a separate experiment, 85 of 150 connections to a process under SIGKILL succeeded after its
+first connection had closed. A connection to a tenant's only gateway now counts from that gateway's restart.
