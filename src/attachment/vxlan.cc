@@ -84,7 +84,7 @@ std::optional<VxlanPacket> take_vxlan_packet(MutableBytes& aggregate, size_t seg
   if (datagram.size() < kVxlanHeaderSize || (datagram[0] & kVniFlag) == 0) {
     return std::nullopt;
   }
-  return VxlanPacket{load_be32(&datagram[4]) >> 8, datagram.subspan(kVxlanHeaderSize),
+  return VxlanPacket{get_vni(datagram), datagram.subspan(kVxlanHeaderSize),
                      is_unsegmented ? segment_size : 0};
 }
 

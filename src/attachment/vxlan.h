@@ -10,6 +10,8 @@ namespace zinnia {
 
 inline constexpr size_t kVxlanHeaderSize = 8;
 
+inline uint32_t get_vni(Bytes header) { return load_be32(&header[4]) >> 8; }
+
 struct VxlanPacket {
   uint32_t vni = 0;
   MutableBytes frame;
@@ -17,8 +19,9 @@ struct VxlanPacket {
   size_t udp_segment_size = 0;
 };
 
-// Removes the first packet from `aggregate`, which one read with UDP_GRO returned along with
-// `segment_size`. Returns nothing if that packet has no valid VXLAN header.
+// Removes the first packet from `aggregate`, which one read returned along with `segment_size`.
+// Returns nothing if that packet has no valid VXLAN header. Only a read with UDP_GRO has further
+// packets, and a tenant may have written their headers.
 std::optional<VxlanPacket> take_vxlan_packet(MutableBytes& aggregate, size_t segment_size);
 
 inline constexpr size_t kVxlanSourcePortCount = 8;

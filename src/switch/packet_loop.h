@@ -88,7 +88,7 @@ class PacketLoop final : private Host {
   Poller poller_;
   TaskQueue tasks_;
   // The socket is read in every batch, so its event only has to end the wait.
-  Poller::Handler tunnel_handler_ = [](uint32_t /*events*/) {};
+  Poller::Handler tunnel_handler_;
   TunnelSocket tunnel_;
   bool is_tunnel_watched_ = false;
   std::optional<SendThread> send_thread_;

@@ -15,6 +15,12 @@ timespec convert_timeout(Duration timeout) {
 
 }  // namespace
 
+Poller::Handler::~Handler() {
+  if (poller_ != nullptr) {
+    poller_->handlers_.erase(id_);
+  }
+}
+
 Poller::Poller() : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
   const timespec zero{};
   check_system_call(epoll_pwait2(epoll_.get_value(), events_.data(), 1, &zero, nullptr),
@@ -23,8 +29,12 @@ Poller::Poller() : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll
 
 absl::Status Poller::watch_descriptor(const FileDescriptor& descriptor, uint32_t events,
                                       Handler& handler, size_t group) {
-  epoll_event event{.events = events, .data = {.ptr = &handler}};
-  event.data.u64 += group;
+  if (std::exchange(handler.poller_, this) == nullptr) {
+    last_handler_id_ += GroupSet().size();
+    handler.id_ = last_handler_id_;
+    handlers_[handler.id_] = &handler;
+  }
+  epoll_event event{.events = events, .data = {.u64 = handler.id_ + group}};
   if (epoll_ctl(epoll_.get_value(), EPOLL_CTL_MOD, descriptor.get_value(), &event) != 0 &&
       epoll_ctl(epoll_.get_value(), EPOLL_CTL_ADD, descriptor.get_value(), &event) != 0) {
     return make_errno_status("epoll_ctl");
@@ -51,7 +61,7 @@ bool Poller::wait_for_events(Duration timeout, GroupSet deferred_groups) {
     const size_t group = event.data.u64 % deferred_groups.size();
     event.data.u64 -= group;
     const auto has_same_handler = [&](const epoll_event& other) {
-      return other.data.ptr == event.data.ptr;
+      return other.data.u64 == event.data.u64;
     };
     if (event.events != EPOLLIN || !deferred_groups[group] ||
         std::ranges::any_of(retained_events_, has_same_handler)) {
@@ -70,16 +80,18 @@ void Poller::dispatch_events() {
   }
   has_remaining_input_ = false;
   for (const epoll_event& event : std::span(events_).first(std::exchange(event_count_, 0))) {
-    running_handler_ = static_cast<Handler*>(event.data.ptr);
-    (*running_handler_)(event.events);
+    running_handler_id_ = event.data.u64;
+    if (const auto entry = handlers_.find(running_handler_id_); entry != handlers_.end()) {
+      entry->second->callback_(event.events);
+    }
   }
-  running_handler_ = nullptr;
+  running_handler_id_ = 0;
 }
 
 void Poller::retain_event(bool has_remaining_input) {
   has_remaining_input_ |= has_remaining_input;
-  if (Handler* handler = std::exchange(running_handler_, nullptr)) {
-    retained_events_.push_back({.events = EPOLLIN, .data = {.ptr = handler}});
+  if (const uint64_t id = std::exchange(running_handler_id_, 0); id != 0) {
+    retained_events_.push_back({.events = EPOLLIN, .data = {.u64 = id}});
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <sys/epoll.h>
 
 #include <bitset>
@@ -15,16 +16,33 @@ namespace zinnia {
 // the caller can spin, account for busy time and process all input of one wake-up as a batch.
 class Poller {
  public:
-  // Receives the epoll event mask. The event may be stale if an earlier handler of the same
-  // dispatch replaced the descriptor.
-  using Handler = std::function<void(uint32_t events)>;
-  // Indexed by the `group` of watch_descriptor(), which shares a word with the handler's address.
-  using GroupSet = std::bitset<alignof(Handler)>;
+  // Events name a handler by an ID that is never reused, so none reaches a destroyed one. A handler
+  // serves one poller, which must outlive it.
+  class Handler {
+   public:
+    // `callback` receives the epoll event mask. The event may be stale if an earlier handler of the
+    // same dispatch replaced the descriptor.
+    explicit Handler(std::function<void(uint32_t events)> callback = [](uint32_t /*events*/) {})
+        : callback_(std::move(callback)) {}
+    Handler(const Handler&) = delete;
+    Handler& operator=(const Handler&) = delete;
+    ~Handler();
+
+   private:
+    friend class Poller;
+
+    std::function<void(uint32_t events)> callback_;
+    Poller* poller_ = nullptr;
+    uint64_t id_ = 0;
+  };
+  // Indexed by the `group` of watch_descriptor(), which shares a word with the handler's ID.
+  using GroupSet = std::bitset<8>;
 
   Poller();
+  Poller(const Poller&) = delete;
+  Poller& operator=(const Poller&) = delete;
 
-  // Adds `descriptor`, or changes its event mask. Closing the descriptor removes it. `handler` must
-  // outlive the descriptor and must not be destroyed between a wait and its dispatch.
+  // Adds `descriptor`, or changes its event mask. Closing the descriptor removes it.
   absl::Status watch_descriptor(const FileDescriptor& descriptor, uint32_t events, Handler& handler,
                                 size_t group = 0);
   // For a descriptor that outlives its handler.
@@ -51,7 +69,10 @@ class Poller {
   std::vector<epoll_event> events_{128};
   size_t event_count_ = 0;
   std::vector<epoll_event> retained_events_;
-  Handler* running_handler_ = nullptr;
+  absl::flat_hash_map<uint64_t, Handler*> handlers_;
+  uint64_t last_handler_id_ = 0;
+  // Zero if no handler may retain its event.
+  uint64_t running_handler_id_ = 0;
   bool has_remaining_input_ = false;
   bool has_remaining_events_ = false;
 };

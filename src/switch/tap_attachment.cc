@@ -195,7 +195,7 @@ class TapAttachment final : public AttachmentPort {
         handlers_.on_drop(*reason);
       }
     }
-    if (!is_drained || records.size() >= kMinHeavyReadSize) {
+    if (is_watched_ && (!is_drained || records.size() >= kMinHeavyReadSize)) {
       context_.poller.retain_event(!is_drained);
     }
     handlers_.on_ingress(records);

@@ -10,6 +10,7 @@
 #include <array>
 
 #include "link/wire.h"
+#include "switch/poller.h"
 
 namespace zinnia {
 namespace {
@@ -44,10 +45,21 @@ void split_aggregate(MutableBytes remaining, size_t datagram_size,
   } while (!remaining.empty());
 }
 
+uint32_t read_memory_counter(const FileDescriptor& socket, size_t index) {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  getsockopt(socket.get_value(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values[index];
+}
+
 }  // namespace
 
 absl::StatusOr<TunnelSocket> TunnelSocket::open_socket(Address address, size_t batch_size) {
-  return bind_socket(address, allocate_buffer(batch_size), false, false);
+  auto socket = bind_socket(address, allocate_buffer(batch_size), false, false);
+  if (socket.ok() && !set_socket_option(socket->socket_, SOL_UDP, UDP_GRO, 1)) {
+    return make_errno_status("cannot enable UDP_GRO on " + format_address(address));
+  }
+  return socket;
 }
 
 absl::StatusOr<std::vector<TunnelSocket>> TunnelSocket::open_socket_group(Address address,
@@ -106,7 +118,7 @@ absl::StatusOr<TunnelSocket> TunnelSocket::bind_socket(Address address, Buffer r
   socklen_t size = sizeof(local);
   // IP_PMTUDISC_PROBE forbids fragmentation and, unlike IP_PMTUDISC_DO, ignores ICMP errors, which
   // are not authenticated.
-  if (!descriptor.is_open() || !set_socket_option(descriptor, SOL_UDP, UDP_GRO, 1) ||
+  if (!descriptor.is_open() ||
       !set_socket_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE) ||
       !set_socket_option(descriptor, SOL_SOCKET, SO_REUSEPORT, joins_group ? 1 : 0) ||
       !set_socket_option(descriptor, IPPROTO_IP, IP_FREEBIND, is_floating ? 1 : 0) ||
@@ -216,11 +228,27 @@ bool TunnelSocket::receive_aggregates(
   return count < static_cast<int>(batch_size);
 }
 
+bool TunnelSocket::disable_gro() {
+  int has_gro = 1;
+  socklen_t size = sizeof(has_gro);
+  getsockopt(socket_.get_value(), SOL_UDP, UDP_GRO, &has_gro, &size);
+  if (has_gro == 0) {
+    return true;
+  }
+  set_socket_option(socket_, SOL_UDP, UDP_GRO, 0);
+  const bool has_input = wait_until_readable(socket_, {});
+  if (has_input) {
+    set_socket_option(socket_, SOL_UDP, UDP_GRO, 1);
+  }
+  return !has_input;
+}
+
 uint64_t TunnelSocket::read_receive_drop_count() const {
-  std::array<uint32_t, SK_MEMINFO_VARS> values{};
-  socklen_t size = sizeof(values);
-  getsockopt(socket_.get_value(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
-  return values[SK_MEMINFO_DROPS];
+  return read_memory_counter(socket_, SK_MEMINFO_DROPS);
+}
+
+uint64_t TunnelSocket::read_receive_queue_size() const {
+  return read_memory_counter(socket_, SK_MEMINFO_RMEM_ALLOC);
 }
 
 }  // namespace zinnia

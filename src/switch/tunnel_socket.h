@@ -13,16 +13,19 @@
 
 namespace zinnia {
 
-// A non-blocking UDP socket with GSO and GRO. One carries all traffic between switches, and others
-// serve VXLAN attachments.
+// A non-blocking UDP socket with GSO. One carries all traffic between switches, and others serve
+// VXLAN attachments.
 class TunnelSocket {
  public:
-  // Each of the `batch_size` buffers holds one aggregate of up to 64 KiB.
+  // The socket has GRO. Each of the `batch_size` buffers holds one aggregate of up to 64 KiB.
   static absl::StatusOr<TunnelSocket> open_socket(Address address, size_t batch_size = 4);
 
   // Opens `count` sockets on one address. A datagram goes to the one whose index is its source IP
   // address modulo `count`, so that a sender which fills a receive buffer delays few others.
   // With `is_floating`, the machine need not have the address yet.
+  //
+  // They have no GRO: a read could not tell several datagrams from one whose inner UDP packet is
+  // unsegmented, in which a tenant's payload stands where the further headers would.
   static absl::StatusOr<std::vector<TunnelSocket>> open_socket_group(Address address,
                                                                      uint32_t count,
                                                                      size_t batch_size,
@@ -56,11 +59,18 @@ class TunnelSocket {
   // datagrams. Returns whether none is left.
   bool receive_aggregates(absl::FunctionRef<void(Address, MutableBytes, size_t)> handler);
 
+  // Returns false and keeps GRO while input waits, whose aggregates would lose their sizes.
+  bool disable_gro();
+
   uint64_t get_send_failure_count() const { return send_failures_->count; }
   // The errno of the last failed send.
   int get_last_send_error() const { return send_failures_->last_error; }
   // Aggregates that the kernel dropped because the receive buffer was full.
   uint64_t read_receive_drop_count() const;
+  // The kernel's memory for the waiting datagrams: for each, its size plus at least
+  // kMinDatagramOverhead.
+  uint64_t read_receive_queue_size() const;
+  static constexpr size_t kMinDatagramOverhead = 64;
 
  private:
   using Buffer = std::shared_ptr<ByteVector>;

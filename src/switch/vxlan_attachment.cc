@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include <deque>
+
 #include "attachment/records.h"
 #include "attachment/vxlan.h"
 #include "base/check.h"
@@ -29,9 +31,7 @@ class VxlanSocket {
 
   VxlanSocket(std::vector<TunnelSocket> sockets, AttachmentContext& context) : context_(context) {
     for (TunnelSocket& socket : sockets) {
-      queues_.push_back(
-          {[this, index = queues_.size()](uint32_t /*events*/) { receive_packets(queues_[index]); },
-           std::move(socket)});
+      queues_.emplace_back(*this, std::move(socket));
     }
   }
   ~VxlanSocket() {
@@ -49,7 +49,24 @@ class VxlanSocket {
     }
     return status;
   }
-  absl::flat_hash_map<Key, VxlanAttachment*>& get_attachments() { return attachments_; }
+
+  bool has_attachment(Key key) const { return attachments_.contains(key); }
+  // The input that waits now may be a former tenant's. Unless `is_inherited`, the attachment
+  // receives nothing until that is read.
+  void add_attachment(Key key, VxlanAttachment& attachment, bool is_inherited) {
+    Queue& queue = get_queue(key);
+    const bool is_receiving =
+        is_inherited || !wait_until_readable(queue.socket.get_descriptor(), {});
+    attachments_[key] = {&attachment, is_receiving};
+    if (!is_receiving) {
+      queue.start_positions[key] = queue.read_position + queue.socket.read_receive_queue_size();
+    }
+  }
+  void remove_attachment(Key key) {
+    attachments_.erase(key);
+    get_queue(key).start_positions.erase(key);
+  }
+  bool is_receiving(Key key) const { return attachments_.at(key).is_receiving; }
 
   void save_sockets(proto::SavedPort& saved, DescriptorList& descriptors) const {
     for (const Queue& queue : queues_) {
@@ -59,16 +76,32 @@ class VxlanSocket {
 
  private:
   struct Queue {
+    Queue(VxlanSocket& owner, TunnelSocket opened)
+        : handler([this, &owner](uint32_t /*events*/) { owner.receive_packets(*this); }),
+          socket(std::move(opened)) {}
+
     Poller::Handler handler;
     TunnelSocket socket;
+    // A socket that an earlier release has opened keeps GRO until it is first empty.
+    bool has_gro = !socket.disable_gro();
     uint64_t overflow_count = 0;
+    // Grows no faster than reads reduce TunnelSocket::read_receive_queue_size().
+    uint64_t read_position = 0;
+    // Of the attachments that do not receive yet.
+    std::map<Key, uint64_t> start_positions;
+  };
+  struct Receiver {
+    VxlanAttachment* attachment = nullptr;
+    bool is_receiving = false;
   };
 
+  Queue& get_queue(Key key) { return queues_[key.first % queues_.size()]; }
   void receive_packets(Queue& queue);
+  void start_receivers(Queue& queue, bool is_drained);
 
   AttachmentContext& context_;
-  std::vector<Queue> queues_;
-  absl::flat_hash_map<Key, VxlanAttachment*> attachments_;
+  std::deque<Queue> queues_;
+  absl::flat_hash_map<Key, Receiver> attachments_;
 };
 
 namespace {
@@ -84,7 +117,7 @@ class VxlanAttachment final : public AttachmentPort {
         context_(context),
         handlers_(std::move(handlers)),
         codec_(config.vni, config.mtu) {
-    socket_->get_attachments()[get_key()] = this;
+    socket_->add_attachment(get_key(), *this, inherited != nullptr);
     if (!config.floating_interface.empty()) {
       floating_address_.emplace(config, context, handlers_, inherited != nullptr);
     }
@@ -95,10 +128,13 @@ class VxlanAttachment final : public AttachmentPort {
   }
   ~VxlanAttachment() override {
     context_.poller.unwatch_descriptor(blocked_socket_->get_descriptor());
-    socket_->get_attachments().erase(get_key());
+    socket_->remove_attachment(get_key());
   }
 
   absl::Status get_status() const override {
+    if (!socket_->is_receiving(get_key())) {
+      return absl::UnavailableError(kPortOpeningMessage);
+    }
     return floating_address_ ? floating_address_->get_status() : absl::OkStatus();
   }
   bool is_opening() const override { return get_status().message() == kPortOpeningMessage; }
@@ -144,6 +180,7 @@ class VxlanAttachment final : public AttachmentPort {
   }
 
   void deliver_records(Bytes records) const { handlers_.on_ingress(records); }
+  void report_status_change() const { handlers_.on_status_changed(); }
 
  private:
   VxlanSocket::Key get_key() const { return {config_.remote.get_ip(), config_.vni}; }
@@ -204,7 +241,7 @@ class VxlanAttachment final : public AttachmentPort {
 
   VxlanConfig config_;
   std::shared_ptr<VxlanSocket> socket_;
-  Poller::Handler output_handler_ = [this](uint32_t /*events*/) { resume_output(); };
+  Poller::Handler output_handler_{[this](uint32_t /*events*/) { resume_output(); }};
   // Their source ports let ECMP and RSS spread this attachment's flows.
   std::vector<TunnelSocket> send_sockets_;
   // The one that `unsent_records_` wait for.
@@ -274,6 +311,17 @@ absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(const VxlanConfig& c
 
 }  // namespace
 
+void VxlanSocket::start_receivers(Queue& queue, bool is_drained) {
+  std::erase_if(queue.start_positions, [&](const auto& entry) {
+    Receiver& receiver = attachments_.at(entry.first);
+    receiver.is_receiving = is_drained || queue.read_position >= entry.second;
+    if (receiver.is_receiving) {
+      receiver.attachment->report_status_change();
+    }
+    return receiver.is_receiving;
+  });
+}
+
 void VxlanSocket::receive_packets(Queue& queue) {
   ByteVector& records = context_.records;
   records.clear();
@@ -287,20 +335,23 @@ void VxlanSocket::receive_packets(Queue& queue) {
   size_t byte_count = 0;
   const auto handle_aggregate = [&](Address source, MutableBytes aggregate, size_t segment_size) {
     byte_count += aggregate.size();
+    queue.read_position += aggregate.size() + TunnelSocket::kMinDatagramOverhead;
+    // The remote endpoint has certainly written only this header.
+    const Bytes first_header = aggregate.first(std::min(aggregate.size(), kVxlanHeaderSize));
     do {
       const std::optional<VxlanPacket> packet = take_vxlan_packet(aggregate, segment_size);
-      if (!packet.has_value()) {
+      if (!packet.has_value() || packet->vni != get_vni(first_header)) {
         ++context_.drop_counts["vxlan_malformed"];
         continue;
       }
       const auto entry = attachments_.find(Key{source.get_ip(), packet->vni});
-      if (entry == attachments_.end()) {
+      if (entry == attachments_.end() || !entry->second.is_receiving) {
         ++context_.drop_counts["vxlan_unknown_vni"];
         continue;
       }
-      if (entry->second != owner || records.size() >= kAttachmentBufferSize / 4) {
+      if (entry->second.attachment != owner || records.size() >= kAttachmentBufferSize / 4) {
         deliver_records();
-        owner = entry->second;
+        owner = entry->second.attachment;
       }
       owner->append_frames(*packet, records);
     } while (!aggregate.empty());
@@ -312,6 +363,10 @@ void VxlanSocket::receive_packets(Queue& queue) {
     is_drained = queue.socket.receive_aggregates(handle_aggregate);
   }
   deliver_records();
+  start_receivers(queue, is_drained);
+  if (queue.has_gro && is_drained) {
+    queue.has_gro = !queue.socket.disable_gro();
+  }
   if (!is_drained || byte_count >= kMinHeavyReadSize) {
     context_.poller.retain_event(!is_drained);
   }
@@ -336,7 +391,7 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
     return socket.status();
   }
   // The attachment of a deleted slice may still be open when its successor arrives.
-  if ((*socket)->get_attachments().contains({config->remote.get_ip(), config->vni})) {
+  if ((*socket)->has_attachment({config->remote.get_ip(), config->vni})) {
     return absl::UnavailableError(fmt::format("another attachment still uses VNI {} with remote {}",
                                               config->vni, format_address(config->remote)));
   }

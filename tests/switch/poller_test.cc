@@ -18,12 +18,12 @@ class PollerTest : public testing::Test {
 
   Poller poller_;
   int call_count_ = 0;
-  Poller::Handler handler_ = [this](uint32_t /*events*/) {
+  Poller::Handler handler_{[this](uint32_t /*events*/) {
     if (++call_count_ == 1) {
       poller_.retain_event(false);
       poller_.retain_event(true);
     }
-  };
+  }};
   FileDescriptor descriptor_{eventfd(1, EFD_CLOEXEC)};
 };
 
@@ -72,6 +72,29 @@ TEST_F(PollerTest, AnUnwatchedHandlerIsNotDispatched) {
   poller_.unwatch_descriptor(descriptor_);
   poller_.dispatch_events();
   EXPECT_EQ(call_count_, 1);
+}
+
+// The successor has the address of the destroyed handler, so a dangling pointer would call it.
+TEST_F(PollerTest, AHandlerThatRetainsAfterUnwatchingMayBeDestroyed) {
+  std::optional<Poller::Handler> handler;
+  handler.emplace([&](uint32_t /*events*/) {
+    poller_.unwatch_descriptor(descriptor_);
+    poller_.retain_event(false);
+  });
+  ASSERT_TRUE(poller_.watch_descriptor(descriptor_, EPOLLIN, *handler).ok());
+  ASSERT_TRUE(poller_.wait_for_events(0s));
+  poller_.dispatch_events();
+  handler.emplace([](uint32_t /*events*/) { ADD_FAILURE() << "dispatched a retained event"; });
+  poller_.dispatch_events();
+}
+
+TEST_F(PollerTest, AHandlerMayBeDestroyedBetweenAWaitAndItsDispatch) {
+  std::optional<Poller::Handler> handler;
+  handler.emplace([](uint32_t /*events*/) {});
+  ASSERT_TRUE(poller_.watch_descriptor(descriptor_, EPOLLIN, *handler).ok());
+  ASSERT_TRUE(poller_.wait_for_events(0s));
+  handler.emplace([](uint32_t /*events*/) { ADD_FAILURE() << "dispatched a pending event"; });
+  poller_.dispatch_events();
 }
 
 TEST_F(PollerTest, ReportsThatAWaitLeftEvents) {

@@ -1,0 +1,138 @@
+// Which attachment gets the datagrams of a socket that several share.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include "attachment/frames.h"
+#include "switch/tunnel_socket.h"
+#include "switch/vxlan_attachment.h"
+#include "transport/loop_runner.h"
+
+namespace zinnia {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint32_t kLoopback = 0x7f000001;
+
+class VxlanIsolationTest : public testing::Test {
+ protected:
+  std::unique_ptr<AttachmentPort> open_port(uint8_t vni, Frames& received,
+                                            const InheritedPort* inherited = nullptr) {
+    proto::VxlanAttachment spec;
+    spec.set_vni(vni);
+    spec.set_remote(format_address(remote_.get_address()));
+    spec.set_listen(format_address(listen_address_));
+    const auto append_frames = [&received](Bytes records) {
+      std::ranges::copy(split_records(records), std::back_inserter(received));
+    };
+    return create_vxlan_attachment(
+               spec, context_, {.on_ingress = append_frames, .on_status_changed = [] {}}, inherited)
+        .value();
+  }
+
+  // Sends one datagram per VNI, all in one system call.
+  void send_frame(const std::vector<uint8_t>& vnis, const ByteVector& frame) {
+    ByteVector datagrams;
+    for (const uint8_t vni : vnis) {
+      append_bytes(datagrams, ByteVector{0x08, 0, 0, 0, 0, 0, vni, 0});
+      append_bytes(datagrams, frame);
+    }
+    ASSERT_EQ(remote_.send_datagrams(listen_address_, datagrams, datagrams.size() / vnis.size()),
+              0);
+  }
+
+  void dispatch_until(const std::function<bool()>& condition) {
+    for (const Time deadline = read_clock() + kTestTimeout; !condition();) {
+      ASSERT_LT(read_clock(), deadline);
+      poller_.wait_for_events(10ms);
+      poller_.dispatch_events();
+    }
+  }
+
+  Poller poller_;
+  TaskQueue tasks_{poller_};
+  AttachmentContext context_{poller_, tasks_};
+  TunnelSocket remote_ = *TunnelSocket::open_socket(Address::from_parts(kLoopback, 0));
+  // No other socket has this port on all addresses, because `remote_` is bound to it.
+  Address listen_address_ =
+      Address::from_parts(kLoopback + 0x4789, remote_.get_address().get_port());
+  const ByteVector first_frame_ = build_frame({.payload_size = 10});
+  const ByteVector second_frame_ = build_frame({.payload_size = 20});
+  Frames red_frames_;
+  Frames blue_frames_;
+  Frames green_frames_;
+};
+
+TEST_F(VxlanIsolationTest, AReusedVniGetsNoFrameThatArrivedBeforeItsPortOpened) {
+  const auto green = open_port(2, green_frames_);
+  auto red = open_port(1, red_frames_);
+  // More than one dispatch reads.
+  for (int count = 0; count < 3; ++count) {
+    send_frame(std::vector<uint8_t>(50, 1), first_frame_);
+  }
+  send_frame({2}, first_frame_);
+  ASSERT_TRUE(poller_.wait_for_events(kTestTimeout));
+  red.reset();
+  const auto blue = open_port(1, blue_frames_);
+  dispatch_until([&] { return blue->get_status().ok() && !green_frames_.empty(); });
+  ASSERT_EQ(blue_frames_.size(), 0);
+
+  send_frame({1}, second_frame_);
+  dispatch_until([&] { return !blue_frames_.empty(); });
+  EXPECT_THAT(blue_frames_, ElementsAre(second_frame_));
+  EXPECT_THAT(green_frames_, ElementsAre(first_frame_));
+  EXPECT_EQ(context_.drop_counts["vxlan_unknown_vni"], 150);
+}
+
+TEST_F(VxlanIsolationTest, APortOpensAlthoughItsSocketIsNeverEmpty) {
+  const auto green = open_port(2, green_frames_);
+  size_t sent_count = 0;
+  const auto refill_socket = [&] {
+    for (; sent_count < green_frames_.size() + 150; ++sent_count) {
+      send_frame({2}, first_frame_);
+    }
+  };
+  refill_socket();
+  const auto blue = open_port(1, blue_frames_);
+  dispatch_until([&] {
+    refill_socket();
+    return blue->get_status().ok();
+  });
+  dispatch_until([&] { return green_frames_.size() == sent_count; });
+}
+
+// Earlier releases set UDP_GRO, and a restart in place inherits their sockets.
+TEST_F(VxlanIsolationTest, AnAggregateInAnInheritedSocketReachesOnlyItsFirstVni) {
+  std::vector<FileDescriptor> descriptors;
+  proto::SavedPort saved;
+  const auto save_socket = [&](const TunnelSocket& socket) {
+    saved.add_descriptors(descriptors.size());
+    descriptors.emplace_back(fcntl(socket.get_descriptor().get_value(), F_DUPFD_CLOEXEC, 0));
+  };
+  while (descriptors.size() < kVxlanSourcePortCount) {
+    save_socket(*TunnelSocket::open_send_socket(listen_address_.get_ip()));
+  }
+  save_socket(*TunnelSocket::open_socket(listen_address_));
+  send_frame({1, 1, 2}, first_frame_);
+  ASSERT_TRUE(wait_until_readable(descriptors.back(), kTestTimeout));
+  const InheritedPort red_state{saved, descriptors};
+  const auto red = open_port(1, red_frames_, &red_state);
+  saved.clear_descriptors();
+  while (saved.descriptors_size() < static_cast<int>(kVxlanSourcePortCount)) {
+    save_socket(*TunnelSocket::open_send_socket(listen_address_.get_ip()));
+  }
+  const InheritedPort blue_state{saved, descriptors};
+  const auto blue = open_port(2, blue_frames_, &blue_state);
+  dispatch_until([&] { return !red_frames_.empty(); });
+  EXPECT_THAT(red_frames_, ElementsAre(first_frame_, first_frame_));
+  EXPECT_THAT(blue_frames_, IsEmpty());
+
+  // From here on the kernel separates the datagrams.
+  send_frame({1, 2}, second_frame_);
+  dispatch_until([&] { return !blue_frames_.empty(); });
+  EXPECT_THAT(blue_frames_, ElementsAre(second_frame_));
+}
+
+}  // namespace
+}  // namespace zinnia
