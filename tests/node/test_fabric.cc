@@ -84,17 +84,24 @@ class TestFabric::Machine : public Host {
           !std::bernoulli_distribution(fabric_.loss_probability)(fabric_.random_) &&
           enter_bottleneck(datagram.size())) {
         const Duration jitter(fabric_.random_() % (fabric_.jitter.count() + 1));
-        fabric_.machines_[to]->inbox.emplace(idle_time_ + fabric_.latency + jitter,
-                                             ByteVector(datagram.begin(), datagram.end()));
+        fabric_.machines_[to]->inbox.emplace(
+            idle_time_ + fabric_.latency + fabric_.extra_latencies[index_] + jitter,
+            ByteVector(datagram.begin(), datagram.end()));
       }
     }
   }
 
   absl::Status open_attachment(EndpointId, const proto::AttachmentSpec&) override { return {}; }
   void close_attachment(EndpointId) override {}
-  PortState get_port_state(EndpointId id) const override { return {id == kEgressId ? 1U : 0U}; }
+  PortState get_port_state(EndpointId id) const override {
+    PortState state{id == kEgressId ? 1U : 0U};
+    fabric_.edit_port_state(
+        index_, id, port_modes_.contains(id) ? port_modes_.at(id) : PortMode::kStandby, state);
+    return state;
+  }
 
   void set_port_mode(EndpointId id, PortMode mode, const View&) override {
+    port_modes_[id] = mode;
     if (mode == PortMode::kAttracting || mode == PortMode::kActive) {
       fabric_.gateway_nodes_[id] = index_;
     }
@@ -169,6 +176,7 @@ class TestFabric::Machine : public Host {
 
   TestFabric& fabric_;
   size_t index_;
+  std::map<EndpointId, PortMode> port_modes_;
   // When the bottleneck will have sent all that it has accepted.
   Time idle_time_{};
 };
@@ -228,7 +236,9 @@ void TestFabric::publish_movable_attachments(std::optional<size_t> target, uint3
     entry.set_version(version);
     entry.set_is_movable_attachment(true);
     entry.add_member_addresses(get_address(0).value);
-    entry.add_member_addresses(get_address(kNodeCount - 1).value);
+    for (const size_t node : standby_nodes) {
+      entry.add_member_addresses(get_address(node).value);
+    }
   }
   for (size_t node = 1; node < kNodeCount - 1; ++node) {
     machines_[node]->node.handle_control(message, get_clock(node));
@@ -237,7 +247,9 @@ void TestFabric::publish_movable_attachments(std::optional<size_t> target, uint3
     proto::AttachmentUpdate& update = *message.add_attachments();
     update = create_attachment(id, 1, create_member(0));
     update.set_version(version);
-    *update.add_members() = create_member(kNodeCount - 1);
+    for (const size_t node : standby_nodes) {
+      *update.add_members() = create_member(node);
+    }
     *update.mutable_spec() = parse_text<proto::AttachmentSpec>(
         id == kIngressId ? "site: 'core' vxlan {}"
                          : "site: 'core' stream {} addresses: '192.0.2.254/24'");
@@ -248,8 +260,10 @@ void TestFabric::publish_movable_attachments(std::optional<size_t> target, uint3
       move.set_source_epoch(1);
       move.set_source_term(source_term);
     }
+    edit_attachment(update);
   }
-  for (const size_t node : {size_t{0}, kNodeCount - 1}) {
+  machines_[0]->node.handle_control(message, get_clock(0));
+  for (const size_t node : standby_nodes) {
     machines_[node]->node.handle_control(message, get_clock(node));
   }
   publish_placement();

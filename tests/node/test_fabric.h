@@ -62,9 +62,11 @@ class TestFabric {
   // Starts the attachment's next epoch on `node` at offset zero. In generation 1 that stands in for
   // a failover, and in a later one for a restart of the gateway.
   void relocate_attachment(EndpointId id, size_t node, uint32_t generation);
-  // Gives both attachments a standby on the last node. The ingress gets a floating address, and the
-  // egress a stream client. Unless `target` is absent, their active gateway moves them there.
+  // Gives both attachments the `standby_nodes`. The ingress gets a floating address, and the egress
+  // a stream client. Unless `target` is absent, their active gateway moves them there.
   void publish_movable_attachments(std::optional<size_t> target = {}, uint32_t source_term = 0);
+  // The node that the attachment's tenant sends to.
+  size_t get_gateway(EndpointId id) { return gateway_nodes_[id]; }
   // Replaces node 0 by a new process of the same incarnation, which no controller informs.
   void restart_gateway();
   void inject_datagram(size_t node, ByteVector datagram);
@@ -81,6 +83,8 @@ class TestFabric {
   double loss_probability = 0;
   Duration latency = 30us;
   Duration jitter{};
+  // Added to `latency` for the datagrams that each node sends.
+  std::array<Duration, kNodeCount> extra_latencies{};
   // Unless it is zero, each node sends through a bottleneck of this rate, which drops the datagrams
   // that would wait longer than `queue_limit`.
   double bottleneck_bytes_per_s = 0;
@@ -90,6 +94,12 @@ class TestFabric {
   // Until resume_egress().
   std::set<EndpointId> blocked_attachments;
   std::function<void(EndpointId id, Bytes frame)> egress_observer;
+  std::vector<size_t> standby_nodes{kNodeCount - 1};
+  // Changes each update of publish_movable_attachments().
+  std::function<void(proto::AttachmentUpdate&)> edit_attachment = [](proto::AttachmentUpdate&) {};
+  // Changes the state of a port, which is in `mode`.
+  std::function<void(size_t node, EndpointId id, PortMode mode, PortState&)> edit_port_state =
+      [](size_t, EndpointId, PortMode, PortState&) {};
   // Decides the outcome of a guarded call after it has run. A node that stops is paused.
   std::function<FunctionGuard::Outcome()> select_outcome = [] {
     return FunctionGuard::Outcome::kCompleted;
