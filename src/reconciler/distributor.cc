@@ -196,8 +196,28 @@ void Distributor::handle_slice_change(const RecordChange& change) {
   }
 }
 
+void Distributor::queue_pending_releases(const std::string& gateway) {
+  const proto::SwitchRecord* record = state_.store.find_switch(gateway);
+  if (record == nullptr) {
+    return;
+  }
+  for (const proto::SwitchRecord::PendingRelease& release : record->pending_releases()) {
+    Outbox* outbox = open_outbox(release.incarnation());
+    if (outbox == nullptr) {
+      continue;
+    }
+    if (state_.store.find_attachment(release.attachment_id()) != nullptr) {
+      outbox->attachments.insert(release.attachment_id());
+    } else if (std::ranges::count(outbox->deletions.attachments(), release.attachment_id(),
+                                  &proto::AttachmentUpdate::attachment_id) == 0) {
+      add_deletion(release.slice_id(), release.attachment_id(), false, outbox->deletions);
+    }
+  }
+}
+
 void Distributor::handle_switch_change(const RecordChange& change) {
   const proto::Hello& registered = get_or_empty(change.after).switch_record().identity();
+  queue_pending_releases(registered.name());
   for (const IncarnationId& incarnation : state_.observations.get_incarnations(registered.name())) {
     if (Outbox* outbox =
             incarnation != registered.incarnation() ? open_outbox(incarnation) : nullptr) {
@@ -228,6 +248,7 @@ void Distributor::synchronize_connection(ConnectionId connection) {
   outbox.is_predecessor_due = true;
   outbox.vswitches = indexes.vswitches_by_incarnation.get_values(session.identity.incarnation());
   outbox.attachments = indexes.attachments_by_gateway.get_values(session.identity.name());
+  queue_pending_releases(session.identity.name());
   check_held_endpoints(connection);
 }
 

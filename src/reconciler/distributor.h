@@ -55,6 +55,8 @@ class Distributor {
   void handle_vswitch_change(const RecordChange& change);
   void handle_attachment_change(const RecordChange& change);
   void queue_forwarding(EndpointId endpoint_id, const proto::Port& port);
+  // Makes the gateway confirm each release that its record lists.
+  void queue_pending_releases(const std::string& gateway);
   void check_held_endpoints(ConnectionId connection);
   void check_vswitch_status(ConnectionId connection, const proto::VSwitchStatus& status);
   void check_attachment_status(ConnectionId connection, const proto::AttachmentStatus& status);

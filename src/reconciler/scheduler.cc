@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "reconciler/attachments/attachment_moves.h"
+#include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/membership/adoption.h"
@@ -196,7 +197,9 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
   } else if (key == kPeaksKey) {
     run_periodic_tasks(step, periodic_timers_, get_rank(key) == 0);
   } else if (key.starts_with(kSwitchPrefix)) {
-    register_switch(step, key.substr(kSwitchPrefix.size()));
+    const std::string name = key.substr(kSwitchPrefix.size());
+    register_switch(step, name);
+    finish_claim_releases(step, name);
   } else if (record && record->has_vswitch()) {
     evaluate_vswitch(VSwitchStep(step, record->vswitch(), task.vswitch_timers));
   } else if (record && record->has_attachment()) {

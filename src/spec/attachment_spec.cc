@@ -136,40 +136,34 @@ bool is_interface_name(const std::string& name) {
          });
 }
 
+bool is_loopback(Address address) { return address.get_ip() >> 24 == 127; }
+
 // Whether two sockets cannot be bound to `first` and `second` at once.
 bool do_addresses_overlap(Address first, Address second) {
   return first.get_port() == second.get_port() &&
          (first == second || first.get_ip() == 0 || second.get_ip() == 0);
 }
 
-std::optional<std::string> find_conflict(const AttachmentClaim& claim,
-                                         const AttachmentClaim& existing, std::string_view owner) {
-  if (claim.stream && existing.stream && claim.stream->unix_path == existing.stream->unix_path &&
-      do_addresses_overlap(claim.stream->tcp_address, existing.stream->tcp_address)) {
-    const std::string& path = existing.stream->unix_path;
-    return fmt::format(
-        "stream.listen: {} already listens on \"{}\"", owner,
-        path.empty() ? format_address(existing.stream->tcp_address) : "unix:" + path);
-  }
-  if (!claim.tap_name.empty() && claim.tap_name == existing.tap_name) {
-    return fmt::format("tap.name: {} already uses TAP device {}", owner, claim.tap_name);
-  }
-  if (!claim.vxlan || !existing.vxlan) {
-    return std::nullopt;
-  }
-  const VxlanConfig& other = *existing.vxlan;
+std::optional<std::string> find_vxlan_conflict(const VxlanConfig& config, const VxlanConfig& other,
+                                               std::string_view owner, ClaimScope scope) {
+  const bool shares_namespace = scope >= ClaimScope::kNetworkNamespace;
+  const auto is_same_host = [&](Address first, Address second) {
+    return first.get_ip() == second.get_ip() && (shares_namespace || !is_loopback(first));
+  };
   // The source port of a VXLAN packet is arbitrary, so only the remote IP address identifies it.
-  if (claim.vxlan->vni == other.vni && claim.vxlan->remote.get_ip() == other.remote.get_ip()) {
+  if (config.vni == other.vni && is_same_host(config.remote, other.remote)) {
     return fmt::format("vxlan.vni: {} already uses VNI {} with remote {}", owner, other.vni,
                        format_address(other.remote));
   }
-  if (claim.vxlan->local.get_ip() == other.local.get_ip() &&
-      !(claim.vxlan->floating_interface + other.floating_interface).empty()) {
+  if (is_same_host(config.local, other.local) &&
+      !(config.floating_interface.empty() && other.floating_interface.empty())) {
     return fmt::format(
         "vxlan.listen: {} already listens on {}, and a floating address belongs to one attachment",
         owner, format_address(other.local));
   }
-  if (claim.vxlan->local != other.local && do_addresses_overlap(claim.vxlan->local, other.local)) {
+  // The attachments of one process can share a socket.
+  if (shares_namespace && (scope != ClaimScope::kProcess || config.local != other.local) &&
+      do_addresses_overlap(config.local, other.local)) {
     return fmt::format("vxlan.listen: {} already listens on the overlapping address {}", owner,
                        format_address(other.local));
   }
@@ -177,6 +171,27 @@ std::optional<std::string> find_conflict(const AttachmentClaim& claim,
 }
 
 }  // namespace
+
+std::optional<std::string> find_conflict(const AttachmentClaim& claim,
+                                         const AttachmentClaim& existing, std::string_view owner,
+                                         ClaimScope scope) {
+  const bool shares_namespace = scope >= ClaimScope::kNetworkNamespace;
+  if (claim.stream && existing.stream && claim.stream->unix_path == existing.stream->unix_path) {
+    const std::string& path = existing.stream->unix_path;
+    const Address address = existing.stream->tcp_address;
+    if (path.empty() ? shares_namespace && do_addresses_overlap(claim.stream->tcp_address, address)
+                     : scope >= ClaimScope::kMachine) {
+      return fmt::format("stream.listen: {} already listens on \"{}\"", owner,
+                         path.empty() ? format_address(address) : "unix:" + path);
+    }
+  }
+  if (shares_namespace && !claim.tap_name.empty() && claim.tap_name == existing.tap_name) {
+    return fmt::format("tap.name: {} already uses TAP device {}", owner, claim.tap_name);
+  }
+  return claim.vxlan && existing.vxlan
+             ? find_vxlan_conflict(*claim.vxlan, *existing.vxlan, owner, scope)
+             : std::nullopt;
+}
 
 std::vector<std::string> list_named_gateways(const proto::AttachmentSpec& spec) {
   if (is_movable(spec)) {
@@ -217,7 +232,7 @@ absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::VxlanAttachment& spe
           fmt::format("expected the name of a network interface other than lo, got {:?}",
                       spec.floating_interface()));
     }
-    if (local->get_ip() == 0 || local->get_ip() >> 24 == 127) {
+    if (local->get_ip() == 0 || is_loopback(*local)) {
       return make_error("vxlan.listen", fmt::format("expected the floating address, got {}",
                                                     format_address(*local)));
     }
@@ -246,10 +261,9 @@ absl::StatusOr<std::vector<IpPrefix>> parse_stream_peers(const proto::StreamAtta
 }
 
 absl::Status require_stream_peers(const proto::StreamAttachment& spec) {
-  constexpr uint32_t kLoopbackNetwork = 127;
   const absl::StatusOr<ListenAddress> address = parse_listen_address(spec.listen());
   if (!address.ok() || !address->unix_path.empty() || !spec.peers().empty() ||
-      address->tcp_address.get_ip() >> 24 == kLoopbackNetwork) {
+      is_loopback(address->tcp_address)) {
     return absl::OkStatus();
   }
   return make_error("stream.peers",
@@ -329,11 +343,11 @@ absl::StatusOr<AttachmentClaim> parse_claim(const proto::AttachmentSpec& spec) {
 std::optional<std::string> GatewayClaims::add_claim(const AttachmentClaim& claim,
                                                     std::string owner) {
   for (const auto& [existing, existing_owner] : claims_) {
-    if (auto conflict = find_conflict(claim, existing, existing_owner)) {
+    if (auto conflict = find_conflict(claim, existing, existing_owner, ClaimScope::kProcess)) {
       return conflict;
     }
   }
-  add_granted_claim(claim, std::move(owner));
+  claims_.emplace_back(claim, std::move(owner));
   return std::nullopt;
 }
 

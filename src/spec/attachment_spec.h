@@ -71,7 +71,7 @@ struct RoutingConfig {
 absl::StatusOr<RoutingConfig> parse_routing_config(const proto::AttachmentSpec& spec,
                                                    uint64_t attachment_id);
 
-// What an attachment holds exclusively on its gateway.
+// What an attachment holds exclusively.
 struct AttachmentClaim {
   std::optional<ListenAddress> stream;
   std::string tap_name;
@@ -81,15 +81,19 @@ struct AttachmentClaim {
 // Also validates the attachment's kind.
 absl::StatusOr<AttachmentClaim> parse_claim(const proto::AttachmentSpec& spec);
 
+// The most that two gateways have in common. Each value implies the earlier ones.
+enum class ClaimScope { kSite, kMachine, kNetworkNamespace, kProcess };
+
+// Returns "PATH: OWNER already ..." if `existing`, which `owner` holds, excludes `claim`.
+std::optional<std::string> find_conflict(const AttachmentClaim& claim,
+                                         const AttachmentClaim& existing, std::string_view owner,
+                                         ClaimScope scope);
+
 // The claims on one gateway.
 class GatewayClaims {
  public:
   // Returns "PATH: OTHER_OWNER already ..." if an earlier claim excludes `claim`.
   std::optional<std::string> add_claim(const AttachmentClaim& claim, std::string owner);
-  // Adds a claim that is known to conflict with no other.
-  void add_granted_claim(const AttachmentClaim& claim, std::string owner) {
-    claims_.emplace_back(claim, std::move(owner));
-  }
 
  private:
   std::vector<std::pair<AttachmentClaim, std::string>> claims_;

@@ -4,6 +4,8 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
+#include <sys/stat.h>
+#include <filesystem>
 
 #include <csignal>
 #include <optional>
@@ -41,6 +43,11 @@ proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_o
   hello.set_incarnation(node_options.incarnation.data(), node_options.incarnation.size());
   hello.set_address(node_options.address.value);
   hello.set_gateway(options.is_gateway);
+  std::error_code error;
+  hello.set_working_directory(std::filesystem::current_path(error).string());
+  struct stat network_namespace{};
+  stat("/proc/self/ns/net", &network_namespace);
+  hello.set_network_namespace(network_namespace.st_ino);
   hello.mutable_capacity()->set_flows(options.capacity_flows);
   hello.mutable_capacity()->set_packets_per_s(options.capacity_packets_per_s);
   hello.mutable_capacity()->set_memory_bytes(options.capacity_memory_bytes);

@@ -48,6 +48,8 @@ struct FakeSwitch {
   std::map<uint64_t, proto::VSwitchConfig> configs;
   std::map<uint64_t, proto::VSwitchStatus> statuses;
   std::map<uint64_t, proto::AttachmentUpdate> attachments;
+  // Not reported yet.
+  google::protobuf::RepeatedPtrField<proto::AttachmentStatus> attachment_removals;
   std::map<uint64_t, proto::ForwardingEntry> forwarding;
   // The latest epoch and term in which each vswitch has released packets to this switch.
   std::map<uint64_t, std::pair<uint64_t, uint32_t>> accepted_views;

@@ -103,6 +103,11 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
     if (update.deleted() || update.incarnation() != fake.hello.incarnation()) {
       EXPECT_FALSE(update.has_keys());
       fake.attachments.erase(update.attachment_id());
+      proto::AttachmentStatus& removal = *fake.attachment_removals.Add();
+      removal.set_attachment_id(update.attachment_id());
+      removal.set_slice_id(update.slice_id());
+      removal.set_version(update.version());
+      removal.set_removed(true);
     } else {
       fake.attachments[update.attachment_id()] = update;
     }
@@ -160,6 +165,7 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
   }
   const proto::SwitchMessage state = build_report(fake);
   const std::string state_bytes = state.SerializeAsString();
+  const auto removals = std::exchange(fake.attachment_removals, {});
   const bool is_load_due = now % 1s == 0s;
   if (is_load_due && fake.primary_cpu > 0) {
     add_second_of_load(fake);
@@ -167,7 +173,8 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
   for (const auto& [index, connection] : fake.connections) {
     const bool is_new = !fake.reports.contains(connection);
     if (!replicas[index].is_running ||
-        (!is_new && !is_load_due && fake.reports[connection].SerializeAsString() == state_bytes)) {
+        (!is_new && !is_load_due && removals.empty() &&
+         fake.reports[connection].SerializeAsString() == state_bytes)) {
       continue;
     }
     const proto::SwitchMessage previous = std::exchange(fake.reports[connection], state);
@@ -176,6 +183,11 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
         find_changes(previous.vswitches(), state.vswitches(), &VSwitchStatus::vswitch_id);
     *message.mutable_attachments() = find_changes(previous.attachments(), state.attachments(),
                                                   &proto::AttachmentStatus::attachment_id);
+    for (const proto::AttachmentStatus& removal : removals) {
+      if (!fake.attachments.contains(removal.attachment_id())) {
+        *message.add_attachments() = removal;
+      }
+    }
     if (is_new) {
       *message.mutable_hello() = fake.hello;
     }

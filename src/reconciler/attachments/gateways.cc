@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "reconciler/attachments/claims.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "spec/attachment_spec.h"
 
@@ -14,43 +15,13 @@ using google::protobuf::util::MessageDifferencer;
 // Each takeover adds one to the epoch and the generation. The controller skips this many values, to
 // supersede the takeovers that it has not observed.
 constexpr uint32_t kUnobservedTakeoverLimit = 1024;
+constexpr Duration kClaimRetryInterval = 1s;
 constexpr Duration kMemberRetryInterval = 50ms;
 
-// Returns "PATH: CAUSE" if `gateway` cannot open the port of `spec` beside those of other slices.
-std::optional<std::string> find_claim_conflict(const StoreCache& store,
-                                               const proto::SliceSpec& slice,
-                                               const proto::AttachmentSpec& spec,
-                                               const std::string& gateway) {
-  GatewayClaims claims;
-  const auto grant_claim = [&](const std::string& slice_name, const proto::AttachmentSpec& other) {
-    if (const auto claim = parse_claim(localize_spec(other, gateway)); claim.ok()) {
-      claims.add_granted_claim(*claim, fmt::format("attachment {}/{}", slice_name, other.name()));
-    }
-  };
-  for (const EndpointId id : store.get_indexes().attachments_by_gateway.get_values(gateway)) {
-    const proto::AttachmentRecord& other = *store.find_attachment(id);
-    if (other.slice_name() != slice.name()) {
-      grant_claim(other.slice_name(), other.update().spec());
-    }
-  }
-  // The validation of a slice file does not know the gateways of a site.
-  for (const proto::AttachmentSpec& other : slice.attachments()) {
-    if (other.name() != spec.name() && !(other.site() + spec.site()).empty() &&
-        std::ranges::count(list_allowed_gateways(store, other), gateway) != 0) {
-      grant_claim(slice.name(), other);
-    }
-  }
-  const auto claim = parse_claim(localize_spec(spec, gateway));
-  return claim.ok() ? claims.add_claim(*claim, "") : std::string(claim.status().message());
-}
-
-// Rewriting the gateway's record makes concurrent claims on that gateway conflict.
-void guard_claims(Step& step, const std::string& gateway) {
-  step.edit_record(make_key(kSwitchPrefix, gateway));
-}
-
-absl::Status check_attachment(const StoreCache& store, const proto::SliceSpec& slice, int index) {
-  const proto::AttachmentSpec& spec = slice.attachments(index);
+absl::Status check_attachment(const ClusterState& state, const proto::SliceRecord& slice,
+                              int index) {
+  const StoreCache& store = state.store;
+  const proto::AttachmentSpec& spec = slice.spec().attachments(index);
   const std::vector<std::string> names = list_allowed_gateways(store, spec);
   if (names.empty()) {
     return absl::InvalidArgumentError(
@@ -66,12 +37,13 @@ absl::Status check_attachment(const StoreCache& store, const proto::SliceSpec& s
     if (!gateway->identity().gateway()) {
       return absl::InvalidArgumentError(fmt::format("{}: switch {} is not a gateway", path, name));
     }
-    if (const auto conflict = find_claim_conflict(store, slice, spec, name)) {
-      return absl::FailedPreconditionError(
-          fmt::format("attachments[{}].{} at gateway {}", index, *conflict, name));
-    }
   }
-  return absl::OkStatus();
+  // A conflict between stored slices must not prevent their other changes.
+  const proto::AttachmentRecord* stored = store.find_attachment(slice.attachment_ids(index));
+  const absl::Status status = check_claims(
+      state, slice, spec,
+      stored != nullptr ? subtract_claims(store, spec, stored->update().spec()) : names);
+  return {status.code(), fmt::format("attachments[{}].{}", index, std::string(status.message()))};
 }
 
 std::string choose_first_gateway(const ClusterState& state, const proto::AttachmentSpec& spec) {
@@ -138,8 +110,9 @@ void bind_attachment(Step& step, proto::AttachmentRecord& attachment) {
 }
 
 // A gateway that is out of service stays only while it is active or takes part in a move.
-std::vector<proto::Member> select_members(const ClusterState& state, const proto::SliceSpec& slice,
+std::vector<proto::Member> select_members(Step& step, const proto::SliceRecord& slice,
                                           const proto::AttachmentUpdate& update) {
+  const ClusterState& state = step.state;
   if (!is_movable(update.spec())) {
     return {};
   }
@@ -150,10 +123,15 @@ std::vector<proto::Member> select_members(const ClusterState& state, const proto
     const bool is_needed =
         name == update.spec().gateway() ||
         (move != nullptr && (name == move->view().source() || name == move->view().target()));
-    if (identity.gateway() && (is_needed || is_in_service(state.store, identity)) &&
-        (std::ranges::count(update.members(), name, &proto::Member::switch_name) != 0 ||
-         !find_claim_conflict(state.store, slice, update.spec(), name))) {
+    if (!identity.gateway() || !(is_needed || is_in_service(state.store, identity))) {
+      continue;
+    }
+    // A gateway that registered after the `apply` may put two claims into one scope.
+    if (std::ranges::count(update.members(), name, &proto::Member::switch_name) != 0 ||
+        check_claims(state, slice, update.spec(), {name}).ok()) {
       members.push_back(state.make_member(name));
+    } else {
+      step.schedule_retry(kClaimRetryInterval);
     }
   }
   return members;
@@ -174,8 +152,13 @@ void set_members(Step& step, proto::AttachmentUpdate& update,
 void record_active_gateway(Step& step, const proto::AttachmentRecord& attachment) {
   const proto::AttachmentUpdate& update = attachment.update();
   std::vector<proto::Member> candidates(update.members().begin(), update.members().end());
-  // A standby may have become active before it learned of its removal from the members.
-  for (const std::string& name : list_allowed_gateways(step.store, update.spec())) {
+  // A standby may have become active before it learned of its removal from the members, or even
+  // from the specification. The recorded gateway then reports no view.
+  const std::vector<std::string> allowed = list_allowed_gateways(step.store, update.spec());
+  const bool is_recorded_gateway_active =
+      step.state.is_reachable(make_gateway_member(attachment)) &&
+      step.state.get_attachment_status(attachment).epoch() != 0;
+  for (const std::string& name : is_recorded_gateway_active ? allowed : list_gateways(step.store)) {
     if (std::ranges::count(update.members(), name, &proto::Member::switch_name) == 0) {
       candidates.push_back(step.state.make_member(name));
     }
@@ -188,7 +171,13 @@ void record_active_gateway(Step& step, const proto::AttachmentRecord& attachment
     if (status.epoch() != update.epoch()) {
       record_takeover(step, attachment, member.switch_name(), update.spec().gateway());
     }
-    set_active_gateway(step.edit_attachment(update.attachment_id()), member, status);
+    proto::AttachmentRecord& edited = step.edit_attachment(update.attachment_id());
+    set_active_gateway(edited, member, status);
+    if (!allowed.empty() && std::ranges::count(allowed, member.switch_name()) == 0) {
+      edited.mutable_update()->mutable_spec()->set_gateway(
+          choose_first_gateway(step.state, update.spec()));
+      bind_attachment(step, edited);
+    }
     return;
   }
 }
@@ -221,7 +210,7 @@ void follow_gateway_restart(Step& step, const proto::AttachmentRecord& attachmen
 absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index) {
   const EndpointId id = slice.record.attachment_ids(index);
   const proto::SliceSpec& slice_spec = slice.record.spec();
-  if (absl::Status status = check_attachment(step.store, slice_spec, index); !status.ok()) {
+  if (absl::Status status = check_attachment(step.state, slice.record, index); !status.ok()) {
     return status;
   }
   const proto::AttachmentRecord* stored = step.store.find_attachment(id);
@@ -273,7 +262,10 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
   if (!is_bound) {
     bind_attachment(step, attachment);
   }
-  set_members(step, update, select_members(step.state, slice_spec, update));
+  set_members(step, update, select_members(step, slice.record, update));
+  if (stored != nullptr) {
+    begin_claim_releases(step, *stored, &update);
+  }
   return absl::OkStatus();
 }
 
@@ -297,7 +289,7 @@ void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment)
   if (step.has_writes() || slice == nullptr) {
     return;
   }
-  const std::vector<proto::Member> members = select_members(step.state, slice->spec(), update);
+  const std::vector<proto::Member> members = select_members(step, *slice, update);
   if (std::ranges::equal(members, update.members(), {}, &proto::Member::incarnation,
                          &proto::Member::incarnation)) {
     return;
@@ -307,6 +299,14 @@ void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment)
   } else {
     set_members(step, *step.edit_attachment(update.attachment_id()).mutable_update(), members);
   }
+}
+
+std::vector<std::string> list_gateways(const StoreCache& store) {
+  std::vector<std::string> gateways;
+  for (const auto& [site, names] : store.get_indexes().gateways_by_site.get_entries()) {
+    gateways.insert(gateways.end(), names.begin(), names.end());
+  }
+  return gateways;
 }
 
 std::vector<std::string> list_allowed_gateways(const StoreCache& store,

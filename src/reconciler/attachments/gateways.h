@@ -18,6 +18,9 @@ void record_takeover(Step& step, const proto::AttachmentRecord& attachment,
 // Follows restarts, cordons, handoffs and takeovers.
 void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment);
 
+// Every registered gateway.
+std::vector<std::string> list_gateways(const StoreCache& store);
+
 // The gateways that `spec` names, or the registered ones of its site.
 std::vector<std::string> list_allowed_gateways(const StoreCache& store,
                                                const proto::AttachmentSpec& spec);

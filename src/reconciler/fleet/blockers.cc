@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "reconciler/attachments/attachment_moves.h"
+#include "reconciler/attachments/gateways.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/state/retirement.h"
 
@@ -47,6 +48,55 @@ void add_rollback_blockers(const StoreCache& store, const std::string& name,
   }
 }
 
+// Only the neighboring vswitch grants a takeover, so its link shows which gateway is active.
+bool is_location_confirmed(const ClusterState& state, const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  const proto::VSwitchRecord* vswitch = state.store.find_vswitch(update.port().peer_id());
+  if (vswitch == nullptr) {
+    return false;
+  }
+  const proto::ReplicaStatus& primary = state.get_primary_status(vswitch->placement());
+  return primary.committed() && !primary.lacks_majority() &&
+         std::ranges::any_of(primary.links(), [&](const proto::LinkStatus& link) {
+           return link.peer_id() == update.attachment_id() &&
+                  link.peer_address() == attachment.address() &&
+                  link.peer_epoch() == update.epoch();
+         });
+}
+
+// The attachments that gateway `process` may serve although their records do not name it.
+void add_unrecorded_attachment_blockers(const ClusterState& state, const proto::Member& process,
+                                        std::vector<std::string>& blockers) {
+  const std::string& name = process.switch_name();
+  const StoreIndexes& indexes = state.store.get_indexes();
+  const std::set<EndpointId>& recorded_ids = indexes.attachments_by_gateway.get_values(name);
+  if (state.is_reachable(process)) {
+    for (const auto& [id, status] :
+         state.observations.find_session(process.incarnation())->attachments) {
+      if (!recorded_ids.contains(id)) {
+        const proto::AttachmentRecord* attachment = state.store.find_attachment(id);
+        blockers.push_back(
+            fmt::format("gateway {} has not yet released attachment {}", name,
+                        attachment != nullptr ? get_full_name(*attachment) : std::to_string(id)));
+      }
+    }
+    return;
+  }
+  for (const EndpointId id : indexes.movable_attachment_ids) {
+    const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
+    const bool may_be_standby =
+        std::ranges::count(list_allowed_gateways(state.store, attachment.update().spec()), name) !=
+            0 ||
+        std::ranges::count(state.store.find_switch(name)->pending_releases(), id,
+                           &proto::SwitchRecord::PendingRelease::attachment_id) != 0;
+    if (may_be_standby && !recorded_ids.contains(id) && !is_location_confirmed(state, attachment)) {
+      blockers.push_back(
+          fmt::format("gateway {} is not connected, and may have taken over attachment {}", name,
+                      get_full_name(attachment)));
+    }
+  }
+}
+
 }  // namespace
 
 void add_blockers(const ClusterState& state, const std::string& name,
@@ -62,6 +112,9 @@ void add_blockers(const ClusterState& state, const std::string& name,
   add_rollback_blockers(state.store, name, blockers);
   for (const EndpointId id : indexes.attachments_by_gateway.get_values(name)) {
     blockers.push_back(describe_gateway_use(*state.store.find_attachment(id), name));
+  }
+  if (state.get_identity(name).gateway()) {
+    add_unrecorded_attachment_blockers(state, process, blockers);
   }
   if (state.is_reachable(process)) {
     const Session& session = *state.observations.find_session(process.incarnation());

@@ -188,9 +188,11 @@ void RequestQueue::handle_result(RequestId id, TransactionOutcome outcome) {
 void RequestQueue::run_request(RequestId id, Request& request, Step step) {
   absl::Status status = evaluate_request(step, request);
   if (absl::IsAborted(status)) {
-    // The placement waits for a measurement, and the next poll evaluates the request again.
+    // It waits for a switch's report, and the next poll evaluates the request again.
+    request.obstacle = std::string(status.message());
     return;
   }
+  request.obstacle.clear();
   status.Update(check_placement_writes(step));
   if (!status.ok() || !step.has_writes() || is_dry_run(request.body)) {
     complete_request(id, status, step.has_writes() ? &step : nullptr);
@@ -220,6 +222,10 @@ void RequestQueue::flush_output(Time now, ReconcilerOutput& output) {
     const auto& [id, request] = *entry++;
     if (request.deadline > now) {
       output.deadline = std::min(output.deadline, request.deadline);
+      continue;
+    }
+    if (!request.obstacle.empty() && request.uncertain_count == 0) {
+      complete_request(id, absl::FailedPreconditionError(request.obstacle));
       continue;
     }
     complete_request(id, absl::UnavailableError(fmt::format(

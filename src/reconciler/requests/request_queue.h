@@ -25,6 +25,8 @@ class RequestQueue {
     bool is_waiting = false;
     // Transactions of this request that may have committed.
     int uncertain_count = 0;
+    // What its last evaluation waited for, other than the store.
+    std::string obstacle;
     proto::ApplyReply::Outcome outcome = proto::ApplyReply::OUTCOME_UNSPECIFIED;
     std::vector<std::string> discarded_functions;
     uint64_t operation_id = 0;

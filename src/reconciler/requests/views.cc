@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/address.h"
+#include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -334,6 +335,9 @@ proto::ClusterStatus build_cluster_status(const ClusterState& state) {
       status.add_problems(fmt::format("attachment {}/{}: {}", record->attachment().slice_name(),
                                       spec.name(), std::string(error.message())));
     }
+  }
+  for (const std::string& conflict : list_claim_conflicts(state)) {
+    status.add_problems(conflict);
   }
   if (const int excess = status.problems_size() - kMaxListedProblems; excess > 0) {
     status.mutable_problems()->DeleteSubrange(kMaxListedProblems, excess);

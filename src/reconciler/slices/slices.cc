@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -102,6 +103,9 @@ void erase_endpoints(Step& step, const proto::SliceRecord& previous,
       if (attachment != nullptr && attachment->update().has_move()) {
         set_final_state(step, attachment->update().move().id(), proto::MoveView::STATE_ABORTED,
                         "the attachment was deleted");
+      }
+      if (attachment != nullptr) {
+        begin_claim_releases(step, *attachment, nullptr);
       }
       step.erase_record(make_key(kAttachmentPrefix, id));
     }

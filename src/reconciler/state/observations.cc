@@ -96,6 +96,7 @@ std::optional<ConnectionId> Observations::open_session(ConnectionId connection,
   session.connection = connection;
   session.vswitches.clear();
   session.attachments.clear();
+  session.attachment_versions.clear();
   session.reported_suspicions.Clear();
   connections_[connection] = &session;
   incarnations_by_name_.update(hello.name(), hello.incarnation(), true);
@@ -136,6 +137,8 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
   }
   for (const proto::AttachmentStatus& status : message.attachments()) {
     record_status(session, session.attachments, status.attachment_id(), status);
+    session.attachment_versions[status.attachment_id()] =
+        status.removed() && status.version() == 0 ? kDeletedVersion : status.version();
   }
 }
 

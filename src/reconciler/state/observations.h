@@ -8,6 +8,9 @@
 
 namespace zinnia::reconciler {
 
+// A switch treats an endpoint's deletion as later than every version.
+inline constexpr uint64_t kDeletedVersion = UINT64_MAX;
+
 struct EndpointLoad {
   Resources resources;
   uint64_t packets_in = 0;
@@ -28,6 +31,8 @@ struct Session {
   Time last_heard{};
   std::map<EndpointId, proto::VSwitchStatus> vswitches;
   std::map<EndpointId, proto::AttachmentStatus> attachments;
+  // The last version of each attachment that it has applied, removed ones included.
+  std::map<EndpointId, uint64_t> attachment_versions;
   // When each suspected address was first reported. Empty while the switch is unreachable.
   std::map<uint64_t, Time> suspicions;
   // The last list reported, which becomes valid again when a silent switch resumes.

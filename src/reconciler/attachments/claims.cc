@@ -1,0 +1,313 @@
+#include "reconciler/attachments/claims.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "reconciler/attachments/gateways.h"
+#include "spec/attachment_spec.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using PendingRelease = proto::SwitchRecord::PendingRelease;
+
+constexpr Duration kReleasePollInterval = 20ms;
+
+struct HeldClaim {
+  AttachmentClaim claim;
+  const proto::Hello* gateway = nullptr;
+  SliceId slice_id = 0;
+  // "attachment SLICE/NAME".
+  std::string owner;
+  bool is_release_pending = false;
+};
+
+// Returns the fields of `spec` that determine its claim at `gateway`.
+proto::AttachmentSpec extract_claimed_fields(const proto::AttachmentSpec& spec,
+                                             const std::string& gateway) {
+  proto::AttachmentSpec fields;
+  if (spec.has_tap()) {
+    fields.mutable_tap()->set_name(spec.tap().name());
+  } else if (spec.has_vxlan()) {
+    *fields.mutable_vxlan() = spec.vxlan();
+    fields.mutable_vxlan()->clear_mtu();
+  } else {
+    fields.mutable_stream()->set_listen(localize_spec(spec, gateway).stream().listen());
+  }
+  return fields;
+}
+
+// A restart in place changes the Hello without a new registration.
+const proto::Hello& get_latest_identity(const ClusterState& state, const std::string& name) {
+  const proto::Hello& registered = state.get_identity(name);
+  const Session* session = state.observations.find_session(registered.incarnation());
+  return session != nullptr && session->identity.gateway() ? session->identity : registered;
+}
+
+std::string normalize_socket_path(const std::string& path, const proto::Hello& gateway) {
+  std::string normalized =
+      (std::filesystem::path(gateway.working_directory()) / path).lexically_normal();
+  // The Filesystem Hierarchy Standard makes /var/run an alias of /run.
+  return normalized.starts_with("/var/run/") ? normalized.substr(std::strlen("/var")) : normalized;
+}
+
+std::optional<HeldClaim> build_claim(const proto::AttachmentSpec& spec, const proto::Hello& gateway,
+                                     SliceId slice_id, const std::string& full_name) {
+  auto claim = parse_claim(extract_claimed_fields(spec, gateway.name()));
+  if (!claim.ok()) {
+    return std::nullopt;
+  }
+  if (auto& stream = claim->stream; stream && !stream->unix_path.empty()) {
+    stream->unix_path = normalize_socket_path(stream->unix_path, gateway);
+  }
+  return HeldClaim{*std::move(claim), &gateway, slice_id, "attachment " + full_name};
+}
+
+std::optional<ClaimScope> find_common_scope(const proto::Hello& first, const proto::Hello& second) {
+  if (first.name() == second.name()) {
+    return ClaimScope::kProcess;
+  }
+  if (first.site() != second.site()) {
+    return std::nullopt;
+  }
+  if (first.machine() != second.machine()) {
+    return ClaimScope::kSite;
+  }
+  const bool are_namespaces_distinct = first.network_namespace() != second.network_namespace() &&
+                                       first.network_namespace() != 0 &&
+                                       second.network_namespace() != 0;
+  return are_namespaces_distinct ? ClaimScope::kMachine : ClaimScope::kNetworkNamespace;
+}
+
+std::optional<std::string> describe_conflict(const HeldClaim& requested, const HeldClaim& held) {
+  const std::optional<ClaimScope> scope = find_common_scope(*requested.gateway, *held.gateway);
+  const std::optional<std::string> conflict =
+      scope ? find_conflict(requested.claim, held.claim, held.owner, *scope) : std::nullopt;
+  if (!conflict) {
+    return std::nullopt;
+  }
+  std::string description = fmt::format("{} at gateway {}", *conflict, held.gateway->name());
+  if (scope != ClaimScope::kProcess) {
+    description +=
+        fmt::format(", which shares its {} with gateway {}",
+                    scope == ClaimScope::kSite ? "site" : "machine", requested.gateway->name());
+  }
+  if (held.is_release_pending) {
+    description += fmt::format(
+        "; that attachment has given it up, but gateway {0} has not confirmed the release: "
+        "reconnect or restart it, or stop it and run `zinnia delete switch {0}`",
+        held.gateway->name());
+  }
+  return description;
+}
+
+// `is_relevant` takes an attachment's specification and the identity of a gateway.
+template <typename Predicate>
+std::vector<HeldClaim> list_held_claims(const ClusterState& state, Predicate is_relevant) {
+  std::vector<HeldClaim> claims;
+  for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
+    const proto::AttachmentUpdate& update = record->attachment().update();
+    for (const std::string& name : list_allowed_gateways(state.store, update.spec())) {
+      const proto::Hello& gateway = get_latest_identity(state, name);
+      if (!gateway.gateway() || !is_relevant(update.spec(), gateway)) {
+        continue;
+      }
+      if (auto claim = build_claim(update.spec(), gateway, update.slice_id(),
+                                   get_full_name(record->attachment()))) {
+        claims.push_back(*std::move(claim));
+      }
+    }
+  }
+  for (const std::string& name : list_gateways(state.store)) {
+    const proto::Hello& gateway = get_latest_identity(state, name);
+    for (const PendingRelease& release : state.store.find_switch(name)->pending_releases()) {
+      if (release.incarnation() != gateway.incarnation() || !is_relevant(release.spec(), gateway)) {
+        continue;
+      }
+      if (auto claim =
+              build_claim(release.spec(), gateway, release.slice_id(), release.full_name())) {
+        claims.emplace_back(*std::move(claim)).is_release_pending = true;
+      }
+    }
+  }
+  return claims;
+}
+
+// The validation of a slice file does not know the gateways of a site.
+absl::Status check_own_claims(const StoreCache& store, const proto::SliceSpec& slice,
+                              const proto::AttachmentSpec& spec, const std::string& gateway) {
+  const auto claim = parse_claim(localize_spec(spec, gateway));
+  std::optional<std::string> error;
+  if (!claim.ok()) {
+    error = std::string(claim.status().message());
+  }
+  for (const proto::AttachmentSpec& other : slice.attachments()) {
+    if (error || other.name() == spec.name() || (other.site() + spec.site()).empty() ||
+        std::ranges::count(list_allowed_gateways(store, other), gateway) == 0) {
+      continue;
+    }
+    if (const auto held = parse_claim(localize_spec(other, gateway)); held.ok()) {
+      error =
+          find_conflict(*claim, *held, fmt::format("attachment {}/{}", slice.name(), other.name()),
+                        ClaimScope::kProcess);
+    }
+  }
+  return error ? absl::FailedPreconditionError(fmt::format("{} at gateway {}", *error, gateway))
+               : absl::OkStatus();
+}
+
+// A missing status proves nothing, because an earlier update may still be on its way.
+bool is_released(const ClusterState& state, const proto::Hello& gateway,
+                 const PendingRelease& release) {
+  if (release.incarnation() != gateway.incarnation()) {
+    return true;
+  }
+  const Session* session = state.observations.find_session(gateway.incarnation());
+  const uint64_t* version = session != nullptr
+                                ? find_value(session->attachment_versions, release.attachment_id())
+                                : nullptr;
+  return version != nullptr && *version >= release.version();
+}
+
+// Two claims that can carry one tenant's packets to another have one of these in common.
+std::vector<std::string> list_claim_keys(const AttachmentClaim& claim) {
+  if (claim.vxlan) {
+    return {fmt::format("vni {} {}", claim.vxlan->vni, claim.vxlan->remote.get_ip()),
+            fmt::format("address {}", claim.vxlan->local.get_ip())};
+  }
+  return {claim.stream ? fmt::format("stream {} {}", claim.stream->tcp_address.get_port(),
+                                     claim.stream->unix_path)
+                       : "tap " + claim.tap_name};
+}
+
+}  // namespace
+
+absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& slice,
+                          const proto::AttachmentSpec& spec,
+                          const std::vector<std::string>& gateways) {
+  std::vector<HeldClaim> requested_claims;
+  for (const std::string& name : gateways) {
+    if (absl::Status status = check_own_claims(state.store, slice.spec(), spec, name);
+        !status.ok()) {
+      return status;
+    }
+    if (auto claim = build_claim(spec, get_latest_identity(state, name), slice.id(), "")) {
+      requested_claims.push_back(*std::move(claim));
+    }
+  }
+  if (requested_claims.empty()) {
+    return absl::OkStatus();
+  }
+  const auto is_relevant = [&](const proto::AttachmentSpec& other, const proto::Hello& gateway) {
+    return other.kind_case() == spec.kind_case() &&
+           std::ranges::any_of(requested_claims, [&](const HeldClaim& requested) {
+             const std::optional<ClaimScope> scope = find_common_scope(*requested.gateway, gateway);
+             return scope && (scope != ClaimScope::kSite || spec.has_vxlan());
+           });
+  };
+  absl::Status status;
+  for (const HeldClaim& held : list_held_claims(state, is_relevant)) {
+    for (const HeldClaim& requested : requested_claims) {
+      const std::optional<std::string> conflict =
+          held.slice_id != slice.id() ? describe_conflict(requested, held) : std::nullopt;
+      if (conflict && !held.is_release_pending) {
+        return absl::FailedPreconditionError(*conflict);
+      }
+      if (conflict) {
+        status.Update(absl::AbortedError(*conflict));
+      }
+    }
+  }
+  return status;
+}
+
+std::vector<std::string> subtract_claims(const StoreCache& store, const proto::AttachmentSpec& spec,
+                                         const proto::AttachmentSpec& other) {
+  const std::vector<std::string> other_gateways = list_allowed_gateways(store, other);
+  std::vector<std::string> gateways = list_allowed_gateways(store, spec);
+  std::erase_if(gateways, [&](const std::string& name) {
+    return std::ranges::count(other_gateways, name) != 0 &&
+           extract_claimed_fields(spec, name).SerializeAsString() ==
+               extract_claimed_fields(other, name).SerializeAsString();
+  });
+  return gateways;
+}
+
+void guard_claims(Step& step, const std::string& gateway) {
+  step.edit_record(make_key(kSwitchPrefix, gateway));
+  for (const std::string& name : step.store.get_indexes().gateways_by_site.get_values(
+           step.state.get_identity(gateway).site())) {
+    step.require_unchanged(make_key(kSwitchPrefix, name));
+  }
+}
+
+void begin_claim_releases(Step& step, const proto::AttachmentRecord& attachment,
+                          const proto::AttachmentUpdate* successor) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  for (const std::string& name : successor != nullptr
+                                     ? subtract_claims(step.store, update.spec(), successor->spec())
+                                     : list_allowed_gateways(step.store, update.spec())) {
+    const proto::Hello& gateway = step.state.get_identity(name);
+    if (!gateway.gateway()) {
+      continue;
+    }
+    PendingRelease& release = *step.edit_record(make_key(kSwitchPrefix, name))
+                                   .mutable_switch_record()
+                                   ->add_pending_releases();
+    release.set_incarnation(gateway.incarnation());
+    release.set_slice_id(update.slice_id());
+    release.set_attachment_id(update.attachment_id());
+    release.set_full_name(get_full_name(attachment));
+    *release.mutable_spec() = extract_claimed_fields(update.spec(), name);
+    release.set_version(successor != nullptr ? successor->version() : kDeletedVersion);
+  }
+}
+
+void finish_claim_releases(Step& step, const std::string& gateway) {
+  const proto::SwitchRecord* record = step.store.find_switch(gateway);
+  if (record == nullptr) {
+    return;
+  }
+  std::vector<PendingRelease> remaining;
+  std::ranges::remove_copy_if(
+      record->pending_releases(), std::back_inserter(remaining),
+      std::bind_front(is_released, std::cref(step.state), std::cref(record->identity())));
+  if (std::cmp_less(remaining.size(), record->pending_releases_size())) {
+    step.edit_record(make_key(kSwitchPrefix, gateway))
+        .mutable_switch_record()
+        ->mutable_pending_releases()
+        ->Assign(remaining.begin(), remaining.end());
+  }
+  if (!remaining.empty() && step.state.is_reachable(step.state.make_member(gateway))) {
+    step.schedule_retry(kReleasePollInterval);
+  }
+}
+
+std::vector<std::string> list_claim_conflicts(const ClusterState& state) {
+  const std::vector<HeldClaim> claims =
+      list_held_claims(state, [](const auto& /*spec*/, const auto& /*gateway*/) { return true; });
+  std::map<std::pair<std::string, std::string>, std::vector<const HeldClaim*>> groups;
+  std::map<std::string, std::string> conflicts_by_owner;
+  for (const HeldClaim& claim : claims) {
+    for (const std::string& key : list_claim_keys(claim.claim)) {
+      std::vector<const HeldClaim*>& group = groups[{claim.gateway->site(), key}];
+      for (const HeldClaim* other : group) {
+        if (auto conflict = other->slice_id != claim.slice_id && !other->is_release_pending
+                                ? describe_conflict(*other, claim)
+                                : std::nullopt) {
+          conflicts_by_owner.try_emplace(other->owner, *std::move(conflict));
+        }
+      }
+      group.push_back(&claim);
+    }
+  }
+  std::vector<std::string> conflicts;
+  conflicts.reserve(conflicts_by_owner.size());
+  for (const auto& [owner, conflict] : conflicts_by_owner) {
+    conflicts.push_back(fmt::format("{}: {}", owner, conflict));
+  }
+  return conflicts;
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,35 @@
+#pragma once
+
+// Who owns each VNI, socket, TAP name and floating address. An attachment claims its own at every
+// gateway that its specification permits, in service or not. When it gives one up, the gateway's
+// record keeps the claim until that process has confirmed the release, restarted or been deleted.
+
+#include "reconciler/state/step.h"
+
+namespace zinnia::reconciler {
+
+// Fails with "PATH: CAUSE" if another attachment's claim excludes that of `spec` at one of
+// `gateways`. The code is kAborted if that claim only awaits the confirmation of its release.
+absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& slice,
+                          const proto::AttachmentSpec& spec,
+                          const std::vector<std::string>& gateways);
+
+// The gateways at which `spec` has a claim that `other` lacks.
+std::vector<std::string> subtract_claims(const StoreCache& store, const proto::AttachmentSpec& spec,
+                                         const proto::AttachmentSpec& other);
+
+// Makes the step conflict with any concurrent claim that could exclude one at `gateway`.
+void guard_claims(Step& step, const std::string& gateway);
+
+// Records the claims of the stored `attachment` that its next version lacks. `successor` is null if
+// the attachment is deleted.
+void begin_claim_releases(Step& step, const proto::AttachmentRecord& attachment,
+                          const proto::AttachmentUpdate* successor);
+
+// Frees the claims that `gateway` is known to have released.
+void finish_claim_releases(Step& step, const std::string& gateway);
+
+// Describes each stored attachment that shares an address with one of another slice.
+std::vector<std::string> list_claim_conflicts(const ClusterState& state);
+
+}  // namespace zinnia::reconciler
