@@ -20,6 +20,8 @@ using google::protobuf::Struct;
 using google::protobuf::Value;
 using nlohmann::ordered_json;
 
+constexpr int kMaxJsonDepth = 32;
+
 bool contains_nonempty_field(const Descriptor* type, std::set<const Descriptor*>& visited_types) {
   if (type == nullptr || !visited_types.insert(type).second) {
     return false;
@@ -119,11 +121,39 @@ std::string format_json_message(const google::protobuf::Message& message, JsonLa
   return options.add_whitespace ? text + "\n" : text;
 }
 
+absl::Status check_json_depth(std::string_view text) {
+  int depth = 0;
+  // The delimiter of the current string, or zero. Protobuf also accepts single quotes.
+  char quote = 0;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const char character = text[offset];
+    if (character == '\\') {
+      ++offset;
+    } else if (quote != 0) {
+      quote = character == quote ? '\0' : quote;
+    } else if (character == '"' || character == '\'') {
+      quote = character;
+    } else if (character == ']' || character == '}') {
+      --depth;
+    } else if (character == '[' || character == '{') {
+      ++depth;
+    }
+    if (depth > kMaxJsonDepth) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          "JSON lists and objects exceed the depth limit of ", kMaxJsonDepth, " at byte ", offset));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status parse_json_message(std::string_view text, google::protobuf::Message& message,
                                 UnknownFields unknown_fields) {
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = unknown_fields == UnknownFields::kIgnore;
   message.Clear();
+  if (absl::Status status = check_json_depth(text); !status.ok()) {
+    return status;
+  }
   auto status =
       google::protobuf::util::JsonStringToMessage({text.data(), text.size()}, &message, options);
   // Unlike `message`, it shows which keys are present.

@@ -23,12 +23,14 @@ std::future<Result> start_on_loop(EventLoop& loop, Start start) {
   return future;
 }
 
-// Runs `function` on the loop, and waits for its result.
+// Runs `function` on the loop, and waits for its result. Its exception is rethrown to the caller.
 template <typename Function>
 auto run_on_loop(EventLoop& loop, Function function) {
-  return start_on_loop<std::invoke_result_t<Function>>(
-             loop, [&](const auto& callback) { callback(function()); })
-      .get();
+  const auto task =
+      std::make_shared<std::packaged_task<std::invoke_result_t<Function>()>>(std::move(function));
+  auto future = task->get_future();
+  loop.post_task([task] { (*task)(); });
+  return future.get();
 }
 
 }  // namespace zinnia

@@ -22,22 +22,24 @@ namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using boost::system::error_code;
 
+// Also bounds a chunk's size line and the trailer, which the parser takes only in one piece.
 constexpr uint32_t kMaxHeaderSize = 16 * 1024;
 // For a whole request, the wait for its first byte included, and for a whole reply.
 constexpr Duration kTransferTimeout = 60s;
 // An older connection closes after its next reply, so that certificates are verified again.
 constexpr Duration kMaxConnectionAge = 60s;
 constexpr Duration kLingerTimeout = 5s;
-constexpr size_t kDiscardBufferSize = 64 * 1024;
 
 HttpReply describe_parse_error(error_code error) {
   if (error == http::error::body_limit) {
     return create_error_reply(
         413, fmt::format("the request body exceeds the limit of {} bytes", kMaxRequestBodySize));
   }
-  if (error == http::error::header_limit) {
+  if (error == http::error::header_limit || error == http::error::buffer_overflow) {
     return create_error_reply(
-        431, fmt::format("the request header exceeds the limit of {} bytes", kMaxHeaderSize));
+        431,
+        fmt::format("the request's header, trailer or chunk line exceeds the limit of {} bytes",
+                    kMaxHeaderSize));
   }
   return create_error_reply(400, "malformed HTTP request: " + error.message());
 }
@@ -142,12 +144,13 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
                               std::string(header.value()));
     }
     timer_.cancel();
-    handler_(std::move(message),
-             [self = shared_from_this(), executor = stream_->get_executor()](HttpReply reply) {
-               asio::post(executor, [self, reply = std::move(reply)]() mutable {
-                 self->send_reply(std::move(reply));
-               });
-             });
+    // The callback gives up its reference, so that only the loop's thread destroys the stream.
+    handler_(std::move(message), [self = shared_from_this(),
+                                  executor = stream_->get_executor()](HttpReply reply) mutable {
+      asio::post(executor, [self = std::move(self), reply = std::move(reply)]() mutable {
+        self->send_reply(std::move(reply));
+      });
+    });
   }
 
   // Closing with unread input would reset the connection before the client has read the reply.
@@ -163,14 +166,14 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   }
 
   void discard_input() {
-    stream_->get_socket().async_read_some(buffer_.prepare(kDiscardBufferSize),
+    stream_->get_socket().async_read_some(buffer_.prepare(buffer_.max_size()),
                                           continue_with(&HttpConnection::discard_input));
   }
 
   std::unique_ptr<Stream> stream_;
   HttpMessageHandler handler_;
   asio::steady_timer timer_;
-  boost::beast::flat_buffer buffer_;
+  boost::beast::flat_buffer buffer_{kMaxHeaderSize};
   std::optional<http::request_parser<http::string_body>> parser_;
   http::response<http::string_body> response_;
   Time start_time_ = read_clock();

@@ -1,5 +1,6 @@
 #include "store/supervisor_server.h"
 
+#include "config/json_message.h"
 #include "http/http_connection.h"
 
 namespace zinnia::kv {
@@ -21,6 +22,10 @@ absl::StatusOr<std::unique_ptr<Acceptor>> start_supervisor_server(EventLoop& loo
                                                                   SupervisorHandler handler) {
   const HttpMessageHandler handle_message =
       [handler = std::move(handler)](const HttpMessage& message, HttpReplyCallback callback) {
+        if (const absl::Status status = check_json_depth(message.body); !status.ok()) {
+          callback(create_reply(status));
+          return;
+        }
         handler(message.path, Json::parse(message.body, nullptr, /*allow_exceptions=*/false),
                 [callback = std::move(callback)](const absl::StatusOr<Json>& result) {
                   callback(create_reply(result));
