@@ -148,10 +148,11 @@ absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller
                                                   kMinPacketSize, kMaxPacketSize,
                                                   request.frame().size()));
   }
-  const auto slice =
-      run_on_loop(loop, [&] { return controller.get_reconciler().get_slice(slice_name); });
-  const auto locations =
-      slice.ok() ? locate_endpoints(loop, controller, slice_name) : slice.status();
+  // One call reads both, so that they describe the same version of the slice.
+  const auto [slice, locations] = run_on_loop(loop, [&] {
+    const Reconciler& reconciler = controller.get_reconciler();
+    return std::pair(reconciler.get_slice(slice_name), reconciler.locate_endpoints(slice_name));
+  });
   if (!locations.ok()) {
     return locations.status();
   }
