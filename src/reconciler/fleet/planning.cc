@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "planner/assignment.h"
 #include "planner/consolidation.h"
@@ -42,7 +43,9 @@ class FleetSnapshot {
     if (request_.has_consolidate()) {
       fleet_.max_utilization[planner::kCpu] *= kConsolidatedCpuShare;
     }
-    add_switches();
+    for (const proto::StoreRecord* record : step.store.list_records(kSwitchPrefix)) {
+      add_switch(record->switch_record().identity());
+    }
     for (const proto::StoreRecord* record : step.store.list_records(kVSwitchPrefix)) {
       add_vswitch(record->vswitch());
     }
@@ -178,35 +181,42 @@ class FleetSnapshot {
     return std::ranges::find(indexes, index, &NameIndexes::value_type::second)->first;
   }
 
-  void add_switches() {
+  void add_switch(const proto::Hello& identity) {
     const auto& vacated = operation_.vacated_switches();
-    for (const proto::StoreRecord* record : step_.store.list_records(kSwitchPrefix)) {
-      const proto::Hello& identity = record->switch_record().identity();
-      const proto::Member process = step_.state.make_member(identity.name());
-      const bool is_vacated = std::binary_search(vacated.begin(), vacated.end(), identity.name());
-      if (is_vacated) {
-        vacated_hosts_.push_back(identities_.size());
-      }
-      hosts_[identity.name()] = identities_.size();
-      identities_.push_back(&identity);
-      // A consolidation may reconsider the switches that it has put on standby itself.
-      const bool is_standby =
-          !is_vacated && is_on_standby(step_.store, identity) && !is_spread_site(identity.site());
-      // A switch on standby that has replicas is still being emptied.
-      const bool is_withheld = is_vacated ? request_.has_drain()
-                                          : is_standby && !step_.store.get_indexes()
-                                                               .vswitches_by_incarnation
-                                                               .get_values(identity.incarnation())
-                                                               .empty();
-      fleet_.switches.push_back(
-          {.site = intern_name(sites_, identity.site()),
-           .machine = intern_name(machines_, identity.machine()),
-           .capacity = convert_capacity(get_capacity(identity)),
-           .is_available = step_.state.get_liveness(process) == Liveness::kAlive,
-           .is_cordoned = identity.gateway() || is_withheld || is_cordoned(step_.store, identity),
-           .is_standby = is_standby,
-           .was_vacated = was_vacated(step_.store, identity.name())});
+    const proto::Member process = step_.state.make_member(identity.name());
+    const bool is_vacated = std::binary_search(vacated.begin(), vacated.end(), identity.name());
+    if (is_vacated) {
+      vacated_hosts_.push_back(identities_.size());
     }
+    hosts_[identity.name()] = identities_.size();
+    identities_.push_back(&identity);
+    // A consolidation may reconsider the switches that it has put on standby itself.
+    const bool is_standby =
+        !is_vacated && is_on_standby(step_.store, identity) && !is_spread_site(identity.site());
+    // A switch on standby that has replicas is still being emptied.
+    const bool is_withheld =
+        is_vacated ? request_.has_drain()
+                   : is_standby && !step_.store.get_indexes()
+                                        .vswitches_by_incarnation.get_values(identity.incarnation())
+                                        .empty();
+    fleet_.switches.push_back(
+        {.site = intern_name(sites_, identity.site()),
+         .machine = intern_name(machines_, identity.machine()),
+         .capacity = convert_capacity(get_capacity(identity)),
+         .is_available = step_.state.get_liveness(process) == Liveness::kAlive,
+         .is_cordoned = identity.gateway() || is_withheld || is_cordoned(step_.store, identity),
+         .is_standby = is_standby,
+         .was_vacated = was_vacated(step_.store, identity.name())});
+  }
+
+  // After a restore, a record may name a switch that has not registered. That switch is added as
+  // unavailable, without a site.
+  planner::Index intern_host(const std::string& name) {
+    if (!hosts_.contains(name)) {
+      unregistered_identities_.emplace_back().set_name(name);
+      add_switch(unregistered_identities_.back());
+    }
+    return find_index(hosts_, name);
   }
 
   void add_vswitch(const proto::VSwitchRecord& record) {
@@ -215,7 +225,7 @@ class FleetSnapshot {
     planner::VSwitch& vswitch = fleet_.vswitches.emplace_back();
     // A restarted member is about to be replaced by a repair or a recovery.
     for (const proto::Member* member : list_replicas(placement)) {
-      vswitch.replicas.push_back(hosts_.at(member->switch_name()));
+      vswitch.replicas.push_back(intern_host(member->switch_name()));
       vswitch.is_pinned |= step_.state.is_gone(*member) && !request_.has_drain();
     }
     vswitch.is_pinned |= !is_idle(record) || !fleet_.switches[vswitch.replicas[0]].is_available;
@@ -247,7 +257,8 @@ class FleetSnapshot {
       vswitch.max_rtt_ms = slice.max_rtt_ms();
       for (const EndpointId id : step_.store.get_slice_of(record).attachment_ids()) {
         const proto::AttachmentSpec& attachment = step_.store.find_attachment(id)->update().spec();
-        vswitch.gateway_sites.push_back(fleet_.switches[hosts_.at(attachment.gateway())].site);
+        const planner::Index gateway = intern_host(attachment.gateway());
+        vswitch.gateway_sites.push_back(fleet_.switches[gateway].site);
       }
     }
   }
@@ -334,6 +345,7 @@ class FleetSnapshot {
   const proto::OperationRequest& request_;
   const proto::PlannerSettings settings_;
   planner::Fleet fleet_;
+  std::deque<proto::Hello> unregistered_identities_;
   std::vector<const proto::Hello*> identities_;
   std::vector<const proto::VSwitchRecord*> vswitches_;
   NameIndexes hosts_;
