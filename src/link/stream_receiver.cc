@@ -77,6 +77,11 @@ void StreamReceiver::merge_ranges() {
   ranges_.erase(ranges_.begin(), range);
 }
 
+bool StreamReceiver::has_whole_record() const {
+  return received_ - position_ >= kRecordHeaderSize &&
+         received_ - position_ >= queue_.read_record_size(position_);
+}
+
 bool StreamReceiver::peek_records(size_t max_count, RecordBatch& batch) const {
   batch.bodies.clear();
   if (received_ - position_ < kRecordHeaderSize) {
@@ -169,7 +174,9 @@ void StreamReceiver::send_ack(Sender& sender, uint64_t consumed,
   } ack;
   size_t range_count = 0;
   const auto send_message = [&](bool is_truncated) {
-    const uint64_t backlog_kib = has_flow_control_ ? (received_ - position_) / 1024 : 0;
+    // An incomplete record cannot be read, and may be larger than the sender's window.
+    const uint64_t backlog_kib =
+        has_flow_control_ && has_whole_record() ? (received_ - position_) / 1024 : 0;
     ack.header = {consumed, received_, sender.serial,
                   static_cast<uint16_t>(std::min<uint64_t>(backlog_kib, UINT16_MAX)), is_truncated};
     send(sender, view_object(ack).first(sizeof(AckHeader) + range_count * sizeof(AckRange)));

@@ -49,7 +49,7 @@ class StreamReceiver {
   void set_window(uint64_t window) { window_ = window; }
 
   // Makes senders wait while bytes are unread, so that a queue forms at the sender, where it is
-  // retained anyway, and not in both places. Every record must be smaller than the smallest window.
+  // retained anyway, and not in both places. They never wait with a first record incomplete.
   void enable_flow_control() { has_flow_control_ = true; }
 
   // Returns the record of the sender in `epoch`, creating it if necessary.
@@ -102,6 +102,7 @@ class StreamReceiver {
     uint64_t change = 0;
   };
 
+  bool has_whole_record() const;
   void insert_range(Range range);
   void merge_ranges();
   void send_ack(Sender& sender, uint64_t consumed,
