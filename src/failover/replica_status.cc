@@ -30,7 +30,7 @@ proto::ReplicaStatus Replica::build_status() const {
   }
   status.set_refused_epoch(committed.refused_epoch);
   status.set_fence_epoch(desired_.placement.fence_epoch());
-  status.set_config_version(log_.get_state().get_config().version());
+  status.set_config_version(committed.config->spec.version());
   status.set_committed_config_version(committed.config->spec.version());
   status.set_lacks_majority(lacks_majority());
   if (term_ != nullptr) {

@@ -288,7 +288,9 @@ TEST(Node, DeposedPrimaryUndoesAConfigurationChange) {
   fabric.run_for(500ms - 200us);
   fabric.filter = [](size_t from, size_t, Bytes) { return from != 1; };
   fabric.run_for(200us + 1ms);
-  ASSERT_EQ(fabric.build_current_status(1).config_version(), 2);
+  ASSERT_EQ(fabric.get_config(1)->spec.version(), 2);
+  // The change has not committed, so it must not be reported.
+  EXPECT_EQ(fabric.build_current_status(1).config_version(), 1);
   ASSERT_THAT(fabric.get_statistics(1).entry_count(),
               testing::AllOf(testing::Gt(0), testing::Lt(30)));
   ASSERT_TRUE(fabric.wait_for_primary({2, 3}));
