@@ -20,12 +20,12 @@ uint8_t* HeapPageAllocator::allocate_page() {
   }
   uint8_t* page = free_pages_.back();
   free_pages_.pop_back();
-  return page;
+  return unpoison_page(page);
 }
 
 void HeapPageAllocator::free_page(uint8_t* page) {
   --used_page_count_;
-  free_pages_.push_back(page);
+  free_pages_.push_back(poison_page(page));
 }
 
 }  // namespace zinnia

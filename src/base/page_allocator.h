@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sanitizer/asan_interface.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -7,6 +9,17 @@
 namespace zinnia {
 
 inline constexpr size_t kPageSize = 64 * 1024;
+
+// Free lists call these, so that the address sanitizer reports an access to a freed page. Both
+// return `page`, and do nothing else in other builds.
+inline uint8_t* poison_page(uint8_t* page) {
+  ASAN_POISON_MEMORY_REGION(page, kPageSize);
+  return page;
+}
+inline uint8_t* unpoison_page(uint8_t* page) {
+  ASAN_UNPOISON_MEMORY_REGION(page, kPageSize);
+  return page;
+}
 
 // The source of all bulk memory on the packet thread: tables, indexes and channel buffers. Pages
 // have one size, so growth never copies and the daemon can fault them in on another thread.

@@ -21,11 +21,12 @@ class PageCache final : public PageAllocator {
     }
     uint8_t* page = free_pages_.back();
     free_pages_.pop_back();
-    return page;
+    return unpoison_page(page);
   }
 
   void free_page(uint8_t* page) override {
-    free_pages_.size() < kMaxPageCount ? free_pages_.push_back(page) : allocator_.free_page(page);
+    free_pages_.size() < kMaxPageCount ? free_pages_.push_back(poison_page(page))
+                                       : allocator_.free_page(page);
   }
 
   // Returns the unused pages to the underlying allocator.

@@ -35,6 +35,9 @@ void DatagramBatch::start_datagram() {
 
 void DatagramBatch::start_frame(const FrameHeader& header, const FrameKey* key) {
   finish_frame();
+  if (key != nullptr && (keys_.empty() || keys_.back().get() != key)) {
+    keys_.push_back(share_frame_key(*key));
+  }
   frames_.push_back({key, static_cast<uint32_t>(size_), 0});
   std::memcpy(append_to_frame(header.get_wire_size()).data(), &header, header.get_wire_size());
   frame_slice_id_ = header.type == FrameHeader::Type::kSlice ? header.slice_id : kAnySlice;

@@ -14,6 +14,8 @@ class DatagramBatch {
   // Returns the datagrams, whose DatagramHeaders the caller writes. They are valid until the next
   // start_batch(), and the caller owns the page again.
   PlaintextDatagrams finish_batch(Address destination);
+  // Follows the encryption of those datagrams.
+  void release_keys() { keys_.clear(); }
 
   bool is_started() const { return page_ != nullptr; }
   // True if no further datagram fits.
@@ -21,7 +23,8 @@ class DatagramBatch {
 
   // Pads the current datagram and starts the next.
   void start_datagram();
-  // `key` is null for a frame that stays on this switch. The batch sets `header.size`.
+  // `key` is null for a frame that stays on this switch. The batch shares its ownership until
+  // release_keys(), and sets `header.size`.
   void start_frame(const FrameHeader& header, const FrameKey* key);
   // The open frame's slice, kAnySlice for a session frame, or zero if none is open.
   SliceId get_frame_slice_id() const { return frame_slice_id_; }
@@ -60,6 +63,7 @@ class DatagramBatch {
   // The end of the open section's header, or zero.
   size_t section_begin_ = 0;
   std::vector<PlaintextDatagrams::Frame> frames_;
+  std::vector<std::shared_ptr<const FrameKey>> keys_;
 };
 
 }  // namespace zinnia

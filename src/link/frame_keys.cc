@@ -118,7 +118,7 @@ void encrypt_frame(const FrameKey& key, Address destination, const DatagramHeade
 
 const FrameKey& SendKeys::select_key(uint64_t nonce) {
   if (!covers_nonce(key_, nonce)) {
-    previous_key_ = std::exchange(key_, derive_key(secret_, nonce));
+    key_ = derive_key(secret_, nonce);
   }
   return *key_;
 }

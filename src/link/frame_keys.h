@@ -37,13 +37,12 @@ class SendKeys {
  public:
   explicit SendKeys(const Secret& secret) : secret_(secret) {}
 
-  // `nonce` never decreases. The result stays valid for the next kNoncesPerKey nonces.
+  // `nonce` never decreases. The result is valid until the next call.
   const FrameKey& select_key(uint64_t nonce);
 
  private:
   Secret secret_;
   std::shared_ptr<const FrameKey> key_;
-  std::shared_ptr<const FrameKey> previous_key_;
 };
 
 // A frame as it arrives.

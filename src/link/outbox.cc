@@ -94,7 +94,7 @@ bool Outbox::handle_offer(Address sender, const SliceCipher& cipher, const Sessi
     if (session == nullptr) {
       return false;
     }
-    // Unsent frames refer to the former session's key.
+    // No further message may join an open frame of the former session.
     send_batch(tunnel);
     session->peer_incarnation = frame.incarnation;
     tunnel.session = std::move(session);
@@ -239,6 +239,7 @@ void Outbox::send_batch(Tunnel& tunnel) {
   if (!deferring_sink_ || !deferring_sink_(datagrams)) {
     sink_(tunnel.address, datagrams.encrypt_frames(), datagrams.datagram_size);
   }
+  tunnel.batch.release_keys();
   allocator_.free_page(datagrams.bytes.data());
 }
 

@@ -65,7 +65,7 @@ class Outbox {
 
   // Appends a message and returns its body, which the caller fills before the next call. The body
   // has between `min_size` and `max_size` bytes: as many as fit in the datagram. `min_size` is at
-  // most kMaxUnsplitMessageSize. `cipher` must stay unchanged until flush().
+  // most kMaxUnsplitMessageSize. Until flush(), messages may join a frame under an earlier key.
   MutableBytes append_message(Address destination, const SliceCipher& cipher, MessageType type,
                               size_t min_size, size_t max_size);
 

@@ -24,11 +24,11 @@ uint8_t* PagePool::allocate_page() {
   uint8_t* page = free_pages_.back();
   free_pages_.pop_back();
   min_free_count_ = std::min(min_free_count_, free_pages_.size());
-  return page;
+  return unpoison_page(page);
 }
 
 void PagePool::free_page(uint8_t* page) {
-  free_pages_.push_back(page);
+  free_pages_.push_back(poison_page(page));
   min_used_count_ = std::min(min_used_count_, --used_count_);
 }
 
@@ -71,6 +71,7 @@ PageList PagePool::take_oldest_pages(size_t count) {
   const auto end = free_pages_.begin() + static_cast<ptrdiff_t>(count);
   PageList pages(free_pages_.begin(), end);
   free_pages_.erase(free_pages_.begin(), end);
+  std::ranges::for_each(pages, unpoison_page);
   return pages;
 }
 

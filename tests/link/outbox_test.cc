@@ -44,5 +44,20 @@ TEST(OutboxTest, DeferredDatagramsEncryptToTheSameBytesAfterTheirSlicesAreDelete
   EXPECT_TRUE(std::ranges::equal(detached.encrypt_frames(), expected));
 }
 
+TEST(OutboxTest, UnsentFramesOwnTheirKeys) {
+  HeapPageAllocator allocator;
+  Outbox outbox({}, allocator, [](Address, Bytes, size_t) {});
+  proto::SliceKeys keys;
+  keys.add_keys()->set_secret("secret");
+  auto cipher = std::make_unique<SliceCipher>(1, Incarnation{});
+  cipher->update_keys(keys);
+  outbox.append_offer(Address::from_parts(2, 2), *cipher);
+  const std::weak_ptr<const FrameKey> key = share_frame_key(cipher->get_send_keys().select_key(0));
+  cipher.reset();
+  ASSERT_FALSE(key.expired());
+  outbox.flush();
+  EXPECT_TRUE(key.expired());
+}
+
 }  // namespace
 }  // namespace zinnia

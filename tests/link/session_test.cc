@@ -160,11 +160,11 @@ TEST(FrameKeysTest, KeyChangesAtItsUsageLimitAndReorderedFramesStillDecrypt) {
     encrypt_frame(key, {}, {}, frame);
     return receive_keys.decrypt_frame({{}, {}, header, MutableBytes(frame).last(kTagSize)});
   };
-  const FrameKey& first_key = send_keys.select_key(kNoncesPerKey - 1);
+  const auto first_key = share_frame_key(send_keys.select_key(kNoncesPerKey - 1));
   const FrameKey& second_key = send_keys.select_key(kNoncesPerKey);
-  EXPECT_EQ(transfer_frame(first_key, kNoncesPerKey), proto::DROP_REASON_TUNNEL_UNAUTHENTICATED);
+  EXPECT_EQ(transfer_frame(*first_key, kNoncesPerKey), proto::DROP_REASON_TUNNEL_UNAUTHENTICATED);
   EXPECT_EQ(transfer_frame(second_key, kNoncesPerKey), proto::DROP_REASON_UNSPECIFIED);
-  EXPECT_EQ(transfer_frame(first_key, kNoncesPerKey - 1), proto::DROP_REASON_UNSPECIFIED);
+  EXPECT_EQ(transfer_frame(*first_key, kNoncesPerKey - 1), proto::DROP_REASON_UNSPECIFIED);
 }
 
 }  // namespace

@@ -108,5 +108,16 @@ TEST_F(PagePoolTest, ReleasesSurplusAndPreservesPagesInUse) {
   free_pages(pages);
 }
 
+#ifdef __SANITIZE_ADDRESS__
+TEST_F(PagePoolTest, PoisonsFreedPages) {
+  uint8_t* page = pool.allocate_page();
+  pool.free_page(page);
+  EXPECT_TRUE(__asan_address_is_poisoned(page + kPageSize - 1));
+  ASSERT_EQ(pool.allocate_page(), page);
+  EXPECT_EQ(__asan_region_is_poisoned(page, kPageSize), nullptr);
+  pool.free_page(page);
+}
+#endif
+
 }  // namespace
 }  // namespace zinnia
