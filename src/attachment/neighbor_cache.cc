@@ -92,7 +92,8 @@ void NeighborCache::restore_state(const proto::SavedAttachment& saved, Time now)
       learn_address(address, load<MacAddress>(view_string(neighbor.mac_address()).data()), true,
                     now);
     }
-    ByteVector queue(neighbor.waiting_records().begin(), neighbor.waiting_records().end());
+    ByteVector queue;
+    append_bytes(queue, get_whole_frames(view_string(neighbor.waiting_records())));
     for (MutableBytes records = queue; !records.empty();) {
       resolve_frame(address, take_record(records), now);
     }

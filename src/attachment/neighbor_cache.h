@@ -42,6 +42,11 @@ class NeighborCache {
                      Time now);
 
   void drop_waiting_frames();
+  // False guarantees room for half of each limit on waiting frames.
+  bool is_half_full() const {
+    return queued_byte_count_ > kMaxQueuedBytesPerNeighbor / 2 ||
+           unresolved_.size() > kMaxUnresolvedCount / 2;
+  }
 
   // Repeats requests and ends resolutions that have failed.
   void run_timers(Time now);

@@ -34,4 +34,14 @@ std::span<Byte> take_record(std::span<Byte>& records) {
   return frame;
 }
 
+// Returns the longest prefix of unchecked `bytes` that consists of whole records with frames.
+inline Bytes get_whole_frames(Bytes bytes) {
+  Bytes remaining = bytes;
+  while (remaining.size() >= kRecordHeaderSize && load_be32(remaining.data()) >= kMinPacketSize &&
+         load_be32(remaining.data()) <= remaining.size() - kRecordHeaderSize) {
+    take_record(remaining);
+  }
+  return bytes.first(bytes.size() - remaining.size());
+}
+
 }  // namespace zinnia

@@ -6,8 +6,7 @@
 
 namespace zinnia {
 
-// A lease lasts this long plus two round trips. A standby takes over when the active gateway has
-// been unreachable for as long.
+// A lease lasts this long plus two round trips.
 inline constexpr Duration kGatewayLeaseTime = 50ms;
 // A congested path needs a longer lease, which also delays a takeover.
 inline constexpr Duration kMaxGatewayLeaseTime = 2s;
@@ -16,15 +15,25 @@ inline constexpr Duration kLeaseRenewalInterval = 10ms;
 // Every gateway compares the attachment's location with the primary's at least this often.
 inline constexpr Duration kLocationCheckInterval = 1s;
 
-// Added to that if the standby does not suspect the active gateway. A change of the vswitch's
+// A standby takes over when the active gateway has been unreachable for a lease and this long, so a
+// shorter stall loses nothing. The sum stays below the 0.5 s that an ingress queue holds.
+inline constexpr Duration kMaxGatewayStall = 300ms;
+// Replaces that if the standby does not suspect the active gateway. A change of the vswitch's
 // primary, which loses no packet, may then suffice. A gateway that still sends gets it too.
 inline constexpr Duration kDisputedTakeoverDelay = 500ms;
-// It is also added above this round trip, because a congested WAN can be silent for a whole lease.
+// It also applies above this round trip, because a congested WAN can be silent for a whole lease.
 inline constexpr Duration kMaxLocalGatewayRtt = 2ms;
+
+// After a takeover, egress waits at most this long for neighbors to answer. One that is down delays
+// the others, while the ingress queue that holds the backlog fills.
+inline constexpr Duration kTakeoverNeighborTimeout = 100ms;
 
 // The stages of a move: for the target to become ready, and for the tenant to follow.
 inline constexpr Duration kTargetReadyTimeout = 5s;
 inline constexpr Duration kPortDrainTimeout = 2s;
+// A floating address moves without a proof of the target's path if the source has none either after
+// this time. The remote endpoint is then down, which must not prevent a drain.
+inline constexpr Duration kTenantPathTimeout = 3s;
 
 // The source of a move lets the target renew a floating address for this long plus two round trips.
 inline constexpr Duration kAttractionLeaseTime = 400ms;
@@ -39,6 +48,8 @@ inline constexpr Duration kAddressRefreshInterval = 250ms;
 inline constexpr Duration kAddressLifetime = 2s;
 
 static_assert(kTransferDelay < kGatewayLeaseTime && kSuccessorTimeout < kDisputedTakeoverDelay);
+static_assert(kMaxGatewayStall < kDisputedTakeoverDelay &&
+              kTenantPathTimeout < kTargetReadyTimeout);
 static_assert(kRouteConvergenceTime < kPortDrainTimeout);
 static_assert(kAttractionLeaseTime < kDisputedTakeoverDelay);
 

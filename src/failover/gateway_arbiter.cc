@@ -162,8 +162,9 @@ Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, bo
       granted != lease_ends_.end() && now < granted->second) {
     return {};
   }
-  // A gateway that holds the tenant's frames is worth waiting for.
-  std::tuple<bool, bool, bool, uint64_t, Address> best;
+  const std::vector<Address> members = context_.slice.forwarding.list_members(id);
+  // A gateway that holds the tenant's frames or has a path to the tenant is worth waiting for.
+  std::tuple<bool, bool, bool, bool, uint64_t, Address> best;
   for (const auto& [address, answer] : search.answers) {
     if (now - answer.time >= kSuccessorTimeout || !answer.state.is_open()) {
       continue;
@@ -171,16 +172,25 @@ Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, bo
     if (answer.state.is_sending_ingress() && !is_unclaimed) {
       return {};
     }
+    // A former standby may not have heard of its removal.
+    if (std::ranges::count(members, address) == 0) {
+      continue;
+    }
     // While no standby answers either, the fault may be here. After the heal, a standby's answer
     // can precede the active gateway's.
     const Time lease_end =
         std::max(search.start_time, answer.first_time) + get_lease_time(location.address);
     const bool is_disputed =
         !search.is_vacant && (may_be_congested || answer.state.reaches_active_gateway());
-    const bool is_due = now >= lease_end + (is_disputed ? kDisputedTakeoverDelay : Duration{});
+    // A vacancy is no stall, but a better standby may need the time for its first answer.
+    const Duration undisputed_delay =
+        search.is_vacant && !answer.state.lacks_tenant_path() ? Duration{} : kMaxGatewayStall;
+    const bool is_due =
+        now >= lease_end + (is_disputed ? kDisputedTakeoverDelay : undisputed_delay);
     // The hash spreads the attachments of one gateway over its standbys.
-    best = std::max(best, {answer.state.has_held_ingress(), is_due, answer.state.has_client(),
-                           mix_hash(id, address.value), is_due ? address : Address{}});
+    best = std::max(best, {answer.state.has_held_ingress(), answer.state.has_client(),
+                           !answer.state.lacks_tenant_path(), is_due, mix_hash(id, address.value),
+                           is_due ? address : Address{}});
   }
   return std::get<Address>(best);
 }
@@ -241,8 +251,9 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
       send_gateway_message(slice, id, {id, gateway}, query);
     }
   }
-  const Time lease_end = search.start_time + get_lease_time(location.address);
-  return std::min(search.retry.get_deadline(), lease_end > now ? lease_end : kNever);
+  const Time due_time = search.start_time + get_lease_time(location.address) +
+                        (search.is_vacant ? Duration{} : kMaxGatewayStall);
+  return std::min(search.retry.get_deadline(), due_time > now ? due_time : kNever);
 }
 
 Time GatewayArbiter::run(Primary& primary, Time now) {

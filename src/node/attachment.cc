@@ -12,7 +12,8 @@ constexpr size_t kEgressBytesPerTurn = 256 * 1024;
 constexpr size_t kKernelFramesPerTurn = 128;
 
 // A stalled gateway reads its backlog at once, which must not count as a burst of the tenant's.
-constexpr double kBurstSeconds = 0.25;
+// So does a stream client's new gateway after a takeover.
+constexpr double kBurstSeconds = (kMaxGatewayStall + 2 * kGatewayLeaseTime) / 1.0s;
 constexpr double kMinBurstPackets = 64;
 // A move or failover of its vswitch gives an ingress queue a reserve. One that was nearly full
 // would otherwise drop what the pause adds to its backlog. Between these durations, the reserve
@@ -345,6 +346,8 @@ bool Attachment::write_egress(Time now) {
   RecordBatch& batch = slice_.local.batch;
   size_t byte_count = 0;
   size_t frame_budget = has_kernel_port_ ? kKernelFramesPerTurn : SIZE_MAX;
+  const size_t max_batch_size =
+      interface_.has_value() ? NeighborCache::kMaxUnresolvedCount / 2 : SIZE_MAX;
   while (!is_egress_blocked_ && byte_count < kEgressBytesPerTurn && frame_budget > 0) {
     if (interface_.has_value()) {
       if (!write_records(interface_->get_output(), now)) {
@@ -352,8 +355,8 @@ bool Attachment::write_egress(Time now) {
       }
       interface_->get_output() = {};
     }
-    if ((role_ != nullptr && !role_->may_take_egress()) ||
-        !receiver.peek_packets(frame_budget, batch)) {
+    if ((role_ != nullptr && !role_->may_take_egress(now)) ||
+        !receiver.peek_packets(std::min(frame_budget, max_batch_size), batch)) {
       break;
     }
     if (interface_.has_value()) {

@@ -58,6 +58,10 @@ class Attachment {
  private:
   friend class AttachmentRole;
 
+  // What the active gateway has learned about the tenant, and the frames between the link and the
+  // port. Both a handoff and a restart in place pass it on.
+  void save_tenant_state(proto::SavedAttachment& saved);
+  void restore_tenant_state(const proto::SavedAttachment& saved, Time now);
   // A handoff may bring a later port than the controller has.
   void set_port(const proto::Port& port, uint64_t version);
   bool may_start_view(const View& view) const;

@@ -22,6 +22,9 @@ void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
   const GatewayRoute route =
       get_reply_route(message, move_id != 0 ? id_ : attachment_.end_.peer_id);
   slice_.local.monitor.request_proof(move_id != 0 ? get_primary() : location.address, now);
+  if (move_id != 0) {
+    request_path_proof(move_id, now);
+  }
   if (query.should_attract() && query.token() == token_ &&
       get_attachment_view(message) == location.view) {
     if (!attraction_.has_value() || attraction_->version < query.version()) {
@@ -88,12 +91,15 @@ Address AttachmentRole::get_partner() const {
              : Address{};
 }
 
-void AttachmentRole::handle_state(const GatewayMessage& message) {
+void AttachmentRole::handle_state(const GatewayMessage& message, Time now) {
   if (Address{message.origin()} == get_partner()) {
     partner_monitor_.handle_answer();
   }
   if (move_.has_value() && message.state().move_id() == move_->get_request().id()) {
     move_->handle_state(message);
+    if (message.state().lacks_tenant_path()) {
+      request_path_proof(message.state().move_id(), now);
+    }
   } else if (unconfirmed_handoff_.has_value() &&
              message.state().move_id() == unconfirmed_handoff_->message.handoff().move_id()) {
     PendingHandoff& pending = *unconfirmed_handoff_;
@@ -126,9 +132,11 @@ Time AttachmentRole::run_move(Time now) {
   }
   std::optional<RoutedInterface>& interface = attachment_.interface_;
   const AttachmentMove::Stage stage = move_->get_stage();
+  const PortState port = attachment_.get_port_state();
   const Time deadline =
-      move_->run({.port = attachment_.get_port_state(),
+      move_->run({.port = port,
                   .has_unwritten_frames = interface.has_value() && !interface->get_output().empty(),
+                  .has_path_proof = has_path_proof(port, move_->get_request().id()),
                   .last_ingress_time = attachment_.last_ingress_time_,
                   .primary = get_primary()},
                  now);
@@ -144,13 +152,11 @@ Time AttachmentRole::run_move(Time now) {
 
 void AttachmentRole::start_handoff() {
   PendingHandoff pending{.target = {move_->get_request().target().address()}};
-  if (attachment_.interface_.has_value()) {
-    proto::SavedAttachment saved;
-    attachment_.interface_->get_neighbors().save_state(saved);
-    pending.neighbors = saved.SerializeAsString();
-    // Its waiting frames must not count as drops.
-    attachment_.interface_.reset();
-  }
+  proto::SavedAttachment saved;
+  attachment_.save_tenant_state(saved);
+  pending.neighbors = saved.SerializeAsString();
+  // Its waiting frames must not count as drops.
+  attachment_.interface_.reset();
   GatewayMessage::Handoff& handoff = *pending.message.mutable_handoff();
   handoff.set_token(move_->get_target_token());
   handoff.set_move_id(move_->get_request().id());
@@ -227,9 +233,8 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
   fetcher_ = std::make_unique<RangeClient>(transfers_, ingress, LogPrefix{}, attachment_.task_);
   fetched_stream_ = end.get_output_id();
   predecessor_ = Address{message.origin()};
-  if (proto::SavedAttachment saved; saved.ParseFromString(std::exchange(received_neighbors_, {})) &&
-                                    attachment_.interface_.has_value()) {
-    attachment_.interface_->get_neighbors().restore_state(saved, now);
+  if (proto::SavedAttachment saved; saved.ParseFromString(std::exchange(received_neighbors_, {}))) {
+    attachment_.restore_tenant_state(saved, now);
   }
   end_attraction(now);
 }

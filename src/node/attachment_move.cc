@@ -7,6 +7,8 @@ namespace {
 
 // A stall can make a port look quiet, so it is read once more before the handoff.
 constexpr Duration kQuietConfirmationDelay = 100us;
+// The host does not report when the kernel has sent the last frame.
+constexpr Duration kEgressPollInterval = 1ms;
 constexpr uint32_t kMaxUnansweredCount = 4;
 
 }  // namespace
@@ -69,6 +71,11 @@ std::string AttachmentMove::describe_obstacle(const Source& source) const {
 
 void AttachmentMove::wait_for_target(const Source& source, Time now) {
   std::string obstacle = describe_obstacle(source);
+  if (obstacle.empty() && is_floating_ && target_.lacks_tenant_path() &&
+      (source.has_path_proof || now < stage_start_ + kTenantPathTimeout)) {
+    obstacle = fmt::format("gateway {} does not reach the next hop to vxlan.remote",
+                           request_.target().switch_name());
+  }
   if (obstacle.empty()) {
     enter_stage(is_floating_ ? Stage::kAttracting : Stage::kDraining, now);
     port_mode_ = PortMode::kYielding;
@@ -105,24 +112,38 @@ Time AttachmentMove::wait_for_drain(const Source& source, Time now) {
     return now;
   }
   if (is_floating_) {
-    // Without a frame at the target, only silence shows that the route has changed.
-    const Time drain_time =
-        target_ingress_time_ != kNever
-            ? std::max(target_ingress_time_, source.last_ingress_time) + kMaxUnderlaySkew
-            : std::max(stage_start_, source.last_ingress_time) + kRouteConvergenceTime;
-    quiet_time_ =
-        std::min(now, source.port.unread_since) < drain_time ? kNever : std::min(quiet_time_, now);
-    if (quiet_time_ == kNever || now < quiet_time_ + kQuietConfirmationDelay) {
-      return now < drain_time ? drain_time : std::min(quiet_time_, now) + kQuietConfirmationDelay;
+    const Time drain_time = check_floating_drain(source, now);
+    if (now >= drain_time) {
+      enter_stage(Stage::kReady, now);
     }
+    return drain_time;
   }
   if (port_mode_ == PortMode::kDraining && source.port.is_settled &&
-      !(is_floating_ && source.has_unwritten_frames) &&
-      (is_floating_ ? target_ingress_time_ != kNever || unanswered_count_ <= kMaxUnansweredCount
-                    : describe_obstacle(source).empty())) {
+      describe_obstacle(source).empty()) {
     enter_stage(Stage::kReady, now);
   }
   return kNever;
+}
+
+Time AttachmentMove::check_floating_drain(const Source& source, Time now) {
+  // Without a frame at the target, only silence shows that the route has changed.
+  const Time ingress_end_time =
+      target_ingress_time_ != kNever
+          ? std::max(target_ingress_time_, source.last_ingress_time) + kMaxUnderlaySkew
+          : std::max(stage_start_, source.last_ingress_time) + kRouteConvergenceTime;
+  const bool is_quiet = std::min(now, source.port.unread_since) >= ingress_end_time;
+  quiet_time_ = is_quiet ? std::min(quiet_time_, now) : kNever;
+  is_route_silent_ = is_quiet && unanswered_count_ <= kMaxUnansweredCount;
+  const bool is_sent =
+      has_stopped_egress() && source.port.is_settled && !source.has_unwritten_frames;
+  egress_end_time_ = is_sent ? std::min(egress_end_time_, now) : kNever;
+  if (!is_quiet) {
+    return now < ingress_end_time ? ingress_end_time : now + kQuietConfirmationDelay;
+  }
+  if (!is_sent) {
+    return has_stopped_egress() ? now + kEgressPollInterval : kNever;
+  }
+  return std::max(quiet_time_ + kQuietConfirmationDelay, egress_end_time_ + kMaxUnderlaySkew);
 }
 
 Time AttachmentMove::query_target(const Source& source, Time now) {

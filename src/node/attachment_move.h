@@ -11,7 +11,7 @@ namespace zinnia {
 class AttachmentMove {
  public:
   enum class Stage : uint8_t {
-    // Waits until the target has a port, a client and a path to the vswitch.
+    // Waits until the target has a port, and paths to the tenant and to the vswitch.
     kPreparing,
     // Both gateways announce a floating address.
     kAttracting,
@@ -25,6 +25,8 @@ class AttachmentMove {
     PortState port;
     // Egress that has left the link and has not been written.
     bool has_unwritten_frames = false;
+    // The tenant's side has answered the source since the move began.
+    bool has_path_proof = false;
     Time last_ingress_time{};
     // Relays the messages if the target does not answer.
     Address primary;
@@ -46,9 +48,10 @@ class AttachmentMove {
   const proto::AttachmentMove& get_request() const { return request_; }
   Stage get_stage() const { return stage_; }
   PortMode get_port_mode() const { return port_mode_; }
-  // A route may take a second to change, so a floating address sends until the target receives.
+  // A route may take a second to change, so a floating address sends until it has.
   bool has_stopped_egress() const {
-    return stage_ == Stage::kDraining && (!is_floating_ || target_ingress_time_ != kNever);
+    return stage_ == Stage::kDraining &&
+           (!is_floating_ || target_ingress_time_ != kNever || is_route_silent_);
   }
   // The tenant may be sending to the target.
   bool is_attracting() const { return should_attract_ && stage_ < Stage::kReady; }
@@ -64,6 +67,9 @@ class AttachmentMove {
   void wait_for_target(const Source& source, Time now);
   void wait_for_route(const Source& source, Time now);
   Time wait_for_drain(const Source& source, Time now);
+  // Returns when a floating address has no frame on its way in either direction. Before that is
+  // known, the result is the time of the next check.
+  Time check_floating_drain(const Source& source, Time now);
   Time query_target(const Source& source, Time now);
 
   const SliceContext& slice_;
@@ -84,6 +90,10 @@ class AttachmentMove {
   Time target_ingress_time_ = kNever;
   // When the port was first found to be quiet for long enough.
   Time quiet_time_ = kNever;
+  // The target answers, and neither gateway has received a frame while the route converged.
+  bool is_route_silent_ = false;
+  // Since when egress has been stopped, with all of it sent.
+  Time egress_end_time_ = kNever;
   RetryTimer retry_;
   uint32_t unanswered_count_ = 0;
   std::string error_;

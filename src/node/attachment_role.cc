@@ -26,6 +26,19 @@ bool AttachmentRole::has_recent_proof(Address address, Time now) const {
              now - kSuccessorTimeout - 2 * slice_.estimate_rtt(address);
 }
 
+void AttachmentRole::request_path_proof(uint64_t move_id, Time now) {
+  if (std::exchange(proof_move_id_, move_id) != move_id) {
+    proof_request_time_ = now;
+  }
+  attachment_.host_.probe_tenant_path(id_, proof_request_time_);
+}
+
+bool AttachmentRole::has_path_proof(const PortState& port, uint64_t move_id) const {
+  return move_id == 0
+             ? port.path_proof_time.has_value()
+             : port.path_proof_time >= (move_id == proof_move_id_ ? proof_request_time_ : kNever);
+}
+
 bool AttachmentRole::may_serve_tenant(Time now) const {
   return is_floating() ? lease_.is_valid(now)
                        : confirmation_.allows_generation(attachment_.end_.generation);
@@ -34,6 +47,14 @@ bool AttachmentRole::may_serve_tenant(Time now) const {
 bool AttachmentRole::may_write_frames(Time now) const {
   return may_serve_tenant(now) &&
          (is_floating() || (port_mode_.has_value() && port_mode_->first != PortMode::kDraining));
+}
+
+bool AttachmentRole::may_take_egress(Time now) const {
+  if (now < neighbor_wait_end_ && attachment_.interface_.has_value() &&
+      attachment_.interface_->get_neighbors().is_half_full()) {
+    return false;
+  }
+  return !move_.has_value() || !move_->has_stopped_egress();
 }
 
 void AttachmentRole::handle_port_opened() {
@@ -106,7 +127,7 @@ void AttachmentRole::handle_message(const GatewayMessage& message, Time now) {
       handle_query(message, now);
       break;
     case GatewayMessage::kState:
-      handle_state(message);
+      handle_state(message, now);
       break;
     case GatewayMessage::kTakeover:
       accept_takeover(message.takeover(), now);
@@ -150,7 +171,9 @@ GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
   // After a takeover the client closes its connection to the deposed gateway, and a partition
   // delays that. The connection counts again only when the client has answered its stop record.
   const bool is_stopped = !port_mode_.has_value() || port_mode_->first == PortMode::kStandby;
-  state.set_has_client(port.has_client() && is_stopped && port.is_settled);
+  const bool has_proof = has_path_proof(port, move_id);
+  state.set_has_client(port.has_client() && is_stopped && port.is_settled && has_proof);
+  state.set_lacks_tenant_path(is_floating() ? !has_proof : !state.has_client());
   if (attraction_.has_value() && (move_id == 0 || move_id == attraction_->move_id)) {
     state.set_is_attracting(has_attraction_lease(now) && port_mode_.has_value() &&
                             port_mode_->first == PortMode::kAttracting && port.is_settled);
@@ -174,6 +197,7 @@ void AttachmentRole::accept_takeover(const GatewayMessage::Takeover& takeover, T
   const View view{takeover.epoch(), 0};
   if (takeover.token() == token_ && attachment_.may_start_view(view)) {
     attachment_.start_view(view, takeover.generation());
+    neighbor_wait_end_ = now + kTakeoverNeighborTimeout;
     end_attraction(now);
   }
 }
@@ -196,6 +220,7 @@ Time AttachmentRole::run_standby(Time now) {
         attraction_.has_value() ? kLeaseRenewalInterval : kLocationCheckInterval;
     if (now >= location_check_time_ + interval) {
       location_check_time_ = now;
+      attachment_.host_.probe_tenant_path(id_, Time::min());
       send_state({attachment_.end_.peer_id, get_primary()}, 0, now);
     }
     return std::min(deadline, location_check_time_ + interval);
@@ -258,7 +283,8 @@ Time AttachmentRole::run(Time now) {
       std::min(deadline, attachment_.link_ != nullptr
                              ? lease_.run(slice_, id_, attachment_.end_.peer_id, is_floating(), now)
                              : run_standby(now));
-  return std::min(deadline, update_port_mode(now));
+  return std::min(
+      {deadline, update_port_mode(now), now < neighbor_wait_end_ ? neighbor_wait_end_ : kNever});
 }
 
 void AttachmentRole::add_status(proto::AttachmentStatus& status) const {

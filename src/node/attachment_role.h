@@ -34,7 +34,7 @@ class AttachmentRole {
   void handle_port_change() { has_port_change_ = true; }
 
   bool may_write_frames(Time now) const;
-  bool may_take_egress() const { return !move_.has_value() || !move_->has_stopped_egress(); }
+  bool may_take_egress(Time now) const;
   // The ingress that a handoff passed on is still being fetched.
   bool is_fetching() const { return fetcher_ != nullptr; }
   // The link as the last handoff left it, or null.
@@ -81,6 +81,10 @@ class AttachmentRole {
   bool is_floating() const;
   Address get_primary() const;
   bool has_recent_proof(Address address, Time now) const;
+  // Asks the host for an answer from the tenant's side that is newer than the move.
+  void request_path_proof(uint64_t move_id, Time now);
+  // Any answer counts if `move_id` is zero.
+  bool has_path_proof(const PortState& port, uint64_t move_id) const;
   // Whether the active gateway knows that no takeover has deposed it.
   bool may_serve_tenant(Time now) const;
   bool has_attraction_lease(Time now) const {
@@ -88,7 +92,7 @@ class AttachmentRole {
   }
   // The other gateway of a move while it may hold the tenant's packets, or else Address{}.
   Address get_partner() const;
-  void handle_state(const proto::GatewayMessage& message);
+  void handle_state(const proto::GatewayMessage& message, Time now);
   void replace_partner();
   void handle_query(const proto::GatewayMessage& message, Time now);
   void accept_takeover(const proto::GatewayMessage::Takeover& takeover, Time now);
@@ -132,9 +136,14 @@ class AttachmentRole {
   PartnerMonitor partner_monitor_;
   // See AttachmentStatus.
   uint64_t takeover_move_id_ = 0;
+  // The latest move in request_path_proof(), and the time of its first request.
+  uint64_t proof_move_id_ = 0;
+  Time proof_request_time_{};
 
   // While active.
   AttachmentLease lease_;
+  // Until then, the backlog of a takeover waits in the link for room in the empty neighbor cache.
+  Time neighbor_wait_end_ = Time::min();
   std::optional<AttachmentMove> move_;
   std::unique_ptr<RangeClient> fetcher_;
   LinkStreamId fetched_stream_{};

@@ -2,6 +2,8 @@
 
 #include <absl/status/status.h>
 
+#include <optional>
+
 #include "base/address.h"
 #include "base/bytes.h"
 #include "base/function_guard.h"
@@ -45,6 +47,9 @@ struct PortState {
   bool is_settled = true;
   // VXLAN input that arrived after this time may wait for the host's next ingress period.
   Time unread_since = kNever;
+  // When a TCP client, or the next hop of a floating address, last answered. Absent if it has
+  // ceased to, and kNever for a port that needs no proof.
+  std::optional<Time> path_proof_time = kNever;
 };
 
 // Everything that a Node does to the outside. The daemon implements it with sockets and the
@@ -72,6 +77,8 @@ class Host : public FunctionGuard {
   // kAddressLifetime. The host calls Node::resume_egress() when the state changes.
   virtual void set_port_mode(EndpointId /*id*/, PortMode /*mode*/, const View& /*view*/) {}
   virtual PortState get_port_state(EndpointId /*id*/) const { return {}; }
+  // Updates PortState::path_proof_time, and solicits an answer if that is before `min_proof_time`.
+  virtual void probe_tenant_path(EndpointId /*id*/, Time /*min_proof_time*/) {}
 
   // `records` holds one or more whole records, each an Ethernet frame.
   virtual EgressResult write_egress(EndpointId id, Bytes records) = 0;

@@ -1,6 +1,7 @@
 // The endpoints' part of a restart in place.
 #include <fmt/format.h>
 
+#include "attachment/records.h"
 #include "node/attachment_role.h"
 #include "node/endpoint_registry.h"
 #include "zinnia/restart.pb.h"
@@ -15,6 +16,21 @@ constexpr std::array kSavedTotals{
     &EndpointCounters::skipped_bytes};
 
 }  // namespace
+
+void Attachment::save_tenant_state(proto::SavedAttachment& saved) {
+  if (interface_.has_value()) {
+    interface_->get_neighbors().save_state(saved);
+    saved.mutable_routed_output()->assign(interface_->get_output().begin(),
+                                          interface_->get_output().end());
+  }
+}
+
+void Attachment::restore_tenant_state(const proto::SavedAttachment& saved, Time now) {
+  if (interface_.has_value()) {
+    append_bytes(interface_->get_output(), get_whole_frames(view_string(saved.routed_output())));
+    interface_->get_neighbors().restore_state(saved, now);
+  }
+}
 
 bool Attachment::save_state(proto::SavedAttachment& saved) {
   if (has_peer_change_ || (role_ != nullptr && role_->is_moving()) ||
@@ -38,11 +54,7 @@ bool Attachment::save_state(proto::SavedAttachment& saved) {
   if (link_ != nullptr) {
     link_->save_state(*saved.mutable_link());
   }
-  if (interface_.has_value()) {
-    interface_->get_neighbors().save_state(saved);
-    saved.mutable_routed_output()->assign(interface_->get_output().begin(),
-                                          interface_->get_output().end());
-  }
+  save_tenant_state(saved);
   return true;
 }
 
@@ -59,10 +71,7 @@ void Attachment::restore_state(const proto::SavedAttachment& saved, Time now) {
   if (role_ != nullptr) {
     role_->set_token(saved.token());
   }
-  if (interface_.has_value()) {
-    append_bytes(interface_->get_output(), view_string(saved.routed_output()));
-    interface_->get_neighbors().restore_state(saved, now);
-  }
+  restore_tenant_state(saved, now);
   needs_close_ = saved.has_port();
 }
 

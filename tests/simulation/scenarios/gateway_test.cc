@@ -1,5 +1,6 @@
 // Moves and takeovers of attachments, for a stream client and for a floating address.
 
+#include "base/gateway_timeouts.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -356,8 +357,8 @@ TEST_P(Gateway, StandbyTakesOverFromAnIdleGateway) {
   GatewayScenario scenario(GetParam());
   scenario.stop_traffic();
   scenario.run_for(5s);
-  scenario.crash_processes({&scenario.get_switch(0)}, 1s);
-  scenario.run_for(650ms);
+  scenario.crash_processes({&scenario.get_switch(0)}, kMaxGatewayStall + 1s);
+  scenario.run_for(kMaxGatewayStall + 650ms);
   EXPECT_EQ(scenario.get_gateway(0).name, "gw1");
 }
 
@@ -365,10 +366,11 @@ TEST_P(Gateway, StandbyTakesOverFromAnIdleGateway) {
 TEST(GatewayTakeover, DeposedGatewayDoesNotServeANewConnection) {
   GatewayScenario scenario(Mobility::kStream);
   SimulatedSwitch& deposed = scenario.get_switch(0);
-  scenario.start_fault(create_blocked_egress(deposed), 300ms);
+  scenario.start_fault(create_blocked_egress(deposed), kMaxGatewayStall + 300ms);
   scenario.run_for(20ms);
-  scenario.cut_paths({&deposed}, scenario.cluster.list_other_processes(deposed), 1s);
-  scenario.run_for(200ms);
+  scenario.cut_paths({&deposed}, scenario.cluster.list_other_processes(deposed),
+                     kMaxGatewayStall + 1s);
+  scenario.run_for(kMaxGatewayStall + 200ms);
   for (const size_t index : {1, 0}) {
     scenario.cluster.ports.reset_connection(scenario.get_switch(index), scenario.get_lan().id());
     scenario.run_for(5ms);
@@ -409,14 +411,15 @@ TEST_P(Gateway, StandbyTakesOverWithoutAController) {
     SimulatedSwitch& gateway = scenario.get_switch(0);
     scenario.isolate_controllers(2s);
     if (fault == "pause") {
-      scenario.start_fault(create_pause(gateway), 300ms);
+      scenario.start_fault(create_pause(gateway), kMaxGatewayStall + 300ms);
     } else if (fault == "cut") {
-      scenario.cut_paths({&gateway}, scenario.cluster.list_other_processes(gateway), 300ms);
+      scenario.cut_paths({&gateway}, scenario.cluster.list_other_processes(gateway),
+                         kMaxGatewayStall + 300ms);
     } else {
       scenario.crash_processes(
           fault == "crash" ? Processes{&gateway} : Processes{&gateway, &scenario.get_host(0)}, 1s);
     }
-    scenario.run_for(fault == "crash with the primary" ? 600ms : 100ms);
+    scenario.run_for(fault == "crash with the primary" ? 600ms : kMaxGatewayStall + 100ms);
     EXPECT_EQ(scenario.get_gateway(0).name, "gw1");
     const uint64_t count = scenario.get_counter("packets.delivered");
     scenario.run_for(400ms);

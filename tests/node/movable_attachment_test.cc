@@ -1,0 +1,216 @@
+// Moves and takeovers of a floating address and of a routed stream attachment.
+#include <gtest/gtest.h>
+
+#include "attachment/frames.h"
+#include "attachment/neighbor_message.h"
+#include "base/gateway_timeouts.h"
+#include "node/test_fabric.h"
+
+namespace zinnia {
+namespace {
+
+constexpr EndpointId kFloatingId = TestFabric::kIngressId;
+constexpr EndpointId kStreamId = TestFabric::kEgressId;
+constexpr size_t kStandby = 6;
+constexpr size_t kOtherStandby = 5;
+
+class MovableAttachmentTest : public testing::Test {
+ protected:
+  MovableAttachmentTest() {
+    fabric.packet_interval = 200us;
+    fabric.packets_per_interval = 0;
+    fabric.egress_observer = [this](EndpointId /*id*/, Bytes frame) {
+      ip_frame_count += load_be16(&frame[12]) == 0x0800 ? 1 : 0;
+    };
+  }
+
+  void start_attachments() {
+    fabric.publish_movable_attachments();
+    fabric.run_for(200ms);
+  }
+
+  // For the destination of the fabric's packets.
+  void send_arp_reply() {
+    const ByteVector reply = make_neighbor_frame(
+        {false, {0xc0000201, false}, {2, 0, 0, 0, 0, 1}, {0xc00002fe, false}}, kBroadcastAddress);
+    fabric.inject_records(join_records({reply}), kStreamId);
+  }
+
+  void start_traffic() {
+    fabric.packets_per_interval = 1;
+    fabric.run_for(10ms);
+    send_arp_reply();
+    fabric.run_for(100ms);
+  }
+
+  size_t count_lost_packets() {
+    fabric.packets_per_interval = 0;
+    fabric.run_for(500ms);
+    return fabric.sent_count - ip_frame_count;
+  }
+
+  size_t wait_for_successor(EndpointId id) {
+    fabric.run_until([&] { return fabric.get_gateway(id) != 0; }, 2s);
+    return fabric.get_gateway(id);
+  }
+
+  TestFabric fabric;
+  size_t ip_frame_count = 0;
+};
+
+TEST_F(MovableAttachmentTest, AMoveKeepsFramesWhoseNeighborAnswersAfterTheStopRecord) {
+  bool is_stopping = false;
+  bool has_answered = false;
+  fabric.edit_port_state = [&](size_t /*node*/, EndpointId id, PortMode mode, PortState& state) {
+    if (id == kStreamId && mode == PortMode::kDraining) {
+      is_stopping = true;
+      state.is_settled = has_answered;
+    }
+  };
+  start_attachments();
+  fabric.packets_per_interval = 1;
+  fabric.run_for(10ms);
+  fabric.publish_movable_attachments(kStandby);
+  ASSERT_TRUE(fabric.run_until([&] { return is_stopping; }));
+  send_arp_reply();
+  has_answered = true;
+  EXPECT_EQ(wait_for_successor(kStreamId), kStandby);
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(MovableAttachmentTest, AFloatingMovePausesOneWayEgressForTheUnderlaySkew) {
+  constexpr Duration kStep = 100us;
+  fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
+    if (update.attachment_id() == kStreamId) {
+      update.mutable_spec()->clear_addresses();
+      update.clear_move();
+    }
+  };
+  start_attachments();
+  fabric.publish_movable_attachments(kStandby);
+  const ByteVector records = join_records({build_frame({})});
+  const auto count_written_frames = [&](size_t node) {
+    return fabric.get_statistics(node).packets_out();
+  };
+  Duration pause{};
+  for (Duration elapsed{}; count_written_frames(kStandby) == 0; elapsed += kStep) {
+    ASSERT_LT(elapsed, 3s);
+    const uint64_t source_count = count_written_frames(0);
+    fabric.inject_records(records, kStreamId);
+    fabric.run_for(kStep);
+    pause = count_written_frames(0) == source_count ? pause + kStep : Duration{};
+    // The source sends while the route converges.
+    ASSERT_LT(pause, 2 * kMaxUnderlaySkew);
+  }
+  EXPECT_GE(pause, kMaxUnderlaySkew);
+}
+
+TEST_F(MovableAttachmentTest, AStallOf300MsLosesNothingAtTheContractedRate) {
+  fabric.edit_attachment = [&](proto::AttachmentUpdate& update) {
+    update.mutable_limits()->set_packets_per_s(1s / fabric.packet_interval);
+  };
+  start_attachments();
+  start_traffic();
+  fabric.packets_per_interval = 0;
+  fabric.is_paused[0] = true;
+  fabric.run_for(300ms - fabric.packet_interval);
+  // The input that the kernel has buffered.
+  fabric.packets_per_interval = 300ms / fabric.packet_interval;
+  fabric.run_for(fabric.packet_interval);
+  fabric.packets_per_interval = 1;
+  fabric.is_paused[0] = false;
+  fabric.run_for(500ms);
+  EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
+  EXPECT_EQ(fabric.get_gateway(kStreamId), 0);
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(MovableAttachmentTest, ATakeoverPrefersAMoreDistantStandbyThatHasTheClient) {
+  fabric.standby_nodes = {kOtherStandby, kStandby};
+  fabric.extra_latencies[kStandby] = 60ms;
+  fabric.edit_port_state = [](size_t node, EndpointId /*id*/, PortMode /*mode*/, PortState& state) {
+    state.client_serial = node == kOtherStandby ? 0 : state.client_serial;
+  };
+  start_attachments();
+  start_traffic();
+  fabric.is_paused[0] = true;
+  EXPECT_EQ(wait_for_successor(kStreamId), kStandby);
+}
+
+TEST_F(MovableAttachmentTest, ATakeoverPrefersAMoreDistantStandbyThatReachesTheRemoteEndpoint) {
+  fabric.standby_nodes = {kOtherStandby, kStandby};
+  fabric.extra_latencies[kStandby] = 60ms;
+  fabric.edit_port_state = [](size_t node, EndpointId /*id*/, PortMode /*mode*/, PortState& state) {
+    state.path_proof_time = node == kOtherStandby ? std::nullopt : state.path_proof_time;
+  };
+  start_attachments();
+  start_traffic();
+  fabric.is_paused[0] = true;
+  EXPECT_EQ(wait_for_successor(kFloatingId), kStandby);
+}
+
+TEST_F(MovableAttachmentTest, AMoveWaitsForAProofOfTheTargetsPathThatIsNewerThanTheMove) {
+  Time proof_time = 1s;
+  fabric.edit_port_state = [&](size_t node, EndpointId /*id*/, PortMode /*mode*/,
+                               PortState& state) {
+    state.path_proof_time = node == kStandby ? proof_time : kNever;
+  };
+  start_attachments();
+  start_traffic();
+  fabric.publish_movable_attachments(kStandby);
+  fabric.run_for(kTargetReadyTimeout - 500ms);
+  EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
+  EXPECT_EQ(fabric.get_gateway(kStreamId), 0);
+  proof_time = kNever;
+  EXPECT_EQ(wait_for_successor(kFloatingId), kStandby);
+  EXPECT_EQ(wait_for_successor(kStreamId), kStandby);
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(MovableAttachmentTest, AFloatingAddressMovesIfNeitherGatewayReachesTheRemoteEndpoint) {
+  fabric.edit_port_state = [](size_t /*node*/, EndpointId /*id*/, PortMode /*mode*/,
+                              PortState& state) { state.path_proof_time.reset(); };
+  start_attachments();
+  fabric.publish_movable_attachments(kStandby);
+  fabric.run_for(kTargetReadyTimeout);
+  EXPECT_EQ(fabric.get_gateway(kFloatingId), kStandby);
+}
+
+TEST_F(MovableAttachmentTest, AStandbyThatHasNotHeardOfItsRemovalDoesNotTakeOver) {
+  start_attachments();
+  fabric.standby_nodes.clear();
+  start_attachments();
+  start_traffic();
+  fabric.is_paused[0] = true;
+  EXPECT_EQ(wait_for_successor(kStreamId), 0);
+  fabric.standby_nodes = {kStandby};
+  fabric.publish_movable_attachments();
+  EXPECT_EQ(wait_for_successor(kStreamId), kStandby);
+}
+
+TEST_F(MovableAttachmentTest, TheBacklogOfATakeoverWaitsForItsNeighbor) {
+  fabric.packet_size = 1400;
+  // The floating address stays on a gateway that does not fail.
+  fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
+    if (update.attachment_id() == kStreamId) {
+      update.clear_move();
+    }
+  };
+  start_attachments();
+  start_traffic();
+  fabric.publish_movable_attachments(kStandby);
+  fabric.run_for(100ms);
+  fabric.is_paused[0] = true;
+  fabric.run_for(30ms);
+  const size_t max_lost_count = fabric.sent_count - ip_frame_count;
+  fabric.packets_per_interval = 20;
+  fabric.run_for(20ms);
+  fabric.packets_per_interval = 0;
+  ASSERT_EQ(wait_for_successor(kStreamId), kStandby);
+  fabric.run_for(50ms);
+  send_arp_reply();
+  EXPECT_LE(count_lost_packets(), max_lost_count);
+}
+
+}  // namespace
+}  // namespace zinnia
