@@ -143,9 +143,10 @@ const Candidate* choose_backup(const PlacementRequest& request,
       },
       [&](const Candidate& candidate) {
         return std::tuple(
-            candidate.site != primary_site, !candidate.holds_replica, candidate.is_primary,
+            candidate.failure_rank, candidate.site != primary_site, !candidate.holds_replica,
+            candidate.is_primary,
             // Whole milliseconds, so that jitter does not decide between equally distant sites.
-            std::floor(candidate.rtt_ms),
+            std::floor(candidate.rtt_ms), candidate.is_machine_suspected,
             classify_fit(candidate, get_backup_demand(request.demand), request.max_utilization),
             get_cpu_level(candidate, request.demand),
             weigh_replica_count(*selection.front(), candidate), candidate.usage.flows,

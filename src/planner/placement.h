@@ -39,6 +39,16 @@ struct BackupPeer {
   size_t successor_count = 0;
 };
 
+// How recently copies of the vswitch being placed have failed near a switch. A position is zero
+// without a failure, and highest for the most recent one.
+struct FailureRank {
+  int machine_position = 0;
+  int switch_position = 0;
+  bool is_site_suspected = false;
+
+  auto operator<=>(const FailureRank&) const = default;
+};
+
 // A switch that can host the vswitch being placed.
 struct Candidate {
   std::string name;
@@ -58,6 +68,10 @@ struct Candidate {
   bool is_primary = false;
   // Chosen only if no other switch at its distance has headroom.
   bool is_standby = false;
+  // Outweighs every other preference among backups.
+  FailureRank failure_rank;
+  // Another switch of its machine does not answer. It is chosen last among those at its distance.
+  bool is_machine_suspected = false;
   // The switches that hold the backups of its primaries.
   std::map<std::string, BackupPeer> backup_peers;
 

@@ -133,7 +133,8 @@ void run_periodic_tasks(Step& step, PeriodicTimers& timers, bool is_elected) {
       timers.consolidating_at = step.now;
     }
   }
-  if (is_elected && step.has_elapsed(timers.started_at, kSilenceTimeout)) {
+  if (is_elected && !step.state.has_partial_view &&
+      step.has_elapsed(timers.started_at, kSilenceTimeout)) {
     const proto::PlannerSettings settings = get_settings(step.store);
     start_automatic_spread(step, timers);
     if (running_ids.empty()) {

@@ -13,6 +13,7 @@
 #include "reconciler/scheduler.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/slices.h"
+#include "reconciler/state/connection_exchange.h"
 #include "reconciler/state/record_format.h"
 
 namespace zinnia {
@@ -157,6 +158,7 @@ struct Reconciler::Components {
   ClusterState state;
   Committer committer{state, options,
                       [this](std::span<const RecordChange> changes) { handle_changes(changes); }};
+  ConnectionExchange connection_exchange{state, options, committer};
   Scheduler scheduler{state, options, committer};
   RequestQueue requests{state, options, committer};
   Distributor distributor{state};
@@ -212,7 +214,7 @@ void Reconciler::handle_transaction_result(uint64_t transaction_id, TransactionO
 }
 
 void Reconciler::set_live_replicas(std::vector<std::string> names) {
-  components_->scheduler.set_live_replicas(std::move(names));
+  components_->connection_exchange.set_live_replicas(std::move(names));
 }
 
 void Reconciler::handle_switch_message(ConnectionId connection, const proto::SwitchMessage& message,
@@ -267,8 +269,11 @@ ReconcilerOutput Reconciler::poll(Time now) {
         std::chrono::duration<double>(now + core.options.unix_time_offset).count();
     core.state.load_history.advance_time(core.state.store, unix_time_s);
     core.state.observations.expire_silent_sessions(core.time);
-    core.scheduler.handle_liveness_changes(core.state.observations.take_liveness_changes());
+    const LivenessChanges liveness_changes = core.state.observations.take_liveness_changes();
+    core.scheduler.handle_liveness_changes(liveness_changes);
     core.committer.release_transactions(core.time);
+    core.connection_exchange.exchange_records(core.time, !liveness_changes.incarnations.empty());
+    core.scheduler.set_live_replicas(core.connection_exchange.list_ranked_replicas());
     core.site_prober.send_probes(core.time, output.messages);
     core.scheduler.run_tasks(core.time, unix_time_s);
     core.requests.run_requests(core.time, unix_time_s);

@@ -28,10 +28,12 @@ inline constexpr Duration kCopyProgressTimeout = 30s;
 inline constexpr Duration kSiblingPollInterval = 10ms;
 // A move fails if a path of a learner stays broken for this long. It includes the first contact.
 inline constexpr Duration kLearnerPathTimeout = 1s;
-// A learner that only this replica cannot reach may report to another, so the wait is much longer.
+// A move fails if no controller replica has reached all its learners for this long.
 inline constexpr Duration kUnreachableLearnerTimeout = 10s;
 // A switch that failed in a move is not chosen for the same vswitch for this long.
 inline constexpr Duration kFailedLearnerExclusion = 5s;
+// With site_diversity, a repair waits this long for the planned primary to take its role back.
+inline constexpr Duration kFailbackTimeout = 10s;
 // From arming to the handoff.
 inline constexpr Duration kArmedTimeout = 5s;
 

@@ -34,6 +34,9 @@ class ReplicaStep {
     status_.set_config_version(host_.configs[placement_.vswitch_id()].version());
     const bool is_member = has_replica(get_set(), status_.replica_id());
     status_.set_lacks_majority(is_member && list_peers(get_set()).empty());
+    if (!status_.lacks_majority()) {
+      status_.set_committed_config_version(status_.config_version());
+    }
     if (status_.role() == ReplicaStatus::ROLE_FOLLOWER && is_member && can_win_election()) {
       start_term(status_, {status_.log_epoch(), status_.log_term() + 1});
     }

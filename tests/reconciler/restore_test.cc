@@ -167,7 +167,9 @@ TEST_F(RestoreTest, LostPrimaryIsReplacedAfterARestore) {
   EXPECT_THAT(read_members(), ElementsAre("s2", "s3", "s4"));
 }
 
-TEST_F(RestoreTest, LostMajorityNeedsAnOperatorAfterARestoreButLosesNoState) {
+// The backups may have served neighbors that the restored store does not know.
+TEST_F(RestoreTest, LostMajorityNeedsAnOperatorAfterARestoreAndKeepsThePrimarysState) {
+  const uint64_t replica_id = get_status("s1").replica_id();
   lose_switch("s2");
   lose_switch("s3");
   restore_store();
@@ -179,7 +181,8 @@ TEST_F(RestoreTest, LostMajorityNeedsAnOperatorAfterARestoreButLosesNoState) {
   ASSERT_EQ(send_request(request).status, absl::OkStatus());
   ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
   EXPECT_THAT(read_members(), ElementsAre("s1", "s4", "s5"));
-  EXPECT_EQ(read_placement().generation(), 1U);
+  EXPECT_EQ(get_status("s1").replica_id(), replica_id);
+  EXPECT_NE(get_core().get_slice("acme")->vswitches(0).state_lost_at_s(), 0);
 }
 
 TEST_F(RestoreTest, SliceCreatedAfterTheBackupKeepsRunningAndIsReported) {

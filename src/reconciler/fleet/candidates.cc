@@ -5,13 +5,14 @@
 #include <algorithm>
 
 #include "base/sort_by_key.h"
+#include "reconciler/fleet/copy_failures.h"
 #include "reconciler/fleet/fleet_policy.h"
 
 namespace zinnia::reconciler {
 namespace {
 
-// Other sites are searched until they have supplied this many machines, which keeps the cost of a
-// move independent of the number of sites.
+// Other sites are searched until they have supplied this many machines without a failed copy, which
+// keeps the cost of a move independent of the number of sites.
 constexpr size_t kRemoteMachineLimit = 16;
 
 void add_load(Candidate& candidate, const Resources& demand, bool is_primary) {
@@ -45,6 +46,14 @@ std::vector<std::pair<double, const std::string*>> list_sites_by_distance(
 
 }  // namespace
 
+absl::Status check_connection(const ClusterState& state, const std::string& name) {
+  const proto::Member process = state.make_member(name);
+  return state.is_reachable_only_elsewhere({&process})
+             ? absl::UnavailableError(fmt::format(
+                   "switch {} is connected only to other controllers; nothing was changed", name))
+             : absl::OkStatus();
+}
+
 absl::Status check_host_switch(const ClusterState& state, const std::string& name) {
   const proto::SwitchRecord* record = state.store.find_switch(name);
   if (record == nullptr) {
@@ -55,7 +64,10 @@ absl::Status check_host_switch(const ClusterState& state, const std::string& nam
         fmt::format("switch {} is a gateway and cannot host a vswitch", name));
   }
   if (!state.is_reachable(state.make_member(name))) {
-    return absl::FailedPreconditionError(fmt::format("switch {} is not connected", name));
+    // Without a partial view, the other replicas are about to publish the same loss.
+    absl::Status status = state.has_partial_view ? check_connection(state, name) : absl::OkStatus();
+    status.Update(absl::FailedPreconditionError(fmt::format("switch {} is not connected", name)));
+    return status;
   }
   return absl::OkStatus();
 }
@@ -153,7 +165,8 @@ std::vector<Candidate> ReplicaSelector::collect_candidates(const proto::VSwitchR
         if (!site.empty() && remote_machines.size() >= kRemoteMachineLimit) {
           break;
         }
-        if (add_if_selectable(name) && *other_site != site) {
+        if (add_if_selectable(name) && *other_site != site &&
+            get_failure_rank(state_, vswitch, name) == FailureRank()) {
           remote_machines.insert(state_.get_identity(name).machine());
         }
       }
@@ -164,6 +177,13 @@ std::vector<Candidate> ReplicaSelector::collect_candidates(const proto::VSwitchR
   for (const std::string& name : names) {
     Candidate& candidate = candidates.emplace_back(make_candidate(vswitch.placement(), name));
     candidate.rtt_ms = state_.load_history.get_site_rtt_ms(state_.store, site, candidate.site);
+    if (!candidate.holds_replica) {
+      candidate.failure_rank = get_failure_rank(state_, vswitch, name);
+    }
+    candidate.is_machine_suspected =
+        std::ranges::any_of(excluded_switches_, [&](const std::string& excluded) {
+          return state_.get_identity(excluded).machine() == candidate.machine;
+        });
   }
   return candidates;
 }

@@ -5,6 +5,10 @@
 
 namespace zinnia::reconciler {
 
+// Returns kUnavailable, on which a client tries the next controller replica, if only other replicas
+// reach the switch.
+absl::Status check_connection(const ClusterState& state, const std::string& name);
+
 // Checks that a switch is registered, connected and not a gateway.
 absl::Status check_host_switch(const ClusterState& state, const std::string& name);
 

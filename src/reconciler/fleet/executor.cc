@@ -228,6 +228,11 @@ void run_executor(Step& step, ExecutorTimers& timers) {
   if (!step.has_elapsed(timers.ready_at, {})) {
     return;
   }
+  if (step.state.has_partial_view) {
+    timers.operations.clear();
+    step.schedule_retry(kReplanDelay);
+    return;
+  }
   std::erase_if(timers.operations, [&](const auto& entry) { return !ids.contains(entry.first); });
   std::vector<const proto::OperationRecord*> operations;
   operations.reserve(ids.size());

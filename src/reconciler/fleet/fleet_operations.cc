@@ -6,6 +6,7 @@
 
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/blockers.h"
+#include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/requests/dispatch.h"
@@ -70,6 +71,11 @@ absl::Status check_optimization(const Step& step, const OperationRequest& reques
 absl::Status start_planned_operation(Step& step, proto::OperationRecord& operation) {
   OperationView& view = *operation.mutable_view();
   const OperationRequest& request = view.request();
+  if (step.state.has_partial_view) {
+    return absl::UnavailableError(
+        "this controller cannot plan, because another one reaches more switches; nothing was "
+        "changed");
+  }
   std::vector<std::string> blockers;
   if (request.has_drain()) {
     const auto names = cordon_switches(step, request.drain().of());
@@ -114,7 +120,8 @@ absl::Status start_fleet_operation(Step& step, proto::OperationRecord& operation
   }
   if (request.kind_case() == OperationRequest::kDeleteSwitch) {
     view.set_detail(fmt::format("deletes switch {}", request.delete_switch()));
-    return delete_switch(step, request.delete_switch());
+    const absl::Status status = delete_switch(step, request.delete_switch());
+    return status.ok() ? check_connection(step.state, request.delete_switch()) : status;
   }
   const auto names = request.has_cordon() ? cordon_switches(step, request.cordon())
                                           : uncordon_switches(step, request.uncordon());

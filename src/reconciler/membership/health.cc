@@ -67,7 +67,18 @@ Diagnosis diagnose_missing_primary(const ClusterState& state, const Placement& p
   return {proto::HEALTH_DEGRADED, "waiting for the first commit of a new primary"};
 }
 
-// Empty if `set`, which the acting primary leads, has every requested backup.
+std::optional<Diagnosis> diagnose_sites(const ClusterState& state, const proto::ReplicaSet& set,
+                                        ReplicaId primary_id) {
+  const std::vector<std::string> names = list_members_in_site_of(state, set, primary_id);
+  if (names.empty()) {
+    return std::nullopt;
+  }
+  return Diagnosis{proto::HEALTH_DEGRADED,
+                   fmt::format("site_diversity is not in effect; backups in the primary's site: {}",
+                               fmt::join(names, ", "))};
+}
+
+// Empty if `set`, which the acting primary leads, has every requested backup and no failed one.
 std::optional<Diagnosis> diagnose_backups(const ClusterState& state,
                                           const proto::VSwitchRecord& vswitch,
                                           const proto::ReplicaSet& set) {
@@ -89,9 +100,12 @@ std::optional<Diagnosis> diagnose_backups(const ClusterState& state,
       unhealthy.push_back(state.describe_switch(member.switch_name()));
     }
   }
-  const uint32_t expected_count = state.store.get_slice_of(vswitch).spec().backups();
-  if (healthy_count >= expected_count) {
-    return std::nullopt;
+  const proto::SliceSpec& spec = state.store.get_slice_of(vswitch).spec();
+  // A failed member in excess still counts in the majority.
+  const uint32_t expected_count =
+      std::max<uint32_t>(spec.backups(), healthy_count + unhealthy.size());
+  if (healthy_count == expected_count) {
+    return spec.site_diversity() ? diagnose_sites(state, set, primary.replica_id()) : std::nullopt;
   }
   return Diagnosis{proto::HEALTH_DEGRADED,
                    fmt::format("{} of {} backups are healthy; {}", healthy_count, expected_count,

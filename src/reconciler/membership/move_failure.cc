@@ -31,7 +31,8 @@ const char* find_failure_cause(const VSwitchStep& vswitch, const proto::Member& 
   const Time disconnected_since =
       std::max(state.get_unreachable_since(member), vswitch.timers.phase_started_at);
   if (needs_copy && vswitch.step.has_elapsed(disconnected_since, kUnreachableLearnerTimeout)) {
-    return "is not connected";
+    vswitch.step.schedule_retry(kMemberFailureTimeout);
+    return is_copy_observed_only_elsewhere(vswitch) ? nullptr : "is not connected";
   }
   return nullptr;
 }
@@ -59,6 +60,14 @@ std::optional<MemberFailure> find_missing_path(const VSwitchStep& vswitch) {
 }
 
 }  // namespace
+
+bool is_copy_observed_only_elsewhere(const VSwitchStep& vswitch) {
+  MemberList learners;
+  for (const proto::Learner& learner : vswitch.placement.learners()) {
+    learners.push_back(&learner.member());
+  }
+  return vswitch.state.is_reachable_only_elsewhere(learners);
+}
 
 std::optional<MemberFailure> find_member_failure(const VSwitchStep& vswitch) {
   const proto::Placement& placement = vswitch.placement;

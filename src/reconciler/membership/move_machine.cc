@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "reconciler/fleet/candidates.h"
+#include "reconciler/fleet/copy_failures.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/membership/move_failure.h"
@@ -105,6 +106,11 @@ std::optional<MemberFailure> exclude_failed_member(const VSwitchStep& vswitch) {
                    vswitch.state.is_lagging(vswitch.placement, *failure->member))) {
     vswitch.timers.failed_learners[failure->member->switch_name()] = vswitch.step.now;
   }
+  // A restart or a lag says nothing about the machine or its paths.
+  if (failure && !vswitch.state.is_gone(*failure->member) &&
+      !vswitch.state.is_lagging(vswitch.placement, *failure->member)) {
+    record_copy_failure(vswitch.edit_record(), failure->member->switch_name());
+  }
   return failure;
 }
 
@@ -176,7 +182,8 @@ void advance_queued(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
   }
   if (names.ok()) {
     start_move(vswitch, vswitch.step.edit_move(move.view().id()), *names);
-  } else if (vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kStartTimeout)) {
+  } else if (!vswitch.state.has_partial_view &&
+             vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kStartTimeout)) {
     finish_move(vswitch, move, MoveView::STATE_ABORTED, std::string(names.status().message()));
   } else {
     vswitch.step.schedule_retry(kStartTimeout / 10);
@@ -211,7 +218,8 @@ void advance_copying(const VSwitchStep& vswitch, const proto::MoveRecord& move) 
   }
   if (!is_copy_complete(state, placement)) {
     const uint64_t entry_count = state.count_copied_entries(placement, true);
-    if (std::exchange(vswitch.timers.copied_entry_count, entry_count) != entry_count) {
+    if (std::exchange(vswitch.timers.copied_entry_count, entry_count) != entry_count ||
+        is_copy_observed_only_elsewhere(vswitch)) {
       vswitch.timers.progress_seen_at = vswitch.step.now;
     }
     if (vswitch.step.has_elapsed(vswitch.timers.progress_seen_at, kCopyProgressTimeout)) {
@@ -263,6 +271,22 @@ bool is_copy_complete(const ClusterState& state, const Placement& placement) {
   return std::ranges::all_of(placement.learners(), [&](const proto::Learner& learner) {
     return state.has_complete_replica(placement, learner.member());
   });
+}
+
+bool may_delay_protection(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
+  const ClusterState& state = vswitch.state;
+  const Placement& placement = vswitch.placement;
+  const bool is_waiting =
+      placement.phase() == Placement::PHASE_COPYING
+          ? !is_copy_complete(state, placement) || !are_siblings_ready(state, move)
+          : !placement.has_pending() && move.view().state() == MoveView::STATE_QUEUED;
+  const auto is_remote = [&](const std::string& name) {
+    return !is_in_site_of(state, name, get_primary(placement.current()));
+  };
+  return is_waiting && move.view().operation_id() != 0 &&
+         (move.copy_bytes_per_s() != 0 || is_remote(move.view().target()) ||
+          std::ranges::any_of(move.backups(), is_remote) ||
+          !list_siblings(state.store, move).empty());
 }
 
 bool is_at_destination(const ClusterState& state, const proto::VSwitchRecord& vswitch,

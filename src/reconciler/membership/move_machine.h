@@ -27,6 +27,9 @@ void interrupt_move(const VSwitchStep& vswitch, const std::string& reason);
 // switches. Without a pending set, its handoff is recorded and its new set has yet to commit.
 const proto::MoveRecord* find_started_move(const VSwitchStep& vswitch);
 bool is_copy_complete(const ClusterState& state, const proto::Placement& placement);
+// Whether `move`, the first of the vswitch, may replace a failed member much later than a repair
+// would: it cannot be armed yet, and is capped, leads to another site or waits for other moves.
+bool may_delay_protection(const VSwitchStep& vswitch, const proto::MoveRecord& move);
 
 // Whether `vswitch` has `target` as its present and planned primary, and all of `backups`.
 bool is_at_destination(const ClusterState& state, const proto::VSwitchRecord& vswitch,

@@ -90,7 +90,8 @@ void withdraw_fence_if_useless(const VSwitchStep& vswitch) {
     return;
   }
   if (assess_majority(state, vswitch.record) == Majority::kPresent ||
-      (vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kSilenceTimeout) &&
+      (!state.has_partial_view &&
+       vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kSilenceTimeout) &&
        decide_recovery(state, vswitch.record, Evidence::kPredicted).action == Action::kWait)) {
     vswitch.edit_placement().set_fence_epoch(vswitch.record.former_fence_epoch());
     vswitch.log_event("the fence is withdrawn: the missing members may have a majority");
@@ -111,10 +112,11 @@ void record_discarded_views(const VSwitchStep& vswitch, const proto::Member& sur
   }
 }
 
-// The decision rests on the neighbors' generations and recoveries, and the survivor must get their
-// present fences with its placement.
+// The decision rests on the configuration and on the neighbors' generations and recoveries, and the
+// survivor must get their present fences with its placement.
 void require_unchanged_neighbors(const VSwitchStep& vswitch) {
   const StoreCache& store = vswitch.state.store;
+  vswitch.step.require_unchanged(make_key(kSlicePrefix, vswitch.record.slice_name()));
   for (const proto::Port& port : store.get_config(vswitch.record).ports()) {
     const bool is_vswitch = store.find_vswitch(port.peer_id()) != nullptr;
     vswitch.step.require_unchanged(
@@ -161,6 +163,10 @@ void name_survivor(const VSwitchStep& vswitch, const proto::Member& survivor) {
       vswitch.retire_member(member);
     }
   }
+  if (vswitch.record.has_copy_failures() && &survivor != &get_primary(placement.current())) {
+    vswitch.edit_record().mutable_copy_failures()->set_inherited_count(
+        vswitch.record.copy_failures().count());
+  }
   vswitch.set_primary(survivor, {placement.fence_epoch(), 1});
   vswitch.edit_placement().set_survivor_id(survivor.replica_id());
   vswitch.edit_record().clear_state_loss_accepted();
@@ -178,6 +184,10 @@ bool create_empty_set(const VSwitchStep& vswitch) {
   if (!names.ok()) {
     // The whole site may be lost.
     request.site.clear();
+    names = ReplicaSelector(vswitch.state).select_replicas({}, request);
+  }
+  if (!names.ok()) {
+    request.site_diversity = false;
     names = ReplicaSelector(vswitch.state).select_replicas({}, request);
   }
   if (!names.ok()) {
@@ -208,6 +218,25 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const proto::Member* su
       vswitch.record.state_loss_accepted() ? "were abandoned by an operator" : "have restarted"));
 }
 
+// One answer suffices in a set of two, but the first may come from the member that is cut off.
+bool awaits_responsive_member(const VSwitchStep& vswitch) {
+  const Placement& placement = vswitch.placement;
+  const auto is_awaited = [&](const proto::Member& member) {
+    return vswitch.state.is_responsive(member) &&
+           vswitch.state.get_replica_status(placement, member).fence_epoch() !=
+               placement.fence_epoch();
+  };
+  return std::ranges::any_of(placement.current().members(), is_awaited) &&
+         !vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kMemberFailureTimeout);
+}
+
+// Whether another controller replica may know of a replica with more state than this one does.
+bool lacks_answer_of_connected_member(const VSwitchStep& vswitch) {
+  return std::ranges::any_of(list_named_members(vswitch.placement), [&](const auto* member) {
+    return vswitch.state.is_reachable_only_elsewhere({member});
+  });
+}
+
 void resolve_fence(const VSwitchStep& vswitch) {
   Step& step = vswitch.step;
   vswitch.timers.fence_needed_since = kNever;
@@ -218,8 +247,9 @@ void resolve_fence(const VSwitchStep& vswitch) {
   // answer may make the loss smaller or unnecessary.
   const Time forced_since = track_condition(vswitch.timers.forced_since, is_forced, step.now);
   if (decision.action == Action::kContinue) {
-    if (!hears_any_gateway(vswitch) &&
-        !step.has_elapsed(vswitch.timers.phase_started_at, kSilenceTimeout)) {
+    if (awaits_responsive_member(vswitch) ||
+        (!hears_any_gateway(vswitch) &&
+         !step.has_elapsed(vswitch.timers.phase_started_at, kSilenceTimeout))) {
       return;
     }
     for (const auto& [id, survivor] : decision.group) {
@@ -231,7 +261,9 @@ void resolve_fence(const VSwitchStep& vswitch) {
     }
   } else if (decision.action == Action::kLoseState ||
              step.has_elapsed(forced_since, kSilenceTimeout)) {
-    restart_with_state_loss(vswitch, decision.survivor);
+    if (!lacks_answer_of_connected_member(vswitch)) {
+      restart_with_state_loss(vswitch, decision.survivor);
+    }
   } else if (!is_forced) {
     withdraw_fence_if_useless(vswitch);
   }
@@ -261,6 +293,10 @@ void advance_recovery(const VSwitchStep& vswitch) {
 absl::Status force_recovery(Step& step, std::span<const proto::VSwitchRecord* const> vswitches,
                             const proto::RecoverRequest& request) {
   for (const proto::VSwitchRecord* vswitch : vswitches) {
+    const proto::Member& primary = step.state.get_acting_primary(vswitch->placement());
+    if (absl::Status status = check_connection(step.state, primary.switch_name()); !status.ok()) {
+      return status;
+    }
     if (is_waiting_for_replica(step.state, vswitch->placement())) {
       // The placement keeps its version, which an unconfirmed one must.
       step.edit_record(make_key(kVSwitchPrefix, vswitch->placement().vswitch_id()))

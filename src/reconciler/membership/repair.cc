@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "reconciler/fleet/copy_failures.h"
+#include "reconciler/membership/move_failure.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/timeouts.h"
 
@@ -58,18 +60,22 @@ std::string describe_repair(const VSwitchStep& vswitch, const RepairNeed& need) 
              : fmt::format("automatic repair after the failure of {}", fmt::join(names, ", "));
 }
 
-absl::StatusOr<std::vector<std::string>> select_repair_replicas(const VSwitchStep& vswitch,
-                                                                const RepairNeed& need,
-                                                                ReplicaSelector& selector) {
+// Returns no names if no backup is available.
+std::vector<std::string> select_repair_replicas(const VSwitchStep& vswitch, const RepairNeed& need,
+                                                const std::vector<std::string>& kept_backups,
+                                                bool has_site_diversity,
+                                                ReplicaSelector& selector) {
   const proto::SliceSpec& spec = vswitch.state.store.get_slice_of(vswitch.record).spec();
-  // Traffic waits for the first backup, which must not wait for a second. The next repair adds
-  // that.
+  PlacementRequest request{.primary = get_primary(vswitch.placement.current()).switch_name(),
+                           .required_backups = kept_backups,
+                           .backup_count = spec.backups(),
+                           .site_diversity = has_site_diversity};
+  // Traffic waits for the first backup, which must not wait for a second. Nor must a learner that
+  // has failed before hold up another. The next repair adds the second.
   const bool is_stopped = need.is_tentative || is_recovering(vswitch.placement);
-  const PlacementRequest request{
-      .primary = get_primary(vswitch.placement.current()).switch_name(),
-      .required_backups = need.kept_backups,
-      .backup_count = is_stopped ? std::max<uint32_t>(need.kept_backups.size(), 1) : spec.backups(),
-      .site_diversity = spec.site_diversity()};
+  if (is_stopped || (kept_backups.empty() && vswitch.record.has_copy_failures())) {
+    request.backup_count = std::max<size_t>(kept_backups.size(), 1);
+  }
   std::set<std::string> excluded = vswitch.list_failed_learners();
   excluded.insert(need.failed_backups.begin(), need.failed_backups.end());
   selector.set_excluded_switches(std::move(excluded));
@@ -78,7 +84,89 @@ absl::StatusOr<std::vector<std::string>> select_repair_replicas(const VSwitchSte
     selector.set_excluded_switches(need.failed_backups);
     names = selector.select_replicas(vswitch.record, request);
   }
+  return std::move(names).value_or(std::vector<std::string>());
+}
+
+// Whether a copy has already failed on the machine or in the site of a learner among `names`.
+bool repeats_failed_copy(const VSwitchStep& vswitch, const std::vector<std::string>& names) {
+  return std::ranges::any_of(names, [&](const std::string& name) {
+    return find_member(vswitch.placement.current(),
+                       vswitch.state.get_identity(name).incarnation()) == nullptr &&
+           get_failure_rank(vswitch.state, vswitch.record, name) != FailureRank();
+  });
+}
+
+// Returns the switches of a better set than the current one, or none. With site_diversity, one
+// remote backup is better than two local ones, and is not joined by a local one: only a set of two
+// survives the loss of either site.
+std::vector<std::string> plan_repair(const VSwitchStep& vswitch, const RepairNeed& need,
+                                     ReplicaSelector& selector) {
+  const proto::SliceSpec& spec = vswitch.state.store.get_slice_of(vswitch.record).spec();
+  const bool has_excess = list_backups(vswitch.placement.current()).size() > spec.backups();
+  const auto is_improvement = [&](const std::vector<std::string>& names) {
+    return !names.empty() &&
+           (names.size() - 1 > need.usable_count || has_excess || need.is_unconditional);
+  };
+  std::vector<std::string> names =
+      select_repair_replicas(vswitch, need, need.kept_backups, spec.site_diversity(), selector);
+  if (spec.site_diversity() && need.kept_backups.empty() &&
+      (names.empty() || repeats_failed_copy(vswitch, names))) {
+    std::vector<std::string> local_names =
+        select_repair_replicas(vswitch, need, need.local_backups, false, selector);
+    if (is_improvement(local_names)) {
+      return local_names;
+    }
+  }
+  if (!is_improvement(names) && need.local_backups.empty()) {
+    names.clear();
+  }
   return names;
+}
+
+void start_planned_repair(const VSwitchStep& vswitch, const RepairNeed& need,
+                          const std::vector<std::string>& names) {
+  proto::MoveRecord& move = enqueue_move(vswitch.step, vswitch.record, 0, names.front());
+  move.mutable_view()->set_reason(describe_repair(vswitch, need));
+  start_move(vswitch, move, names);
+  if (need.is_tentative) {
+    proto::Placement& edited = vswitch.edit_placement();
+    edited.set_tentative_term(edited.current().term());
+    *edited.mutable_learners(0)->mutable_snapshot_source() = get_primary(edited.current());
+  }
+  auto& move_ids = *vswitch.edit_record().mutable_move_ids();
+  std::rotate(move_ids.begin(), move_ids.end() - 1, move_ids.end());
+}
+
+// Whether the backups are outside the primary's site, or soon will be through a failback.
+bool is_site_diverse(const VSwitchStep& vswitch) {
+  const proto::ReplicaSet& current = vswitch.placement.current();
+  const ReplicaId primary_id =
+      vswitch.step.has_elapsed(vswitch.timers.failed_over_at, kFailbackTimeout)
+          ? get_primary(current).replica_id()
+          : current.planned_primary_id();
+  return list_members_in_site_of(vswitch.state, current, primary_id).empty();
+}
+
+// For a vswitch whose recorded primary has a majority or is the survivor.
+std::optional<RepairNeed> assess_backups(const VSwitchStep& vswitch) {
+  const proto::ReplicaSet& current = vswitch.placement.current();
+  const proto::SliceSpec& spec = vswitch.state.store.get_slice_of(vswitch.record).spec();
+  RepairNeed need = classify_backups(vswitch);
+  if (!is_recovering(vswitch.placement)) {
+    if (need.usable_count == spec.backups() && list_backups(current).size() == spec.backups() &&
+        (!spec.site_diversity() || is_site_diverse(vswitch))) {
+      return std::nullopt;
+    }
+    for (std::string& name : std::exchange(need.kept_backups, {})) {
+      const bool is_local =
+          spec.site_diversity() && is_in_site_of(vswitch.state, name, get_primary(current));
+      (is_local ? need.local_backups : need.kept_backups).push_back(std::move(name));
+    }
+  }
+  for (std::vector<std::string>* names : {&need.kept_backups, &need.local_backups}) {
+    names->resize(std::min<size_t>(names->size(), spec.backups()));
+  }
+  return need;
 }
 
 RepairNeed make_tentative_need(const VSwitchStep& vswitch) {
@@ -129,50 +217,48 @@ std::optional<RepairNeed> find_repair_need(const VSwitchStep& vswitch) {
                ? std::optional(make_tentative_need(vswitch))
                : std::nullopt;
   }
-  // A queued move chooses healthy backups itself.
-  if (!is_recovering(placement) && !is_idle(vswitch.record)) {
+  // The survivor is about to be replaced.
+  if (is_recovering(placement) && vswitch.timers.fence_needed_since != kNever) {
     return std::nullopt;
   }
-  const proto::SliceSpec& spec = state.store.get_slice_of(vswitch.record).spec();
-  RepairNeed need = classify_backups(vswitch);
-  if (spec.site_diversity() && !is_recovering(placement)) {
-    const std::string& site = state.get_identity(primary.switch_name()).site();
-    std::erase_if(need.kept_backups,
-                  [&](const std::string& name) { return state.get_identity(name).site() == site; });
-  }
-  if (!is_recovering(placement) && need.usable_count == spec.backups() &&
-      need.kept_backups.size() == need.usable_count) {
-    return std::nullopt;
-  }
-  need.kept_backups.resize(std::min<size_t>(need.kept_backups.size(), spec.backups()));
-  return need;
+  // A queued move chooses healthy backups itself, unless preempt_move() acts.
+  return is_recovering(placement) || is_idle(vswitch.record) ? assess_backups(vswitch)
+                                                             : std::nullopt;
 }
 
 bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSelector& selector) {
-  const proto::SliceSpec& spec = vswitch.state.store.get_slice_of(vswitch.record).spec();
-  const std::string& primary = get_primary(vswitch.placement.current()).switch_name();
-  const auto names = select_repair_replicas(vswitch, need, selector);
-  if (!names.ok()) {
-    return false;
+  const std::vector<std::string> names = plan_repair(vswitch, need, selector);
+  if (!names.empty()) {
+    start_planned_repair(vswitch, need, names);
   }
-  const size_t backup_count = names->size() - 1;
-  const bool adds_backup =
-      backup_count > need.kept_backups.size() && backup_count >= need.usable_count;
-  const bool removes_excess = need.usable_count > spec.backups() && backup_count == spec.backups();
-  if (!adds_backup && !removes_excess && !need.is_unconditional) {
-    return false;
+  return !names.empty();
+}
+
+void preempt_move(const VSwitchStep& vswitch) {
+  const proto::Placement& placement = vswitch.placement;
+  const proto::MoveRecord* move = vswitch.find_first_move();
+  if (move == nullptr || is_recovering(placement)) {
+    return;
   }
-  proto::MoveRecord& move = enqueue_move(vswitch.step, vswitch.record, 0, primary);
-  move.mutable_view()->set_reason(describe_repair(vswitch, need));
-  start_move(vswitch, move, *names);
-  if (need.is_tentative) {
-    proto::Placement& edited = vswitch.edit_placement();
-    edited.set_tentative_term(edited.current().term());
-    *edited.mutable_learners(0)->mutable_snapshot_source() = get_primary(edited.current());
+  const proto::ReplicaStatus& status = vswitch.state.get_primary_status(placement);
+  if (status.replica_id() != get_primary(placement.current()).replica_id() ||
+      status.lacks_majority()) {
+    return;
   }
-  auto& move_ids = *vswitch.edit_record().mutable_move_ids();
-  std::rotate(move_ids.begin(), move_ids.end() - 1, move_ids.end());
-  return true;
+  // The failure of a pending member ends the attempt by itself, and may end the move.
+  const std::optional<RepairNeed> need = assess_backups(vswitch);
+  if (!need || !may_delay_protection(vswitch, *move) || find_member_failure(vswitch)) {
+    return;
+  }
+  ReplicaSelector selector(vswitch.state);
+  const std::vector<std::string> names = plan_repair(vswitch, *need, selector);
+  // Repairs that keep failing must not keep the move from restoring the backups.
+  if (names.empty() || repeats_failed_copy(vswitch, names)) {
+    vswitch.step.schedule_retry(kMemberFailureTimeout);
+    return;
+  }
+  interrupt_move(vswitch, "it yields to an " + describe_repair(vswitch, *need));
+  start_planned_repair(vswitch, *need, names);
 }
 
 void drop_needless_copy(const VSwitchStep& vswitch) {

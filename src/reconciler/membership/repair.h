@@ -7,6 +7,8 @@ namespace zinnia::reconciler {
 
 struct RepairNeed {
   std::vector<std::string> kept_backups;
+  // Usable, but in the primary's site despite site_diversity.
+  std::vector<std::string> local_backups;
   std::set<std::string> failed_backups;
   // The backups that have not failed, whether kept or not.
   size_t usable_count = 0;
@@ -16,12 +18,15 @@ struct RepairNeed {
   bool is_tentative = false;
 };
 
-// Empty unless backups have failed, are missing or are in excess, and a move can start.
+// Empty unless backups have failed, are missing, misplaced or in excess, and a move can start.
 std::optional<RepairNeed> find_repair_need(const VSwitchStep& vswitch);
 
 // Starts a move with the primary unchanged, ahead of any queued move, and returns whether it did. A
 // backup that may come back is dropped only together with gaining a new one.
 bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSelector& selector);
+
+// Starts a repair ahead of a move that would delay it. A started move ends its attempt.
+void preempt_move(const VSwitchStep& vswitch);
 
 // Ends a recovery's copy when a member returns with which traffic can resume at once.
 void drop_needless_copy(const VSwitchStep& vswitch);

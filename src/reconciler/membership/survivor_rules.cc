@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "reconciler/fleet/copy_failures.h"
+#include "spec/attachment_spec.h"
+
 namespace zinnia::reconciler {
 namespace {
 
@@ -37,6 +40,27 @@ bool holds_discarded_input(const StoreCache& store, const ReplicaStatus& status)
   });
 }
 
+// Whether the store's neighbors are all that a view above that of `survivor` can have served. Such
+// a view starts from a configuration at least as new as the survivor's committed one. A restore,
+// unlike a rebuild, adds more than one to the store's generation and may forget configurations.
+bool knows_all_witnesses(const StoreCache& store, const proto::VSwitchRecord& vswitch,
+                         const ReplicaStatus& survivor) {
+  const uint64_t version = store.get_config(vswitch).version();
+  return survivor.committed_config_version() == version &&
+         (version >> 32) + 1 >= store.get_generation();
+}
+
+std::vector<proto::Member> list_active_gateways(const StoreCache& store,
+                                                const proto::VSwitchRecord& vswitch) {
+  std::vector<proto::Member> gateways;
+  for (const EndpointId id : store.get_slice_of(vswitch).attachment_ids()) {
+    if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
+      gateways.push_back(make_gateway_member(*attachment));
+    }
+  }
+  return gateways;
+}
+
 // The complete replicas of one vswitch that have answered its fence.
 class FencedReplicas {
  public:
@@ -53,19 +77,29 @@ class FencedReplicas {
 
   // Ignores the replicas that are cut off from every sender, and returns whether there were any.
   // That equals a lost answer, so it is safe. A broken path between two replicas' own switches does
-  // not show which is the isolated one.
+  // not show which is the isolated one, so without other senders the slice's gateways decide.
   bool ignore_isolated_replicas() {
-    std::vector<proto::Member> senders = state.list_senders(record);
-    std::erase_if(senders, [&](const proto::Member& sender) {
-      return state.get_liveness(sender) != Liveness::kAlive ||
-             find_named_member(placement, sender.incarnation()) != nullptr;
-    });
+    std::vector<proto::Member> senders = remove_inconclusive_peers(state.list_senders(record));
+    if (senders.empty()) {
+      senders = remove_inconclusive_peers(list_active_gateways(state.store, record));
+    }
     const auto is_isolated = [&](const proto::Member* member) {
       return std::ranges::all_of(senders, [&](const proto::Member& sender) {
         return state.is_path_broken(sender, *member);
       });
     };
     return !senders.empty() && std::erase_if(members_, is_isolated) != 0;
+  }
+
+  // The same for a primary whose copies keep failing, unless the present one makes progress.
+  bool ignore_failing_primary() {
+    const bool has_progress =
+        state.count_copied_entries(placement, true) != 0 ||
+        std::ranges::any_of(placement.learners(), [&](const proto::Learner& learner) {
+          return state.has_complete_replica(placement, learner.member());
+        });
+    return has_primary_failed_copies(record) && !has_progress &&
+           std::erase(members_, &get_primary(placement.current())) != 0;
   }
 
   const ReplicaStatus& get_status(const proto::Member& member) const {
@@ -139,6 +173,14 @@ class FencedReplicas {
   const Evidence evidence;
 
  private:
+  std::vector<proto::Member> remove_inconclusive_peers(std::vector<proto::Member> peers) const {
+    std::erase_if(peers, [&](const proto::Member& peer) {
+      return state.get_liveness(peer) != Liveness::kAlive ||
+             find_named_member(placement, peer.incarnation()) != nullptr;
+    });
+    return peers;
+  }
+
   bool has_answered(const proto::Member& member) const {
     if (!state.is_reachable(member) || evidence == Evidence::kPredicted) {
       return state.is_responsive(member);
@@ -205,19 +247,20 @@ class NeighborProof {
         (has_usable_links(replicas, status) && status.links().empty())) {
       return Result::kRefuted;
     }
-    Result result = Result::kProved;
-    // A link of the log's configuration that the store lacks has a neighbor that cannot answer.
-    for (const proto::LinkStatus& link : status.links()) {
-      if (store.find_attachment(link.peer_id()) == nullptr &&
-          store.find_vswitch(link.peer_id()) == nullptr) {
-        return Result::kRefuted;
-      }
+    // The store has term 1 of a set before that term starts.
+    const proto::ReplicaSet& current = replicas.placement.current();
+    if (!knows_all_witnesses(store, replicas.record, status) ||
+        (current.term() > 1 && View{current.epoch(), current.term()} > get_log_view(status))) {
+      return Result::kRefuted;
     }
+    Result result = Result::kProved;
     for (const proto::Port& port : store.get_config(replicas.record).ports()) {
       if (const proto::AttachmentRecord* attachment = store.find_attachment(port.peer_id())) {
         result = std::max(result, check_gateway(replicas, status, *attachment));
       } else if (const proto::VSwitchRecord* neighbor = store.find_vswitch(port.peer_id())) {
         result = std::max(result, check_vswitch(replicas, status, *neighbor));
+      } else {
+        return Result::kRefuted;
       }
     }
     return result;
@@ -264,23 +307,13 @@ class NeighborProof {
   Result check_gateway(const FencedReplicas& replicas, const ReplicaStatus& survivor,
                        const proto::AttachmentRecord& attachment) {
     const proto::AttachmentUpdate& update = attachment.update();
-    if (has_link_restarted(replicas, survivor, update.attachment_id(), update.generation())) {
+    // Another primary may have let any standby take over, and no log records which ones it knew.
+    if (is_movable(update.spec()) ||
+        has_link_restarted(replicas, survivor, update.attachment_id(), update.generation())) {
       return Result::kRefuted;
     }
-    // Another primary may have let any standby take over.
-    std::vector<proto::Member> gateways(update.members().begin(), update.members().end());
-    gateways.push_back(make_gateway_member(attachment));
-    const ClusterState& state = replicas.state;
-    Result result = Result::kProved;
-    for (const proto::Member& gateway : gateways) {
-      if (!update.members().empty() && state.is_gone(gateway)) {
-        return Result::kRefuted;
-      }
-      result =
-          std::max(result, check_links(replicas, survivor, gateway,
-                                       {&state.get_attachment_status(attachment, gateway).link()}));
-    }
-    return result;
+    return check_links(replicas, survivor, make_gateway_member(attachment),
+                       {&replicas.state.get_attachment_status(attachment).link()});
   }
 
   Result check_vswitch(const FencedReplicas& replicas, const ReplicaStatus& survivor,
@@ -351,10 +384,14 @@ View find_accepted_view(const ClusterState& state, const proto::VSwitchRecord& v
 RecoveryDecision decide_recovery(const ClusterState& state, const proto::VSwitchRecord& vswitch,
                                  Evidence evidence) {
   const FencedReplicas replicas(state, vswitch, evidence);
-  if (FencedReplicas connected = replicas; connected.ignore_isolated_replicas()) {
-    RecoveryDecision decision = decide_from_replicas(connected);
-    if (decision.action == Action::kContinue) {
-      return decision;
+  // Failed copies come first: a member that only reaches a spare can transfer its role to that.
+  for (const auto ignore_replicas :
+       {&FencedReplicas::ignore_failing_primary, &FencedReplicas::ignore_isolated_replicas}) {
+    if (FencedReplicas usable = replicas; (usable.*ignore_replicas)()) {
+      RecoveryDecision decision = decide_from_replicas(usable);
+      if (decision.action == Action::kContinue) {
+        return decision;
+      }
     }
   }
   return decide_from_replicas(replicas);

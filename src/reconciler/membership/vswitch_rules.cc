@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "reconciler/membership/adoption.h"
+#include "reconciler/membership/health.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/recovery.h"
 #include "reconciler/membership/repair.h"
@@ -44,6 +45,15 @@ void remove_retired_members(const VSwitchStep& vswitch) {
   }
 }
 
+void clear_copy_failures(const VSwitchStep& vswitch) {
+  if (vswitch.record.has_copy_failures() && is_idle(vswitch.record) &&
+      diagnose_vswitch(vswitch.state, vswitch.record).health == proto::HEALTH_PROTECTED) {
+    vswitch.step.edit_record(make_key(kVSwitchPrefix, vswitch.placement.vswitch_id()))
+        .mutable_vswitch()
+        ->clear_copy_failures();
+  }
+}
+
 }  // namespace
 
 void reconcile_vswitch(const VSwitchStep& vswitch) {
@@ -54,8 +64,8 @@ void reconcile_vswitch(const VSwitchStep& vswitch) {
   vswitch.timers.adoption_started_at = kNever;
   // In order of precedence: what the replicas have decided is recorded before anything else.
   for (const auto apply_rule :
-       {record_handoff, record_election, advance_recovery, drop_needless_copy, advance_move,
-        stop_queued_moves, remove_retired_members}) {
+       {record_handoff, record_election, advance_recovery, drop_needless_copy, preempt_move,
+        advance_move, stop_queued_moves, remove_retired_members, clear_copy_failures}) {
     apply_rule(vswitch);
     if (vswitch.step.has_writes()) {
       return;

@@ -41,6 +41,10 @@ VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitch
     timers.missing_path_since = kNever;
     timers.forced_since = kNever;
   }
+  track_condition(
+      timers.failed_over_at,
+      get_primary(placement.current()).replica_id() != placement.current().planned_primary_id(),
+      step.now);
   std::map<ReplicaId, Time> unreachable_since;
   for (const ReplicaId id : state.get_primary_status(placement).unreachable_replica_ids()) {
     const Time* since = find_value(timers.unreachable_since, id);
@@ -109,6 +113,11 @@ void VSwitchStep::install_replica_set(const proto::ReplicaSet& set,
   edited.clear_survivor_id();
   *edit_record().mutable_previous_set() = get_voting_set(record);
   edit_record().clear_superseded_set();
+  if (record.has_copy_failures()) {
+    // They no longer count against the primary.
+    edit_record().mutable_copy_failures()->clear_count();
+    edit_record().mutable_copy_failures()->clear_inherited_count();
+  }
 }
 
 void VSwitchStep::set_primary(const proto::Member& primary, View view) const {

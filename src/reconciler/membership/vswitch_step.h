@@ -22,6 +22,8 @@ struct VSwitchTimers {
   bool saw_move_start = false;
   Time adoption_started_at = kNever;
   Time fence_needed_since = kNever;
+  // Since when the primary has not been the planned one.
+  Time failed_over_at = kNever;
   // Since when the primary has reported each replica as unreachable.
   std::map<ReplicaId, Time> unreachable_since;
   // When each switch last failed as a learner.

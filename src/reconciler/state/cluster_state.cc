@@ -50,6 +50,25 @@ proto::Member make_gateway_member(const proto::AttachmentRecord& attachment) {
   return member;
 }
 
+bool is_in_site_of(const ClusterState& state, const std::string& switch_name,
+                   const proto::Member& member) {
+  return state.get_identity(switch_name).site() == state.get_identity(member.switch_name()).site();
+}
+
+std::vector<std::string> list_members_in_site_of(const ClusterState& state,
+                                                 const proto::ReplicaSet& set,
+                                                 ReplicaId replica_id) {
+  const auto origin = std::ranges::find(set.members(), replica_id, &proto::Member::replica_id);
+  std::vector<std::string> names;
+  for (const proto::Member& member : set.members()) {
+    if (origin != set.members().end() && member.replica_id() != replica_id &&
+        is_in_site_of(state, member.switch_name(), *origin)) {
+      names.push_back(member.switch_name());
+    }
+  }
+  return names;
+}
+
 const proto::Hello& ClusterState::get_identity(const std::string& switch_name) const {
   const proto::SwitchRecord* record = store.find_switch(switch_name);
   return record != nullptr ? record->identity() : proto::Hello::default_instance();
@@ -97,6 +116,24 @@ bool ClusterState::is_gone(const proto::Member& member) const {
 
 bool ClusterState::is_reachable(const proto::Member& member) const {
   return get_unreachable_since(member) == kNever;
+}
+
+const proto::BarrierRecord* ClusterState::find_barrier(const std::string& replica_name) const {
+  const RecordPointer record = store.find_record(make_key(kBarrierPrefix, replica_name));
+  return record && record->has_barrier() ? &record->barrier() : nullptr;
+}
+
+bool ClusterState::is_reachable_only_elsewhere(const MemberList& members) const {
+  const auto reaches_all = [&](const std::string& replica_name) {
+    const proto::BarrierRecord* record = find_barrier(replica_name);
+    return record != nullptr && std::ranges::none_of(members, [&](const proto::Member* member) {
+             return member->incarnation().empty() || is_gone(*member) ||
+                    std::ranges::binary_search(record->unreachable_incarnations(),
+                                               member->incarnation());
+           });
+  };
+  return !std::ranges::all_of(members, [&](const auto* member) { return is_reachable(*member); }) &&
+         std::ranges::any_of(other_replica_names, reaches_all);
 }
 
 bool ClusterState::is_responsive(const proto::Member& member) const {

@@ -28,6 +28,13 @@ struct ClusterState {
   StoreCache store;
   Observations observations;
   LoadHistory load_history;
+  // The live controller replicas other than this one.
+  std::vector<std::string> other_replica_names;
+  // One of them reaches every switch that this replica reaches, and more.
+  bool has_partial_view = false;
+
+  // Null if the controller replica has not published its connections.
+  const proto::BarrierRecord* find_barrier(const std::string& replica_name) const;
 
   // The registered process of a switch, with a replica ID of zero.
   proto::Member make_member(const std::string& switch_name) const;
@@ -43,6 +50,9 @@ struct ClusterState {
   bool is_gone(const proto::Member& member) const;
   // Whether the process is connected to this controller replica, so that its reports are current.
   bool is_reachable(const proto::Member& member) const;
+  // Whether another live controller replica reaches all of `members`, and this one does not. A step
+  // that discards or aborts for lack of their reports is left to that replica.
+  bool is_reachable_only_elsewhere(const MemberList& members) const;
   // Reachable, and heard since any suspicion began that it does not return. A lost or cut-off
   // process stays reachable for kSilenceTimeout.
   bool is_responsive(const proto::Member& member) const;
@@ -85,6 +95,12 @@ struct ClusterState {
 };
 
 proto::Member make_gateway_member(const proto::AttachmentRecord& attachment);
+bool is_in_site_of(const ClusterState& state, const std::string& switch_name,
+                   const proto::Member& member);
+// The other members of `set` in the site of the one with `replica_id`.
+std::vector<std::string> list_members_in_site_of(const ClusterState& state,
+                                                 const proto::ReplicaSet& set,
+                                                 ReplicaId replica_id);
 View get_log_view(const proto::ReplicaStatus& status);
 // Whether a recovery of `vswitch` has continued from an earlier log than one of `view`.
 bool is_discarded(const proto::VSwitchRecord& vswitch, View view);

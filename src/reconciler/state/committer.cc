@@ -183,6 +183,7 @@ void Committer::start_barrier(Time now) {
   }
   proto::StoreRecord record;
   record.set_format_version(kStoreFormatVersion);
+  *record.mutable_barrier() = barrier_record_;
   const std::string key = make_key(kBarrierPrefix, options_.replica_name);
   output_.transactions.push_back(
       {.id = ++last_transaction_id_,

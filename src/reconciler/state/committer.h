@@ -33,6 +33,8 @@ class Committer {
   // Returns a barrier that has not started yet. Once get_completed_barrier() reaches it, the cache
   // holds every write that was committed before this call.
   uint64_t request_barrier();
+  // Sets the record that each later barrier writes.
+  void set_barrier_record(proto::BarrierRecord record) { barrier_record_ = std::move(record); }
   uint64_t get_next_barrier() const { return started_barrier_ + 1; }
   uint64_t get_completed_barrier() const { return completed_barrier_; }
 
@@ -75,6 +77,7 @@ class Committer {
   uint64_t sent_shared_id_ = 0;
   Time shared_sent_at_{};
 
+  proto::BarrierRecord barrier_record_;
   uint64_t requested_barrier_ = 0;
   uint64_t started_barrier_ = 0;
   uint64_t completed_barrier_ = 0;

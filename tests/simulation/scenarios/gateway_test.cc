@@ -465,14 +465,6 @@ TEST_P(Gateway, PrimaryIsNotRecoveredWhileItsBackupsServeThroughAStandby) {
   scenario.expect_no_violation();
 }
 
-TEST_P(Gateway, PrimaryWithoutBackupsIsRecoveredOnceEveryGatewayIsFenced) {
-  GatewayScenario scenario(GetParam());
-  EXPECT_EQ(scenario.wait_for_operation(scenario.move_lan("gw1")).state(), kSucceeded);
-  scenario.crash_processes(scenario.list_hosts({1, 2}));
-  scenario.run_slowly_for(4s);
-  scenario.expect_no_loss(3s);
-}
-
 TEST_P(Gateway, RecoveryEndsAfterTheRestartOfBothBackupsAndAGateway) {
   GatewayScenario scenario(GetParam());
   scenario.crash_processes({&scenario.get_switch(0), &scenario.get_host(1), &scenario.get_host(2)},

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "reconciler/state/committer.h"
+
+namespace zinnia::reconciler {
+
+// Tells the other controller replicas, through the store, which switches this one cannot reach, and
+// finds the replicas with a partial view: those that reach a strict subset of another's switches.
+class ConnectionExchange {
+ public:
+  ConnectionExchange(ClusterState& state, const ReconcilerOptions& options, Committer& committer)
+      : state_(state), options_(options), committer_(committer) {}
+
+  void set_live_replicas(std::vector<std::string> names);
+  // Publishes this replica's record if the store has another, and updates `has_partial_view`.
+  void exchange_records(Time now, bool has_liveness_changed);
+  // The live replicas without a partial view.
+  std::vector<std::string> list_ranked_replicas() const;
+
+ private:
+  void publish_record();
+  bool has_partial_view(const std::string& name) const;
+
+  ClusterState& state_;
+  const ReconcilerOptions& options_;
+  Committer& committer_;
+  // For each live replica, since when the records have shown a partial view, or kNever.
+  std::map<std::string, Time> partial_since_;
+  Time exchanged_at_ = Time::min();
+  uint64_t barrier_ = 0;
+};
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,97 @@
+// One controller replica's missing connection to a switch is no evidence against that switch.
+
+#include "reconciler/fake_cluster.h"
+
+namespace zinnia::testing {
+namespace {
+
+using proto::OperationView;
+
+// The parameter is the index of the replica that loses connections, which covers every rank.
+class PartialViewTest : public FakeCluster, public ::testing::WithParamInterface<size_t> {
+ protected:
+  PartialViewTest() { create_slice(); }
+
+  static size_t get_other_index() { return (GetParam() + 1) % 3; }
+  void close_connection(const std::string& name) {
+    const auto connection = switches[name].connections.extract(GetParam());
+    replicas[GetParam()].core->handle_disconnect(connection.mapped(), now);
+  }
+  void close_all_connections() {
+    for (const auto& [name, fake] : switches) {
+      close_connection(name);
+    }
+    run_for(5s);
+  }
+  static proto::OperationRequest make_drain(const std::string& name) {
+    proto::OperationRequest request;
+    request.mutable_drain()->mutable_of()->set_name(name);
+    return request;
+  }
+  static proto::RecoverRequest make_recovery() {
+    proto::RecoverRequest request;
+    request.set_slice("acme");
+    request.set_accept_state_loss(true);
+    return request;
+  }
+};
+
+TEST_P(PartialViewTest, ForcedRecoveryKeepsTheReplicaThatAnotherControllerReaches) {
+  lose_switch("s1");
+  lose_switch("s2");
+  close_connection("s3");
+  run_for(6s);
+  const uint64_t replica_id = get_status("s3").replica_id();
+  ASSERT_EQ(send_request(make_recovery(), get_other_index()).status, absl::OkStatus());
+  run_for(10s);
+  EXPECT_EQ(read_placement().generation(), 2U);
+  EXPECT_EQ(read_placement().current().members(0).replica_id(), replica_id);
+}
+
+TEST_P(PartialViewTest, LongCopyThatMakesProgressIsNotAborted) {
+  close_all_connections();
+  switches["s4"].finishes_copies = false;
+  const uint64_t id = start_operation(make_drain("s3"), get_other_index());
+  ASSERT_TRUE(wait_for_phase(proto::Placement::PHASE_COPYING));
+  const uint64_t epoch = read_placement().pending().epoch();
+  for (uint64_t entry_count = 1; entry_count <= 40; ++entry_count) {
+    run_for(1s);
+    ASSERT_EQ(read_placement().pending().epoch(), epoch);
+    get_status("s4").set_entries_copied(entry_count);
+  }
+  switches["s4"].finishes_copies = true;
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
+}
+
+TEST_P(PartialViewTest, RequestsThatDependOnReportsAreLeftToAnotherController) {
+  close_all_connections();
+  proto::OperationRequest deletion;
+  deletion.set_delete_switch("s5");
+  EXPECT_TRUE(absl::IsUnavailable(send_request(deletion, GetParam()).status));
+  proto::OperationRequest rebalance;
+  rebalance.mutable_rebalance();
+  EXPECT_TRUE(absl::IsUnavailable(send_request(rebalance, GetParam()).status));
+  EXPECT_TRUE(absl::IsUnavailable(send_request(make_recovery(), GetParam()).status));
+  disconnect_switch("s5");
+  run_for(1s);
+  EXPECT_EQ(send_request(deletion, GetParam()).status, absl::OkStatus());
+}
+
+TEST_P(PartialViewTest, ConnectionsOfAStoppedControllerDoNotCount) {
+  replicas[GetParam()].is_running = false;
+  std::vector<std::string> live_names{"c0", "c1", "c2"};
+  std::erase(live_names, "c" + std::to_string(GetParam()));
+  for (FakeReplica& replica : replicas) {
+    replica.core->set_live_replicas(live_names);
+  }
+  disconnect_switch("s5");
+  run_for(1s);
+  proto::OperationRequest deletion;
+  deletion.set_delete_switch("s5");
+  EXPECT_EQ(send_request(deletion, get_other_index()).status, absl::OkStatus());
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, PartialViewTest, ::testing::Range<size_t>(0, 3));
+
+}  // namespace
+}  // namespace zinnia::testing

@@ -1,0 +1,229 @@
+// A vswitch is protected only as its specification asks, and protection precedes planned moves.
+
+#include <fmt/format.h>
+
+#include "reconciler/fake_cluster.h"
+
+namespace zinnia::testing {
+namespace {
+
+using proto::OperationView;
+using proto::Placement;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::UnorderedElementsAre;
+
+class ProtectionTest : public FakeCluster {
+ protected:
+  // Starts w1, w2, ... in site "west".
+  void start_remote_site(int switch_count) {
+    for (int number = 1; number <= switch_count; ++number) {
+      start_switch(fmt::format("w{}", number), "west");
+    }
+    run_for(10ms);
+  }
+  // Cuts the paths between the switches whose names start with `prefix` and all others.
+  void isolate_switches(std::string_view prefix) {
+    for (const auto& [name, fake] : switches) {
+      for (const auto& [other_name, other] : switches) {
+        if (name.starts_with(prefix) && !other_name.starts_with(prefix)) {
+          switches[name].missing_paths.insert(other_name);
+        }
+      }
+    }
+  }
+  static proto::SliceSpec make_diverse_spec(const std::vector<std::string>& names) {
+    proto::SliceSpec spec = make_spec();
+    spec.set_site_diversity(true);
+    spec.set_backups(names.size() - 1);
+    spec.mutable_vswitches(0)->set_initial_switch(names.front());
+    spec.mutable_vswitches(0)->mutable_initial_backups()->Assign(names.begin() + 1, names.end());
+    return spec;
+  }
+  void enable_site_diversity() {
+    ASSERT_EQ(send_request(ApplySliceRequest{make_diverse_spec({"s1", "s2", "s3"})}).status,
+              absl::OkStatus());
+  }
+  proto::VSwitchView get_view() { return get_core().get_slice("acme")->vswitches(0); }
+
+  // Restarts s3 while the copy of `request` to `slow_name` cannot finish.
+  void expect_repair_during_move(const proto::OperationRequest& request, const char* slow_name) {
+    switches[slow_name].finishes_copies = false;
+    const uint64_t id = start_operation(request);
+    ASSERT_TRUE(wait_for_phase(Placement::PHASE_COPYING));
+    start_switch("s3");
+    run_for(1s);
+    EXPECT_EQ(get_core().get_slice("acme")->health(), proto::HEALTH_PROTECTED);
+    switches[slow_name].finishes_copies = true;
+    EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
+    EXPECT_EQ(read_members()[0], request.move().to());
+  }
+};
+
+TEST_F(ProtectionTest, MemberIsReplacedDuringACopyToAnotherSite) {
+  create_slice();
+  start_remote_site(3);
+  expect_repair_during_move(make_move("w1"), "w1");
+}
+
+TEST_F(ProtectionTest, MemberIsReplacedDuringACappedCopy) {
+  create_slice();
+  proto::OperationRequest request = make_move("s5");
+  request.mutable_move()->add_backups("s1");
+  request.mutable_move()->add_backups("s2");
+  request.set_copy_bytes_per_s(100'000);
+  expect_repair_during_move(request, "s5");
+}
+
+TEST_F(ProtectionTest, MemberIsReplacedDuringAWholeSliceMove) {
+  // Each repair has a spare that ranks before the slow target.
+  start_switch("s0");
+  create_slice(make_spec(2));
+  proto::OperationRequest request = make_move("s5");
+  request.mutable_move()->add_backups("s1");
+  request.mutable_move()->add_backups("s2");
+  expect_repair_during_move(request, "s5");
+}
+
+TEST_F(ProtectionTest, MemberIsReplacedBeforeACappedMoveStartsAgain) {
+  create_slice();
+  proto::OperationRequest request = make_move("s5");
+  request.set_copy_bytes_per_s(100'000);
+  expect_repair_during_move(request, "s5");
+}
+
+TEST_F(ProtectionTest, RepairsThatFailDoNotPreventAMove) {
+  create_slice();
+  start_remote_site(1);
+  isolate_switches("s4");
+  isolate_switches("w");
+  proto::OperationRequest request = make_move("s5");
+  request.set_copy_bytes_per_s(100'000);
+  lose_switch("s3");
+  run_for(400ms);
+  EXPECT_EQ(wait_for_operation(start_operation(request)).state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(read_members(), UnorderedElementsAre("s5", "s1", "s2"));
+}
+
+TEST_F(ProtectionTest, SiteDiversityIsProtectedOnlyOnceTheBackupsAreRemote) {
+  create_slice();
+  start_remote_site(2);
+  switches["w1"].finishes_copies = false;
+  enable_site_diversity();
+  run_for(1s);
+  EXPECT_EQ(get_view().health(), proto::HEALTH_DEGRADED);
+  EXPECT_THAT(get_view().detail(), HasSubstr("site_diversity"));
+  switches["w1"].finishes_copies = true;
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_THAT(read_members(), UnorderedElementsAre("s1", "w1", "w2"));
+}
+
+TEST_F(ProtectionTest, SiteDiversityPrefersOneRemoteBackupToTwoLocalOnes) {
+  create_slice();
+  start_remote_site(1);
+  enable_site_diversity();
+  run_for(2s);
+  EXPECT_THAT(read_members(), ElementsAre("s1", "w1"));
+  EXPECT_EQ(get_view().health(), proto::HEALTH_DEGRADED);
+}
+
+TEST_F(ProtectionTest, LocalBackupsServeUntilTheSiteOfTheBackupsReturns) {
+  start_remote_site(2);
+  create_slice(make_diverse_spec({"s1", "w1", "w2"}));
+  lose_switch("w1");
+  lose_switch("w2");
+  run_for(5s);
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s3"));
+  EXPECT_EQ(get_view().health(), proto::HEALTH_DEGRADED);
+  start_remote_site(2);
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_THAT(read_members(), UnorderedElementsAre("s1", "w1", "w2"));
+  EXPECT_EQ(read_placement().generation(), 1U);
+}
+
+TEST_F(ProtectionTest, LocalBackupServesAfterTheLossOfThePrimarysSite) {
+  start_remote_site(1);
+  create_slice(make_diverse_spec({"w1", "s1"}));
+  lose_switch("w1");
+  run_for(5s);
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2"));
+  EXPECT_EQ(get_view().health(), proto::HEALTH_DEGRADED);
+}
+
+TEST_F(ProtectionTest, LocalBackupServesWhileALargeRemoteSiteIsCutOff) {
+  start_remote_site(30);
+  create_slice(make_diverse_spec({"s1", "w1"}));
+  isolate_switches("w");
+  lose_switch("w1");
+  run_for(5s);
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2"));
+}
+
+TEST_F(ProtectionTest, EmptySetDoesWithoutSiteDiversityIfOneSiteIsLeft) {
+  start_remote_site(1);
+  create_slice(make_diverse_spec({"s1", "w1"}));
+  lose_switch("w1");
+  start_switch("s1");
+  run_for(5s);
+  proto::RecoverRequest request;
+  request.set_slice("acme");
+  request.set_accept_state_loss(true);
+  ASSERT_EQ(send_request(request).status, absl::OkStatus());
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_DEGRADED));
+  EXPECT_EQ(read_placement().generation(), 2U);
+}
+
+TEST_F(ProtectionTest, ShortPauseOfThePrimaryCopiesNothingWithSiteDiversity) {
+  start_remote_site(2);
+  create_slice(make_diverse_spec({"s1", "w1", "w2"}));
+  lose_switch("s1");
+  run_for(150ms);
+  resume_switch("s1");
+  run_for(3s);
+  EXPECT_EQ(get_core().list_moves().moves_size(), 0);
+  EXPECT_EQ(read_placement().current().planned_primary_id(), get_status("s1").replica_id());
+}
+
+TEST_F(ProtectionTest, FewerBackupsAreProtectedOnlyWithoutTheLostVoter) {
+  create_slice();
+  remove_spares();
+  lose_switch("s3");
+  run_for(1s);
+  switches["s1"].appends_handoff = false;
+  proto::SliceSpec spec = make_spec();
+  spec.set_backups(1);
+  spec.mutable_vswitches(0)->clear_initial_backups();
+  ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  run_for(1s);
+  EXPECT_EQ(get_view().health(), proto::HEALTH_DEGRADED);
+  switches["s1"].appends_handoff = true;
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2"));
+}
+
+TEST_F(ProtectionTest, FailedCopyCountsAgainstEverySwitchOfItsMachine) {
+  create_slice();
+  for (int number = 1; number <= 8; ++number) {
+    start_switch(fmt::format("big{}", number)).hello.set_machine("machine-big");
+  }
+  isolate_switches("big");
+  run_for(10ms);
+  lose_switch("s3");
+  run_for(3s);
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s4"));
+}
+
+TEST_F(ProtectionTest, RepairsTryEveryMachineBeforeRepeatingOne) {
+  create_slice();
+  for (int number = 1; number <= 8; ++number) {
+    start_switch(fmt::format("cut{}", number));
+  }
+  isolate_switches("cut");
+  run_for(10ms);
+  lose_switch("s3");
+  run_for(15s);
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s4"));
+}
+
+}  // namespace
+}  // namespace zinnia::testing

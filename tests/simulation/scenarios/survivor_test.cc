@@ -1,0 +1,129 @@
+// Which replica continues a vswitch without a majority, and which must not.
+
+#include "simulation/scenarios/scenario.h"
+#include "spec/slice_defaults.h"
+
+namespace zinnia::simulation {
+namespace {
+
+constexpr Duration kFaultDuration = 20s;
+
+// Leaves the connections to the controllers intact.
+void cut_tunnels(Scenario& scenario, const Processes& side, const Processes& others) {
+  scenario.start_fault(create_path_fault(scenario.cluster, kDatagramCut, side, others),
+                       kFaultDuration);
+}
+
+void isolate_tunnels(Scenario& scenario, size_t host_index) {
+  SimulatedSwitch& host = scenario.get_host(host_index);
+  cut_tunnels(scenario, {&host}, scenario.cluster.list_other_processes(host));
+}
+
+// Puts the primaries of a chain on host 0, and the backup of each on its host in `backup_indexes`.
+void gather_primaries(Scenario& scenario, const std::vector<size_t>& backup_indexes) {
+  for (int index = 0; index < std::ssize(backup_indexes); ++index) {
+    scenario.request_move({0, backup_indexes[index]}, index);
+    ASSERT_TRUE(scenario.wait_for_move());
+  }
+  scenario.start_traffic(5ms);
+  scenario.run_for(1s);
+}
+
+void apply_spec(Scenario& scenario, proto::SliceSpec spec) {
+  apply_defaults(spec);
+  scenario.cluster.slices[0].submitted_specs[scenario.cluster.allocate_id()] = {
+      spec.SerializeAsString()};
+  scenario.cluster.controllers[0]->submit_request(
+      ApplySliceRequest{spec},
+      [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
+}
+
+TEST(Survivor, ChainLeavesTheIsolatedSwitchOfAllItsPrimaries) {
+  Scenario scenario(
+      {.chain = {.backup_count = 1, .vswitch_count = 3}, .host_sites = std::vector<size_t>(10)});
+  gather_primaries(scenario, {2, 2, 2});
+  isolate_tunnels(scenario, 0);
+  scenario.run_for(6s);
+  scenario.expect_no_loss(2s);
+}
+
+TEST(Survivor, IsolatedBackupDoesNotDeposeItsPrimary) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Scenario scenario({.seed = seed,
+                       .chain = {.backup_count = 1, .vswitch_count = 3},
+                       .host_sites = std::vector<size_t>(10)});
+    gather_primaries(scenario, {2, 3, 4});
+    isolate_tunnels(scenario, 3);
+    scenario.run_for(3s);
+    EXPECT_EQ(scenario.get_vswitch_view(1).failover_count(), 0);
+    scenario.expect_no_loss(1s);
+  }
+}
+
+TEST(Survivor, PrimaryThatReachesOnlyItsGatewaysIsReplaced) {
+  Scenario scenario({.chain = {.backup_count = 1}});
+  scenario.start_traffic(5ms);
+  cut_tunnels(scenario, scenario.list_hosts({0}), scenario.list_hosts({1, 2, 3, 4, 5}));
+  scenario.run_for(6s);
+  scenario.expect_no_loss(5s);
+}
+
+// Each member fails some copies as the survivor, and only host 0 has a path to any spare.
+TEST(Survivor, MembersAlternateUntilOneGetsABackup) {
+  Scenario scenario({.chain = {.backup_count = 1}});
+  scenario.start_traffic(20ms);
+  isolate_tunnels(scenario, 1);
+  cut_tunnels(scenario, scenario.list_hosts({0}), scenario.list_hosts({2, 3, 4}));
+  scenario.run_for(15s);
+  scenario.expect_no_loss(15s);
+}
+
+// The backups serve through the standby, which is the only witness of their term.
+TEST(Survivor, RemovalOfAnUnreachableStandbyRevivesNoDeposedPrimary) {
+  Scenario scenario({.chain = {.gateway_indexes = {0, 0}, .mobility = Mobility::kStream}});
+  scenario.start_traffic(5ms);
+  SimulatedSwitch& standby = *scenario.cluster.switches[1];
+  scenario.isolate_processes({&standby, &scenario.get_host(1), &scenario.get_host(2)}, 12s);
+  scenario.run_for(6s);
+  ASSERT_EQ(&scenario.get_gateway(0), &standby);
+  proto::SliceSpec spec = scenario.cluster.slices[0].spec;
+  for (proto::AttachmentSpec& attachment : *spec.mutable_attachments()) {
+    attachment.mutable_gateways()->RemoveLast();
+  }
+  apply_spec(scenario, spec);
+  scenario.run_for(5s);
+  EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_UNAVAILABLE);
+  apply_spec(scenario, scenario.cluster.slices[0].spec);
+  scenario.run_for(3s);
+  scenario.expect_no_violation();
+  EXPECT_EQ(scenario.get_vswitch_view().state_lost_at_s(), 0);
+}
+
+TEST(Survivor, PrimaryNextToAMovableAttachmentWaitsForABackup) {
+  for (const Mobility mobility : {Mobility::kStream, Mobility::kFloating}) {
+    Scenario scenario({.chain = {.mobility = mobility}});
+    scenario.start_traffic(5ms);
+    scenario.crash_processes(scenario.list_hosts({1}), kFaultDuration);
+    scenario.isolate_processes(scenario.list_hosts({2}), 6s);
+    scenario.run_for(5900ms);
+    EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_UNAVAILABLE);
+    scenario.expect_no_loss(6200ms);
+  }
+}
+
+TEST(Survivor, PrimaryNextToAMovableAttachmentRaisesStateLostAfterBothBackupsRestart) {
+  for (const Mobility mobility : {Mobility::kStream, Mobility::kFloating}) {
+    Scenario scenario({.chain = {.mobility = mobility}});
+    scenario.start_traffic(5ms);
+    scenario.crash_processes(scenario.list_hosts({1, 2}), 1s);
+    scenario.run_for(4s);
+    EXPECT_EQ(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
+    EXPECT_EQ(scenario.get_vswitch_view().failover_count(), 0);
+    scenario.expect_no_violation();
+    EXPECT_EQ(scenario.get_counter("state_losses.after_double_fault"), 1);
+  }
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
