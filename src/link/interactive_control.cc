@@ -64,8 +64,9 @@ void InteractiveControl::finish_round(Time now) {
   const Round round = std::exchange(round_, {.start_time = now});
   const auto delivered_bytes = static_cast<double>(round.delivered_bytes);
   const auto lost_bytes = static_cast<double>(round.lost_bytes);
-  // Less traffic is too light to measure a loss ratio.
+  // Less traffic is too light to measure a loss ratio, unless a whole burst was lost.
   const bool is_light =
+      round.lost_bytes < kMinWindow &&
       round.delivered_bytes + round.lost_bytes < std::min(window_, kMinWindowWithoutQueue) / 2;
   const double loss_ratio = is_light ? 0 : lost_bytes / (delivered_bytes + lost_bytes);
   loss_ratio_ += (std::min(loss_ratio, 4 * kMaxLossRatio) - loss_ratio_) / 4;

@@ -53,6 +53,12 @@ TEST_F(InteractiveControlTest, LossOfLightTrafficLeavesTheWindow) {
   EXPECT_EQ(control.get_window(), 2 * kMebibyte);
 }
 
+TEST_F(InteractiveControlTest, LossOfASmallBurstReducesTheWindow) {
+  control.handle_loss(48'000, now, now);
+  control.handle_delivery({1000, 20ms, false}, now + 20ms);
+  EXPECT_LT(control.get_window(), kMebibyte);
+}
+
 TEST_F(InteractiveControlTest, QueueReducesTheWindowAndAStalledReceiverDoesNot) {
   deliver_windows(1, 20ms, 50);
   const uint64_t window = control.get_window();
