@@ -201,6 +201,18 @@ TEST_F(ProtectionTest, FewerBackupsAreProtectedOnlyWithoutTheLostVoter) {
   EXPECT_THAT(read_members(), ElementsAre("s1", "s2"));
 }
 
+TEST_F(ProtectionTest, PrimaryWithBrokenPathsToEverySpareIsReplaced) {
+  proto::SliceSpec spec = make_diverse_spec({"s1", "s2"});
+  spec.clear_site_diversity();
+  create_slice(spec);
+  for (const char* name : {"s2", "s3", "s4", "s5"}) {
+    cut_path("s1", name);
+  }
+  run_for(5s);
+  EXPECT_EQ(get_view().health(), proto::HEALTH_PROTECTED);
+  EXPECT_EQ(read_members()[0], "s2");
+}
+
 TEST_F(ProtectionTest, FailedCopyCountsAgainstEverySwitchOfItsMachine) {
   create_slice();
   for (int number = 1; number <= 8; ++number) {

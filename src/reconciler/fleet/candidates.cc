@@ -129,7 +129,8 @@ bool ReplicaSelector::is_selectable(const proto::VSwitchRecord& vswitch,
   // A restarted switch lacks the keys to answer probes that are meant for its predecessor. Those
   // suspicions end only when a repair, which may need this switch, has removed the predecessor.
   const StoreIndexes& indexes = state_.store.get_indexes();
-  if (!std::ranges::includes(indexes.vswitches_by_incarnation.get_values(process.incarnation()),
+  if ((are_suspicions_ignored_ && state_.is_responsive(process)) ||
+      !std::ranges::includes(indexes.vswitches_by_incarnation.get_values(process.incarnation()),
                              indexes.vswitches_by_address.get_values(process.address()))) {
     return true;
   }

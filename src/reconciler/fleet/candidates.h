@@ -23,6 +23,8 @@ class ReplicaSelector {
       : state_(state), excluded_switches_(std::move(excluded_switches)) {}
 
   void set_excluded_switches(std::set<std::string> names) { excluded_switches_ = std::move(names); }
+  // Also offers responsive switches that are suspected or have a broken path to the primary.
+  void set_suspicions_ignored(bool is_ignored) { are_suspicions_ignored_ = is_ignored; }
   // Accepts `name` as a requested primary although it is cordoned or on standby.
   void exempt_from_cordon(std::string name) { exempt_switch_ = std::move(name); }
 
@@ -49,6 +51,7 @@ class ReplicaSelector {
   const ClusterState& state_;
   std::set<std::string> excluded_switches_;
   std::string exempt_switch_;
+  bool are_suspicions_ignored_ = false;
   // Only the usage and the counts are set.
   std::map<std::string, Candidate> reservations_;
 };

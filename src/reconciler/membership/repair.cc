@@ -81,8 +81,11 @@ std::vector<std::string> select_repair_replicas(const VSwitchStep& vswitch, cons
   selector.set_excluded_switches(std::move(excluded));
   auto names = selector.select_replicas(vswitch.record, request);
   if (!names.ok() && is_stopped) {
+    // Even a copy that fails is useful, because it counts against a primary that is cut off.
     selector.set_excluded_switches(need.failed_backups);
+    selector.set_suspicions_ignored(true);
     names = selector.select_replicas(vswitch.record, request);
+    selector.set_suspicions_ignored(false);
   }
   return std::move(names).value_or(std::vector<std::string>());
 }

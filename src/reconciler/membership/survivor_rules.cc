@@ -175,7 +175,7 @@ class FencedReplicas {
  private:
   std::vector<proto::Member> remove_inconclusive_peers(std::vector<proto::Member> peers) const {
     std::erase_if(peers, [&](const proto::Member& peer) {
-      return state.get_liveness(peer) != Liveness::kAlive ||
+      return !state.is_responsive(peer) ||
              find_named_member(placement, peer.incarnation()) != nullptr;
     });
     return peers;
