@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "function/common/tcp_tracker.h"
 #include "packet/frame_builder.h"
 
 namespace zinnia {
@@ -17,7 +18,7 @@ constexpr uint32_t kServerStart = 7'000'000;
 
 class ConnectionTest : public testing::Test {
  protected:
-  // A SYN offers `scale` unless it is negative. The checksum is not needed.
+  // A SYN offers `scale` unless it is negative.
   PacketView make_segment(uint8_t flags, uint32_t sequence, uint32_t acknowledgement) {
     frame = build_frame({.protocol = kProtocolTcp, .flags = flags, .payload_size = 4});
     store_be32(&frame[38], sequence);
@@ -25,6 +26,8 @@ class ConnectionTest : public testing::Test {
     frame[46] = 0x60;
     store_be16(&frame[48], window);
     store_be32(&frame[54], scale < 0 ? 0 : 0x01030300 | scale);
+    store_be16(&frame[50], 0);
+    store_be16(&frame[50], compute_reference_checksum(Bytes(frame).subspan(26), kProtocolTcp + 24));
     PacketView view;
     EXPECT_EQ(view.parse_frame(frame), ParseResult::kOk);
     return view;
@@ -34,7 +37,7 @@ class ConnectionTest : public testing::Test {
     const PacketView view = make_segment(flags, sequence, acknowledgement);
     const TrackedConnection previous = connection;
     const bool is_admitted =
-        track_tcp_segment(connection, view, side) == proto::DROP_REASON_UNSPECIFIED;
+        tracker.track_segment(connection, view, side, {}) == proto::DROP_REASON_UNSPECIFIED;
     EXPECT_TRUE(is_admitted || connection == previous);
     EXPECT_TRUE(!is_steady_packet(previous, view, side) || (is_admitted && connection == previous));
     write_count += connection == previous ? 0 : 1;
@@ -51,6 +54,9 @@ class ConnectionTest : public testing::Test {
     ASSERT_EQ(connection.state, ConnectionState::kEstablished);
   }
 
+  HeapPageAllocator allocator;
+  StateStore store{allocator};
+  TcpTracker tracker{store, 1};
   TrackedConnection connection;
   ByteVector frame;
   uint16_t window = 65535;

@@ -10,7 +10,7 @@
 namespace zinnia {
 namespace {
 
-constexpr uint8_t kMaxScale = 14;
+constexpr uint8_t kMaxScale = ReceiveWindow::kMaxScale;
 
 bool has_flag(const PacketView& view, uint8_t flag) { return (view.get_tcp_flags() & flag) != 0; }
 
@@ -81,12 +81,9 @@ proto::DropReason track_unanswered(TrackedConnection& connection, const PacketVi
 }
 
 proto::DropReason track_originator_syn(TrackedConnection& connection, const PacketView& view) {
-  if (connection.was_established != 0) {
-    // The SYN may be forged or old, so the responder's answer decides.
-    connection.has_pending_syn = 1;
-  } else if (connection.state == ConnectionState::kSynSent ||
-             connection.get_window(get_opposite_side(connection.originator)).base !=
-                 get_tcp_sequence(view) + 1) {
+  if (connection.state == ConnectionState::kSynSent ||
+      connection.get_window(get_opposite_side(connection.originator)).base !=
+          get_tcp_sequence(view) + 1) {
     connection = start_tcp_connection(view, connection.originator);
   }
   return kForward;
@@ -166,13 +163,6 @@ proto::DropReason track_tcp_segment(TrackedConnection& connection, const PacketV
       connection.get_window(get_opposite_side(side)).contains(get_tcp_sequence(view));
   const bool answers_syn =
       !is_from_originator && has_flag(view, kTcpAck) && has_flag(view, kTcpSyn | kTcpRst);
-  if (answers_syn && connection.has_pending_syn != 0) {
-    // The responder has no connection either. The scale in the originator's SYN was not kept.
-    connection = TrackedConnection{.state = ConnectionState::kSynSent,
-                                   .originator = get_opposite_side(side)};
-    connection.get_window(side).base = get_tcp_acknowledgement(view);
-    connection.get_window(connection.originator).scale = kMaxScale;
-  }
   // With SYN cookies, each answer to a repeated SYN has another sequence number.
   if (answers_syn && connection.was_established == 0) {
     return track_unanswered(connection, view, side);

@@ -28,6 +28,7 @@ enum class ConnectionState : uint8_t {
 // acknowledgment number is in [base, base + size), and each window that it offered is below size.
 struct [[gnu::packed]] ReceiveWindow {
   static constexpr int kMinSizeBits = 16;
+  static constexpr uint8_t kMaxScale = 14;
   // The value of `scale` after a SYN without the window scale option.
   static constexpr uint8_t kNoScale = 15;
 
@@ -64,7 +65,7 @@ struct TrackedConnection {
   // One bit per Side.
   uint8_t fin_sides : 2 = 0;
   uint8_t was_established : 1 = 0;
-  // The originator sent a SYN although the connection is open, as it does after a reboot.
+  // An endpoint sent a SYN although the connection is open, as it does after a reboot.
   uint8_t has_pending_syn : 1 = 0;
   uint8_t reserved_flags : 3 = 0;
   std::array<ReceiveWindow, 2> windows{};
@@ -109,7 +110,7 @@ inline bool is_steady_packet(const TrackedConnection& connection, const PacketVi
 TrackedConnection start_tcp_connection(const PacketView& view, Side side);
 
 // Applies a segment with valid flags from `side`. Returns DROP_REASON_UNSPECIFIED if the connection
-// admits it.
+// admits it. TcpTracker handles a new SYN on a connection that was established.
 proto::DropReason track_tcp_segment(TrackedConnection& connection, const PacketView& view,
                                     Side side);
 

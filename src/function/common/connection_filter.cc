@@ -1,6 +1,7 @@
 #include "function/common/connection_filter.h"
 
 #include <algorithm>
+#include "packet/reply.h"
 
 #include "function/verdict.h"
 
@@ -102,8 +103,16 @@ proto::DropReason ConnectionFilter::update_flow(PacketBatch& batch, const Packet
   TrackedConnection next = current;
   if (view.get_protocol() == kProtocolTcp) {
     const bool is_syn = is_initial_syn(view.get_tcp_flags());
-    if (is_syn &&
-        (current.state == ConnectionState::kTimeWait || current.state == ConnectionState::kReset)) {
+    const bool is_from_originator = lookup.get_side() == current.originator;
+    // The responder's SYN of a simultaneous open, or a copy of it.
+    const bool is_simultaneous_syn =
+        !is_from_originator &&
+        (current.state == ConnectionState::kSynSent ||
+         (current.state == ConnectionState::kSynReceived &&
+          current.get_window(current.originator).base == get_tcp_sequence(packet.view) + 1));
+    if (is_syn && !is_simultaneous_syn &&
+        (current.state == ConnectionState::kTimeWait || current.state == ConnectionState::kReset ||
+         (!is_from_originator && current.was_established == 0))) {
       return open_flow(batch, packet, view, lookup);
     }
     if (current.state == ConnectionState::kSynSent && lookup.get_side() == current.originator &&
@@ -113,8 +122,7 @@ proto::DropReason ConnectionFilter::update_flow(PacketBatch& batch, const Packet
       next = start_tcp_connection(packet.view, lookup.get_side());
     }
     // This SYN may become a new connection.
-    proto::DropReason reason =
-        is_syn && current.was_established != 0 ? policy_(batch, packet) : kForward;
+    proto::DropReason reason = is_syn && !is_simultaneous_syn ? policy_(batch, packet) : kForward;
     if (reason == kForward) {
       reason = tcp_tracker_.track_segment(next, packet.view, lookup.get_side(), batch.get_clock());
     }

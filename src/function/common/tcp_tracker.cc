@@ -32,13 +32,53 @@ proto::DropReason TcpTracker::track_handshake(TrackedConnection& connection, con
       return kForward;
     }
   } else if (side != originator &&
-             connection.get_window(originator).base != key.responder_sequence &&
-             replaced_syn_acks_.get_entry_count() < kMaxReplacedSynAckCount &&
-             view.has_valid_transport_checksum()) {
-    replaced_syn_acks_.write_entry(replaced_syn_acks_.find_stored_entry(key), key, previous,
-                                   get_tick(clock + kReplacedSynAckTimeout));
+             connection.get_window(originator).base != key.responder_sequence) {
+    store_handshake(key, previous, view, clock);
   }
   return reason;
+}
+
+// A SYN on an open connection may be forged or old, so only an answer that acknowledges it replaces
+// the connection.
+proto::DropReason TcpTracker::track_reopening(TrackedConnection& connection, const PacketView& view,
+                                              Side side, Time clock) {
+  const uint8_t flags = view.get_tcp_flags();
+  if (is_initial_syn(flags)) {
+    connection.has_pending_syn = 1;
+    store_handshake({get_tcp_sequence(view) + 1, static_cast<uint32_t>(side)},
+                    start_tcp_connection(view, side), view, clock);
+    return kForward;
+  }
+  const proto::DropReason reason = track_tcp_segment(connection, view, side);
+  if (reason == kForward || connection.has_pending_syn == 0 || (flags & kTcpAck) == 0) {
+    return reason;
+  }
+  const Side originator = get_opposite_side(side);
+  const Key key{get_tcp_acknowledgement(view), static_cast<uint32_t>(originator)};
+  // A flood that fills the table must not lock out a client that has rebooted.
+  const bool may_be_unrecorded =
+      is_table_full() && (flags & kTcpSyn) != 0 && originator == connection.originator;
+  if (!may_be_unrecorded &&
+      !replaced_syn_acks_.find_entry(key, replaced_syn_acks_.compute_hash(key), get_tick(clock))) {
+    return reason;
+  }
+  // The entry may belong to another connection, so its window scale is not used.
+  connection = TrackedConnection{.state = ConnectionState::kSynSent, .originator = originator};
+  connection.get_window(side).base = key.originator_sequence;
+  connection.get_window(originator).scale = ReceiveWindow::kMaxScale;
+  return track_tcp_segment(connection, view, side);
+}
+
+bool TcpTracker::is_table_full() const {
+  return replaced_syn_acks_.get_entry_count() >= kMaxReplacedSynAckCount;
+}
+
+void TcpTracker::store_handshake(const Key& key, const TrackedConnection& connection,
+                                 const PacketView& view, Time clock) {
+  if (!is_table_full() && view.has_valid_transport_checksum()) {
+    replaced_syn_acks_.write_entry(replaced_syn_acks_.find_stored_entry(key), key, connection,
+                                   get_tick(clock + kReplacedSynAckTimeout));
+  }
 }
 
 }  // namespace zinnia

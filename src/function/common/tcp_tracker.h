@@ -7,7 +7,7 @@ namespace zinnia {
 
 // Tracks TCP connections whose responder may send SYN-ACKs with different sequence numbers, as it
 // does with SYN cookies. The originator can acknowledge any of them. A TrackedConnection has room
-// for the latest only, so the replaced ones are in a table.
+// for the latest only, so the replaced ones are in a table. So is a new SYN on an open connection.
 class TcpTracker {
  public:
   // Above the auxiliary tables of every function.
@@ -19,13 +19,17 @@ class TcpTracker {
   // Has the contract of track_tcp_segment().
   proto::DropReason track_segment(TrackedConnection& connection, const PacketView& view, Side side,
                                   Time clock) {
+    if (connection.was_established != 0 && (view.get_tcp_flags() & (kTcpSyn | kTcpRst)) != 0) {
+      return track_reopening(connection, view, side, clock);
+    }
     return connection.state == ConnectionState::kSynReceived
                ? track_handshake(connection, view, side, clock)
                : track_tcp_segment(connection, view, side);
   }
 
  private:
-  // The sequence numbers after the two SYNs, which identify a handshake.
+  // The sequence numbers after the two SYNs, which identify a handshake. The key of a SYN that
+  // awaits its answer has the sender's Side as its second number.
   struct Key {
     uint32_t originator_sequence;
     uint32_t responder_sequence;
@@ -33,6 +37,12 @@ class TcpTracker {
 
   proto::DropReason track_handshake(TrackedConnection& connection, const PacketView& view,
                                     Side side, Time clock);
+  proto::DropReason track_reopening(TrackedConnection& connection, const PacketView& view,
+                                    Side side, Time clock);
+  bool is_table_full() const;
+  // Does nothing if the table is full or the checksum of `view` is wrong.
+  void store_handshake(const Key& key, const TrackedConnection& connection, const PacketView& view,
+                       Time clock);
 
   // The state of the connection after each replaced SYN-ACK.
   Table<Key, TrackedConnection> replaced_syn_acks_;
