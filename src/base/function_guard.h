@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "base/protocol.h"
+#include "base/time.h"
 
 namespace zinnia {
 
@@ -27,6 +28,9 @@ class FunctionGuard {
     call();
     return Outcome::kCompleted;
   }
+
+  // The total duration of the calls so far.
+  virtual Duration get_guarded_time() const { return {}; }
 
   // Calls `send_notice`, which flushes the outbox, several times and does not return. The datagrams
   // of the first call are discarded, because they include what was queued before the fault.

@@ -18,6 +18,10 @@ namespace {
 // A Function object has the members that each batch reads within about this size.
 constexpr size_t kHotFunctionBytes = 768;
 
+// Each frame of a batch may release a whole datagram of waiting fragments.
+constexpr size_t kMaxFragmentBytesOfFullBatch = size_t{1} << 20;
+constexpr size_t kReassemblyBatchSize = 16;
+
 std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, StateStore& store) {
   switch (spec.kind_case()) {
     case proto::FunctionSpec::kFirewall:
@@ -108,6 +112,12 @@ std::optional<uint32_t> Pipeline::run_functions(uint32_t port, std::span<const M
 }
 
 std::span<const Pipeline::Output> Pipeline::collect_outputs() { return chain_->collect_outputs(); }
+
+size_t Pipeline::get_batch_limit() const {
+  return chain_->get_reassembler().count_chunk_bytes() > kMaxFragmentBytesOfFullBatch
+             ? kReassemblyBatchSize
+             : kMaxBatchSize;
+}
 
 bool Pipeline::edits_frames() const { return chain_->edits_frames(); }
 

@@ -58,6 +58,9 @@ class Pipeline {
   std::span<const Output> process_frames(uint32_t port, std::span<const MutableBytes> frames,
                                          Time clock);
 
+  // The frame count up to which the outputs of one call stay far below the size limit of the log.
+  size_t get_batch_limit() const;
+
   // The first half of process_frames(). Returns a port if the outputs are exactly `frames` and all
   // leave there, in which case collect_outputs() need not follow.
   std::optional<uint32_t> run_functions(uint32_t port, std::span<const MutableBytes> frames,

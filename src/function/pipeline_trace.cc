@@ -10,7 +10,6 @@
 namespace zinnia {
 namespace {
 
-using Counters = google::protobuf::Map<std::string, uint64_t>;
 using TracedPackets = google::protobuf::RepeatedPtrField<proto::TracedPacket>;
 
 void append_packets(std::span<const Packet> packets, TracedPackets& traced) {
@@ -21,26 +20,19 @@ void append_packets(std::span<const Packet> packets, TracedPackets& traced) {
   }
 }
 
-// Adds the function's statistics to `statistics`. Counters that the function omits keep their
-// value, because an overlay reports only the entries that it has copied.
-void merge_statistics(const Function& function, proto::FunctionStatistics& statistics) {
-  proto::FunctionStatistics current;
-  function.read_statistics(current);
-  statistics.set_flow_count(current.flow_count());
-  for (const auto& counter : current.counters()) {
-    (*statistics.mutable_counters())[counter.first] = counter.second;
-  }
-}
-
-// Updates `statistics`, and records the differences in `stage`.
+// Updates `statistics`, and records the differences in `stage`. Counters that the function omits
+// keep their value, because an overlay reports only the entries that it has copied.
 void record_changes(const Function& function, proto::FunctionStatistics& statistics,
                     proto::TraceStage& stage) {
-  Counters former_counters = statistics.counters();
-  const uint64_t former_flow_count = statistics.flow_count();
-  merge_statistics(function, statistics);
-  stage.set_flow_count_change(static_cast<int64_t>(statistics.flow_count() - former_flow_count));
-  for (const auto& counter : statistics.counters()) {
-    if (const uint64_t change = counter.second - former_counters[counter.first]; change != 0) {
+  proto::FunctionStatistics current;
+  function.read_statistics(current);
+  stage.set_flow_count_change(static_cast<int64_t>(current.flow_count() - statistics.flow_count()));
+  statistics.set_flow_count(current.flow_count());
+  for (const auto& counter : current.counters()) {
+    const uint64_t change =
+        counter.second -
+        std::exchange((*statistics.mutable_counters())[counter.first], counter.second);
+    if (change != 0) {
       (*stage.mutable_counter_changes())[counter.first] = static_cast<int64_t>(change);
     }
   }
@@ -57,11 +49,7 @@ absl::Status Pipeline::trace_frame(const proto::TraceQuery& query, Time clock,
   copy.install_config(config_);
   const proto::VSwitchConfig& config = config_->spec;
   std::vector<proto::FunctionStatistics> statistics(stages_.size());
-  for (size_t index = 0; index < stages_.size(); ++index) {
-    merge_statistics(*stages_[index].function, statistics[index]);
-    merge_statistics(*copy.stages_[index].function, statistics[index]);
-  }
-  copy.chain_->set_step_observer([&](size_t index, auto packets, auto originated, auto returned) {
+  const auto record_stage = [&](size_t index, auto packets, auto originated, auto returned) {
     proto::TraceStage& stage = *hop.add_stages();
     stage.set_function(stages_[index].name);
     append_packets(packets, *stage.mutable_forwarded());
@@ -70,7 +58,15 @@ absl::Status Pipeline::trace_frame(const proto::TraceQuery& query, Time clock,
     drops.add_to(*stage.mutable_drops());
     std::exchange(drops, {}).add_to(*hop.mutable_drops());
     record_changes(*copy.stages_[index].function, statistics[index], stage);
-  });
+  };
+  const auto start_recording = [&] {
+    for (size_t index = 0; index < stages_.size(); ++index) {
+      stages_[index].function->read_statistics(statistics[index]);
+      proto::TraceStage earlier_changes;
+      record_changes(*copy.stages_[index].function, statistics[index], earlier_changes);
+    }
+    copy.chain_->set_step_observer(record_stage);
+  };
 
   for (const proto::TracedPacket& input : query.inputs()) {
     const auto port = std::ranges::find(config.ports(), input.port(), &proto::Port::name);
@@ -83,6 +79,9 @@ absl::Status Pipeline::trace_frame(const proto::TraceQuery& query, Time clock,
           fmt::format("a frame of {} bytes cannot enter a slice", input.frame().size()));
     }
     hop.Clear();
+    if (&input == &*query.inputs().rbegin()) {
+      start_recording();
+    }
     ByteVector frame(input.frame().begin(), input.frame().end());
     const MutableBytes view(frame);
     for (const Output& output :

@@ -11,6 +11,8 @@ namespace zinnia {
 namespace {
 
 constexpr size_t kMaxPayloadSize = 0xffff;
+// The limit on the ratio of a datagram's output to its input.
+constexpr size_t kMaxGrowthFactor = 2;
 constexpr Duration kScanInterval = 1s;
 constexpr Duration kScanStepInterval = 100us;
 constexpr size_t kMaxScanStepCount = 16;
@@ -23,6 +25,13 @@ constexpr size_t kEvictionSampleSize = 16;
 bool has_headers_in_first_fragment(const PacketView& whole, size_t remaining_size) {
   const size_t header_size = whole.get_protocol() == kProtocolTcp ? 20 : 8;
   return whole.get_transport_bytes().size() >= remaining_size + header_size;
+}
+
+// The IP bytes of the fragments that leave, each of which repeats the headers of `first`.
+size_t compute_output_size(const PacketView& first, size_t payload_size, size_t max_fragment_size) {
+  const size_t header_size = get_ip_packet_size(first) - first.get_transport_bytes().size();
+  const size_t capacity = (std::max(max_fragment_size, header_size + 8) - header_size) / 8 * 8;
+  return payload_size + (payload_size + capacity - 1) / capacity * header_size;
 }
 
 }  // namespace
@@ -195,6 +204,7 @@ std::optional<Reassembler::Datagram> Reassembler::join_frames(std::vector<ByteVe
                                                               const PartialDatagram& datagram) {
   ByteVector payload(datagram.total_size);
   std::optional<PacketView> first;
+  size_t input_size = 0;
   for (ByteVector& frame : frames) {
     // The frames are checked again because another replica may have written them.
     PacketView view;
@@ -206,11 +216,13 @@ std::optional<Reassembler::Datagram> Reassembler::join_frames(std::vector<ByteVe
       return std::nullopt;
     }
     std::ranges::copy(view.get_transport_bytes(), payload.data() + offset);
+    input_size += get_ip_packet_size(view);
     if (offset == 0) {
       first = view;
     }
   }
-  if (!first) {
+  if (!first || compute_output_size(*first, payload.size(), datagram.max_fragment_size) >
+                    kMaxGrowthFactor * input_size) {
     return std::nullopt;
   }
   Datagram result{make_whole_datagram(*first, payload), read_fragment_header(*first).identification,

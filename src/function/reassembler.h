@@ -40,6 +40,9 @@ class Reassembler {
   void expire_datagrams(Time clock);
   Time get_next_expiry() const { return datagrams_.get_entry_count() == 0 ? kNever : next_scan_; }
 
+  // At least the size of the waiting fragments.
+  size_t count_chunk_bytes() const { return chunks_.get_entry_count() * kChunkSize; }
+
   void list_hot_memory(WorkingSet& set) const { datagrams_.list_hot_memory(set); }
 
  private:

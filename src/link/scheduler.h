@@ -35,10 +35,12 @@ class TaskGroup {
   // The cost that each round grants.
   static constexpr int64_t kQuantum = int64_t{256} * 1024;
 
-  // A unit of cost is about the time to process one byte of a packet.
-  void add_cost(uint64_t packet_count, uint64_t byte_count) {
-    deficit_ -=
-        static_cast<int64_t>(std::min(packet_count * kCostPerPacket + byte_count, kMaxTurnCost));
+  // A unit of cost is about the time to process one byte of a packet, or a nanosecond. A turn whose
+  // functions took longer than its packets suggest costs `function_time`.
+  void add_cost(uint64_t packet_count, uint64_t byte_count, Duration function_time = {}) {
+    const auto cost =
+        std::max<uint64_t>(packet_count * kCostPerPacket + byte_count, function_time / 1ns);
+    deficit_ -= static_cast<int64_t>(std::min(cost, kMaxTurnCost));
   }
 
  private:

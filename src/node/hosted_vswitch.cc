@@ -198,12 +198,15 @@ Time HostedVSwitch::run(Time now) {
     const uint64_t packet_count = counters.packets_in;
     const uint64_t input_byte_count = counters.bytes_in;
     const uint64_t byte_count = input_byte_count + replica->get_log().get_position();
+    const FunctionGuard& guard = *context_.slice.local.guard;
+    const Duration function_time = guard.get_guarded_time();
     deadline = std::min(deadline, replica->run(now));
     context_.slice.local.activity.add_packets(counters.packets_in - packet_count,
                                               counters.bytes_in - input_byte_count);
     context_.slice.tasks.add_cost(
         counters.packets_in - packet_count,
-        counters.bytes_in + replica->get_log().get_position() - byte_count);
+        counters.bytes_in + replica->get_log().get_position() - byte_count,
+        guard.get_guarded_time() - function_time);
   }
   return deadline;
 }

@@ -14,7 +14,9 @@ size_t GuardedPipeline::get_batch_limit(uint32_t port, uint64_t offset) const {
   const LinkStreamId stream = state_.get_links()[port].end.get_input_id();
   const auto retry = retry_ends_.find(stream);
   const bool is_retry = retry != retry_ends_.end() && offset < retry->second;
-  return is_retry || offset < context_.slice.get_quarantine(stream).end ? 1 : kMaxBatchSize;
+  return is_retry || offset < context_.slice.get_quarantine(stream).end
+             ? 1
+             : state_.get_pipeline().get_batch_limit();
 }
 
 std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(

@@ -260,7 +260,9 @@ bool PacketLoop::defer_datagrams(const PlaintextDatagrams& datagrams) {
 
 FunctionGuard::Outcome PacketLoop::run_guarded(EndpointId vswitch_id,
                                                absl::FunctionRef<void()> call) {
+  const Time start_time = read_clock();
   const Outcome outcome = guard_->run_call(call);
+  guarded_time_ += read_clock() - start_time;
   guarded_vswitch_id_ = vswitch_id;
   if (outcome == Outcome::kContainedFault && now_ >= next_fault_log_time_) {
     next_fault_log_time_ = now_ + kFaultLogInterval;

@@ -81,6 +81,7 @@ class PacketLoop final : private Host {
   EgressResult write_egress(EndpointId id, Bytes records) override;
   void send_report(proto::SwitchMessage message) override;
   Outcome run_guarded(EndpointId vswitch_id, absl::FunctionRef<void()> call) override;
+  Duration get_guarded_time() const override { return guarded_time_; }
   void stop_process(absl::FunctionRef<void()> send_notice) override;
 
   Handlers handlers_;
@@ -117,6 +118,7 @@ class PacketLoop final : private Host {
   bool is_stopped_ = false;
   // Exists during run().
   std::unique_ptr<FaultGuard> guard_;
+  Duration guarded_time_{};
   EndpointId guarded_vswitch_id_ = 0;
   Time next_fault_log_time_{};
   // The last two are the steps of stop_process(). restore_state() discards too.

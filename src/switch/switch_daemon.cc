@@ -19,6 +19,7 @@
 #include "switch/packet_heap.h"
 #include "switch/packet_loop.h"
 #include "switch/page_arena.h"
+#include "switch/query_queue.h"
 #include "transport/cpu_affinity.h"
 
 namespace zinnia {
@@ -169,26 +170,25 @@ class SwitchDaemon {
     });
   }
 
-  void handle_message(size_t session_index, ConnectionId id,
-                      const proto::ControllerMessage& message,
+  void handle_message(const proto::ControllerMessage& message,
                       std::span<const ConfigPointer> configs) {
-    Node& node = packet_loop_->get_node();
     packet_loop_->record_former_tap_devices(message);
-    node.handle_control(message, packet_loop_->get_time(), configs);
-    for (const proto::Query& query : message.queries()) {
-      proto::SwitchEnvelope envelope;
-      proto::QueryReply& reply = *envelope.mutable_reply();
-      reply = node.answer_query(query, packet_loop_->get_time());
-      if (query.has_statistics()) {
-        packet_loop_->complete_load_report(*reply.mutable_statistics());
-      }
-      if (reply.has_capture()) {
-        convert_to_unix_time(*reply.mutable_capture());
-      }
-      control_loop_.post_task([this, session_index, id, envelope = std::move(envelope)] {
-        sessions_[session_index]->send_reply(id, envelope);
-      });
+    packet_loop_->get_node().handle_control(message, packet_loop_->get_time(), configs);
+  }
+
+  void answer_query(size_t session_index, ConnectionId id, const proto::Query& query) {
+    proto::SwitchEnvelope envelope;
+    proto::QueryReply& reply = *envelope.mutable_reply();
+    reply = packet_loop_->get_node().answer_query(query, packet_loop_->get_time());
+    if (query.has_statistics()) {
+      packet_loop_->complete_load_report(*reply.mutable_statistics());
     }
+    if (reply.has_capture()) {
+      convert_to_unix_time(*reply.mutable_capture());
+    }
+    control_loop_.post_task([this, session_index, id, envelope = std::move(envelope)] {
+      sessions_[session_index]->send_reply(id, envelope);
+    });
   }
 
   bool handle_tick() {
@@ -224,10 +224,39 @@ class SwitchDaemon {
 
   void post_message(size_t session_index, ConnectionId id, proto::ControllerMessage message) {
     auto configs = compiler_.take_configs(message);
-    packet_loop_->post_task(
-        [this, session_index, id, message = std::move(message), configs = std::move(configs)] {
-          handle_message(session_index, id, message, configs);
-        });
+    const auto queries = std::move(*message.mutable_queries());
+    packet_loop_->post_task([this, message = std::move(message), configs = std::move(configs)] {
+      handle_message(message, configs);
+    });
+    for (const proto::Query& query : queries) {
+      post_query(session_index, id, query);
+    }
+  }
+
+  void post_query(size_t session_index, ConnectionId id, const proto::Query& query) {
+    const auto answer = [this, session_index, id, query] {
+      answer_query(session_index, id, query);
+    };
+    if (!query.has_trace() && !query.has_statistics()) {
+      packet_loop_->post_task(answer);
+      return;
+    }
+    const auto answer_and_measure = [this, answer] {
+      const Duration start = read_thread_cpu_time();
+      answer();
+      control_loop_.post_task(
+          [this, cost = read_thread_cpu_time() - start] { queries_.finish_query(cost); });
+    };
+    if (!queries_.add_query(
+            query.has_trace() ? query.trace().vswitch_id() : query.statistics().slice_id(),
+            [this, answer_and_measure] { packet_loop_->post_task(answer_and_measure); })) {
+      proto::SwitchEnvelope envelope;
+      envelope.mutable_reply()->set_id(query.id());
+      envelope.mutable_reply()->set_error(
+          fmt::format("{} queries of this slice are already waiting at switch {}",
+                      QueryQueue::kMaxQueriesPerSubject, hello_.name()));
+      sessions_[session_index]->send_reply(id, envelope);
+    }
   }
 
   void start_packet_thread() {
@@ -281,6 +310,7 @@ class SwitchDaemon {
   const std::optional<int> packet_cpu_;
   // State of the control thread.
   EventLoop control_loop_;
+  QueryQueue queries_{control_loop_};
   std::thread packet_thread_;
   // Empty unless the switch is a gateway.
   std::optional<GatewayRestart> restart_;

@@ -137,6 +137,8 @@ class TestFabric::Machine : public Host {
     return fabric_.select_outcome();
   }
 
+  Duration get_guarded_time() const override { return fabric_.guarded_time; }
+
   void stop_process(absl::FunctionRef<void()> send_notice) override {
     send_notice();
     throw ProcessExit();
@@ -215,6 +217,12 @@ void TestFabric::set_contracted_rate(uint64_t bits_per_s) {
   config_.set_version(config_.version() + 1);
   config_.mutable_limits()->set_bits_per_s(bits_per_s);
   publish_attachments();
+  publish_placement();
+}
+
+void TestFabric::set_fragment_limit(uint64_t fragment_bytes) {
+  config_.set_version(config_.version() + 1);
+  config_.mutable_limits()->set_fragment_bytes(fragment_bytes);
   publish_placement();
 }
 

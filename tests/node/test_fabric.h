@@ -46,6 +46,7 @@ class TestFabric {
   void set_config(const std::string& text);
   // Raises the rate, and with it the retention of the links from 4 MiB.
   void set_contracted_rate(uint64_t bits_per_s);
+  void set_fragment_limit(uint64_t fragment_bytes);
   void publish_placement();
   // Of the latest replica on `node`: as last reported, and as it is now.
   const proto::ReplicaStatus& get_status(size_t node) const;
@@ -104,6 +105,8 @@ class TestFabric {
   std::function<FunctionGuard::Outcome()> select_outcome = [] {
     return FunctionGuard::Outcome::kCompleted;
   };
+  // The result of FunctionGuard::get_guarded_time().
+  Duration guarded_time{};
   // Datagrams for a paused node wait.
   std::array<bool, kNodeCount> is_paused{};
   // publish_placement() skips these nodes too.

@@ -104,6 +104,32 @@ class SwitchDaemonTest : public SocketDirectoryTest {
   std::vector<std::unique_ptr<lab::Process>> processes;
 };
 
+TEST_F(SwitchDaemonTest, TheTracesOfOneSliceWaitInABoundedQueueBehindOtherWork) {
+  constexpr uint64_t kTraceCount = 100;
+  start_switch({&first}, "");
+  proto::ControllerMessage message;
+  for (uint64_t id = 0; id < kTraceCount; ++id) {
+    message.add_queries()->mutable_trace()->set_vswitch_id(7);
+  }
+  message.add_queries()->mutable_statistics()->set_slice_id(kSliceId);
+  first.connection->send_message(message);
+  std::vector<proto::QueryReply> replies;
+  ASSERT_TRUE(run_until(loop, [&] {
+    for (const proto::SwitchEnvelope& envelope : std::exchange(first.envelopes, {})) {
+      if (envelope.has_reply()) {
+        replies.push_back(envelope.reply());
+      }
+    }
+    return replies.size() == kTraceCount + 1;
+  }));
+  const auto is_refused = [](const proto::QueryReply& reply) {
+    return reply.error().find("already waiting") != std::string::npos;
+  };
+  // The first trace runs, and 64 wait.
+  EXPECT_EQ(std::erase_if(replies, is_refused), kTraceCount - 65);
+  EXPECT_TRUE(replies.at(1).has_statistics());
+}
+
 TEST_F(SwitchDaemonTest, ReportsToEveryControllerAndRepliesToTheOneThatAsked) {
   start_switch({&first, &second}, " --advertise 127.0.0.1:9 --capacity-flows 123");
   EXPECT_EQ(get_hello(first).DebugString(), get_hello(second).DebugString());

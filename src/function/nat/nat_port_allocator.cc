@@ -120,26 +120,23 @@ std::optional<NatEndpoint> NatPortAllocator::allocate_in_block(NatEndpoint first
     return std::nullopt;
   }
   const auto used_bits = (entry ? entry->value : Block{}).used_bits;
-  std::array<uint64_t, kWordsPerBlock> free_bits;
+  const PortBitmap reserved_bits = settings_.static_mappings.get_reserved_ports(first);
+  PortBitmap free_bits;
   int free_count = 0;
   for (int word = 0; word < int{kWordsPerBlock}; ++word) {
     const int port = first.get_port() + word * 64;
-    free_bits[word] = ~used_bits[word] & make_mask_up_to(port, settings_.ports.last) &
+    free_bits[word] = ~used_bits[word] & ~reserved_bits[word] &
+                      make_mask_up_to(port, settings_.ports.last) &
                       ~make_mask_up_to(port, settings_.ports.first - 1);
     free_count += std::popcount(free_bits[word]);
   }
-  for (; free_count > 0; --free_count) {
-    const uint32_t position =
-        select_bit(free_bits, static_cast<int>(draw_below(free_count, view_object(++draw_count_))));
-    const uint64_t bit = uint64_t{1} << (position % 64);
-    const NatEndpoint outside(first.get_address(), first.get_port() + position,
-                              first.get_protocol());
-    if (take_port(outside)) {
-      return outside;
-    }
-    free_bits[position / 64] &= ~bit;
+  if (free_count == 0) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  const uint32_t position =
+      select_bit(free_bits, static_cast<int>(draw_below(free_count, view_object(++draw_count_))));
+  const NatEndpoint outside(first.get_address(), first.get_port() + position, first.get_protocol());
+  return take_port(outside) ? std::optional(outside) : std::nullopt;
 }
 
 void NatPortAllocator::free_port(NatEndpoint outside) {

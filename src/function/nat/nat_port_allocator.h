@@ -33,19 +33,12 @@ class NatPortAllocator {
   void free_port(NatEndpoint outside);
 
  private:
-  static constexpr uint32_t kPortsPerBlock = 512;
-  static constexpr uint32_t kWordsPerBlock = kPortsPerBlock / 64;
-
   // A block without used ports has no entry.
   struct [[gnu::packed]] Block {
-    std::array<uint64_t, kWordsPerBlock> used_bits;
+    PortBitmap used_bits;
     uint32_t used_count;
   };
 
-  static NatEndpoint get_block_key(NatEndpoint outside) {
-    return {outside.get_address(), static_cast<uint16_t>(outside.get_port() & -kPortsPerBlock),
-            outside.get_protocol()};
-  }
   std::optional<NatEndpoint> allocate_from_candidate(NatEndpoint candidate);
   std::optional<NatEndpoint> allocate_in_block(NatEndpoint first);
   // Returns false if `outside` is used or reserved, or if the table is full.

@@ -201,7 +201,14 @@ bool StaticMappings::add_mapping(NatEndpoint inside, NatEndpoint outside) {
   translations_[0][inside] = outside;
   translations_[1][outside] = inside;
   ports_.set(inside.get_port()).set(outside.get_port());
+  const uint32_t position = outside.get_port() % kPortsPerBlock;
+  reserved_ports_[get_block_key(outside)][position / 64] |= uint64_t{1} << (position % 64);
   return true;
+}
+
+PortBitmap StaticMappings::get_reserved_ports(NatEndpoint block_key) const {
+  const auto found = reserved_ports_.find(block_key);
+  return found == reserved_ports_.end() ? PortBitmap{} : found->second;
 }
 
 std::optional<NatEndpoint> StaticMappings::find_translation(Side side, NatEndpoint endpoint) const {

@@ -44,6 +44,17 @@ class AddressPool {
   uint32_t address_count_ = 0;
 };
 
+// Outside ports are tracked in aligned blocks of this many.
+inline constexpr uint32_t kPortsPerBlock = 512;
+inline constexpr uint32_t kWordsPerBlock = kPortsPerBlock / 64;
+using PortBitmap = std::array<uint64_t, kWordsPerBlock>;
+
+// Returns the first endpoint in the block of `outside`.
+inline NatEndpoint get_block_key(NatEndpoint outside) {
+  return {outside.get_address(), static_cast<uint16_t>(outside.get_port() & -kPortsPerBlock),
+          outside.get_protocol()};
+}
+
 class StaticMappings {
  public:
   // Returns false, and adds nothing, if either endpoint is mapped already.
@@ -51,6 +62,8 @@ class StaticMappings {
 
   // Returns the endpoint on the other side of `endpoint`, which is on `side`.
   std::optional<NatEndpoint> find_translation(Side side, NatEndpoint endpoint) const;
+  // The mapped outside ports of a block.
+  PortBitmap get_reserved_ports(NatEndpoint block_key) const;
   bool is_empty() const { return translations_[0].empty(); }
   // False if no mapping has `port` on either side.
   bool uses_port(uint16_t port) const { return ports_[port]; }
@@ -58,6 +71,7 @@ class StaticMappings {
  private:
   // Indexed by Side.
   std::array<std::map<NatEndpoint, NatEndpoint>, 2> translations_;
+  std::map<NatEndpoint, PortBitmap> reserved_ports_;
   std::bitset<65536> ports_;
 };
 

@@ -1,0 +1,27 @@
+"""Real gateways report the scope of their addresses, and confirm their release."""
+
+import os
+
+import pytest
+
+
+def build_spec(name, lan_path, wan_path):
+    return {
+        "name": name,
+        "attachments": [
+            {"name": "lan", "gateway": "gw1", "stream": {"listen": f"unix:{lan_path}"}},
+            {"name": "wan", "gateway": "gw2", "stream": {"listen": f"unix:{wan_path}"}}],
+        "vswitches": [{"name": "edge", "functions": [{"meter": {}}]}],
+        "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]}
+
+
+def test_a_relative_path_is_refused_until_the_absolute_one_is_released(cluster):
+    path = cluster.directory / "shared"
+    working_directory = os.readlink(f"/proc/{cluster.find_process('gw1')[0]}/cwd")
+    cluster.call_api("PUT", "slices/red", build_spec("red", path, cluster.directory / "red"))
+    blue = build_spec("blue", "./" + os.path.relpath(path, working_directory),
+                      cluster.directory / "blue")
+    with pytest.raises(RuntimeError, match="409 .*attachment red/lan already listens"):
+        cluster.call_api("PUT", "slices/blue", blue)
+    cluster.call_api("DELETE", "slices/red")
+    assert cluster.call_api("PUT", "slices/blue", blue)["outcome"] == "OUTCOME_CREATED"
