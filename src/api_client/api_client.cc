@@ -16,6 +16,8 @@ namespace zinnia {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
+// Covers the reading and writing of a store at its quota.
+constexpr Duration kBackupTimeout = 900s;
 
 struct Attempt {
   absl::StatusOr<std::string> body;
@@ -310,7 +312,15 @@ absl::Status ApiClient::force_recovery(const proto::RecoverRequest& request) {
 }
 
 absl::StatusOr<proto::BackupReply> ApiClient::write_backup() {
-  return parse_reply<proto::BackupReply>(send_request("POST", "/v1/backup", "{}"));
+  // The reply takes long for a large store, so a short request first skips the silent endpoints.
+  if (absl::Status status = get_settings().status(); absl::IsUnavailable(status)) {
+    return status;
+  }
+  ApiClientOptions options = options_;
+  options.request_timeout = std::max(options.request_timeout, kBackupTimeout);
+  ApiClient client(std::move(options));
+  client.endpoint_index_ = endpoint_index_.load();
+  return parse_reply<proto::BackupReply>(client.send_request("POST", "/v1/backup", "{}"));
 }
 
 absl::StatusOr<proto::KeyStatus> ApiClient::rotate_key(std::string_view slice) {

@@ -1,9 +1,11 @@
 #include "store/backup.h"
 
 #include <fmt/format.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <boost/crc.hpp>
+#include <memory>
 
 #include "store/etcd_json.h"
 
@@ -47,12 +49,16 @@ std::string encode_backup(const Snapshot& snapshot) {
 }
 
 std::string compute_digest(const std::vector<Entry>& entries) {
-  std::string input;
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
+                                                                        EVP_MD_CTX_free);
+  EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr);
   for (const Entry& entry : entries) {
-    input += fmt::format("{}:{}:", entry.key.size(), entry.value.size()) + entry.key + entry.value;
+    const std::string input =
+        fmt::format("{}:{}:", entry.key.size(), entry.value.size()) + entry.key + entry.value;
+    EVP_DigestUpdate(context.get(), input.data(), input.size());
   }
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const uint8_t*>(input.data()), input.size(), digest.data());
+  EVP_DigestFinal_ex(context.get(), digest.data(), nullptr);
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 

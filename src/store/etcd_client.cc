@@ -3,12 +3,18 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "store/etcd_json.h"
 
 namespace zinnia::kv {
 namespace {
 
-constexpr int kPageEntryCount = 1000;
+// etcd limits a page only by its entry count, so the previous page's values predict its size.
+constexpr size_t kPageBytes = size_t{16} << 20;
+// Large values may follow small ones, so a read takes as many pages as its duration allows.
+constexpr size_t kMaxSmallPageCount = 512;
+constexpr size_t kInitialPageEntryCount = 4;
 constexpr Duration kPageTimeout = 10s;
 
 absl::StatusOr<StoreVersion> decode_version(const Json& response) {
@@ -41,6 +47,7 @@ struct EtcdClient::PagedRead {
   uint64_t cluster_id = 0;
   Snapshot snapshot;
   Callback<absl::StatusOr<Snapshot>> callback;
+  size_t page_entry_count = kInitialPageEntryCount;
 };
 
 EtcdClient::EtcdClient(boost::asio::io_context& io_context, const EtcdStoreOptions& options)
@@ -99,7 +106,6 @@ void EtcdClient::read_version(Callback<absl::StatusOr<StoreVersion>> callback) {
 void EtcdClient::read_pages(const std::string& prefix, const StoreVersion& version,
                             Callback<absl::StatusOr<Snapshot>> callback) {
   Json request = encode_prefix_range(prefix);
-  request["limit"] = kPageEntryCount;
   request["revision"] = version.revision;
   read_next_page(std::make_shared<PagedRead>(PagedRead{std::move(request),
                                                        version.cluster_id,
@@ -109,6 +115,12 @@ void EtcdClient::read_pages(const std::string& prefix, const StoreVersion& versi
 
 void EtcdClient::read_next_page(const std::shared_ptr<PagedRead>& read) {
   auto handle_page = [this, read](const absl::StatusOr<Json>& page) {
+    // The page may have been too large for its timeout.
+    if (absl::IsUnavailable(page.status()) && read->page_entry_count > 1) {
+      read->page_entry_count = 1;
+      read_next_page(read);
+      return;
+    }
     if (!page.ok()) {
       read->callback(page.status());
       return;
@@ -118,9 +130,15 @@ void EtcdClient::read_next_page(const std::shared_ptr<PagedRead>& read) {
       return;
     }
     std::vector<Entry>& entries = read->snapshot.entries;
+    const size_t total_count = entries.size() + get_unsigned(*page, "count");
+    size_t max_value_size = 1;
     for (const Json& key_value : get_field(*page, "kvs")) {
       entries.push_back(decode_entry(key_value));
+      max_value_size = std::max(max_value_size, entries.back().value.size());
     }
+    read->page_entry_count =
+        std::min({2 * read->page_entry_count, std::max<size_t>(kPageBytes / max_value_size, 1),
+                  std::max(total_count / kMaxSmallPageCount, kInitialPageEntryCount)});
     if (get_flag(*page, "more") && !entries.empty()) {
       read->request["key"] = encode_bytes(entries.back().key + '\0');
       read_next_page(read);
@@ -128,6 +146,7 @@ void EtcdClient::read_next_page(const std::shared_ptr<PagedRead>& read) {
     }
     read->callback(std::move(read->snapshot));
   };
+  read->request["limit"] = read->page_entry_count;
   post_request(kRangePath, read->request, kPageTimeout, std::move(handle_page));
 }
 

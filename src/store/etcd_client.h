@@ -25,6 +25,8 @@ class EtcdClient {
 
   boost::asio::io_context& get_io_context() { return io_context_; }
   bool is_external() const { return is_external_; }
+  // The endpoint of the next request or stream. It changes when a request fails.
+  size_t get_endpoint_index() const { return endpoint_index_; }
 
   // Sends the request at most once: only after a connect error does it try the next endpoint.
   void post_request(std::string_view path, Json body, Duration timeout, JsonCallback callback);
@@ -34,7 +36,7 @@ class EtcdClient {
   // Fails without a quorum, and while the generation key is missing.
   void read_version(Callback<absl::StatusOr<StoreVersion>> callback);
 
-  // Reads `prefix` at `version`, in pages.
+  // Reads `prefix` at `version`, in pages whose entry count adapts to the size of the values.
   void read_pages(const std::string& prefix, const StoreVersion& version,
                   Callback<absl::StatusOr<Snapshot>> callback);
 

@@ -1,5 +1,6 @@
 #include "store/etcd_watch.h"
 
+#include <algorithm>
 #include <boost/asio/steady_timer.hpp>
 #include <optional>
 
@@ -11,6 +12,8 @@ namespace {
 
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kProbeInterval = 1s;
+// A member that answers the probes may be reading a long history for the stream.
+constexpr int kMaxStalledProbeCount = 10;
 
 // Watches the whole key space, so that it sees every revision and any write of the generation key.
 class EtcdWatch final : public Subscription {
@@ -81,6 +84,10 @@ class EtcdWatch final : public Subscription {
     // omits that revision's deletions.
     start_revision_ = delivered_->revision;
     request["create_request"]["start_revision"] = start_revision_;
+    // Otherwise etcd sends up to 1,000 revisions in one response, whatever their size.
+    request["create_request"]["fragment"] = true;
+    stream_endpoint_index_ = client_.get_endpoint_index();
+    partial_transaction_.clear();
     stream_ = client_.open_stream("/v3/watch", request, [this](const absl::StatusOr<Json>& line) {
       if (line.ok()) {
         handle_result(get_field(*line, "result"));
@@ -89,7 +96,26 @@ class EtcdWatch final : public Subscription {
       }
     });
     probed_revision_ = 0;
+    stalled_probe_count_ = 0;
     schedule_step(kProbeInterval, &EtcdWatch::probe_stream);
+  }
+
+  // Returns the changes of the transactions that `result` completes.
+  std::vector<Change> decode_transactions(const Json& result) {
+    std::vector<Change> changes = std::exchange(partial_transaction_, {});
+    for (const Json& event : get_field(result, "events")) {
+      Entry entry = decode_entry(get_field(event, "kv"));
+      changes.push_back({std::move(entry.key), std::nullopt, entry.revision});
+      if (get_field(event, "type") != "DELETE") {
+        changes.back().value = std::move(entry.value);
+      }
+    }
+    if (get_flag(result, "fragment") && !changes.empty()) {
+      const auto partial = std::ranges::find(changes, changes.back().revision, &Change::revision);
+      std::move(partial, changes.end(), std::back_inserter(partial_transaction_));
+      changes.erase(partial, changes.end());
+    }
+    return changes;
   }
 
   void handle_result(const Json& result) {
@@ -98,10 +124,11 @@ class EtcdWatch final : public Subscription {
       restart_watch(true);
       return;
     }
-    const Json& events = get_field(result, "events");
+    probed_revision_ = 0;
+    stalled_probe_count_ = 0;
+    std::vector<Change> events = decode_transactions(result);
     std::vector<Change> changes;
-    for (const Json& event : events) {
-      Entry entry = decode_entry(get_field(event, "kv"));
+    for (Change& entry : events) {
       if (entry.revision <= start_revision_) {
         continue;
       }
@@ -112,10 +139,7 @@ class EtcdWatch final : public Subscription {
       }
       delivered_->revision = entry.revision;
       if (entry.key.starts_with(prefix_)) {
-        changes.push_back({std::move(entry.key), std::nullopt, entry.revision});
-        if (get_field(event, "type") != "DELETE") {
-          changes.back().value = std::move(entry.value);
-        }
+        changes.push_back(std::move(entry));
       }
     }
     if (!changes.empty()) {
@@ -125,12 +149,17 @@ class EtcdWatch final : public Subscription {
     }
   }
 
-  // A stream from a paused or silently lost member reports no error. It is replaced when it has
-  // made no progress for a whole interval although the store was ahead of it.
+  // A stream from a paused or silently lost member reports no error. It has stalled if it was
+  // silent for a whole interval although the store was ahead of it. A request for the same history
+  // might stall again, so the watch then reloads.
   void probe_stream() {
-    if (delivered_->revision < probed_revision_ && delivered_->revision == revision_at_probe_) {
-      restart_watch(false);
-      return;
+    if (delivered_->revision < probed_revision_) {
+      ++stalled_probe_count_;
+      if (stalled_probe_count_ == kMaxStalledProbeCount ||
+          stream_endpoint_index_ != client_.get_endpoint_index()) {
+        restart_watch(true);
+        return;
+      }
     }
     client_.read_version(guard_.wrap_callback([this](const absl::StatusOr<StoreVersion>& version) {
       if (version.ok() && !is_same_history(*version)) {
@@ -138,7 +167,6 @@ class EtcdWatch final : public Subscription {
         return;
       }
       probed_revision_ = version.ok() ? version->revision : 0;
-      revision_at_probe_ = delivered_->revision;
       schedule_step(kProbeInterval, &EtcdWatch::probe_stream);
     }));
   }
@@ -166,8 +194,12 @@ class EtcdWatch final : public Subscription {
   // What the handlers have seen; nullopt if a reload is needed.
   std::optional<StoreVersion> delivered_;
   Revision start_revision_ = 0;
+  // The store's revision at the last probe; zero if the stream has had a message since.
   Revision probed_revision_ = 0;
-  Revision revision_at_probe_ = 0;
+  int stalled_probe_count_ = 0;
+  size_t stream_endpoint_index_ = 0;
+  // The end of the last fragment, whose transaction may continue in the next one.
+  std::vector<Change> partial_transaction_;
   std::unique_ptr<Subscription> stream_;
   CallbackGuard guard_;
 };

@@ -135,14 +135,16 @@ absl::StatusOr<Json> MemberContext::handle_tail_request(const Json& body) const 
 }
 
 absl::StatusOr<std::string> MemberContext::read_digest(const std::string& member_name,
-                                                       const StoreVersion& version) {
+                                                       const StoreVersion& version,
+                                                       Duration expected_duration) {
   const Json body = {{"cluster_id", version.cluster_id}, {"revision", version.revision}};
   const auto response = await_result<Json>(io_context_, [&](JsonCallback callback) {
     if (member_name == options_.name) {
       handle_digest_request(body, std::move(callback));
     } else {
       peer_clients_.at(member_name)
-          .post_request(kDigestPath, body, kDigestTimeout, std::move(callback));
+          .post_request(kDigestPath, body, kDigestTimeout + 4 * expected_duration,
+                        std::move(callback));
     }
   });
   if (!response.ok()) {

@@ -63,8 +63,10 @@ class MemberContext {
   absl::StatusOr<LogTail> fetch_log_tail(const std::string& peer_name, const StoredLog& source,
                                          uint64_t index);
   // Returns the digest of all keys at `version` in the database of the voter `member_name`.
+  // `expected_duration` extends the timeout of a request to another member.
   absl::StatusOr<std::string> read_digest(const std::string& member_name,
-                                          const StoreVersion& version);
+                                          const StoreVersion& version,
+                                          Duration expected_duration = {});
 
   // Reads the disk, and updates the report.
   void load_best_log();

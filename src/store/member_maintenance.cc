@@ -76,7 +76,9 @@ absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
     return absl::OkStatus();
   }
   const StoreVersion version{get_cluster_id(*read), 0, get_header_revision(*read)};
+  const Time start_time = read_clock();
   const auto own_digest = context_.read_digest(view.self.name, version);
+  const Duration digest_duration = read_clock() - start_time;
   if (!own_digest.ok()) {
     return absl::OkStatus();
   }
@@ -89,7 +91,8 @@ absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
     if (!peer.has_quorum) {
       continue;
     }
-    if (const auto digest = context_.read_digest(peer.name, version); digest.ok()) {
+    if (const auto digest = context_.read_digest(peer.name, version, digest_duration);
+        digest.ok()) {
       names_by_digest[*digest].push_back(peer.name);
       verified_counts[*digest] += peer.is_verified ? 1 : 0;
     } else {

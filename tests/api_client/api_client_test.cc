@@ -126,6 +126,17 @@ TEST_F(ApiClientTest, RejectsAMalformedReply) {
   EXPECT_THAT(client_.list_switches().status().ToString(), HasSubstr("malformed API reply"));
 }
 
+TEST(Backup, SkipsASilentEndpointAndOutlastsTheRequestTimeout) {
+  const UnresponsivePort silent(true);
+  MockApiServer server;
+  server.add_reply("POST /v1/backup", R"({"controller":"c2"})");
+  server.set_delay("POST /v1/backup", 1s);
+  ApiClient client({.endpoints = {silent.get_endpoint(), server.get_endpoint()},
+                    .request_timeout = 500ms,
+                    .retry_timeout = 60s});
+  EXPECT_EQ(client.write_backup().value().controller(), "c2");
+}
+
 TEST(Endpoint, MustBeHostAndPort) {
   EXPECT_TRUE(validate_endpoint("c1.example:7480").ok());
   for (const char* endpoint : {"", "c1", ":1", "c1:", "c1:0", "c1:65536", "c1:+1", "http://c1:1"}) {

@@ -42,6 +42,11 @@ class MockApiServer {
     replies_[route].emplace_back(status, std::move(body));
   }
 
+  void set_delay(const std::string& route, std::chrono::milliseconds delay) {
+    const std::lock_guard lock(mutex_);
+    delays_[route] = delay;
+  }
+
   std::vector<std::string> get_routes() const {
     const std::lock_guard lock(mutex_);
     return routes_;
@@ -63,6 +68,7 @@ class MockApiServer {
     routes_.push_back(request.method + " " + request.target);
     bodies_.push_back(request.body);
     client_ports_.insert(request.remote_port);
+    std::this_thread::sleep_for(delays_[routes_.back()]);
     auto& replies = replies_[routes_.back()];
     if (replies.empty()) {
       response.status = 404;
@@ -80,6 +86,7 @@ class MockApiServer {
   std::thread thread_;
   mutable std::mutex mutex_;
   std::map<std::string, std::deque<std::pair<int, std::string>>> replies_;
+  std::map<std::string, std::chrono::milliseconds> delays_;
   std::vector<std::string> routes_;
   std::vector<std::string> bodies_;
   std::set<int> client_ports_;
