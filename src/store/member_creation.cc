@@ -12,6 +12,8 @@
 namespace zinnia::kv {
 namespace {
 
+using boost::asio::ip::tcp;
+
 // A corrupted database can keep etcd from either serving or exiting.
 constexpr Duration kStartTimeout = 300s;
 
@@ -35,19 +37,13 @@ absl::StatusOr<Json> wait_until_serving(MemberContext& context, const EtcdConfig
   return context.get_exit_error();
 }
 
-// Moves the listen addresses to free loopback ports, where no client or peer expects a member.
-absl::Status assign_private_addresses(MemberContext& context, EtcdConfig& config) {
-  std::vector<boost::asio::ip::tcp::acceptor> reservations;
-  for (HostPort* address : {&config.client_listen, &config.peer_listen}) {
-    *address = {"127.0.0.1", 0};
-    auto acceptor = open_listening_socket(context.get_io_context(), *address);
-    if (!acceptor.ok()) {
-      return acceptor.status();
-    }
-    address->port = acceptor->local_endpoint().port();
-    reservations.push_back(*std::move(acceptor));
-  }
-  return absl::OkStatus();
+// Moves `address` to a free loopback port, where no client or peer expects a member. While the
+// returned socket is open, the kernel assigns that port to no other, but etcd can listen on it.
+tcp::socket reserve_private_address(MemberContext& context, HostPort& address) {
+  tcp::socket socket(context.get_io_context(), {boost::asio::ip::address_v4::loopback(), 0});
+  socket.set_option(tcp::socket::reuse_address(true));
+  address = {"127.0.0.1", socket.local_endpoint().port()};
+  return socket;
 }
 
 absl::Status write_entries(MemberContext& context, const std::vector<Entry>& entries) {
@@ -106,9 +102,8 @@ absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context, const 
   } catch (const std::runtime_error& error) {
     return absl::DataLossError(error.what());
   }
-  if (absl::Status status = assign_private_addresses(context, config); !status.ok()) {
-    return status;
-  }
+  const tcp::socket client_reservation = reserve_private_address(context, config.client_listen);
+  const tcp::socket peer_reservation = reserve_private_address(context, config.peer_listen);
   const auto process = EtcdProcess::start_process(config);
   if (!process.ok()) {
     return process.status();
