@@ -50,10 +50,8 @@ std::vector<std::string> build_arguments(const EtcdConfig& config) {
                         prefix + "key-file=" + (directory / kPrivateKeyFile).string(),
                         prefix + "trusted-ca-file=" + (directory / kControllerCaFile).string(),
                         prefix + "client-cert-auth"});
-      if (std::filesystem::exists(directory / kControllerCrlFile)) {
-        arguments.push_back((prefix == "--" ? "--client-" : prefix) +
-                            "crl-file=" + (directory / kControllerCrlFile).string());
-      }
+      arguments.push_back((prefix == "--" ? "--client-" : prefix) +
+                          "crl-file=" + config.crl_file.string());
     }
   }
   arguments.insert(arguments.end(), config.extra_arguments.begin(), config.extra_arguments.end());

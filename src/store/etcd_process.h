@@ -25,6 +25,8 @@ struct EtcdConfig {
   HostPort peer_address;
   std::vector<std::string> extra_arguments;  // override the standard ones
   TlsIdentityPointer tls;
+  // With `tls`, it must exist. etcd reads it for each connection that it accepts.
+  std::filesystem::path crl_file;
   uint64_t quota_bytes = kDefaultQuotaBytes;
 };
 

@@ -17,6 +17,7 @@ constexpr std::string_view kTailPath = "/v1/log-tail";
 constexpr std::string_view kDigestPath = "/v1/digest";
 constexpr Duration kMembershipTimeout = 2s;
 constexpr Duration kDigestTimeout = 10s;
+constexpr Duration kCrlUpdateInterval = 500ms;
 constexpr size_t kMaxTailBytes = 64 << 20;
 
 }  // namespace
@@ -87,6 +88,11 @@ absl::StatusOr<Json> MemberContext::call_etcd(std::string_view path, const Json&
   return await_result<Json>(io_context_, [&](JsonCallback callback) {
     etcd_client_.post_request(path, body, timeout, std::move(callback));
   });
+}
+
+std::vector<EtcdMember> MemberContext::list_members() {
+  const auto response = call_etcd(kMemberListPath, Json::object());
+  return response.ok() ? decode_members(*response) : std::vector<EtcdMember>();
 }
 
 absl::StatusOr<Json> MemberContext::call_membership(const std::string& peer_name,
@@ -198,11 +204,31 @@ void MemberContext::load_best_log() {
 }
 
 bool MemberContext::has_trust_changed() const {
-  return options_.tls && options_.tls->get_controller_trust_fingerprint() != trust_fingerprint_;
+  return has_trust_narrowed() ||
+         (options_.tls && !loaded_trust_->includes_trust(*options_.tls->get_controller_trust()));
+}
+
+bool MemberContext::has_trust_narrowed() const {
+  return options_.tls && !options_.tls->get_controller_trust()->includes_trust(*loaded_trust_);
+}
+
+void MemberContext::update_crl_file() {
+  if (auto trust = options_.tls->get_controller_trust(); trust != written_trust_) {
+    if (const absl::Status status = options_.tls->write_controller_crl(storage_->get_crl_file());
+        status.ok()) {
+      written_trust_ = std::move(trust);
+    } else {
+      spdlog::warn("store member {}: {}", options_.name, std::string(status.message()));
+    }
+  }
+  crl_timer_.start(kCrlUpdateInterval, [this] { update_crl_file(); });
 }
 
 EtcdConfig MemberContext::create_etcd_config() {
-  trust_fingerprint_ = options_.tls ? options_.tls->get_controller_trust_fingerprint() : "";
+  if (options_.tls) {
+    loaded_trust_ = options_.tls->get_controller_trust();
+    update_crl_file();
+  }
   return {.name = options_.name,
           .data_directory = storage_->create_member_directory(),
           .log_file = storage_->get_log_file(),
@@ -210,6 +236,7 @@ EtcdConfig MemberContext::create_etcd_config() {
           .peer_listen = *options_.peer_listen,
           .peer_address = get_member(options_.name).peer_address,
           .tls = options_.tls,
+          .crl_file = storage_->get_crl_file(),
           .quota_bytes = options_.quota_bytes};
 }
 

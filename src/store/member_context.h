@@ -53,6 +53,8 @@ class MemberContext {
   ClusterView poll_peers();
   absl::StatusOr<Json> call_etcd(std::string_view path, const Json& body,
                                  Duration timeout = kRequestTimeout);
+  // Empty if this member's etcd does not answer.
+  std::vector<EtcdMember> list_members();
   // Calls /v3/cluster/member/OPERATION on the etcd of `peer_name`, if that is a voter of this
   // member's cluster. Members' client addresses need not be reachable from other machines.
   absl::StatusOr<Json> call_membership(const std::string& peer_name, std::string_view operation,
@@ -74,11 +76,15 @@ class MemberContext {
 
   // Whether etcd's authorities or revocations have changed since create_etcd_config().
   bool has_trust_changed() const;
+  // Whether that change has removed an authority or added a revocation.
+  bool has_trust_narrowed() const;
   // The configuration of this member's etcd, with a new, empty data directory.
   EtcdConfig create_etcd_config();
   absl::Status get_exit_error() const;
 
  private:
+  // Keeps etcd's copy of ca.crl current from now on, also without a quorum.
+  void update_crl_file();
   void handle_request(const std::string& path, const Json& body, JsonCallback callback);
   absl::StatusOr<Json> handle_tail_request(const Json& body) const;
   void handle_digest_request(const Json& body, JsonCallback callback);
@@ -92,7 +98,10 @@ class MemberContext {
   std::unique_ptr<Acceptor> acceptor_;
   MemberReport report_;
   MemberStorage::BestLog best_log_;
-  std::string trust_fingerprint_;
+  // At the start of etcd, and at the last write of its CRL file.
+  std::shared_ptr<const Trust> loaded_trust_;
+  std::shared_ptr<const Trust> written_trust_;
+  Timer crl_timer_{loop_};
   mutable std::mutex status_mutex_;
   SupervisorStatus status_;
 };

@@ -34,11 +34,16 @@ absl::Status MemberMaintenance::run_due_tasks() {
   const Time poll_time = read_clock();
   const ClusterView view = context_.poll_peers();
   peers_ = view.peers;
+  exclusion_.record_reachability(view);
+  const ClusterView remaining =
+      context_.has_trust_narrowed() ? exclusion_.exclude_unreachable_members(view) : view;
+  exclusion_.restart_other_voter(view);
+  const bool is_restarted_by_peer = view.peers.size() == 1;
   // A peer may have begun its restart just before `needs_restart` reached it. That shows in its
   // report by the next run.
   const Duration wait_duration = poll_time - trust_change_time_;
-  if (report.needs_restart && wait_duration >= kRunInterval &&
-      can_restart_voter(view, wait_duration)) {
+  if (report.needs_restart && wait_duration >= kRunInterval && !is_restarted_by_peer &&
+      can_restart_voter(remaining, wait_duration)) {
     return absl::AbortedError("the trusted authorities or the revoked controllers have changed");
   }
   absl::Status status =

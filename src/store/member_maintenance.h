@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "store/member_context.h"
+#include "store/member_exclusion.h"
 
 namespace zinnia::kv {
 
@@ -27,6 +28,7 @@ class MemberMaintenance {
 
   MemberContext& context_;
   std::filesystem::path directory_;
+  MemberExclusion exclusion_{context_};
   Time next_run_time_{};
   Time next_comparison_time_{};
   Time next_compaction_time_{};

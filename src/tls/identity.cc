@@ -118,8 +118,14 @@ absl::Status TlsIdentity::get_reload_status() {
   return reload_status_;
 }
 
-std::string TlsIdentity::get_controller_trust_fingerprint() {
-  return get_contents()->controller_trust.compute_fingerprint();
+std::shared_ptr<const Trust> TlsIdentity::get_controller_trust() {
+  const auto contents = get_contents();
+  return {contents, &contents->controller_trust};
+}
+
+absl::Status TlsIdentity::write_controller_crl(const std::filesystem::path& path) {
+  const auto contents = get_contents();
+  return contents->controller_trust.write_crl(path, contents->key_pair);
 }
 
 template <Trust TlsIdentity::Contents::* kTrust>

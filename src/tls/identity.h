@@ -56,8 +56,10 @@ class TlsIdentity {
   std::vector<CertificateExpiry> list_expiries();
   // An error while the directory's current files are invalid.
   absl::Status get_reload_status();
-  // Changes with the contents of ca.crt and ca.crl.
-  std::string get_controller_trust_fingerprint();
+  // The contents of ca.crt and ca.crl.
+  std::shared_ptr<const Trust> get_controller_trust();
+  // Writes the last valid ca.crl to `path`, or an empty list if the directory has none.
+  absl::Status write_controller_crl(const std::filesystem::path& path);
 
  private:
   struct Contents {

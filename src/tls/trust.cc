@@ -4,6 +4,10 @@
 #include <openssl/err.h>
 #include <openssl/x509.h>
 
+#include <algorithm>
+
+#include "tls/pki_file.h"
+
 namespace zinnia {
 
 absl::StatusOr<Trust> Trust::load_files(const std::filesystem::path& ca_path,
@@ -18,12 +22,12 @@ absl::StatusOr<Trust> Trust::load_files(const std::filesystem::path& ca_path,
     return trust;
   }
   const OpenSslPointer<BIO> file(BIO_new_file(crl_path.c_str(), "re"));
-  const OpenSslPointer<X509_CRL> list(file ? d2i_X509_CRL_bio(file.get(), nullptr) : nullptr);
-  if (!list) {
+  trust.crl_.reset(file ? d2i_X509_CRL_bio(file.get(), nullptr) : nullptr);
+  if (!trust.crl_) {
     return absl::InvalidArgumentError(fmt::format("cannot read {} as a CRL in DER format: {}",
                                                   crl_path.string(), take_openssl_error()));
   }
-  const auto* entries = X509_CRL_get_REVOKED(list.get());
+  const auto* entries = X509_CRL_get_REVOKED(trust.crl_.get());
   for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
     trust.revoked_serials_.insert(
         decode_serial(X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, index))));
@@ -31,12 +35,20 @@ absl::StatusOr<Trust> Trust::load_files(const std::filesystem::path& ca_path,
   return trust;
 }
 
-std::string Trust::compute_fingerprint() const {
-  std::set<uint64_t> serials;
-  for (const auto& authority : authorities_) {
-    serials.insert(decode_serial(X509_get0_serialNumber(authority.get())));
-  }
-  return fmt::format("{} without {}", fmt::join(serials, ","), fmt::join(revoked_serials_, ","));
+bool Trust::includes_trust(const Trust& other) const {
+  const auto has_authority = [&](const auto& expected) {
+    return std::ranges::any_of(authorities_, [&](const auto& authority) {
+      return X509_cmp(authority.get(), expected.get()) == 0;
+    });
+  };
+  return std::ranges::all_of(other.authorities_, has_authority) &&
+         std::ranges::includes(other.revoked_serials_, revoked_serials_);
+}
+
+absl::Status Trust::write_crl(const std::filesystem::path& path, const KeyPair& issuer) const {
+  return crl_ ? write_pki_file(path, FileKind::kPublic,
+                               [&](BIO* file) { return i2d_X509_CRL_bio(file, crl_.get()); })
+              : write_revocation_list({}, issuer, path);
 }
 
 bool Trust::verify_certificate(X509_STORE_CTX* context) const {

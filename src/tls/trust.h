@@ -15,8 +15,10 @@ class Trust {
                                           const std::filesystem::path& crl_path);
 
   const std::vector<OpenSslPointer<X509>>& get_authorities() const { return authorities_; }
-  // Equal for equal authorities and revocations.
-  std::string compute_fingerprint() const;
+  // Whether this has every authority of `other`, and no further revocation.
+  bool includes_trust(const Trust& other) const;
+  // Writes the loaded CRL to `path`. If there was none, it writes an empty one that `issuer` signs.
+  absl::Status write_crl(const std::filesystem::path& path, const KeyPair& issuer) const;
 
   // Verifies the certificate in `context`, and leaves the cause of a failure there.
   bool verify_certificate(X509_STORE_CTX* context) const;
@@ -25,6 +27,7 @@ class Trust {
 
  private:
   std::vector<OpenSslPointer<X509>> authorities_;
+  OpenSslPointer<X509_CRL> crl_;
   std::set<uint64_t> revoked_serials_;
 };
 
