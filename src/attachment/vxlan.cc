@@ -5,7 +5,6 @@
 
 #include "attachment/offload.h"
 #include "attachment/records.h"
-#include "base/udp_segmentation.h"
 #include "packet/checksum.h"
 #include "packet/rewrite.h"
 
@@ -111,24 +110,11 @@ std::optional<proto::DropReason> VxlanCodec::append_frames(const VxlanPacket& pa
   return std::nullopt;
 }
 
-size_t VxlanCodec::take_datagrams(Bytes& records, ByteVector& datagrams) {
-  const std::array<uint32_t, 2> header = {kVniFlag, __builtin_bswap32(vni_ << 8)};
-  const size_t frame_size = load_be32(records.data());
-  const size_t datagram_size = kVxlanHeaderSize + frame_size;
-  const size_t max_count =
-      std::clamp<size_t>(kMaxBytesPerSend / datagram_size, 1, kMaxDatagramsPerSend);
-  datagrams.clear();
-  for (size_t count = 0;
-       count < max_count && !records.empty() && load_be32(records.data()) <= frame_size; ++count) {
-    const Bytes frame = take_record(records);
-    learn_path_mtu(frame);
-    append_object(datagrams, header);
-    append_bytes(datagrams, frame);
-    if (frame.size() < frame_size) {
-      break;
-    }
-  }
-  return datagram_size;
+void VxlanCodec::encapsulate_frame(Bytes frame, ByteVector& datagram) {
+  learn_path_mtu(frame);
+  datagram.clear();
+  append_object(datagram, std::array<uint32_t, 2>{kVniFlag, __builtin_bswap32(vni_ << 8)});
+  append_bytes(datagram, frame);
 }
 
 uint16_t& VxlanCodec::find_path_mtu(Bytes address) {

@@ -42,9 +42,8 @@ class VxlanCodec {
   // Appends the frames of `packet`, or returns why it is dropped.
   std::optional<proto::DropReason> append_frames(const VxlanPacket& packet, ByteVector& records);
 
-  // Removes frames from `records`, which is not empty, and replaces `datagrams` with as many as one
-  // send with UDP_SEGMENT takes. Returns the size of each, except that the last may be shorter.
-  size_t take_datagrams(Bytes& records, ByteVector& datagrams);
+  // Replaces the content of `datagram`.
+  void encapsulate_frame(Bytes frame, ByteVector& datagram);
 
  private:
   uint16_t& find_path_mtu(Bytes address);

@@ -6,22 +6,22 @@
 
 namespace zinnia {
 
-AttachmentContext::~AttachmentContext() {
-  if (setup_thread_.joinable()) {
-    setup_loop_->post_task([this] { setup_loop_->stop(); });
-    setup_thread_.join();
+WorkerThread::~WorkerThread() {
+  if (thread_.joinable()) {
+    loop_->post_task([this] { loop_->stop(); });
+    thread_.join();
   }
 }
 
-EventLoop& AttachmentContext::get_setup_thread() {
-  if (!setup_loop_.has_value()) {
-    setup_loop_.emplace();
-    setup_thread_ = std::thread([this] {
-      set_thread_cpus(setup_cpus_);
-      setup_loop_->run();
+EventLoop& WorkerThread::get_loop() {
+  if (!loop_.has_value()) {
+    loop_.emplace();
+    thread_ = std::thread([this] {
+      set_thread_cpus(cpus_);
+      loop_->run();
     });
   }
-  return *setup_loop_;
+  return *loop_;
 }
 
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(const proto::AttachmentSpec& spec,

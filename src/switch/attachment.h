@@ -34,8 +34,10 @@ class AttachmentPort {
   // For a restart in place. It saves no descriptor if the successor must open the port itself.
   virtual void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const = 0;
 
-  // See Host::set_port_mode().
-  virtual void set_mode(PortMode /*mode*/, const View& /*view*/) {}
+  // See Host::set_port_mode(). `decision_time` is when the node checked its authority.
+  virtual void set_mode(PortMode /*mode*/, const View& /*view*/, Time /*decision_time*/) {}
+  // See Host::probe_tenant_path().
+  virtual void probe_path(Time /*min_proof_time*/) {}
   virtual PortState get_state() const { return {}; }
 };
 
@@ -69,33 +71,45 @@ inline constexpr size_t kMinHeavyReadSize = size_t{64} * 1024;
 
 class VxlanSocket;
 
+// A thread for calls that block. It starts at the first use, and runs its tasks in order.
+class WorkerThread {
+ public:
+  // Waits for the tasks.
+  ~WorkerThread();
+
+  EventLoop& get_loop();
+
+ private:
+  // Those of the constructing thread. The worker would inherit the packet thread's.
+  std::vector<int> cpus_ = get_allowed_cpus();
+  std::optional<EventLoop> loop_;
+  std::thread thread_;
+};
+
 // What the attachments of one gateway share. It outlives them.
 class AttachmentContext {
  public:
   AttachmentContext(Poller& poller, TaskQueue& tasks) : poller(poller), tasks(tasks) {}
-  // Waits for the setup thread's tasks.
-  ~AttachmentContext();
 
-  // For calls that block. The thread starts at the first use, and runs its tasks in order.
-  EventLoop& get_setup_thread();
+  // Opens and closes TAP devices, which takes tens of milliseconds each.
+  EventLoop& get_setup_thread() { return setup_thread_.get_loop(); }
+  // Renews floating addresses, which expire behind slow tasks.
+  EventLoop& get_address_thread() { return address_thread_.get_loop(); }
 
   Poller& poller;
   TaskQueue& tasks;
   // Scratch space, valid within one handler or one write.
   ByteVector buffer = ByteVector(kAttachmentBufferSize);
   ByteVector records;
-  ByteVector datagrams;
-  std::array<ByteVector, kVxlanSourcePortCount> records_by_source_port;
+  ByteVector datagram;
   // By local address. A socket removes its own entry.
   std::map<Address, std::weak_ptr<VxlanSocket>> vxlan_sockets;
   // Drops that belong to no attachment, by counter name.
   std::map<std::string_view, uint64_t> drop_counts;
 
  private:
-  // Those of the constructing thread. The setup thread would inherit the packet thread's.
-  std::vector<int> setup_cpus_ = get_allowed_cpus();
-  std::optional<EventLoop> setup_loop_;
-  std::thread setup_thread_;
+  WorkerThread setup_thread_;
+  WorkerThread address_thread_;
 };
 
 // Opens the kind of attachment that `spec` names. `was_open` is whether this or an earlier process

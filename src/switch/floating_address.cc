@@ -10,6 +10,8 @@
 #include <fstream>
 
 #include "base/gateway_timeouts.h"
+#include "switch/netlink.h"
+#include "switch/next_hop.h"
 
 namespace zinnia {
 namespace {
@@ -18,8 +20,9 @@ namespace {
 constexpr Duration kAnnouncementTime = 2 * kAddressLifetime;
 constexpr int kLoopbackIndex = 1;
 
-template <typename Object>
-using NetlinkPointer = std::unique_ptr<Object, void (*)(Object*)>;
+bool attracts_traffic(PortMode mode) {
+  return mode != PortMode::kStandby && mode != PortMode::kDraining;
+}
 
 NetlinkPointer<nl_addr> build_address(uint32_t ip_address) {
   const uint32_t encoded = htonl(ip_address);
@@ -96,38 +99,80 @@ void send_gratuitous_arp(rtnl_link* link, uint32_t ip_address) {
          reinterpret_cast<const sockaddr*>(&destination), sizeof(destination));
 }
 
+absl::Status make_netlink_status(const std::string& interface, int error) {
+  return absl::UnavailableError(fmt::format("cannot change the addresses of interface {}: {}",
+                                            interface, nl_geterror(error)));
+}
+
+// A snapshot of the floating interface, and the socket that has read it.
+struct Interface {
+  bool uses_arp() const {
+    return rtnl_link_get_arptype(link.get()) == ARPHRD_ETHER &&
+           (rtnl_link_get_flags(link.get()) & IFF_NOARP) == 0;
+  }
+
+  NetlinkPointer<nl_sock> netlink{nl_socket_alloc(), nl_socket_free};
+  NetlinkPointer<rtnl_link> link{nullptr, rtnl_link_put};
+};
+
 // Blocks.
-absl::Status apply_mode(const VxlanConfig& config, PortMode mode, bool should_announce) {
-  const std::string& interface = config.floating_interface;
-  const auto make_error = [&](int error) {
-    return absl::UnavailableError(fmt::format("cannot change the addresses of interface {}: {}",
-                                              interface, nl_geterror(error)));
-  };
-  const NetlinkPointer<nl_sock> netlink(nl_socket_alloc(), nl_socket_free);
+absl::StatusOr<Interface> read_interface(const std::string& name) {
+  Interface interface;
   rtnl_link* found = nullptr;
-  int error = nl_connect(netlink.get(), NETLINK_ROUTE);
-  error = error < 0 ? error : rtnl_link_get_kernel(netlink.get(), 0, interface.c_str(), &found);
+  int error = nl_connect(interface.netlink.get(), NETLINK_ROUTE);
+  error =
+      error < 0 ? error : rtnl_link_get_kernel(interface.netlink.get(), 0, name.c_str(), &found);
   if (error < 0) {
-    return make_error(error);
+    return make_netlink_status(name, error);
   }
-  const NetlinkPointer<rtnl_link> link(found, rtnl_link_put);
-  const bool uses_arp =
-      rtnl_link_get_arptype(found) == ARPHRD_ETHER && (rtnl_link_get_flags(found) & IFF_NOARP) == 0;
+  interface.link.reset(found);
+  return interface;
+}
+
+// An interface without ARP carries no packets, so it needs no carrier.
+absl::Status check_link_state(const Interface& interface) {
+  rtnl_link* link = interface.link.get();
+  if ((rtnl_link_get_flags(link) & IFF_UP) == 0 ||
+      (interface.uses_arp() && rtnl_link_get_carrier(link) == 0)) {
+    return absl::UnavailableError(
+        fmt::format("floating_interface {} is down or has no carrier", rtnl_link_get_name(link)));
+  }
+  return absl::OkStatus();
+}
+
+// Blocks. Returns a DeadlineExceededError instead of taking a step after `deadline`.
+absl::Status apply_mode(const VxlanConfig& config, PortMode mode, bool should_announce,
+                        Time deadline) {
+  const auto make_timeout = [] { return absl::DeadlineExceededError("the request is outdated"); };
+  if (read_clock() >= deadline) {
+    return make_timeout();
+  }
+  const absl::StatusOr<Interface> interface = read_interface(config.floating_interface);
+  if (!interface.ok()) {
+    return interface.status();
+  }
   const uint32_t ip_address = config.local.get_ip();
-  error = set_address(netlink.get(), kLoopbackIndex, ip_address, mode != PortMode::kStandby);
-  error = error < 0 ? error
-                    : set_address(netlink.get(), rtnl_link_get_ifindex(found), ip_address,
-                                  mode != PortMode::kStandby && mode != PortMode::kDraining);
-  if (error < 0) {
-    return make_error(error);
+  for (const auto& [index, is_present] :
+       {std::pair{kLoopbackIndex, mode != PortMode::kStandby},
+        {rtnl_link_get_ifindex(interface->link.get()), attracts_traffic(mode)}}) {
+    if (read_clock() >= deadline) {
+      return make_timeout();
+    }
+    if (const int error = set_address(interface->netlink.get(), index, ip_address, is_present);
+        error < 0) {
+      return make_netlink_status(config.floating_interface, error);
+    }
   }
-  if (!uses_arp || !get_packet_socket().ok()) {
-    return uses_arp ? get_packet_socket().status() : absl::OkStatus();
+  absl::Status status = interface->uses_arp() ? get_packet_socket().status() : absl::OkStatus();
+  if (status.ok() && interface->uses_arp() && should_announce && read_clock() < deadline) {
+    send_gratuitous_arp(interface->link.get(), ip_address);
   }
-  if (should_announce) {
-    send_gratuitous_arp(found, ip_address);
+  if (mode == PortMode::kStandby) {
+    status.Update(interface->uses_arp() ? check_arp_settings(config.floating_interface)
+                                        : absl::OkStatus());
+    status.Update(check_link_state(*interface));
   }
-  return mode == PortMode::kStandby ? check_arp_settings(interface) : absl::OkStatus();
+  return status;
 }
 
 }  // namespace
@@ -140,37 +185,77 @@ FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& c
     return;
   }
   // Checks the privileges, and removes what a crashed process has left.
-  set_mode(PortMode::kStandby);
+  set_mode(PortMode::kStandby, read_clock());
 }
 
 bool FloatingAddress::is_local() const { return read_clock() < expiry_; }
 
-void FloatingAddress::set_mode(PortMode mode) {
-  const Time now = read_clock();
+void FloatingAddress::run_task(std::function<Completion()> task) {
+  context_.get_address_thread().post_task(
+      [task = std::move(task), &tasks = context_.tasks, handle = std::weak_ptr(handle_)] {
+        tasks.post_task([handle, complete_task = task()] {
+          if (const auto address = handle.lock()) {
+            complete_task(**address);
+          }
+        });
+      });
+}
+
+void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
   if (std::exchange(mode_, mode) != mode || !is_local()) {
-    announcement_end_ = now + kAnnouncementTime;
+    announcement_end_ = decision_time + kAnnouncementTime;
   }
-  const bool should_announce =
-      (mode == PortMode::kAttracting || mode == PortMode::kActive) && now < announcement_end_;
-  const Time expiry =
-      mode == PortMode::kStandby ? Time::min() : now + kAddressLifetime - kAddressRefreshInterval;
-  ++pending_count_;
-  context_.get_setup_thread().post_task([config = config_, mode, should_announce, expiry,
-                                         &tasks = context_.tasks, handle = std::weak_ptr(handle_)] {
-    tasks.post_task([handle, expiry, status = apply_mode(config, mode, should_announce)] {
-      if (const auto address = handle.lock()) {
-        (*address)->handle_result(status, expiry);
-      }
-    });
+  const bool should_announce = (mode == PortMode::kAttracting || mode == PortMode::kActive) &&
+                               decision_time < announcement_end_;
+  if (request_slot_
+          ->exchange_request(Request{++request_serial_, mode, decision_time, should_announce})
+          .has_value()) {
+    return;
+  }
+  run_task([config = config_, slot = request_slot_] {
+    const Request request = *slot->exchange_request(std::nullopt);
+    const absl::Status status = apply_mode(
+        config, request.mode, request.should_announce,
+        attracts_traffic(request.mode) ? request.decision_time + kMaxGatewayStall : kNever);
+    return [request, status](FloatingAddress& address) { address.handle_result(request, status); };
   });
 }
 
-void FloatingAddress::handle_result(const absl::Status& status, Time expiry) {
-  --pending_count_;
-  expiry_ = status.ok() ? expiry : Time::min();
+void FloatingAddress::probe_path(Time min_proof_time) {
+  if (std::exchange(is_probing_, true)) {
+    return;
+  }
+  run_task([config = config_, min_proof_time] {
+    const std::optional<Time> proof_time = probe_next_hop(config.remote.get_ip(), min_proof_time);
+    const absl::StatusOr<Interface> interface = read_interface(config.floating_interface);
+    const absl::Status status = interface.ok() ? check_link_state(*interface) : interface.status();
+    return [proof_time, status](FloatingAddress& address) {
+      address.is_probing_ = false;
+      address.proof_time_ = status.ok() ? proof_time : std::nullopt;
+      if (!status.ok() &&
+          (address.mode_ == PortMode::kStandby || address.mode_ == PortMode::kAttracting)) {
+        address.set_status(status);
+      }
+    };
+  });
+}
+
+void FloatingAddress::set_status(const absl::Status& status) {
   if (std::exchange(status_, status) != status) {
     handlers_.on_status_changed();
   }
+}
+
+void FloatingAddress::handle_result(const Request& request, const absl::Status& status) {
+  // The node repeats the request if it still has the authority.
+  if (absl::IsDeadlineExceeded(status)) {
+    return;
+  }
+  applied_serial_ = request.serial;
+  expiry_ = status.ok() && request.mode != PortMode::kStandby
+                ? request.decision_time + kAddressLifetime - kAddressRefreshInterval
+                : Time::min();
+  set_status(status);
   handlers_.on_egress_resumed();
 }
 

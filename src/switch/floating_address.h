@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "spec/attachment_spec.h"
 #include "switch/attachment.h"
 
@@ -17,18 +19,45 @@ class FloatingAddress {
                   const AttachmentHandlers& handlers, bool is_inherited);
   FloatingAddress(const FloatingAddress&) = delete;
   FloatingAddress& operator=(const FloatingAddress&) = delete;
-  ~FloatingAddress() { set_mode(PortMode::kStandby); }
+  ~FloatingAddress() { set_mode(PortMode::kStandby, read_clock()); }
 
-  // The setup thread applies it, and renews the lifetime.
-  void set_mode(PortMode mode);
+  // The address thread applies it, and renews the lifetime. A mode that attracts traffic is skipped
+  // once a takeover may have followed `decision_time`.
+  void set_mode(PortMode mode, Time decision_time);
+  // Updates get_proof_time(). Unless the gateway is active, the status also follows the interface.
+  void probe_path(Time min_proof_time);
 
   const absl::Status& get_status() const { return status_; }
-  bool is_settled() const { return pending_count_ == 0; }
+  PortMode get_mode() const { return mode_; }
+  bool is_settled() const { return applied_serial_ == request_serial_; }
+  // See PortState::path_proof_time.
+  std::optional<Time> get_proof_time() const { return proof_time_; }
   // Whether the machine can send from the address.
   bool is_local() const;
 
  private:
-  void handle_result(const absl::Status& status, Time expiry);
+  struct Request {
+    uint64_t serial = 0;
+    PortMode mode = PortMode::kStandby;
+    Time decision_time{};
+    bool should_announce = false;
+  };
+  // Holds the latest request until the address thread takes it, so an address has one task at most.
+  struct RequestSlot {
+    std::optional<Request> exchange_request(std::optional<Request> replacement) {
+      const std::lock_guard lock(mutex);
+      return std::exchange(request, replacement);
+    }
+
+    std::mutex mutex;
+    std::optional<Request> request;
+  };
+  using Completion = std::function<void(FloatingAddress&)>;
+
+  // Runs `task` on the address thread, and then its result on the packet thread if this exists.
+  void run_task(std::function<Completion()> task);
+  void set_status(const absl::Status& status);
+  void handle_result(const Request& request, const absl::Status& status);
 
   VxlanConfig config_;
   AttachmentContext& context_;
@@ -37,7 +66,11 @@ class FloatingAddress {
   PortMode mode_ = PortMode::kStandby;
   Time announcement_end_{};
   Time expiry_ = Time::min();
-  size_t pending_count_ = 0;
+  uint64_t request_serial_ = 0;
+  uint64_t applied_serial_ = 0;
+  std::shared_ptr<RequestSlot> request_slot_ = std::make_shared<RequestSlot>();
+  bool is_probing_ = false;
+  std::optional<Time> proof_time_;
   // Expires with this object.
   std::shared_ptr<FloatingAddress*> handle_ = std::make_shared<FloatingAddress*>(this);
 };

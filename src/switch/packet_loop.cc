@@ -380,13 +380,19 @@ void PacketLoop::record_former_tap_devices(const proto::ControllerMessage& messa
 }
 
 void PacketLoop::set_port_mode(EndpointId id, PortMode mode, const View& view) {
-  attachments_.at(id)->set_mode(mode, view);
+  attachments_.at(id)->set_mode(mode, view, now_);
 }
 
 PortState PacketLoop::get_port_state(EndpointId id) const {
   PortState state = attachments_.at(id)->get_state();
   state.unread_since = next_ingress_time_ == kNever ? kNever : vxlan_read_time_;
   return state;
+}
+
+void PacketLoop::probe_tenant_path(EndpointId id, Time min_proof_time) {
+  if (const auto entry = attachments_.find(id); entry != attachments_.end()) {
+    entry->second->probe_path(min_proof_time);
+  }
 }
 
 EgressResult PacketLoop::write_egress(EndpointId id, Bytes records) {

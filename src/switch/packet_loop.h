@@ -78,6 +78,7 @@ class PacketLoop final : private Host {
   void close_attachment(EndpointId id) override;
   void set_port_mode(EndpointId id, PortMode mode, const View& view) override;
   PortState get_port_state(EndpointId id) const override;
+  void probe_tenant_path(EndpointId id, Time min_proof_time) override;
   EgressResult write_egress(EndpointId id, Bytes records) override;
   void send_report(proto::SwitchMessage message) override;
   Outcome run_guarded(EndpointId vswitch_id, absl::FunctionRef<void()> call) override;

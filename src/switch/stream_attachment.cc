@@ -59,7 +59,7 @@ class StreamAttachment final : public AttachmentPort {
     return EgressResult::kWritten;
   }
 
-  void set_mode(PortMode mode, const View& view) override {
+  void set_mode(PortMode mode, const View& view, Time /*decision_time*/) override {
     const std::optional<View> started_view =
         mode == PortMode::kActive || mode == PortMode::kYielding ? std::optional(view)
                                                                  : std::nullopt;
@@ -69,7 +69,9 @@ class StreamAttachment final : public AttachmentPort {
   }
 
   PortState get_state() const override {
-    return {client_.is_open() ? client_serial_ : 0, output_.empty() && unanswered_stop_count_ == 0};
+    return {.client_serial = client_.is_open() ? client_serial_ : 0,
+            .is_settled = output_.empty() && unanswered_stop_count_ == 0,
+            .path_proof_time = listener_->read_proof_time(client_)};
   }
 
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {

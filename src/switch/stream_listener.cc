@@ -19,19 +19,9 @@ constexpr int kBacklog = 16;
 // The umask may restrict it further.
 constexpr mode_t kSocketFileMode = 0660;
 constexpr int kKeepaliveIntervalS = 1;
-// The kernel's maximum: keepalives only show whether a client may be replaced.
+// The kernel's maximum: keepalives only show whether a client is responsive.
 constexpr int kKeepaliveCount = 127;
 constexpr int kMaxUnansweredCount = 2;
-
-// Whether the other end of a TCP connection acknowledges segments and keepalive probes.
-bool is_responsive(const FileDescriptor& connection) {
-  tcp_info state{};
-  socklen_t size = sizeof(state);
-  return connection.is_open() &&
-         getsockopt(connection.get_value(), IPPROTO_TCP, TCP_INFO, &state, &size) == 0 &&
-         state.tcpi_state == TCP_ESTABLISHED &&
-         std::max(state.tcpi_retransmits, state.tcpi_probes) <= kMaxUnansweredCount;
-}
 
 bool is_stale_socket(const sockaddr_un& address) {
   struct stat file{};
@@ -122,6 +112,21 @@ void StreamListener::save_state(proto::SavedPort& saved, DescriptorList& descrip
   }
 }
 
+std::optional<Time> StreamListener::read_proof_time(const FileDescriptor& client) const {
+  if (!path_.empty()) {
+    return kNever;
+  }
+  const Time now = read_clock();
+  tcp_info state{};
+  socklen_t size = sizeof(state);
+  if (getsockopt(client.get_value(), IPPROTO_TCP, TCP_INFO, &state, &size) != 0 ||
+      state.tcpi_state != TCP_ESTABLISHED ||
+      std::max(state.tcpi_retransmits, state.tcpi_probes) > kMaxUnansweredCount) {
+    return std::nullopt;
+  }
+  return now - state.tcpi_last_ack_recv * 1ms;
+}
+
 bool StreamListener::admit_peer(uint32_t ip_address) {
   if (peers_.empty()) {
     first_client_address_ = first_client_address_.value_or(ip_address);
@@ -142,7 +147,8 @@ FileDescriptor StreamListener::accept_client(const FileDescriptor& current_clien
   }
   if (!path_.empty()) {
     set_socket_buffer_sizes(client, kSocketBufferSize);
-  } else if (!admit_peer(ntohl(remote.sin_addr.s_addr)) || is_responsive(current_client)) {
+  } else if (!admit_peer(ntohl(remote.sin_addr.s_addr)) ||
+             read_proof_time(current_client).has_value()) {
     client = FileDescriptor();
     errno = EACCES;
   } else {

@@ -27,6 +27,9 @@ class StreamListener {
   // a responsive one.
   FileDescriptor accept_client(const FileDescriptor& current_client);
 
+  // See PortState::path_proof_time. A TCP client acknowledges a keepalive every second.
+  std::optional<Time> read_proof_time(const FileDescriptor& client) const;
+
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const;
 
  private:

@@ -251,4 +251,8 @@ uint64_t TunnelSocket::read_receive_queue_size() const {
   return read_memory_counter(socket_, SK_MEMINFO_RMEM_ALLOC);
 }
 
+uint64_t TunnelSocket::read_send_queue_size() const {
+  return read_memory_counter(socket_, SK_MEMINFO_WMEM_ALLOC);
+}
+
 }  // namespace zinnia

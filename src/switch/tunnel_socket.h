@@ -71,6 +71,8 @@ class TunnelSocket {
   // kMinDatagramOverhead.
   uint64_t read_receive_queue_size() const;
   static constexpr size_t kMinDatagramOverhead = 64;
+  // The same for the sent datagrams that have not left the machine.
+  uint64_t read_send_queue_size() const;
 
  private:
   using Buffer = std::shared_ptr<ByteVector>;

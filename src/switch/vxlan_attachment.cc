@@ -5,12 +5,10 @@
 
 #include <deque>
 
-#include "attachment/records.h"
 #include "attachment/vxlan.h"
-#include "base/check.h"
 #include "spec/attachment_spec.h"
 #include "switch/floating_address.h"
-#include "switch/tunnel_socket.h"
+#include "switch/vxlan_sender.h"
 
 namespace zinnia {
 namespace {
@@ -113,23 +111,20 @@ class VxlanAttachment final : public AttachmentPort {
                   AttachmentHandlers handlers, const InheritedPort* inherited)
       : config_(config),
         socket_(std::move(socket)),
-        send_sockets_(std::move(send_sockets)),
-        context_(context),
         handlers_(std::move(handlers)),
-        codec_(config.vni, config.mtu) {
+        codec_(config.vni, config.mtu),
+        sender_(std::move(send_sockets), config.remote, codec_, context, handlers_) {
     socket_->add_attachment(get_key(), *this, inherited != nullptr);
     if (!config.floating_interface.empty()) {
       floating_address_.emplace(config, context, handlers_, inherited != nullptr);
     }
     if (inherited != nullptr) {
-      append_bytes(unsent_records_, view_string(inherited->saved.output()));
-      ZINNIA_CHECK(unsent_records_.empty() || watch_output(*blocked_socket_));
+      sender_.defer_records(view_string(inherited->saved.output()));
     }
   }
-  ~VxlanAttachment() override {
-    context_.poller.unwatch_descriptor(blocked_socket_->get_descriptor());
-    socket_->remove_attachment(get_key());
-  }
+  ~VxlanAttachment() override { socket_->remove_attachment(get_key()); }
+
+  absl::Status watch_timer() { return sender_.watch_timer(); }
 
   absl::Status get_status() const override {
     if (!socket_->is_receiving(get_key())) {
@@ -139,37 +134,48 @@ class VxlanAttachment final : public AttachmentPort {
   }
   bool is_opening() const override { return get_status().message() == kPortOpeningMessage; }
 
-  void set_mode(PortMode mode, const View& /*view*/) override {
+  void set_mode(PortMode mode, const View& /*view*/, Time decision_time) override {
     if (floating_address_) {
-      floating_address_->set_mode(mode);
+      floating_address_->set_mode(mode, decision_time);
     }
     if (mode == PortMode::kStandby) {
-      for (Bytes records = unsent_records_; !records.empty(); take_record(records)) {
-        handlers_.on_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
-      }
-      unsent_records_.clear();
+      sender_.drop_unsent_records();
+    }
+  }
+  void probe_path(Time min_proof_time) override {
+    if (floating_address_) {
+      floating_address_->probe_path(min_proof_time);
     }
   }
   PortState get_state() const override {
-    return {.is_settled =
-                unsent_records_.empty() && (!floating_address_ || floating_address_->is_settled())};
+    PortState state{.is_settled = sender_.get_unsent_records().empty()};
+    if (floating_address_) {
+      // The target of a move would overtake the datagrams that wait in this machine.
+      state.is_settled &=
+          floating_address_->is_settled() &&
+          (floating_address_->get_mode() != PortMode::kDraining || sender_.read_queue_size() == 0);
+      state.path_proof_time = floating_address_->get_proof_time();
+    }
+    return state;
   }
 
   EgressResult write_egress(Bytes records) override {
-    if (!unsent_records_.empty() || (floating_address_ && !floating_address_->is_local())) {
+    if (!sender_.get_unsent_records().empty() ||
+        (floating_address_ && !floating_address_->is_local())) {
       return EgressResult::kBlocked;
     }
-    send_records(records);
+    sender_.send_records(records);
     return EgressResult::kWritten;
   }
 
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {
     if (get_status().ok()) {
-      for (const TunnelSocket& socket : send_sockets_) {
+      for (const TunnelSocket& socket : sender_.get_sockets()) {
         saved.add_descriptors(descriptors.add_descriptor(socket.get_descriptor()));
       }
       socket_->save_sockets(saved, descriptors);
-      saved.mutable_output()->assign(unsent_records_.begin(), unsent_records_.end());
+      const Bytes output = sender_.get_unsent_records();
+      saved.mutable_output()->assign(output.begin(), output.end());
     }
   }
 
@@ -185,71 +191,11 @@ class VxlanAttachment final : public AttachmentPort {
  private:
   VxlanSocket::Key get_key() const { return {config_.remote.get_ip(), config_.vni}; }
 
-  bool watch_output(const TunnelSocket& socket) {
-    blocked_socket_ = &socket;
-    return context_.poller.watch_descriptor(socket.get_descriptor(), EPOLLOUT, output_handler_)
-        .ok();
-  }
-
-  void resume_output() {
-    context_.poller.unwatch_descriptor(blocked_socket_->get_descriptor());
-    send_records(std::exchange(unsent_records_, {}));
-    handlers_.on_egress_resumed();
-  }
-
-  void send_records(Bytes records) {
-    while (!records.empty()) {
-      const Bytes frame = take_record(records);
-      append_record(context_.records_by_source_port[select_source_port(frame)], frame);
-    }
-    for (size_t index = 0; index < kVxlanSourcePortCount; ++index) {
-      ByteVector& port_records = context_.records_by_source_port[index];
-      if (unsent_records_.empty()) {
-        send_from_socket(send_sockets_[index], port_records);
-      } else {
-        append_bytes(unsent_records_, port_records);
-      }
-      port_records.clear();
-    }
-  }
-
-  void send_from_socket(TunnelSocket& socket, Bytes records) {
-    ByteVector& datagrams = context_.datagrams;
-    // After a failed send, its frames are sent one by one, so that only those at fault are lost.
-    const uint8_t* single_send_end = records.data();
-    while (!records.empty()) {
-      Bytes input = records.data() < single_send_end
-                        ? records.first(kRecordHeaderSize + load_be32(records.data()))
-                        : records;
-      const size_t datagram_size = codec_.take_datagrams(input, datagrams);
-      const int error = socket.send_datagrams(config_.remote, datagrams, datagram_size);
-      if (error == EAGAIN && watch_output(socket)) {
-        unsent_records_.assign(records.begin(), records.end());
-        return;
-      }
-      if (error != 0 && datagrams.size() > datagram_size) {
-        single_send_end = input.data();
-        continue;
-      }
-      if (error != 0) {
-        handlers_.on_drop(error == EMSGSIZE ? proto::DROP_REASON_UNDERLAY_MTU
-                                            : proto::DROP_REASON_ATTACHMENT_DOWN);
-      }
-      records = records.subspan(input.data() - records.data());
-    }
-  }
-
   VxlanConfig config_;
   std::shared_ptr<VxlanSocket> socket_;
-  Poller::Handler output_handler_{[this](uint32_t /*events*/) { resume_output(); }};
-  // Their source ports let ECMP and RSS spread this attachment's flows.
-  std::vector<TunnelSocket> send_sockets_;
-  // The one that `unsent_records_` wait for.
-  const TunnelSocket* blocked_socket_ = &send_sockets_.front();
-  AttachmentContext& context_;
   AttachmentHandlers handlers_;
   VxlanCodec codec_;
-  ByteVector unsent_records_;
+  VxlanSender sender_;
   std::optional<FloatingAddress> floating_address_;
 };
 
@@ -399,8 +345,13 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
   if (!send_sockets.ok()) {
     return send_sockets.status();
   }
-  return std::make_unique<VxlanAttachment>(*config, *std::move(socket), *std::move(send_sockets),
-                                           context, std::move(handlers), inherited);
+  auto attachment =
+      std::make_unique<VxlanAttachment>(*config, *std::move(socket), *std::move(send_sockets),
+                                        context, std::move(handlers), inherited);
+  if (absl::Status status = attachment->watch_timer(); !status.ok()) {
+    return status;
+  }
+  return attachment;
 }
 
 }  // namespace zinnia

@@ -118,10 +118,9 @@ class OffloadTest : public testing::TestWithParam<bool> {
   }
 
   Frames write_vxlan_frames(const Frames& frames) {
-    const ByteVector records = join_records(frames);
     Frames sends;
-    for (Bytes remaining = records; !remaining.empty();) {
-      codec.take_datagrams(remaining, sends.emplace_back());
+    for (const ByteVector& frame : frames) {
+      codec.encapsulate_frame(frame, sends.emplace_back());
     }
     return sends;
   }
@@ -231,14 +230,11 @@ TEST_P(OffloadTest, ADatagramNeedsAWholeHeaderWithTheVniFlag) {
   }
 }
 
-TEST_P(OffloadTest, VxlanOutputGroupsFramesOfOneSize) {
-  const Frames frames = make_segments(kProtocolUdp, {100, 100, 50, 50, 100});
-  const Frames sends = write_vxlan_frames(frames);
-  ASSERT_EQ(sends.size(), 3);
-  EXPECT_THAT(read_vxlan_aggregate(sends[0], kVxlanHeaderSize + frames[0].size()),
-              ElementsAre(frames[0], frames[1], frames[2]));
-  EXPECT_EQ(sends[2], encapsulate_frame(frames[4]));
-  EXPECT_EQ(write_vxlan_frames(Frames(65, frames[0])).size(), 2);
+TEST_P(OffloadTest, VxlanOutputHasOneDatagramPerFrame) {
+  const Frames frames = make_segments(kProtocolUdp, {100, 100, 50});
+  EXPECT_THAT(write_vxlan_frames(frames),
+              ElementsAre(encapsulate_frame(frames[0]), encapsulate_frame(frames[1]),
+                          encapsulate_frame(frames[2])));
 }
 
 TEST_P(OffloadTest, SegmentsFollowTheMssOptionAndTooBigErrors) {

@@ -46,9 +46,9 @@ void run_egress(ByteVector records, VxlanCodec& codec, RoutedInterface& interfac
     append_tap_packet(packet, segmented);
   }
   check_invariant(segmented == records, "coalesced packets segment into their frames");
-  ByteVector datagrams;
+  ByteVector datagram;
   for (Bytes rest = records; !rest.empty();) {
-    codec.take_datagrams(rest, datagrams);
+    codec.encapsulate_frame(take_record(rest), datagram);
   }
   const Bytes routed = interface.route_egress(records, now);
   check_records(routed);

@@ -49,6 +49,21 @@ class VxlanAttachmentTest : public testing::Test {
     return received;
   }
 
+  // The kernel answers with "port unreachable".
+  void send_to_closed_port(const ByteVector& frame) {
+    // A connected socket receives from no other source, and keeps its port.
+    sockaddr_in peer = convert_address(remote_.get_address());
+    const auto connect_remote = [&] {
+      return connect(remote_.get_descriptor().get_value(), reinterpret_cast<sockaddr*>(&peer),
+                     sizeof(peer));
+    };
+    const uint16_t source_port = send_frames({frame}).begin()->first;
+    ASSERT_EQ(connect_remote(), 0);
+    attachment_->write_egress(join_records({frame}));
+    peer = convert_address(Address::from_parts(kLoopback + 0x4789, source_port));
+    ASSERT_EQ(connect_remote(), 0);
+  }
+
  private:
   Poller poller_;
   TaskQueue tasks_{poller_};
@@ -78,6 +93,12 @@ TEST_F(VxlanAttachmentTest, ConnectionsUseAllSourcePortsAndEachStaysInOrderOnOne
     EXPECT_THAT(expected, SizeIs(kVxlanSourcePortCount));
     EXPECT_EQ(send_frames(frames), expected);
   }
+}
+
+TEST_F(VxlanAttachmentTest, AnIcmpErrorCostsNoLaterFrame) {
+  const ByteVector frame = build_frame({});
+  send_to_closed_port(frame);
+  EXPECT_THAT(send_frames({frame}), SizeIs(1));
 }
 
 TEST_F(VxlanAttachmentTest, FragmentsUseTheSourcePortOfTheirFlow) {

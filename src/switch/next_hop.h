@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time.h"
+
+namespace zinnia {
+
+// Returns when the next hop towards `ip_address` last answered the kernel, or the present time if
+// it needs no resolution. The result is absent without a route or a link-layer address.
+//
+// The kernel then keeps that address resolved, and solicits an answer at once if the result is
+// before `min_proof_time`. Blocks, and needs CAP_NET_ADMIN.
+std::optional<Time> probe_next_hop(uint32_t ip_address, Time min_proof_time);
+
+}  // namespace zinnia

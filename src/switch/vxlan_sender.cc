@@ -1,0 +1,136 @@
+#include "switch/vxlan_sender.h"
+
+#include <sys/timerfd.h>
+
+#include "attachment/records.h"
+
+namespace zinnia {
+namespace {
+
+constexpr uint64_t kMaxWindowSize = 8 << 20;
+constexpr size_t kQueueCheckInterval = 32 * 1024;
+// About what the kernel charges for a datagram beyond its size.
+constexpr size_t kDatagramOverhead = 768;
+// The kernel has no event for a drained queue.
+constexpr Duration kPollInterval = 250us;
+// A window that takes longer to drain is halved. CoDel drops after 100 ms of a standing queue.
+constexpr Duration kMaxDrainTime = 30ms;
+// A neighbor that is down, or a frame that the device always refuses, must not block the link.
+constexpr Duration kProgressTimeout = 300ms;
+constexpr Duration kWaitBackoff = 10s;
+// A pause of this process does not reach the timeout.
+constexpr size_t kMinPollCount = 8;
+// With IP_RECVERR, an ICMP error for an earlier datagram fails one send.
+constexpr int kMaxSendAttemptCount = 4;
+
+}  // namespace
+
+VxlanSender::VxlanSender(std::vector<TunnelSocket> sockets, Address remote, VxlanCodec& codec,
+                         AttachmentContext& context, const AttachmentHandlers& handlers)
+    : sockets_(std::move(sockets)),
+      remote_(remote),
+      codec_(codec),
+      context_(context),
+      handlers_(handlers),
+      timer_(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)) {
+  for (const TunnelSocket& socket : sockets_) {
+    // Without it, a send that the qdisc refuses succeeds.
+    set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_RECVERR, 1);
+  }
+}
+
+void VxlanSender::defer_records(Bytes records) {
+  if (!records.empty()) {
+    buffer_.assign(records.begin(), records.end());
+    unsent_records_ = buffer_;
+    poll_count_ = 0;
+    start_timer();
+  }
+}
+
+void VxlanSender::drop_unsent_records() {
+  for (; !unsent_records_.empty(); take_record(unsent_records_)) {
+    handlers_.on_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
+  }
+}
+
+uint64_t VxlanSender::read_queue_size() const {
+  uint64_t size = 0;
+  for (const TunnelSocket& socket : sockets_) {
+    size += socket.read_send_queue_size();
+  }
+  return size;
+}
+
+Bytes VxlanSender::send_frames(Bytes records) {
+  const bool may_wait = read_clock() >= next_wait_time_;
+  for (Bytes rest = records; !rest.empty() && send_frame(take_record(rest), may_wait);) {
+    records = rest;
+  }
+  return records;
+}
+
+bool VxlanSender::send_frame(Bytes frame, bool may_wait) {
+  if (may_wait && unchecked_size_ >= kQueueCheckInterval) {
+    unchecked_size_ = 0;
+    if (read_queue_size() >= window_size_) {
+      return false;
+    }
+  }
+  ByteVector& datagram = context_.datagram;
+  codec_.encapsulate_frame(frame, datagram);
+  TunnelSocket& socket = sockets_[select_source_port(frame)];
+  int error = 0;
+  for (int attempt = 0; attempt < kMaxSendAttemptCount; ++attempt) {
+    error = socket.send_datagrams(remote_, datagram, datagram.size());
+    if (error == 0) {
+      unchecked_size_ += datagram.size() + kDatagramOverhead;
+      poll_count_ = 0;
+      return true;
+    }
+    if (may_wait && (error == EAGAIN || error == ENOBUFS)) {
+      return false;
+    }
+  }
+  handlers_.on_drop(error == EMSGSIZE ? proto::DROP_REASON_UNDERLAY_MTU
+                                      : proto::DROP_REASON_ATTACHMENT_DOWN);
+  return true;
+}
+
+void VxlanSender::start_timer() {
+  if (poll_count_ == 0) {
+    wait_start_time_ = progress_time_ = read_clock();
+  }
+  const itimerspec setting{.it_value = {.tv_nsec = kPollInterval.count()}};
+  timerfd_settime(timer_.get_value(), 0, &setting, nullptr);
+}
+
+void VxlanSender::resume_output() {
+  uint64_t expiration_count = 0;
+  if (read(timer_.get_value(), &expiration_count, sizeof(expiration_count)) < 0 ||
+      unsent_records_.empty()) {
+    return;
+  }
+  const Time now = read_clock();
+  const uint64_t former_size = std::exchange(queue_size_, read_queue_size());
+  progress_time_ = queue_size_ < former_size ? now : progress_time_;
+  if (++poll_count_ >= kMinPollCount && now >= progress_time_ + kProgressTimeout) {
+    next_wait_time_ = now + kWaitBackoff;
+  } else if (queue_size_ > 0) {
+    start_timer();
+    return;
+  } else if (poll_count_ == 1) {
+    // The interface may have been idle for most of the wait.
+    window_size_ = std::min(2 * window_size_, kMaxWindowSize);
+  } else if (now > wait_start_time_ + kMaxDrainTime) {
+    window_size_ = std::max(window_size_ / 2, kMinWindowSize);
+  }
+  unsent_records_ = send_frames(unsent_records_);
+  if (unsent_records_.empty()) {
+    handlers_.on_egress_resumed();
+  } else {
+    start_timer();
+  }
+}
+
+}  // namespace zinnia

@@ -1,0 +1,118 @@
+"""An attachment moves only to a gateway that reaches the tenant."""
+
+import pathlib
+import sys
+import tempfile
+
+import floating_address_test
+import floating_test_base
+import namespace_lab as lab
+from namespace_test_base import FIREWALL, run_tests
+
+# Connects to the gateways in its arguments, and answers their stop records.
+STREAM_CLIENT = """
+import socket, sys, threading
+def serve_connection(address):
+    connection = socket.create_connection((address, 7000))
+    reader = connection.makefile("rb")
+    while header := reader.read(4):
+        if not reader.read(int.from_bytes(header, "big")):
+            connection.sendall(header)
+for address in sys.argv[1:]:
+    threading.Thread(target=serve_connection, args=[address]).start()
+"""
+
+
+class TenantPathTest(floating_test_base.FloatingTest):
+    get_underlay_address = floating_address_test.SharedSegmentTest.get_underlay_address
+    connect_underlay = floating_address_test.SharedSegmentTest.connect_underlay
+
+    def setUp(self):
+        super().setUp()
+        self.directory = pathlib.Path(tempfile.mkdtemp(dir=self.root_directory))
+        lab.run_command("ip link add segment up type bridge".split())
+        self.addCleanup(lab.run_command, ["ip", "-batch", "-"], "link del segment\nlink del fabric")
+        self.tenant = lab.Host("tenant", self.host_cpus)
+        for host in (self.tenant, *self.gateways.values()):
+            self.connect_underlay(host)
+            host.run_command("sysctl net.ipv4.conf.underlay.arp_ignore=1 "
+                             "net.ipv4.conf.underlay.arp_announce=2")
+        self.standby = self.gateways["gw2"]
+        self.tenant_address = self.get_underlay_address(self.tenant)
+        self.floating_port = {"vxlan": {"vni": 1, "remote": self.tenant_address,
+                                        "listen": "172.16.0.100", "floating_interface": "underlay"}}
+        self.start_cluster()
+
+    def create_slice(self, port):
+        self.cluster.apply_slice({
+            "name": "acme",
+            "attachments": [{"name": "lan", "gateway": "gw1", **port},
+                            {"name": "wan", "gateway": "gw1",
+                             "stream": {"listen": "unix:/run/wan-{gateway}"}}],
+            "vswitches": [{"name": "edge", "functions": [FIREWALL]}],
+            "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]})
+        self.wait_for_standbys(["gw2"])
+
+    def get_lan(self):
+        return self.cluster.run_cli("get", "slice", "acme")["attachments"][0]
+
+    def wait_for_standbys(self, names):
+        lab.wait_until(lambda: self.get_lan()["standbys"] == names, f"standbys {names}")
+
+    def set_standby_connected(self, is_connected):
+        """The standby's interface keeps its carrier."""
+        setting = "master segment" if is_connected else "nomaster"
+        lab.run_command(f"ip link set veth{self.standby.index} {setting}".split())
+
+    def move_lan(self):
+        self.cluster.run_cli("move", "acme/lan", "--to", "gw2")
+        self.assertEqual(self.get_lan()["gateway"], "gw2")
+
+    def check_move_fails(self, cause):
+        with self.assertRaisesRegex(RuntimeError, cause):
+            self.move_lan()
+        self.assertEqual(self.get_lan()["gateway"], "gw1")
+
+    def test_a_floating_address_moves_only_once_the_target_has_resolved_its_next_hop(self):
+        self.set_standby_connected(False)
+        self.create_slice(self.floating_port)
+        self.check_move_fails("gw2 does not reach the next hop")
+        self.set_standby_connected(True)
+        self.move_lan()
+
+    def test_a_standby_resolves_its_next_hop_and_a_move_verifies_it(self):
+        self.create_slice(self.floating_port)
+        command = f"ip neighbor show {self.tenant_address}"
+        lab.wait_until(lambda: "lladdr" in self.standby.run_command(command), "neighbor entry")
+        self.set_standby_connected(False)
+        self.check_move_fails("gw2 does not reach the next hop")
+
+    def test_a_permanent_neighbor_entry_needs_no_answer_and_stays(self):
+        self.standby.configure_network(
+            f"neighbor replace {self.tenant_address} lladdr 02:00:00:00:00:09 dev underlay")
+        self.create_slice(self.floating_port)
+        self.move_lan()
+        self.assertIn("PERMANENT", self.standby.run_command("ip neighbor"))
+
+    def test_a_gateway_whose_floating_interface_is_down_is_no_standby(self):
+        self.create_slice(self.floating_port)
+        self.standby.configure_network("link set underlay down")
+        self.check_move_fails("gw2")
+        self.wait_for_standbys([])
+        self.standby.configure_network("link set underlay up")
+        self.wait_for_standbys(["gw2"])
+        self.move_lan()
+
+    def test_a_stream_moves_only_to_a_tcp_connection_that_answers(self):
+        self.create_slice({"stream": {"listen": "0.0.0.0:7000", "peers": [self.tenant_address]}})
+        self.start_process(self.tenant, "client", sys.executable, "-c", STREAM_CLIENT,
+                           *map(self.get_underlay_address, self.gateways.values()))
+        lab.wait_until(lambda: self.tenant.run_command("ss -Htn").count("ESTAB") == 2, "client")
+        self.set_standby_connected(False)
+        self.check_move_fails("not connected to gateway gw2")
+        self.set_standby_connected(True)
+        self.move_lan()
+
+
+if __name__ == "__main__":
+    run_tests()
