@@ -226,6 +226,12 @@ void TestFabric::set_fragment_limit(uint64_t fragment_bytes) {
   publish_placement();
 }
 
+void TestFabric::set_new_flow_limit(uint64_t new_flows_per_s) {
+  config_.set_version(config_.version() + 1);
+  config_.mutable_limits()->set_new_flows_per_s(new_flows_per_s);
+  publish_placement();
+}
+
 void TestFabric::publish_attachments() {
   proto::ControllerMessage message;
   for (const proto::Port& port : config_.ports()) {
