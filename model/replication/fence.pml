@@ -28,20 +28,32 @@ inline start_fence() {
    (!is_recovering || FAULT_WITHDRAW_AFTER_SURVIVOR))
 
 /* F2. A survivor releases nothing (F4). */
-#define can_release(replica) \
+#define has_outputs(replica) \
   (MAX_FENCES > 0 && streams[replica].view != 0 && streams[replica].log.commit_position > 0 && \
    (sets[get_stream_epoch(replica)].size > 1 || FAULT_SURVIVOR_RELEASES) && \
-   streams[replica].log.commit_position >= streams[replica].sync_position && \
+   streams[replica].log.commit_position >= streams[replica].sync_position)
+#define can_release(replica) \
+  (has_outputs(replica) && \
    (get_stream_epoch(replica) >= fence_epochs[gateway_version] || \
     FAULT_NEIGHBOR_IGNORES_FENCE))
 
-inline accept_outputs(replica) {
+inline deliver_outputs(replica) {
   release_length = streams[replica].log.commit_position;
   /* A handoff has no outputs. */
   release_length = release_length - is_handoff(streams[replica].log.records[release_length - 1]);
-  printf("the gateway accepts position %d from replica %d\n", release_length, replica);
-  raise_to(accepted_view, streams[replica].view);
+  printf("a gateway accepts position %d from replica %d\n", release_length, replica);
   release_records(streams[replica].log)
+}
+
+inline accept_outputs(replica) {
+  raise_to(accepted_view, streams[replica].view);
+  deliver_outputs(replica)
+}
+
+inline replace_link() {
+  printf("an update replaces the gateway's link\n");
+  is_link_replaced = true;
+  accepted_view = 0
 }
 
 inline restart_gateway() {
@@ -96,7 +108,12 @@ inline evaluate_gateway_report() {
       (is_log_author(survivor) || FAULT_SURVIVOR_IS_NOT_AUTHOR) &&
       (gateway_version == latest_version || FAULT_SKIP_NEIGHBOR_FENCE) &&
       (accepted_view <= replicas[survivor].log_view || FAULT_IGNORE_ACCEPTED_VIEW) &&
-      (is_found == has_gateway_restarted || FAULT_IGNORE_GATEWAY_GENERATION)
+      (is_found == has_gateway_restarted || FAULT_IGNORE_GATEWAY_GENERATION) &&
+      (!IS_ATTACHMENT_MOVABLE || FAULT_ASK_ONLY_PRESENT_STANDBYS && is_standby_removed);
+  target_length = (FAULT_REPORT_UNCOMMITTED_CONFIG ->
+                   get_length(survivor) : replicas[survivor].log.commit_position);
+  find_record(replicas[survivor].log, target_length, CONFIG_RECORD);
+  is_gateway_proof = is_gateway_proof && is_found == is_link_replaced
 }
 
 /* F3 (a). True for epoch 0, which has no members. */

@@ -122,7 +122,8 @@ inline check_progress() {
     is_recovery_promised = crash_count <= 1;
     FOR_EACH_REPLICA(sender) {
       IF is_primary(sender) && replicas[sender].view == highest_started_view &&
-         has_bit(named_replicas, sender) && !has_gateway_restarted THEN
+         has_bit(named_replicas, sender) && !has_gateway_restarted && !is_link_replaced &&
+         !IS_ATTACHMENT_MOVABLE THEN
         is_recovery_promised = true
       END
     }

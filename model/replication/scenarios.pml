@@ -47,6 +47,16 @@
 #define MAY_RESTART_GATEWAY true
 #define SCENARIO_BOUNDS(select) select(1, 0, 0, 1)
 
+#elif defined(SCENARIO_LINK_UPDATE)
+#define REPLICA_COUNT 3
+#define MAY_REPLACE_LINK true
+#define SCENARIO_BOUNDS(select) select(1, 0, 0, 1)
+
+#elif defined(SCENARIO_STANDBY_REMOVAL)
+#define REPLICA_COUNT 3
+#define IS_ATTACHMENT_MOVABLE true
+#define SCENARIO_BOUNDS(select) select(1, 0, 1, 1)
+
 #elif defined(SCENARIO_FENCE_TWICE)
 #define REPLICA_COUNT 3
 #define SCENARIO_BOUNDS(select) select(0, 1, 1, 2)
@@ -85,6 +95,12 @@
 #endif
 #ifndef MAY_RESTART_GATEWAY
 #define MAY_RESTART_GATEWAY false
+#endif
+#ifndef MAY_REPLACE_LINK
+#define MAY_REPLACE_LINK false
+#endif
+#ifndef IS_ATTACHMENT_MOVABLE
+#define IS_ATTACHMENT_MOVABLE false
 #endif
 
 /* A definition in CPPFLAGS overrides the scenario's bound. */

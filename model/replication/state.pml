@@ -14,10 +14,11 @@
 #define DATA_RECORD 1
 #define REFUSAL_RECORD 2
 #define GENERATION_RECORD 3
+#define CONFIG_RECORD 4
 #define starts_view(record) (get_epoch(record) > 0)
 #define is_handoff(record) (starts_view(record) && get_term(record) == 0)
 #define LOG_CAPACITY \
-  (7 + MAX_DATA_RECORDS + MAX_ELECTIONS + 3 * MAX_FENCES + MAY_RESTART_GATEWAY)
+  (7 + MAX_DATA_RECORDS + MAX_ELECTIONS + 3 * MAX_FENCES + MAY_RESTART_GATEWAY + MAY_REPLACE_LINK)
 
 #define count_bits(mask) \
   (has_bit(mask, 0) + has_bit(mask, 1) + has_bit(mask, 2) + has_bit(mask, 3) + has_bit(mask, 4) + \
@@ -89,6 +90,8 @@ bit is_aborted;
 byte gateway_version;
 byte accepted_view;
 bit has_gateway_restarted;
+bit is_link_replaced;
+bit is_standby_removed;
 
 /* History variables for the properties and the bounds. No protocol rule reads them. */
 Log released;

@@ -54,6 +54,10 @@ zinnia_add_model_test(replication FENCE
 zinnia_add_model_test(replication GATEWAY_RESTART
   IGNORE_GATEWAY_GENERATION=has_survivor_all_releases
   REPORT_UNCOMMITTED_GENERATION=has_survivor_all_releases)
+zinnia_add_model_test(replication LINK_UPDATE
+  REPORT_UNCOMMITTED_CONFIG=has_survivor_all_releases)
+zinnia_add_model_test(replication STANDBY_REMOVAL
+  ASK_ONLY_PRESENT_STANDBYS=has_survivor_all_releases)
 zinnia_add_model_test(replication FENCE_TWICE
   FREE_FORMER_PRIMARY=can_continue
   REQUIRE_UNCOMMITTED_BASE=can_continue
