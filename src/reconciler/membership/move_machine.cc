@@ -160,26 +160,42 @@ std::set<std::string> list_failed_switches(const VSwitchStep& vswitch) {
   return names;
 }
 
+// A rollback prefers each of its recorded backups, but depends on none.
+google::protobuf::RepeatedPtrField<std::string> list_usable_backups(
+    const VSwitchStep& vswitch, const proto::MoveRecord& rollback,
+    const ReplicaSelector& selector) {
+  const std::set<std::string> failed_switches = list_failed_switches(vswitch);
+  google::protobuf::RepeatedPtrField<std::string> names;
+  for (const std::string& name : rollback.backups()) {
+    *names.Add() = name;
+    if (failed_switches.contains(name) ||
+        !ReplicaSelector(selector)
+             .select_move_replicas(vswitch.record, rollback.view().target(), names)
+             .ok()) {
+      names.RemoveLast();
+    }
+  }
+  return names;
+}
+
 void advance_queued(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
+  if (!move.rollback() && may_roll_back(vswitch.state.store, vswitch.record)) {
+    vswitch.step.schedule_retry(kSiblingPollInterval);
+    return;
+  }
   const std::string& target = move.view().target();
   if (is_at_destination(vswitch.state, vswitch.record, target, move.backups())) {
     finish_move(vswitch, move, MoveView::STATE_COMMITTED, "already on switch " + target);
     return;
   }
-  const std::set<std::string> failed_switches = list_failed_switches(vswitch);
-  ReplicaSelector selector(vswitch.state, failed_switches);
-  auto backups = move.backups();
+  ReplicaSelector selector(vswitch.state, list_failed_switches(vswitch));
   if (move.rollback()) {
     // No drain has reported the source as safe to stop: see add_blockers().
     selector.exempt_from_cordon(target);
-    // A rollback prefers its recorded backups, but does not depend on them.
-    const auto has_failed = [&](const std::string& name) { return failed_switches.contains(name); };
-    backups.erase(std::remove_if(backups.begin(), backups.end(), has_failed), backups.end());
   }
-  auto names = selector.select_move_replicas(vswitch.record, target, backups);
-  if (!names.ok() && move.rollback()) {
-    names = selector.select_move_replicas(vswitch.record, target, {});
-  }
+  const auto names = selector.select_move_replicas(
+      vswitch.record, target,
+      move.rollback() ? list_usable_backups(vswitch, move, selector) : move.backups());
   if (names.ok()) {
     start_move(vswitch, vswitch.step.edit_move(move.view().id()), *names);
   } else if (!vswitch.state.has_partial_view &&
@@ -286,7 +302,26 @@ bool may_delay_protection(const VSwitchStep& vswitch, const proto::MoveRecord& m
   return is_waiting && move.view().operation_id() != 0 &&
          (move.copy_bytes_per_s() != 0 || is_remote(move.view().target()) ||
           std::ranges::any_of(move.backups(), is_remote) ||
-          !list_siblings(state.store, move).empty());
+          !list_siblings(state.store, move).empty() || may_roll_back(state.store, vswitch.record));
+}
+
+bool may_roll_back(const StoreCache& store, const proto::VSwitchRecord& vswitch) {
+  return std::ranges::any_of(store.get_indexes().reversible_operation_ids, [&](uint64_t id) {
+    const proto::OperationRecord& operation = *store.find_operation(id);
+    if (operation.rolling_back() ||
+        operation.view().request().move().slice() != vswitch.slice_name()) {
+      return false;
+    }
+    bool has_moved = false;
+    bool is_undecided = false;
+    for (const uint64_t move_id : store.list_move_ids(operation)) {
+      const proto::MoveRecord& move = *store.find_move(move_id);
+      const bool is_committed = move.view().state() == MoveView::STATE_COMMITTED;
+      has_moved |= is_committed && move.vswitch_id() == vswitch.placement().vswitch_id();
+      is_undecided |= !is_committed;
+    }
+    return has_moved && is_undecided;
+  });
 }
 
 bool is_at_destination(const ClusterState& state, const proto::VSwitchRecord& vswitch,

@@ -50,7 +50,7 @@ absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operati
   std::map<EndpointId, uint64_t> move_ids;
   for (const proto::VSwitchRecord* vswitch : *vswitches) {
     const EndpointId vswitch_id = vswitch->placement().vswitch_id();
-    if (vswitch->move_ids().empty() &&
+    if (vswitch->move_ids().empty() && !may_roll_back(step.store, *vswitch) &&
         is_at_destination(step.state, *vswitch, request.to(), request.backups())) {
       step.require_unchanged(make_key(kVSwitchPrefix, vswitch_id));
       continue;
@@ -84,38 +84,11 @@ bool has_finished_before(const StoreCache& store, const MoveView& first, const M
          store.get_mod_revision(make_key(kMovePrefix, second.id()));
 }
 
-// Whether a client named the move's target. A repair or a planned operation may only replace a
-// backup, and leaves the choice of the switch to the controller.
-bool is_requested_move(const StoreCache& store, const MoveView& view) {
-  const proto::OperationRecord* operation = store.find_operation(view.operation_id());
-  return operation != nullptr && !is_planned(*operation);
-}
-
-// Scans every move in the store, so it is for rare cases only.
-bool has_later_requested_commit(const StoreCache& store, const proto::MoveRecord& move) {
-  return std::ranges::any_of(
-      store.list_records(kMovePrefix), [&](const proto::StoreRecord* record) {
-        const MoveView& view = record->move().view();
-        return record->move().vswitch_id() == move.vswitch_id() && is_requested_move(store, view) &&
-               view.state() == MoveView::STATE_COMMITTED &&
-               has_finished_before(store, move.view(), view);
-      });
-}
-
-// A vswitch that a later request has moved, or is about to move, stays where that request puts it.
+// The rollback precedes the queued moves of later requests.
 void enqueue_rollback(Step& step, const proto::OperationRecord& operation,
                       const proto::MoveRecord& move) {
   const proto::VSwitchRecord* vswitch = step.store.find_vswitch(move.vswitch_id());
-  const auto is_requested = [&](uint64_t move_id) {
-    return is_requested_move(step.store, step.store.find_move(move_id)->view());
-  };
-  if (vswitch == nullptr || move.attempt_count() == 0 ||
-      std::ranges::any_of(vswitch->move_ids(), is_requested)) {
-    return;
-  }
-  // A failover also takes a vswitch off its target, and is no request.
-  if (get_primary(vswitch->placement().current()).switch_name() != move.view().target() &&
-      has_later_requested_commit(step.store, move)) {
+  if (vswitch == nullptr || move.attempt_count() == 0) {
     return;
   }
   proto::MoveRecord& rollback =
@@ -123,6 +96,12 @@ void enqueue_rollback(Step& step, const proto::OperationRecord& operation,
   rollback.set_rollback(true);
   rollback.set_copy_bytes_per_s(move.copy_bytes_per_s());
   *rollback.mutable_backups() = move.original_backups();
+  auto& move_ids = *step.edit_vswitch(move.vswitch_id()).mutable_move_ids();
+  const auto is_queued = [&](uint64_t id) {
+    return step.store.find_move(id)->view().state() == MoveView::STATE_QUEUED;
+  };
+  std::rotate(std::find_if(move_ids.begin(), move_ids.end() - 1, is_queued), move_ids.end() - 1,
+              move_ids.end());
   proto::OperationRecord& edited = step.edit_operation(operation);
   edited.set_rolling_back(true);
   edited.add_move_ids(rollback.view().id());

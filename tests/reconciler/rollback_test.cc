@@ -1,0 +1,66 @@
+// A whole-slice move that fails is reversed completely, before any later request.
+
+#include "reconciler/fake_cluster.h"
+
+namespace zinnia::testing {
+namespace {
+
+using proto::OperationView;
+using ::testing::Contains;
+
+class RollbackTest : public FakeCluster {
+ protected:
+  RollbackTest() { create_slice(make_spec(2)); }
+
+  // Returns when v0 has committed. The move of v1 then aborts for lack of a path.
+  uint64_t start_failing_move(const proto::OperationRequest& request) {
+    const std::string& target = request.move().to();
+    const uint64_t id = start_operation(request);
+    EXPECT_TRUE(run_until([&] { return read_members(0)[0] == target; }));
+    switches[target].missing_paths = {"gw2"};
+    return id;
+  }
+  // Lets the handoffs to `target` succeed again once the first operation's move of v1 has aborted.
+  void restore_path(const std::string& target) {
+    ASSERT_TRUE(wait_for_phase(proto::Placement::PHASE_ABORTING, 1));
+    run_for(2ms);
+    switches[target].missing_paths.clear();
+  }
+};
+
+TEST_F(RollbackTest, LaterMoveToTheSameTargetLeavesEveryVSwitchThere) {
+  const uint64_t first_id = start_failing_move(make_move("s4"));
+  const uint64_t second_id = start_operation(make_move("s4"));
+  restore_path("s4");
+  EXPECT_EQ(wait_for_operation(first_id).state(), OperationView::STATE_FAILED);
+  EXPECT_EQ(wait_for_operation(second_id).state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_EQ(read_members(0)[0], "s4");
+  EXPECT_EQ(read_members(1)[0], "s4");
+}
+
+TEST_F(RollbackTest, TwoFailedMovesLeaveEveryVSwitchOnTheSource) {
+  const uint64_t first_id = start_failing_move(make_move("s4"));
+  switches["s5"].missing_paths = {"gw2"};
+  const uint64_t second_id = start_operation(make_move("s5"));
+  restore_path("s4");
+  EXPECT_EQ(wait_for_operation(first_id).state(), OperationView::STATE_FAILED);
+  EXPECT_EQ(wait_for_operation(second_id).state(), OperationView::STATE_FAILED);
+  EXPECT_EQ(read_members(0)[0], "s1");
+  EXPECT_EQ(read_members(1)[0], "s1");
+}
+
+TEST_F(RollbackTest, UsableFormerBackupReturnsWithoutTheOther) {
+  start_switch("s6");
+  run_for(10ms);
+  proto::OperationRequest request = make_move("s4");
+  request.mutable_move()->add_backups("s5");
+  request.mutable_move()->add_backups("s6");
+  const uint64_t id = start_failing_move(request);
+  disconnect_switch("s3");
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_FAILED);
+  EXPECT_EQ(read_members(0)[0], "s1");
+  EXPECT_THAT(read_members(0), Contains("s2"));
+}
+
+}  // namespace
+}  // namespace zinnia::testing
