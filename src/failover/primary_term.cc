@@ -37,7 +37,8 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
   }
   std::vector<Address> holders;
   for (const proto::Member* member : list_named_members(desired.placement)) {
-    if (member->replica_id() != header_.from_replica) {
+    if (member->replica_id() != header_.from_replica &&
+        std::ranges::count(desired_.placement.unfenced_replica_ids(), member->replica_id()) == 0) {
       holders.push_back({member->address()});
     }
   }
@@ -80,7 +81,9 @@ bool PrimaryTerm::have_followers_compiled(uint64_t config_version) const {
 void PrimaryTerm::update_config(Time now) {
   const uint64_t version = context_.desired_config_version;
   const uint64_t logged_version = log_.get_state().get_config().version();
-  if (version > logged_version && log_.get_undecided_handoff() == nullptr) {
+  // Each uncommitted configuration keeps its predecessor in memory.
+  const bool is_committed = log_.get_committed_metadata().config->spec.version() == logged_version;
+  if (version > logged_version && is_committed && log_.get_undecided_handoff() == nullptr) {
     config_deadline_ = std::min(config_deadline_, now + kConfigTimeout);
     if (logged_version != 0 && now < config_deadline_ && !have_followers_compiled(version)) {
       return;
