@@ -6,13 +6,17 @@
 
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/clock.h"
 #include "controller/http_server.h"
 #include "controller/random_bytes.h"
+#include "store/rebuild_history.h"
 
 namespace zinnia {
 namespace {
 
+// Covers kStateKeyPrefix and kv::kRebuildHistoryKey.
+constexpr const char* kWatchedPrefix = "/zinnia/";
 constexpr size_t kMaxWaitCount = kHttpThreadCount / 2;
 constexpr Duration kCleanupInterval = 60s;
 constexpr Duration kAttachmentSampleInterval = 500ms;
@@ -22,7 +26,8 @@ constexpr Duration kFirstAttachmentSampleDelay = 5s;
 ReconcilerOptions create_reconciler_options(const std::string& name) {
   return {.replica_name = name,
           .generate_random_bytes = generate_random_bytes,
-          .unix_time_offset = read_unix_time() - read_clock()};
+          .unix_time_offset = read_unix_time() - read_clock(),
+          .id_seed = load<uint64_t>(view_string(generate_random_bytes(sizeof(uint64_t))).data())};
 }
 
 template <typename Source>
@@ -65,7 +70,7 @@ absl::Status Controller::start(const HostPort& switch_listen, TlsIdentityPointer
     return status;
   }
   watch_ = store_.watch_prefix(
-      std::string(kStateKeyPrefix),
+      kWatchedPrefix,
       {.on_reload = [this](kv::Snapshot snapshot) { handle_store_reload(std::move(snapshot)); },
        .on_changes = [this](auto changes) { handle_store_changes(std::move(changes)); },
        .on_progress =
@@ -130,13 +135,17 @@ SwitchServerHandlers Controller::create_switch_handlers() {
 }
 
 void Controller::handle_store_reload(kv::Snapshot snapshot) {
+  // Releases up to 0.2.0 write no history. Their lossless rebuilds add one to the generation, and
+  // their restores, like those of an external cluster, set it to the Unix time.
+  const uint32_t rebuild_count =
+      kv::take_lossless_rebuild_count(snapshot.entries, snapshot.generation).value_or(1);
   spdlog::info("loaded {} records of store generation {} at revision {}", snapshot.entries.size(),
                snapshot.generation, snapshot.revision);
   store_generation_ = snapshot.generation;
   event_log_.handle_reload(snapshot);
   reconciler_.handle_store_snapshot(convert_to_events(std::move(snapshot.entries)),
                                     snapshot.revision, static_cast<uint32_t>(snapshot.generation),
-                                    read_clock());
+                                    read_clock(), rebuild_count);
   has_store_changed_ = true;
   schedule_poll();
 }

@@ -111,6 +111,9 @@ void add_endpoint_statuses(const EndpointRegistry& endpoints, proto::SwitchMessa
     } else if (const Attachment* attachment = endpoints.find_attachment(id)) {
       *report.add_attachments() = attachment->build_status();
     }
+    if (HostedSlice* slice = endpoints.find_slice_of(id)) {
+      (*report.mutable_slice_keys())[record.slice_id] = slice->get_context().cipher.get_keys();
+    }
   }
 }
 

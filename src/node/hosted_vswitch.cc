@@ -61,7 +61,12 @@ bool HostedVSwitch::is_named(const proto::Placement& placement, const Incarnatio
 
 void HostedVSwitch::apply_update(const proto::VSwitchUpdate& update, ConfigPointer config,
                                  Time now) {
-  desired_.placement = update.placement();
+  // A controller replica that is behind may send the same version with an earlier outline.
+  if (update.placement().version() != desired_.placement.version() ||
+      update.placement().outline().slice_generation() >=
+          desired_.placement.outline().slice_generation()) {
+    desired_.placement = update.placement();
+  }
   const uint64_t known_version = context_.desired_config_version;
   if (config == nullptr && update.config().version() > known_version) {
     config = compile_config(update.config()).value_or(nullptr);
@@ -237,6 +242,7 @@ void HostedVSwitch::report_status(Time now) {
   status_.set_vswitch_id(context_.id);
   status_.set_slice_id(context_.slice.cipher.get_slice_id());
   status_.set_placement_version(desired_.placement.version());
+  status_.set_slice_generation(desired_.placement.outline().slice_generation());
   status_.set_keys_version(context_.slice.cipher.get_keys_version());
   for (const auto& replica : replicas_) {
     *status_.add_replicas() = replica->build_status();

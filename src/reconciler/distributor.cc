@@ -2,7 +2,11 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include "reconciler/attachments/attachment_adoption.h"
+#include "reconciler/fleet/registration.h"
+#include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_adoption.h"
+#include "reconciler/slices/slice_reports.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
@@ -32,10 +36,28 @@ proto::ForwardingEntry make_forwarding_entry(const proto::VSwitchRecord& vswitch
   return entry;
 }
 
-void add_forwarding_entry(const StoreCache& store, EndpointId id, ForwardingEntries& entries) {
+// A new replica or gateway must not get the former location that an unconfirmed record may hold.
+void apply_reported_location(const ClusterState& state, const std::string& slice_name,
+                             proto::ForwardingEntry& entry) {
+  if (state.store.is_current(entry.version())) {
+    return;
+  }
+  const proto::LinkStatus& link =
+      find_latest_link(state, *state.store.find_slice(slice_name), entry.endpoint_id());
+  if (link.peer_epoch() > entry.epoch()) {
+    entry.set_epoch(link.peer_epoch());
+    entry.clear_term();
+    entry.set_generation(link.peer_generation());
+    entry.set_address(link.peer_address());
+  }
+}
+
+void add_forwarding_entry(const ClusterState& state, EndpointId id, ForwardingEntries& entries) {
+  const StoreCache& store = state.store;
   if (const proto::VSwitchRecord* vswitch = store.find_vswitch(id)) {
     proto::ForwardingEntry& entry = *entries.Add() = make_forwarding_entry(*vswitch);
     entry.set_version(vswitch->placement().version());
+    apply_reported_location(state, vswitch->slice_name(), entry);
   } else if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
     proto::ForwardingEntry& entry = *entries.Add();
     entry.set_slice_id(attachment->update().slice_id());
@@ -49,6 +71,7 @@ void add_forwarding_entry(const StoreCache& store, EndpointId id, ForwardingEntr
     for (const proto::Member& member : attachment->update().members()) {
       entry.add_member_addresses(member.address());
     }
+    apply_reported_location(state, attachment->slice_name(), entry);
   }
 }
 
@@ -60,18 +83,25 @@ std::set<IncarnationId> list_gateway_incarnations(const proto::AttachmentUpdate&
   return incarnations;
 }
 
-void add_attachment_update(const StoreCache& store, const proto::AttachmentRecord& attachment,
+void add_attachment_update(const ClusterState& state, const proto::AttachmentRecord& attachment,
                            const proto::Hello& recipient, proto::ControllerMessage& message) {
+  const bool is_named =
+      list_gateway_incarnations(attachment.update()).contains(recipient.incarnation());
+  if (!is_confirmed(state.store, attachment) || (is_unbound(attachment.update()) && !is_named)) {
+    return;
+  }
   proto::AttachmentUpdate& update = *message.add_attachments();
   update = attachment.update();
-  const proto::SliceRecord* slice = store.find_slice(attachment.slice_name());
-  if (list_gateway_incarnations(update).contains(recipient.incarnation()) && slice != nullptr) {
+  const proto::SliceRecord* slice = state.store.find_slice(attachment.slice_name());
+  if (is_named && slice != nullptr) {
+    update.set_slice_name(attachment.slice_name());
+    update.set_slice_generation(slice->generation());
     if (is_movable(update.spec())) {
       *update.mutable_spec() = localize_spec(update.spec(), recipient.name());
-      add_forwarding_entry(store, update.attachment_id(), *update.mutable_neighbors());
+      add_forwarding_entry(state, update.attachment_id(), *update.mutable_neighbors());
     }
     *update.mutable_keys() = slice->keys();
-    add_forwarding_entry(store, update.port().peer_id(), *update.mutable_neighbors());
+    add_forwarding_entry(state, update.port().peer_id(), *update.mutable_neighbors());
   }
 }
 
@@ -129,6 +159,10 @@ void Distributor::handle_vswitch_change(const RecordChange& change) {
   const proto::Placement& before = get_or_empty(change.before).vswitch().placement();
   const proto::Placement& after = get_or_empty(change.after).vswitch().placement();
   std::set<IncarnationId> recipients;
+  // A switch may hold the vswitch under a placement that the store has lost.
+  if (change.before && !is_confirmed(state_.store, before)) {
+    recipients = state_.observations.get_reporting_switches(before.vswitch_id());
+  }
   for (const proto::Placement* placement : {&before, &after}) {
     for (const proto::Member* member : list_named_members(*placement)) {
       recipients.insert(member->incarnation());
@@ -161,6 +195,10 @@ void Distributor::handle_attachment_change(const RecordChange& change) {
   const bool has_other_members =
       recipients != former || before.members_size() != after.members_size();
   recipients.insert(former.begin(), former.end());
+  if (change.before && (!state_.store.is_current(before.version()) || is_unbound(before))) {
+    const auto& holders = state_.observations.get_reporting_switches(before.attachment_id());
+    recipients.insert(holders.begin(), holders.end());
+  }
   for (const IncarnationId& incarnation : recipients) {
     Outbox* outbox = open_outbox(incarnation);
     if (outbox != nullptr && change.after) {
@@ -175,10 +213,11 @@ void Distributor::handle_attachment_change(const RecordChange& change) {
   }
 }
 
-// New keys travel in the updates of the slice's endpoints.
+// New keys and generations travel in the updates of the slice's endpoints.
 void Distributor::handle_slice_change(const RecordChange& change) {
   const proto::SliceRecord& slice = get_or_empty(change.after).slice();
-  if (!change.before || change.before->slice().keys().version() == slice.keys().version()) {
+  if (!change.before || (change.before->slice().keys().version() == slice.keys().version() &&
+                         change.before->slice().generation() == slice.generation())) {
     return;
   }
   const auto resend_record = [&](const std::string& key) {
@@ -347,7 +386,7 @@ void Distributor::delete_unknown_endpoints(uint64_t completed_barrier) {
     const proto::Hello& identity = state_.observations.find_connection(connection)->identity;
     // A store that was lost or restored may lack an endpoint that nobody deleted.
     const bool is_from_this_store =
-        (id >> 32 == store.get_generation() || knows_all_endpoints(store, endpoint.slice_id)) &&
+        is_deleted(store, endpoint.slice_id, id) &&
         state_.get_identity(identity.name()).incarnation() == identity.incarnation();
     if (is_from_this_store && store.find_vswitch(id) == nullptr &&
         store.find_attachment(id) == nullptr) {
@@ -361,6 +400,9 @@ void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
                                      const IncarnationId& incarnation, Outbox& outbox,
                                      proto::ControllerMessage& message) const {
   const proto::Placement& placement = vswitch.placement();
+  if (!is_confirmed(state_.store, placement)) {
+    return;
+  }
   proto::VSwitchUpdate& update = *message.add_vswitches();
   *update.mutable_placement() = placement;
   const proto::Member* member = find_named_member(placement, incarnation);
@@ -376,14 +418,18 @@ void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
   *update.mutable_placement()->mutable_outline() = make_outline(state_.store, vswitch);
   *update.mutable_keys() = state_.store.get_slice_of(vswitch).keys();
   for (const proto::Port& port : config.ports()) {
-    add_forwarding_entry(state_.store, port.peer_id(), *update.mutable_neighbors());
+    add_forwarding_entry(state_, port.peer_id(), *update.mutable_neighbors());
   }
 }
 
 void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
   const StoreCache& store = state_.store;
   for (const ConnectionId connection : std::exchange(pending_connections_, {})) {
-    const proto::Hello& identity = state_.observations.find_connection(connection)->identity;
+    const Session& session = *state_.observations.find_connection(connection);
+    if (is_from_other_store(state_, session)) {
+      continue;
+    }
+    const proto::Hello& identity = session.identity;
     const IncarnationId& incarnation = identity.incarnation();
     Outbox& outbox = outboxes_.at(connection);
     proto::ControllerMessage message = std::exchange(outbox.deletions, {});
@@ -398,11 +444,11 @@ void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
     }
     for (const EndpointId id : std::exchange(outbox.attachments, {})) {
       if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
-        add_attachment_update(store, *attachment, identity, message);
+        add_attachment_update(state_, *attachment, identity, message);
       }
     }
     for (const EndpointId id : std::exchange(outbox.forwarding, {})) {
-      add_forwarding_entry(store, id, *message.mutable_forwarding());
+      add_forwarding_entry(state_, id, *message.mutable_forwarding());
     }
     if (message.vswitches_size() + message.attachments_size() + message.forwarding_size() != 0 ||
         !message.predecessor().empty()) {

@@ -121,6 +121,8 @@ struct ReconcilerOptions {
   Duration request_timeout = 3s;
   // Finished operations and automatic moves beyond this count are deleted, oldest first.
   size_t history_limit = 5000;
+  // Random bits for the ID offsets of a store that this replica writes first. Zero selects none.
+  uint64_t id_seed = 0;
 };
 
 }  // namespace zinnia

@@ -29,6 +29,10 @@ constexpr Duration kPauseThreshold = 200ms;
 // After a pause, the time for reading the reports and events that queued up, before any decision.
 constexpr Duration kResumeDelay = 100ms;
 
+// The switch connects again, with a new Hello.
+constexpr std::string_view kOutdatedHelloRefusal =
+    "the store has lost placements that the switch received after its Hello";
+
 // Returns the newest `limit` records of one kind, or all if it is zero, oldest first.
 // IDs are ordered within one replica only.
 template <typename Record>
@@ -179,21 +183,34 @@ Reconciler::Reconciler(ReconcilerOptions options, Time now)
 Reconciler::~Reconciler() = default;
 
 void Reconciler::handle_store_snapshot(std::span<const StateEvent> entries, int64_t revision,
-                                       uint32_t generation, Time now) {
+                                       uint32_t generation, Time now,
+                                       uint32_t lossless_rebuild_count) {
   Components& core = *components_;
   core.advance_time(now);
-  core.has_snapshot = true;
+  if (!std::exchange(core.has_snapshot, true) || generation != core.state.store.get_generation()) {
+    core.state.generation_loaded_at = core.time;
+  }
   core.store_error.clear();
-  core.state.store = StoreCache(generation);
+  core.state.store = StoreCache(generation, lossless_rebuild_count);
   const std::vector<RecordChange> changes = core.apply_events(entries);
   core.state.store.set_watch_revision(revision);
   core.committer.abandon_transactions(core.time);
   core.handle_changes(changes);
+  std::vector<ConnectionId> outdated_connections;
   for (const auto& [incarnation, session] : core.state.observations.get_sessions()) {
     if (session.connection) {
+      for (const auto& [id, status] : session.vswitches) {
+        if (is_hello_outdated(core.state.store, session, status)) {
+          outdated_connections.push_back(*session.connection);
+          break;
+        }
+      }
       core.distributor.synchronize_connection(*session.connection);
       core.scheduler.mark_dirty(make_key(kSwitchPrefix, session.identity.name()));
     }
+  }
+  for (const ConnectionId connection : outdated_connections) {
+    core.refuse_connection(connection, kOutdatedHelloRefusal);
   }
 }
 
@@ -231,6 +248,12 @@ void Reconciler::handle_switch_message(ConnectionId connection, const proto::Swi
   }
   core.state.observations.record_message(connection, message, core.time);
   const Session& session = *core.state.observations.find_connection(connection);
+  if (std::ranges::any_of(message.vswitches(), [&](const proto::VSwitchStatus& status) {
+        return is_hello_outdated(core.state.store, session, status);
+      })) {
+    core.refuse_connection(connection, kOutdatedHelloRefusal);
+    return;
+  }
   if (message.has_load()) {
     core.state.load_history.record_report(core.state.store, session, message.load());
   }

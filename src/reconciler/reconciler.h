@@ -23,8 +23,9 @@ class Reconciler {
   // Replaces the cache with every key under kStateKeyPrefix as of `revision`. Required first, and
   // again whenever the watch cannot resume. Nothing is decided or sent before the first snapshot.
   // `generation` rises with each rebuild or restore of the store, which restarts its revisions.
+  // The store holds every write of the `lossless_rebuild_count` generations before it.
   void handle_store_snapshot(std::span<const StateEvent> entries, int64_t revision,
-                             uint32_t generation, Time now);
+                             uint32_t generation, Time now, uint32_t lossless_rebuild_count = 0);
   // Watch events after the snapshot, in revision order. One revision is never split across calls.
   void handle_store_events(std::span<const StateEvent> events, Time now);
   // `revision` is the store's revision in the reply, and is ignored for kUnknown.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
@@ -11,6 +12,7 @@
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/membership/vswitch_rules.h"
 #include "reconciler/requests/operations.h"
+#include "reconciler/slices/deletions.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/slices.h"
 #include "reconciler/timeouts.h"
@@ -21,6 +23,7 @@ namespace {
 // Tasks that have no record.
 constexpr const char* kHistoryKey = "history";
 constexpr const char* kRepairsKey = "repairs";
+constexpr const char* kDeletionsKey = "deletions";
 
 // Keeps a transaction within the store's operation limit and the block of reserved IDs.
 constexpr size_t kMaxRepairsPerTransaction = 64;
@@ -89,6 +92,8 @@ void Scheduler::handle_record_change(const RecordChange& change) {
     for (const proto::SliceRecord::VSwitch& entry : record.slice().vswitches()) {
       mark_dirty(make_key(kVSwitchPrefix, entry.id()));
     }
+  } else if (record.has_deletion()) {
+    mark_dirty(kDeletionsKey);
   } else if (record.has_operation()) {
     mark_moves_dirty(record.operation());
   } else if (record.has_move() && is_finished(record.move())) {
@@ -133,6 +138,10 @@ void Scheduler::handle_report(const proto::SwitchMessage& message) {
     if (const auto* attachment = state_.store.find_attachment(status.attachment_id())) {
       mark_dirty(make_key(kAttachmentPrefix, status.attachment_id()));
       mark_if_waiting(attachment->update().port().peer_id());
+      if (status.keys_version() >
+          state_.store.find_slice(attachment->slice_name())->keys().version()) {
+        mark_dirty(make_key(kSlicePrefix, attachment->slice_name()));
+      }
     }
   }
 }
@@ -190,6 +199,10 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
   const RecordPointer record = state_.store.find_record(key);
   if (key == kHistoryKey) {
     trim_history(step, options_.history_limit);
+  } else if (key == kDeletionsKey) {
+    trim_deletions(step);
+  } else if (key == kMetaKey) {
+    record_empty_fabric(step);
   } else if (key == kRepairsKey) {
     start_repairs(step);
   } else if (key == kExecutorKey) {
@@ -202,12 +215,15 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     finish_claim_releases(step, name);
   } else if (record && record->has_vswitch()) {
     evaluate_vswitch(VSwitchStep(step, record->vswitch(), task.vswitch_timers));
+  } else if (record && record->has_attachment() &&
+             !is_confirmed(state_.store, record->attachment())) {
+    confirm_attachment(step, record->attachment());
   } else if (record && record->has_attachment()) {
     reconcile_attachment(step, record->attachment());
     advance_attachment_move(step, record->attachment());
     record_stalled_paths(step, record->attachment());
   } else if (record && record->has_slice()) {
-    reconcile_keys(step, record->slice());
+    reconcile_keys(step, record->slice(), options_);
   } else if (record && record->has_operation()) {
     reconcile_operation(step, record->operation());
   }

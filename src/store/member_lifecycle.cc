@@ -13,6 +13,7 @@
 #include "store/member_creation.h"
 #include "store/member_join.h"
 #include "store/member_maintenance.h"
+#include "store/rebuild_history.h"
 
 namespace zinnia::kv {
 namespace {
@@ -100,7 +101,7 @@ class MemberLifecycle {
       const Decision decision = decide_start(view, read_unix_time() / 1s);
       context_.set_status({false, decision.description, list_unreachable_names(view)});
       if (decision.action == Action::kCreate) {
-        return create_member(view, decision.cluster);
+        return create_member(view, decision);
       }
       if (decision.action == Action::kExport) {
         export_source(decision);
@@ -145,8 +146,8 @@ class MemberLifecycle {
     report_.export_summary = summary;
   }
 
-  absl::StatusOr<RunningMember> create_member(const ClusterView& view,
-                                              const ClusterIdentity& cluster) {
+  absl::StatusOr<RunningMember> create_member(const ClusterView& view, const Decision& decision) {
+    const ClusterIdentity& cluster = decision.cluster;
     report_.phase = MemberPhase::kCreating;
     if (!is_creation_confirmed(view, context_.poll_peers())) {
       return absl::AbortedError("another member changed its state");
@@ -155,11 +156,13 @@ class MemberLifecycle {
     report_.cluster.id = read_unix_time() / 1us;
     if (backup_) {
       report_.cluster.generation = std::max(cluster.generation, backup_->generation + 1);
+      record_rebuild(backup_->entries, report_.cluster.generation, /*is_lossless=*/false);
       return create_cluster(context_, backup_->entries);
     }
     if (report_.stored_log.is_empty()) {
       return create_cluster(context_, {});
     }
+    record_rebuild(exported_entries_, cluster.generation, decision.is_lossless);
     return create_cluster(context_, exported_entries_);
   }
 

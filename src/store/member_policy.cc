@@ -91,7 +91,13 @@ Decision decide_rebuild(const MemberReport& self, const std::vector<MemberReport
   if (*exporter != self.name) {
     return decide_to_wait(fmt::format("waiting for {} to rebuild the store", *exporter));
   }
-  return {Action::kCreate, "rebuilding the store from " + source_text, "", cluster};
+  const size_t disk_count = std::ranges::count_if(
+      reports, [](const MemberReport& report) { return !report.stored_log.is_empty(); });
+  return {
+      .action = Action::kCreate,
+      .description = "rebuilding the store from " + source_text,
+      .cluster = cluster,
+      .is_lossless = reports.size() == self.member_names.size() && 2 * disk_count > reports.size()};
 }
 
 // Decides when no reachable member has a quorum. `reports` includes this member's own.

@@ -25,6 +25,8 @@ struct Decision {
   // kJoin: the cluster to join. kCreate: the cluster to create, without its ID.
   ClusterIdentity cluster;
   StoredLog source;  // kExport: the highest log
+  // kCreate: the disks that take part include one of every majority of the former cluster.
+  bool is_lossless = false;
 };
 
 std::vector<std::string> list_unreachable_names(const ClusterView& view);

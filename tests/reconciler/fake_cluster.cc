@@ -32,7 +32,7 @@ void FakeCluster::start_replica(size_t index, Duration unix_time_offset) {
                          now),
                      .watch_index = store.log.size()};
   replicas[index].core->handle_store_snapshot(store.read_snapshot(), store.revision,
-                                              store.generation, now);
+                                              store.generation, now, store.lossless_rebuild_count);
   replicas[index].core->set_live_replicas({"c0", "c1", "c2"});
   for (auto& [name, fake] : switches) {
     if (fake.connections.contains(index)) {

@@ -34,6 +34,8 @@ struct FakeSwitch {
   bool applies_forwarding = true;
   bool settles_outputs = true;
   bool has_stalled_links = false;
+  // Whether its first message has the keys in use. That of release 0.2.0 does not.
+  bool returns_keys = false;
   std::set<std::string> suspects;
   // Switches to which it cannot prove a path.
   std::set<std::string> missing_paths;

@@ -16,6 +16,7 @@ class FakeStore {
 
   int64_t revision = 1;
   uint32_t generation = 0;
+  uint32_t lossless_rebuild_count = 1;
   std::map<std::string, StateEvent> entries;
   std::vector<StateEvent> log;
 };

@@ -91,6 +91,9 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
         (update.placement().deleted() || update.placement().version() > known.version())) {
       known = update.placement();
     }
+    if (update.placement().outline().slice_generation() > known.outline().slice_generation()) {
+      *known.mutable_outline() = update.placement().outline();
+    }
     if (update.config().version() > fake.configs[id].version()) {
       fake.configs[id] = update.config();
     }
@@ -100,8 +103,13 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
     apply_forwarding(update.neighbors());
   }
   for (const proto::AttachmentUpdate& update : message.attachments()) {
+    if (const auto* known = find_value(fake.attachments, update.attachment_id());
+        known != nullptr && !update.deleted() && update.version() < known->version()) {
+      continue;
+    }
     if (update.deleted() || update.incarnation() != fake.hello.incarnation()) {
-      EXPECT_FALSE(update.has_keys());
+      EXPECT_EQ(update.has_keys(), std::ranges::count(update.members(), fake.hello.incarnation(),
+                                                      &proto::Member::incarnation) != 0);
       fake.attachments.erase(update.attachment_id());
       proto::AttachmentStatus& removal = *fake.attachment_removals.Add();
       removal.set_attachment_id(update.attachment_id());
@@ -148,6 +156,9 @@ proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
     status.set_attachment_id(id);
     status.set_slice_id(update.slice_id());
     status.set_version(update.version());
+    status.set_slice_name(update.slice_name());
+    status.set_slice_generation(update.slice_generation());
+    *status.mutable_spec() = update.spec();
     status.set_epoch(update.epoch());
     status.set_generation(update.generation());
     status.set_keys_version(fake.keys.at(update.slice_id()).version());
@@ -190,6 +201,9 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
     }
     if (is_new) {
       *message.mutable_hello() = fake.hello;
+      if (fake.returns_keys) {
+        message.mutable_slice_keys()->insert(fake.keys.begin(), fake.keys.end());
+      }
     }
     for (const auto& [id, status] : fake.statuses) {
       if (is_new) {

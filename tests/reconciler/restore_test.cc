@@ -248,6 +248,8 @@ TEST_F(RestoreTest, GatewayThatRestartedAfterTheBackupGetsAHigherGeneration) {
     run_for(1s);
   }
   const uint32_t generation = switches["gw1"].attachments.begin()->second.generation();
+  // A process that still held the attachment would keep its link.
+  start_switch("gw1");
   restore_store();
   run_for(1s);
   EXPECT_GT(switches["gw1"].attachments.begin()->second.generation(), generation);

@@ -2,13 +2,14 @@
 
 import json
 import shutil
-import socket
 import subprocess
 
 from controller_group import NAMES, PROGRAMS, ControllerGroup
 from harness import TIMEOUT_S, Attachment, start_child, wait_until
 
 SWITCH_NAMES = ("s1", "s2", "s3", "s4", "gw1", "gw2")
+# Started only by the tests that need them.
+SPARE_NAMES = ("s5", "s6", "s7", "gw3")
 
 
 def build_spec(name, lan_socket, functions=({"meter": {}},)):
@@ -32,7 +33,7 @@ class SwitchGroup(ControllerGroup):
         port = int(self.addresses["c1", "api"].split(":")[1])
         controllers = ",".join(self.addresses[name, "switch"] for name in NAMES)
         for name in names:
-            host = socket.inet_ntoa(bytes([127, *divmod(port, 256), SWITCH_NAMES.index(name) + 1]))
+            host = f"127.{port >> 8}.{port & 255}.{(SWITCH_NAMES + SPARE_NAMES).index(name) + 1}"
             self.switches[name] = start_child(
                 [PROGRAMS / "zinnia-switch", "--name", name, "--insecure", "--site", "core",
                  "--machine", name, "--listen", f"{host}:7400", "--controllers", controllers,
@@ -47,12 +48,12 @@ class SwitchGroup(ControllerGroup):
     def get_resource(self, path):
         return json.loads(wait_until(lambda: self.send_request("c1", "api", f"/v1/{path}"), path))
 
-    def wait_for_switches(self):
+    def wait_for_switches(self, names=SWITCH_NAMES):
         def count_connected(name):
             status = json.loads(self.send_request(name, "api", "/v1/status") or "{}")
             return status.get("connected_switch_count")
 
-        wait_until(lambda: all(count_connected(name) == len(self.switches) for name in NAMES),
+        wait_until(lambda: all(count_connected(name) == len(names) for name in NAMES),
                    "every switch connected")
 
     def wait_for_health(self, slice_name, health="HEALTH_PROTECTED"):

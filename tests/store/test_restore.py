@@ -2,6 +2,7 @@
 
 import json
 import pathlib
+import signal
 import subprocess
 import tempfile
 
@@ -9,7 +10,8 @@ import pytest
 from scapy.layers.inet import IP, UDP
 
 from controller_group import NAMES
-from switch_group import SWITCH_NAMES, SwitchGroup
+from harness import wait_until
+from switch_group import SPARE_NAMES, SWITCH_NAMES, SwitchGroup, build_spec
 
 # Written by version 0.2.0 after moves, a key rotation, a rebuild and a deletion: the data
 # directories of c1 to c3, store.backup, and the API's answers in expected.json.
@@ -23,6 +25,20 @@ def create_group():
     with tempfile.TemporaryDirectory(prefix="zinnia-") as directory:
         with SwitchGroup(pathlib.Path(directory)) as group:
             yield group
+
+
+@pytest.fixture(name="fabric")
+def start_fabric(group):
+    group.start_controllers(*NAMES)
+    group.start_switches(*SWITCH_NAMES)
+    group.wait_for_voters()
+    group.wait_for_switches()
+    group.apply_slice(build_spec("acme", "port1"))
+    return group
+
+
+def list_ids(view):
+    return {view["id"], *(endpoint["id"] for endpoint in view["vswitches"] + view["attachments"])}
 
 
 @pytest.mark.parametrize("source", ["store", "backup"])
@@ -47,3 +63,77 @@ def test_data_of_version_0_2_0_opens_and_its_slices_start(group, source):
     wan, lan = map(group.connect_client, ("fixed-wan", "fixed-lan"))
     lan.send_packets(PACKET)
     wan.expect_packets(PACKET)
+
+
+def test_restore_keeps_a_moved_attachment_and_ends_its_stored_move(fabric):
+    spec = build_spec("acme", "port-{gateway}")
+    spec["attachments"][0]["gateways"] = [spec["attachments"][0].pop("gateway"), "gw2"]
+    fabric.apply_slice(spec)
+    # The source starts the move only when it resumes, so the backup has the move as armed.
+    fabric.switches["gw1"].send_signal(signal.SIGSTOP)
+    try:
+        fabric.run_command("move", "acme/lan", "--to", "gw2", "--no-wait")
+        backup = fabric.write_backup()
+    finally:
+        fabric.switches["gw1"].send_signal(signal.SIGCONT)
+
+    def read_settled_gateway():
+        wait_until(lambda: all(view["state"] != "STATE_RUNNING" for view in
+                               fabric.get_resource("operations")["operations"]), "the move's end")
+        fabric.wait_for_health("acme")
+        return fabric.get_resource("slices/acme")["attachments"][0]["gateway"]
+
+    read_settled_gateway()
+    fabric.run_command("move", "acme/lan", "--to", "gw2")
+    fabric.restart_with_empty_disks("--store-restore", backup)
+    assert read_settled_gateway() == "gw2"
+
+
+def test_late_gateway_of_a_lost_store_serves_only_its_former_tenant(fabric):
+    wan, lan = map(fabric.connect_client, ("acme-wan", "port1"))
+    spec = build_spec("beta", "beta-{gateway}")
+    spec["attachments"][0] = {"name": "lan", "site": "core",
+                              "stream": spec["attachments"][0]["stream"]}
+    spec["attachments"][1]["gateway"] = "gw3"
+    for name in SWITCH_NAMES:
+        fabric.switches[name].send_signal(signal.SIGSTOP)
+    try:
+        fabric.restart_with_empty_disks()
+        fabric.start_switches(*SPARE_NAMES)
+        fabric.wait_for_switches(SPARE_NAMES)
+        fabric.apply_slice(spec)
+    finally:
+        for name in SWITCH_NAMES:
+            fabric.switches[name].send_signal(signal.SIGCONT)
+    wait_until(lambda: "gw1" in str([fabric.get_resource("status")["problems"],
+                                     fabric.get_resource("slices/beta")["attachments"]]),
+               "a report of gw1")
+    assert not (fabric.directory / "beta-gw1").exists()
+    lan.send_packets(PACKET)
+    wan.expect_packets(PACKET)
+
+
+def test_new_store_repeats_no_id_of_a_lost_one(fabric):
+    ids = list_ids(fabric.get_resource("slices/acme"))
+    fabric.stop_switches(*SWITCH_NAMES)
+    fabric.restart_with_empty_disks()
+    fabric.start_switches(*SWITCH_NAMES)
+    fabric.wait_for_switches()
+    fabric.apply_slice(build_spec("acme", "port1"))
+    new_ids = list_ids(fabric.get_resource("slices/acme"))
+    assert not ids & new_ids
+    # The stores of earlier releases count from 1.
+    assert min(map(int, new_ids)) > 2 ** 30
+
+
+def test_store_counts_its_lossless_rebuilds_since_a_restore(fabric):
+    def read_count():
+        return int(fabric.read_values("/zinnia/rebuilds")[0].split()[1])
+
+    for expected_count in (1, 2):
+        fabric.stop_controllers(*NAMES)
+        fabric.start_controllers(*NAMES)
+        fabric.wait_for_voters()
+        assert read_count() >= expected_count
+    fabric.restart_with_empty_disks("--store-restore", fabric.write_backup())
+    assert read_count() == 0

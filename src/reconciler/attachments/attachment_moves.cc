@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/move_machine.h"
+#include "reconciler/slices/slice_reports.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
@@ -30,6 +32,11 @@ std::string describe_obstacle(const ClusterState& state, const proto::Attachment
   const std::vector<std::string> allowed =
       list_allowed_gateways(state.store, attachment.update().spec());
   const proto::Member target = state.make_member(name);
+  if (!is_confirmed(state.store, attachment) || is_unbound(attachment.update())) {
+    return is_slice_outdated(state, *state.store.find_slice(attachment.slice_name()))
+               ? kOutdatedSliceMessage
+               : kUnconfirmedAttachmentMessage;
+  }
   if (std::ranges::count(allowed, name) == 0) {
     return fmt::format("{} is not one of its gateways ({})", name, fmt::join(allowed, ", "));
   }

@@ -4,7 +4,10 @@
 
 #include <filesystem>
 
+#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/slices/deletions.h"
+#include "reconciler/slices/slice_reports.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
@@ -102,12 +105,49 @@ std::optional<std::string> describe_conflict(const HeldClaim& requested, const H
   return description;
 }
 
+// Whether a gateway reports a specification of the attachment that the store has lost.
+bool is_superseded(const ClusterState& state, const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  return !is_confirmed(state.store, attachment) &&
+         std::ranges::any_of(
+             list_attachment_reports(state, update.slice_id(), update.attachment_id()),
+             [&](const AttachmentReport& report) {
+               return report.status->has_spec() && report.status->version() > update.version() &&
+                      !state.store.is_current(report.status->version());
+             });
+}
+
+// Adds the addresses that `gateway` serves under updates of earlier store generations.
+void add_reported_claims(const ClusterState& state, const proto::Hello& gateway,
+                         const auto& is_relevant, std::vector<HeldClaim>& claims) {
+  const Session* session = state.observations.find_session(gateway.incarnation());
+  if (session == nullptr) {
+    return;
+  }
+  for (const auto& [id, status] : session->attachments) {
+    if (state.store.is_current(status.version()) || status.slice_name().empty() ||
+        !is_relevant(status.spec(), gateway)) {
+      continue;
+    }
+    if (auto claim = build_claim(status.spec(), gateway, status.slice_id(),
+                                 status.slice_name() + "/" + status.spec().name())) {
+      const proto::AttachmentRecord* stored = state.store.find_attachment(id);
+      claims.emplace_back(*std::move(claim)).is_release_pending =
+          stored != nullptr ? is_confirmed(state.store, *stored)
+                            : is_deleted(state.store, status.slice_id(), id);
+    }
+  }
+}
+
 // `is_relevant` takes an attachment's specification and the identity of a gateway.
 template <typename Predicate>
 std::vector<HeldClaim> list_held_claims(const ClusterState& state, Predicate is_relevant) {
   std::vector<HeldClaim> claims;
   for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
     const proto::AttachmentUpdate& update = record->attachment().update();
+    if (is_superseded(state, record->attachment())) {
+      continue;
+    }
     for (const std::string& name : list_allowed_gateways(state.store, update.spec())) {
       const proto::Hello& gateway = get_latest_identity(state, name);
       if (!gateway.gateway() || !is_relevant(update.spec(), gateway)) {
@@ -130,6 +170,7 @@ std::vector<HeldClaim> list_held_claims(const ClusterState& state, Predicate is_
         claims.emplace_back(*std::move(claim)).is_release_pending = true;
       }
     }
+    add_reported_claims(state, gateway, is_relevant, claims);
   }
   return claims;
 }
@@ -207,7 +248,13 @@ absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& s
            });
   };
   absl::Status status;
+  const std::string own_prefix = fmt::format("attachment {}/", slice.spec().name());
   for (const HeldClaim& held : list_held_claims(state, is_relevant)) {
+    // An adopted slice replaces the stored one of its name, which was deleted after the backup.
+    if (!state.store.is_current(slice.id()) && !held.is_release_pending &&
+        held.owner.starts_with(own_prefix)) {
+      continue;
+    }
     for (const HeldClaim& requested : requested_claims) {
       const std::optional<std::string> conflict =
           held.slice_id != slice.id() ? describe_conflict(requested, held) : std::nullopt;

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claims.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/slices/slice_reports.h"
+#include "reconciler/timeouts.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
@@ -40,9 +43,11 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
   }
   // A conflict between stored slices must not prevent their other changes.
   const proto::AttachmentRecord* stored = store.find_attachment(slice.attachment_ids(index));
-  const absl::Status status = check_claims(
-      state, slice, spec,
-      stored != nullptr ? subtract_claims(store, spec, stored->update().spec()) : names);
+  const absl::Status status =
+      check_claims(state, slice, spec,
+                   stored != nullptr && is_confirmed(store, *stored)
+                       ? subtract_claims(store, spec, stored->update().spec())
+                       : names);
   return {status.code(), fmt::format("attachments[{}].{}", index, std::string(status.message()))};
 }
 
@@ -52,39 +57,6 @@ std::string choose_first_gateway(const ClusterState& state, const proto::Attachm
                       !state.is_reachable(state.make_member(name)),
                       spec.site().empty() ? 0 : list_active_attachments(state.store, name).size());
   });
-}
-
-bool is_later(const proto::AttachmentStatus& status, const proto::AttachmentUpdate& update) {
-  return View{status.epoch(), status.term()} > View{update.epoch(), update.term()};
-}
-
-void set_active_gateway(proto::AttachmentRecord& attachment, const proto::Member& member,
-                        const proto::AttachmentStatus& status) {
-  attachment.set_address(member.address());
-  proto::AttachmentUpdate& update = *attachment.mutable_update();
-  update.mutable_spec()->set_gateway(member.switch_name());
-  update.set_incarnation(member.incarnation());
-  update.set_epoch(status.epoch());
-  update.set_term(status.term());
-  update.set_generation(status.generation());
-  update.set_is_observed(true);
-}
-
-// Returns the record of an attachment that the store lacks. If a gateway still runs it, as after a
-// restore, the record continues its link.
-proto::AttachmentRecord adopt_attachment(const ClusterState& state, EndpointId id,
-                                         const proto::AttachmentSpec& spec) {
-  proto::AttachmentRecord attachment;
-  proto::AttachmentUpdate& update = *attachment.mutable_update();
-  update.set_attachment_id(id);
-  for (const std::string& name : list_allowed_gateways(state.store, spec)) {
-    const proto::Member member = state.make_member(name);
-    if (const auto& status = state.get_attachment_status(attachment, member);
-        is_later(status, update)) {
-      set_active_gateway(attachment, member, status);
-    }
-  }
-  return attachment;
 }
 
 // Starts a new epoch and generation on the registered process of the gateway.
@@ -143,7 +115,7 @@ void set_members(Step& step, proto::AttachmentUpdate& update,
     if (std::ranges::count(update.members(), member.switch_name(), &proto::Member::switch_name) ==
         0) {
       step.require_unchanged(kFleetKey);
-      guard_claims(step, member.switch_name());
+      step.require_unchanged(make_key(kSwitchPrefix, member.switch_name()));
     }
   }
   update.mutable_members()->Assign(members.begin(), members.end());
@@ -192,6 +164,39 @@ bool may_need_survivor(const ClusterState& state, EndpointId vswitch_id) {
   return !primary.committed() || primary.lacks_majority();
 }
 
+// Records the gateway that continues the link. Starts a new link only if no allowed gateway can.
+void resolve_unbound_attachment(Step& step, const proto::AttachmentRecord& attachment) {
+  const ClusterState& state = step.state;
+  const proto::AttachmentUpdate& update = attachment.update();
+  const EndpointId id = update.attachment_id();
+  const std::vector<std::string> allowed = list_allowed_gateways(step.store, update.spec());
+  const auto is_reachable = [&](const std::string& name) {
+    return state.is_reachable(state.make_member(name));
+  };
+  // The vswitch itself replaces the silent gateway of a movable attachment.
+  bool is_link_lost = is_movable(update.spec()) && update.epoch() != 0
+                          ? is_reachable(state.describe_address(attachment.address()))
+                          : std::ranges::all_of(allowed, is_reachable);
+  for (const auto& [gateway, status] : list_attachment_reports(state, update.slice_id(), id)) {
+    if (status->epoch() == 0 ||
+        View{status->epoch(), status->term()} < View{update.epoch(), update.term()} ||
+        state.is_gone(gateway)) {
+      continue;
+    }
+    proto::AttachmentRecord& edited = step.edit_attachment(id);
+    set_active_gateway(edited, gateway, *status);
+    is_link_lost = std::ranges::count(allowed, gateway.switch_name()) == 0;
+    break;
+  }
+  if (is_link_lost && !allowed.empty()) {
+    proto::AttachmentRecord& edited = step.edit_attachment(id);
+    edited.mutable_update()->mutable_spec()->set_gateway(
+        choose_first_gateway(state, update.spec()));
+    bind_attachment(step, edited);
+  }
+  step.schedule_retry(kMemberFailureTimeout);
+}
+
 void follow_gateway_restart(Step& step, const proto::AttachmentRecord& attachment) {
   const proto::AttachmentUpdate& update = attachment.update();
   const proto::Hello& gateway = step.state.get_identity(update.spec().gateway());
@@ -199,6 +204,11 @@ void follow_gateway_restart(Step& step, const proto::AttachmentRecord& attachmen
     step.require_unchanged(make_key(kSwitchPrefix, gateway.name()));
     proto::AttachmentRecord& edited = step.edit_attachment(update.attachment_id());
     edited.mutable_update()->set_had_tap_device(update.spec().has_tap());
+    if (!step.store.is_current(update.epoch())) {
+      // The process may have got the attachment from a store generation whose writes are lost.
+      edited.mutable_update()->clear_incarnation();
+      return;
+    }
     bind_attachment(step, edited);
     step.events.push_back(fmt::format("attachment {} restarts with gateway {}",
                                       get_full_name(attachment), gateway.name()));
@@ -207,6 +217,22 @@ void follow_gateway_restart(Step& step, const proto::AttachmentRecord& attachmen
 
 }  // namespace
 
+bool is_later(const proto::AttachmentStatus& status, const proto::AttachmentUpdate& update) {
+  return View{status.epoch(), status.term()} > View{update.epoch(), update.term()};
+}
+
+void set_active_gateway(proto::AttachmentRecord& attachment, const proto::Member& member,
+                        const proto::AttachmentStatus& status) {
+  attachment.set_address(member.address());
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  update.mutable_spec()->set_gateway(member.switch_name());
+  update.set_incarnation(member.incarnation());
+  update.set_epoch(status.epoch());
+  update.set_term(status.term());
+  update.set_generation(status.generation());
+  update.set_is_observed(true);
+}
+
 absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index) {
   const EndpointId id = slice.record.attachment_ids(index);
   const proto::SliceSpec& slice_spec = slice.record.spec();
@@ -214,8 +240,16 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
     return status;
   }
   const proto::AttachmentRecord* stored = step.store.find_attachment(id);
-  const proto::AttachmentRecord record =
-      stored != nullptr ? *stored : adopt_attachment(step.state, id, slice_spec.attachments(index));
+  const bool is_adopted =
+      stored != nullptr ? !is_confirmed(step.store, *stored) : !step.store.is_current(id);
+  if (is_adopted && !can_adopt_attachment(step.state, slice.record.id(), id)) {
+    return absl::UnavailableError(
+        fmt::format("attachments[{}]: {}", index, kUnconfirmedAttachmentMessage));
+  }
+  proto::AttachmentRecord record;
+  if (is_adopted || stored != nullptr) {
+    record = is_adopted ? adopt_attachment(step, slice.record, id) : *stored;
+  }
   const proto::AttachmentUpdate& previous = record.update();
   proto::AttachmentSpec spec = slice_spec.attachments(index);
   const std::vector<std::string> names = list_allowed_gateways(step.store, spec);
@@ -242,11 +276,9 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
            ? is_movable(spec)
            : previous.incarnation() == step.state.get_identity(spec.gateway()).incarnation());
   proto::AttachmentRecord& attachment = step.edit_attachment(id);
-  if (stored == nullptr) {
-    attachment.MergeFrom(record);
-  }
   attachment.set_slice_name(slice_spec.name());
   proto::AttachmentUpdate& update = *attachment.mutable_update();
+  update.set_attachment_id(id);
   update.set_slice_id(slice.record.id());
   if (!keeps_gateway || previous.spec().tap().name() != spec.tap().name()) {
     update.clear_had_tap_device();
@@ -259,7 +291,10 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
   *update.mutable_spec() = std::move(spec);
   *update.mutable_limits() = slice_spec.limits();
   *update.mutable_port() = slice.attachment_ports[index];
-  if (!is_bound) {
+  if (!is_bound && (is_adopted || (stored != nullptr && is_unbound(previous)))) {
+    // A gateway that has not connected yet may already run the attachment.
+    update.clear_incarnation();
+  } else if (!is_bound) {
     bind_attachment(step, attachment);
   }
   set_members(step, update, select_members(step, slice.record, update));
@@ -280,11 +315,13 @@ void record_takeover(Step& step, const proto::AttachmentRecord& attachment,
 
 void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment) {
   const proto::AttachmentUpdate& update = attachment.update();
-  if (!is_movable(update.spec())) {
+  if (is_unbound(update)) {
+    resolve_unbound_attachment(step, attachment);
+  } else if (is_movable(update.spec())) {
+    record_active_gateway(step, attachment);
+  } else {
     follow_gateway_restart(step, attachment);
-    return;
   }
-  record_active_gateway(step, attachment);
   const proto::SliceRecord* slice = step.store.find_slice(attachment.slice_name());
   if (step.has_writes() || slice == nullptr) {
     return;

@@ -11,6 +11,13 @@ namespace zinnia::reconciler {
 // Checks attachment `index` of `slice` against the fleet, and writes its record if it has changed.
 absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index);
 
+// Whether the gateway is active in a later view than that of `update`.
+bool is_later(const proto::AttachmentStatus& status, const proto::AttachmentUpdate& update);
+
+// Records the view in which `member` reports being active.
+void set_active_gateway(proto::AttachmentRecord& attachment, const proto::Member& member,
+                        const proto::AttachmentStatus& status);
+
 // Counts the takeover, which raises GatewayTakeover.
 void record_takeover(Step& step, const proto::AttachmentRecord& attachment,
                      const std::string& successor, const std::string& replaced_gateway);

@@ -122,8 +122,9 @@ void add_blockers(const ClusterState& state, const std::string& name,
       if (!ids.contains(id)) {
         const proto::VSwitchRecord* vswitch = state.store.find_vswitch(id);
         blockers.push_back(fmt::format("switch {} has not yet released {}", name,
-                                       vswitch != nullptr ? state.store.get_full_name(*vswitch)
-                                                          : describe_unknown_vswitch(session, id)));
+                                       vswitch != nullptr
+                                           ? state.store.get_full_name(*vswitch)
+                                           : describe_unknown_endpoint(session, id)));
       }
     }
   }

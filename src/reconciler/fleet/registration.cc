@@ -38,16 +38,43 @@ absl::Status check_hello(const StoreCache& store, const proto::Hello& hello) {
   return absl::OkStatus();
 }
 
+bool is_from_other_store(const ClusterState& state, const Session& session) {
+  const StoreCache& store = state.store;
+  const IncarnationId& incarnation = session.identity.incarnation();
+  if (state.get_identity(session.identity.name()).incarnation() == incarnation ||
+      !store.get_indexes().vswitches_by_incarnation.get_values(incarnation).empty()) {
+    return false;
+  }
+  // This store has sent the process nothing. Versions of earlier generations are adopted instead.
+  return std::ranges::any_of(session.vswitches,
+                             [&](const auto& entry) {
+                               return store.is_current(entry.second.placement_version());
+                             }) ||
+         std::ranges::any_of(session.attachments, [&](const auto& entry) {
+           return store.is_current(entry.second.version());
+         });
+}
+
+bool is_hello_outdated(const StoreCache& store, const Session& session,
+                       const proto::VSwitchStatus& status) {
+  const uint64_t version = status.placement_version();
+  if (status.removed() || store.is_current(version)) {
+    return false;
+  }
+  const proto::Placement* listed = find_value(session.placements, status.vswitch_id());
+  const proto::VSwitchRecord* stored = store.find_vswitch(status.vswitch_id());
+  return (listed == nullptr || listed->version() < version ||
+          listed->outline().slice_generation() < status.slice_generation()) &&
+         (stored == nullptr || stored->placement().version() < version ||
+          store.get_slice_of(*stored).generation() < status.slice_generation());
+}
+
 void register_switch(Step& step, const std::string& name) {
   const IncarnationId& registered = step.state.get_identity(name).incarnation();
   for (const IncarnationId& incarnation : step.state.observations.get_incarnations(name)) {
     const Session& session = *step.state.observations.find_session(incarnation);
-    // Placements from an earlier generation are adopted. Others come from a store that was lost,
-    // whose IDs this one reuses. Leaving the process unregistered keeps its state and its traffic.
-    const bool is_from_lost_store = std::ranges::any_of(session.placements, [&](const auto& entry) {
-      return is_confirmed(step.store, entry.second);
-    });
-    if (incarnation == registered || !session.reachable || is_from_lost_store ||
+    if (incarnation == registered || !session.reachable ||
+        is_from_other_store(step.state, session) ||
         !check_hello(step.store, session.identity).ok()) {
       continue;
     }

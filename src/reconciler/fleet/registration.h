@@ -7,6 +7,14 @@ namespace zinnia::reconciler {
 // Returns why a process with this Hello may not connect.
 absl::Status check_hello(const StoreCache& store, const proto::Hello& hello);
 
+// Whether the process runs endpoints of a store that was lost or replaced. It is neither registered
+// nor updated, which keeps its state and its traffic.
+bool is_from_other_store(const ClusterState& state, const Session& session);
+
+// Whether the process has a placement that the store has lost and that its Hello did not list.
+bool is_hello_outdated(const StoreCache& store, const Session& session,
+                       const proto::VSwitchStatus& status);
+
 // Records a newly connected process under switch `name`. Its predecessor then counts as gone.
 void register_switch(Step& step, const std::string& name);
 

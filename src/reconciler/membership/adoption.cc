@@ -4,8 +4,11 @@
 
 #include <algorithm>
 
+#include "reconciler/attachments/attachment_adoption.h"
+#include "reconciler/attachments/gateways.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/recovery.h"
+#include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -13,19 +16,7 @@ namespace {
 
 using proto::Placement;
 
-const Placement& find_newest_placement(const ClusterState& state, const Placement& stored) {
-  const Placement* newest = &stored;
-  for (const IncarnationId& incarnation :
-       state.observations.get_reporting_switches(stored.vswitch_id())) {
-    const Session& session = *state.observations.find_session(incarnation);
-    const Placement* reported = find_value(session.placements, stored.vswitch_id());
-    if (reported != nullptr && reported->slice_id() == stored.slice_id() &&
-        reported->version() > newest->version()) {
-      newest = reported;
-    }
-  }
-  return *newest;
-}
+constexpr Duration kEmptyFabricCheckInterval = 1s;
 
 // A status may be newer than the Hello before it, and the cache may be behind another replica's.
 bool is_superseded(const ClusterState& state, const Placement& placement) {
@@ -40,10 +31,14 @@ bool is_superseded(const ClusterState& state, const Placement& placement) {
              });
 }
 
+Epoch get_latest_epoch(const Placement& placement) {
+  return std::max(
+      {placement.current().epoch(), placement.pending().epoch(), placement.fence_epoch()});
+}
+
 // A replica can learn of an epoch from the log, without the placement that announced it.
 bool has_unknown_epoch(const ClusterState& state, const Placement& placement) {
-  const Epoch latest_epoch =
-      std::max({placement.current().epoch(), placement.pending().epoch(), placement.fence_epoch()});
+  const Epoch latest_epoch = get_latest_epoch(placement);
   return std::ranges::any_of(list_replicas(placement), [&](const proto::Member* member) {
     const proto::ReplicaStatus& status = state.get_replica_status(placement, *member);
     return std::max(status.log_epoch(), status.undecided_epoch()) > latest_epoch;
@@ -71,36 +66,117 @@ std::vector<std::string> list_unreachable_hosts(const ClusterState& state) {
   return names;
 }
 
-bool is_latest_placement(const VSwitchStep& vswitch, const Placement& newest) {
-  const ClusterState& state = vswitch.state;
-  // A member that started after the backup would look restarted until it is registered.
-  if (is_superseded(state, newest) ||
-      std::ranges::any_of(list_replicas(newest), [&](const proto::Member* member) {
-        return state.is_reachable(*member) && state.is_gone(*member);
-      })) {
-    return false;
-  }
-  if (!has_unknown_epoch(state, newest) && is_set_unchanged(state, newest, newest.current()) &&
-      (!is_handoff_possible(newest) || is_set_unchanged(state, newest, newest.pending()))) {
-    return true;
-  }
-  // An ordinary rebuild adds one to the generation and loses no write.
-  const bool is_rebuild = (vswitch.placement.version() >> 32) + 1 == state.store.get_generation();
-  return vswitch.step.has_elapsed(vswitch.timers.adoption_started_at, kReconnectTimeout) &&
-         (is_rebuild || vswitch.record.state_loss_accepted() ||
-          list_unreachable_hosts(state).empty());
+bool is_empty_fabric_recorded(const StoreCache& store) {
+  const uint64_t generation = store.get_meta().empty_fabric_generation();
+  return generation != 0 && store.is_lossless_since(generation << 32);
+}
+
+bool holds_earlier_endpoint(const StoreCache& store, const Session& session) {
+  const auto is_earlier = [&](const auto& entry) { return !store.is_current(entry.first); };
+  return std::ranges::any_of(session.vswitches, is_earlier) ||
+         std::ranges::any_of(session.attachments, is_earlier);
+}
+
+absl::Status make_unconfirmed_error(const ClusterState& state, const std::string& slice_name,
+                                    const std::string& endpoint, const std::string& cause) {
+  return is_slice_outdated(state, *state.store.find_slice(slice_name))
+             ? absl::FailedPreconditionError(fmt::format("{}: {}", endpoint, kOutdatedSliceMessage))
+             : absl::UnavailableError(fmt::format("{}: {}", endpoint, cause));
 }
 
 }  // namespace
 
+bool is_reported_by_majority(const ClusterState& state, const Placement& placement) {
+  return !has_unknown_epoch(state, placement) &&
+         is_set_unchanged(state, placement, placement.current()) &&
+         (!is_handoff_possible(placement) ||
+          is_set_unchanged(state, placement, placement.pending()));
+}
+
+bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch) {
+  const ClusterState& state = step.state;
+  const Placement& newest = find_newest_placement(state, vswitch.placement());
+  const MemberList replicas = list_replicas(newest);
+  // A member that started after the backup would look restarted until it is registered.
+  if (is_superseded(state, newest) ||
+      std::ranges::any_of(replicas, [&](const proto::Member* member) {
+        return state.is_reachable(*member) && state.is_gone(*member);
+      })) {
+    return false;
+  }
+  const bool has_timed_out = step.now >= state.generation_loaded_at + kReconnectTimeout;
+  if (has_timed_out && vswitch.state_loss_accepted()) {
+    return true;
+  }
+  if (find_latest_link(state, state.store.get_slice_of(vswitch), newest.vswitch_id()).peer_epoch() >
+      get_latest_epoch(newest)) {
+    return false;
+  }
+  if (is_reported_by_majority(state, newest)) {
+    return true;
+  }
+  if (!has_timed_out) {
+    return false;
+  }
+  if (state.store.is_lossless_since(vswitch.placement().version()) ||
+      is_empty_fabric_recorded(state.store)) {
+    return true;
+  }
+  // A running member without a replica has released it to a later set, and switches that joined
+  // after the backup may hold that set.
+  const auto holds_replica = [&](const proto::Member& member) {
+    return state.get_replica_status(newest, member).replica_id() != 0;
+  };
+  const auto& members = newest.current().members();
+  return !has_unknown_epoch(state, newest) && std::ranges::any_of(members, holds_replica) &&
+         std::ranges::all_of(members,
+                             [&](const proto::Member& member) {
+                               return holds_replica(member) || state.is_gone(member);
+                             }) &&
+         std::ranges::all_of(replicas,
+                             [&](const proto::Member* member) {
+                               return state.store.find_switch(member->switch_name()) != nullptr;
+                             }) &&
+         list_unreachable_hosts(state).empty();
+}
+
+void record_empty_fabric(Step& step) {
+  const ClusterState& state = step.state;
+  bool has_unconfirmed_vswitch = false;
+  bool have_all_restarted = true;
+  for (const proto::StoreRecord* record : step.store.list_records(kVSwitchPrefix)) {
+    const Placement& placement = record->vswitch().placement();
+    if (!is_confirmed(step.store, placement)) {
+      has_unconfirmed_vswitch = true;
+      have_all_restarted = have_all_restarted &&
+                           std::ranges::all_of(placement.current().members(),
+                                               std::bind_front(&ClusterState::is_gone, &state));
+    }
+  }
+  if (!has_unconfirmed_vswitch || is_empty_fabric_recorded(step.store)) {
+    return;
+  }
+  step.schedule_retry(kEmptyFabricCheckInterval);
+  if (step.has_elapsed(state.generation_loaded_at, kReconnectTimeout) && have_all_restarted &&
+      state.are_all_switches_reachable() &&
+      std::ranges::none_of(state.observations.get_sessions(), [&](const auto& entry) {
+        return holds_earlier_endpoint(step.store, entry.second);
+      })) {
+    step.edit_record(kMetaKey).mutable_meta()->set_empty_fabric_generation(
+        step.store.get_generation());
+    step.events.emplace_back("every switch has restarted, so the stored slices start again");
+  }
+}
+
 void adopt_placement(const VSwitchStep& vswitch) {
-  Time& started_at = vswitch.timers.adoption_started_at;
-  started_at = std::min(started_at, vswitch.step.now);
-  const Placement& newest = find_newest_placement(vswitch.state, vswitch.placement);
-  if (!is_latest_placement(vswitch, newest)) {
+  if (!can_adopt_placement(vswitch.step, vswitch.record) ||
+      is_slice_outdated(vswitch.state, vswitch.state.store.get_slice_of(vswitch.record))) {
     vswitch.step.schedule_retry(kMemberFailureTimeout);
     return;
   }
+  const Placement& newest = find_newest_placement(vswitch.state, vswitch.placement);
+  // An update of the slice does not edit an unconfirmed record.
+  vswitch.step.require_unchanged(make_key(kSlicePrefix, vswitch.record.slice_name()));
   Placement& edited = vswitch.edit_placement();
   // A record without an allocated epoch is itself a copy of a report.
   if (&newest == &vswitch.placement && vswitch.record.last_epoch() != 0) {
@@ -113,6 +189,7 @@ void adopt_placement(const VSwitchStep& vswitch) {
   vswitch.edit_record().clear_superseded_set();
   vswitch.edit_record().clear_previous_set();
   vswitch.edit_record().clear_move_ids();
+  vswitch.edit_record().clear_home_switches();
   for (const uint64_t id : vswitch.record.move_ids()) {
     set_final_state(vswitch.step, id, proto::MoveView::STATE_ABORTED,
                     "the store was restored to a time before the end of the move");
@@ -132,11 +209,18 @@ void adopt_placement(const VSwitchStep& vswitch) {
                                 get_primary(newest.current()).switch_name()));
 }
 
-std::string describe_adoption(const ClusterState& state, const Placement& stored) {
+std::string describe_adoption(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   constexpr size_t kMaxListedSwitches = 8;
   std::vector<std::string> names = list_unreachable_hosts(state);
+  if (names.empty()) {
+    return fmt::format(
+        "the store was rebuilt or restored; waiting for the switches' reports. If the slice was "
+        "deleted after the backup, delete it again; if its switches are lost, run `zinnia recover "
+        "{} --accept-state-loss`",
+        vswitch.slice_name());
+  }
   // The last known members are the likeliest to hold the state.
-  const proto::ReplicaSet& set = find_newest_placement(state, stored).current();
+  const proto::ReplicaSet& set = find_newest_placement(state, vswitch.placement()).current();
   std::ranges::partition(names, [&](const std::string& name) {
     return std::ranges::count(set.members(), name, &proto::Member::switch_name) != 0;
   });
@@ -144,20 +228,30 @@ std::string describe_adoption(const ClusterState& state, const Placement& stored
   for (std::string& name : names) {
     name = state.describe_switch(name);
   }
-  return fmt::format(
-      "the store was rebuilt or restored; waiting for {}",
-      names.empty() ? "the switches' reports" : fmt::format("{}", fmt::join(names, ", ")));
+  return fmt::format("the store was rebuilt or restored; waiting for {}", fmt::join(names, ", "));
 }
 
 absl::Status check_placement_writes(const Step& step) {
+  const StoreCache& store = step.store;
   for (const auto& [key, record] : step.writes) {
-    const RecordPointer cached = step.store.find_record(key);
-    if (record && record->has_vswitch() && cached &&
-        !is_confirmed(step.store, cached->vswitch().placement()) &&
-        is_confirmed(step.store, record->vswitch().placement())) {
-      return absl::UnavailableError(
-          fmt::format("vswitch {}: {}", step.store.get_full_name(cached->vswitch()),
-                      describe_adoption(step.state, cached->vswitch().placement())));
+    const RecordPointer cached = store.find_record(key);
+    if (!record || !cached) {
+      continue;
+    }
+    if (const proto::VSwitchRecord& vswitch = cached->vswitch();
+        !is_confirmed(store, vswitch.placement()) &&
+        is_confirmed(store, record->vswitch().placement())) {
+      return make_unconfirmed_error(step.state, vswitch.slice_name(),
+                                    "vswitch " + store.get_full_name(vswitch),
+                                    describe_adoption(step.state, vswitch));
+    }
+    if (const proto::AttachmentRecord& attachment = cached->attachment();
+        !store.is_current(attachment.update().version()) &&
+        store.is_current(record->attachment().update().version()) &&
+        !step.adopted_ids.contains(attachment.update().attachment_id())) {
+      return make_unconfirmed_error(step.state, attachment.slice_name(),
+                                    "attachment " + get_full_name(attachment),
+                                    kUnconfirmedAttachmentMessage);
     }
   }
   return absl::OkStatus();

@@ -8,13 +8,24 @@
 
 namespace zinnia::reconciler {
 
-// Records the newest reported placement, once no newer one can exist.
+// Whether two members of each set that may commit in `placement` report it, and no later epoch.
+bool is_reported_by_majority(const ClusterState& state, const proto::Placement& placement);
+
+// Whether no later placement of an unconfirmed vswitch can exist than the newest reported one.
+bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch);
+
+// Records the newest reported placement if can_adopt_placement() holds. The vswitch of an outdated
+// slice stays unconfirmed, because the store has neither its configuration nor its neighbors.
 void adopt_placement(const VSwitchStep& vswitch);
 
-// Why an unconfirmed vswitch is not confirmed yet.
-std::string describe_adoption(const ClusterState& state, const proto::Placement& stored);
+// Records that the store is the only source of the slices, once every switch has connected, none
+// holds anything of an earlier store generation, and every unconfirmed replica's has restarted.
+void record_empty_fabric(Step& step);
 
-// Fails if `step` gives an unconfirmed placement a new version. Only adopt_placement() may.
+// Why can_adopt_placement() does not hold.
+std::string describe_adoption(const ClusterState& state, const proto::VSwitchRecord& vswitch);
+
+// Fails if `step` gives an unconfirmed record a new version, unless it is in Step::adopted_ids.
 absl::Status check_placement_writes(const Step& step);
 
 }  // namespace zinnia::reconciler

@@ -8,6 +8,7 @@
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/membership/survivor_rules.h"
+#include "reconciler/slices/slice_reports.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -134,8 +135,7 @@ Diagnosis diagnose_serving_set(const ClusterState& state, const proto::VSwitchRe
   }
   const uint64_t version = state.store.get_config(vswitch).version();
   if (primary.config_version() > version) {
-    return {proto::HEALTH_DEGRADED,
-            "it runs a newer configuration than the store holds; apply the slice again"};
+    return {proto::HEALTH_DEGRADED, kOutdatedSliceMessage};
   }
   if (primary.config_version() < version) {
     return {proto::HEALTH_STARTING, fmt::format("waiting for configuration version {}", version)};
@@ -148,7 +148,9 @@ Diagnosis diagnose_serving_set(const ClusterState& state, const proto::VSwitchRe
 Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   const Placement& placement = vswitch.placement();
   if (!is_confirmed(state.store, placement)) {
-    return {proto::HEALTH_UNAVAILABLE, describe_adoption(state, placement)};
+    return is_slice_outdated(state, state.store.get_slice_of(vswitch))
+               ? Diagnosis{proto::HEALTH_DEGRADED, kOutdatedSliceMessage}
+               : Diagnosis{proto::HEALTH_UNAVAILABLE, describe_adoption(state, vswitch)};
   }
   const bool has_handed_off = state.is_handoff_observed(placement);
   const proto::ReplicaStatus& primary = state.get_primary_status(placement);

@@ -61,7 +61,6 @@ void reconcile_vswitch(const VSwitchStep& vswitch) {
     adopt_placement(vswitch);
     return;
   }
-  vswitch.timers.adoption_started_at = kNever;
   // In order of precedence: what the replicas have decided is recorded before anything else.
   for (const auto apply_rule :
        {record_handoff, record_election, advance_recovery, drop_needless_copy, preempt_move,

@@ -20,7 +20,6 @@ struct VSwitchTimers {
   uint64_t started_move_id = 0;
   Time move_seen_at = kNever;
   bool saw_move_start = false;
-  Time adoption_started_at = kNever;
   Time fence_needed_since = kNever;
   // Since when the primary has not been the planned one.
   Time failed_over_at = kNever;

@@ -73,7 +73,7 @@ class Dispatcher {
     }
     // The selector counts both replica sets of every unfinished move against the capacities.
     const std::vector<std::string> names(planned.switches().begin(), planned.switches().end());
-    if (!is_idle(*vswitch) ||
+    if (!is_idle(*vswitch) || !is_confirmed(step_.store, vswitch->placement()) ||
         !selector_
              .select_replicas(*vswitch, {.primary = names.front(),
                                          .required_backups = {names.begin() + 1, names.end()},

@@ -109,14 +109,14 @@ void RequestQueue::add_request(RequestId id, ApiRequest request, Time now) {
 absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const {
   if (const auto* apply = std::get_if<ApplySliceRequest>(&request.body)) {
     if (absl::Status status =
-            apply->is_by_tenant ? check_tenant_change(step.store, apply->spec) : absl::OkStatus();
+            apply->is_by_tenant ? check_tenant_change(step.state, apply->spec) : absl::OkStatus();
         !status.ok()) {
       return status;
     }
     const auto outcome = apply_slice(step, apply->spec, options_);
     if (outcome.ok() && (step.has_writes() || request.uncertain_count == 0)) {
       request.outcome = *outcome;
-      request.discarded_functions = list_discarded_functions(step.store, apply->spec);
+      request.discarded_functions = list_discarded_functions(step, apply->spec);
     }
     return outcome.status();
   }

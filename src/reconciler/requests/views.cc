@@ -5,14 +5,18 @@
 #include <algorithm>
 
 #include "base/address.h"
+#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/registration.h"
 #include "reconciler/membership/health.h"
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/requests/dispatch.h"
+#include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_adoption.h"
+#include "reconciler/slices/slice_reports.h"
 #include "spec/attachment_spec.h"
 #include "spec/request_text.h"
 
@@ -34,6 +38,11 @@ Diagnosis diagnose_attachment(const ClusterState& state,
                               const proto::AttachmentRecord* attachment) {
   if (attachment == nullptr) {
     return {proto::HEALTH_STARTING, "not created yet"};
+  }
+  if (!is_confirmed(state.store, *attachment)) {
+    return is_slice_outdated(state, *state.store.find_slice(attachment->slice_name()))
+               ? Diagnosis{proto::HEALTH_DEGRADED, kOutdatedSliceMessage}
+               : Diagnosis{proto::HEALTH_STARTING, kUnconfirmedAttachmentMessage};
   }
   const std::string& gateway = attachment->update().spec().gateway();
   if (!state.is_reachable(make_gateway_member(*attachment))) {
@@ -99,6 +108,17 @@ void update_safe_to_stop(const ClusterState& state, proto::OperationView& view) 
   }
 }
 
+// Returns an endpoint of `statuses` whose record the store has lost, or zero.
+EndpointId find_unknown_endpoint(const StoreCache& store, const auto& statuses) {
+  for (const auto& [id, status] : statuses) {
+    if (!store.is_current(id) && store.find_vswitch(id) == nullptr &&
+        store.find_attachment(id) == nullptr && !is_deleted(store, status.slice_id(), id)) {
+      return id;
+    }
+  }
+  return 0;
+}
+
 void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) {
   for (const proto::StoreRecord* record : state.store.list_records(kSwitchPrefix)) {
     const std::string& name = record->switch_record().identity().name();
@@ -118,18 +138,18 @@ void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) 
     }
   }
   for (const auto& [incarnation, session] : state.observations.get_sessions()) {
-    const auto unknown = std::ranges::find_if(session.vswitches, [&](const auto& entry) {
-      return entry.first >> 32 < state.store.get_generation() &&
-             state.store.find_vswitch(entry.first) == nullptr;
-    });
-    if (session.reachable && unknown != session.vswitches.end()) {
-      status.add_problems(fmt::format("switch {} runs {}", session.identity.name(),
-                                      describe_unknown_vswitch(session, unknown->first)));
-    } else if (session.reachable && !session.placements.empty() &&
-               state.get_identity(session.identity.name()).incarnation() != incarnation) {
+    if (!session.reachable) {
+      continue;
+    }
+    if (is_from_other_store(state, session)) {
       status.add_problems(fmt::format(
-          "switch {} holds vswitches of another store; restore that store or restart the switch",
-          session.identity.name()));
+          "switch {} holds {} of another store; restore that store or restart the switch",
+          session.identity.name(), session.vswitches.empty() ? "attachments" : "vswitches"));
+    } else if (const EndpointId id =
+                   std::max(find_unknown_endpoint(state.store, session.vswitches),
+                            find_unknown_endpoint(state.store, session.attachments))) {
+      status.add_problems(fmt::format("switch {} runs {}", session.identity.name(),
+                                      describe_unknown_endpoint(session, id)));
     }
   }
 }

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "reconciler/slices/slice_reports.h"
 #include "reconciler/slices/slices.h"
 
 namespace zinnia::reconciler {
@@ -14,29 +15,32 @@ constexpr Duration kCheckInterval = 100ms;
 // The old key outlasts the frames that were in flight when the senders changed keys.
 constexpr double kRetirementDelayS = 2;
 
-// Returns the name and the reported keys_version of each switch that needs the keys of `slice`.
-std::set<std::pair<std::string, uint64_t>> list_reported_versions(const ClusterState& state,
-                                                                  const proto::SliceRecord& slice) {
-  std::set<std::pair<std::string, uint64_t>> versions;
+struct KeyHolder {
+  proto::Member member;
+  uint64_t reported_version;
+};
+
+// Returns the switches that need the keys of `slice`, once for each of their endpoints.
+std::vector<KeyHolder> list_key_holders(const ClusterState& state,
+                                        const proto::SliceRecord& slice) {
+  std::vector<KeyHolder> holders;
   for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
     const proto::Placement& placement = state.store.find_vswitch(entry.id())->placement();
     for (const proto::Member* member : list_named_members(placement)) {
       if (!state.is_gone(*member)) {
-        versions.emplace(member->switch_name(),
-                         state.get_switch_status(placement, *member).keys_version());
+        holders.push_back({*member, state.get_switch_status(placement, *member).keys_version()});
       }
     }
   }
   for (const EndpointId id : slice.attachment_ids()) {
     const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
-    versions.emplace(attachment.update().spec().gateway(),
-                     state.get_attachment_status(attachment).keys_version());
+    holders.push_back(
+        {make_gateway_member(attachment), state.get_attachment_status(attachment).keys_version()});
     for (const proto::Member& member : attachment.update().members()) {
-      versions.emplace(member.switch_name(),
-                       state.get_attachment_status(attachment, member).keys_version());
+      holders.push_back({member, state.get_attachment_status(attachment, member).keys_version()});
     }
   }
-  return versions;
+  return holders;
 }
 
 proto::SliceRecord& edit_slice(Step& step, const proto::SliceRecord& slice) {
@@ -51,6 +55,7 @@ void advance_rotation(Step& step, const proto::SliceRecord& slice) {
   const uint32_t new_id = slice.keys().keys(1).id();
   const bool is_sent = slice.keys().send_key_id() == new_id;
   if (!build_key_status(step.state, slice).pending_switches().empty() ||
+      !check_slice_confirmed(step.state, slice).ok() ||
       (is_sent && std::abs(step.unix_time_s - slice.keys_changed_at_s()) < kRetirementDelayS)) {
     return;
   }
@@ -70,6 +75,66 @@ void advance_rotation(Step& step, const proto::SliceRecord& slice) {
                                     is_sent ? "accepts only" : "sends with", new_id));
 }
 
+// Keys of an earlier store generation that are later than the stored ones.
+struct LostKeys {
+  // Zero if no switch reports any.
+  uint64_t version = 0;
+  // Null if the switches that have `version` are of a release that does not return keys.
+  const proto::SliceKeys* keys = nullptr;
+};
+
+LostKeys find_lost_keys(const ClusterState& state, const proto::SliceRecord& slice) {
+  LostKeys lost;
+  if (state.store.is_current(slice.keys().version())) {
+    return lost;
+  }
+  const auto compare_status = [&](const Session& session, const auto* status) {
+    if (status == nullptr || status->slice_id() != slice.id() ||
+        status->keys_version() <= slice.keys().version() ||
+        state.store.is_current(status->keys_version())) {
+      return;
+    }
+    if (status->keys_version() > lost.version) {
+      lost = {.version = status->keys_version()};
+    }
+    const proto::SliceKeys* keys = find_value(session.slice_keys, slice.id());
+    if (keys != nullptr && keys->version() == lost.version) {
+      lost.keys = keys;
+    }
+  };
+  for (const EndpointId id : list_endpoint_ids(slice)) {
+    for (const IncarnationId& incarnation : state.observations.get_reporting_switches(id)) {
+      const Session& session = *state.observations.find_session(incarnation);
+      compare_status(session, find_value(session.vswitches, id));
+      compare_status(session, find_value(session.attachments, id));
+    }
+  }
+  return lost;
+}
+
+// No rotation can start from unknown secrets, so one new key replaces them in a single step. A
+// switch that missed it would be cut off, so all must be connected.
+void replace_lost_keys(Step& step, const proto::SliceRecord& slice,
+                       const ReconcilerOptions& options) {
+  const auto is_published = [&](EndpointId id) {
+    return step.store.is_current(step.store.find_attachment(id)->update().version());
+  };
+  if (!check_slice_confirmed(step.state, slice).ok() ||
+      !std::ranges::all_of(slice.attachment_ids(), is_published) ||
+      !std::ranges::all_of(list_key_holders(step.state, slice), [&](const KeyHolder& holder) {
+        return step.state.is_reachable(holder.member);
+      })) {
+    return;
+  }
+  proto::SliceKeys& keys = *edit_slice(step, slice).mutable_keys();
+  keys.clear_keys();
+  // The new key must not have the ID of a lost one. A restore takes its generation from the clock.
+  keys.set_send_key_id(std::max(keys.send_key_id(), step.store.get_generation()));
+  add_slice_key(step.store, options, keys);
+  step.events.push_back(
+      fmt::format("slice {} gets a new key, because the store lost its keys", slice.spec().name()));
+}
+
 }  // namespace
 
 void add_slice_key(const StoreCache& store, const ReconcilerOptions& options,
@@ -84,23 +149,34 @@ void add_slice_key(const StoreCache& store, const ReconcilerOptions& options,
 absl::Status start_key_rotation(Step& step, const std::string& slice_name,
                                 const ReconcilerOptions& options) {
   const auto slice = get_slice_record(step.store, slice_name);
-  if (slice.ok() && (*slice)->keys().keys_size() == 1) {
+  if (!slice.ok()) {
+    return slice.status();
+  }
+  if (absl::Status status = check_slice_confirmed(step.state, **slice); !status.ok()) {
+    return status;
+  }
+  if ((*slice)->keys().keys().empty() || find_lost_keys(step.state, **slice).version != 0) {
+    return absl::UnavailableError(fmt::format(
+        "the restored store does not hold the keys of slice {} yet; connect all its switches",
+        slice_name));
+  }
+  if ((*slice)->keys().keys_size() == 1) {
     add_slice_key(step.store, options, *edit_slice(step, **slice).mutable_keys());
     step.events.push_back(fmt::format("slice {} starts a key rotation", slice_name));
   }
-  return slice.status();
+  return absl::OkStatus();
 }
 
-void reconcile_keys(Step& step, const proto::SliceRecord& slice) {
-  const uint64_t version = slice.keys().version();
-  // A backup may predate a rotation. The switches then ignore its keys, which are the only ones
-  // that a new replica can get, until they have a version of this store's generation.
-  if (version >> 32 < step.store.get_generation() &&
-      std::ranges::any_of(list_reported_versions(step.state, slice),
-                          [&](const auto& reported) { return reported.second > version; })) {
-    edit_slice(step, slice);
-    step.events.push_back(
-        fmt::format("slice {} returns to the keys of the restored store", slice.spec().name()));
+void reconcile_keys(Step& step, const proto::SliceRecord& slice, const ReconcilerOptions& options) {
+  const LostKeys lost = find_lost_keys(step.state, slice);
+  if (lost.keys != nullptr) {
+    // They keep their version, so a switch that connects with later ones still prevails.
+    *edit_slice(step, slice).mutable_keys() = *lost.keys;
+    step.events.push_back(fmt::format("slice {} adopted key {} from the switches",
+                                      slice.spec().name(), lost.keys->send_key_id()));
+  } else if (lost.version != 0 || slice.keys().keys().empty()) {
+    step.schedule_retry(kCheckInterval);
+    replace_lost_keys(step, slice, options);
   } else if (slice.keys().keys_size() > 1) {
     step.schedule_retry(kCheckInterval);
     advance_rotation(step, slice);
@@ -113,11 +189,13 @@ proto::KeyStatus build_key_status(const ClusterState& state, const proto::SliceR
   for (const proto::SliceKeys::Key& key : slice.keys().keys()) {
     status.add_accepted_key_ids(key.id());
   }
-  for (const auto& [name, version] : list_reported_versions(state, slice)) {
-    if (version != slice.keys().version()) {
-      status.add_pending_switches(name);
+  std::set<std::string> pending_names;
+  for (const auto& [member, reported_version] : list_key_holders(state, slice)) {
+    if (reported_version != slice.keys().version()) {
+      pending_names.insert(member.switch_name());
     }
   }
+  status.mutable_pending_switches()->Assign(pending_names.begin(), pending_names.end());
   return status;
 }
 

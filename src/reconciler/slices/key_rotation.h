@@ -17,7 +17,8 @@ void add_slice_key(const StoreCache& store, const ReconcilerOptions& options,
 absl::Status start_key_rotation(Step& step, const std::string& slice_name,
                                 const ReconcilerOptions& options);
 
-void reconcile_keys(Step& step, const proto::SliceRecord& slice);
+// Adopts the keys that the switches use if the store has lost them, and advances a rotation.
+void reconcile_keys(Step& step, const proto::SliceRecord& slice, const ReconcilerOptions& options);
 
 proto::KeyStatus build_key_status(const ClusterState& state, const proto::SliceRecord& slice);
 

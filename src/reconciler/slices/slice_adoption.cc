@@ -4,6 +4,10 @@
 
 #include <algorithm>
 
+#include "reconciler/attachments/gateways.h"
+#include "reconciler/membership/adoption.h"
+#include "reconciler/slices/deletions.h"
+#include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
 #include "spec/link_end.h"
 
@@ -13,18 +17,32 @@ namespace {
 using PlacementMap = std::map<EndpointId, const proto::Placement*>;
 using VSwitchEntry = proto::SliceRecord::VSwitch;
 
-std::map<SliceId, PlacementMap> list_reported_slices(const ClusterState& state,
-                                                     const std::string& name) {
-  std::map<SliceId, PlacementMap> slices;
+struct ReportedSlice {
+  PlacementMap placements;
+  std::vector<const proto::AttachmentStatus*> attachments;
+};
+
+// Returns what the switches hold under `name` from earlier store generations.
+std::map<SliceId, ReportedSlice> list_reported_slices(const ClusterState& state,
+                                                      const std::string& name) {
+  const StoreCache& store = state.store;
+  std::map<SliceId, ReportedSlice> slices;
   for (const auto& [incarnation, session] : state.observations.get_sessions()) {
     for (const auto& [id, placement] : session.placements) {
       if (placement.outline().slice_name() == name && session.vswitches.contains(id) &&
-          !is_confirmed(state.store, placement) &&
-          !knows_all_endpoints(state.store, placement.slice_id())) {
-        const proto::Placement*& newest = slices[placement.slice_id()][id];
-        if (newest == nullptr || newest->version() < placement.version()) {
+          !is_confirmed(store, placement) && !is_deleted(store, placement.slice_id(), id)) {
+        const proto::Placement*& newest = slices[placement.slice_id()].placements[id];
+        if (newest == nullptr ||
+            std::pair(newest->version(), newest->outline().slice_generation()) <
+                std::pair(placement.version(), placement.outline().slice_generation())) {
           newest = &placement;
         }
+      }
+    }
+    for (const auto& [id, status] : session.attachments) {
+      if (status.slice_name() == name && !store.is_current(status.version()) &&
+          !is_deleted(store, status.slice_id(), id)) {
+        slices[status.slice_id()].attachments.push_back(&status);
       }
     }
   }
@@ -38,49 +56,156 @@ bool are_switches_reconnecting(const Step& step) {
   });
 }
 
-// Returns false if the store is not behind `reported`, or has another vswitch of that name.
-bool merge_vswitch(const proto::Placement& reported, proto::SliceRecord& slice) {
-  const proto::VSwitchConfig& config = reported.outline().config();
-  for (VSwitchEntry& entry : *slice.mutable_vswitches()) {
-    if (entry.config().name() == config.name()) {
-      if (entry.id() != reported.vswitch_id() || entry.config().version() >= config.version()) {
-        return false;
-      }
-      *entry.mutable_config() = config;
-      return true;
-    }
-  }
-  VSwitchEntry& entry = *slice.add_vswitches();
-  entry.set_id(reported.vswitch_id());
-  *entry.mutable_config() = config;
-  return true;
+bool is_ahead(const proto::Placement& reported, const proto::SliceRecord& stored) {
+  const proto::VSwitchOutline& outline = reported.outline();
+  const auto entry =
+      std::ranges::find(stored.vswitches(), reported.vswitch_id(), &VSwitchEntry::id);
+  return outline.slice_generation() > stored.generation() ||
+         (entry == stored.vswitches().end()
+              ? outline.slice_generation() == 0
+              : outline.config().version() > entry->config().version());
 }
 
-// Returns false if `slice` has no endpoint `id` and cannot get one of that name.
-bool merge_peer(const LinkEnd& peer, EndpointId id, proto::SliceRecord& slice) {
-  if (!peer.is_attachment()) {
-    return std::ranges::count(slice.vswitches(), id, &VSwitchEntry::id) != 0;
+const std::string& get_name(const VSwitchEntry& entry) { return entry.config().name(); }
+
+// Replaces any other vswitch of that name.
+VSwitchEntry& assign_vswitch_id(proto::SliceRecord& slice, const std::string& name, EndpointId id) {
+  auto& entries = *slice.mutable_vswitches();
+  const auto found = std::ranges::find(entries, name, get_name);
+  VSwitchEntry& entry = found != entries.end() ? *found : *entries.Add();
+  if (entry.id() != id) {
+    entry.Clear();
+    entry.set_id(id);
+    entry.mutable_config()->set_name(name);
   }
-  if (std::ranges::count(slice.spec().attachments(), peer.endpoint, &proto::AttachmentSpec::name) ==
-      0) {
-    slice.mutable_spec()->add_attachments()->set_name(peer.endpoint);
+  return entry;
+}
+
+void assign_attachment_id(proto::SliceRecord& slice, const std::string& name, EndpointId id) {
+  auto& specs = *slice.mutable_spec()->mutable_attachments();
+  const auto found = std::ranges::find(specs, name, &proto::AttachmentSpec::name);
+  if (found != specs.end()) {
+    slice.set_attachment_ids(static_cast<int>(found - specs.begin()), id);
+  } else {
+    specs.Add()->set_name(name);
     slice.add_attachment_ids(id);
   }
-  return std::ranges::count(slice.attachment_ids(), id) != 0;
 }
 
-void merge_links(const proto::VSwitchOutline& outline, proto::SliceRecord& slice) {
+// A switch never accepts the ID of a deleted endpoint again.
+void remove_unlisted_endpoints(const proto::VSwitchOutline& outline, proto::SliceRecord& slice) {
+  for (int index = slice.vswitches_size() - 1; index >= 0; --index) {
+    if (std::ranges::count(outline.vswitch_ids(), slice.vswitches(index).id()) == 0) {
+      slice.mutable_vswitches()->DeleteSubrange(index, 1);
+    }
+  }
+  for (int index = slice.attachment_ids_size() - 1; index >= 0; --index) {
+    if (std::ranges::count(outline.attachment_ids(), slice.attachment_ids(index)) == 0) {
+      slice.mutable_spec()->mutable_attachments()->DeleteSubrange(index, 1);
+      slice.mutable_attachment_ids()->ExtractSubrange(index, 1, nullptr);
+    }
+  }
+}
+
+void remove_links(const std::string& vswitch_name, proto::SliceRecord& slice) {
+  const auto is_own_end = [&](const std::string& text) {
+    return parse_link_end(text).value_or(LinkEnd{}).endpoint == vswitch_name;
+  };
+  for (int index = slice.link_ids_size() - 1; index >= 0; --index) {
+    if (const proto::LinkSpec& link = slice.spec().links(index);
+        is_own_end(link.from()) || is_own_end(link.to())) {
+      slice.mutable_spec()->mutable_links()->DeleteSubrange(index, 1);
+      slice.mutable_link_ids()->ExtractSubrange(index, 1, nullptr);
+    }
+  }
+}
+
+// `reported` replaces whatever contradicts it in `slice`.
+void merge_outline(const proto::Placement& reported, proto::SliceRecord& slice) {
+  const proto::VSwitchOutline& outline = reported.outline();
   const proto::VSwitchConfig& config = outline.config();
+  if (outline.slice_generation() > slice.generation()) {
+    slice.set_generation(outline.slice_generation());
+    remove_unlisted_endpoints(outline, slice);
+  }
+  VSwitchEntry& entry = assign_vswitch_id(slice, config.name(), reported.vswitch_id());
+  if (entry.config().version() < config.version()) {
+    *entry.mutable_config() = config;
+  }
+  remove_links(config.name(), slice);
   for (int index = 0; index < std::min(config.ports_size(), outline.peer_names_size()); ++index) {
     const proto::Port& port = config.ports(index);
     const absl::StatusOr<LinkEnd> peer = parse_link_end(outline.peer_names(index));
-    if (peer.ok() && merge_peer(*peer, port.peer_id(), slice)) {
-      proto::LinkSpec& link = *slice.mutable_spec()->add_links();
-      link.set_from(format_link_end({config.name(), port.name()}));
-      link.set_to(outline.peer_names(index));
-      slice.add_link_ids(port.link_id());
+    if (!peer.ok()) {
+      continue;
+    }
+    if (peer->is_attachment()) {
+      assign_attachment_id(slice, peer->endpoint, port.peer_id());
+    } else {
+      assign_vswitch_id(slice, peer->endpoint, port.peer_id());
+    }
+    proto::LinkSpec& link = *slice.mutable_spec()->add_links();
+    link.set_from(format_link_end({config.name(), port.name()}));
+    link.set_to(outline.peer_names(index));
+    slice.add_link_ids(port.link_id());
+  }
+}
+
+void merge_reports(const ReportedSlice& reported, RunningSlice& running) {
+  proto::SliceRecord& slice = running.record;
+  std::multimap<uint64_t, const proto::Placement*> placements_by_generation;
+  for (const auto& [id, placement] : reported.placements) {
+    if (is_ahead(*placement, slice)) {
+      running.placements[id] = placement;
+      placements_by_generation.emplace(placement->outline().slice_generation(), placement);
     }
   }
+  std::set<EndpointId> vswitch_ids;
+  for (const auto& [generation, placement] : placements_by_generation) {
+    merge_outline(*placement, slice);
+    const auto& listed_ids = placement->outline().vswitch_ids();
+    vswitch_ids = {listed_ids.begin(), listed_ids.end()};
+  }
+  for (const proto::AttachmentStatus* status : reported.attachments) {
+    slice.set_generation(std::max(slice.generation(), status->slice_generation()));
+  }
+  for (const proto::AttachmentStatus* status : reported.attachments) {
+    if (status->slice_generation() == slice.generation() && status->link().peer_id() != 0) {
+      vswitch_ids.insert(status->link().peer_id());
+    }
+  }
+  for (const VSwitchEntry& entry : slice.vswitches()) {
+    vswitch_ids.erase(entry.id());
+  }
+  running.has_unnamed_vswitch = !vswitch_ids.empty();
+}
+
+// Whether a switch reports a vswitch of `slice`, or has done so in this store generation.
+bool has_running_vswitch(const ClusterState& state, const proto::SliceRecord& slice) {
+  return std::ranges::any_of(slice.vswitches(), [&](const VSwitchEntry& entry) {
+    return is_confirmed(state.store, state.store.find_vswitch(entry.id())->placement()) ||
+           !state.observations.get_reporting_switches(entry.id()).empty();
+  });
+}
+
+// A slice that runs only on disconnected switches has no connected gateway either.
+absl::Status check_any_gateway_reported(const ClusterState& state, const proto::SliceSpec& spec) {
+  std::set<std::string> silent_names;
+  for (const proto::AttachmentSpec& attachment : spec.attachments()) {
+    for (const std::string& name : list_allowed_gateways(state.store, attachment)) {
+      if (state.store.find_switch(name) == nullptr ||
+          !state.observations.get_incarnations(name).empty()) {
+        return absl::OkStatus();
+      }
+      silent_names.insert(name);
+    }
+  }
+  return silent_names.empty()
+             ? absl::OkStatus()
+             : absl::UnavailableError(
+                   fmt::format("the store was rebuilt or restored, and slice {} may already run on "
+                               "gateways that have not connected: {}",
+                               spec.name(), fmt::join(silent_names, ", ")));
 }
 
 }  // namespace
@@ -90,6 +215,11 @@ proto::VSwitchOutline make_outline(const StoreCache& store, const proto::VSwitch
   const proto::VSwitchConfig& config = store.get_config(vswitch);
   proto::VSwitchOutline outline;
   outline.set_slice_name(vswitch.slice_name());
+  outline.set_slice_generation(slice.generation());
+  for (const VSwitchEntry& entry : slice.vswitches()) {
+    outline.add_vswitch_ids(entry.id());
+  }
+  *outline.mutable_attachment_ids() = slice.attachment_ids();
   outline.mutable_config()->set_name(config.name());
   outline.mutable_config()->set_version(config.version());
   for (const proto::FunctionSpec& function : config.functions()) {
@@ -119,26 +249,52 @@ absl::StatusOr<RunningSlice> find_running_slice(const Step& step, const std::str
   if (step.store.get_generation() == 0) {
     return running;
   }
-  if (slice.id() == 0 && are_switches_reconnecting(step)) {
-    return absl::UnavailableError(fmt::format(
-        "the switches are still reconnecting, and may already run slice {}; try again", name));
-  }
-  std::map<SliceId, PlacementMap> reported = list_reported_slices(step.state, name);
-  if (slice.id() == 0 && !reported.empty()) {
-    slice.set_id(reported.rbegin()->first);
-    // The next key must not have the ID of a lost one. A restore takes its generation from the
-    // clock.
-    slice.mutable_keys()->set_send_key_id(step.store.get_generation());
-  }
-  for (const auto& [id, placement] : reported[slice.id()]) {
-    if (merge_vswitch(*placement, slice)) {
-      running.placements[id] = placement;
+  std::map<SliceId, ReportedSlice> reported = list_reported_slices(step.state, name);
+  if (!has_running_vswitch(step.state, slice)) {
+    if (are_switches_reconnecting(step)) {
+      return absl::UnavailableError(fmt::format(
+          "the switches are still reconnecting, and may already run slice {}; try again", name));
+    }
+    if (reported.size() > reported.count(slice.id())) {
+      reported.erase(slice.id());
+      slice.Clear();
+      slice.set_id(reported.rbegin()->first);
     }
   }
-  for (const auto& [id, placement] : running.placements) {
-    merge_links(placement->outline(), slice);
-  }
+  merge_reports(reported[slice.id()], running);
   return running;
+}
+
+absl::Status check_slice_adoption(const Step& step, const RunningSlice& running,
+                                  const proto::SliceSpec& spec) {
+  const proto::SliceRecord& slice = running.record;
+  if (slice.id() == 0 && step.store.get_generation() != 0) {
+    return check_any_gateway_reported(step.state, spec);
+  }
+  for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
+    const auto entry = std::ranges::find(slice.vswitches(), vswitch.name(), get_name);
+    bool is_reported = false;
+    if (entry == slice.vswitches().end()) {
+      is_reported = !running.has_unnamed_vswitch;
+    } else if (const proto::VSwitchRecord* stored = step.store.find_vswitch(entry->id())) {
+      if (!is_confirmed(step.store, stored->placement()) && !can_adopt_placement(step, *stored)) {
+        return absl::UnavailableError(fmt::format("vswitch {}/{}: {}", spec.name(), vswitch.name(),
+                                                  describe_adoption(step.state, *stored)));
+      }
+      is_reported = true;
+    } else if (const auto* reported = find_value(running.placements, entry->id())) {
+      is_reported = (*reported)->outline().slice_generation() == slice.generation() ||
+                    (*reported)->outline().slice_generation() == 0 ||
+                    is_reported_by_majority(step.state, **reported);
+    }
+    if (!is_reported) {
+      return absl::UnavailableError(fmt::format(
+          "vswitch {0}/{1} may run on switches that have not connected since the store was "
+          "restored; connect them, or discard its state with `zinnia delete {0}`",
+          spec.name(), vswitch.name()));
+    }
+  }
+  return absl::OkStatus();
 }
 
 void adopt_vswitch(Step& step, const proto::Placement& reported) {
@@ -149,28 +305,19 @@ void adopt_vswitch(Step& step, const proto::Placement& reported) {
   record.mutable_placement()->clear_outline();
 }
 
-bool knows_all_endpoints(const StoreCache& store, SliceId slice_id) {
-  const RecordPointer record = store.find_record(make_key(kKnownSlicePrefix, slice_id));
-  return (record ? record->known_slice().store_generation() : slice_id >> 32) ==
-         store.get_generation();
-}
-
-void record_known_slice(Step& step, SliceId slice_id) {
-  if (!knows_all_endpoints(step.store, slice_id)) {
-    step.edit_record(make_key(kKnownSlicePrefix, slice_id))
-        .mutable_known_slice()
-        ->set_store_generation(step.store.get_generation());
-  }
-}
-
-std::string describe_unknown_vswitch(const Session& session, EndpointId id) {
+std::string describe_unknown_endpoint(const Session& session, EndpointId id) {
   const proto::Placement* placement = find_value(session.placements, id);
-  if (placement == nullptr) {
-    return "a deleted vswitch";
+  const proto::AttachmentStatus* attachment = find_value(session.attachments, id);
+  if (placement == nullptr && (attachment == nullptr || attachment->slice_name().empty())) {
+    return attachment == nullptr ? "a deleted vswitch" : "an attachment that the store lacks";
   }
+  const std::string& slice_name =
+      placement != nullptr ? placement->outline().slice_name() : attachment->slice_name();
   return fmt::format(
-      "{0}/{1}, which the store lacks; `zinnia apply` adopts it, and `zinnia delete {0}` ends it",
-      placement->outline().slice_name(), placement->outline().config().name());
+      "{}, which the store lacks; `zinnia apply` adopts it, and `zinnia delete {}` ends it",
+      placement != nullptr ? slice_name + "/" + placement->outline().config().name()
+                           : "an attachment of " + slice_name,
+      slice_name);
 }
 
 }  // namespace zinnia::reconciler

@@ -10,24 +10,28 @@ namespace zinnia::reconciler {
 proto::VSwitchOutline make_outline(const StoreCache& store, const proto::VSwitchRecord& vswitch);
 
 struct RunningSlice {
-  // The stored record, if any, and the names and IDs that only the switches know. The ID is zero if
-  // neither has the slice.
+  // The stored record, corrected by the names and IDs that the switches report. If the slice was
+  // deleted and created again after the backup, this is the later one. The ID is zero if neither
+  // the store nor a switch has the slice.
   proto::SliceRecord record;
   // The newest reported placement of each vswitch that is ahead of the store or missing from it.
   std::map<EndpointId, const proto::Placement*> placements;
+  // Reports refer to a vswitch whose name none of them gives.
+  bool has_unnamed_vswitch = false;
 };
 
 // Fails as Unavailable while the switches that may run an unknown slice are still reconnecting.
 absl::StatusOr<RunningSlice> find_running_slice(const Step& step, const std::string& name);
 
+// Fails as Unavailable if applying `spec` could replace a running vswitch or function whose ID no
+// connected switch reports.
+absl::Status check_slice_adoption(const Step& step, const RunningSlice& running,
+                                  const proto::SliceSpec& spec);
+
 // Writes an unconfirmed record, which adopt_placement() completes.
 void adopt_vswitch(Step& step, const proto::Placement& reported);
 
-// Whether an endpoint of the slice that the store lacks is certain to have been deleted.
-bool knows_all_endpoints(const StoreCache& store, SliceId slice_id);
-void record_known_slice(Step& step, SliceId slice_id);
-
-// For a vswitch that `session` holds and a restored store lacks: names it and the remedy.
-std::string describe_unknown_vswitch(const Session& session, EndpointId id);
+// For an endpoint that `session` holds and a restored store lacks: names it and the remedy.
+std::string describe_unknown_endpoint(const Session& session, EndpointId id);
 
 }  // namespace zinnia::reconciler

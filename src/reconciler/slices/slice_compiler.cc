@@ -16,6 +16,11 @@ using VSwitchEntry = proto::SliceRecord::VSwitch;
 using ResolvedEnd = std::pair<EndpointId, std::string>;
 using EndPair = std::pair<ResolvedEnd, ResolvedEnd>;
 
+// Also for links.
+uint64_t allocate_endpoint_id(Step& step) {
+  return step.allocate_id() + step.store.get_meta().endpoint_id_offset();
+}
+
 const VSwitchEntry& find_vswitch_entry(const proto::SliceRecord& slice, const std::string& name) {
   for (const VSwitchEntry& entry : slice.vswitches()) {
     if (entry.config().name() == name) {
@@ -61,7 +66,7 @@ std::map<ResolvedEnd, proto::Port> compile_links(Step& step, proto::SliceRecord&
   for (const proto::LinkSpec& link : slice.spec().links()) {
     const EndPair ends = resolve_link(slice, link);
     const LinkId* previous_id = find_value(previous_ids, ends);
-    const LinkId link_id = previous_id != nullptr ? *previous_id : step.allocate_id();
+    const LinkId link_id = previous_id != nullptr ? *previous_id : allocate_endpoint_id(step);
     slice.add_link_ids(link_id);
     for (const auto& [local, remote] : {ends, EndPair{ends.second, ends.first}}) {
       proto::Port& port = ports[local];
@@ -93,10 +98,13 @@ void compile_functions(const StoreCache& store, const proto::VSwitchSpec& spec,
 
 CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
                             const proto::SliceRecord& previous) {
-  const auto keep_or_allocate = [&](uint64_t id) { return id != 0 ? id : step.allocate_id(); };
+  const auto keep_or_allocate = [&](uint64_t id) {
+    return id != 0 ? id : allocate_endpoint_id(step);
+  };
   CompiledSlice compiled;
   proto::SliceRecord& slice = compiled.record;
-  slice.set_id(keep_or_allocate(previous.id()));
+  slice.set_id(previous.id() != 0 ? previous.id()
+                                  : step.allocate_id() + step.store.get_meta().slice_id_offset());
   slice.set_generation(previous.generation() + 1);
   *slice.mutable_spec() = spec;
   *slice.mutable_keys() = previous.keys();

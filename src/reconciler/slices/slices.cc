@@ -10,9 +10,11 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/move_machine.h"
+#include "reconciler/slices/deletions.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_compiler.h"
+#include "reconciler/slices/slice_reports.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -112,6 +114,27 @@ void erase_endpoints(Step& step, const proto::SliceRecord& previous,
   }
 }
 
+// After a restore, the `stored` record, which may be null, and the `running` one can differ.
+void erase_obsolete_endpoints(Step& step, const proto::SliceRecord* stored,
+                              const proto::SliceRecord& running, const proto::SliceRecord& slice) {
+  if (stored != nullptr) {
+    erase_endpoints(step, *stored, slice);
+  }
+  std::vector<EndpointId> handled_ids = list_endpoint_ids(slice);
+  for (const proto::SliceRecord* previous : {stored, &running}) {
+    if (previous == nullptr || previous->id() == 0) {
+      continue;
+    }
+    record_known_slice(step, previous->id());
+    for (const EndpointId id : list_endpoint_ids(*previous)) {
+      if (std::ranges::count(handled_ids, id) == 0) {
+        record_deletion(step, previous->id(), id);
+        handled_ids.push_back(id);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<const proto::SliceRecord*> get_slice_record(const StoreCache& store,
@@ -129,8 +152,12 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   if (!running.ok()) {
     return running.status();
   }
+  if (absl::Status status = check_slice_adoption(step, *running, spec); !status.ok()) {
+    return status;
+  }
   const proto::SliceRecord& previous = running->record;
-  if (running->placements.empty() && MessageDifferencer::Equals(previous.spec(), spec)) {
+  if (running->placements.empty() && MessageDifferencer::Equals(previous.spec(), spec) &&
+      !is_slice_outdated(step.state, *existing)) {
     return proto::ApplyReply::OUTCOME_UNCHANGED;
   }
   CompiledSlice compiled = compile_slice(step, spec, previous);
@@ -150,14 +177,16 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
       if (absl::Status status = create_vswitch(step, selector, slice, index); !status.ok()) {
         return status;
       }
+    } else if (!is_confirmed(step.store, vswitch->placement())) {
+      // Its confirmation sends the configuration.
+      step.require_unchanged(make_key(kVSwitchPrefix, entry.id()));
     } else if (step.store.get_config(*vswitch).version() != entry.config().version()) {
       // A placement version thereby implies a configuration, whichever replica sends it.
       step.edit_vswitch(entry.id());
     }
   }
-  erase_endpoints(step, previous, slice);
-  record_known_slice(step, slice.id());
-  if (existing == nullptr) {
+  erase_obsolete_endpoints(step, existing, previous, slice);
+  if (previous.id() == 0) {
     add_slice_key(step.store, options, *slice.mutable_keys());
   }
   step.events.push_back(
@@ -186,14 +215,14 @@ absl::StatusOr<std::vector<const proto::VSwitchRecord*>> select_vswitches(
   return vswitches;
 }
 
-std::vector<std::string> list_discarded_functions(const StoreCache& store,
-                                                  const proto::SliceSpec& spec) {
-  const proto::SliceRecord* slice = store.find_slice(spec.name());
-  if (slice == nullptr) {
+std::vector<std::string> list_discarded_functions(const Step& step, const proto::SliceSpec& spec) {
+  const absl::StatusOr<RunningSlice> running = find_running_slice(step, spec.name());
+  if (!running.ok()) {
     return {};
   }
   std::vector<std::string> names;
-  for (const proto::VSwitchSpec& vswitch : slice->spec().vswitches()) {
+  for (const proto::SliceRecord::VSwitch& entry : running->record.vswitches()) {
+    const proto::VSwitchConfig& vswitch = entry.config();
     const auto kept =
         std::ranges::find(spec.vswitches(), vswitch.name(), &proto::VSwitchSpec::name);
     for (const proto::FunctionSpec& function : vswitch.functions()) {
@@ -215,8 +244,7 @@ absl::Status delete_slice(Step& step, const std::string& name) {
   if (running->record.id() == 0) {
     return get_slice_record(step.store, name).status();
   }
-  erase_endpoints(step, running->record, {});
-  record_known_slice(step, running->record.id());
+  erase_obsolete_endpoints(step, step.store.find_slice(name), running->record, {});
   step.erase_record(make_key(kSlicePrefix, name));
   step.events.push_back(fmt::format("slice {} is deleted", name));
   return absl::OkStatus();

@@ -17,7 +17,6 @@ absl::StatusOr<std::vector<const proto::VSwitchRecord*>> select_vswitches(
     const StoreCache& store, const std::string& slice_name, const std::string& vswitch_name);
 
 // Returns VSWITCH/FUNCTION for each running function that `spec` does not continue.
-std::vector<std::string> list_discarded_functions(const StoreCache& store,
-                                                  const proto::SliceSpec& spec);
+std::vector<std::string> list_discarded_functions(const Step& step, const proto::SliceSpec& spec);
 
 }  // namespace zinnia::reconciler

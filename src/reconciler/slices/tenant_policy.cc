@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "reconciler/slices/slice_reports.h"
+
 namespace zinnia::reconciler {
 namespace {
 
@@ -34,11 +36,15 @@ int count_functions(const proto::SliceSpec& spec) {
 
 }  // namespace
 
-absl::Status check_tenant_change(const StoreCache& store, const proto::SliceSpec& spec) {
-  const proto::SliceRecord* slice = store.find_slice(spec.name());
+absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSpec& spec) {
+  const proto::SliceRecord* slice = state.store.find_slice(spec.name());
   if (slice == nullptr) {
     return absl::PermissionDeniedError(
         fmt::format("only an operator may create slice {}", spec.name()));
+  }
+  // An outdated record may grant an address that has since gone to another tenant.
+  if (absl::Status status = check_slice_confirmed(state, *slice); !status.ok()) {
+    return status;
   }
   const proto::SliceSpec granted = extract_operator_fields(slice->spec());
   const proto::SliceSpec requested = extract_operator_fields(spec);

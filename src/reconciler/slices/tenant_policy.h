@@ -2,12 +2,12 @@
 
 #include <absl/status/status.h>
 
-#include "reconciler/state/store_cache.h"
+#include "reconciler/state/cluster_state.h"
 
 namespace zinnia::reconciler {
 
 // Returns PERMISSION_DENIED unless `spec`, with defaults applied, uses only the resources that an
 // operator has given to the existing slice of that name.
-absl::Status check_tenant_change(const StoreCache& store, const proto::SliceSpec& spec);
+absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSpec& spec);
 
 }  // namespace zinnia::reconciler

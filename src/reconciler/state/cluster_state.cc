@@ -136,6 +136,12 @@ bool ClusterState::is_reachable_only_elsewhere(const MemberList& members) const 
          std::ranges::any_of(other_replica_names, reaches_all);
 }
 
+bool ClusterState::are_all_switches_reachable() const {
+  return std::ranges::all_of(store.list_records(kSwitchPrefix), [&](const auto* record) {
+    return is_reachable(make_member(record->switch_record().identity().name()));
+  });
+}
+
 bool ClusterState::is_responsive(const proto::Member& member) const {
   const Session* session = observations.find_session(member.incarnation());
   const auto is_refuted = [&](const IncarnationId& incarnation) {

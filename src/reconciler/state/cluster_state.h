@@ -32,6 +32,8 @@ struct ClusterState {
   std::vector<std::string> other_replica_names;
   // One of them reaches every switch that this replica reaches, and more.
   bool has_partial_view = false;
+  // When this replica first read the present generation of the store.
+  Time generation_loaded_at{};
 
   // Null if the controller replica has not published its connections.
   const proto::BarrierRecord* find_barrier(const std::string& replica_name) const;
@@ -53,6 +55,8 @@ struct ClusterState {
   // Whether another live controller replica reaches all of `members`, and this one does not. A step
   // that discards or aborts for lack of their reports is left to that replica.
   bool is_reachable_only_elsewhere(const MemberList& members) const;
+  // The same for every registered switch and gateway.
+  bool are_all_switches_reachable() const;
   // Reachable, and heard since any suspicion began that it does not return. A lost or cut-off
   // process stays reachable for kSilenceTimeout.
   bool is_responsive(const proto::Member& member) const;

@@ -9,6 +9,9 @@ constexpr Duration kStoreRetryDelay = 100ms;
 constexpr uint64_t kIdBlockSize = 10'000;
 // More than the largest slice needs.
 constexpr uint64_t kMinReservedIds = 1'000;
+// Leaves 2^30 IDs below the offsets, for stores that have none, and as many above them.
+constexpr uint64_t kMinIdOffset = uint64_t{1} << 30;
+constexpr uint64_t kIdOffsetCount = uint64_t{1} << 31;
 // Shared steps wait at most this long for the result of the previous shared transaction.
 constexpr Duration kMaxSharingDelay = 10ms;
 // Keeps a shared transaction within the store's operation limit.
@@ -197,6 +200,10 @@ void Committer::reserve_ids(Time now) {
   }
   Step step = create_step(now, 0);
   proto::MetaRecord& meta = *step.edit_record(kMetaKey).mutable_meta();
+  if (meta.next_id() == 0 && options_.id_seed != 0) {
+    meta.set_slice_id_offset(kMinIdOffset + options_.id_seed % kIdOffsetCount);
+    meta.set_endpoint_id_offset(kMinIdOffset + (options_.id_seed >> 32) % kIdOffsetCount);
+  }
   const uint64_t first_id = std::max(meta.next_id(), state_.store.get_successor(0));
   meta.set_next_id(first_id + kIdBlockSize);
   submit_step(step, {.on_result =

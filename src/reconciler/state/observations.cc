@@ -86,10 +86,11 @@ std::optional<ConnectionId> Observations::open_session(ConnectionId connection,
   if (replaced) {
     close_connection(*replaced, now);
   }
-  index_reported_vswitches(session, false);
+  index_reported_endpoints(session, false);
   session.identity = hello;
   session.identity.clear_placements();
   session.placements.clear();
+  session.slice_keys.clear();
   for (const proto::Placement& placement : hello.placements()) {
     session.placements[placement.vswitch_id()] = placement;
   }
@@ -100,16 +101,19 @@ std::optional<ConnectionId> Observations::open_session(ConnectionId connection,
   session.reported_suspicions.Clear();
   connections_[connection] = &session;
   incarnations_by_name_.update(hello.name(), hello.incarnation(), true);
-  index_reported_vswitches(session, true);
+  index_reported_endpoints(session, true);
   return replaced;
 }
 
-void Observations::index_reported_vswitches(const Session& session, bool is_present) {
+void Observations::index_reported_endpoints(const Session& session, bool is_present) {
   for (const auto& [id, placement] : session.placements) {
-    reporting_by_vswitch_.update(id, session.identity.incarnation(), is_present);
+    reporting_by_endpoint_.update(id, session.identity.incarnation(), is_present);
   }
   for (const auto& [id, status] : session.vswitches) {
-    reporting_by_vswitch_.update(id, session.identity.incarnation(), is_present);
+    reporting_by_endpoint_.update(id, session.identity.incarnation(), is_present);
+  }
+  for (const auto& [id, status] : session.attachments) {
+    reporting_by_endpoint_.update(id, session.identity.incarnation(), is_present);
   }
 }
 
@@ -120,6 +124,7 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     session.reported_suspicions = message.suspicions();
   }
   set_reachable(session, true, now);
+  session.slice_keys.insert(message.slice_keys().begin(), message.slice_keys().end());
   if (!message.predecessor().empty() && session.predecessors.insert(message.predecessor()).second) {
     changes_.incarnations.insert(session.identity.incarnation());
   }
@@ -128,7 +133,7 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
   }
   for (const proto::VSwitchStatus& status : message.vswitches()) {
     record_status(session, session.vswitches, status.vswitch_id(), status);
-    reporting_by_vswitch_.update(
+    reporting_by_endpoint_.update(
         status.vswitch_id(), session.identity.incarnation(),
         !status.removed() || session.placements.contains(status.vswitch_id()));
     if (status.removed()) {
@@ -137,6 +142,8 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
   }
   for (const proto::AttachmentStatus& status : message.attachments()) {
     record_status(session, session.attachments, status.attachment_id(), status);
+    reporting_by_endpoint_.update(status.attachment_id(), session.identity.incarnation(),
+                                  !status.removed());
     session.attachment_versions[status.attachment_id()] =
         status.removed() && status.version() == 0 ? kDeletedVersion : status.version();
   }
@@ -220,7 +227,7 @@ void Observations::erase_session(const IncarnationId& incarnation) {
   if (const Session* session = find_session(incarnation)) {
     long_suspicions_.erase(session->identity.address());
     incarnations_by_name_.update(session->identity.name(), incarnation, false);
-    index_reported_vswitches(*session, false);
+    index_reported_endpoints(*session, false);
     sessions_.erase_value(incarnation);
   }
 }

@@ -23,6 +23,7 @@ struct Session {
   proto::Hello identity;
   // As listed in the last Hello.
   std::map<EndpointId, proto::Placement> placements;
+  std::map<SliceId, proto::SliceKeys> slice_keys;
   std::optional<ConnectionId> connection;
   // The registered processes of the same name that this one is known to have outlived.
   std::set<IncarnationId> predecessors;
@@ -80,9 +81,9 @@ class Observations {
   // The processes that have connected under a switch name.
   const std::set<IncarnationId>& get_incarnations(const std::string& name) const;
   const std::set<IncarnationId>& get_suspecting_switches(uint64_t address) const;
-  // The processes that have the vswitch in Session::placements or Session::vswitches.
-  const std::set<IncarnationId>& get_reporting_switches(EndpointId vswitch_id) const {
-    return reporting_by_vswitch_.get_values(vswitch_id);
+  // The processes that have a placement or a status of the endpoint in their Session.
+  const std::set<IncarnationId>& get_reporting_switches(EndpointId endpoint_id) const {
+    return reporting_by_endpoint_.get_values(endpoint_id);
   }
   // Whether the process has been silent since the start of a long suspicion. That also ends when
   // the reporter stops probing, seconds before a dead switch counts as unreachable.
@@ -92,14 +93,14 @@ class Observations {
  private:
   void set_reachable(Session& session, bool reachable, Time now);
   void update_suspicions(Session& session, Time now);
-  void index_reported_vswitches(const Session& session, bool is_present);
+  void index_reported_endpoints(const Session& session, bool is_present);
   void attribute_cpu_load(Session& session);
 
   HashedOrderedMap<Session> sessions_;
   absl::flat_hash_map<ConnectionId, Session*> connections_;
   Index<std::string, IncarnationId> incarnations_by_name_;
   Index<uint64_t, IncarnationId> suspecting_by_address_;
-  Index<EndpointId, IncarnationId> reporting_by_vswitch_;
+  Index<EndpointId, IncarnationId> reporting_by_endpoint_;
   // The start of the last suspicion of each address that ended after kMemberFailureTimeout or more.
   std::map<uint64_t, Time> long_suspicions_;
   // last_heard of each reachable session.

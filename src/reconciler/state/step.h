@@ -39,6 +39,8 @@ class Step {
   std::map<std::string, int64_t> comparisons;
   // Null deletes the key.
   std::map<std::string, std::shared_ptr<proto::StoreRecord>> writes;
+  // The unconfirmed attachments whose writes include what the switches report.
+  std::set<EndpointId> adopted_ids;
   // Logged if the transaction commits.
   std::vector<std::string> events;
 };

@@ -159,6 +159,11 @@ const proto::FleetRecord& StoreCache::get_fleet() const {
   return record ? record->fleet() : proto::FleetRecord::default_instance();
 }
 
+const proto::MetaRecord& StoreCache::get_meta() const {
+  const RecordPointer record = find_record(kMetaKey);
+  return record ? record->meta() : proto::MetaRecord::default_instance();
+}
+
 std::vector<uint64_t> StoreCache::list_move_ids(const proto::OperationRecord& operation) const {
   std::vector<uint64_t> ids;
   if (is_planned(operation)) {
@@ -191,7 +196,7 @@ std::string StoreCache::get_full_name(const proto::VSwitchRecord& vswitch) const
 }
 
 bool is_confirmed(const StoreCache& store, const proto::Placement& placement) {
-  return placement.version() >> 32 >= store.get_generation();
+  return store.is_current(placement.version());
 }
 
 }  // namespace zinnia::reconciler

@@ -71,7 +71,8 @@ struct StoreIndexes {
 // This replica's copy of the store. It runs ahead of the watch by the replica's own transactions.
 class StoreCache {
  public:
-  explicit StoreCache(uint32_t generation = 0) : generation_(generation) {}
+  explicit StoreCache(uint32_t generation = 0, uint32_t lossless_rebuild_count = 0)
+      : generation_(generation), lossless_rebuild_count_(lossless_rebuild_count) {}
 
   // Stores `record` unless the cache holds `key` at `revision` or later. Returns whether it did.
   bool update_record(const std::string& key, RecordPointer record, int64_t revision);
@@ -79,6 +80,12 @@ class StoreCache {
   void set_watch_revision(int64_t revision);
   int64_t get_watch_revision() const { return watch_revision_; }
   uint32_t get_generation() const { return generation_; }
+  // Whether an ID, epoch or version is not from an earlier generation.
+  bool is_current(uint64_t value) const { return value >> 32 >= generation_; }
+  // Whether only rebuilds that lose no write have followed the generation of `value`.
+  bool is_lossless_since(uint64_t value) const {
+    return (value >> 32) + lossless_rebuild_count_ >= generation_;
+  }
   // Returns the next ID, epoch or version after `value`, prefixed with the store's generation.
   uint64_t get_successor(uint64_t value) const;
 
@@ -103,6 +110,7 @@ class StoreCache {
 
   // Empty if absent.
   const proto::FleetRecord& get_fleet() const;
+  const proto::MetaRecord& get_meta() const;
   // The moves that the store holds of `operation`, oldest first.
   std::vector<uint64_t> list_move_ids(const proto::OperationRecord& operation) const;
 
@@ -121,6 +129,7 @@ class StoreCache {
   void update_indexes(const std::string& key, const proto::StoreRecord& record, bool present);
 
   uint32_t generation_;
+  uint32_t lossless_rebuild_count_;
   int64_t watch_revision_ = 0;
   HashedOrderedMap<Entry> entries_;
   // A deleted key keeps its entry until the watch passes the deletion, so that an earlier event

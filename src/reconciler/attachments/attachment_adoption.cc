@@ -1,0 +1,102 @@
+#include "reconciler/attachments/attachment_adoption.h"
+
+#include "reconciler/attachments/gateways.h"
+#include "reconciler/membership/move_machine.h"
+#include "reconciler/slices/slice_reports.h"
+#include "reconciler/timeouts.h"
+#include "spec/attachment_spec.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+// A process that the record does not name would close its port.
+void add_member(const StoreCache& store, const proto::Member& gateway,
+                proto::AttachmentUpdate& update) {
+  if (is_movable(update.spec()) &&
+      std::ranges::count(list_allowed_gateways(store, update.spec()), gateway.switch_name()) != 0) {
+    auto& members = *update.mutable_members();
+    const auto found =
+        std::ranges::find(members, gateway.switch_name(), &proto::Member::switch_name);
+    (found != members.end() ? *found : *members.Add()) = gateway;
+  }
+}
+
+}  // namespace
+
+bool is_confirmed(const StoreCache& store, const proto::AttachmentRecord& attachment) {
+  return store.is_current(attachment.update().version());
+}
+
+bool can_adopt_attachment(const ClusterState& state, SliceId slice_id, EndpointId id) {
+  const proto::AttachmentRecord* stored = state.store.find_attachment(id);
+  const uint64_t stored_version = stored != nullptr ? stored->update().version() : 0;
+  return std::ranges::none_of(
+      list_attachment_reports(state, slice_id, id), [&](const AttachmentReport& report) {
+        const proto::AttachmentStatus& status = *report.status;
+        const bool is_moving =
+            status.is_fetching() || status.source_move_id() != status.refused_move_id();
+        return state.is_reachable(report.gateway) &&
+               (state.is_gone(report.gateway) || (is_moving && status.version() > stored_version));
+      });
+}
+
+proto::AttachmentRecord& adopt_attachment(Step& step, const proto::SliceRecord& slice,
+                                          EndpointId id) {
+  const proto::AttachmentRecord* stored = step.store.find_attachment(id);
+  const uint64_t stored_version = stored != nullptr ? stored->update().version() : 0;
+  step.adopted_ids.insert(id);
+  proto::AttachmentRecord& attachment = step.edit_attachment(id);
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  update.set_attachment_id(id);
+  bool has_lost_writes = false;
+  for (const auto& [gateway, status] : list_attachment_reports(step.state, slice.id(), id)) {
+    has_lost_writes |= status->version() > stored_version;
+    add_member(step.store, gateway, update);
+    if (is_later(*status, update)) {
+      set_active_gateway(attachment, gateway, *status);
+    }
+  }
+  if (const proto::LinkStatus& link = find_latest_link(step.state, slice, id);
+      link.peer_epoch() > update.epoch()) {
+    update.clear_incarnation();
+    update.set_epoch(link.peer_epoch());
+    update.clear_term();
+    update.set_generation(link.peer_generation());
+    attachment.set_address(link.peer_address());
+  }
+  if (has_lost_writes) {
+    // The recorded gateway may have left its view, and must not start it again.
+    update.set_is_observed(true);
+    attachment.set_home_gateway(update.spec().gateway());
+    if (update.has_move()) {
+      set_final_state(step, update.move().id(), proto::MoveView::STATE_ABORTED,
+                      "the store was restored to a time before the end of the move");
+      update.clear_move();
+    }
+  }
+  return attachment;
+}
+
+void confirm_attachment(Step& step, const proto::AttachmentRecord& attachment) {
+  const ClusterState& state = step.state;
+  const proto::SliceRecord& slice = *step.store.find_slice(attachment.slice_name());
+  const proto::AttachmentUpdate& update = attachment.update();
+  const auto is_vswitch_confirmed = [&](const proto::SliceRecord::VSwitch& entry) {
+    return is_confirmed(step.store, step.store.find_vswitch(entry.id())->placement());
+  };
+  const auto is_reachable = [&](const std::string& name) {
+    return state.is_reachable(state.make_member(name));
+  };
+  // A restarted gateway reports nothing, so a vswitch must show that the slice has not changed.
+  if (std::ranges::any_of(slice.vswitches(), is_vswitch_confirmed) &&
+      (step.now >= state.generation_loaded_at + kReconnectTimeout ||
+       std::ranges::all_of(list_allowed_gateways(step.store, update.spec()), is_reachable)) &&
+      can_adopt_attachment(state, slice.id(), update.attachment_id()) &&
+      !is_slice_outdated(state, slice)) {
+    adopt_attachment(step, slice, update.attachment_id());
+  } else {
+    step.schedule_retry(kMemberFailureTimeout);
+  }
+}
+
+}  // namespace zinnia::reconciler

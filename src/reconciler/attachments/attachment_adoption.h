@@ -1,0 +1,32 @@
+#pragma once
+
+// After a rebuild or a restore, the gateways may run an attachment with another address, link or
+// view than the store has. Its record is neither edited nor sent until it is confirmed.
+
+#include "reconciler/state/step.h"
+
+namespace zinnia::reconciler {
+
+inline constexpr const char* kUnconfirmedAttachmentMessage =
+    "the store was rebuilt or restored; waiting for the reports of its gateways and vswitches";
+
+// Whether the record was written in the store's present generation.
+bool is_confirmed(const StoreCache& store, const proto::AttachmentRecord& attachment);
+
+// Whether an adoption has left open which process is active. Only members get such a record.
+inline bool is_unbound(const proto::AttachmentUpdate& update) {
+  return update.incarnation().empty();
+}
+
+// False while a gateway of attachment `id` is unregistered, or in a move that the store has lost.
+bool can_adopt_attachment(const ClusterState& state, SliceId slice_id, EndpointId id);
+
+// Confirms or creates the record, in the latest view that a gateway or the vswitch reports. The
+// caller ensures that its specification and port are the right ones.
+proto::AttachmentRecord& adopt_attachment(Step& step, const proto::SliceRecord& slice,
+                                          EndpointId id);
+
+// Adopts the attachment once its stored specification is known to be the running one.
+void confirm_attachment(Step& step, const proto::AttachmentRecord& attachment);
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,33 @@
+#include "store/rebuild_history.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace zinnia::kv {
+
+std::optional<uint32_t> take_lossless_rebuild_count(std::vector<Entry>& entries,
+                                                    Generation generation) {
+  const auto entry = std::ranges::find(entries, kRebuildHistoryKey, &Entry::key);
+  if (entry == entries.end()) {
+    return std::nullopt;
+  }
+  const std::string value = std::move(entry->value);
+  entries.erase(entry);
+  const std::string prefix = fmt::format("{} ", generation);
+  uint32_t count = 0;
+  if (!value.starts_with(prefix) || !absl::SimpleAtoi(value.substr(prefix.size()), &count)) {
+    return std::nullopt;
+  }
+  return count;
+}
+
+void record_rebuild(std::vector<Entry>& entries, Generation generation, bool is_lossless) {
+  const uint32_t former_count = take_lossless_rebuild_count(entries, generation - 1).value_or(0);
+  entries.insert(std::ranges::lower_bound(entries, kRebuildHistoryKey, {}, &Entry::key),
+                 {std::string(kRebuildHistoryKey),
+                  fmt::format("{} {}", generation, is_lossless ? former_count + 1 : 0)});
+}
+
+}  // namespace zinnia::kv

@@ -1,0 +1,426 @@
+// What the switches run outranks a store that was restored, rebuilt or lost.
+
+#include "reconciler/fake_cluster.h"
+
+namespace zinnia::testing {
+namespace {
+
+using proto::OperationView;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+constexpr uint32_t kRestoredGeneration = 1'800'000'000;
+
+class OutdatedStoreTest : public FakeCluster {
+ protected:
+  OutdatedStoreTest() {
+    empty_backup = store;
+    create_slice();
+    backup = store;
+  }
+
+  void restart_controllers() {
+    for (auto& [name, fake] : switches) {
+      fake.returns_keys = true;
+    }
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      start_replica(index);
+    }
+    run_for(5s);
+  }
+  void restore_store(const FakeStore& source) {
+    const uint32_t generation = std::max(store.generation + 100, kRestoredGeneration);
+    store = source;
+    store.generation = generation;
+    store.lossless_rebuild_count = 0;
+    restart_controllers();
+  }
+  void rebuild_store(uint32_t attempt_count = 1) {
+    store.generation += attempt_count;
+    store.lossless_rebuild_count = attempt_count;
+    restart_controllers();
+  }
+  void restart_switch(const std::string& name) {
+    start_switch(name);
+    run_for(1s);
+  }
+  void set_connected(const std::vector<std::string>& names, bool is_connected) {
+    for (const std::string& name : names) {
+      is_connected ? connect_switch(name) : disconnect_switch(name);
+    }
+    run_for(is_connected ? 2s : 0s);
+  }
+  absl::Status apply_spec(const proto::SliceSpec& spec) {
+    absl::Status status = send_request(ApplySliceRequest{spec}).status;
+    run_for(2s);
+    return status;
+  }
+  void delete_slice() {
+    ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+    run_for(1s);
+  }
+  void rotate_key() {
+    ASSERT_EQ(send_request(RotateKeyRequest{"acme"}).status, absl::OkStatus());
+    run_for(5s);
+  }
+  void move_to_west(const std::string& vswitch = "") {
+    for (const std::string& name : west_switches) {
+      start_switch(name, "west");
+    }
+    run_for(1s);
+    ASSERT_EQ(wait_for_operation(start_operation(make_move("w1", vswitch))).state(),
+              OperationView::STATE_SUCCEEDED);
+    run_for(1s);
+  }
+  static proto::SliceSpec make_spec_with_socket(const std::string& name, const std::string& path) {
+    proto::SliceSpec spec = make_spec(1, name);
+    spec.mutable_attachments(0)->mutable_stream()->set_listen("unix:" + path);
+    return spec;
+  }
+  // The listen address of each attachment that the gateway holds.
+  std::map<uint64_t, std::string> list_sockets(const std::string& gateway = "gw1") {
+    std::map<uint64_t, std::string> sockets;
+    for (const auto& [id, update] : switches[gateway].attachments) {
+      sockets[id] = update.spec().stream().listen();
+    }
+    return sockets;
+  }
+  // The link ID, epoch and generation of each attachment. A change of any resets its link.
+  std::vector<std::array<uint64_t, 3>> list_links(const std::string& gateway = "gw1") {
+    std::vector<std::array<uint64_t, 3>> links;
+    for (const auto& [id, update] : switches[gateway].attachments) {
+      links.push_back({update.port().link_id(), update.epoch(), update.generation()});
+    }
+    return links;
+  }
+  // The configuration of each vswitch that the switch runs, with its function and link IDs.
+  std::map<uint64_t, std::string> list_configs(const std::string& name = "s1") {
+    std::map<uint64_t, std::string> configs;
+    for (const auto& [id, status] : switches[name].statuses) {
+      proto::VSwitchConfig config = switches[name].configs.at(id);
+      config.clear_version();
+      configs[id] = config.ShortDebugString();
+    }
+    return configs;
+  }
+  std::string get_keys(const std::string& name) {
+    return switches[name].keys[read_slice().id()].DebugString();
+  }
+  // Restores the backup and applies `spec`, which must change nothing that runs.
+  void expect_adoption(const proto::SliceSpec& spec) {
+    const auto configs = list_configs();
+    const auto links = list_links();
+    restore_store(backup);
+    EXPECT_EQ(list_links(), links);
+    EXPECT_EQ(apply_spec(spec), absl::OkStatus());
+    EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+    EXPECT_EQ(list_configs(), configs);
+    EXPECT_EQ(list_links(), links);
+    EXPECT_THAT(get_core().get_cluster_status().problems(), IsEmpty());
+  }
+
+  const std::vector<std::string> west_switches{"w1", "w2", "w3"};
+  FakeStore empty_backup;
+  FakeStore backup;
+};
+
+TEST_F(OutdatedStoreTest, FormerSocketStaysWithItsNewTenant) {
+  restart_switch("gw1");
+  const proto::SliceSpec acme = make_spec_with_socket("acme", "/run/other");
+  const proto::SliceSpec beta = make_spec_with_socket("beta", "/run/acme-lan");
+  ASSERT_EQ(apply_spec(acme), absl::OkStatus());
+  ASSERT_EQ(apply_spec(beta), absl::OkStatus());
+  const auto sockets = list_sockets();
+  restore_store(backup);
+  EXPECT_EQ(list_sockets(), sockets);
+  EXPECT_EQ(get_core().get_slice("acme")->health(), proto::HEALTH_DEGRADED);
+  EXPECT_EQ(apply_spec(beta), absl::OkStatus());
+  EXPECT_EQ(apply_spec(acme), absl::OkStatus());
+  EXPECT_EQ(list_sockets(), sockets);
+  EXPECT_THAT(get_core().get_cluster_status().problems(), IsEmpty());
+}
+
+TEST_F(OutdatedStoreTest, GatewayThatRestartsAfterTheRestoreGetsNoFormerSocket) {
+  const proto::SliceSpec acme = make_spec_with_socket("acme", "/run/other");
+  ASSERT_EQ(apply_spec(acme), absl::OkStatus());
+  const auto sockets = list_sockets();
+  start_switch("gw1");
+  start_switch("gw2");
+  restore_store(backup);
+  EXPECT_THAT(list_sockets(), IsEmpty());
+  EXPECT_EQ(apply_spec(acme), absl::OkStatus());
+  EXPECT_EQ(list_sockets(), sockets);
+}
+
+TEST_F(OutdatedStoreTest, SliceDeletedAfterTheBackupOpensNoSocket) {
+  delete_slice();
+  restart_switch("gw1");
+  restore_store(backup);
+  EXPECT_THAT(list_sockets(), IsEmpty());
+  delete_slice();
+  create_slice();
+}
+
+TEST_F(OutdatedStoreTest, SocketOfASliceThatTheStoreLacksIsNotGrantedAgain) {
+  restore_store(empty_backup);
+  EXPECT_THAT(std::string(apply_spec(make_spec_with_socket("beta", "/run/acme-lan")).message()),
+              HasSubstr("acme/lan"));
+}
+
+TEST_F(OutdatedStoreTest, TenantCannotReturnToItsFormerSocket) {
+  ASSERT_EQ(apply_spec(make_spec_with_socket("acme", "/run/other")), absl::OkStatus());
+  const auto sockets = list_sockets();
+  restore_store(backup);
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(0)->add_addresses("10.0.0.1/24");
+  EXPECT_FALSE(send_request(ApplySliceRequest{.spec = spec, .is_by_tenant = true}).status.ok());
+  run_for(1s);
+  EXPECT_EQ(list_sockets(), sockets);
+}
+
+TEST_F(OutdatedStoreTest, AttachmentKeepsALinkThatWasRewiredAfterTheBackup) {
+  proto::SliceSpec spec = make_spec(2);
+  spec.mutable_links(0)->set_from("wan");
+  spec.mutable_links(2)->set_to("lan");
+  create_slice(spec);
+  restart_switch("gw1");
+  expect_adoption(spec);
+}
+
+TEST_F(OutdatedStoreTest, GatewayThatRestartedBeforeTheRestoreKeepsItsLink) {
+  restart_switch("gw1");
+  expect_adoption(make_spec());
+}
+
+TEST_F(OutdatedStoreTest, LateGatewayThatRestartedBeforeTheRestoreKeepsItsLink) {
+  restart_switch("gw1");
+  const auto links = list_links();
+  set_connected({"gw1"}, false);
+  restore_store(backup);
+  set_connected({"gw1"}, true);
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_EQ(list_links(), links);
+}
+
+TEST_F(OutdatedStoreTest, AttachmentThatChangedItsGatewayKeepsItsLink) {
+  restart_switch("gw3");
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(1)->set_gateway("gw3");
+  create_slice(spec);
+  const auto links = list_links("gw3");
+  expect_adoption(spec);
+  EXPECT_EQ(list_links("gw3"), links);
+  EXPECT_THAT(list_sockets("gw2"), IsEmpty());
+}
+
+TEST_F(OutdatedStoreTest, ApplyingTheFileOfTheBackupRevertsTheSlice) {
+  restart_switch("gw3");
+  create_slice(make_spec(2));
+  backup = store;
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(1)->set_gateway("gw3");
+  ASSERT_EQ(apply_spec(spec), absl::OkStatus());
+  restore_store(backup);
+  create_slice(make_spec(2));
+  EXPECT_EQ(list_configs().size(), 2U);
+  EXPECT_EQ(list_sockets("gw2").size(), 1U);
+  EXPECT_THAT(list_sockets("gw3"), IsEmpty());
+}
+
+TEST_F(OutdatedStoreTest, KeysInUseAreAdoptedAndGivenToNewReplicas) {
+  rotate_key();
+  const std::string keys = get_keys("gw1");
+  set_connected({"gw1"}, false);
+  restore_store(backup);
+  EXPECT_EQ(get_keys("s1"), keys);
+  move_to_west();
+  EXPECT_EQ(get_keys("w1"), keys);
+}
+
+TEST_F(OutdatedStoreTest, AdoptedSliceKeepsItsKeys) {
+  const std::string keys = get_keys("s1");
+  restore_store(empty_backup);
+  ASSERT_EQ(apply_spec(make_spec()), absl::OkStatus());
+  EXPECT_EQ(get_keys("s1"), keys);
+  EXPECT_EQ(read_slice().keys().DebugString(), keys);
+}
+
+TEST_F(OutdatedStoreTest, RotationStartsFromTheKeyInUse) {
+  rotate_key();
+  const proto::SliceKeys::Key key = read_slice().keys().keys(0);
+  set_connected({"gw1"}, false);
+  restore_store(backup);
+  rotate_key();
+  const proto::SliceKeys keys = switches["s1"].keys[read_slice().id()];
+  ASSERT_EQ(keys.keys_size(), 2);
+  EXPECT_EQ(keys.keys(0).DebugString(), key.DebugString());
+  EXPECT_GT(keys.keys(1).id(), key.id());
+  set_connected({"gw1"}, true);
+  run_for(3s);
+  EXPECT_THAT(get_core().get_key_status("acme")->accepted_key_ids(),
+              ElementsAre(keys.keys(1).id()));
+}
+
+TEST_F(OutdatedStoreTest, FunctionKeepsItsIdAcrossARestartOfTheRestoredControllers) {
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_vswitches(0)->add_functions()->mutable_firewall();
+  create_slice(spec);
+  const auto configs = list_configs();
+  restore_store(backup);
+  restart_controllers();
+  rebuild_store();
+  create_slice(spec);
+  EXPECT_EQ(list_configs(), configs);
+}
+
+TEST_F(OutdatedStoreTest, ApplyListsADiscardedFunctionThatTheStoreLacks) {
+  create_slice(make_spec(2));
+  restore_store(backup);
+  const ApiResponse response = send_request(ApplySliceRequest{make_spec()});
+  ASSERT_EQ(response.status, absl::OkStatus());
+  EXPECT_THAT(std::get<proto::ApplyReply>(response.body).discarded_functions(),
+              ElementsAre("v1/meter"));
+}
+
+TEST_F(OutdatedStoreTest, ReplicasOnLateUnregisteredSwitchesAreKept) {
+  move_to_west();
+  const uint64_t replica_id = get_status("w1").replica_id();
+  for (const bool have_former_members_restarted : {false, true}) {
+    for (const char* name : {"s1", "s2", "s3"}) {
+      if (have_former_members_restarted) {
+        restart_switch(name);
+      }
+    }
+    set_connected(west_switches, false);
+    restore_store(backup);
+    run_for(10s);
+    set_connected(west_switches, true);
+    ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+    ASSERT_EQ(read_members(), west_switches);
+    EXPECT_EQ(get_status("w1").replica_id(), replica_id);
+  }
+}
+
+TEST_F(OutdatedStoreTest, ApplyWaitsForEveryRunningVSwitch) {
+  create_slice(make_spec(2));
+  move_to_west("v1");
+  const auto configs = list_configs("w1");
+  const std::vector<std::string> east_switches{"s1", "s2", "s3"};
+  const std::vector<std::string> gateways{"gw1", "gw2"};
+  for (const auto& names : {gateways, east_switches, west_switches}) {
+    set_connected(names, false);
+  }
+  restore_store(empty_backup);
+  proto::SliceSpec spec = make_spec(2);
+  for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+    vswitch.clear_initial_switch();
+    vswitch.clear_initial_backups();
+  }
+  for (const auto& names : {gateways, east_switches, west_switches}) {
+    EXPECT_TRUE(absl::IsUnavailable(apply_spec(spec))) << "without " << names.front();
+    set_connected(names, true);
+  }
+  create_slice(spec);
+  EXPECT_EQ(list_configs("w1"), configs);
+}
+
+TEST_F(OutdatedStoreTest, EmptyStoreDeletesNoAttachment) {
+  const auto links = list_links();
+  store = {};
+  restart_controllers();
+  EXPECT_EQ(list_links(), links);
+  EXPECT_THAT(get_core().get_cluster_status().DebugString(),
+              HasSubstr("gw1 holds attachments of another store"));
+  expect_adoption(make_spec());
+}
+
+TEST_F(OutdatedStoreTest, OutdatedVSwitchMovesOnlyAfterTheApply) {
+  create_slice(make_spec(2));
+  restore_store(backup);
+  EXPECT_THAT(std::string(send_request(make_move("s4", "v0")).status.message()),
+              HasSubstr("apply the slice again"));
+  create_slice(make_spec(2));
+  EXPECT_EQ(wait_for_operation(start_operation(make_move("s4", "v0"))).state(),
+            OperationView::STATE_SUCCEEDED);
+}
+
+TEST_F(OutdatedStoreTest, RecreatedSliceIsAdopted) {
+  delete_slice();
+  create_slice();
+  expect_adoption(make_spec());
+}
+
+TEST_F(OutdatedStoreTest, RecreatedVSwitchAndAttachmentAreAdopted) {
+  create_slice(make_spec(2));
+  backup = store;
+  proto::SliceSpec smaller = make_spec();
+  smaller.mutable_attachments(0)->set_name("renamed");
+  smaller.mutable_links(0)->set_from("renamed");
+  create_slice(smaller);
+  create_slice(make_spec(2));
+  expect_adoption(make_spec(2));
+}
+
+TEST_F(OutdatedStoreTest, GatewayOfALostStoreGetsNoUpdateUnderARepeatedId) {
+  const auto sockets = list_sockets();
+  set_connected({"gw1", "gw2", "s1", "s2", "s3"}, false);
+  store = {};
+  restart_controllers();
+  restart_switch("gw3");
+  proto::SliceSpec spec = make_spec(1, "beta");
+  spec.mutable_vswitches(0)->set_initial_switch("s4");
+  spec.mutable_vswitches(0)->clear_initial_backups();
+  for (proto::AttachmentSpec& attachment : *spec.mutable_attachments()) {
+    attachment.clear_gateway();
+    attachment.set_site("east");
+  }
+  ASSERT_EQ(apply_spec(spec), absl::OkStatus());
+  const size_t message_count = switches["gw1"].message_count;
+  set_connected({"gw1"}, true);
+  EXPECT_EQ(switches["gw1"].message_count, message_count);
+  EXPECT_EQ(list_sockets(), sockets);
+}
+
+TEST_F(OutdatedStoreTest, DeletionStandsAfterARebuildAndItsRecordIsTrimmed) {
+  const proto::SliceRecord deleted = read_slice();
+  const std::vector<std::string> names{"s1", "s2", "s3", "gw1"};
+  set_connected(names, false);
+  delete_slice();
+  run_for(30s);
+  rebuild_store();
+  set_connected(names, true);
+  EXPECT_THAT(list_configs(), IsEmpty());
+  EXPECT_THAT(list_sockets(), IsEmpty());
+  create_slice();
+  EXPECT_NE(read_slice().vswitches(0).id(), deleted.vswitches(0).id());
+  run_for(30s);
+  for (const auto& [key, entry] : store.entries) {
+    EXPECT_THAT(key, ::testing::Not(HasSubstr("deletions/")));
+  }
+}
+
+TEST_F(OutdatedStoreTest, RecoveryFollowsInterruptedRebuilds) {
+  lose_switch("s3");
+  start_switch("s1");
+  start_switch("s2");
+  rebuild_store(3);
+  EXPECT_EQ(read_placement().version() >> 32, 3U);
+}
+
+TEST_F(OutdatedStoreTest, HomeSwitchesOfTheBackupDoNotUndoALaterMove) {
+  proto::OperationRequest request;
+  request.mutable_drain()->mutable_of()->set_name("s1");
+  wait_for_operation(start_operation(request));
+  request.mutable_uncordon()->set_name("s1");
+  wait_for_operation(start_operation(request));
+  backup = store;
+  wait_for_operation(start_operation(make_move("s5")));
+  run_for(1s);
+  restore_store(backup);
+  run_for(100s);
+  EXPECT_EQ(read_members().front(), "s5");
+}
+
+}  // namespace
+}  // namespace zinnia::testing
