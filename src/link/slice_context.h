@@ -6,6 +6,7 @@
 #include "base/function_guard.h"
 #include "link/activity_meter.h"
 #include "link/forwarding_table.h"
+#include "link/pause_detector.h"
 #include "link/peer_monitor.h"
 #include "link/stream_receiver.h"
 
@@ -33,6 +34,7 @@ struct SwitchContext {
   // For bytes that normally live for one poll.
   PageAllocator& transient_allocator = allocator;
   ActivityMeter activity;
+  PauseDetector pauses;
   // Scratch space for the running task.
   RecordBatch batch;
   ByteVector record;

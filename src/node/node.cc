@@ -122,6 +122,7 @@ class Node::Implementation {
     const Time deadline = !outbox_.has_local_sections() && dispatcher_.count_waiting_slices() == 0
                               ? scheduler_.get_next_deadline(now)
                               : now;
+    context_.pauses.record_poll(now, deadline);
     if (deadline > now + kMaxPageCacheIdleTime) {
       datagram_pages_.release_pages();
       input_pages_.release_pages();
