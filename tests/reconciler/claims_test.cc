@@ -1,0 +1,194 @@
+#include "reconciler/fleet_fixture.h"
+
+namespace zinnia::testing {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::Not;
+
+constexpr const char* kSocket = R"(stream { listen: "unix:/run/shared" })";
+constexpr const char* kOtherSocket = R"(stream { listen: "unix:/run/other" })";
+constexpr const char* kVni = R"(vxlan { vni: 100 remote: "172.16.0.2" })";
+
+class ClaimsTest : public FleetTest {
+ protected:
+  ClaimsTest() {
+    start_switch("gw3");
+    start_switch("gw4");
+    run_for(1s);
+  }
+
+  // `gateways` and `port` are fields of attachment lan, in the protobuf text format.
+  absl::Status apply_slice(const std::string& name, const std::string& gateways,
+                           const std::string& port) {
+    proto::SliceSpec spec = make_spec(1, name);
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(
+        fmt::format("name: 'lan' {} {}", gateways, port), spec.mutable_attachments(0)));
+    return send_request(ApplySliceRequest{spec}).status;
+  }
+  void expect_accepted(const std::string& name, const std::string& gateways,
+                       const std::string& port) {
+    EXPECT_EQ(apply_slice(name, gateways, port), absl::OkStatus());
+  }
+  void expect_refused_for_acme(const std::string& gateways, const std::string& port) {
+    EXPECT_THAT(apply_slice("beta", gateways, port).ToString(),
+                AllOf(HasSubstr("FAILED_PRECONDITION"), HasSubstr("attachment acme/lan")));
+  }
+  void start_on_machine(const std::string& name, const std::string& machine) {
+    start_switch(name).hello.set_machine(machine);
+    run_for(1s);
+  }
+  // Makes the disconnected gw3 take acme/lan over from gw1, and returns the new epoch.
+  uint64_t take_over_unobserved() {
+    expect_accepted("acme", "gateways: ['gw1', 'gw3']", kSocket);
+    EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+    disconnect_switch("gw3");
+    const uint64_t id = read_slice().attachment_ids(0);
+    switches["gw3"].attachments.insert(switches["gw1"].attachments.extract(id));
+    proto::AttachmentUpdate& update = switches["gw3"].attachments.at(id);
+    update.set_epoch(update.epoch() + 1);
+    proto::ForwardingEntry& entry = switches["s1"].forwarding.at(id);
+    entry.set_epoch(update.epoch());
+    entry.set_address(switches["gw3"].hello.address());
+    // A real switch keeps the later epoch whatever the version.
+    entry.set_version(UINT64_MAX);
+    run_for(1s);
+    return update.epoch();
+  }
+};
+
+TEST_F(ClaimsTest, ADeletedSliceKeepsItsVniUntilTheGatewayReconnects) {
+  expect_accepted("acme", "gateway: 'gw1'", kVni);
+  run_for(1s);
+  disconnect_switch("gw1");
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    start_replica(index);
+  }
+  expect_refused_for_acme("gateway: 'gw1'", kVni);
+  expect_refused_for_acme("gateway: 'gw3'", kVni);
+  connect_switch("gw1");
+  expect_accepted("beta", "gateway: 'gw1'", kVni);
+}
+
+TEST_F(ClaimsTest, ADisconnectedStandbyKeepsAFormerSocketUntilItRestarts) {
+  expect_accepted("acme", "gateways: ['gw1', 'gw3']", kSocket);
+  run_for(1s);
+  disconnect_switch("gw3");
+  expect_accepted("acme", "gateways: ['gw1', 'gw3']", kOtherSocket);
+  expect_refused_for_acme("gateways: ['gw1', 'gw3']", kSocket);
+  start_switch("gw3");
+  expect_accepted("beta", "gateways: ['gw1', 'gw3']", kSocket);
+}
+
+TEST_F(ClaimsTest, TheDeletionOfAGatewayEndsItsPendingReleases) {
+  expect_accepted("acme", "gateway: 'gw3'", kVni);
+  run_for(1s);
+  disconnect_switch("gw3");
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  expect_refused_for_acme("gateway: 'gw1'", kVni);
+  EXPECT_EQ(run_operation("delete_switch: 'gw3'").state(), OperationView::STATE_SUCCEEDED);
+  expect_accepted("beta", "gateway: 'gw1'", kVni);
+}
+
+TEST_F(ClaimsTest, AGatewayThatNeverReportedTheAttachmentMustStillConfirm) {
+  switches["gw1"].is_running = false;
+  expect_accepted("acme", "gateway: 'gw1'", kSocket);
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  expect_refused_for_acme("gateway: 'gw1'", kSocket);
+}
+
+TEST_F(ClaimsTest, AnApplyWaitsForTheReleaseAtConnectedGateways) {
+  expect_accepted("acme", "gateways: ['gw1', 'gw3']", kSocket);
+  run_operation("cordon { name: 'gw3' }");
+  run_for(1s);
+  expect_accepted("acme", "gateways: ['gw1', 'gw3']", kOtherSocket);
+  expect_accepted("beta", "gateways: ['gw1', 'gw3']", kSocket);
+}
+
+TEST_F(ClaimsTest, ACordonedStandbyKeepsItsClaim) {
+  expect_accepted("acme", "gateways: ['gw1', 'gw3']", kSocket);
+  run_operation("cordon { name: 'gw3' }");
+  run_for(1s);
+  expect_refused_for_acme("gateways: ['gw4', 'gw3']", kSocket);
+}
+
+TEST_F(ClaimsTest, SocketsAndDevicesBelongToTheMachine) {
+  start_on_machine("gw3", "machine-gw1");
+  for (const auto& [first, second] : std::vector<std::pair<std::string, std::string>>{
+           {kSocket, R"(stream { listen: "unix:/var/run/./shared" })"},
+           {"tap { name: 'tap0' }", "tap { name: 'tap0' }"},
+           {"stream { listen: '127.0.0.1:7000' }", "stream { listen: '127.0.0.1:7000' }"},
+           {kVni, "vxlan { vni: 101 remote: '172.16.0.3' }"}}) {
+    SCOPED_TRACE(second);
+    expect_accepted("acme", "gateway: 'gw1'", first);
+    expect_refused_for_acme("gateway: 'gw3'", second);
+    expect_accepted("beta", "gateway: 'gw4'", second);
+  }
+}
+
+TEST_F(ClaimsTest, AFloatingAddressBelongsToTheSite) {
+  const auto build_port = [](int vni) {
+    return fmt::format(
+        "vxlan {{ vni: {} remote: '172.16.0.2' listen: '172.16.0.100' floating_interface: 'e1' }}",
+        vni);
+  };
+  start_switch("gw5", "west");
+  run_for(1s);
+  expect_accepted("acme", "gateways: ['gw1', 'gw2']", build_port(100));
+  expect_refused_for_acme("gateways: ['gw3', 'gw4']", build_port(200));
+  expect_accepted("beta", "site: 'west'", build_port(200));
+}
+
+TEST_F(ClaimsTest, StatusNamesStoredSlicesThatConflict) {
+  expect_accepted("acme", "gateway: 'gw1'", kSocket);
+  expect_accepted("beta", "gateway: 'gw3'", kSocket);
+  const auto names_both = Contains(AllOf(HasSubstr("acme/lan"), HasSubstr("beta/lan")));
+  EXPECT_THAT(get_core().get_cluster_status().problems(), Not(names_both));
+  start_on_machine("gw3", "machine-gw1");
+  EXPECT_THAT(get_core().get_cluster_status().problems(), names_both);
+  expect_accepted("beta", "gateway: 'gw3' addresses: '10.0.0.1/24'", kSocket);
+}
+
+TEST_F(ClaimsTest, AnUncordonRestoresAllStandbysConcurrently) {
+  constexpr size_t kSliceCount = 40;
+  run_operation("cordon { name: 'gw3' }");
+  for (size_t index = 0; index < kSliceCount; ++index) {
+    expect_accepted(fmt::format("slice{}", index), "gateways: ['gw1', 'gw3']",
+                    fmt::format("stream {{ listen: 'unix:/run/{}' }}", index));
+  }
+  run_for(1s);
+  ASSERT_THAT(switches["gw3"].keys, IsEmpty());
+  start_operation(parse_request("uncordon { name: 'gw3' }"));
+  // A transaction takes one tick.
+  run_for(10 * tick);
+  EXPECT_EQ(switches["gw3"].keys.size(), kSliceCount);
+}
+
+TEST_F(ClaimsTest, AGatewayThatTookOverUnobservedIsNotSafeToStop) {
+  take_over_unobserved();
+  const OperationView drain = run_operation("drain { of { name: 'gw3' } }");
+  EXPECT_THAT(drain.safe_to_stop(), IsEmpty());
+  EXPECT_THAT(drain.blockers(), Contains(HasSubstr("may have taken over attachment acme/lan")));
+}
+
+TEST_F(ClaimsTest, ADisconnectedStandbyIsSafeToStopWhileTheVSwitchUsesAnotherGateway) {
+  expect_accepted("acme", "gateways: ['gw1', 'gw3']", kSocket);
+  run_for(1s);
+  disconnect_switch("gw3");
+  EXPECT_THAT(run_operation("drain { of { name: 'gw3' } }").safe_to_stop(), ElementsAre("gw3"));
+}
+
+TEST_F(ClaimsTest, ARemovedGatewayThatTookOverUnobservedIsDeposed) {
+  const uint64_t epoch = take_over_unobserved();
+  expect_accepted("acme", "gateways: ['gw1', 'gw4']", kSocket);
+  run_for(1s);
+  // Unlike the fake, a deposed gateway does not start its former view again.
+  switches["gw1"].attachments.clear();
+  connect_switch("gw3");
+  run_for(1s);
+  EXPECT_GT(switches["gw1"].attachments[read_slice().attachment_ids(0)].epoch(), epoch);
+}
+
+}  // namespace
+}  // namespace zinnia::testing
