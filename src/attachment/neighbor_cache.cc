@@ -10,7 +10,7 @@ bool NeighborCache::resolve_frame(const HostAddress& neighbor, MutableBytes fram
       found != index_.end() && found->second->is_resolved) {
     const auto entry = found->second;
     const bool is_request_due = now >= entry->next_request_time;
-    if (!is_request_due || entry->request_count < kMaxRequestCount) {
+    if (!is_request_due || !check_expiry(*entry)) {
       if (is_request_due) {
         send_request(*entry, now);
       }
@@ -102,13 +102,20 @@ void NeighborCache::restore_state(const proto::SavedAttachment& saved, Time now)
 
 void NeighborCache::run_timers(Time now) {
   while (get_deadline() <= now) {
-    if (unresolved_.front().request_count == kMaxRequestCount) {
+    if (check_expiry(unresolved_.front())) {
       erase_entry(unresolved_.begin());
     } else {
       send_request(unresolved_.front(), now);
       unresolved_.splice(unresolved_.end(), unresolved_, unresolved_.begin());
     }
   }
+}
+
+bool NeighborCache::check_expiry(Entry& entry) const {
+  if (entry.next_request_time - kRequestInterval >= delivery_time_) {
+    entry.request_count = 0;
+  }
+  return entry.request_count == kMaxRequestCount;
 }
 
 void NeighborCache::send_request(Entry& entry, Time now) {

@@ -48,6 +48,9 @@ class NeighborCache {
            unresolved_.size() > kMaxUnresolvedCount / 2;
   }
 
+  // The requests before `time` have left the gateway. A later one cannot count as unanswered.
+  void set_delivery_time(Time time) { delivery_time_ = time; }
+
   // Repeats requests and ends resolutions that have failed.
   void run_timers(Time now);
   Time get_deadline() const {
@@ -70,6 +73,8 @@ class NeighborCache {
   };
   using Entries = std::list<Entry>;
 
+  // For an entry whose next request is due. Restarts its count if the last one is undelivered.
+  bool check_expiry(Entry& entry) const;
   void send_request(Entry& entry, Time now);
   void erase_entry(Entries::iterator entry);
 
@@ -80,6 +85,7 @@ class NeighborCache {
   Entries unresolved_;
   absl::flat_hash_map<HostAddress, Entries::iterator> index_;
   size_t queued_byte_count_ = 0;
+  Time delivery_time_ = kNever;
 };
 
 }  // namespace zinnia

@@ -205,14 +205,20 @@ bool RoutedInterface::is_proxied(const HostAddress& address) const {
 
 // Returns the address from which the interface talks to the neighbor `address`, if it is one.
 const Route* RoutedInterface::find_subnet(const HostAddress& address) const {
-  return is_link_local(address) ? find_first_address(true)
-                                : find_longest_match(config_.addresses, address);
+  const Route* subnet = find_longest_match(config_.addresses, address);
+  return subnet == nullptr && is_link_local(address) ? find_first_address(true) : subnet;
 }
 
+// Prefers one that is not link-local, because routers drop an ICMP error with such a source.
 const Route* RoutedInterface::find_first_address(bool is_ipv6) const {
-  const auto own = std::ranges::find_if(
-      config_.addresses, [&](const Route& route) { return route.prefix.is_ipv6 == is_ipv6; });
-  return own == config_.addresses.end() ? nullptr : &*own;
+  const Route* first = nullptr;
+  for (const Route& own : config_.addresses) {
+    if (own.prefix.is_ipv6 == is_ipv6 && !is_link_local({own.address, is_ipv6})) {
+      return &own;
+    }
+    first = first == nullptr && own.prefix.is_ipv6 == is_ipv6 ? &own : first;
+  }
+  return first;
 }
 
 std::optional<HostAddress> RoutedInterface::find_next_hop(const HostAddress& destination) const {

@@ -24,9 +24,9 @@ inline constexpr Duration kDisputedTakeoverDelay = 500ms;
 // It also applies above this round trip, because a congested WAN can be silent for a whole lease.
 inline constexpr Duration kMaxLocalGatewayRtt = 2ms;
 
-// After a takeover, egress waits at most this long for neighbors to answer. One that is down delays
-// the others, while the ingress queue that holds the backlog fills.
-inline constexpr Duration kTakeoverNeighborTimeout = 100ms;
+// After a takeover or a stream client's backlog, egress waits at most this long for neighbors to
+// answer. One that is down delays the others, while the ingress queue that holds the backlog fills.
+inline constexpr Duration kNeighborWaitTimeout = 100ms;
 
 // The stages of a move: for the target to become ready, and for the tenant to follow.
 inline constexpr Duration kTargetReadyTimeout = 5s;

@@ -11,22 +11,12 @@ constexpr size_t kEgressBytesPerTurn = 256 * 1024;
 // TAP and VXLAN cost microseconds of kernel time per frame, during which other slices wait.
 constexpr size_t kKernelFramesPerTurn = 128;
 
-// A stalled gateway reads its backlog at once, which must not count as a burst of the tenant's.
-// So does a stream client's new gateway after a takeover.
-constexpr double kBurstSeconds = (kMaxGatewayStall + 2 * kGatewayLeaseTime) / 1.0s;
-constexpr double kMinBurstPackets = 64;
+constexpr Duration kBacklogCheckInterval = 20ms;
 // A move or failover of its vswitch gives an ingress queue a reserve. One that was nearly full
 // would otherwise drop what the pause adds to its backlog. Between these durations, the reserve
 // ends once the link has drained: a later backlog must not occupy the room for the next pause.
 constexpr Duration kMinQueueReserveDuration = 1s;
 constexpr Duration kMaxQueueReserveDuration = 10s;
-
-std::optional<TokenBucket> create_limit(double rate, double min_burst) {
-  if (rate == 0) {
-    return std::nullopt;
-  }
-  return TokenBucket(rate, std::max(rate * kBurstSeconds, min_burst));
-}
 
 // The part of `spec` that the host uses. A change of the rest must not recreate a TAP device.
 std::string serialize_port(proto::AttachmentSpec spec) {
@@ -71,9 +61,7 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
   }
   if (update.limits().SerializeAsString() != limits_.SerializeAsString()) {
     limits_ = update.limits();
-    packet_limit_ = create_limit(static_cast<double>(limits_.packets_per_s()), kMinBurstPackets);
-    byte_limit_ = create_limit(static_cast<double>(limits_.bits_per_s()) / 8,
-                               kMinBurstPackets * kMaxPacketSize);
+    policer_.set_limits(limits_);
   }
   if (!is_movable(spec_)) {
     role_.reset();
@@ -228,11 +216,7 @@ void Attachment::handle_ingress(Bytes records, Time now) {
     link_->get_sender().get_queue().get_bytes().prefetch_tail(records.size());
   }
   captures_.record_frames(records, false, now);
-  for (std::optional<TokenBucket>* limit : {&packet_limit_, &byte_limit_}) {
-    if (limit->has_value()) {
-      (*limit)->refill_tokens(now);
-    }
-  }
+  policer_.refill_tokens(now);
   for (ByteReader reader(records); !reader.is_empty();) {
     const Bytes frame = reader.read_bytes(__builtin_bswap32(reader.read_object<uint32_t>()));
     ++counters_.packets_in;
@@ -240,21 +224,12 @@ void Attachment::handle_ingress(Bytes records, Time now) {
     counters_.bytes_in += frame.size();
     if (frame.size() < kMinPacketSize || frame.size() > kMaxPacketSize) {
       counters_.drops.count_drop(proto::DROP_REASON_MALFORMED);
-    } else if ((packet_limit_ && !packet_limit_->has_tokens()) ||
-               (byte_limit_ && !byte_limit_->has_tokens())) {
+    } else if (!policer_.admit_frame(frame.size())) {
       counters_.drops.count_drop(proto::DROP_REASON_RATE_LIMIT);
-    } else {
-      if (packet_limit_) {
-        packet_limit_->consume_tokens(1);
-      }
-      if (byte_limit_) {
-        byte_limit_->consume_tokens(static_cast<double>(frame.size()));
-      }
-      if (link_ == nullptr) {
-        role_->hold_frame(frame);
-      } else if (filter_ingress(frame, now)) {
-        link_->get_sender().offer_packet(frame);
-      }
+    } else if (link_ == nullptr) {
+      role_->hold_frame(frame);
+    } else if (filter_ingress(frame, now)) {
+      link_->get_sender().offer_packet(frame);
     }
   }
 }
@@ -340,6 +315,32 @@ bool Attachment::write_records(Bytes records, Time now) {
   return true;
 }
 
+void Attachment::check_port_backlog(Time now) {
+  if (now < next_backlog_check_time_) {
+    return;
+  }
+  next_backlog_check_time_ = now + kBacklogCheckInterval;
+  if (get_port_state().backlog_size == 0) {
+    port_empty_time_ = now;
+  } else if (neighbor_wait_end_.has_value()) {
+    neighbor_wait_end_ = now + kNeighborWaitTimeout;
+  }
+  interface_->get_neighbors().set_delivery_time(port_empty_time_);
+  if (neighbor_wait_end_ <= now) {
+    neighbor_wait_end_.reset();
+  }
+}
+
+// The wait costs little while the client has other frames to read.
+bool Attachment::must_wait_for_neighbors(Time now) {
+  const bool are_half_full = interface_.has_value() && interface_->get_neighbors().is_half_full();
+  if (!std::exchange(were_neighbors_half_full_, are_half_full) && are_half_full &&
+      get_port_state().backlog_size > kEgressBytesPerTurn) {
+    neighbor_wait_end_ = now + kNeighborWaitTimeout;
+  }
+  return are_half_full && neighbor_wait_end_.has_value();
+}
+
 // Returns true if more packets may be ready.
 bool Attachment::write_egress(Time now) {
   LinkReceiver& receiver = link_->get_receiver();
@@ -355,7 +356,7 @@ bool Attachment::write_egress(Time now) {
       }
       interface_->get_output() = {};
     }
-    if ((role_ != nullptr && !role_->may_take_egress(now)) ||
+    if ((role_ != nullptr && !role_->may_take_egress()) || must_wait_for_neighbors(now) ||
         !receiver.peek_packets(std::min(frame_budget, max_batch_size), batch)) {
       break;
     }
@@ -382,11 +383,16 @@ bool Attachment::write_egress(Time now) {
 
 Time Attachment::run_link(Time now) {
   if (interface_.has_value()) {
+    check_port_backlog(now);
     interface_->run_timers(now);
   }
   const bool has_more_egress =
       (role_ == nullptr || role_->may_write_frames(now)) && write_egress(now);
-  const Time neighbor_deadline = interface_.has_value() ? interface_->get_deadline() : kNever;
+  const Time neighbor_deadline =
+      interface_.has_value()
+          ? std::min(interface_->get_deadline(),
+                     neighbor_wait_end_.has_value() ? next_backlog_check_time_ : kNever)
+          : kNever;
   link_->stage_cursors(0);
   link_->commit(0);
   const Time link_deadline = link_->transmit_coalesced(now);
@@ -421,6 +427,9 @@ proto::AttachmentStatus Attachment::build_status() const {
   status.set_attachment_id(id_);
   status.set_slice_id(slice_.cipher.get_slice_id());
   status.set_version(version_);
+  status.set_slice_name(last_update_.slice_name());
+  status.set_slice_generation(last_update_.slice_generation());
+  *status.mutable_spec() = spec_;
   if (link_ != nullptr) {
     *status.mutable_link() =
         build_link_status(slice_.forwarding, link_->get_end(), link_->get_admission());
@@ -440,7 +449,7 @@ proto::AttachmentStatus Attachment::build_status() const {
 void Attachment::list_hot_members(WorkingSet& set) const {
   set.add_members(*this, id_);
   set.add_members(link_, last_ingress_time_);
-  set.add_members(packet_limit_, task_);
+  set.add_members(policer_, task_);
   set.add_range(&counters_, offsetof(EndpointCounters, drops));
   set.add_owned(link_);
 }

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "attachment/routed_interface.h"
-#include "base/token_bucket.h"
 #include "link/link_port.h"
 #include "node/host.h"
+#include "node/ingress_policer.h"
 #include "node/packet_captures.h"
 
 namespace zinnia {
@@ -31,6 +31,7 @@ class Attachment {
   void handle_forwarding_change(EndpointId endpoint_id);
 
   void handle_ingress(Bytes records, Time now);
+  void credit_pause(IngressPause pause) { policer_.credit_pause(pause); }
   void handle_link_message(const LinkMessage& message, Time now);
   void handle_gateway_message(const proto::GatewayMessage& message, Time now);
   void resume_egress();
@@ -85,6 +86,8 @@ class Attachment {
   Time open_port(Time now);
   void update_routing();
   bool write_records(Bytes records, Time now);
+  void check_port_backlog(Time now);
+  bool must_wait_for_neighbors(Time now);
   bool write_egress(Time now);
   Time run_link(Time now);
   Time run(Time now);
@@ -109,8 +112,13 @@ class Attachment {
   Time last_ingress_time_ = Time::min();
   // Empty if the attachment is bridged, and on a standby.
   std::optional<RoutedInterface> interface_;
-  std::optional<TokenBucket> packet_limit_;
-  std::optional<TokenBucket> byte_limit_;
+  IngressPolicer policer_;
+  Time next_backlog_check_time_ = Time::min();
+  Time port_empty_time_ = Time::min();
+  // While it is present, egress waits in the link for room in the neighbor cache: after a takeover,
+  // and while the requests are behind a stream client's backlog.
+  std::optional<Time> neighbor_wait_end_;
+  bool were_neighbors_half_full_ = false;
   PeerMonitor::Watch watch_;
   Location peer_;
   // The ingress queue's reserve as a share of its normal size, and when it last grew.

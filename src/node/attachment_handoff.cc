@@ -140,6 +140,9 @@ Time AttachmentRole::run_move(Time now) {
                   .last_ingress_time = attachment_.last_ingress_time_,
                   .primary = get_primary()},
                  now);
+  if (!is_floating() && move_->get_stage() == AttachmentMove::Stage::kDraining) {
+    attachment_.credit_pause({move_->get_stage_start(), now});
+  }
   attachment_.is_report_due_ |= move_->get_stage() != stage;
   if (const uint64_t move_id = move_->get_request().id(); move_->has_replaced_target()) {
     attachment_.is_report_due_ |= std::exchange(takeover_move_id_, move_id) != move_id;
@@ -229,6 +232,9 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
                                  handoff.egress_cursor(), ingress);
   attachment_.link_->get_sender().inherit_peer_committed(handoff.ingress_committed());
   attachment_.start_view(view, end.generation);
+  if (!is_floating() && proof_move_id_ == handoff.move_id()) {
+    attachment_.credit_pause({proof_request_time_, now});
+  }
 
   fetcher_ = std::make_unique<RangeClient>(transfers_, ingress, LogPrefix{}, attachment_.task_);
   fetched_stream_ = end.get_output_id();

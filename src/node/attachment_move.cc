@@ -27,6 +27,7 @@ void AttachmentMove::handle_state(const proto::GatewayMessage& message) {
   } else if (is_attracting() && !message.state().is_open()) {
     replace_target("has closed the port");
   }
+  has_new_answer_ = unanswered_count_ <= kMaxUnansweredCount;
   target_ = message.state();
   unanswered_count_ = message.relay() == 0 ? 0 : 2;
 }
@@ -93,6 +94,7 @@ void AttachmentMove::wait_for_route(const Source& source, Time now) {
     stage_start_ = now;
   }
   if (target_.has_held_ingress() || now >= stage_start_ + kRouteConvergenceTime) {
+    needs_target_ingress_ = source.last_ingress_time > stage_start_ + kMaxUnderlaySkew;
     enter_stage(Stage::kDraining, now);
   }
 }
@@ -100,6 +102,12 @@ void AttachmentMove::wait_for_route(const Source& source, Time now) {
 Time AttachmentMove::wait_for_drain(const Source& source, Time now) {
   if (is_floating_ && source.last_ingress_time >= stage_start_ + kPortDrainTimeout) {
     refuse_move("the underlay still sends to the source");
+    return now;
+  }
+  // Only a current answer shows that the target holds no frame.
+  if (needs_target_ingress_ && target_ingress_time_ == kNever &&
+      now >= stage_start_ + kPortDrainTimeout && has_new_answer_) {
+    refuse_move("the underlay does not send to gateway " + request_.target().switch_name());
     return now;
   }
   if (!is_floating_ && now >= stage_start_ + kPortDrainTimeout) {
@@ -133,7 +141,7 @@ Time AttachmentMove::check_floating_drain(const Source& source, Time now) {
           : std::max(stage_start_, source.last_ingress_time) + kRouteConvergenceTime;
   const bool is_quiet = std::min(now, source.port.unread_since) >= ingress_end_time;
   quiet_time_ = is_quiet ? std::min(quiet_time_, now) : kNever;
-  is_route_silent_ = is_quiet && unanswered_count_ <= kMaxUnansweredCount;
+  is_route_silent_ = is_quiet && !needs_target_ingress_ && unanswered_count_ <= kMaxUnansweredCount;
   const bool is_sent =
       has_stopped_egress() && source.port.is_settled && !source.has_unwritten_frames;
   egress_end_time_ = is_sent ? std::min(egress_end_time_, now) : kNever;
@@ -185,6 +193,7 @@ Time AttachmentMove::run(const Source& source, Time now) {
     default:
       return deadline_ = kNever;
   }
+  has_new_answer_ = false;
   deadline_ = std::max(now, stage_ != stage ? now : std::min(deadline, query_target(source, now)));
   return deadline_;
 }

@@ -47,6 +47,7 @@ class AttachmentMove {
 
   const proto::AttachmentMove& get_request() const { return request_; }
   Stage get_stage() const { return stage_; }
+  Time get_stage_start() const { return stage_start_; }
   PortMode get_port_mode() const { return port_mode_; }
   // A route may take a second to change, so a floating address sends until it has.
   bool has_stopped_egress() const {
@@ -86,12 +87,16 @@ class AttachmentMove {
   bool has_replaced_target_ = false;
   // The latest answer. Its move ID is zero before the first.
   proto::GatewayMessage::State target_;
+  // It has arrived since the last run, and without a long delay.
+  bool has_new_answer_ = false;
   // When the target was first known to receive the tenant's frames.
   Time target_ingress_time_ = kNever;
   // When the port was first found to be quiet for long enough.
   Time quiet_time_ = kNever;
   // The target answers, and neither gateway has received a frame while the route converged.
   bool is_route_silent_ = false;
+  // The source received frames although the target attracted them, so silence proves nothing.
+  bool needs_target_ingress_ = false;
   // Since when egress has been stopped, with all of it sent.
   Time egress_end_time_ = kNever;
   RetryTimer retry_;

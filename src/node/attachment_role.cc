@@ -49,14 +49,6 @@ bool AttachmentRole::may_write_frames(Time now) const {
          (is_floating() || (port_mode_.has_value() && port_mode_->first != PortMode::kDraining));
 }
 
-bool AttachmentRole::may_take_egress(Time now) const {
-  if (now < neighbor_wait_end_ && attachment_.interface_.has_value() &&
-      attachment_.interface_->get_neighbors().is_half_full()) {
-    return false;
-  }
-  return !move_.has_value() || !move_->has_stopped_egress();
-}
-
 void AttachmentRole::handle_port_opened() {
   port_mode_.reset();
   confirmation_ = {};
@@ -197,7 +189,10 @@ void AttachmentRole::accept_takeover(const GatewayMessage::Takeover& takeover, T
   const View view{takeover.epoch(), 0};
   if (takeover.token() == token_ && attachment_.may_start_view(view)) {
     attachment_.start_view(view, takeover.generation());
-    neighbor_wait_end_ = now + kTakeoverNeighborTimeout;
+    attachment_.neighbor_wait_end_ = now + kNeighborWaitTimeout;
+    if (!is_floating()) {
+      attachment_.credit_pause({now - kLocationCheckInterval - kDisputedTakeoverDelay, now});
+    }
     end_attraction(now);
   }
 }
@@ -283,8 +278,7 @@ Time AttachmentRole::run(Time now) {
       std::min(deadline, attachment_.link_ != nullptr
                              ? lease_.run(slice_, id_, attachment_.end_.peer_id, is_floating(), now)
                              : run_standby(now));
-  return std::min(
-      {deadline, update_port_mode(now), now < neighbor_wait_end_ ? neighbor_wait_end_ : kNever});
+  return std::min(deadline, update_port_mode(now));
 }
 
 void AttachmentRole::add_status(proto::AttachmentStatus& status) const {
@@ -294,6 +288,7 @@ void AttachmentRole::add_status(proto::AttachmentStatus& status) const {
     *status.mutable_link() = build_link_status(
         slice_.forwarding, end, {slice_.forwarding.get_fence(end.peer_id), accepted_view_});
   }
+  status.set_source_move_id(move_.has_value() ? move_->get_request().id() : 0);
   status.set_is_fetching(is_fetching());
   status.set_takeover_move_id(takeover_move_id_);
   if (move_.has_value() && move_->get_stage() == AttachmentMove::Stage::kRefused) {

@@ -34,7 +34,7 @@ class AttachmentRole {
   void handle_port_change() { has_port_change_ = true; }
 
   bool may_write_frames(Time now) const;
-  bool may_take_egress(Time now) const;
+  bool may_take_egress() const { return !move_.has_value() || !move_->has_stopped_egress(); }
   // The ingress that a handoff passed on is still being fetched.
   bool is_fetching() const { return fetcher_ != nullptr; }
   // The link as the last handoff left it, or null.
@@ -142,8 +142,6 @@ class AttachmentRole {
 
   // While active.
   AttachmentLease lease_;
-  // Until then, the backlog of a takeover waits in the link for room in the empty neighbor cache.
-  Time neighbor_wait_end_ = Time::min();
   std::optional<AttachmentMove> move_;
   std::unique_ptr<RangeClient> fetcher_;
   LinkStreamId fetched_stream_{};

@@ -50,6 +50,8 @@ struct PortState {
   // When a TCP client, or the next hop of a floating address, last answered. Absent if it has
   // ceased to, and kNever for a port that needs no proof.
   std::optional<Time> path_proof_time = kNever;
+  // About how many written bytes wait in the gateway's machine for a stream client.
+  size_t backlog_size = 0;
 };
 
 // Everything that a Node does to the outside. The daemon implements it with sockets and the

@@ -2,6 +2,7 @@
 
 #include <openssl/sha.h>
 
+#include "base/gateway_timeouts.h"
 #include "base/page_cache.h"
 #include "node/endpoint_queries.h"
 #include "node/frame_dispatcher.h"
@@ -22,6 +23,7 @@ uint64_t compute_machine_id(const std::string& machine) {
   SHA256(view_string(machine).data(), machine.size(), digest.data());
   return uint64_t{1} + load<uint16_t>(digest.data());
 }
+constexpr Duration kMaxPollLateness = 10ms;
 
 }  // namespace
 
@@ -87,6 +89,8 @@ class Node::Implementation {
       outbox_.set_time(now);
       dispatcher_.prefetch_slice(*slice, now);
       if (Attachment* attachment = slice->find_attachment(id)) {
+        record_stall(now);
+        attachment->credit_pause(stall_);
         attachment->handle_ingress(records, now);
       }
     }
@@ -98,6 +102,7 @@ class Node::Implementation {
   const ActivityMeter& get_activity() const { return context_.activity; }
 
   Time poll(Time now) {
+    record_stall(now);
     outbox_.set_time(now);
     dispatcher_.serve_replica_queue(now);
     for (const Priority priority : kPriorities) {
@@ -127,6 +132,8 @@ class Node::Implementation {
       datagram_pages_.release_pages();
       input_pages_.release_pages();
     }
+    poll_time_ = now;
+    poll_deadline_ = std::max(deadline, now);
     return deadline;
   }
 
@@ -151,6 +158,12 @@ class Node::Implementation {
   }
 
  private:
+  void record_stall(Time now) {
+    if (now - kMaxPollLateness > poll_deadline_ && now - poll_time_ > kMaxGatewayStall) {
+      stall_ = {poll_time_, now};
+    }
+  }
+
   // With many slices, a separate send for released packets pays only ahead of much new input.
   bool should_flush_releases() const {
     return !context_.activity.is_shared() ||
@@ -178,6 +191,10 @@ class Node::Implementation {
   EndpointRegistry endpoints_;
   RttProber rtt_prober_;
   FrameDispatcher dispatcher_;
+  Time poll_time_{};
+  Time poll_deadline_ = kNever;
+  // The latest one that the rate limits' burst does not cover.
+  IngressPause stall_;
 };
 
 Node::Node(const NodeOptions& options, Host& host, PageAllocator& allocator)

@@ -10,6 +10,7 @@
 
 #include "attachment/vxlan.h"
 #include "node/host.h"
+#include "switch/arrival_filter.h"
 #include "switch/poller.h"
 #include "switch/restart_channel.h"
 #include "switch/task_queue.h"
@@ -104,6 +105,7 @@ class AttachmentContext {
   ByteVector datagram;
   // By local address. A socket removes its own entry.
   std::map<Address, std::weak_ptr<VxlanSocket>> vxlan_sockets;
+  ArrivalFilter arrival_filter;
   // Drops that belong to no attachment, by counter name.
   std::map<std::string_view, uint64_t> drop_counts;
 

@@ -1,5 +1,6 @@
 #include "switch/file_descriptor.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
 
@@ -35,6 +36,13 @@ void set_socket_buffer_sizes(const FileDescriptor& socket, int size) {
     set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, size);
     set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, size);
   }
+}
+
+void reserve_descriptor_table() {
+  // Enough for about 3,000 floating addresses, in 512 KiB of kernel memory.
+  constexpr long kDescriptorCount = 65536;
+  const FileDescriptor highest(
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(kDescriptorCount, sysconf(_SC_OPEN_MAX)) - 1));
 }
 
 }  // namespace zinnia

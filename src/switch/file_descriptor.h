@@ -50,4 +50,8 @@ bool set_socket_option(const FileDescriptor& socket, int level, int name, int va
 // net.core.wmem_max.
 void set_socket_buffer_sizes(const FileDescriptor& socket, int size);
 
+// Grows the process's descriptor table in advance. Once there are other threads, each growth blocks
+// for an RCU grace period.
+void reserve_descriptor_table();
+
 }  // namespace zinnia

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 #include <linux/if_packet.h>
+#include <linux/ip.h>
 #include <net/if.h>
 #include <netinet/if_ether.h>
 #include <netlink/route/addr.h>
 #include <netlink/route/link.h>
+#include <netlink/route/link/inet.h>
 
 #include <fstream>
 
@@ -35,8 +37,7 @@ int set_address(nl_sock* netlink, int interface_index, uint32_t ip_address, bool
   rtnl_addr_set_ifindex(address.get(), interface_index);
   rtnl_addr_set_local(address.get(), build_address(ip_address).get());
   if (interface_index == kLoopbackIndex) {
-    // With a peer, a routing daemon sees no connected route for the address itself. The peers
-    // differ, because the kernel removes the addresses of one subnet together.
+    // With a peer, a routing daemon sees no connected route for the address itself.
     rtnl_addr_set_peer(
         address.get(),
         build_address(IN_LOOPBACKNET << IN_CLASSA_NSHIFT | (ip_address & IN_CLASSA_HOST)).get());
@@ -51,6 +52,15 @@ int set_address(nl_sock* netlink, int interface_index, uint32_t ip_address, bool
   rtnl_addr_set_valid_lifetime(address.get(), kAddressLifetime / 1s);
   rtnl_addr_set_preferred_lifetime(address.get(), kAddressLifetime / 1s);
   return rtnl_addr_add(netlink, address.get(), NLM_F_REPLACE);
+}
+
+// Two addresses on the loopback interface may have the same peer, and by default the kernel removes
+// such addresses together. Returns zero or a negative libnl error.
+int promote_loopback_secondaries(nl_sock* netlink) {
+  const NetlinkPointer<rtnl_link> link(rtnl_link_alloc(), rtnl_link_put);
+  rtnl_link_set_ifindex(link.get(), kLoopbackIndex);
+  rtnl_link_inet_set_conf(link.get(), IPV4_DEVCONF_PROMOTE_SECONDARIES, 1);
+  return rtnl_link_change(netlink, link.get(), link.get(), 0);
 }
 
 // With the kernel's defaults, ARP messages of a draining gateway would attract the address again.
@@ -171,6 +181,9 @@ absl::Status apply_mode(const VxlanConfig& config, PortMode mode, bool should_an
     status.Update(interface->uses_arp() ? check_arp_settings(config.floating_interface)
                                         : absl::OkStatus());
     status.Update(check_link_state(*interface));
+    if (const int error = promote_loopback_secondaries(interface->netlink.get()); error < 0) {
+      status.Update(make_netlink_status("lo", error));
+    }
   }
   return status;
 }

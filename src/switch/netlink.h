@@ -1,11 +1,71 @@
 #pragma once
 
+// Single rtnetlink lookups, which libnl offers for neither routes nor neighbors.
+
+#include <netlink/attr.h>
+#include <netlink/msg.h>
+
+#include <map>
 #include <memory>
+#include <optional>
+
+#include "base/bytes.h"
 
 namespace zinnia {
 
 // Owns an object of libnl.
 template <typename Object>
 using NetlinkPointer = std::unique_ptr<Object, void (*)(Object*)>;
+
+using NetlinkAttributes = std::map<int, ByteVector>;
+
+template <typename Header>
+struct NetlinkMessage {
+  // Zero if the attribute is absent.
+  int get_integer(int type) const {
+    return attributes.contains(type) ? load<int>(attributes.at(type).data()) : 0;
+  }
+
+  Header header;
+  NetlinkAttributes attributes;
+};
+
+// After an error, every request on the socket fails.
+NetlinkPointer<nl_sock> open_netlink();
+
+// `bytes` is aligned to four bytes.
+NetlinkAttributes parse_attributes(Bytes bytes);
+
+template <typename Header>
+bool send_netlink_request(nl_sock* netlink, int type, int flags, NetlinkMessage<Header> request) {
+  const NetlinkPointer<nl_msg> message(nlmsg_alloc_simple(type, flags), nlmsg_free);
+  nlmsg_append(message.get(), &request.header, sizeof(Header), NLMSG_ALIGNTO);
+  for (const auto& [attribute_type, value] : request.attributes) {
+    nla_put(message.get(), attribute_type, static_cast<int>(value.size()), value.data());
+  }
+  return nl_send_auto(netlink, message.get()) >= 0;
+}
+
+template <typename Header>
+std::optional<NetlinkMessage<Header>> query_kernel(nl_sock* netlink, int type,
+                                                   const NetlinkMessage<Header>& request) {
+  sockaddr_nl sender{};
+  unsigned char* buffer = nullptr;
+  if (!send_netlink_request(netlink, type, 0, request) ||
+      nl_recv(netlink, &sender, &buffer, nullptr) <= 0) {
+    return std::nullopt;
+  }
+  const NetlinkPointer<void> owner(buffer, std::free);
+  const auto* reply = static_cast<nlmsghdr*>(owner.get());
+  if (reply->nlmsg_type == NLMSG_ERROR) {
+    return std::nullopt;
+  }
+  const Bytes body(static_cast<uint8_t*>(nlmsg_data(reply)), nlmsg_datalen(reply));
+  return {{load<Header>(body.data()), parse_attributes(body.subspan(sizeof(Header)))}};
+}
+
+// `flags` are those of rtmsg.
+std::optional<NetlinkMessage<rtmsg>> find_route(nl_sock* netlink, uint32_t ip_address,
+                                                unsigned flags);
 
 }  // namespace zinnia

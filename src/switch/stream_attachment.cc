@@ -69,9 +69,11 @@ class StreamAttachment final : public AttachmentPort {
   }
 
   PortState get_state() const override {
-    return {.client_serial = client_.is_open() ? client_serial_ : 0,
-            .is_settled = output_.empty() && unanswered_stop_count_ == 0,
-            .path_proof_time = listener_->read_proof_time(client_)};
+    return {
+        .client_serial = client_.is_open() ? client_serial_ : 0,
+        .is_settled = output_.empty() && unanswered_stop_count_ == 0,
+        .path_proof_time = listener_->read_proof_time(client_),
+        .backlog_size = output_.size() - output_offset_ + listener_->read_backlog_size(client_)};
   }
 
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {
@@ -230,7 +232,13 @@ class StreamAttachment final : public AttachmentPort {
   }
 
   void flush_output() {
-    output_offset_ += std::max<ssize_t>(0, send_bytes(Bytes(output_).subspan(output_offset_)));
+    const ssize_t size = send_bytes(Bytes(output_).subspan(output_offset_));
+    if (size < 0) {
+      // A client that has shut down only its input causes no hang-up. Its frames stay readable.
+      shutdown(client_.get_value(), SHUT_RDWR);
+      return;
+    }
+    output_offset_ += size;
     if (output_offset_ == output_.size()) {
       output_.clear();
       output_offset_ = 0;

@@ -1,7 +1,9 @@
 #include "switch/stream_listener.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -125,6 +127,12 @@ std::optional<Time> StreamListener::read_proof_time(const FileDescriptor& client
     return std::nullopt;
   }
   return now - state.tcpi_last_ack_recv * 1ms;
+}
+
+size_t StreamListener::read_backlog_size(const FileDescriptor& client) const {
+  int size = 0;
+  ioctl(client.get_value(), path_.empty() ? SIOCOUTQNSD : SIOCOUTQ, &size);
+  return size;
 }
 
 bool StreamListener::admit_peer(uint32_t ip_address) {

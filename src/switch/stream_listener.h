@@ -29,6 +29,8 @@ class StreamListener {
 
   // See PortState::path_proof_time. A TCP client acknowledges a keepalive every second.
   std::optional<Time> read_proof_time(const FileDescriptor& client) const;
+  // See PortState::backlog_size.
+  size_t read_backlog_size(const FileDescriptor& client) const;
 
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const;
 

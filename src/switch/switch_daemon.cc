@@ -334,6 +334,9 @@ class SwitchDaemon {
 absl::Status run_switch(const SwitchOptions& options) {
   retain_freed_heap();
   std::signal(SIGUSR2, SIG_IGN);
+  if (options.is_gateway) {
+    reserve_descriptor_table();
+  }
   auto found = find_predecessor();
   if (!found.ok()) {
     return found.status();

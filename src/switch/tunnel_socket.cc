@@ -200,7 +200,7 @@ bool TunnelSocket::receive_aggregates(
   struct Slot {
     iovec buffer;
     sockaddr_in source;
-    ControlBuffer<int> control;
+    std::array<ControlBuffer<in_pktinfo>, 2> control;
   };
   const size_t batch_size = receive_buffer_->size() / kBufferStride;
   std::array<mmsghdr, kMaxBatchSize> messages;
@@ -219,11 +219,19 @@ bool TunnelSocket::receive_aggregates(
   for (int index = 0; index < count; ++index) {
     const Slot& slot = slots[index];
     const size_t size = messages[index].msg_len;
-    // UDP_GRO is the only control message that the socket asks for.
-    const cmsghdr* control = CMSG_FIRSTHDR(&messages[index].msg_hdr);
+    size_t segment_size = size;
+    msghdr& message = messages[index].msg_hdr;
+    for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+         control = CMSG_NXTHDR(&message, control)) {
+      // A socket asks only for UDP_GRO and IP_PKTINFO.
+      if (control->cmsg_level == SOL_UDP) {
+        segment_size = load<int>(CMSG_DATA(control));
+      } else {
+        arrival_interface_ = load<in_pktinfo>(CMSG_DATA(control)).ipi_ifindex;
+      }
+    }
     handler(Address::from_parts(ntohl(slot.source.sin_addr.s_addr), ntohs(slot.source.sin_port)),
-            {static_cast<uint8_t*>(slot.buffer.iov_base), size},
-            control != nullptr ? load<int>(CMSG_DATA(control)) : size);
+            {static_cast<uint8_t*>(slot.buffer.iov_base), size}, segment_size);
   }
   return count < static_cast<int>(batch_size);
 }

@@ -58,6 +58,8 @@ class TunnelSocket {
   // Passes one batch of aggregates to `handler`, each with its source and the size of its
   // datagrams. Returns whether none is left.
   bool receive_aggregates(absl::FunctionRef<void(Address, MutableBytes, size_t)> handler);
+  // Of the aggregate that `handler` has. Zero unless the socket has IP_PKTINFO.
+  int get_arrival_interface() const { return arrival_interface_; }
 
   // Returns false and keeps GRO while input waits, whose aggregates would lose their sizes.
   bool disable_gro();
@@ -87,6 +89,7 @@ class TunnelSocket {
 
   FileDescriptor socket_;
   Address address_;
+  int arrival_interface_ = 0;
   // The sockets of a group share one.
   Buffer receive_buffer_;
   std::unique_ptr<SendFailures> send_failures_ = std::make_unique<SendFailures>();

@@ -76,7 +76,9 @@ class VxlanSocket {
   struct Queue {
     Queue(VxlanSocket& owner, TunnelSocket opened)
         : handler([this, &owner](uint32_t /*events*/) { owner.receive_packets(*this); }),
-          socket(std::move(opened)) {}
+          socket(std::move(opened)) {
+      set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_PKTINFO, 1);
+    }
 
     Poller::Handler handler;
     TunnelSocket socket;
@@ -279,6 +281,7 @@ void VxlanSocket::receive_packets(Queue& queue) {
     }
   };
   size_t byte_count = 0;
+  const Time now = read_clock();
   const auto handle_aggregate = [&](Address source, MutableBytes aggregate, size_t segment_size) {
     byte_count += aggregate.size();
     queue.read_position += aggregate.size() + TunnelSocket::kMinDatagramOverhead;
@@ -293,6 +296,11 @@ void VxlanSocket::receive_packets(Queue& queue) {
       const auto entry = attachments_.find(Key{source.get_ip(), packet->vni});
       if (entry == attachments_.end() || !entry->second.is_receiving) {
         ++context_.drop_counts["vxlan_unknown_vni"];
+        continue;
+      }
+      if (!context_.arrival_filter.accepts_datagram(source.get_ip(),
+                                                    queue.socket.get_arrival_interface(), now)) {
+        ++context_.drop_counts["vxlan_wrong_interface"];
         continue;
       }
       if (entry->second.attachment != owner || records.size() >= kAttachmentBufferSize / 4) {

@@ -199,6 +199,16 @@ TEST_F(RoutedInterfaceTest, OnlyRoutableIpPacketsPass) {
   EXPECT_EQ(drops.get_count(proto::DROP_REASON_NO_ROUTE), 2);
 }
 
+TEST_F(RoutedInterfaceTest, AnErrorHasNoLinkLocalSourceIfThereIsAnotherAddress) {
+  proto::AttachmentSpec spec;
+  spec.add_addresses("fe80::1/64");
+  spec.add_addresses("fd00::1/64");
+  spec.set_mtu(1280);
+  interface.set_config(parse_routing_config(spec, 1).value());
+  route_frames({make_packet("fd00::2", 1400)});
+  EXPECT_EQ(load_host_address(&interface.take_errors().at(0).at(22), 16), parse_host("fd00::1"));
+}
+
 ByteVector add_priority_tag(ByteVector frame) {
   frame.insert(frame.begin() + 12, {0x81, 0x00, 0xa0, 0x00});
   return frame;

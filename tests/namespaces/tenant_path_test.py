@@ -103,6 +103,16 @@ class TenantPathTest(floating_test_base.FloatingTest):
         self.wait_for_standbys(["gw2"])
         self.move_lan()
 
+    def test_a_move_removes_no_other_address_with_the_same_loopback_peer(self):
+        self.create_slice(self.floating_port)
+        lab.wait_until(lambda: self.has_address("gw1", "172.16.0.100"), "floating address")
+        source = self.gateways["gw1"]
+        # As a gateway adds the floating address 10.16.0.100, but without a renewal to restore it.
+        source.configure_network("address add 10.16.0.100 peer 127.16.0.100 scope host dev lo")
+        self.move_lan()
+        lab.wait_until(lambda: "172.16.0.100" not in source.run_command("ip address"), "removal")
+        self.assertIn("10.16.0.100", source.run_command("ip address"))
+
     def test_a_stream_moves_only_to_a_tcp_connection_that_answers(self):
         self.create_slice({"stream": {"listen": "0.0.0.0:7000", "peers": [self.tenant_address]}})
         self.start_process(self.tenant, "client", sys.executable, "-c", STREAM_CLIENT,

@@ -1,5 +1,9 @@
-"""Two tenants behind one Linux VXLAN endpoint, which reaches the gateway over veth."""
+"""No other tenant reaches a VXLAN attachment through the kernel, or stalls its gateway."""
 
+import pathlib
+import re
+import resource
+import socket
 import struct
 import sys
 
@@ -11,6 +15,7 @@ SEGMENT_SIZE = 200
 # The VXLAN, Ethernet, IPv4 and UDP headers that precede the payload in an unsegmented packet.
 HEADER_SIZE = 8 + 14 + 20 + 8
 BLUE_VNI = 200
+TAP_MAC = "02:00:00:00:00:07"
 UDP_RECEIVER = """
 import socket
 receiver = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -18,6 +23,14 @@ receiver.bind(("192.0.2.11", 9000))
 while True:
     print(receiver.recv(65535).hex(), flush=True)
 """
+
+
+def build_udp_frame(destination_mac, source, destination, port, payload):
+    header = struct.pack("!BBHIBB", 0x45, 0, 28 + len(payload), 0, 64, socket.IPPROTO_UDP)
+    addresses = socket.inet_aton(source) + socket.inet_aton(destination)
+    checksum = -sum(struct.unpack("!9H", header + addresses)) % 0xffff
+    return (bytes.fromhex(destination_mac.replace(":", "") + "020000000008" + "0800") + header
+            + struct.pack("!H8s4H", checksum, addresses, 1, port, 8 + len(payload), 0) + payload)
 
 
 class VxlanIsolationTest(NamespaceTest):
@@ -36,6 +49,54 @@ class VxlanIsolationTest(NamespaceTest):
         lab.wait_until(lambda: "abcd" in log_path.read_text(), "last datagram")
         self.assertEqual(log_path.read_text().split(),
                          [payload[:SEGMENT_SIZE].hex(), payload[SEGMENT_SIZE:].hex(), "abcd"])
+
+    def test_a_vxlan_packet_from_a_tap_device_is_dropped(self):
+        client, server, _ = self.create_path("green", "vxlan", [FIREWALL])
+        self.cluster.apply_slice({
+            "name": "yellow",
+            "attachments": [{"name": "lan", "gateway": "gw2",
+                             "stream": {"listen": "unix:/run/lan"}},
+                            {"name": "wan", "gateway": "gw1", "tap": {"name": "yellow0"}}],
+            "vswitches": [{"name": "edge", "functions": [{"meter": {}}]}],
+            "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]})
+        lab.run_command(["ip", "-batch", "-"], f"""
+            link set yellow0 address {TAP_MAC}
+            link add yellow1 address {TAP_MAC} up type bridge""")
+        for device in ("all", "yellow0", "yellow1"):
+            lab.run_command(["sysctl", f"net.ipv4.conf.{device}.rp_filter=0"])
+        self.start_process(server, "green", sys.executable, "-c", UDP_RECEIVER)
+        server.wait_for_listener(9000)
+        log_path = self.directory / "green.log"
+        inner_frame = build_udp_frame("02:00:00:00:00:01", "10.0.0.2", "192.0.2.11", 9000, b"leak")
+        frame = build_udp_frame(TAP_MAC, f"172.16.{client.index}.2", "172.31.0.1", 4789,
+                                struct.pack("!II", 0x08000000, client.index << 8) + inner_frame)
+
+        def count_drops():
+            load = self.cluster.run_cli("get", "switch", "gw1")
+            return int(load["drops"].get("vxlan_wrong_interface", 0))
+
+        with socket.socket(socket.AF_UNIX) as sender:
+            sender.connect("/run/lan")
+            for count, setting in enumerate(("nomaster", "master yellow1"), 1):
+                lab.run_command(f"ip link set yellow0 {setting}".split())
+                sender.sendall(struct.pack("!I", len(frame)) + frame)
+                lab.wait_until(lambda: log_path.read_text() or count_drops() == count, "outcome")
+                self.assertEqual(log_path.read_text(), "")
+
+    def test_a_bridge_may_be_the_underlay(self):
+        client, _, _ = self.create_path("bridged", "vxlan", [FIREWALL])
+        lab.run_command(["ip", "-batch", "-"], f"""
+            link add segment up type bridge
+            address flush dev veth{client.index}
+            link set veth{client.index} master segment
+            address add 172.16.{client.index}.1/24 dev segment""")
+        client.run_command(f"ping -c 1 -w {lab.TIMEOUT_S // 2} -i 0.1 192.0.2.11")
+
+    def test_new_ports_do_not_grow_the_descriptor_table(self):
+        """Each growth would block the packet thread for an RCU grace period."""
+        status = pathlib.Path(f"/proc/{self.cluster.find_switch_pid('gw1')}/status").read_text()
+        self.assertGreaterEqual(int(re.search(r"FDSize:\s*(\d+)", status)[1]),
+                                min(65536, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
 
 
 if __name__ == "__main__":

@@ -212,5 +212,97 @@ TEST_F(MovableAttachmentTest, TheBacklogOfATakeoverWaitsForItsNeighbor) {
   EXPECT_LE(count_lost_packets(), max_lost_count);
 }
 
+TEST_F(MovableAttachmentTest, AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal) {
+  bool is_withdrawn = false;
+  fabric.edit_port_state = [&](size_t node, EndpointId id, PortMode mode, PortState& /*state*/) {
+    is_withdrawn = node == 0 && id == kFloatingId ? mode == PortMode::kDraining : is_withdrawn;
+  };
+  fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
+    if (update.attachment_id() == kStreamId) {
+      update.clear_move();
+    }
+  };
+  fabric.follows_attraction = false;
+  start_attachments();
+  start_traffic();
+  fabric.publish_movable_attachments(kStandby);
+  ASSERT_TRUE(fabric.run_until([&] { return is_withdrawn; }));
+  fabric.packets_per_interval = 0;
+  fabric.run_for(kPortDrainTimeout + 100ms);
+  EXPECT_FALSE(is_withdrawn);
+  EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
+}
+
+TEST_F(MovableAttachmentTest, NeighborsDoNotExpireWhileTheirRequestsWaitBehindABacklog) {
+  fabric.edit_port_state = [](size_t /*node*/, EndpointId /*id*/, PortMode /*mode*/,
+                              PortState& state) { state.backlog_size = 4 << 20; };
+  fabric.packet_interval = 5ms;
+  start_attachments();
+  start_traffic();
+  fabric.run_for(40s);
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(MovableAttachmentTest, FramesForANewNeighborWaitWhileItsRequestIsBehindABacklog) {
+  size_t backlog_size = 4 << 20;
+  fabric.edit_port_state = [&](size_t /*node*/, EndpointId /*id*/, PortMode /*mode*/,
+                               PortState& state) { state.backlog_size = backlog_size; };
+  fabric.packet_interval = 3ms;
+  fabric.packet_size = 1400;
+  start_attachments();
+  fabric.packets_per_interval = 1;
+  fabric.run_for(5s);
+  backlog_size = 0;
+  fabric.run_for(10ms);
+  send_arp_reply();
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+class PausedIngressTest : public MovableAttachmentTest {
+ protected:
+  static constexpr size_t kPacketsPerS = 1000;
+
+  PausedIngressTest() {
+    fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
+      update.mutable_limits()->set_packets_per_s(kPacketsPerS);
+      update.mutable_spec()->clear_addresses();
+      if (update.attachment_id() == kFloatingId) {
+        update.clear_move();
+      }
+    };
+    start_attachments();
+  }
+
+  // Returns how many of the stream client's frames pass.
+  size_t send_burst(size_t frame_count) {
+    ip_frame_count = 0;
+    fabric.inject_records(join_records(Frames(frame_count, build_frame({}))), kStreamId);
+    fabric.run_for(200ms);
+    return ip_frame_count;
+  }
+};
+
+TEST_F(PausedIngressTest, TheBacklogOfAnAbortedMoveIsNotRateLimited) {
+  fabric.edit_port_state = [](size_t /*node*/, EndpointId /*id*/, PortMode mode, PortState& state) {
+    state.is_settled = mode != PortMode::kDraining;
+  };
+  fabric.publish_movable_attachments(kStandby);
+  fabric.run_for(kPortDrainTimeout + 100ms);
+  EXPECT_EQ(send_burst(2 * kPacketsPerS), 2 * kPacketsPerS);
+}
+
+TEST_F(PausedIngressTest, TheBacklogOfAStallIsNotRateLimitedButALaterBurstIs) {
+  fabric.standby_nodes.clear();
+  start_attachments();
+  fabric.is_paused[0] = true;
+  fabric.run_for(3s);
+  fabric.is_paused[0] = false;
+  const size_t passed_count = send_burst(5 * kPacketsPerS);
+  EXPECT_GE(passed_count, 3 * kPacketsPerS);
+  EXPECT_LT(passed_count, 7 * kPacketsPerS / 2);
+  fabric.run_for(20s);
+  EXPECT_LT(send_burst(kPacketsPerS), kPacketsPerS / 2);
+}
+
 }  // namespace
 }  // namespace zinnia

@@ -102,7 +102,8 @@ class TestFabric::Machine : public Host {
 
   void set_port_mode(EndpointId id, PortMode mode, const View&) override {
     port_modes_[id] = mode;
-    if (mode == PortMode::kAttracting || mode == PortMode::kActive) {
+    if ((mode == PortMode::kAttracting && fabric_.follows_attraction) ||
+        mode == PortMode::kActive) {
       fabric_.gateway_nodes_[id] = index_;
     }
   }

@@ -97,6 +97,8 @@ class TestFabric {
   std::set<EndpointId> blocked_attachments;
   std::function<void(EndpointId id, Bytes frame)> egress_observer;
   std::vector<size_t> standby_nodes{kNodeCount - 1};
+  // Whether the underlay routes a floating address to the target of a move.
+  bool follows_attraction = true;
   // Changes each update of publish_movable_attachments().
   std::function<void(proto::AttachmentUpdate&)> edit_attachment = [](proto::AttachmentUpdate&) {};
   // Changes the state of a port, which is in `mode`.

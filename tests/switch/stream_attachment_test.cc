@@ -83,6 +83,31 @@ TEST_F(StreamAttachmentTest, DeliversOnlyWholeRecords) {
   EXPECT_EQ(ingress, record);
 }
 
+TEST_F(StreamAttachmentTest, AClientThatRefusesOutputIsClosedAfterItsInput) {
+  const auto attachment = open_attachment().value();
+  StreamClient client(address);
+  dispatch_ready_events();
+  client.shut_down_input();
+  client.send_bytes(make_record(60, 1));
+  attachment->set_mode(PortMode::kActive, {1, 0}, read_clock());
+  for (int count = 0; poller.wait_for_events(0s); ++count) {
+    ASSERT_LT(count, 10);
+    poller.dispatch_events();
+  }
+  EXPECT_EQ(ingress, make_record(60, 1));
+  EXPECT_FALSE(attachment->get_state().has_client());
+}
+
+TEST_F(StreamAttachmentTest, ReportsOutputThatTheClientHasNotRead) {
+  const auto attachment = open_attachment().value();
+  StreamClient client(address);
+  dispatch_ready_events();
+  attachment->write_egress(make_record(1000, 1));
+  EXPECT_GE(attachment->get_state().backlog_size, 1000);
+  client.read_input();
+  EXPECT_EQ(attachment->get_state().backlog_size, 0);
+}
+
 TEST_F(StreamAttachmentTest, CarriesFramesOverTcp) {
   // A bound socket with SO_REUSEADDR that does not listen reserves a free port for the attachment.
   const FileDescriptor reservation(socket(AF_INET, SOCK_STREAM, 0));

@@ -61,6 +61,8 @@ class StreamClient {
     return input_;
   }
 
+  void shut_down_input() { EXPECT_EQ(shutdown(socket_.get_value(), SHUT_RD), 0); }
+
   bool is_closed() {
     read_input();
     return is_closed_;

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+
+#include "base/token_bucket.h"
+#include "zinnia/slice.pb.h"
+
+namespace zinnia {
+
+// A period in which the gateway took no frames, so that the tenant or the kernel had to queue them.
+struct IngressPause {
+  Time start{};
+  Time end{};
+};
+
+// Admits a slice's contracted rates at one attachment.
+class IngressPolicer {
+ public:
+  void set_limits(const proto::SliceLimits& limits);
+
+  // Admits the backlog of `pause` beyond the burst. A later call may extend the same pause.
+  void credit_pause(IngressPause pause);
+
+  // Precedes each batch of admit_frame().
+  void refill_tokens(Time now);
+  bool admit_frame(size_t size) {
+    if (!packets_.has_tokens() || !bytes_.has_tokens()) {
+      return false;
+    }
+    packets_.consume_tokens(1);
+    bytes_.consume_tokens(static_cast<double>(size));
+    return true;
+  }
+
+ private:
+  struct Limit {
+    bool has_tokens() const { return !bucket.has_value() || bucket->has_tokens() || credit > 0; }
+    void consume_tokens(double tokens) {
+      if (bucket.has_value() && bucket->has_tokens()) {
+        bucket->consume_tokens(tokens);
+      } else {
+        credit = std::max(0.0, credit - tokens);
+      }
+    }
+
+    double tokens_per_s = 0;
+    // Absent without a limit.
+    std::optional<TokenBucket> bucket;
+    double credit = 0;
+  };
+
+  Limit packets_;
+  Limit bytes_;
+  Time credited_until_{};
+  Time credit_expiry_{};
+};
+
+}  // namespace zinnia

@@ -1,0 +1,30 @@
+#include "switch/netlink.h"
+
+namespace zinnia {
+
+NetlinkPointer<nl_sock> open_netlink() {
+  NetlinkPointer<nl_sock> netlink(nl_socket_alloc(), nl_socket_free);
+  nl_socket_disable_auto_ack(netlink.get());
+  nl_connect(netlink.get(), NETLINK_ROUTE);
+  return netlink;
+}
+
+NetlinkAttributes parse_attributes(Bytes bytes) {
+  NetlinkAttributes attributes;
+  auto size = static_cast<int>(bytes.size());
+  for (const auto* attribute = reinterpret_cast<const nlattr*>(bytes.data());
+       nla_ok(attribute, size) != 0; attribute = nla_next(attribute, &size)) {
+    append_bytes(attributes[nla_type(attribute)],
+                 Bytes(static_cast<uint8_t*>(nla_data(attribute)), nla_len(attribute)));
+  }
+  return attributes;
+}
+
+std::optional<NetlinkMessage<rtmsg>> find_route(nl_sock* netlink, uint32_t ip_address,
+                                                unsigned flags) {
+  NetlinkMessage<rtmsg> request{{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_flags = flags}};
+  append_object(request.attributes[RTA_DST], __builtin_bswap32(ip_address));
+  return query_kernel(netlink, RTM_GETROUTE, request);
+}
+
+}  // namespace zinnia
