@@ -4,6 +4,8 @@ from xml.etree import ElementTree
 
 MAX_LINE_COUNT = 25
 MAX_LINE_LENGTH = 200
+# See tests/print_logs.sh.
+LOG_LINE_PREFIX = "| "
 
 
 def main() -> None:
@@ -14,7 +16,9 @@ def main() -> None:
     ]
     for test in failed_tests:
         print(f"== last output of {test.get('name')}")
-        for line in test.findtext("system-out", "").splitlines()[-MAX_LINE_COUNT:]:
+        lines = [line for line in test.findtext("system-out", "").splitlines()
+                 if not line.startswith(LOG_LINE_PREFIX)]
+        for line in lines[-MAX_LINE_COUNT:]:
             print(line[:MAX_LINE_LENGTH])
     for test in failed_tests:
         print(f"failed: {test.get('name')}")

@@ -1,11 +1,42 @@
 """Fixtures: one cluster per test session, and slices that last for one test."""
 
+import os
 import pathlib
+import shutil
+import subprocess
 import tempfile
 
 import pytest
 
 from harness import Cluster, Slice
+
+DIRECTORY_KEY = pytest.StashKey[str]()
+
+
+def pytest_configure(config):
+    """Gives the session a private TMPDIR, which therefore contains the logs of all its daemons."""
+    # The prefix is short because of the size limit of a Unix socket address.
+    directory = config.stash[DIRECTORY_KEY] = tempfile.mkdtemp(prefix="z")
+    tempfile.tempdir = os.environ["TMPDIR"] = directory
+    config.option.basetemp = f"{directory}/pytest"
+    # Some tests connect to sockets in it as another user.
+    os.chmod(directory, 0o755)
+
+
+def pytest_sessionfinish(session):
+    directory = session.config.stash[DIRECTORY_KEY]
+    if session.testsfailed:
+        print(f"\nFiles are kept in {directory}")
+    else:
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    report = (yield).get_result()
+    if report.failed:
+        report.sections.append(("Logs", subprocess.check_output(
+            [pathlib.Path(__file__).with_name("print_logs.sh"), tempfile.gettempdir()], text=True)))
 
 
 @pytest.fixture(scope="session", name="cluster")

@@ -10,7 +10,7 @@
 #include "base/protocol.h"
 #include "controller/loop_call.h"
 #include "controller/random_bytes.h"
-#include "lab/proc_files.h"
+#include "system/failure_logs.h"
 #include "transport/daemon.h"
 
 namespace zinnia {
@@ -27,13 +27,8 @@ void DaemonTest::SetUp() {
 void DaemonTest::TearDown() {
   loop_.post_task([this] { loop_.stop(); });
   loop_thread_.join();
-  for (const Replica& replica : replicas_) {
-    constexpr size_t kPrintedLogSize = 6000;
-    const std::string log =
-        lab::read_file_or_empty(directory_->get_path() / (replica.name + ".log"));
-    if (HasFailure()) {
-      std::cerr << log.substr(log.size() - std::min(log.size(), kPrintedLogSize));
-    }
+  if (HasFailure()) {
+    lab::print_logs(directory_->get_path());
   }
 }
 

@@ -3,6 +3,7 @@
 import os
 import pathlib
 import shutil
+import subprocess
 import sys
 import tempfile
 import unittest
@@ -53,5 +54,7 @@ def run_tests():
     NamespaceTest.root_directory = tempfile.mkdtemp(prefix="zinnia-namespaces-")
     program = unittest.main(argv=sys.argv[:1] + sys.argv[2:], exit=False, verbosity=2)
     if not program.result.wasSuccessful():
+        subprocess.run([pathlib.Path(__file__).resolve().parents[1] / "print_logs.sh",
+                        NamespaceTest.root_directory], check=True)
         sys.exit(f"Logs and captures are kept in {NamespaceTest.root_directory}")
     shutil.rmtree(NamespaceTest.root_directory)

@@ -6,6 +6,7 @@ import json
 import os
 import pathlib
 import re
+import select
 import signal
 import socket
 import ssl
@@ -222,6 +223,9 @@ class Cluster:
         self.url = f"https://{self.endpoint}"
         self.log_directory, self.ca_directory, self.tls_directory = (
             pathlib.Path(summary[name]) for name in ("logs", "CA", "TLS"))
+        # The lab keeps its stores outside TMPDIR, where a failed test would not find their logs.
+        for path in self.ca_directory.parent.glob("*/store/etcd.log"):
+            (self.log_directory / f"{path.parents[1].name}-running-etcd.log").symlink_to(path)
         self.ssl_context = self.create_ssl_context(self.tls_directory)
         os.environ["ZINNIA_TLS_DIRECTORY"] = str(self.tls_directory)
         self.environment = {**os.environ, "XDG_CONFIG_HOME": str(directory)}
@@ -265,7 +269,10 @@ class Cluster:
             process.wait()
             return process.args[process.args.index("--") + 1:]
         process_id, arguments = self.find_process(name)
-        os.kill(process_id, signal.SIGKILL)
+        with open(os.pidfd_open(process_id), "rb") as process:
+            os.kill(process_id, signal.SIGKILL)
+            # Its addresses are in use until it has exited.
+            assert select.select([process], [], [], TIMEOUT_S)[0], f"{name} did not exit"
         return arguments
 
     def find_process(self, name):

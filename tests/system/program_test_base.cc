@@ -5,6 +5,7 @@
 
 #include "lab/proc_files.h"
 #include "lab/temporary_directory.h"
+#include "system/failure_logs.h"
 
 namespace zinnia::lab {
 
@@ -21,6 +22,7 @@ void ProgramTest::SetUp() {
 
 void ProgramTest::TearDown() {
   if (HasFailure()) {
+    print_logs(directory);
     std::cout << "Logs are kept in " << directory.string() << "\n";
   } else {
     std::filesystem::remove_all(directory);
