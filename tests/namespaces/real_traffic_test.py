@@ -10,6 +10,8 @@ import namespace_lab as lab
 from namespace_test_base import CURL, FIREWALL, NAT, NamespaceTest, run_tests
 
 MOVE_COUNT = 100
+# A uniform hash sends this many connections to one of two backends with a probability of 2e-9.
+MIN_CONNECTION_COUNT = 30
 BACKENDS = {4: ["192.0.2.11", "192.0.2.12"], 6: ["fd00:2::11", "fd00:2::12"]}
 SERVICE_ADDRESSES = {4: "198.51.100.80", 6: "fd00:3::80"}
 SERVICE_URLS = {4: "http://198.51.100.80", 6: "http://[fd00:3::80]"}
@@ -38,7 +40,7 @@ class Tenant:
         for host_capture in self.captures:
             test.addCleanup(host_capture.stop_capture)
         self.download_path = test.directory / f"{self.name}.received"
-        self.seen_backends = set()
+        self.connection_backends = []
 
     def start_traffic(self):
         test, version = self.test, self.version
@@ -61,14 +63,30 @@ class Tenant:
     def move_repeatedly(self):
         """Opens a new connection after each move. The last move ends on s1."""
         for index in range(1, MOVE_COUNT + 1):
-            self.test.cluster.run_cli("move", self.name, "--to", f"s{index * 3 % 5 + 1}")
+            target = f"s{index * 3 % 5 + 1}"
+            self.test.cluster.run_cli("move", self.name, "--to", target)
             self.check_new_connection()
+            self.check_primary(target)
+
+    def get_vswitch(self):
+        return self.test.cluster.run_cli("get", "slice", self.name)["vswitches"][0]
+
+    def check_primary(self, target):
+        """Only an election, which raises the term, may have made the move's `target` a backup."""
+        view = self.get_vswitch()
+        self.test.assertIn(
+            target, [view["primary"], *(view["backups"] if int(view["term"]) > 1 else [])], view)
 
     def check_new_connection(self):
         client_address, backend = self.client.run_command(
             f"{CURL} {SERVICE_URLS[self.version]}/addresses").split()
         self.test.assertEqual(client_address, CLIENT_ADDRESSES[self.version])
-        self.seen_backends.add(backend)
+        self.connection_backends.append(backend)
+
+    def check_backends(self):
+        while len(self.connection_backends) < MIN_CONNECTION_COUNT:
+            self.check_new_connection()
+        self.test.assertEqual(set(self.connection_backends), set(BACKENDS[self.version]))
 
     def wait_for_traffic(self):
         """Waits until the download, both iperf3 runs and ping make progress, and returns them."""
@@ -88,7 +106,7 @@ class CaptureTest(NamespaceTest):
     def check_tenant(self, tenant, end_time):
         self.assertEqual(tenant.download.wait(lab.TIMEOUT_S), 0)
         self.assertTrue(filecmp.cmp(tenant.download_path, self.directory / tenant.name, False))
-        self.assertEqual(tenant.seen_backends, set(BACKENDS[tenant.version]))
+        tenant.check_backends()
         for host_capture in tenant.captures:
             host_capture.stop_capture()
         client, server = (host_capture.read_packets() for host_capture in tenant.captures)
@@ -141,7 +159,7 @@ class RealTrafficTest(CaptureTest):
                 self.check_tenant(tenant, failover_end_time)
 
     def get_primary(self, tenant):
-        return self.cluster.run_cli("get", "slice", tenant.name)["vswitches"][0]["primary"]
+        return tenant.get_vswitch()["primary"]
 
 
 if __name__ == "__main__":
