@@ -11,6 +11,9 @@ namespace {
 constexpr char kScenarioDirectory[] = ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/";
 // Further repetitions only give the fault more chances to show.
 constexpr uint32_t kMaxRepeatCount = 3;
+// A mutant loses packets in an election, which any stall of a busy machine can cause. During the
+// warm-up, that ends the run before the scenario has begun.
+constexpr int kMaxWarmUpCount = 10;
 
 // The names of the scenarios for which `predicate` holds.
 std::vector<std::string> list_scenarios(bool (*predicate)(const proto::Scenario&)) {
@@ -60,7 +63,12 @@ class MutationTest : public ProgramTest, public ::testing::WithParamInterface<st
                                     directory / "zinnia-controller");
     std::filesystem::create_symlink(ZINNIA_MUTANT_DIRECTORY "/switch_" + mutation,
                                     directory / "zinnia-switch");
-    report = run_scenario(*scenario, {directory, directory}, scenario->file.seed());
+    for (int count = 0; count < kMaxWarmUpCount; ++count) {
+      report = run_scenario(*scenario, {directory, directory}, scenario->file.seed());
+      if (!report.invalid_reason().starts_with("the warm-up stopped")) {
+        break;
+      }
+    }
     EXPECT_FALSE(report.violations().empty());
   }
 

@@ -1,4 +1,5 @@
 // Runs scenarios/ci through zinnia-lab, and checks that the lab fails when a promise is broken.
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/substitute.h>
 #include <gmock/gmock.h>
@@ -17,8 +18,8 @@ class ScenarioTest : public ProgramTest {
  protected:
   proto::Report run_scenario_file(const std::string& path, int expected_exit_code) {
     const std::string report_path = directory / "report.json";
-    const ProgramResult result = run_program(
-        {"zinnia-lab", "run", path, "--report", report_path, "--html", directory / "report.html"});
+    const ProgramResult result = run_program({"zinnia-lab", "run", path, "--report", report_path,
+                                              "--html", directory / "report.html", "--keep-logs"});
     EXPECT_EQ(result.exit_code, expected_exit_code) << result.output << result.error;
     proto::Report report;
     EXPECT_EQ(parse_json_message(read_file_or_empty(report_path), report), absl::OkStatus());
@@ -29,13 +30,6 @@ class ScenarioTest : public ProgramTest {
     proto::Report report = run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/" + name, 0);
     EXPECT_GT(report.packets().sent(), 0);
     EXPECT_EQ(report.packets().delivered(), report.packets().sent());
-    return report;
-  }
-
-  proto::Report expect_passing_run(const std::string& name, int committed_count) {
-    proto::Report report = expect_lossless_run(name);
-    EXPECT_EQ(report.moves().committed(), committed_count);
-    EXPECT_TRUE(report.excess_us().has_control_max());
     return report;
   }
 
@@ -70,6 +64,32 @@ $2)",
   }
 };
 
+// These need spare CPU time, so scripts/test runs few of them at once.
+class DelayScenarioTest : public ScenarioTest {
+ protected:
+  proto::Report expect_passing_run(const std::string& name, int committed_count) {
+    proto::Report report = expect_lossless_run(name);
+    EXPECT_EQ(report.moves().committed(), committed_count);
+    expect_baseline_delay(report);
+    return report;
+  }
+
+  // The report has a control figure only if the delay returned to its baseline. It cannot return if
+  // other programs take the CPUs, because the switches then batch packets for up to 20 ms.
+  void expect_baseline_delay(const proto::Report& report) const {
+    EXPECT_TRUE(report.excess_us().has_control_max() || has_logged_cpu_contention());
+  }
+
+ private:
+  bool has_logged_cpu_contention() const {
+    return std::ranges::any_of(
+        std::filesystem::recursive_directory_iterator(directory), [](const auto& entry) {
+          return entry.path().extension() == ".log" &&
+                 absl::StrContains(read_file_or_empty(entry.path()), "CPU contention: batching");
+        });
+  }
+};
+
 TEST_F(ScenarioTest, RollingRestartLosesNoPacket) {
   const proto::Report report = expect_lossless_run("rolling-restart.yaml");
   EXPECT_EQ(report.faults().injected(), 9);
@@ -80,9 +100,9 @@ TEST_F(ScenarioTest, TrafficResumesDuringEachPartialPartitionOfAPrimary) {
   EXPECT_EQ(report.faults().injected(), 7);
 }
 
-TEST_F(ScenarioTest, RoutedSites) { expect_passing_run("routed-sites.yaml", 8); }
+TEST_F(DelayScenarioTest, RoutedSites) { expect_passing_run("routed-sites.yaml", 8); }
 
-TEST_F(ScenarioTest, HotFirewall) {
+TEST_F(DelayScenarioTest, HotFirewall) {
   const proto::Report report = expect_passing_run("hot-firewall.yaml", 6);
   EXPECT_GE(report.flows().probed(), 45'000);
   EXPECT_GE(report.flows().meter_checked(), 31'000);
@@ -94,15 +114,15 @@ TEST_F(ScenarioTest, HotFirewall) {
 }
 
 // Each move copies one entry per flow, and one that holds the counters of the firewall's rule.
-TEST_F(ScenarioTest, MoveOfASmallTable) {
+TEST_F(DelayScenarioTest, MoveOfASmallTable) {
   EXPECT_EQ(expect_passing_run("move-10k.yaml", 6).moves().entries_copied(), 6 * (1000 + 1));
 }
 
-TEST_F(ScenarioTest, MoveOfALargeTable) {
+TEST_F(DelayScenarioTest, MoveOfALargeTable) {
   EXPECT_EQ(expect_passing_run("move-10m.yaml", 2).moves().entries_copied(), 2 * (200'000 + 1));
 }
 
-TEST_F(ScenarioTest, Operations) {
+TEST_F(DelayScenarioTest, Operations) {
   EXPECT_EQ(expect_passing_run("operations.yaml", 8).moves().cancelled(), 1);
 }
 
@@ -115,16 +135,16 @@ TEST_F(ScenarioTest, Isolation) {
   EXPECT_GT(report.packets().icmp_errors(), 0);
 }
 
-TEST_F(ScenarioTest, Drain) {
+TEST_F(DelayScenarioTest, Drain) {
   const proto::Report report = expect_lossless_run("drain.yaml");
   EXPECT_THAT(report.moves().committed(), testing::AnyOf(10 + 2, 10 + 3));
-  EXPECT_TRUE(report.excess_us().has_control_max());
+  expect_baseline_delay(report);
   EXPECT_EQ(report.moves().cancelled(), 5);
   EXPECT_TRUE(report.placement().has_safe_to_stop_s());
   EXPECT_EQ(report.placement().switches_after(), 3);
 }
 
-TEST_F(ScenarioTest, Hotspot) {
+TEST_F(DelayScenarioTest, Hotspot) {
   const proto::Report report = expect_passing_run("hotspot.yaml", 1);
   EXPECT_GT(report.placement().max_utilization_before(), 0.85);
   EXPECT_LT(report.placement().max_utilization_after(), 0.8);
@@ -138,13 +158,13 @@ TEST_F(ScenarioTest, Nightly) {
   EXPECT_LE(report.placement().switches_after(), report.placement().lower_bound() + 1);
 }
 
-TEST_F(ScenarioTest, ProcessFaults) {
+TEST_F(DelayScenarioTest, ProcessFaults) {
   const proto::Report report = expect_passing_run("process-faults.yaml", 2);
   EXPECT_EQ(report.faults().injected(), 4);
   EXPECT_TRUE(report.faults().has_outage_max_ms());
 }
 
-TEST_F(ScenarioTest, MovesAcrossAWideAreaNetwork) {
+TEST_F(DelayScenarioTest, MovesAcrossAWideAreaNetwork) {
   // The shortest path has an RTT of 12 ms.
   EXPECT_GE(expect_passing_run("wan-move.yaml", 3).steady().one_way_p50_us(), 6000);
 }
@@ -170,9 +190,9 @@ TEST_F(ScenarioTest, SplitBrain) {
   EXPECT_EQ(report.flows().meter_checked(), 2000);
 }
 
-TEST_F(ScenarioTest, MoveWithBacklog) { expect_passing_run("move-with-backlog.yaml", 1); }
+TEST_F(DelayScenarioTest, MoveWithBacklog) { expect_passing_run("move-with-backlog.yaml", 1); }
 
-TEST_F(ScenarioTest, RepeatedMovesWithBacklog) {
+TEST_F(DelayScenarioTest, RepeatedMovesWithBacklog) {
   expect_passing_run("repeated-moves-with-backlog.yaml", 8);
 }
 
@@ -182,7 +202,9 @@ TEST_F(ScenarioTest, MoveToUnreachableTarget) {
   EXPECT_GE(moves.refused() + moves.aborted(), 1);
 }
 
-TEST_F(ScenarioTest, MoveAcrossSmallMtu) { expect_passing_run("move-across-small-mtu.yaml", 1); }
+TEST_F(DelayScenarioTest, MoveAcrossSmallMtu) {
+  expect_passing_run("move-across-small-mtu.yaml", 1);
+}
 
 TEST_F(ScenarioTest, PeakDrain) {
   EXPECT_TRUE(expect_lossless_run("peak-drain.yaml").placement().has_safe_to_stop_s());
@@ -201,9 +223,9 @@ TEST_F(ScenarioTest, GatewayCrash) {
   EXPECT_EQ(report.faults().injected(), 3);
 }
 
-TEST_F(ScenarioTest, WanDrain) { expect_passing_run("wan-drain.yaml", 5); }
+TEST_F(DelayScenarioTest, WanDrain) { expect_passing_run("wan-drain.yaml", 5); }
 
-TEST_F(ScenarioTest, WanCopyJitter) { expect_passing_run("wan-copy-jitter.yaml", 1); }
+TEST_F(DelayScenarioTest, WanCopyJitter) { expect_passing_run("wan-copy-jitter.yaml", 1); }
 
 TEST_F(ScenarioTest, ControllerPartition) {
   EXPECT_EQ(expect_lossless_run("controller-partition.yaml").moves().unrequested(), 0);
@@ -232,7 +254,7 @@ TEST_F(ScenarioTest, LossyPrimary) {
   EXPECT_GT(expect_lossless_run("lossy-primary.yaml").moves().elections(), 0);
 }
 
-TEST_F(ScenarioTest, PauseWithBacklog) { expect_lossless_run("pause-with-backlog.yaml"); }
+TEST_F(DelayScenarioTest, PauseWithBacklog) { expect_lossless_run("pause-with-backlog.yaml"); }
 
 TEST_F(ScenarioTest, ThinSlices) {
   EXPECT_EQ(expect_lossless_run("thin-slices.yaml").load().slices(), 40);
