@@ -20,8 +20,11 @@ MIN_SILENCE_S = 0.3
 
 
 def monitor_faults(layout: Layout, name: str, log_directory: Path, note: str,
-                   program: subprocess.Popen | None) -> None:
-    """Never returns. `log_directory` must keep unsynchronized writes across a crash."""
+                   program: subprocess.Popen | None, start_time: float) -> None:
+    """Never returns. `log_directory` must keep unsynchronized writes across a crash.
+
+    `start_time` ends the previous crash, and must precede every connection to `program`.
+    """
     log = JsonLog(log_directory / f"{name}.faults.jsonl")
     tick_path = log_directory / f"{name}.tick"
     addresses = {machine.name: (socket.gethostbyname(machine.address), machine.ports["monitor"])
@@ -35,7 +38,7 @@ def monitor_faults(layout: Layout, name: str, log_directory: Path, note: str,
     if tick_path.exists():
         crashed_at, *heartbeat_times = tick_format.unpack(tick_path.read_bytes())
         heard_at.update(zip(addresses, heartbeat_times))
-        log.append(kind="crash", machine=name, start=crashed_at, end=time.time(), note=note)
+        log.append(kind="crash", machine=name, start=crashed_at, end=start_time, note=note)
     tick_file = tick_path.open("wb", buffering=0)
     previous_tick, next_heartbeat = time.time(), 0.0
     while True:

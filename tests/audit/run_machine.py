@@ -2,6 +2,7 @@
 import argparse
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 from fault_monitor import monitor_faults
@@ -78,11 +79,12 @@ def main() -> None:
         disk = prepare_disk(arguments.disk, arguments.data_directory,
                             arguments.saved_disks / machine.name)
         note += f" with {disk} disk"
+    start_time = time.time()
     if machine.role != "client":
         command = build_command(layout, machine, arguments.data_directory) + program_arguments
         with (arguments.log_directory / f"{machine.name}.log").open("a") as log:
             program = subprocess.Popen(command, stdout=log, stderr=log)
-    monitor_faults(layout, machine.name, arguments.log_directory, note, program)
+    monitor_faults(layout, machine.name, arguments.log_directory, note, program, start_time)
 
 
 if __name__ == "__main__":

@@ -9,6 +9,8 @@ HOSTS = [f"host{index}" for index in range(5)]
 # Exceeds the controller's timeout for a handoff.
 LONG_PAUSE_S = 8
 COPY_BYTES_PER_S = 10_000
+# Exceeds the duration of the copy at that rate.
+COPY_WAIT_S = 8
 
 
 @pytest.fixture
@@ -64,10 +66,16 @@ def test_commits_after_an_unrecorded_handoff_survive_a_pause_of_the_new_replicas
     # The table must span several snapshot chunks, or the copy is not paced.
     while len(audit.api.call_any("GET", "/slices/tenant0/flows?vswitch=meter")[1]["flows"]) < 600:
         time.sleep(0.5)
-    # The slow copy comes from a backup, so the move is armed while its source is paused.
+    # The move must be armed while its source is paused. A snapshot chunk can wait for a commit of
+    # the source, so the slow copy ends first, while no controller can arm the move.
     path = request_move("meter", new_set, copy_bytes_per_s=COPY_BYTES_PER_S)
     wait_for_move(audit, path, lambda move: int(move["entries_copied"]) > 0)
+    for name in CONTROLLERS:
+        audit.pause_machine(name)
+    time.sleep(COPY_WAIT_S)
     audit.pause_machine(old_set[0])
+    for name in CONTROLLERS:
+        audit.resume_machine(name)
     wait_for_move(audit, path, lambda move: move["state"] == "STATE_ARMED")
     # The armed placement reaches every socket, and no controller can then record the handoff.
     time.sleep(0.5)

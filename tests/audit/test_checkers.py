@@ -156,6 +156,22 @@ def test_only_a_crash_of_its_gateway_exempts_the_loss_of_a_packet(fault, is_caus
     assert find_loss_violations([fault]) == (set() if is_cause else {"lost"})
 
 
+@pytest.mark.parametrize("restart_time, connection_times, violations", [
+    (12.4, [11.01, 12.5], set()),
+    (11.5, [11.01, 11.51], {"lost"}),
+    (11.5, [11.01, 11.51, 12.5], {"lost"}),
+    (11.5, [11.01, 17], {"lost"}),
+])
+def test_a_crash_exempts_losses_only_until_the_first_connection_after_the_restart(
+        restart_time, connection_times, violations):
+    """The gateway crashes at time 11, and the packet that was sent at time 12 is lost."""
+    events = [*make_events(), *(Event(CONNECTED, side, time, flow=0)
+                                for time in connection_times for side in (INSIDE, OUTSIDE))]
+    del events[3]
+    faults = [Fault("crash", "gw", 11, restart_time)]
+    assert find_packet_violations(events, faults=faults) == violations
+
+
 @pytest.mark.parametrize("faults, takeover_time, is_cause", [
     ([Fault("pause", "gw", 11.9, 13)], 12.1, True),
     ([Fault("pause", "gw", 11.8, 13)], 11.9, False),
