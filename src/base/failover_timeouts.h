@@ -1,7 +1,7 @@
 #pragma once
 
 // The time constants of a replica set. docs/failover.md lists them with those of the failure
-// detector and the controller. Only kGapTimeout can cost a packet, and only after a double fault.
+// detector and the controller. Only the last two can cost a packet, and only after a double fault.
 
 #include <algorithm>
 
@@ -28,8 +28,14 @@ inline constexpr Duration kRestorationDelay = 2s;
 // rebuild.
 inline constexpr Duration kFreeingTimeout = 50ms;
 
+// How long a primary's holes may go unfilled before repairs and the other ports stop waiting.
+inline constexpr Duration kDeferralTimeout = 200ms;
+
 // How long a primary asks the other replicas for outputs that it cannot rebuild.
 inline constexpr Duration kGapTimeout = 1s;
+
+// How long a router holds back the packets of other ports for outputs whose sender is silent.
+inline constexpr Duration kSilentSenderTimeout = 10s;
 
 static_assert(kMaxRetryInterval < kSuccessorTimeout && kSuccessorTimeout < kRestorationDelay);
 static_assert(kFreeingTimeout + 10 * kMaxRetryInterval < kGapTimeout);

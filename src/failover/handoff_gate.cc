@@ -74,12 +74,22 @@ bool HandoffGate::has_applied(const LogShipper& shipper, const proto::Member& me
           get_path_state(context_.slice, member) != PathState::kUnreachable);
 }
 
+bool HandoffGate::has_unreachable_member() const {
+  return std::ranges::any_of(
+      log_.get_state().get_replica_set().members(), [&](const proto::Member& member) {
+        return get_path_state(context_.slice, member) == PathState::kUnreachable;
+      });
+}
+
+bool HandoffGate::is_postponed(Time now) const {
+  return context_.slice.moves.has_full_queue(now) && pending_.planned_primary_id() != source_id_ &&
+         !has_unreachable_member();
+}
+
 Duration HandoffGate::compute_repair_margin(Time now) const {
   const Members& members = log_.get_state().get_replica_set().members();
   // No repair starts during a move, so a set that has just lost a member accepts any pause.
-  if (std::ranges::any_of(members, [&](const proto::Member& member) {
-        return get_path_state(context_.slice, member) == PathState::kUnreachable;
-      })) {
+  if (has_unreachable_member()) {
     return now - barrier_time_;
   }
   const bool restores_backup = pending_.members_size() > members.size();
@@ -90,7 +100,7 @@ Duration HandoffGate::compute_repair_margin(Time now) const {
 HandoffGate::Action HandoffGate::get_action(const LogShipper& shipper, Time now) {
   const Members& members = pending_.members();
   const proto::Member* target = find_member(members, pending_.planned_primary_id());
-  if (!is_armed_ || !are_paths_proven_ || target == nullptr ||
+  if (!is_armed_ || !are_paths_proven_ || target == nullptr || is_postponed(now) ||
       !std::ranges::all_of(members, [&](const auto& member) {
         return has_applied(shipper, member, armed_position_);
       })) {

@@ -39,6 +39,9 @@ class HandoffGate {
   // The neighbors to which the new members must prove a path.
   std::vector<Address> list_required_neighbors(Time now);
   bool has_applied(const LogShipper& shipper, const proto::Member& member, uint64_t position) const;
+  bool has_unreachable_member() const;
+  // A queue of the slice has no room for the pause. A repair never waits for that.
+  bool is_postponed(Time now) const;
   // What a move that restores a backup adds to allowed_lag_. Requires an earlier barrier.
   Duration compute_repair_margin(Time now) const;
 

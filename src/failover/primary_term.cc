@@ -35,21 +35,37 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
       handoff_time_ = now - context.slice.estimate_rtt(source) / 2;
     }
   }
+  const uint64_t begin = log.get_position();
+  primary_->start_term(replica_set, generation, list_holders(), now);
+  for (int index = 1; index < replica_set.members_size(); ++index) {
+    shipper_->add_follower(replica_set.members(index), begin,
+                           {log.get_position(), LogStart::kNone});
+  }
+  apply_instructions(now);
+}
+
+std::vector<Address> PrimaryTerm::list_holders() const {
   std::vector<Address> holders;
-  for (const proto::Member* member : list_named_members(desired.placement)) {
+  for (const proto::Member* member : list_named_members(desired_.placement)) {
     if (member->replica_id() != header_.from_replica &&
         std::ranges::count(desired_.placement.unfenced_replica_ids(), member->replica_id()) == 0) {
       holders.push_back({member->address()});
     }
   }
   remove_duplicates(holders);
-  const uint64_t begin = log.get_position();
-  primary_->start_term(replica_set, generation, std::move(holders), now);
-  for (int index = 1; index < replica_set.members_size(); ++index) {
-    shipper_->add_follower(replica_set.members(index), begin,
-                           {log.get_position(), LogStart::kNone});
+  return holders;
+}
+
+// A successor could rebuild nothing from the input of a gateway that is down.
+void PrimaryTerm::secure_gateway_inputs(Time now) {
+  for (size_t index = 0; index < primary_->get_ports().size(); ++index) {
+    const LinkPort& port = *primary_->get_ports()[index];
+    const Location peer = context_.slice.forwarding.get_location(port.get_end().peer_id);
+    if (port.is_peer_gateway() &&
+        get_path_state(context_.slice, peer.address) == PathState::kUnreachable) {
+      primary_->unsettle_input(index, now);
+    }
   }
-  apply_instructions(now);
 }
 
 void PrimaryTerm::add_pending_followers(const Placement& placement, Time now) {
@@ -209,6 +225,9 @@ Time PrimaryTerm::run(Time now) {
     }
     primary_->process_input(now);
   }
+  if (gate_ != nullptr) {
+    context_.slice.moves.report_move();
+  }
   if (gate_ != nullptr && primary_->is_settled()) {
     run_handoff_gate(now);
   }
@@ -231,7 +250,12 @@ Time PrimaryTerm::run(Time now) {
 Time PrimaryTerm::run_control(Time now) {
   apply_instructions(now);
   context_.task.wake();
-  has_settled_ |= primary_->is_settled() && !primary_->is_recovering();
+  secure_gateway_inputs(now);
+  OutputRecovery* recovery = primary_->get_recovery();
+  if (recovery != nullptr) {
+    recovery->retain_holders(list_holders());
+  }
+  has_settled_ |= primary_->is_settled() && (recovery == nullptr || !recovery->needs_holders());
   if (log_.get_undecided_handoff() != nullptr) {
     return kNever;
   }

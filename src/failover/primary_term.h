@@ -47,6 +47,9 @@ class PrimaryTerm {
   bool have_followers_compiled(uint64_t config_version) const;
   void update_config(Time now);
   void add_pending_followers(const proto::Placement& placement, Time now);
+  // The switches that may have outputs which this replica lacks.
+  std::vector<Address> list_holders() const;
+  void secure_gateway_inputs(Time now);
   bool takes_input(Time now) const;
   void run_handoff_gate(Time now);
   void relay_input(const proto::ReplicaSet& next_set);

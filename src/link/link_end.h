@@ -41,13 +41,16 @@ struct LinkEnd {
 };
 
 inline constexpr uint64_t kMinRetention = uint64_t{4} << 20;
+inline constexpr uint64_t kMaxRetention = uint64_t{1} << 30;
+// A receiver's window is larger, and must hold a whole record.
+static_assert(kMinRetention >= kRecordHeaderSize + kMaxPacketSize);
 // More than any link retains. It bounds the memory that a malformed message could claim.
 inline constexpr uint64_t kMaxRetainedBytes = uint64_t{8} << 30;
 
 // The bytes that may wait at an ingress or at a router's port: half a second at the contracted
 // rate.
 inline uint64_t get_retention_limit(const proto::SliceLimits& limits) {
-  return std::clamp<uint64_t>(limits.bits_per_s() / 8 / 2, kMinRetention, uint64_t{1} << 30);
+  return std::clamp<uint64_t>(limits.bits_per_s() / 8 / 2, kMinRetention, kMaxRetention);
 }
 
 // A stream offset that takes effect only when the log record that carries it commits.

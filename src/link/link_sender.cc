@@ -22,7 +22,12 @@ LinkSender::LinkSender(SliceContext& slice, EndpointCounters& counters, const Li
       peer_committed_(queue_->get_begin()),
       peer_received_(peer_committed_),
       inherited_end_(queue_->get_end()),
-      range_{inherited_end_, UINT64_MAX} {}
+      range_{inherited_end_, UINT64_MAX} {
+  slice_.moves.add_link(end_);
+  if (inherited_end_ != 0) {
+    slice_.moves.report_move();
+  }
+}
 
 void LinkSender::set_end(const LinkEnd& end) {
   if (end.peer_generation != end_.peer_generation) {
@@ -109,6 +114,7 @@ void LinkSender::follow_peer() {
   const bool has_moved = peer.view > peer_.view;
   if (has_moved) {
     if (peer_.view.epoch != 0) {
+      slice_.moves.report_move();
       // What the former receiver held without committing it may be gone. After a handoff it is
       // relayed. Sending it again is faster, unless the path is the bottleneck.
       inherit_bottleneck(find_bottleneck());
@@ -151,6 +157,10 @@ void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
     peer_committed_ = committed;
     waiting_since_ = kNever;
     is_stalled_ = false;
+  }
+  // A new receiver reports zero until its first commit.
+  if (is_end_committed_ && ack.header.consumed != 0) {
+    unconfirmed_end_ = 0;
   }
   if (header.link.from_view == peer_.view && header.link.to_view == end_.view) {
     if (foreign_flight_.end != 0 && (ack.header.received > peer_received_ || !has_peer_answered_)) {
@@ -199,6 +209,10 @@ void LinkSender::resolve_foreign_flight(Time now) {
 }
 
 Time LinkSender::transmit(Time now) {
+  // The pause of a move adds nothing to a queue that does not drain.
+  if (reserve_.update_queue_size(get_cursor() - peer_committed_, allowed_size_) && !is_stalled_) {
+    slice_.moves.report_full_queue(now);
+  }
   if (foreign_flight_.end != 0 && is_end_committed_) {
     resolve_foreign_flight(now);
   }

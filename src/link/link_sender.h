@@ -1,6 +1,7 @@
 #pragma once
 
 #include "link/link_end.h"
+#include "link/queue_reserve.h"
 #include "link/range_transfer.h"
 
 namespace zinnia {
@@ -26,6 +27,9 @@ class LinkSender {
  public:
   LinkSender(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
              std::shared_ptr<SparseQueue> queue);
+  LinkSender(const LinkSender&) = delete;
+  LinkSender& operator=(const LinkSender&) = delete;
+  ~LinkSender() { slice_.moves.remove_link(end_); }
 
   const LinkEnd& get_end() const { return end_; }
   void set_end(const LinkEnd& end);
@@ -50,20 +54,24 @@ class LinkSender {
   void set_hole_state(HoleState state) { hole_state_ = state; }
   HoleState get_hole_state() const { return hole_state_; }
 
-  // Drops and counts the packet if the retention limit is reached.
+  // Drops and counts the packet if the retention limit and the reserve are used up.
   void offer_packet(Bytes packet) {
     if (can_retain(packet.size())) [[likely]] {
       queue_packet(packet);
     } else {
       counters_.drops.count_drop(proto::DROP_REASON_QUEUE_FULL);
+      reserve_.record_overflow();
     }
   }
 
   // Committed packets that the receiver has not freed count only against a wider limit.
   bool can_retain(size_t byte_count) const {
-    return get_cursor() + byte_count <= peer_committed_ + allowed_size_ &&
-           get_cursor() - queue_->get_begin() <= 4 * allowed_size_;
+    const uint64_t end = get_cursor() + byte_count;
+    const uint64_t limit = std::max(peer_committed_, unconfirmed_end_) + allowed_size_;
+    return (end <= limit || end <= limit + reserve_.get_size(allowed_size_)) &&
+           end - queue_->get_begin() <= kMaxUnfreedFactor * allowed_size_;
   }
+  bool is_nearly_full() const { return !can_retain(allowed_size_ / 2); }
 
   // More packets than the retention limit are committed and not freed.
   bool is_freeing_overdue() const {
@@ -96,6 +104,7 @@ class LinkSender {
   // Takes a predecessor's value, below which the queue does not count against the retention limit.
   void inherit_peer_committed(uint64_t offset) {
     peer_committed_ = std::clamp(offset, peer_committed_, get_cursor());
+    unconfirmed_end_ = 0;
   }
   const SparseQueue& get_queue() const { return *queue_; }
   RangeSource get_range_source() const { return {queue_, released_.get_committed()}; }
@@ -142,6 +151,8 @@ class LinkSender {
   };
 
   static constexpr uint64_t kMaxUnsentBytes = uint64_t{256} << 10;
+  static constexpr uint64_t kMaxUnfreedFactor = 4 + QueueReserve::kMaxFactor;
+  static_assert(kMaxUnfreedFactor * kMaxRetention < kMaxRetainedBytes);
 
   bool has_unsent_bytes(uint64_t byte_count) const {
     return released_.get_committed() > stream_.get_next_offset() + byte_count;
@@ -171,6 +182,7 @@ class LinkSender {
   uint64_t retention_limit_ = 0;
   // The retention limit, or kMinRetention while the switch is out of memory.
   uint64_t allowed_size_ = 0;
+  QueueReserve reserve_{slice_.moves};
   uint64_t queued_count_ = 0;
   Location peer_;
   uint64_t forwarding_change_count_ = 0;
@@ -179,6 +191,8 @@ class LinkSender {
   uint64_t peer_received_;
   // The end of the predecessor's packets.
   uint64_t inherited_end_;
+  // The same until the receiver has said how many of them it has committed, and then zero.
+  uint64_t unconfirmed_end_ = inherited_end_;
   ForeignFlight foreign_flight_;
   std::unique_ptr<Bottleneck> inherited_bottleneck_;
   // What `stream_` may read. It ends at UINT64_MAX unless a hole follows.

@@ -6,6 +6,7 @@
 #include "base/function_guard.h"
 #include "link/activity_meter.h"
 #include "link/forwarding_table.h"
+#include "link/move_notifier.h"
 #include "link/pause_detector.h"
 #include "link/peer_monitor.h"
 #include "link/stream_receiver.h"
@@ -85,6 +86,7 @@ struct SliceContext {
 
   SwitchContext& local;
   TaskGroup tasks;
+  MoveNotifier moves{*this};
   // The latest Quarantine of each stream.
   std::map<LinkStreamId, ByteRange> quarantines;
   ForwardingTable forwarding;

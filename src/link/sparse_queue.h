@@ -39,11 +39,16 @@ class SparseQueue {
   // Discards everything from `offset` on.
   void truncate(uint64_t offset);
 
+  // For a vswitch: the log holds literally all that the queue has above this offset and the holes.
+  uint64_t get_recipe_end() const { return std::min(recipe_end_, get_end()); }
+  void raise_recipe_end(uint64_t offset) { recipe_end_ = std::max(recipe_end_, offset); }
+
  private:
   void remove_holes(ByteRange range);
 
   ByteQueue bytes_;
   absl::InlinedVector<ByteRange, 1> holes_;
+  uint64_t recipe_end_ = 0;
 };
 
 }  // namespace zinnia

@@ -202,6 +202,13 @@ struct Redirect {
   uint64_t generation;
 };
 
+// May follow a Redirect, which is then empty. Switches of release 0.2.0 ignore it there, whereas
+// they discard a section after an unknown MessageType. See MoveNotifier.
+struct MoveNotice {
+  uint16_t move_lifetime_ms;
+  uint16_t full_queue_lifetime_ms;
+};
+
 // The primary of `endpoint_id` in `view` does not answer the endpoint in `origin`.
 struct LocationQuery {
   EndpointId endpoint_id;

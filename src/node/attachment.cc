@@ -12,11 +12,6 @@ constexpr size_t kEgressBytesPerTurn = 256 * 1024;
 constexpr size_t kKernelFramesPerTurn = 128;
 
 constexpr Duration kBacklogCheckInterval = 20ms;
-// A move or failover of its vswitch gives an ingress queue a reserve. One that was nearly full
-// would otherwise drop what the pause adds to its backlog. Between these durations, the reserve
-// ends once the link has drained: a later backlog must not occupy the room for the next pause.
-constexpr Duration kMinQueueReserveDuration = 1s;
-constexpr Duration kMaxQueueReserveDuration = 10s;
 
 // The part of `spec` that the host uses. A change of the rest must not recreate a TAP device.
 std::string serialize_port(proto::AttachmentSpec spec) {
@@ -135,46 +130,8 @@ void Attachment::update_link() {
                                        std::make_shared<SparseQueue>(slice_.local.allocator, 0));
   }
   link_->set_end(end);
-  apply_queue_limit();
-  link_->follow_fence();
-}
-
-void Attachment::apply_queue_limit() {
-  if (link_ == nullptr) {
-    return;
-  }
   link_->set_limits(limits_);
-  if (reserve_share_ > 0) {
-    const auto limit = static_cast<double>(get_retention_limit(limits_));
-    link_->get_sender().set_retention_limit(static_cast<uint64_t>(limit * (1 + reserve_share_)));
-  }
-}
-
-Time Attachment::expire_queue_reserve(Time now) {
-  if (reserve_share_ == 0) {
-    return kNever;
-  }
-  const bool is_drained = link_ != nullptr && link_->get_sender().is_drained();
-  const Time end_time =
-      reserve_start_time_ + (is_drained ? kMinQueueReserveDuration : kMaxQueueReserveDuration);
-  if (now < end_time) {
-    return end_time;
-  }
-  reserve_share_ = 0;
-  apply_queue_limit();
-  return kNever;
-}
-
-void Attachment::track_peer(const Location& peer, Time now) {
-  watch_ = peer.view.epoch != 0 ? slice_.watch_peer(peer.address) : nullptr;
-  const Location former = std::exchange(peer_, peer);
-  if (former.view.epoch != 0 &&
-      (former.view.epoch != peer.view.epoch || former.address != peer.address)) {
-    // The backlog may have filled an earlier reserve. The queue never exceeds twice its size.
-    reserve_share_ = (reserve_share_ + 1) / 2;
-    reserve_start_time_ = now;
-    apply_queue_limit();
-  }
+  link_->follow_fence();
 }
 
 std::optional<RangeSource> Attachment::find_outputs(const LinkStreamId& stream) const {
@@ -417,9 +374,10 @@ Time Attachment::run(Time now) {
   is_report_due_ |= std::exchange(reported_keys_version_, keys_version) != keys_version;
   if (std::exchange(is_report_due_, false)) {
     *report_.add_attachments() = build_status();
-    track_peer(slice_.forwarding.get_location(end_.peer_id), now);
+    const Location peer = slice_.forwarding.get_location(end_.peer_id);
+    watch_ = peer.view.epoch != 0 ? slice_.watch_peer(peer.address) : nullptr;
   }
-  return std::min({open_deadline, role_deadline, link_deadline, expire_queue_reserve(now)});
+  return std::min({open_deadline, role_deadline, link_deadline});
 }
 
 proto::AttachmentStatus Attachment::build_status() const {

@@ -72,11 +72,6 @@ class Attachment {
   std::unique_ptr<LinkPort> take_link();
   // Starts the link again unless `end_` continues it.
   void update_link();
-  void apply_queue_limit();
-  // Returns the next deadline.
-  Time expire_queue_reserve(Time now);
-  // Follows the link's receiver to `peer`.
-  void track_peer(const Location& peer, Time now);
   // Returns whether the tenant's `frame` enters the link.
   bool filter_ingress(Bytes frame, Time now) {
     return !interface_.has_value() || interface_->filter_ingress(frame, now);
@@ -120,10 +115,6 @@ class Attachment {
   std::optional<Time> neighbor_wait_end_;
   bool were_neighbors_half_full_ = false;
   PeerMonitor::Watch watch_;
-  Location peer_;
-  // The ingress queue's reserve as a share of its normal size, and when it last grew.
-  double reserve_share_ = 0;
-  Time reserve_start_time_{};
   bool has_peer_change_ = false;
   bool has_kernel_port_ = false;
   bool needs_close_ = false;

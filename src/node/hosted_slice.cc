@@ -25,7 +25,7 @@ Attachment* HostedSlice::find_attachment(EndpointId id) const {
 }
 
 void HostedSlice::update_keys(const proto::SliceKeys& keys) {
-  // Unsent frames refer to the send key.
+  // No further message may join an open frame under the former key.
   context_.local.outbox.flush();
   context_.cipher.update_keys(keys);
 }
@@ -50,6 +50,9 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
   switch (type) {
     case MessageType::kRedirect:
       context_.forwarding.apply_redirect(reader.read_object<Redirect>());
+      if (reader.get_remaining().size() >= sizeof(MoveNotice)) {
+        context_.moves.handle_notice(reader.read_object<MoveNotice>(), sender, now);
+      }
       return !reader.has_failed();
     case MessageType::kQuarantine: {
       const auto [stream, range] = reader.read_object<Quarantine>();

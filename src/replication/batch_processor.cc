@@ -26,7 +26,7 @@ Time BatchProcessor::process_turn(Time now) {
   literals_.clear();
   const Time settlement_deadline = retention_.select_literals(literals_, now);
   const Time clock = log_.get_state().get_clock(now);
-  bool has_more_input = false;
+  bool has_more_input = retention_.select_recipes(context_.slice.local.recipes);
   is_blocked_ = {};
   for (uint32_t port = 0; port < ports_.size(); ++port) {
     if (has_room_for(port)) {
@@ -158,7 +158,8 @@ void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count
   sender.queue_records(records, record_count);
   context_.counters.packets_out += record_count;
   context_.counters.bytes_out += records.size() - record_count * kRecordHeaderSize;
-  if (input.recipe == nullptr || port == input.port || (may_overflow && !sender.has_room())) {
+  if (input.recipe == nullptr || port == input.port || may_close_ring(input.port, port) ||
+      (may_overflow && !sender.has_room())) {
     add_literal(port, begin);
     return;
   }
@@ -188,7 +189,8 @@ void BatchProcessor::append_record(Time now) {
       updates.push_back({port, cursors.input, cursors.output, freed});
     }
   }
-  if (!updates.empty() || !literals_.empty() || log_.get_state().get_store().has_changes()) {
+  if (!updates.empty() || !literals_.empty() || !context_.slice.local.recipes.empty() ||
+      log_.get_state().get_store().has_changes()) {
     log_.append_batch(updates, literals_, context_.slice.local.recipes,
                       retention_.get_recipe_floor(), now);
   }

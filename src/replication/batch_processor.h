@@ -50,6 +50,11 @@ class BatchProcessor {
   bool has_backpressure(uint32_t input_port, uint32_t output_port) const {
     return ports_.size() == 2 && input_port == 1 - output_port;
   }
+  // A link is freed in order, so the pins of routers on a ring would wait for each other.
+  bool may_close_ring(uint32_t input_port, uint32_t output_port) const {
+    return ports_.size() > 2 && !ports_[input_port]->is_peer_gateway() &&
+           !ports_[output_port]->is_peer_gateway();
+  }
   bool process_port(uint32_t port, Time clock, Time now);
   // Returns false if `batch` stays in the input.
   bool process_batch(uint32_t port, const RecordBatch& batch, Time clock, Time now);

@@ -169,6 +169,15 @@ std::optional<Recipe> read_recipe(ByteReader& reader) {
   return reader.has_failed() ? std::nullopt : std::optional(std::move(recipe));
 }
 
+void append_recipe(ByteVector& output, const Recipe& recipe) {
+  append_object(output, recipe.header);
+  append_bytes(output, recipe.translations);
+  append_bytes(output, recipe.edits);
+  for (const RecipeRun& run : recipe.runs) {
+    append_object(output, run);
+  }
+}
+
 void apply_edits(const Recipe& recipe, MutableBytes input) {
   apply_translations(recipe.translations, input);
   for (ByteReader reader(recipe.edits); !reader.is_empty();) {

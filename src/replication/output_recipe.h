@@ -72,6 +72,8 @@ class RecipeWriter {
 // Returns nullopt if the recipe is malformed.
 std::optional<Recipe> read_recipe(ByteReader& reader);
 
+void append_recipe(ByteVector& output, const Recipe& recipe);
+
 // Changes `input` as the functions did. Ignores translations and edits that do not fit it.
 void apply_edits(const Recipe& recipe, MutableBytes input);
 

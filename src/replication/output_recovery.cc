@@ -20,7 +20,35 @@ OutputRecovery::OutputRecovery(const VSwitchContext& context, ReplicaLog& log,
       prefix_(log.get_history().get_inherited_prefix()),
       start_time_(start_time),
       rebuild_time_(rebuild_time),
-      last_run_time_(start_time) {}
+      last_run_time_(start_time) {
+  for (const ReplicaState::Link& link : log.get_state().get_links()) {
+    outputs_[link.serial].inherited_end = link.outputs->get_end();
+  }
+}
+
+void OutputRecovery::retain_holders(std::span<const Address> holders) {
+  const auto is_removed = [&](Address holder) { return std::ranges::count(holders, holder) == 0; };
+  std::erase_if(holders_, is_removed);
+  for (auto& [serial, output] : outputs_) {
+    std::erase_if(output.clients, [&](const auto& entry) { return is_removed(entry.first); });
+  }
+}
+
+std::vector<Recipe> OutputRecovery::list_recipes() const {
+  std::vector<Recipe> recipes;
+  for (const auto& [serial, input] : inputs_) {
+    std::ranges::copy_if(input.recipes, std::back_inserter(recipes),
+                         [&](const Recipe& recipe) { return fills_hole(recipe, 0); });
+  }
+  return recipes;
+}
+
+uint64_t OutputRecovery::get_needed_input(uint32_t link_serial) const {
+  const auto entry = inputs_.find(link_serial);
+  return entry != inputs_.end() && !entry->second.recipes.empty() && entry->second.may_arrive()
+             ? entry->second.recipes.front().header.input_offset
+             : UINT64_MAX;
+}
 
 bool OutputRecovery::has_open_holes(size_t port) const {
   const LinkSender& sender = ports_[port]->get_sender();
@@ -98,6 +126,13 @@ void OutputRecovery::collect_recipes() {
     }
   }
   for (auto& [serial, input] : inputs_) {
+    // See DeferredRecipes, which logs recipes again.
+    const auto get_offset = [](const Recipe& recipe) { return recipe.header.input_offset; };
+    input.recipes.sort([&](const Recipe& left, const Recipe& right) {
+      return get_offset(left) < get_offset(right);
+    });
+    input.recipes.erase(std::ranges::unique(input.recipes, {}, get_offset).begin(),
+                        input.recipes.end());
     const RecipeHeader last = input.recipes.back().header;
     input.queue = std::make_shared<SparseQueue>(
         context_.slice.local.allocator, uint64_t{input.recipes.front().header.input_offset});
@@ -116,6 +151,7 @@ void OutputRecovery::apply_recipe(const Recipe& recipe, const SparseQueue& input
     const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
     if (link != nullptr && run.output_offset + run.size <= link->outputs->get_end()) {
       link->outputs->fill(run.output_offset, Bytes(batch).subspan(run.input_index, run.size));
+      stall_ = outputs_[link->serial].stall = {};
     }
   }
 }
@@ -181,39 +217,46 @@ std::optional<uint64_t> OutputRecovery::find_input_hop_count(uint32_t link_seria
   }
   std::optional<uint64_t> hop_count;
   for (const auto& [serial, input] : inputs_) {
-    if ((input.is_location_stale || !input.client->is_exhausted()) &&
-        std::ranges::any_of(
-            input.recipes, [&](const Recipe& recipe) { return fills_hole(recipe, link_serial); })) {
+    if (input.may_arrive() && std::ranges::any_of(input.recipes, [&](const Recipe& recipe) {
+          return fills_hole(recipe, link_serial);
+        })) {
       hop_count = std::min(hop_count.value_or(UINT64_MAX), input.client->get_wait_hop_count());
     }
   }
   return hop_count;
 }
 
+bool OutputRecovery::is_blocking_other_ports(size_t port, const Output& output) const {
+  const LinkSender& sender = ports_[port]->get_sender();
+  return ports_.size() > 2 && sender.get_cursor() > output.inherited_end &&
+         output.stall >= (sender.is_nearly_full() ? kGapTimeout : kSilentSenderTimeout);
+}
+
 Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
   const ReplicaState::Link& link = log_.get_state().get_links()[port];
   Output& output = outputs_[link.serial];
-  while (output.clients.size() < holders_.size()) {
-    output.clients.push_back(
-        std::make_unique<RangeClient>(context_.transfers, link.outputs, prefix_, context_.task));
-  }
   Time deadline = now + kMaxRetryInterval;
   bool has_progress = false;
-  for (size_t index = 0; index < holders_.size(); ++index) {
-    RangeClient& client = *output.clients[index];
+  for (const Address holder : holders_) {
+    RangeClient& client =
+        output.clients.try_emplace(holder, context_.transfers, link.outputs, prefix_, context_.task)
+            .first->second;
     client.set_urgent_offset(get_urgent_offset(port));
-    deadline = std::min(deadline, client.run(link.end.get_output_id(), holders_[index], now));
+    deadline = std::min(deadline, client.run(link.end.get_output_id(), holder, now));
     if (client.take_progress()) {
       has_progress = true;
-      rebuild_time_ =
-          std::max(rebuild_time_, now + compute_holder_timeout(context_.slice, holders_[index]));
+      stall_ = output.stall = {};
+      rebuild_time_ = std::max(rebuild_time_, now + compute_holder_timeout(context_.slice, holder));
     }
   }
   LinkSender& sender = ports_[port]->get_sender();
   has_late_outputs_ |= has_progress && sender.get_hole_state() == HoleState::kUnrebuildable;
   // The waits of the vswitches in a chain overlap.
   output.wait = has_progress ? Duration{} : output.wait + elapsed;
-  if (!has_progress && !find_input_hop_count(link.serial).has_value()) {
+  output.stall += elapsed;
+  if (is_blocking_other_ports(port, output)) {
+    sender.set_hole_state(HoleState::kAbandoned);
+  } else if (!has_progress && !find_input_hop_count(link.serial).has_value()) {
     sender.set_hole_state(output.wait < kGapTimeout ? HoleState::kUnrebuildable
                                                     : HoleState::kAbandoned);
   }
@@ -231,6 +274,7 @@ Time OutputRecovery::run(Time now) {
   Time deadline = std::min(rebuild_time_, rebuild_outputs(now));
   // A pause of this process does not count as waiting.
   const Duration elapsed = std::min(now - std::exchange(last_run_time_, now), kMaxRetryInterval);
+  stall_ += elapsed;
   for (size_t port = 0; port < ports_.size(); ++port) {
     if (has_open_holes(port)) {
       deadline = std::min(deadline, fetch_outputs(port, elapsed, now));

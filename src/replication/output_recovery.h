@@ -15,6 +15,9 @@ inline Duration compute_holder_timeout(const SliceContext& slice, Address holder
 // Fills the holes in a new primary's output queues. It asks the other replicas, one of which has
 // normally produced those outputs, and also rebuilds them from the log's recipes and the input that
 // the senders retain. One machine's loss never defeats both.
+//
+// After a second fault a sender may be silent for any time. A router then abandons the holes of a
+// port rather than hold back or drop the packets of its other ports.
 class OutputRecovery {
  public:
   // Asks `holders` from `start_time` on, and the senders from `rebuild_time` on, which each
@@ -24,6 +27,16 @@ class OutputRecovery {
 
   // Every hole is filled, freed by its receiver, or abandoned.
   bool is_finished() const;
+  // No hole has been filled for a while, so nothing should wait for the others.
+  bool is_stalled() const { return rebuild_time_ == kNever && stall_ >= kDeferralTimeout; }
+  bool needs_holders() const { return stall_ < kGapTimeout; }
+  // Stops asking the holders that are not in `holders`.
+  void retain_holders(std::span<const Address> holders);
+
+  // The recipes that would fill a hole.
+  std::vector<Recipe> list_recipes() const;
+  // The lowest offset that the link's sender may still have to supply, or UINT64_MAX.
+  uint64_t get_needed_input(uint32_t link_serial) const;
 
   // Notes which outputs the neighbor needs first, and returns RangeSource::wait_hop_count.
   uint64_t handle_neighbor_request(const RangeHeader& request);
@@ -35,6 +48,8 @@ class OutputRecovery {
 
  private:
   struct Input {
+    bool may_arrive() const { return is_location_stale || !client->is_exhausted(); }
+
     std::shared_ptr<SparseQueue> queue;
     std::unique_ptr<RangeClient> client;
     // Those that would fill a hole, in stream order.
@@ -45,10 +60,14 @@ class OutputRecovery {
   };
 
   struct Output {
-    // One for each holder.
-    std::vector<std::unique_ptr<RangeClient>> clients;
+    // By holder.
+    std::map<Address, RangeClient> clients;
     // For how long no holder has supplied anything.
     Duration wait{};
+    // For how long no hole has been filled.
+    Duration stall{};
+    // The end of the queue when the recovery started.
+    uint64_t inherited_end = 0;
     // RangeHeader::urgent_offset in the receiver's latest request.
     uint64_t requested_offset = 0;
   };
@@ -68,6 +87,7 @@ class OutputRecovery {
   // The lowest wait_hop_count of the inputs that may still fill a hole of the link. Returns nullopt
   // if there is no such input.
   std::optional<uint64_t> find_input_hop_count(uint32_t link_serial) const;
+  bool is_blocking_other_ports(size_t port, const Output& output) const;
   Time fetch_outputs(size_t port, Duration elapsed, Time now);
 
   const VSwitchContext& context_;
@@ -79,6 +99,8 @@ class OutputRecovery {
   // kNever once the recipes are collected.
   Time rebuild_time_;
   Time last_run_time_;
+  // For how long no hole of any link has been filled.
+  Duration stall_{};
   bool has_late_outputs_ = false;
   // Both by link serial.
   std::map<uint32_t, Input> inputs_;

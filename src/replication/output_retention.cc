@@ -22,8 +22,12 @@ constexpr uint64_t kMaxMergedPinBytes = uint64_t{32} << 10;
 void OutputRetention::reset_ports(Time now) {
   inputs_ = std::vector<Pins>(ports_.size());
   outputs_ = std::vector<Output>(ports_.size());
+  deferred_.reset();
   for (uint32_t port = 0; port < ports_.size(); ++port) {
-    const Pin pin{0, log_.get_recipe_floor(), ports_[port]->get_sender().get_cursor(), now, port};
+    SparseQueue& queue = *log_.get_state().get_links()[port].outputs;
+    queue.raise_recipe_end(queue.get_holes().empty() ? 0 : queue.get_holes().back().end);
+    outputs_[port].unsettled_end = queue.get_recipe_end();
+    const Pin pin{0, log_.get_recipe_floor(), queue.get_recipe_end(), now, port};
     for (size_t input_port = 0; input_port < ports_.size() && !is_secured(pin); ++input_port) {
       // No recipe returns a packet by its input port. With such a pin, two adjacent new primaries
       // would each wait for the other to free their link.
@@ -32,12 +36,17 @@ void OutputRetention::reset_ports(Time now) {
       }
     }
   }
-  unsettle_outputs(now);
+  // A learner may still lack literals.
+  if (!is_settled()) {
+    unsettle_outputs(now);
+  }
+  unsettled_since_ = std::min(unsettled_since_, now);
   release_pins(now);
 }
 
 void OutputRetention::add_pin(uint32_t input_port, uint64_t input_offset, uint32_t output_port,
                               uint64_t output_end, Time now) {
+  log_.get_state().get_links()[output_port].outputs->raise_recipe_end(output_end);
   Pins& pins = inputs_[input_port];
   if (!pins.empty() && pins.back().output_port == output_port &&
       (pins.back().log_position == log_.get_position() ||
@@ -59,10 +68,29 @@ void OutputRetention::unsettle_outputs(Time now) {
 void OutputRetention::forget_literals(Time now) {
   outputs_ = std::vector<Output>(ports_.size());
   unsettle_outputs(now);
+  if (deferred_ != nullptr) {
+    deferred_->restart_logging();
+  }
+}
+
+void OutputRetention::unsettle_input(size_t input_port, Time now) {
+  for (const Pin& pin : inputs_[input_port]) {
+    uint64_t& unsettled_end = outputs_[pin.output_port].unsettled_end;
+    if (pin.output_end > unsettled_end) {
+      unsettled_end = pin.output_end;
+      unsettled_since_ = std::min(unsettled_since_, now);
+    }
+  }
+}
+
+void OutputRetention::defer_holes(std::vector<Recipe> recipes, Time now) {
+  deferred_ = std::make_unique<DeferredRecipes>(log_, std::move(recipes));
+  deferred_input_offsets_.assign(ports_.size(), 0);
+  unsettled_since_ = std::min(unsettled_since_, now);
 }
 
 uint64_t OutputRetention::get_recipe_floor() const {
-  uint64_t floor = log_.get_position();
+  uint64_t floor = deferred_ != nullptr ? deferred_->get_first_position() : log_.get_position();
   for (const auto& pins : inputs_) {
     floor = pins.empty() ? floor : std::min(floor, pins.front().log_position);
   }
@@ -76,7 +104,6 @@ bool OutputRetention::is_secured(const Pin& pin) const {
 
 bool OutputRetention::is_excessive(const Pin& pin, uint32_t input_port) const {
   const LinkSender& sender = ports_[pin.output_port]->get_sender();
-  // The pins in a ring of routers can wait for each other without end.
   return sender.is_freeing_overdue() || log_.get_position() - pin.log_position > kMaxPinnedLog ||
          ports_[input_port]->get_receiver().get_cursor() - pin.input_offset >
              sender.get_cursor() - sender.get_queue().get_begin() + kMaxUnrelatedInput;
@@ -94,13 +121,22 @@ void OutputRetention::release_pins(Time now) {
     while (!pins.empty() && is_secured(pins.front())) {
       pins.pop_front();
     }
-    ports_[port]->get_receiver().set_free_limit(pins.empty() ? UINT64_MAX
-                                                             : pins.front().input_offset);
+    const uint64_t limit = deferred_ != nullptr ? deferred_input_offsets_[port] : UINT64_MAX;
+    ports_[port]->get_receiver().set_free_limit(
+        pins.empty() ? limit : std::min(limit, pins.front().input_offset));
     if (!pins.empty() && is_settled() && now - pins.front().created_at >= kFreeingTimeout &&
         is_excessive(pins.front(), port)) {
       const uint32_t output_port = pins.front().output_port;
       outputs_[output_port].unsettled_end = ports_[output_port]->get_sender().get_cursor();
       unsettled_since_ = now - kFreeingTimeout;
+    }
+  }
+  if (deferred_ != nullptr) {
+    if (!deferred_->is_logged()) {
+      return;
+    }
+    if (is_settled() && log_.get_position() - deferred_->get_last_position() > kMaxPinnedLog) {
+      deferred_->restart_logging();
     }
   }
   for (size_t port = 0; !is_settled() && port < ports_.size(); ++port) {
@@ -126,8 +162,8 @@ Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time
     const SparseQueue& queue = sender.get_queue();
     const uint64_t begin = std::max(output.literal_end, queue.get_begin());
     const ByteRange known = queue.find_known_range(begin);
-    if (begin >= output.unsettled_end ||
-        (known.begin > begin && sender.get_hole_state() < HoleState::kUnrebuildable)) {
+    if (begin >= output.unsettled_end || (known.begin > begin && deferred_ == nullptr &&
+                                          sender.get_hole_state() < HoleState::kUnrebuildable)) {
       continue;
     }
     const Time due_time =

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/replica_log.h"
+#include "replication/deferred_recipes.h"
 
 namespace zinnia {
 
@@ -11,14 +11,14 @@ using LinkPorts = absl::InlinedVector<std::unique_ptr<LinkPort>, 2>;
 // An output that the log holds as a recipe *pins* its input at the sender, until the next hop has
 // freed the output. The ingress therefore retains a packet until it has left the slice, and any
 // number of primaries on its route can fail together. Where a pin is not enough, the output is
-// *unsettled*: a learner lacks its recipe, or its input's gateway was replaced, or it has pinned
+// *unsettled*: a learner lacks its recipe, or its input's gateway was lost, or it has pinned
 // too much for too long. An unsettled output that its receiver does not free soon is logged
 // literally.
 class OutputRetention {
  public:
   OutputRetention(const ReplicaLog& log, const LinkPorts& ports) : log_(log), ports_(ports) {}
 
-  // Starts again for a new term or new ports, as if every retained output needed all input.
+  // Starts again for a new term or new ports, as if every recipe needed all input.
   void reset_ports(Time now);
 
   // The next record describes outputs up to `output_end` as edits of the input from `input_offset`.
@@ -28,6 +28,20 @@ class OutputRetention {
   void unsettle_outputs(Time now);
   // The same, also for those that are logged literally, which a new learner lacks.
   void forget_literals(Time now);
+  // Unsettles the outputs that pin input of `input_port`.
+  void unsettle_input(size_t input_port, Time now);
+
+  // Until reset_ports(), the holes count as settled once their `recipes` are logged again.
+  void defer_holes(std::vector<Recipe> recipes, Time now);
+  bool has_deferred_holes() const { return deferred_ != nullptr; }
+  // The deferred holes pin the input of `input_port` from `offset` on.
+  void set_deferred_input(size_t input_port, uint64_t offset) {
+    deferred_input_offsets_[input_port] = offset;
+  }
+  // See DeferredRecipes.
+  bool select_recipes(ByteVector& recipes) {
+    return deferred_ != nullptr && deferred_->select_recipes(recipes);
+  }
 
   bool is_settled() const { return unsettled_since_ == kNever; }
   uint64_t get_recipe_floor() const;
@@ -80,6 +94,9 @@ class OutputRetention {
   // Both by port.
   std::vector<Pins> inputs_;
   std::vector<Output> outputs_;
+  std::unique_ptr<DeferredRecipes> deferred_;
+  // By port, while `deferred_` exists.
+  std::vector<uint64_t> deferred_input_offsets_;
   Time unsettled_since_ = kNever;
   // The bytes of literals since the outputs were settled, and their limit in this round.
   uint64_t literal_bytes_ = 0;

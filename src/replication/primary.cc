@@ -281,23 +281,39 @@ Time Primary::transmit_ports(Time now) {
   return deadline;
 }
 
+Time Primary::recover_outputs(Time now) {
+  const bool needed_holders = recovery_->needs_holders();
+  const Time deadline = recovery_->run(now);
+  input_deadline_ = std::min(input_deadline_, deadline);
+  const bool is_finished = recovery_->is_finished();
+  if (is_finished || recovery_->needs_holders() != needed_holders) {
+    context_.control_task.wake();
+  }
+  const bool is_stalled = !is_finished && recovery_->is_stalled();
+  if (is_stalled != retention_.has_deferred_holes()) {
+    // The literals have passed over the holes, so they start again when one is filled.
+    is_stalled ? retention_.defer_holes(recovery_->list_recipes(), now)
+               : retention_.reset_ports(now);
+    input_deadline_ = Time::min();
+  }
+  for (size_t port = 0; is_stalled && port < ports_.size(); ++port) {
+    retention_.set_deferred_input(port, recovery_->get_needed_input(serials_[port]));
+  }
+  if (is_finished) {
+    if (recovery_->has_late_outputs()) {
+      retention_.forget_literals(now);
+    }
+    recovery_.reset();
+    input_deadline_ = Time::min();
+  }
+  return deadline;
+}
+
 Time Primary::transmit(Time now) {
   if (!is_receiving_) {
     return transmit_ports(now);
   }
-  Time deadline = kNever;
-  if (recovery_ != nullptr) {
-    deadline = recovery_->run(now);
-    input_deadline_ = std::min(input_deadline_, deadline);
-    if (recovery_->is_finished()) {
-      if (recovery_->has_late_outputs()) {
-        retention_.forget_literals(now);
-      }
-      recovery_.reset();
-      context_.control_task.wake();
-      input_deadline_ = Time::min();
-    }
-  }
+  const Time deadline = recovery_ != nullptr ? recover_outputs(now) : kNever;
   // A set of one decides alone. Nothing in it is on two machines, so its neighbors hear nothing.
   const bool is_alone = log_.get_state().get_replica_set().members_size() == 1;
   if (is_alone) {

@@ -39,6 +39,10 @@ class Primary {
     }
   }
 
+  void unsettle_input(size_t port, Time now) {
+    retention_.unsettle_input(port, now);
+    input_deadline_ = Time::min();
+  }
   void pace_literals(uint64_t slowest_position) { retention_.pace_literals(slowest_position); }
   // Processes a bounded amount of input into one record.
   void process_input(Time now);
@@ -62,8 +66,8 @@ class Primary {
   const LinkPorts& get_ports() const { return ports_; }
   // Every follower could supply every retained output that this replica has or can rebuild.
   bool is_settled() const { return retention_.is_settled(); }
-  // A predecessor may have outputs that this replica lacks.
-  bool is_recovering() const { return recovery_ != nullptr; }
+  // Null unless this replica lacks outputs of a predecessor.
+  OutputRecovery* get_recovery() const { return recovery_.get(); }
   uint64_t handle_neighbor_request(const RangeHeader& request) {
     return recovery_ != nullptr ? recovery_->handle_neighbor_request(request) : 0;
   }
@@ -85,6 +89,7 @@ class Primary {
   void update_ports(Time now);
   void log_peer_changes(Time now);
   void stage_record();
+  Time recover_outputs(Time now);
   Time transmit_ports(Time now);
 
   const VSwitchContext& context_;

@@ -23,7 +23,10 @@ add_test(NAME simulation.MovesAddNoLoss
          COMMAND zinnia-simulator --compare-moves --seeds 20 --jobs ${job_count} --keep-going)
 add_test(NAME simulation.SeededSampleWithStandbys
          COMMAND zinnia-simulator --standbys --seeds 30 --jobs ${job_count} --keep-going)
-set_tests_properties(simulation.SeededSample simulation.SeededSampleWithStandbys simulation.MovesAddNoLoss
+add_test(NAME simulation.SeededSampleWithRouters
+         COMMAND zinnia-simulator --routers --seeds 30 --jobs ${job_count} --keep-going)
+set_tests_properties(simulation.SeededSample simulation.SeededSampleWithStandbys
+                     simulation.SeededSampleWithRouters simulation.MovesAddNoLoss
                      PROPERTIES LABELS unit TIMEOUT 900 PROCESSORS 2)
 
 # Two processes have different addresses and hash seeds, and only one of them writes a trace.

@@ -5,7 +5,7 @@
 namespace zinnia::simulation {
 
 std::optional<size_t> Slice::find_side(EndpointId attachment_id) const {
-  for (size_t side = 0; side < 2; ++side) {
+  for (size_t side = 0; side < gateways.size(); ++side) {
     if (get_attachment_id(side) == attachment_id) {
       return side;
     }
@@ -31,10 +31,10 @@ Cluster::Cluster(Environment& environment)
     controllers.back()->start_process();
   }
   for (const proto::SliceSpec& spec : environment.profile.slice_specs) {
-    slices.push_back({.index = slices.size(),
-                      .spec = spec,
-                      .gateways = {&get_switch(list_named_gateways(spec.attachments(0))[0]),
-                                   &get_switch(list_named_gateways(spec.attachments(1))[0])}});
+    slices.push_back({.index = slices.size(), .spec = spec});
+    for (const proto::AttachmentSpec& attachment : spec.attachments()) {
+      slices.back().gateways.push_back(&get_switch(list_named_gateways(attachment)[0]));
+    }
   }
   add_observer(ports);
   run_tick();

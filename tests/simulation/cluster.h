@@ -16,7 +16,8 @@ struct SubmittedSpec {
   bool is_answered = false;
 };
 
-// What the clients know of one slice. Side 0 is attachment `lan`, and side 1 is `wan`.
+// What the clients know of one slice. A side is an attachment's index: in a chain, 0 for `lan` and
+// 1 for `wan`.
 struct Slice {
   size_t index = 0;
   // The specification that the operator applied last.
@@ -24,10 +25,12 @@ struct Slice {
   // The apply requests that may still write the slice, by request number.
   std::map<uint64_t, SubmittedSpec> submitted_specs;
   // By side, those that the tenant sends to.
-  std::array<SimulatedSwitch*, 2> gateways{};
+  std::vector<SimulatedSwitch*> gateways;
   // The API's latest answer.
   proto::SliceView view;
 
+  // See mesh_specs.h.
+  bool is_mesh() const { return gateways.size() > 2; }
   bool is_created() const { return view.id() != 0; }
   EndpointId get_attachment_id(size_t side) const {
     return is_created() ? view.attachments(static_cast<int>(side)).id() : 0;

@@ -56,8 +56,12 @@ void FaultInjector::handle_protocol_step(EndpointId vswitch_id, SimulatedSwitch*
 bool FaultInjector::may_crash(const SimulatedSwitch& target) const {
   return environment_.profile.allows_fault_windows ||
          (!target.is_gateway() &&
-          std::ranges::all_of(simulation_.tenants, [](const CheckedTenant& checked) {
-            return checked.protection.count_lost_machines() == 0;
+          std::ranges::all_of(simulation_.tenants,
+                              [](const CheckedTenant& checked) {
+                                return checked.protection.count_lost_machines() == 0;
+                              }) &&
+          std::ranges::all_of(simulation_.mesh_tenants, [](const MeshTenant& tenant) {
+            return tenant.get_protection().count_lost_machines() == 0;
           }));
 }
 

@@ -10,13 +10,15 @@ namespace zinnia::simulation {
 namespace {
 
 constexpr size_t kMaxListedSeeds = 10;
+// By RunVariant.
+constexpr std::array kVariantFlags{"", " --standbys", " --routers"};
 
 struct ProgramOptions {
   RunOptions run;
   uint64_t seed_count = 1;
   uint64_t move_count = 100;
   size_t job_count = 1;
-  bool has_standbys = false;
+  RunVariant variant = RunVariant::kChains;
   bool compares_moves = false;
 };
 
@@ -31,7 +33,7 @@ RunResult run_seed(const ProgramOptions& options, uint64_t seed) {
   RunOptions run = options.run;
   run.seed = seed;
   return options.compares_moves ? compare_with_and_without_moves(run)
-                                : run_with_faults(run, options.move_count, options.has_standbys);
+                                : run_with_faults(run, options.move_count, options.variant);
 }
 
 void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& result,
@@ -46,7 +48,7 @@ void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& r
                              options.compares_moves
                                  ? "--compare-moves"
                                  : fmt::format("--moves {}{}", options.move_count,
-                                               options.has_standbys ? " --standbys" : ""))
+                                               kVariantFlags[static_cast<size_t>(options.variant)]))
               << std::flush;
   }
   summary.digest ^= result.digest;
@@ -104,8 +106,14 @@ int run_program(int argument_count, char** arguments) {
   app.add_flag("--compare-moves", options.compares_moves,
                "Run each seed's traffic without and with moves, and compare the losses")
       ->excludes(moves);
-  app.add_flag("--standbys", options.has_standbys, "Let attachments move and fail over")
+  app.add_flag_callback(
+         "--standbys", [&] { options.variant = RunVariant::kStandbys; },
+         "Let attachments move and fail over")
       ->excludes("--compare-moves");
+  app.add_flag_callback(
+         "--routers", [&] { options.variant = RunVariant::kRouters; },
+         "Give one slice routers with three or more ports, rings and jumbo frames")
+      ->excludes("--compare-moves", "--standbys");
   app.add_flag("--trace", is_tracing, "Print every fault, report and decision")->excludes(jobs);
   app.add_flag("--keep-going", options.run.continues_after_violation, "Continue after a violation");
   CLI11_PARSE(app, argument_count, arguments);

@@ -1,6 +1,8 @@
 #include "simulation/random_run.h"
 
 #include "simulation/fault_injector.h"
+#include "simulation/mesh_specs.h"
+#include "simulation/mesh_workload.h"
 #include "simulation/operator.h"
 #include "simulation/simulation.h"
 #include "simulation/slice_specs.h"
@@ -17,6 +19,9 @@ struct RandomRun : Simulation {
       workloads.emplace_back(cluster, checked.tenant,
                              environment.profile.targeted_fault_probability > 0);
     }
+    for (MeshTenant& tenant : mesh_tenants) {
+      mesh_workloads.emplace_back(environment, tenant);
+    }
   }
 
   void stop_run() {
@@ -24,12 +29,14 @@ struct RandomRun : Simulation {
     faults.stop_faults();
     wait_for_end_of_faults();
     std::ranges::for_each(workloads, &Workload::stop_traffic);
+    std::ranges::for_each(mesh_workloads, &MeshWorkload::stop_traffic);
     finish_run();
   }
 
   FaultInjector faults{*this};
   Operator requests{cluster, 30ms};
   std::deque<Workload> workloads;
+  std::deque<MeshWorkload> mesh_workloads;
 };
 
 }  // namespace
@@ -45,9 +52,13 @@ void add_counters(const Counters& counters, Counters& totals) {
   }
 }
 
-RunResult run_with_faults(const RunOptions& options, uint64_t move_count, bool has_standbys) {
+RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVariant variant) {
   Profile profile = draw_profile(options.seed);
   Random random(options.seed);
+  if (variant == RunVariant::kRouters) {
+    draw_mesh_topology(random, profile.slice_specs.back());
+  }
+  const bool has_standbys = variant == RunVariant::kStandbys;
   for (size_t index = 0; has_standbys && index < profile.slice_specs.size(); ++index) {
     for (const int side : {0, 1}) {
       set_mobility(profile.slice_specs[index], index, side,

@@ -13,11 +13,18 @@ struct RunResult {
 RunResult collect_result(Environment& environment);
 void add_counters(const Counters& counters, Counters& totals);
 
+enum class RunVariant {
+  kChains,
+  // Attachments move and fail over too.
+  kStandbys,
+  // The last slice is a mesh.
+  kRouters,
+};
+
 // Runs the seed's profile. Faults and requests stop after `move_count` moves, or after a minute of
-// virtual time. The result depends on the arguments alone. With `has_standbys`, attachments move
-// and fail over too.
+// virtual time. The result depends on the arguments alone.
 RunResult run_with_faults(const RunOptions& options, uint64_t move_count,
-                          bool has_standbys = false);
+                          RunVariant variant = RunVariant::kChains);
 
 // Runs the seed's traffic, bursts, slow readers and narrow links without and with moves. Each move
 // may need only the further room in the ingress queues that one round trip plus 3 ms fills.

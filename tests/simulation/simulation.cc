@@ -16,7 +16,11 @@ Simulation::Simulation(const RunOptions& options, Profile profile)
     : environment(options, std::move(profile)) {
   environment.write_trace("seed {}: {}", options.seed, environment.profile.format_summary());
   for (const Slice& slice : cluster.slices) {
-    tenants.emplace_back(cluster, slice);
+    if (slice.is_mesh()) {
+      mesh_tenants.emplace_back(cluster, slice);
+    } else {
+      tenants.emplace_back(cluster, slice);
+    }
   }
 }
 
@@ -34,7 +38,8 @@ void Simulation::finish_run() {
     return problem.empty() ? find_diverged_backup(cluster) : problem;
   };
   // The probes come second, because they can recreate or delete an entry in which a backup differs.
-  if (!wait_until_resolved(find_problem) || !probe_links(0) || !probe_links(1)) {
+  if (!wait_until_resolved(find_problem) || !probe_links(0) || !probe_links(1) ||
+      !std::ranges::all_of(mesh_tenants, std::bind_front(&Simulation::probe_mesh, this))) {
     return;
   }
   for (CheckedTenant& checked : tenants) {
@@ -91,6 +96,20 @@ bool Simulation::probe_links(size_t side) {
       }
     }
     return problem;
+  });
+}
+
+bool Simulation::probe_mesh(MeshTenant& tenant) {
+  tenant.probe_flows(true);
+  int step_count = 0;
+  return wait_until_resolved([&] {
+    if (++step_count % kStepsPerProbe == 0) {
+      tenant.probe_flows(false);
+    }
+    const uint64_t byte_count = tenant.get_pending_byte_count();
+    return byte_count == 0 ? std::string()
+                           : fmt::format("{} bytes of {} have not arrived", byte_count,
+                                         tenant.get_slice().spec.name());
   });
 }
 

@@ -5,6 +5,7 @@
 #include "simulation/checkers/move_checker.h"
 #include "simulation/checkers/replica_checker.h"
 #include "simulation/checkers/state_checker.h"
+#include "simulation/mesh_tenant.h"
 
 namespace zinnia::simulation {
 
@@ -38,13 +39,15 @@ class Simulation {
 
   Environment environment;
   Cluster cluster{environment};
-  // By slice index.
+  // In the order of the slices.
   std::deque<CheckedTenant> tenants;
+  std::deque<MeshTenant> mesh_tenants;
 
  private:
   // Runs until `find_problem` returns an empty string. Returns false after a violation.
   bool wait_until_resolved(const std::function<std::string()>& find_problem);
   bool probe_links(size_t side);
+  bool probe_mesh(MeshTenant& tenant);
 
   IsolationChecker isolation_{cluster};
   MoveChecker moves_{cluster};

@@ -5,8 +5,6 @@ namespace {
 
 // Slices share all tuples except one in this many, which only the other slices open.
 constexpr size_t kTupleGroupSize = 4;
-// A gateway allows a burst of 250 ms at the contracted rate.
-constexpr Duration kMaxBurstDuration = 200ms;
 
 FlowTuple create_tuple(size_t number) {
   return {static_cast<uint32_t>(0x0a000001 + number / 64), 0xc0000201,

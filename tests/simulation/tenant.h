@@ -5,6 +5,9 @@
 
 namespace zinnia::simulation {
 
+// A gateway allows a burst of 250 ms at the contracted rate.
+inline constexpr Duration kMaxBurstDuration = 200ms;
+
 // The hosts behind the two attachments of one slice, and the record of what they sent. `lan` opens
 // flows, and `wan` sends on those that it has seen, so each such packet depends on released state.
 // All slices use the same addresses.

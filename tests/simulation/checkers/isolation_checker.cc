@@ -1,8 +1,16 @@
 #include "simulation/checkers/isolation_checker.h"
 
-#include "simulation/tenant_frame.h"
+#include "simulation/mesh_tenant.h"
 
 namespace zinnia::simulation {
+namespace {
+
+bool is_destination(const Slice& slice, EndpointId attachment_id, Bytes frame) {
+  return slice.find_side(attachment_id) ==
+         (slice.is_mesh() ? read_mesh_destination(frame) : size_t{1} - read_tag(frame).side);
+}
+
+}  // namespace
 
 void IsolationChecker::handle_egress(EndpointId attachment_id, Bytes frame) {
   Environment& environment = cluster_.environment;
@@ -13,8 +21,8 @@ void IsolationChecker::handle_egress(EndpointId attachment_id, Bytes frame) {
     return;
   }
   const PacketTag tag = read_tag(frame);
-  if (tag.slice_index >= cluster_.slices.size() || tag.side > 1 ||
-      cluster_.slices[tag.slice_index].get_attachment_id(1 - tag.side) != attachment_id) {
+  if (tag.slice_index >= cluster_.slices.size() ||
+      !is_destination(cluster_.slices[tag.slice_index], attachment_id, frame)) {
     environment.report_violation("P4.cross_tenant",
                                  "attachment {} received a packet from side {} of slice{}",
                                  attachment_id, tag.side, tag.slice_index);

@@ -336,8 +336,8 @@ TEST(Retention, RouterThatWaitsForAPausedGatewayDoesNotDeclareOutputsLost) {
   scenario.expect_no_loss(5200ms);
 }
 
-// In a routing loop, each router rebuilds its outputs from those of the other.
-TEST(Retention, RoutersThatWaitForEachOtherSkipAfterADoubleFault) {
+// In a routing loop, neither router needs the outputs of the other to restore its own.
+TEST(Retention, RoutersOfALoopDoNotWaitForEachOtherAfterADoubleFault) {
   const auto add_routing_loop = [](proto::SliceSpec& spec) {
     add_spare_link(spec);
     spec.mutable_vswitches(1)->mutable_functions(3)->mutable_router()->mutable_routes(1)->set_port(
@@ -349,13 +349,15 @@ TEST(Retention, RoutersThatWaitForEachOtherSkipAfterADoubleFault) {
   crash_machine_of_both_primaries(scenario);
   scenario.crash_processes({&scenario.get_gateway(0)}, 100ms);
   scenario.run_for(6s);
-  uint64_t gap_count = 0;
+  uint64_t expired_count = 0;
   for (const proto::VSwitchView& vswitch : scenario.get_slice_view().vswitches()) {
-    gap_count += scenario.cluster.get_switch(vswitch.primary())
-                     .read_statistics(scenario.get_slice_view().id(), vswitch.id())
-                     .skipped_gaps();
+    proto::EndpointStatistics statistics =
+        scenario.cluster.get_switch(vswitch.primary())
+            .read_statistics(scenario.get_slice_view().id(), vswitch.id());
+    EXPECT_EQ(statistics.skipped_gaps(), 0);
+    expired_count += (*statistics.mutable_drops())["ttl_exceeded"];
   }
-  EXPECT_GT(gap_count, 0);
+  EXPECT_EQ(expired_count, 5);
   EXPECT_EQ(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
 }
 

@@ -310,6 +310,8 @@ TEST(GatewayMove, TargetHasAsMuchRoomAsTheSource) {
   scenario.hand_off_backlog();
   scenario.tenants[0].tenant.send_packets(0, 500, kMaxFrameSize);
   scenario.expect_no_loss(3s);
+  // It has not needed the move's reserve.
+  EXPECT_LT(scenario.get_switch(1).peak_queue_sizes[scenario.get_lan().id()], 4 << 20);
 }
 
 TEST_P(Gateway, TakeoverFromTheTargetKeepsTheBacklogOfTheSource) {

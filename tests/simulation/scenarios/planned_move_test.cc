@@ -94,14 +94,14 @@ TEST(PlannedMove, RepairsTheLastPacketOfAnIdleSender) {
   scenario.expect_no_loss(1300ms);
 }
 
-// Overflows the ingress queue of side 0 for 1.5 s. Returns its peak size in MiB.
-double overflow_ingress_queue(Scenario& scenario, Duration block_duration = 1500ms) {
+// Overflows the ingress queue of side 0 for 3 s. Returns its peak size in MiB.
+double overflow_ingress_queue(Scenario& scenario) {
   uint64_t& peak_size =
       scenario.get_gateway(0).peak_queue_sizes[scenario.cluster.slices[0].get_attachment_id(0)];
   peak_size = 0;
   scenario.start_traffic(200us, 1400);
-  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), block_duration);
-  scenario.run_for(1500ms);
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 3s);
+  scenario.run_for(3s);
   scenario.stop_traffic();
   return static_cast<double>(peak_size) / (1 << 20);
 }
@@ -112,7 +112,8 @@ TEST(PlannedMove, GivesTheIngressQueueATemporaryReserve) {
   scenario.run_for(10s);
   scenario.request_move({3});
   EXPECT_TRUE(scenario.wait_for_move());
-  EXPECT_NEAR(overflow_ingress_queue(scenario), 6, 0.01);
+  // The reserve is the backlog of the second after the move.
+  EXPECT_NEAR(overflow_ingress_queue(scenario), 10.5, 1);
   // The queue drains, which ends the reserve.
   scenario.run_for(2s);
   EXPECT_NEAR(overflow_ingress_queue(scenario), 4, 0.01);
@@ -124,10 +125,11 @@ TEST(PlannedMove, ExtendsAReserveThatABacklogHasFilled) {
   Scenario scenario;
   scenario.request_move({3});
   EXPECT_TRUE(scenario.wait_for_move());
-  EXPECT_NEAR(overflow_ingress_queue(scenario, 3s), 6, 0.01);
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 5s);
+  EXPECT_NEAR(overflow_ingress_queue(scenario), 10.5, 1);
   scenario.request_move({0});
   EXPECT_TRUE(scenario.wait_for_move());
-  EXPECT_NEAR(overflow_ingress_queue(scenario), 7, 0.01);
+  EXPECT_NEAR(overflow_ingress_queue(scenario), 16, 0.01);
   scenario.run_for(10s);
   scenario.expect_no_violation();
 }

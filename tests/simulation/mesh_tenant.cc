@@ -1,0 +1,114 @@
+#include "simulation/mesh_tenant.h"
+
+#include "simulation/tenant.h"
+
+namespace zinnia::simulation {
+namespace {
+
+uint32_t compute_host_address(size_t attachment_index) {
+  return static_cast<uint32_t>(0x0a000001 + (attachment_index << 16));
+}
+
+}  // namespace
+
+size_t read_mesh_destination(Bytes frame) { return (read_tuple(frame).destination >> 16) & 0xff; }
+
+MeshTenant::MeshTenant(Cluster& cluster, const Slice& slice)
+    : environment_(cluster.environment),
+      slice_(slice),
+      protection_(cluster, slice),
+      conforming_times_(slice.gateways.size()) {
+  cluster.add_observer(*this);
+}
+
+void MeshTenant::send_packet(size_t source, size_t destination, size_t size) {
+  SimulatedSwitch& gateway = *slice_.gateways[source];
+  const EndpointId attachment_id = slice_.get_attachment_id(source);
+  const Time now = environment_.get_time();
+  Time& conforming_time = conforming_times_[source];
+  if (!gateway.can_accept_ingress(attachment_id) || conforming_time >= now + kMaxBurstDuration) {
+    return;
+  }
+  Flow& flow = flows_[{source, destination}];
+  ByteVector record;
+  append_frame_record(
+      {compute_host_address(source), compute_host_address(destination), 2000, 80},
+      {static_cast<uint16_t>(slice_.index), static_cast<uint16_t>(source), flow.sent_count++}, size,
+      record);
+  gateway.send_ingress(attachment_id, record);
+  flow.pending_sizes.push_back(size);
+  pending_byte_count_ += size;
+  conforming_time = std::max(conforming_time, now) +
+                    compute_transfer_time(record.size(), slice_.spec.limits().bits_per_s() / 8);
+}
+
+void MeshTenant::start_flow(size_t source, size_t destination, size_t size, Duration interval,
+                            Duration duration) {
+  if (duration > 0ns) {
+    send_packet(source, destination, size);
+    environment_.schedule_action(interval, [=, this] {
+      start_flow(source, destination, size, interval, duration - interval);
+    });
+  }
+}
+
+void MeshTenant::probe_flows(bool includes_idle_flows) {
+  for (size_t source = 0; source < slice_.gateways.size(); ++source) {
+    for (size_t destination = 0; destination < slice_.gateways.size(); ++destination) {
+      if (source != destination &&
+          (includes_idle_flows || !get_flow(source, destination).pending_sizes.empty())) {
+        send_packet(source, destination, kMinFrameSize);
+      }
+    }
+  }
+}
+
+void MeshTenant::handle_egress(EndpointId attachment_id, Bytes frame) {
+  // IsolationChecker reports foreign and damaged packets.
+  const std::optional<size_t> destination = slice_.find_side(attachment_id);
+  if (!destination.has_value() || !is_frame_intact(frame)) {
+    return;
+  }
+  const PacketTag tag = read_tag(frame);
+  Flow& flow = flows_[{tag.side, *destination}];
+  const size_t expected_sequence = flow.sent_count - flow.pending_sizes.size();
+  const auto report_packet = [&](std::string_view kind) {
+    environment_.report_violation(kind, "packet {} from a{} to a{} of {} arrived instead of {}",
+                                  tag.sequence, tag.side, *destination, slice_.spec.name(),
+                                  expected_sequence);
+  };
+  if (tag.sequence < expected_sequence || tag.sequence >= flow.sent_count) {
+    report_packet("P2.reordering");
+    return;
+  }
+  const size_t lost_count = tag.sequence - expected_sequence;
+  if (had_double_fault_ || crashed_gateways_.contains(slice_.gateways[tag.side]) ||
+      crashed_gateways_.contains(slice_.gateways[*destination])) {
+    environment_.counters["packets.lost_in_fault_window"] += lost_count;
+  } else if (lost_count > 0) {
+    environment_.counters["packets.lost_outside_fault_window"] += lost_count;
+    report_packet("P2.packet_loss");
+  }
+  for (size_t index = 0; index <= lost_count; ++index) {
+    pending_byte_count_ -= flow.pending_sizes.front();
+    flow.pending_sizes.pop_front();
+  }
+  ++flow.delivered_count;
+  ++environment_.counters["packets.delivered"];
+}
+
+void MeshTenant::handle_crash(const SimulatedSwitch& crashing) {
+  had_double_fault_ |= protection_.has_double_fault();
+  if (crashing.is_gateway()) {
+    crashed_gateways_.insert(&crashing);
+  }
+}
+
+void MeshTenant::handle_state_loss(const Slice& slice, int vswitch_index) {
+  if (&slice == &slice_ && !protection_.has_double_fault(vswitch_index)) {
+    environment_.report_violation("P1.state_lost", "{}/v{} raised StateLost without a double fault",
+                                  slice.spec.name(), vswitch_index);
+  }
+}
+
+}  // namespace zinnia::simulation

@@ -1,0 +1,103 @@
+// A queue keeps during moves what it would have kept without them.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+constexpr size_t kFrameSize = 1400;
+constexpr uint64_t kQueueLimit = uint64_t{4} << 20;
+
+uint64_t& get_peak_queue_size(Scenario& scenario) {
+  return scenario.get_gateway(0).peak_queue_sizes[scenario.cluster.slices[0].get_attachment_id(0)];
+}
+
+// Keeps `packet_count` packets from side 0 undelivered for `duration`, and returns at once.
+void keep_packets_outstanding(Scenario& scenario, size_t packet_count, Duration duration) {
+  Tenant& tenant = scenario.tenants[0].tenant;
+  const size_t outstanding_count = tenant.get_packets(0).size() + tenant.get_packets(1).size() -
+                                   scenario.get_counter("packets.delivered");
+  tenant.send_packets(0, outstanding_count < packet_count ? 3 : 0, kFrameSize);
+  if (duration > 0ns) {
+    scenario.environment.schedule_action(
+        1ms, [=, &scenario] { keep_packets_outstanding(scenario, packet_count, duration - 1ms); });
+  }
+}
+
+// Fills 80% of the ingress queue. Returns the time in which the narrow link carries one packet.
+Duration build_backlog(Scenario& scenario) {
+  keep_packets_outstanding(scenario, 2400, 6s);
+  scenario.run_for(3s);
+  const uint64_t former_count = scenario.get_counter("packets.delivered");
+  scenario.run_for(3s);
+  return Duration(3s) / (scenario.get_counter("packets.delivered") - former_count);
+}
+
+// The saturated link leads to that vswitch, which is no neighbor of a gateway.
+TEST(QueueReserve, CoversTheMovesOfAChainsMiddleVSwitch) {
+  Scenario scenario(
+      {.chain = {.vswitch_count = 3},
+       .host_sites = {1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0},
+       .gateway_sites = {1, 0},
+       .profile = {.wan_delay = 40ms, .wan_bytes_per_s = 2'500'000, .max_flow_count = 10}});
+  scenario.start_traffic(build_backlog(scenario), kFrameSize);
+  for (size_t move_count = 0; get_peak_queue_size(scenario) < kQueueLimit * 5 / 4; ++move_count) {
+    scenario.request_move({3 + move_count % 2, 5, 6}, 1);
+    ASSERT_TRUE(scenario.wait_for_move());
+    ASSERT_EQ(scenario.count_lost_packets(), 0);
+    ASSERT_LT(move_count, 500);
+  }
+  scenario.expect_no_loss(5s);
+}
+
+// The ingress gateway is behind a saturated link, so each move lengthens its backlog.
+class LastingBacklog : public ::testing::Test {
+ protected:
+  bool move_vswitch() {
+    scenario.request_move({++move_count % 2 * 3, 1, 2});
+    return scenario.wait_for_move();
+  }
+
+  Scenario scenario{
+      {.gateway_sites = {1, 0},
+       .profile = {.wan_delay = 40ms, .wan_bytes_per_s = 2'500'000, .max_flow_count = 10}}};
+  Duration link_interval = build_backlog(scenario);
+  size_t move_count = 0;
+};
+
+TEST_F(LastingBacklog, KeepsItsReserveUntilItHasDrained) {
+  scenario.start_traffic(link_interval, kFrameSize);
+  while (get_peak_queue_size(scenario) < kQueueLimit * 5 / 4) {
+    ASSERT_TRUE(move_vswitch());
+    ASSERT_LT(move_count, 500);
+  }
+  scenario.run_for(12s);
+  scenario.expect_no_loss(4s);
+}
+
+TEST_F(LastingBacklog, PostponesMovesWhenItsReserveIsFull) {
+  scenario.start_traffic(link_interval, kFrameSize);
+  while (move_vswitch()) {
+    ASSERT_EQ(scenario.count_lost_packets(), 0);
+    ASSERT_LT(move_count, 2000);
+  }
+  EXPECT_GT(get_peak_queue_size(scenario), kQueueLimit * 5 / 2);
+  scenario.stop_traffic();
+  scenario.run_for(6s);
+  --move_count;
+  EXPECT_TRUE(move_vswitch());
+  scenario.expect_no_loss(8s);
+}
+
+TEST_F(LastingBacklog, DoesNotPostponeMovesIfItOverflowsAnyway) {
+  scenario.start_traffic(link_interval / 3, kFrameSize);
+  while (move_count < 5) {
+    ASSERT_TRUE(move_vswitch());
+    scenario.run_for(1s);
+  }
+  EXPECT_NEAR(get_peak_queue_size(scenario), 4 * kQueueLimit, kMaxFrameSize);
+  scenario.expect_no_violation();
+}
+
+}  // namespace
+}  // namespace zinnia::simulation

@@ -1,0 +1,158 @@
+// Routers with three or more ports, whose queues drop what overflows.
+
+#include "simulation/mesh_specs.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+constexpr size_t kFrameSize = 1400;
+
+// Attachment 0 is on gateway 0, and attachments 1 and 2 are on gateway 1.
+void set_single_router(proto::SliceSpec& spec) { set_mesh_topology(spec, {}); }
+
+void expect_complete_flow(Scenario& scenario, size_t source, size_t destination) {
+  const MeshTenant::Flow& flow = scenario.mesh_tenants[0].get_flow(source, destination);
+  EXPECT_GT(flow.sent_count, 0);
+  EXPECT_EQ(flow.delivered_count, flow.sent_count) << "a" << source << " to a" << destination;
+}
+
+void crash_primary(Scenario& scenario) {
+  scenario.crash_processes({&scenario.cluster.get_switch(scenario.get_vswitch_view().primary())},
+                           2s);
+}
+
+// Two distant vswitches hold a part of the backlog, which the router retains beside its own.
+TEST(Router, SuccessorDoesNotCountDeliveredPacketsAgainstItsQueue) {
+  for (const bool is_failover : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_failover {}", is_failover));
+    const auto set_topology = [](proto::SliceSpec& spec) {
+      set_single_router(spec);
+      insert_vswitch(spec, 1);
+      insert_vswitch(spec, 1);
+    };
+    Scenario scenario({.edit_spec = set_topology,
+                       .host_sites = {0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 1},
+                       .profile = {.wan_delay = 10ms}});
+    MeshTenant& tenant = scenario.mesh_tenants[0];
+    const auto count_queued_bytes = [&] {
+      const proto::EndpointStatistics next = scenario.get_host(4).read_statistics(
+          scenario.get_slice_view().id(), scenario.get_vswitch_view(1).id());
+      return (tenant.get_flow(0, 1).sent_count - next.packets_in()) * kFrameSize;
+    };
+    scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 4s);
+    while (count_queued_bytes() < 3'700'000) {
+      tenant.start_flow(0, 1, kFrameSize, 250us, 10ms);
+      scenario.run_for(10ms);
+    }
+    tenant.start_flow(0, 1, kMinFrameSize, 500us, 1s);
+    is_failover ? crash_primary(scenario) : scenario.request_move({3});
+    scenario.expect_no_violation();
+    expect_complete_flow(scenario, 0, 1);
+  }
+}
+
+TEST(Router, RingWithDistantBackupsDropsNothing) {
+  Scenario scenario(
+      {.edit_spec = [](proto::SliceSpec& spec) { set_mesh_topology(spec, {.router_count = 3}); },
+       .host_sites = {0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1},
+       .profile = {.wan_delay = 30ms}});
+  for (size_t source = 0; source < 3; ++source) {
+    scenario.mesh_tenants[0].start_flow(source, (source + 2) % 3, 9000, 1500us, 6s);
+  }
+  scenario.run_for(6s);
+  scenario.expect_no_violation();
+  expect_complete_flow(scenario, 0, 2);
+}
+
+// The parameter is the number of backups.
+class RouterWithSilentGateway : public ::testing::TestWithParam<size_t> {
+ protected:
+  // The primary crashes with committed outputs for attachment 2 that it has not delivered.
+  void crash_primary_with_outputs() {
+    scenario.cut_paths(scenario.list_hosts({0}), {&scenario.get_gateway(1)}, 20ms,
+                       PathDirection::kOutbound);
+    for (const size_t source : {0, 1}) {
+      tenant.start_flow(source, 2, kFrameSize, 500us, 3ms);
+    }
+    scenario.run_for(4ms);
+    crash_primary(scenario);
+  }
+
+  void expect_repair() {
+    const auto is_repaired = [&, former_epoch = scenario.get_vswitch_view().epoch()] {
+      const proto::VSwitchView& view = scenario.get_vswitch_view();
+      return view.epoch() > former_epoch && std::cmp_equal(view.backups_size(), GetParam());
+    };
+    EXPECT_TRUE(scenario.run_until(is_repaired, 1500ms));
+  }
+
+  Scenario scenario{{.chain = {.backup_count = GetParam()}, .edit_spec = set_single_router}};
+  MeshTenant& tenant = scenario.mesh_tenants[0];
+};
+
+// 42 MB pass between the other ports, which exceeds what their gateway retains.
+TEST_P(RouterWithSilentGateway, IsRepairedAndServesItsOtherPorts) {
+  crash_primary_with_outputs();
+  scenario.crash_processes({&scenario.get_gateway(0)}, 15s);
+  tenant.start_flow(2, 1, 9000, 1500us, 7s);
+  expect_repair();
+  scenario.run_for(7500ms);
+  expect_complete_flow(scenario, 2, 1);
+  scenario.expect_no_violation();
+}
+
+// No member of the last set has the records in which the outputs first committed.
+TEST_P(RouterWithSilentGateway, RebuildsItsOutputsInALaterReplicaSet) {
+  crash_primary_with_outputs();
+  scenario.start_fault(create_pause(scenario.get_gateway(0)), 20s);
+  expect_repair();
+  scenario.run_for(3s);
+  const std::vector<std::vector<size_t>> sets{{3, 4, 5}, {0, 1, 2}};
+  for (std::vector<size_t> host_indexes : sets) {
+    host_indexes.resize(GetParam() + 1);
+    scenario.request_move(host_indexes);
+    ASSERT_TRUE(scenario.wait_for_move());
+    scenario.run_for(2s);
+  }
+  crash_primary(scenario);
+  scenario.expect_no_violation();
+  expect_complete_flow(scenario, 0, 2);
+}
+
+TEST_P(RouterWithSilentGateway, SkipsItsOutputsBeforeOtherPacketsAreLost) {
+  crash_primary_with_outputs();
+  scenario.crash_processes({&scenario.get_gateway(0)}, 15s);
+  tenant.start_flow(1, 2, 9000, 2ms, 8s);
+  scenario.run_for(9s);
+  expect_complete_flow(scenario, 1, 2);
+  scenario.expect_no_violation();
+}
+
+TEST_P(RouterWithSilentGateway, SkipsItsOutputsWhenOtherPacketsHaveWaitedForTenSeconds) {
+  crash_primary_with_outputs();
+  scenario.crash_processes({&scenario.get_gateway(0)}, 15s);
+  tenant.start_flow(1, 2, kFrameSize, 100ms, 2s);
+  scenario.run_for(9s);
+  EXPECT_GE(tenant.get_flow(1, 2).pending_sizes.size(), 20);
+  scenario.run_for(3s);
+  expect_complete_flow(scenario, 1, 2);
+  scenario.expect_no_violation();
+}
+
+TEST_P(RouterWithSilentGateway, KeepsItsPacketsThroughALaterFailover) {
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 5s);
+  tenant.start_flow(0, 2, kFrameSize, 250us, 500ms);
+  scenario.run_for(600ms);
+  scenario.crash_processes({&scenario.get_gateway(0)}, 15s);
+  scenario.run_for(4s);
+  crash_primary(scenario);
+  scenario.run_for(5s);
+  expect_complete_flow(scenario, 0, 2);
+  scenario.expect_no_violation();
+}
+
+INSTANTIATE_TEST_SUITE_P(Backups, RouterWithSilentGateway, ::testing::Values(1, 2));
+
+}  // namespace
+}  // namespace zinnia::simulation
