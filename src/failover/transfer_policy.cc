@@ -65,8 +65,17 @@ Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time now) 
       list_neighbor_addresses(context_.slice, log_.get_state().get_config());
   int own_cost = 0;
   bool is_degraded = false;
+  if (candidate_.first == 0) {
+    degraded_neighbors_.clear();
+  }
   for (const Address neighbor : neighbors) {
-    const PathState state = get_path_state(context_.slice, neighbor);
+    PathState state = get_path_state(context_.slice, neighbor);
+    // Congestion control ends the loss on a narrow link before a deferred transfer is due.
+    if (std::ranges::count(degraded_neighbors_, neighbor) > 0) {
+      state = std::max(state, PathState::kDegraded);
+    } else if (state == PathState::kDegraded) {
+      degraded_neighbors_.push_back(neighbor);
+    }
     own_cost += state == PathState::kUnknown ? 0 : get_path_cost(state);
     is_degraded |= state == PathState::kDegraded;
   }

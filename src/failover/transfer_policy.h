@@ -40,6 +40,8 @@ class TransferPolicy {
   int surveyed_cost_ = 0;
   std::pair<ReplicaId, Duration> candidate_;
   Time candidate_since_{};
+  // The neighbors whose paths have been degraded since there is a candidate.
+  std::vector<Address> degraded_neighbors_;
   ReplicaId successor_id_ = 0;
 };
 
