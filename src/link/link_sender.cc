@@ -209,6 +209,7 @@ void LinkSender::resolve_foreign_flight(Time now) {
 }
 
 Time LinkSender::transmit(Time now) {
+  reserve_.update_backlog(get_cursor() - queue_->get_begin(), now);
   // The pause of a move adds nothing to a queue that does not drain.
   if (reserve_.update_queue_size(get_cursor() - peer_committed_, allowed_size_) && !is_stalled_) {
     slice_.moves.report_full_queue(now);

@@ -112,8 +112,7 @@ TEST(PlannedMove, GivesTheIngressQueueATemporaryReserve) {
   scenario.run_for(10s);
   scenario.request_move({3});
   EXPECT_TRUE(scenario.wait_for_move());
-  // The reserve is the backlog of the second after the move.
-  EXPECT_NEAR(overflow_ingress_queue(scenario), 10.5, 1);
+  EXPECT_NEAR(overflow_ingress_queue(scenario), 16, 0.01);
   // The queue drains, which ends the reserve.
   scenario.run_for(2s);
   EXPECT_NEAR(overflow_ingress_queue(scenario), 4, 0.01);
@@ -125,8 +124,13 @@ TEST(PlannedMove, ExtendsAReserveThatABacklogHasFilled) {
   Scenario scenario;
   scenario.request_move({3});
   EXPECT_TRUE(scenario.wait_for_move());
-  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 5s);
-  EXPECT_NEAR(overflow_ingress_queue(scenario), 10.5, 1);
+  // This backlog of 2 MiB outlasts the move, and so becomes the reserve.
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 8s);
+  scenario.start_traffic(200us, 1400);
+  scenario.run_for(300ms);
+  scenario.stop_traffic();
+  scenario.run_for(3s);
+  EXPECT_NEAR(overflow_ingress_queue(scenario), 6, 0.2);
   scenario.request_move({0});
   EXPECT_TRUE(scenario.wait_for_move());
   EXPECT_NEAR(overflow_ingress_queue(scenario), 16, 0.01);
