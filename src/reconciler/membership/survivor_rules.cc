@@ -78,17 +78,16 @@ class FencedReplicas {
   // Ignores the replicas that are cut off from every sender, and returns whether there were any.
   // That equals a lost answer, so it is safe. A broken path between two replicas' own switches does
   // not show which is the isolated one, so without other senders the slice's gateways decide.
+  // They stop probing a switch that their own neighbors have left, and those then decide.
   bool ignore_isolated_replicas() {
-    std::vector<proto::Member> senders = remove_inconclusive_peers(state.list_senders(record));
-    if (senders.empty()) {
-      senders = remove_inconclusive_peers(list_active_gateways(state.store, record));
+    const std::vector<proto::Member> senders =
+        remove_inconclusive_peers(state.list_senders(record));
+    if (!senders.empty()) {
+      return ignore_replicas_cut_from(senders);
     }
-    const auto is_isolated = [&](const proto::Member* member) {
-      return std::ranges::all_of(senders, [&](const proto::Member& sender) {
-        return state.is_path_broken(sender, *member);
-      });
-    };
-    return !senders.empty() && std::erase_if(members_, is_isolated) != 0;
+    return ignore_replicas_cut_from(
+               remove_inconclusive_peers(list_active_gateways(state.store, record))) ||
+           ignore_replicas_cut_from(list_working_neighbors());
   }
 
   // The same for a primary whose copies keep failing, unless the present one makes progress.
@@ -179,6 +178,27 @@ class FencedReplicas {
              find_named_member(placement, peer.incarnation()) != nullptr;
     });
     return peers;
+  }
+
+  std::vector<proto::Member> list_working_neighbors() const {
+    std::vector<proto::Member> primaries;
+    for (const proto::Port& port : state.store.get_config(record).ports()) {
+      if (const proto::VSwitchRecord* neighbor = state.store.find_vswitch(port.peer_id())) {
+        const ReplicaStatus& status = state.get_primary_status(neighbor->placement());
+        if (status.replica_id() != 0 && !status.lacks_majority()) {
+          primaries.push_back(state.get_acting_primary(neighbor->placement()));
+        }
+      }
+    }
+    return primaries;
+  }
+
+  bool ignore_replicas_cut_from(const std::vector<proto::Member>& peers) {
+    const auto is_isolated = [&](const proto::Member* member) {
+      return std::ranges::all_of(
+          peers, [&](const proto::Member& peer) { return state.is_path_broken(peer, *member); });
+    };
+    return !peers.empty() && std::erase_if(members_, is_isolated) != 0;
   }
 
   bool has_answered(const proto::Member& member) const {
