@@ -7,12 +7,17 @@
 #include "attachment/records.h"
 #include "packet/checksum.h"
 #include "packet/rewrite.h"
+#include "zinnia/restart.pb.h"
 
 namespace zinnia {
 namespace {
 
 constexpr uint8_t kVniFlag = 0x08;
 constexpr size_t kMinPathMtu = 296;
+
+void lower_path_mtu(uint16_t& entry, size_t mtu) {
+  entry = std::min<size_t>(entry, std::max(mtu, kMinPathMtu));
+}
 
 // Whether `aggregate` is one packet with an unsegmented UDP packet inside.
 bool is_unsegmented_udp(MutableBytes aggregate, size_t segment_size) {
@@ -87,7 +92,21 @@ std::optional<VxlanPacket> take_vxlan_packet(MutableBytes& aggregate, size_t seg
                      is_unsegmented ? segment_size : 0};
 }
 
-VxlanCodec::VxlanCodec(uint32_t vni, uint16_t mtu) : vni_(vni) { path_mtus_.fill(mtu); }
+VxlanCodec::VxlanCodec(uint32_t vni, uint16_t mtu) : vni_(vni), mtu_(mtu) { path_mtus_.fill(mtu); }
+
+void VxlanCodec::save_state(proto::SavedAttachment& saved) const {
+  for (uint32_t index = 0; index < path_mtus_.size(); ++index) {
+    if (path_mtus_[index] < mtu_) {
+      (*saved.mutable_path_mtus())[index] = path_mtus_[index];
+    }
+  }
+}
+
+void VxlanCodec::restore_state(const proto::SavedAttachment& saved) {
+  for (const auto& [index, mtu] : saved.path_mtus()) {
+    lower_path_mtu(path_mtus_[index % path_mtus_.size()], mtu);
+  }
+}
 
 std::optional<proto::DropReason> VxlanCodec::append_frames(const VxlanPacket& packet,
                                                            ByteVector& records) {
@@ -133,8 +152,7 @@ void VxlanCodec::learn_path_mtu(Bytes frame) {
   const size_t ip_header_size = is_ipv4 ? 20 : 40;
   const Bytes transport = view.get_transport_bytes();
   const auto lower_mtu = [&](Bytes address, size_t mtu) {
-    uint16_t& entry = find_path_mtu(address);
-    entry = std::min<size_t>(entry, std::max(mtu, kMinPathMtu));
+    lower_path_mtu(find_path_mtu(address), mtu);
   };
   if (view.has_ports() && view.get_protocol() == kProtocolTcp &&
       (view.get_tcp_flags() & kTcpSyn) != 0) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "base/saved_state.h"
 #include "packet/packet_view.h"
 #include "zinnia/function.pb.h"
 
@@ -45,11 +46,16 @@ class VxlanCodec {
   // Replaces the content of `datagram`.
   void encapsulate_frame(Bytes frame, ByteVector& datagram);
 
+  // For a restart in place or a move.
+  void save_state(proto::SavedAttachment& saved) const;
+  void restore_state(const proto::SavedAttachment& saved);
+
  private:
   uint16_t& find_path_mtu(Bytes address);
   void learn_path_mtu(Bytes frame);
 
   uint32_t vni_;
+  uint16_t mtu_;
   // By a hash of the peer's address: the least size that an MSS option or an ICMP error has
   // allowed. Entries only fall, since segments that are too small merely cost throughput.
   std::array<uint16_t, 1024> path_mtus_{};

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/function_guard.h"
 #include "base/protocol.h"
+#include "base/saved_state.h"
 #include "base/time.h"
 #include "base/view.h"
 #include "link/plaintext_datagrams.h"
@@ -81,6 +82,10 @@ class Host : public FunctionGuard {
   virtual PortState get_port_state(EndpointId /*id*/) const { return {}; }
   // Updates PortState::path_proof_time, and solicits an answer if that is before `min_proof_time`.
   virtual void probe_tenant_path(EndpointId /*id*/, Time /*min_proof_time*/) {}
+
+  // What an open port has learned about the tenant's hosts, for a move or a restart in place.
+  virtual void save_learned_state(EndpointId /*id*/, proto::SavedAttachment& /*saved*/) const {}
+  virtual void restore_learned_state(EndpointId /*id*/, const proto::SavedAttachment& /*saved*/) {}
 
   // `records` holds one or more whole records, each an Ethernet frame.
   virtual EgressResult write_egress(EndpointId id, Bytes records) = 0;

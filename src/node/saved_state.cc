@@ -18,6 +18,7 @@ constexpr std::array kSavedTotals{
 }  // namespace
 
 void Attachment::save_tenant_state(proto::SavedAttachment& saved) {
+  host_.save_learned_state(id_, saved);
   if (interface_.has_value()) {
     interface_->get_neighbors().save_state(saved);
     saved.mutable_routed_output()->assign(interface_->get_output().begin(),
@@ -26,6 +27,7 @@ void Attachment::save_tenant_state(proto::SavedAttachment& saved) {
 }
 
 void Attachment::restore_tenant_state(const proto::SavedAttachment& saved, Time now) {
+  host_.restore_learned_state(id_, saved);
   if (interface_.has_value()) {
     append_bytes(interface_->get_output(), get_whole_frames(view_string(saved.routed_output())));
     interface_->get_neighbors().restore_state(saved, now);

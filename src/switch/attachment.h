@@ -35,6 +35,9 @@ class AttachmentPort {
   // For a restart in place. It saves no descriptor if the successor must open the port itself.
   virtual void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const = 0;
 
+  // See Host::save_learned_state(). Null for a port that learns nothing.
+  virtual VxlanCodec* get_codec() { return nullptr; }
+
   // See Host::set_port_mode(). `decision_time` is when the node checked its authority.
   virtual void set_mode(PortMode /*mode*/, const View& /*view*/, Time /*decision_time*/) {}
   // See Host::probe_tenant_path().

@@ -21,6 +21,9 @@ namespace {
 // A paused predecessor answers ARP requests until its address expires.
 constexpr Duration kAnnouncementTime = 2 * kAddressLifetime;
 constexpr int kLoopbackIndex = 1;
+// Lets a routing daemon make the source's route lose before it is withdrawn. A router that has
+// never preferred the target's route would otherwise have none for a moment.
+constexpr uint32_t kYieldingMetric = 1;
 
 bool attracts_traffic(PortMode mode) {
   return mode != PortMode::kStandby && mode != PortMode::kDraining;
@@ -32,7 +35,7 @@ NetlinkPointer<nl_addr> build_address(uint32_t ip_address) {
 }
 
 // Returns zero or a negative libnl error.
-int set_address(nl_sock* netlink, int interface_index, uint32_t ip_address, bool is_present) {
+int set_address(nl_sock* netlink, int interface_index, uint32_t ip_address, PortMode mode) {
   const NetlinkPointer<rtnl_addr> address(rtnl_addr_alloc(), rtnl_addr_put);
   rtnl_addr_set_ifindex(address.get(), interface_index);
   rtnl_addr_set_local(address.get(), build_address(ip_address).get());
@@ -45,13 +48,22 @@ int set_address(nl_sock* netlink, int interface_index, uint32_t ip_address, bool
   // Neither scope lets the kernel choose the address as the source of a routed packet.
   rtnl_addr_set_scope(address.get(),
                       interface_index == kLoopbackIndex ? RT_SCOPE_HOST : RT_SCOPE_LINK);
-  if (!is_present) {
+  if (interface_index == kLoopbackIndex ? mode == PortMode::kStandby : !attracts_traffic(mode)) {
     const int error = rtnl_addr_delete(netlink, address.get(), 0);
     return error == -NLE_NOADDR ? 0 : error;
   }
   rtnl_addr_set_valid_lifetime(address.get(), kAddressLifetime / 1s);
   rtnl_addr_set_preferred_lifetime(address.get(), kAddressLifetime / 1s);
-  return rtnl_addr_add(netlink, address.get(), NLM_F_REPLACE);
+  nl_msg* request = nullptr;
+  if (const int error = rtnl_addr_build_add_request(address.get(), NLM_F_REPLACE, &request);
+      error < 0) {
+    return error;
+  }
+  nla_put_u32(
+      request, IFA_RT_PRIORITY,
+      interface_index != kLoopbackIndex && mode == PortMode::kYielding ? kYieldingMetric : 0);
+  // It frees the request.
+  return nl_send_sync(netlink, request);
 }
 
 // Two addresses on the loopback interface may have the same peer, and by default the kernel removes
@@ -162,13 +174,11 @@ absl::Status apply_mode(const VxlanConfig& config, PortMode mode, bool should_an
     return interface.status();
   }
   const uint32_t ip_address = config.local.get_ip();
-  for (const auto& [index, is_present] :
-       {std::pair{kLoopbackIndex, mode != PortMode::kStandby},
-        {rtnl_link_get_ifindex(interface->link.get()), attracts_traffic(mode)}}) {
+  for (const int index : {kLoopbackIndex, rtnl_link_get_ifindex(interface->link.get())}) {
     if (read_clock() >= deadline) {
       return make_timeout();
     }
-    if (const int error = set_address(interface->netlink.get(), index, ip_address, is_present);
+    if (const int error = set_address(interface->netlink.get(), index, ip_address, mode);
         error < 0) {
       return make_netlink_status(config.floating_interface, error);
     }

@@ -345,6 +345,8 @@ absl::Status PacketLoop::restore_state(const proto::SavedGateway& saved,
       const InheritedPort inherited{attachment.port(), descriptors};
       status =
           create_port(attachment.update().attachment_id(), attachment.update().spec(), &inherited);
+      // The node's own call preceded the port.
+      restore_learned_state(attachment.update().attachment_id(), attachment);
     }
   }
   return status;
@@ -392,6 +394,23 @@ PortState PacketLoop::get_port_state(EndpointId id) const {
 void PacketLoop::probe_tenant_path(EndpointId id, Time min_proof_time) {
   if (const auto entry = attachments_.find(id); entry != attachments_.end()) {
     entry->second->probe_path(min_proof_time);
+  }
+}
+
+VxlanCodec* PacketLoop::find_codec(EndpointId id) const {
+  const auto entry = attachments_.find(id);
+  return entry == attachments_.end() ? nullptr : entry->second->get_codec();
+}
+
+void PacketLoop::save_learned_state(EndpointId id, proto::SavedAttachment& saved) const {
+  if (const VxlanCodec* codec = find_codec(id)) {
+    codec->save_state(saved);
+  }
+}
+
+void PacketLoop::restore_learned_state(EndpointId id, const proto::SavedAttachment& saved) {
+  if (VxlanCodec* codec = find_codec(id)) {
+    codec->restore_state(saved);
   }
 }
 

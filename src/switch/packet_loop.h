@@ -58,6 +58,7 @@ class PacketLoop final : private Host {
  private:
   absl::Status create_port(EndpointId id, const proto::AttachmentSpec& spec,
                            const InheritedPort* inherited);
+  VxlanCodec* find_codec(EndpointId id) const;
   void read_tunnel();
   // Processes one batch of input. Returns the next deadline.
   Time process_batch();
@@ -79,6 +80,8 @@ class PacketLoop final : private Host {
   void set_port_mode(EndpointId id, PortMode mode, const View& view) override;
   PortState get_port_state(EndpointId id) const override;
   void probe_tenant_path(EndpointId id, Time min_proof_time) override;
+  void save_learned_state(EndpointId id, proto::SavedAttachment& saved) const override;
+  void restore_learned_state(EndpointId id, const proto::SavedAttachment& saved) override;
   EgressResult write_egress(EndpointId id, Bytes records) override;
   void send_report(proto::SwitchMessage message) override;
   Outcome run_guarded(EndpointId vswitch_id, absl::FunctionRef<void()> call) override;

@@ -181,6 +181,8 @@ class VxlanAttachment final : public AttachmentPort {
     }
   }
 
+  VxlanCodec* get_codec() override { return &codec_; }
+
   void append_frames(const VxlanPacket& packet, ByteVector& records) {
     if (const auto reason = codec_.append_frames(packet, records)) {
       handlers_.on_drop(*reason);

@@ -7,33 +7,42 @@ import floating_test_base
 import namespace_lab as lab
 from namespace_test_base import run_tests
 
-# As in docs/gateways.md.
+# The part of the configuration in docs/gateways.md that a single router needs.
 GATEWAY_CONFIG = """
 route-map floating permit 10
  match interface zinnia0
 router bgp {number}
  no bgp ebgp-requires-policy
- neighbor {router} remote-as 65000
+ neighbor {router} remote-as external
  address-family ipv4 unicast
   redistribute connected route-map floating
 """
 ROUTER_CONFIG = """
-router bgp 65000
+router bgp {number}
  no bgp ebgp-requires-policy
  neighbor {0} remote-as external
  neighbor {1} remote-as external
 """
 
 
-class RoutedUnderlayTest(floating_test_base.FloatingTest):
+class BgpTest(floating_test_base.FloatingTest):
     floating_interface = "zinnia0"
     floating_subnet = "172.31.0"
+
+    def setUp(self):
+        super().setUp()
+        # FRR's user must be in the group frrvty. The mount is private to the sandbox.
+        groups = self.directory / "group"
+        groups.write_text(f"frrvty:x:{os.getegid()}:{pwd.getpwuid(os.geteuid()).pw_name}\n")
+        lab.run_command(["mount", "-n", "--bind", str(groups), "/etc/group"])
+        self.router = lab.Host("router", self.host_cpus)
+        self.router.run_command("sysctl net.ipv4.ip_forward=1")
 
     def get_underlay_address(self, host):
         return f"172.16.{host.index}.2"
 
-    def connect_underlay(self, host):
-        self.router.configure_network(f"""
+    def connect_underlay(self, host, router=None):
+        (router or self.router).configure_network(f"""
             link add veth{host.index} up type veth peer name underlay netns {host.name}
             address add 172.16.{host.index}.1/24 dev veth{host.index}""")
         host.configure_network(f"""
@@ -55,20 +64,19 @@ class RoutedUnderlayTest(floating_test_base.FloatingTest):
                 f"--vty_socket {directory} --log stdout")
             lab.wait_until((directory / f"{daemon}.vty").exists, f"start of {daemon}")
 
+    def start_gateway_frr(self, host, config):
+        host.configure_network("link add zinnia0 arp off up type bridge")
+        self.start_frr(host, config.format(number=65000 + host.index,
+                                           router=f"172.16.{host.index}.1"))
+
+
+class RoutedUnderlayTest(BgpTest):
     def test_moves_lose_nothing_and_connections_survive_takeovers(self):
-        # FRR's user must be in the group frrvty. The mount is private to the sandbox.
-        groups = self.directory / "group"
-        groups.write_text(f"frrvty:x:{os.getegid()}:{pwd.getpwuid(os.geteuid()).pw_name}\n")
-        lab.run_command(["mount", "-n", "--bind", str(groups), "/etc/group"])
-        self.router = lab.Host("router", self.host_cpus)
-        self.router.run_command("sysctl net.ipv4.ip_forward=1")
         for host in self.gateways.values():
             self.connect_underlay(host)
-            host.configure_network("link add zinnia0 arp off up type bridge")
-            self.start_frr(host, GATEWAY_CONFIG.format(number=65000 + host.index,
-                                                       router=f"172.16.{host.index}.1"))
+            self.start_gateway_frr(host, GATEWAY_CONFIG)
         self.start_frr(self.router, ROUTER_CONFIG.format(
-            *map(self.get_underlay_address, self.gateways.values())))
+            *map(self.get_underlay_address, self.gateways.values()), number=65000))
         self.start_cluster()
         self.check_moves_and_takeovers()
 

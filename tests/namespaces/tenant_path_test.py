@@ -1,6 +1,7 @@
-"""An attachment moves only to a gateway that reaches the tenant."""
+"""An attachment moves only to a gateway that reaches the tenant, and keeps its path's state."""
 
 import pathlib
+import subprocess
 import sys
 import tempfile
 
@@ -21,9 +22,24 @@ def serve_connection(address):
 for address in sys.argv[1:]:
     threading.Thread(target=serve_connection, args=[address]).start()
 """
+TCP_SINK = """
+import socket
+socket.create_server(("192.0.2.11", 9000)).accept()[0].makefile("rb").read()
+"""
+# Prints a line when it is connected, and sends after it has read one.
+TCP_SOURCE = """
+import socket
+connection = socket.create_connection(("192.0.2.11", 9000))
+input("\\n")
+connection.sendall(bytes(900_000))
+connection.shutdown(socket.SHUT_WR)
+connection.recv(1)
+"""
 
 
 class TenantPathTest(floating_test_base.FloatingTest):
+    floating_interface = "underlay"
+    floating_subnet = "172.16.0"
     get_underlay_address = floating_address_test.SharedSegmentTest.get_underlay_address
     connect_underlay = floating_address_test.SharedSegmentTest.connect_underlay
 
@@ -112,6 +128,21 @@ class TenantPathTest(floating_test_base.FloatingTest):
         self.move_lan()
         lab.wait_until(lambda: "172.16.0.100" not in source.run_command("ip address"), "removal")
         self.assertIn("10.16.0.100", source.run_command("ip address"))
+
+    def test_a_move_and_a_restart_in_place_keep_the_learned_segment_size(self):
+        client, server, _ = self.create_path("acme", "vxlan", [FIREWALL])
+        server.configure_network("route replace default via 192.0.2.1 advmss 900")
+        self.start_process(server, "sink", sys.executable, "-c", TCP_SINK)
+        server.wait_for_listener(9000)
+        self.wait_for_standbys(["gw2"])
+        with subprocess.Popen([*client.prefix, sys.executable, "-c", TCP_SOURCE], bufsize=0,
+                              stdin=subprocess.PIPE, stdout=subprocess.PIPE) as source:
+            source.stdout.readline()
+            self.move_lan()
+            lab.restart_gateway(self.processes["gw2"].pid, self.directory / "gw2.log")
+            former_count = server.read_received_count()
+            source.communicate(b"\n", lab.TIMEOUT_S)
+        self.assertGreaterEqual(server.read_received_count() - former_count, 900_000 / 900)
 
     def test_a_stream_moves_only_to_a_tcp_connection_that_answers(self):
         self.create_slice({"stream": {"listen": "0.0.0.0:7000", "peers": [self.tenant_address]}})

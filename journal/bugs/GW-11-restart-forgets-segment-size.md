@@ -1,0 +1,13 @@
+# GW-11: a restart in place or a move forgot the learned MSS
+
+**Found by** a model tester of gateways.
+
+**Symptom.** The gateway split a Linux endpoint's oversized segments to `vxlan.mtu` again. 27 to 54 were dropped as `too_big`, and a bridged connection stalled.
+
+**Cause.** `VxlanCodec::path_mtus_` was neither saved nor handed over.
+
+**Fix.** It is part of `Attachment::save_tenant_state`, which both use.
+
+**Remaining.** A takeover, and a restart in place from 7ed4113, still start without it.
+
+**Test.** `test_a_move_and_a_restart_in_place_keep_the_learned_segment_size` in `namespaces.tenant_path`.

@@ -1,0 +1,16 @@
+# GW-23: a floating address's move dropped packets in a leaf-spine underlay
+
+**Found by** a model tester of the fabric's edge.
+
+**Symptom.** With FRR and the manual's configuration, each move lost 50 ms of the tenant's traffic, uncounted. The project's test had one router, and lost nothing.
+
+**Cause.** The spine kept the older route, so the source's leaf never learned the target's. The withdrawal left that leaf without a route.
+
+**Fix.** The source first gives its address the metric 1. The manual's route-map turns that into a longer AS path, so every router changes to the
+target while the source's route still exists.
+
+No fix was found for the former route-map. FRR exports the metric as MED, which does not pass the leaf's AS, and a shorter prefix would cover other addresses.
+
+**Cost.** Operators of such an underlay must add four lines to FRR's configuration. Without them the loss remains.
+
+**Test.** `namespaces.floating_leaf_spine`. With the new route-map and without the metric, it lost 5 or 6 echo replies in each of its four moves.
