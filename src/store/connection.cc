@@ -4,6 +4,8 @@
 
 #include <boost/asio/connect.hpp>
 
+#include "transport/resolver.h"
+
 namespace zinnia::kv {
 namespace {
 
@@ -27,23 +29,20 @@ void connect_stream(const std::shared_ptr<Stream>& stream, const HostPort& addre
       stream->start_handshake(TlsPurpose::kStoreClient, callback);
     }
   };
-  // A numeric address bypasses the resolver's thread, which one slow name lookup would block.
   error_code parse_error;
   const auto ip = boost::asio::ip::make_address(address.host, parse_error);
   if (!parse_error) {
     stream->get_socket().async_connect({ip, address.port}, std::move(finish));
     return;
   }
-  auto resolver = std::make_shared<tcp::resolver>(stream->get_executor());
-  resolver->async_resolve(
-      tcp::v4(), address.host, std::to_string(address.port),
-      [resolver, stream, finish](error_code error, const tcp::resolver::results_type& results) {
-        if (error) {
-          finish(error);
-        } else {
-          boost::asio::async_connect(stream->get_socket(), results, finish);
-        }
-      });
+  resolve_address(stream->get_executor(), address, tcp::v4(),
+                  [stream, finish](error_code error, const tcp::resolver::results_type& results) {
+                    if (error) {
+                      finish(error);
+                    } else {
+                      boost::asio::async_connect(stream->get_socket(), results, finish);
+                    }
+                  });
 }
 
 bool is_stream_reusable(Stream& stream) {

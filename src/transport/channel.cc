@@ -9,6 +9,8 @@
 
 #include "base/protocol.h"
 
+#include "transport/resolver.h"
+
 namespace zinnia {
 namespace {
 
@@ -63,16 +65,15 @@ void Connection::Channel::connect_to_peer() {
         {ip, connect_address_->port}, [self](error_code error) { self->handle_connected(error); });
     return;
   }
-  const auto resolver = std::make_shared<tcp::resolver>(stream_->get_executor());
-  resolver->async_resolve(
-      connect_address_->host, std::to_string(connect_address_->port),
-      [self, resolver](error_code error, const tcp::resolver::results_type& endpoints) {
-        if (self->check_result(error)) {
-          asio::async_connect(
-              self->stream_->get_socket(), endpoints,
-              [self](error_code result, const auto&) { self->handle_connected(result); });
-        }
-      });
+  resolve_address(stream_->get_executor(), *connect_address_, std::nullopt,
+                  [self](error_code error, const tcp::resolver::results_type& endpoints) {
+                    if (self->check_result(error)) {
+                      asio::async_connect(self->stream_->get_socket(), endpoints,
+                                          [self](error_code result, const auto&) {
+                                            self->handle_connected(result);
+                                          });
+                    }
+                  });
 }
 
 void Connection::Channel::handle_connected(error_code error) {
