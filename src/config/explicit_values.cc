@@ -20,6 +20,12 @@ std::string_view find_omission_effect(const FieldDescriptor& field) {
   return entry == get_omission_effects().end() ? "" : entry->second;
 }
 
+// Such a key has no value when its last limit is commented out.
+bool is_limit_message(const FieldDescriptor& field) {
+  const auto* type = field.message_type();
+  return type != nullptr && (type->name() == "PolicerLimit" || type->name() == "SliceLimits");
+}
+
 absl::Status make_value_error(const FieldDescriptor& field, std::string_view value) {
   return absl::InvalidArgumentError(
       fmt::format("{} is not allowed; give another value, or omit the key to {}", value,
@@ -106,7 +112,7 @@ bool is_nonempty_field(const FieldDescriptor& field) {
 }
 
 bool is_nullable_field(const FieldDescriptor& field) {
-  return !is_nonempty_field(field) &&
+  return !is_nonempty_field(field) && !is_limit_message(field) &&
          (field.is_repeated() || field.message_type() != nullptr ||
           (field.cpp_type() == FieldDescriptor::CPPTYPE_STRING && !field.has_presence()));
 }

@@ -76,6 +76,15 @@ absl::Status check_value(const Value& value, const FieldDescriptor& field,
   absl::Status status;
   if (value.has_null_value()) {
     status = check_null_value(field);
+    // Protobuf reads it as an absent message, and the YAML reader as an empty one.
+    if (field.message_type() != nullptr && !field.is_repeated()) {
+      status.Update(absl::InvalidArgumentError("null is not allowed; give {}, or omit the key"));
+    }
+  } else if (value.has_number_value() && field.enum_type() != nullptr &&
+             field.enum_type()->FindValueByNumber(static_cast<int>(value.number_value())) ==
+                 nullptr) {
+    status = absl::InvalidArgumentError(
+        absl::StrCat(value.number_value(), " is not a value of ", field.enum_type()->name()));
   } else if (value.has_list_value() && items.empty()) {
     status = check_empty_list(field);
   } else if (value.has_number_value()) {

@@ -37,7 +37,8 @@ void add_flags(CLI::App& app, zinnia::ControllerFlags& flags) {
                "Rebuild the store without its unreachable members, which may lose writes; a "
                "waiting replica logs the token"),
       add_flag("--store-restore", "FILE", flags.store_restore,
-               "Backup to load if every replica's store is empty")};
+               "Backup to load if every replica's store is empty")
+          ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; })};
   CLI::Option* external = add_flag("--store-endpoints", "HOST:PORT,...", flags.store_endpoints,
                                    "Use an external etcd cluster instead of starting a member");
   for (CLI::Option* flag : member_flags) {
