@@ -6,7 +6,9 @@
 #include <fmt/core.h>
 #include <httplib.h>
 
+#include <optional>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "base/clock.h"
@@ -200,7 +202,22 @@ absl::StatusOr<std::string> ApiClient::send_request(const std::string& method,
 }
 
 absl::StatusOr<proto::ClusterStatus> ApiClient::get_status() {
-  return parse_reply<proto::ClusterStatus>(send_request("GET", "/v1/status"));
+  std::optional<proto::ClusterStatus> first_status;
+  std::set<size_t> answered_indexes;
+  while (true) {
+    auto status = parse_reply<proto::ClusterStatus>(send_request("GET", "/v1/status"));
+    if (!status.ok() || status->quorum()) {
+      return status;
+    }
+    if (!first_status) {
+      first_status = *std::move(status);
+    }
+    const size_t index = endpoint_index_;
+    endpoint_index_ = (index + 1) % options_.endpoints.size();
+    if (!answered_indexes.insert(index).second || answered_indexes.contains(endpoint_index_)) {
+      return *std::move(first_status);
+    }
+  }
 }
 
 absl::StatusOr<proto::SwitchList> ApiClient::list_switches() {

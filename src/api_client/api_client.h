@@ -42,6 +42,7 @@ class ApiClient {
  public:
   explicit ApiClient(ApiClientOptions options) : options_(std::move(options)) {}
 
+  // From an endpoint with a quorum, or else from the first that answers.
   absl::StatusOr<proto::ClusterStatus> get_status();
 
   absl::StatusOr<proto::SwitchList> list_switches();

@@ -102,6 +102,14 @@ TEST_F(ApiClientTest, RepeatsAnOperationWithTheSameKeyAndUsesANewKeyForTheNext) 
   EXPECT_NE(second_.get_request_body(1), first_.get_request_body(0));
 }
 
+TEST_F(ApiClientTest, PrefersTheStatusOfAnEndpointWithAQuorum) {
+  first_.add_reply("GET /v1/status", R"({"controller":"c1"})");
+  second_.add_reply("GET /v1/status", R"({"controller":"c2"})");
+  second_.add_reply("GET /v1/status", R"({"controller":"c2","quorum":true})");
+  EXPECT_EQ(client_.get_status().value().controller(), "c1");
+  EXPECT_EQ(client_.get_status().value().controller(), "c2");
+}
+
 TEST_F(ApiClientTest, ARefusalIsFinal) {
   first_.add_reply("POST /v1/operations", R"({"error":"s2 is full"})", 409);
   EXPECT_EQ(client_.start_operation({}).status(), absl::FailedPreconditionError("s2 is full"));
