@@ -46,8 +46,8 @@ std::vector<std::string> build_arguments(const EtcdConfig& config) {
     const std::filesystem::path& directory = config.tls->get_directory();
     for (const std::string prefix : {"--", "--peer-"}) {
       arguments.insert(arguments.end(),
-                       {prefix + "cert-file=" + (directory / kCertificateFile).string(),
-                        prefix + "key-file=" + (directory / kPrivateKeyFile).string(),
+                       {prefix + "cert-file=" + config.key_pair_file.string(),
+                        prefix + "key-file=" + config.key_pair_file.string(),
                         prefix + "trusted-ca-file=" + (directory / kControllerCaFile).string(),
                         prefix + "client-cert-auth"});
       arguments.push_back((prefix == "--" ? "--client-" : prefix) +

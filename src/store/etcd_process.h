@@ -25,7 +25,8 @@ struct EtcdConfig {
   HostPort peer_address;
   std::vector<std::string> extra_arguments;  // override the standard ones
   TlsIdentityPointer tls;
-  // With `tls`, it must exist. etcd reads it for each connection that it accepts.
+  // With `tls`, these must exist. etcd reads them for each connection.
+  std::filesystem::path key_pair_file;
   std::filesystem::path crl_file;
   uint64_t quota_bytes = kDefaultQuotaBytes;
 };

@@ -17,8 +17,12 @@ constexpr std::string_view kTailPath = "/v1/log-tail";
 constexpr std::string_view kDigestPath = "/v1/digest";
 constexpr Duration kMembershipTimeout = 2s;
 constexpr Duration kDigestTimeout = 10s;
-constexpr Duration kCrlUpdateInterval = 500ms;
+constexpr Duration kTlsUpdateInterval = 500ms;
 constexpr size_t kMaxTailBytes = 64 << 20;
+
+bool is_same_trust(const Trust& first, const Trust& second) {
+  return first.includes_trust(second) && second.includes_trust(first);
+}
 
 }  // namespace
 
@@ -35,6 +39,10 @@ MemberContext::MemberContext(SupervisorOptions options, std::unique_ptr<MemberSt
     }
   }
   std::ranges::sort(report_.member_names);
+  if (options_.tls) {
+    options_.tls->set_copy_paths(storage_->get_key_pair_file(), storage_->get_crl_file());
+    update_tls_files();
+  }
 }
 
 absl::Status MemberContext::start_server() {
@@ -53,15 +61,24 @@ const ClusterMember& MemberContext::get_member(const std::string& name) const {
 
 SupervisorStatus MemberContext::get_status() const {
   const std::lock_guard lock(status_mutex_);
-  return status_;
+  SupervisorStatus status = status_;
+  if (status.problems.empty() && reported_trust_ &&
+      !is_same_trust(*options_.tls->get_controller_trust(), *reported_trust_)) {
+    status.problems.push_back(
+        fmt::format("store member {} is loading the changed ca.crt or ca.crl", options_.name));
+  }
+  return status;
 }
 
-void MemberContext::set_status(SupervisorStatus status) {
+void MemberContext::set_status(SupervisorStatus status, bool is_complete) {
   const std::lock_guard lock(status_mutex_);
   if (status.description != status_.description && !is_stopped()) {
     spdlog::info("store member {}: {}", options_.name, status.description);
   }
   status_ = std::move(status);
+  if (is_complete) {
+    reported_trust_ = loaded_trust_;
+  }
 }
 
 ClusterView MemberContext::poll_peers() {
@@ -204,30 +221,26 @@ void MemberContext::load_best_log() {
 }
 
 bool MemberContext::has_trust_changed() const {
-  return has_trust_narrowed() ||
-         (options_.tls && !loaded_trust_->includes_trust(*options_.tls->get_controller_trust()));
+  return options_.tls && !is_same_trust(*options_.tls->get_controller_trust(), *loaded_trust_);
+}
+
+bool MemberContext::has_untrusted_certificate() const {
+  return options_.tls && !options_.tls->is_trusted_by(*loaded_trust_) &&
+         options_.tls->is_trusted_by(*options_.tls->get_controller_trust());
 }
 
 bool MemberContext::has_trust_narrowed() const {
   return options_.tls && !options_.tls->get_controller_trust()->includes_trust(*loaded_trust_);
 }
 
-void MemberContext::update_crl_file() {
-  if (auto trust = options_.tls->get_controller_trust(); trust != written_trust_) {
-    if (const absl::Status status = options_.tls->write_controller_crl(storage_->get_crl_file());
-        status.ok()) {
-      written_trust_ = std::move(trust);
-    } else {
-      spdlog::warn("store member {}: {}", options_.name, std::string(status.message()));
-    }
-  }
-  crl_timer_.start(kCrlUpdateInterval, [this] { update_crl_file(); });
+void MemberContext::update_tls_files() {
+  std::ignore = options_.tls->get_reload_status();
+  tls_timer_.start(kTlsUpdateInterval, [this] { update_tls_files(); });
 }
 
 EtcdConfig MemberContext::create_etcd_config() {
   if (options_.tls) {
     loaded_trust_ = options_.tls->get_controller_trust();
-    update_crl_file();
   }
   return {.name = options_.name,
           .data_directory = storage_->create_member_directory(),
@@ -236,6 +249,7 @@ EtcdConfig MemberContext::create_etcd_config() {
           .peer_listen = *options_.peer_listen,
           .peer_address = get_member(options_.name).peer_address,
           .tls = options_.tls,
+          .key_pair_file = storage_->get_key_pair_file(),
           .crl_file = storage_->get_crl_file(),
           .quota_bytes = options_.quota_bytes};
 }

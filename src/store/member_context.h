@@ -43,8 +43,9 @@ class MemberContext {
   MemberReport& get_report() { return report_; }
 
   SupervisorStatus get_status() const;
-  // Logs the description if it changed.
-  void set_status(SupervisorStatus status);
+  // Logs the description if it changed. `is_complete` says that the problems include the peers'.
+  // After a change of the trust, get_status() has a problem until the first such call.
+  void set_status(SupervisorStatus status, bool is_complete = false);
 
   void request_stop() { io_context_.stop(); }
   bool is_stopped() const { return io_context_.stopped(); }
@@ -78,13 +79,15 @@ class MemberContext {
   bool has_trust_changed() const;
   // Whether that change has removed an authority or added a revocation.
   bool has_trust_narrowed() const;
+  // Whether etcd needs a restart to accept this controller's own certificate.
+  bool has_untrusted_certificate() const;
   // The configuration of this member's etcd, with a new, empty data directory.
   EtcdConfig create_etcd_config();
   absl::Status get_exit_error() const;
 
  private:
-  // Keeps etcd's copy of ca.crl current from now on, also without a quorum.
-  void update_crl_file();
+  // Reloads the TLS directory periodically, which updates etcd's copies of its files.
+  void update_tls_files();
   void handle_request(const std::string& path, const Json& body, JsonCallback callback);
   absl::StatusOr<Json> handle_tail_request(const Json& body) const;
   void handle_digest_request(const Json& body, JsonCallback callback);
@@ -98,12 +101,13 @@ class MemberContext {
   std::unique_ptr<Acceptor> acceptor_;
   MemberReport report_;
   MemberStorage::BestLog best_log_;
-  // At the start of etcd, and at the last write of its CRL file.
+  // At the start of etcd.
   std::shared_ptr<const Trust> loaded_trust_;
-  std::shared_ptr<const Trust> written_trust_;
-  Timer crl_timer_{loop_};
+  Timer tls_timer_{loop_};
   mutable std::mutex status_mutex_;
   SupervisorStatus status_;
+  // `loaded_trust_` at the last complete status.
+  std::shared_ptr<const Trust> reported_trust_;
 };
 
 }  // namespace zinnia::kv

@@ -198,10 +198,14 @@ class MemberLifecycle {
                                          is_open ? "voting in" : "waiting for more voters to open",
                                          report_.cluster.generation),
                              {},
-                             maintenance.list_problems()});
+                             maintenance.list_problems()},
+                            /*is_complete=*/is_open);
         stall_start = read_clock();
         context_.wait_for(is_open ? kVoterPollInterval : kStartPollInterval);
         continue;
+      }
+      if (context_.has_untrusted_certificate()) {
+        return absl::AbortedError("etcd has not loaded the authority of the new certificate");
       }
       const std::vector<EtcdMember> members = list_members();
       const ClusterView view = context_.poll_peers();

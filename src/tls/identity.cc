@@ -1,6 +1,7 @@
 #include "tls/identity.h"
 
 #include <fmt/format.h>
+#include <openssl/pem.h>
 #include <openssl/sha.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
@@ -10,6 +11,7 @@
 #include <sstream>
 
 #include "base/clock.h"
+#include "tls/pki_file.h"
 
 namespace zinnia {
 namespace {
@@ -63,8 +65,7 @@ absl::StatusOr<TlsIdentityPointer> TlsIdentity::load_directory(
   }
   identity->principal_ = *principal;
   identity->file_bytes_ = read_file_bytes(directory);
-  absl::Status status = identity->load_contents();
-  status.Update(check_validity_period(certificate->get(), path));
+  const absl::Status status = identity->load_contents();
   return status.ok() ? absl::StatusOr<TlsIdentityPointer>(identity) : status;
 }
 
@@ -87,10 +88,18 @@ absl::Status TlsIdentity::load_contents() {
                                                   (directory_ / kCertificateFile).string(),
                                                   get_role_name(principal_.role), principal_.name));
   }
+  // A certificate that has expired in use does not prevent the loading of revocations.
+  if (!contents_ ||
+      X509_cmp(key_pair->certificate.get(), contents_->key_pair.certificate.get()) != 0) {
+    status = check_validity_period(key_pair->certificate.get(), directory_ / kCertificateFile);
+  }
+  if (!status.ok()) {
+    return status;
+  }
   contents_ = std::make_shared<Contents>(
       Contents{*std::move(key_pair), *std::move(controller_trust), *std::move(client_trust),
                contents_ ? contents_->version + 1 : 1});
-  return absl::OkStatus();
+  return write_copies();
 }
 
 std::shared_ptr<const TlsIdentity::Contents> TlsIdentity::get_contents(Duration max_age) {
@@ -123,9 +132,30 @@ std::shared_ptr<const Trust> TlsIdentity::get_controller_trust() {
   return {contents, &contents->controller_trust};
 }
 
-absl::Status TlsIdentity::write_controller_crl(const std::filesystem::path& path) {
-  const auto contents = get_contents();
-  return contents->controller_trust.write_crl(path, contents->key_pair);
+bool TlsIdentity::is_trusted_by(const Trust& trust) {
+  return trust.is_trusted(get_contents()->key_pair.certificate.get());
+}
+
+void TlsIdentity::set_copy_paths(std::filesystem::path key_pair_path,
+                                 std::filesystem::path crl_path) {
+  const std::scoped_lock lock(mutex_);
+  key_pair_copy_path_ = std::move(key_pair_path);
+  crl_copy_path_ = std::move(crl_path);
+  reload_status_.Update(write_copies());
+}
+
+absl::Status TlsIdentity::write_copies() const {
+  if (key_pair_copy_path_.empty()) {
+    return absl::OkStatus();
+  }
+  const KeyPair& pair = contents_->key_pair;
+  absl::Status status = contents_->controller_trust.write_crl(crl_copy_path_, pair);
+  status.Update(write_pki_file(key_pair_copy_path_, FileKind::kSecretCopy, [&](BIO* file) {
+    return PEM_write_bio_X509(file, pair.certificate.get()) == 1 &&
+           PEM_write_bio_PrivateKey(file, pair.key.get(), nullptr, nullptr, 0, nullptr, nullptr) ==
+               1;
+  }));
+  return status;
 }
 
 template <Trust TlsIdentity::Contents::* kTrust>

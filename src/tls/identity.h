@@ -56,10 +56,13 @@ class TlsIdentity {
   std::vector<CertificateExpiry> list_expiries();
   // An error while the directory's current files are invalid.
   absl::Status get_reload_status();
-  // The contents of ca.crt and ca.crl.
+  // The contents of ca.crt and ca.crl. Each reload of the directory gives another object.
   std::shared_ptr<const Trust> get_controller_trust();
-  // Writes the last valid ca.crl to `path`, or an empty list if the directory has none.
-  absl::Status write_controller_crl(const std::filesystem::path& path);
+  // Whether `trust` accepts the certificate that this identity presents.
+  bool is_trusted_by(const Trust& trust);
+  // From now on, each reload also writes the certificate with its key, and ca.crl or an empty list,
+  // to these files. They are for a program that does not validate them.
+  void set_copy_paths(std::filesystem::path key_pair_path, std::filesystem::path crl_path);
 
  private:
   struct Contents {
@@ -76,12 +79,15 @@ class TlsIdentity {
   TlsIdentity() = default;
   bool install_certificate(SSL* session);
   absl::Status load_contents();
+  absl::Status write_copies() const;
   // Reloads the directory if it has changed and was last examined over `max_age` ago.
   std::shared_ptr<const Contents> get_contents(Duration max_age = {});
   template <Trust Contents::* kTrust>
   static int verify_peer(X509_STORE_CTX* context, void* self);
 
   std::filesystem::path directory_;
+  std::filesystem::path key_pair_copy_path_;
+  std::filesystem::path crl_copy_path_;
   Principal principal_{};
   std::mutex mutex_;
   std::shared_ptr<const Contents> contents_;

@@ -21,7 +21,7 @@ absl::Status write_pki_file(const fs::path& path, FileKind kind,
   const OpenSslPointer<BIO> file(descriptor < 0 ? nullptr : BIO_new_fd(descriptor, BIO_CLOSE));
   const bool is_secret = kind == FileKind::kSecret;
   const bool is_written = file && write_contents(file.get()) == 1 &&
-                          fchmod(descriptor, is_secret ? 0600 : 0644) == 0 &&
+                          fchmod(descriptor, kind == FileKind::kPublic ? 0644 : 0600) == 0 &&
                           fsync(descriptor) == 0 &&
                           (is_secret ? link : rename)(temporary_path.c_str(), path.c_str()) == 0;
   const std::string cause = std::generic_category().message(errno);

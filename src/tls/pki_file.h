@@ -6,10 +6,10 @@
 
 namespace zinnia {
 
-enum class FileKind { kPublic, kSecret };
+enum class FileKind { kPublic, kSecret, kSecretCopy };
 
 // Makes the file appear complete or not at all. A secret is private to its owner and never replaces
-// an existing file. `write_contents` returns 1 on success.
+// an existing file, unless it is a copy. `write_contents` returns 1 on success.
 absl::Status write_pki_file(const std::filesystem::path& path, FileKind kind,
                             const std::function<int(BIO*)>& write_contents);
 
