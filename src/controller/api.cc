@@ -27,6 +27,7 @@ constexpr uint64_t kMaxFlowLimit = 100'000;
 // Both outlast a leader election of the store.
 constexpr Duration kReadTimeout = 3s;
 constexpr Duration kStatusTimeout = 1500ms;
+constexpr Duration kMinReadTimeout = 100ms;
 constexpr size_t kMaxIdempotencyKeyLength = 128;
 
 // Takes the key from the body or the header, or else generates one.
@@ -59,6 +60,15 @@ proto::SliceList list_visible_slices(const Reconciler& reconciler, const HttpReq
 
 }  // namespace
 
+Api::Api(EventLoop& loop, Controller& controller, ApiOptions options)
+    : loop_(loop), controller_(controller), options_(std::move(options)) {
+  if (options_.tls) {
+    certificate_problems_.emplace(loop, controller.get_store(), options_.replica_name, [this] {
+      return list_certificate_problems(*options_.tls, options_.replica_name);
+    });
+  }
+}
+
 template <typename Result, typename GetView>
 HttpRoute Api::create_view_route(const std::string& path, const std::string& summary,
                                  GetView get_view) {
@@ -70,7 +80,12 @@ HttpRoute Api::create_view_route(const std::string& path, const std::string& sum
       return get_view(controller_.get_reconciler(), request);
     }));
   };
-  return {"GET", path, {"stale"}, handler, {summary, nullptr, Result::descriptor()}};
+  return {"GET",
+          path,
+          {"stale"},
+          handler,
+          {summary, nullptr, Result::descriptor()},
+          Scheduling::kSerialPerClient};
 }
 
 template <typename Result>
@@ -105,7 +120,8 @@ std::vector<HttpRoute> Api::create_routes() {
        "/v1/status",
        {},
        [this](const auto&) { return create_reply(build_status()); },
-       {"Get the cluster's status", nullptr, proto::ClusterStatus::descriptor()}},
+       {"Get the cluster's status", nullptr, proto::ClusterStatus::descriptor()},
+       Scheduling::kReserved},
       create_view_route<proto::SwitchList>(
           "/v1/switches", "List the switches",
           [](auto& views, auto&) { return views.list_switches(); }),
@@ -139,13 +155,15 @@ std::vector<HttpRoute> Api::create_slice_routes() {
        {},
        [this](auto& request) { return apply_slice(request, false); },
        {"Create or update a slice", proto::SliceSpec::descriptor(),
-        proto::ApplyReply::descriptor()}},
+        proto::ApplyReply::descriptor()},
+       Scheduling::kSerialPerClient},
       {"POST",
        "/v1/slices/*/check",
        {},
        [this](auto& request) { return apply_slice(request, true); },
        {"Check a slice without applying it", proto::SliceSpec::descriptor(),
-        proto::ApplyReply::descriptor()}},
+        proto::ApplyReply::descriptor()},
+       Scheduling::kSerialPerClient},
       {"DELETE", "/v1/slices/*", {}, std::bind_front(&Api::delete_slice, this), {"Delete a slice"}},
       {"POST",
        "/v1/slices/*/recover",
@@ -222,6 +240,21 @@ std::vector<HttpRoute> Api::create_operation_routes() {
   };
 }
 
+std::vector<std::string> Api::collect_certificate_problems() {
+  std::vector<std::string> problems =
+      list_certificate_problems(*options_.tls, options_.replica_name);
+  run_on_loop(loop_, [&] {
+    for (const auto& [name, version] : controller_.get_replica_versions()) {
+      for (const std::string& problem : certificate_problems_->list_problems(name)) {
+        if (name != options_.replica_name && std::ranges::count(problems, problem) == 0) {
+          problems.push_back(problem);
+        }
+      }
+    }
+  });
+  return problems;
+}
+
 proto::ClusterStatus Api::build_status() {
   kv::Store& store = controller_.get_store();
   auto member_future = start_on_loop<absl::StatusOr<kv::MemberStatus>>(
@@ -265,7 +298,7 @@ proto::ClusterStatus Api::build_status() {
   };
   add_problems(options_.list_store_problems());
   if (options_.tls) {
-    add_problems(list_certificate_problems(*options_.tls, options_.replica_name));
+    add_problems(collect_certificate_problems());
   }
   // The controllers' own problems come first, because they put the others in doubt.
   std::ranges::rotate(*status.mutable_problems(),
@@ -419,6 +452,7 @@ absl::Status Api::synchronize_cache(Duration timeout) {
     controller_.get_read_barrier().synchronize_cache(timeout, callback);
   };
   const absl::Status status = start_on_loop<absl::Status>(loop_, synchronize).get();
+  has_read_failed_ = !status.ok();
   return status.ok() ? status : absl::UnavailableError(add_store_description(status.message()));
 }
 
@@ -428,7 +462,12 @@ absl::Status Api::synchronize_cache(const HttpRequest& request) {
   if (!text.empty() && !absl::SimpleAtob(text, &is_stale_allowed)) {
     return absl::InvalidArgumentError(fmt::format("stale must be true or false, not '{}'", text));
   }
-  return is_stale_allowed ? absl::OkStatus() : synchronize_cache(kReadTimeout);
+  // The time in the queue counts once a read has failed, so that no queue builds up without a
+  // quorum.
+  const Duration timeout = has_read_failed_
+                               ? std::max(kMinReadTimeout, kReadTimeout - request.queue_duration)
+                               : kReadTimeout;
+  return is_stale_allowed ? absl::OkStatus() : synchronize_cache(timeout);
 }
 
 std::string Api::add_store_description(absl::string_view message) const {

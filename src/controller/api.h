@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <string>
@@ -7,6 +8,7 @@
 
 #include "controller/controller.h"
 #include "controller/http_server.h"
+#include "controller/shared_problems.h"
 #include "controller/switch_queries.h"
 
 namespace zinnia {
@@ -26,8 +28,7 @@ struct ApiOptions {
 // The handlers of the HTTP API in api.proto. They run on HTTP threads and block on the event loop.
 class Api {
  public:
-  Api(EventLoop& loop, Controller& controller, ApiOptions options)
-      : loop_(loop), controller_(controller), options_(std::move(options)) {}
+  Api(EventLoop& loop, Controller& controller, ApiOptions options);
 
   // The routes refer to this object.
   std::vector<HttpRoute> create_routes();
@@ -49,6 +50,8 @@ class Api {
   HttpRoute create_metrics_route();
 
   proto::ClusterStatus build_status();
+  // Of this replica and of the other live ones, each once.
+  std::vector<std::string> collect_certificate_problems();
   Reply get_events(const HttpRequest& request);
   Reply get_statistics(const HttpRequest& request);
   // Parses the paging parameters and synchronizes the cache.
@@ -74,6 +77,10 @@ class Api {
   EventLoop& loop_;
   Controller& controller_;
   const ApiOptions options_;
+  // The last synchronization of the cache has failed.
+  std::atomic<bool> has_read_failed_ = false;
+  // Absent without TLS. Used on the loop only.
+  std::optional<SharedProblems> certificate_problems_;
 };
 
 }  // namespace zinnia

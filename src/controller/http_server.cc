@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/strand.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <thread>
 
@@ -17,6 +18,8 @@
 
 namespace zinnia {
 namespace {
+
+constexpr size_t kReservedThreadCount = 16;
 
 int get_http_status(absl::StatusCode code) {
   switch (code) {
@@ -63,6 +66,10 @@ bool match_path(const std::string& pattern, const std::string& path, std::string
   });
 }
 
+std::string get_route_method(const HttpMessage& message) {
+  return message.method == "HEAD" ? "GET" : message.method;
+}
+
 absl::Status read_query_parameters(const HttpRoute& route, const HttpMessage& message,
                                    HttpRequest& request) {
   for (const auto& [name, value] : message.query_parameters) {
@@ -90,11 +97,12 @@ bool is_cross_site_request(const HttpMessage& message, const std::string& scheme
 
 // Takes the body of `message`.
 HttpReply dispatch_request(const std::vector<HttpRoute>& routes, const Principal& principal,
-                           HttpMessage& message) {
+                           HttpMessage& message, Duration queue_duration) {
   HttpRequest request{.idempotency_key = message.get_header("idempotency-key"),
                       .body = std::move(message.body),
+                      .queue_duration = queue_duration,
                       .principal = principal};
-  const std::string method = message.method == "HEAD" ? "GET" : message.method;
+  const std::string method = get_route_method(message);
   std::vector<std::string> allowed_methods;
   for (const HttpRoute& route : routes) {
     if (!match_path(route.path, message.path, request.path_parameter)) {
@@ -142,9 +150,11 @@ struct HttpServer::State {
     serve_http_connection(
         std::move(stream), [this, principal, peer, admission = *std::move(admission)](
                                HttpMessage message, HttpReplyCallback callback) {
-          boost::asio::post(handler_threads, [this, principal, peer, message = std::move(message),
-                                              callback = std::move(callback)]() mutable {
-            HttpReply reply = handle_request(principal, message);
+          const auto executor = select_executor(principal, message);
+          boost::asio::post(executor, [this, principal, peer, arrival_time = read_clock(),
+                                       message = std::move(message),
+                                       callback = std::move(callback)]() mutable {
+            HttpReply reply = handle_request(principal, message, arrival_time);
             const bool is_read = message.method == "GET" || message.method == "HEAD";
             spdlog::log(is_read && reply.status != 403 ? spdlog::level::debug : spdlog::level::info,
                         "api: {} {} by {} {} from {}: {}", message.method,
@@ -155,7 +165,22 @@ struct HttpServer::State {
         });
   }
 
-  HttpReply handle_request(const Principal& principal, HttpMessage& message) {
+  boost::asio::any_io_executor select_executor(const Principal& principal,
+                                               const HttpMessage& message) {
+    std::string parameter;
+    const auto route = std::ranges::find_if(routes, [&](const HttpRoute& candidate) {
+      return candidate.method == get_route_method(message) &&
+             match_path(candidate.path, message.path, parameter);
+    });
+    const Scheduling scheduling = route != routes.end() ? route->scheduling : Scheduling::kShared;
+    if (scheduling == Scheduling::kSerialPerClient && principal.role != Role::kOperator) {
+      return strands.try_emplace(principal, handler_threads.get_executor()).first->second;
+    }
+    return (scheduling == Scheduling::kReserved ? reserved_threads : handler_threads)
+        .get_executor();
+  }
+
+  HttpReply handle_request(const Principal& principal, HttpMessage& message, Time arrival_time) {
     if (is_cross_site_request(message, tls ? "https://" : "http://")) {
       return create_error_reply(403, "the request was caused by another site");
     }
@@ -164,19 +189,23 @@ struct HttpServer::State {
       return create_limit_reply(status);
     }
     try {
-      return dispatch_request(routes, principal, message);
+      return dispatch_request(
+          routes, principal, message,
+          std::chrono::floor<std::chrono::seconds>(read_clock() - arrival_time));
     } catch (const std::exception& error) {
       return create_error_reply(500, fmt::format("internal error: {}", error.what()));
     }
   }
 
   // Connections refer to the members above `loop`, and are owned by its handlers and the tasks of
-  // `handler_threads`.
+  // the thread pools.
   std::vector<HttpRoute> routes;
   TlsIdentityPointer tls;
   ClientLimiter limiter;
   EventLoop loop;
   boost::asio::thread_pool handler_threads{kHttpThreadCount};
+  boost::asio::thread_pool reserved_threads{kReservedThreadCount};
+  std::map<Principal, boost::asio::strand<boost::asio::thread_pool::executor_type>> strands;
   std::unique_ptr<Acceptor> acceptor;
   std::thread loop_thread;
 };
@@ -192,6 +221,7 @@ HttpServer::~HttpServer() {
   state_->loop_thread.join();
   state_->acceptor.reset();
   state_->handler_threads.join();
+  state_->reserved_threads.join();
   // Sends the replies of the last handlers.
   state_->loop.post_task([this] { state_->loop.stop(); });
   state_->loop.run();

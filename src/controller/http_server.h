@@ -30,6 +30,8 @@ struct HttpRequest {
   // The Idempotency-Key header.
   std::string idempotency_key;
   std::string body;
+  // How long the request has waited for a thread, in whole seconds.
+  Duration queue_duration{};
   // Without TLS, every client is an operator.
   Principal principal{Role::kOperator, "anonymous"};
 };
@@ -41,6 +43,14 @@ struct RouteSchema {
   const google::protobuf::Descriptor* reply = nullptr;
 };
 
+enum class Scheduling {
+  kShared,
+  // Runs on threads of its own, so that it answers whatever else is waiting.
+  kReserved,
+  // May occupy the event loop for long. Only an operator can run several such requests at once.
+  kSerialPerClient,
+};
+
 struct HttpRoute {
   std::string method;
   // `*` matches one non-empty path segment.
@@ -50,6 +60,7 @@ struct HttpRoute {
   // Runs on a pool thread and may block. An error becomes an HTTP status and a proto::ApiError.
   std::function<absl::StatusOr<HttpReply>(const HttpRequest&)> handler;
   RouteSchema schema;
+  Scheduling scheduling = Scheduling::kShared;
   // A file of the dashboard. access_policy.cc lists who may call the other routes.
   bool is_static_asset = false;
 };

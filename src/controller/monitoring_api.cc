@@ -47,11 +47,16 @@ std::vector<HttpRoute> Api::create_monitoring_routes() {
 
 // It answers without a quorum too, because that is when the metrics matter most.
 HttpRoute Api::create_metrics_route() {
-  return {"GET", "/metrics", {}, [this](const HttpRequest&) {
+  return {"GET",
+          "/metrics",
+          {},
+          [this](const HttpRequest&) {
             return HttpReply{
                 .body = format_metrics(loop_, controller_, build_status(), options_.tls),
                 .content_type = "text/plain; version=0.0.4; charset=utf-8"};
-          }};
+          },
+          {},
+          Scheduling::kReserved};
 }
 
 Api::Reply Api::get_events(const HttpRequest& request) {
