@@ -12,6 +12,9 @@
 namespace zinnia::reconciler {
 namespace {
 
+// With one more configuration, a message stays far below the 64 MiB that a switch accepts.
+constexpr size_t kFullMessageBytes = size_t{4} << 20;
+
 using ForwardingEntries = google::protobuf::RepeatedPtrField<proto::ForwardingEntry>;
 
 // Leaves `version` unset.
@@ -422,6 +425,25 @@ void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
   }
 }
 
+void Distributor::add_vswitch_updates(const IncarnationId& incarnation, Outbox& outbox,
+                                      proto::ControllerMessage& message) const {
+  size_t byte_count = 0;
+  while (!outbox.vswitches.empty() && byte_count < kFullMessageBytes) {
+    const auto next = outbox.vswitches.upper_bound(outbox.last_vswitch_id);
+    outbox.last_vswitch_id =
+        outbox.vswitches.extract(next != outbox.vswitches.end() ? next : outbox.vswitches.begin())
+            .value();
+    const int index = message.vswitches_size();
+    if (const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(outbox.last_vswitch_id)) {
+      add_vswitch_update(*vswitch, incarnation, outbox, message);
+    }
+    byte_count += index < message.vswitches_size() ? message.vswitches(index).ByteSizeLong() : 0;
+  }
+  if (outbox.vswitches.empty()) {
+    outbox.last_vswitch_id = 0;
+  }
+}
+
 void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
   const StoreCache& store = state_.store;
   for (const ConnectionId connection : std::exchange(pending_connections_, {})) {
@@ -437,10 +459,9 @@ void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
         state_.get_identity(identity.name()).incarnation() != incarnation) {
       message.set_predecessor(state_.get_identity(identity.name()).incarnation());
     }
-    for (const EndpointId id : std::exchange(outbox.vswitches, {})) {
-      if (const proto::VSwitchRecord* vswitch = store.find_vswitch(id)) {
-        add_vswitch_update(*vswitch, incarnation, outbox, message);
-      }
+    add_vswitch_updates(incarnation, outbox, message);
+    if (!outbox.vswitches.empty()) {
+      pending_connections_.insert(connection);
     }
     for (const EndpointId id : std::exchange(outbox.attachments, {})) {
       if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {

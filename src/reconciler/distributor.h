@@ -27,6 +27,7 @@ class Distributor {
   bool assign_barrier(uint64_t barrier);
   void delete_unknown_endpoints(uint64_t completed_barrier);
 
+  // Adds at most one message for each connection. What does not fit waits for the next call.
   void build_messages(std::vector<OutgoingMessage>& messages);
 
  private:
@@ -35,6 +36,8 @@ class Distributor {
     // Whether to tell the process which other one is registered under its name, if any.
     bool is_predecessor_due = false;
     std::set<EndpointId> vswitches;
+    // Where the last message ended, so that repeated updates of low IDs cannot delay the others.
+    EndpointId last_vswitch_id = 0;
     std::set<EndpointId> attachments;
     std::set<EndpointId> forwarding;
     proto::ControllerMessage deletions;
@@ -60,6 +63,9 @@ class Distributor {
   void check_held_endpoints(ConnectionId connection);
   void check_vswitch_status(ConnectionId connection, const proto::VSwitchStatus& status);
   void check_attachment_status(ConnectionId connection, const proto::AttachmentStatus& status);
+  // Moves queued vswitches to `message` until it is full.
+  void add_vswitch_updates(const IncarnationId& incarnation, Outbox& outbox,
+                           proto::ControllerMessage& message) const;
   void add_vswitch_update(const proto::VSwitchRecord& vswitch, const IncarnationId& incarnation,
                           Outbox& outbox, proto::ControllerMessage& message) const;
 
