@@ -25,6 +25,10 @@ constexpr Duration kMaxRetryDelay = 2s;
 // How long a member defers to others that are joining, or a forced one to those still starting.
 constexpr Duration kDeferralTimeout = 2s;
 constexpr Duration kShutdownTimeout = 300ms;
+// After this many failed exports, a rebuild may proceed without the member's data.
+constexpr int kExportAttemptCount = 3;
+// Between further exports, while the rebuild cannot proceed.
+constexpr Duration kExportRetryInterval = 5s;
 
 // Raft drops a membership change while another is pending, so members join in name order.
 bool has_prior_joiner(const ClusterView& view) {
@@ -66,6 +70,7 @@ class MemberLifecycle {
     context_.get_storage().limit_log_size();
     context_.load_best_log();
     report_.export_summary = {};
+    export_retry_time_ = kNever;
     report_.cluster = {};
     report_.attempt_id = absl::Uniform<uint64_t>(absl::BitGen());
     report_.phase = MemberPhase::kWaiting;
@@ -103,7 +108,8 @@ class MemberLifecycle {
       if (decision.action == Action::kCreate) {
         return create_member(view, decision);
       }
-      if (decision.action == Action::kExport) {
+      if (decision.action == Action::kExport ||
+          (!decision.source.is_empty() && read_clock() >= export_retry_time_)) {
         export_source(decision);
       } else if (decision.action == Action::kWait) {
         join_deadline = read_clock() + kDeferralTimeout;
@@ -114,6 +120,20 @@ class MemberLifecycle {
       }
     }
     return absl::CancelledError("the supervisor is stopping");
+  }
+
+  // A timeout is not repeated at once, because all members wait for the result.
+  absl::StatusOr<std::vector<Entry>> export_with_retries(const LogTail& tail) {
+    for (int attempt = 1;; ++attempt) {
+      auto entries = export_entries(context_, tail);
+      if (entries.ok() || absl::IsDeadlineExceeded(entries.status()) ||
+          attempt == kExportAttemptCount || context_.is_stopped()) {
+        export_retry_time_ = entries.ok() ? kNever : read_clock() + kExportRetryInterval;
+        return entries;
+      }
+      context_.get_storage().limit_log_size();
+      context_.wait_for(kVoterPollInterval);
+    }
   }
 
   // Applies the highest log to this member's own data, so that all members' results are comparable.
@@ -132,7 +152,7 @@ class MemberLifecycle {
       if (!tail.ok() && !absl::IsOutOfRange(tail.status())) {
         return;
       }
-      auto entries = tail.ok() ? export_entries(context_, *tail) : tail.status();
+      auto entries = tail.ok() ? export_with_retries(*tail) : tail.status();
       if (entries.ok()) {
         exported_entries_ = *std::move(entries);
         summary.digest = compute_digest(exported_entries_);
@@ -166,14 +186,10 @@ class MemberLifecycle {
     return create_cluster(context_, exported_entries_);
   }
 
-  std::vector<EtcdMember> list_members() {
-    const auto response = context_.call_etcd(kMemberListPath, Json::object());
-    return response.ok() ? decode_members(*response) : std::vector<EtcdMember>();
-  }
-
   // Clients stay out until their writes reach as many disks as in a complete cluster.
   bool open_to_clients() {
-    const size_t voter_count = std::ranges::count(list_members(), false, &EtcdMember::is_learner);
+    const size_t voter_count =
+        std::ranges::count(context_.list_members(), false, &EtcdMember::is_learner);
     return voter_count >= report_.cluster.required_voter_count &&
            context_
                .call_etcd(kTransactionPath, encode_generation_creation(report_.cluster.generation))
@@ -207,7 +223,7 @@ class MemberLifecycle {
       if (context_.has_untrusted_certificate()) {
         return absl::AbortedError("etcd has not loaded the authority of the new certificate");
       }
-      const std::vector<EtcdMember> members = list_members();
+      const std::vector<EtcdMember> members = context_.list_members();
       const ClusterView view = context_.poll_peers();
       if (!is_cluster_stalled(view)) {
         stall_start = read_clock();
@@ -234,6 +250,7 @@ class MemberLifecycle {
   MemberReport& report_;
   std::optional<Snapshot> backup_;
   std::vector<Entry> exported_entries_;
+  Time export_retry_time_ = kNever;
   Duration retry_delay_ = kMinRetryDelay;
   bool has_voted_ = false;
 };

@@ -58,8 +58,8 @@ absl::StatusOr<std::string> select_exporter(const std::vector<MemberReport>& rep
   }
   if (names.empty()) {
     return absl::DataLossError(
-        "no replica can read a current database; repair the cause in store/etcd.log and restart "
-        "the replicas, or restore a backup");
+        "no replica can read a current database; repair the cause in store/etcd.log, or "
+        "restore a backup");
   }
   const auto get_votes = [](const auto& item) { return item.second; };
   const auto best = std::ranges::max_element(votes_by_digest, {}, get_votes);
@@ -85,6 +85,9 @@ Decision decide_rebuild(const MemberReport& self, const std::vector<MemberReport
     return {Action::kExport, "exporting the keys of " + source_text, holder.name, {}, log};
   }
   const absl::StatusOr<std::string> exporter = select_exporter(reports, log);
+  if (absl::IsDataLoss(exporter.status())) {
+    return {Action::kWait, std::string(exporter.status().message()), holder.name, {}, log};
+  }
   if (!exporter.ok()) {
     return decide_to_wait(std::string(exporter.status().message()));
   }
