@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
+#include "base/clock.h"
 #include "cli/format.h"
 #include "cli/views.h"
 #include "config/scalar_text.h"
@@ -13,6 +14,13 @@ namespace {
 using Operation = proto::OperationView;
 
 constexpr int kProgressBarWidth = 20;
+// Just after a drain, the answering controller may still have an outdated report of a switch.
+constexpr Duration kOutdatedReportTimeout = 10s;
+
+bool is_unsafe_after_drain(const Operation& operation) {
+  return operation.request().has_drain() && operation.state() == Operation::STATE_SUCCEEDED &&
+         !operation.blockers().empty();
+}
 
 std::string format_route(const proto::MoveView& move) {
   if (!move.reason().empty() && !move.is_attachment()) {
@@ -124,12 +132,17 @@ void add_operation_options(CLI::App& command, OperationOptions& options) {
 
 absl::Status follow_operation(Operation& operation, const WaitOptions& options, ApiClient& client,
                               Console& console) {
+  Time unsafe_since = kNever;
   const auto check_done = [&]() -> absl::StatusOr<bool> {
     absl::StatusOr<Operation> reply = client.get_operation(operation.id());
     if (!reply.ok()) {
       return reply.status();
     }
     operation = *std::move(reply);
+    if (is_unsafe_after_drain(operation)) {
+      unsafe_since = std::min(unsafe_since, read_clock());
+      return read_clock() - unsafe_since > kOutdatedReportTimeout;
+    }
     if (operation.state() != Operation::STATE_RUNNING) {
       return true;
     }
@@ -170,6 +183,9 @@ absl::Status run_operation(const OperationOptions& options, ApiClient& client, C
     status.Update(absl::AbortedError(fmt::format("operation {} did not complete: {}{}",
                                                  operation->id(), format_enum(operation->state()),
                                                  format_detail(operation->detail()))));
+  }
+  if (is_unsafe_after_drain(*operation)) {
+    status.Update(absl::FailedPreconditionError(operation->detail()));
   }
   if (options.dry_run && request.has_drain() && !operation->blockers().empty()) {
     status.Update(absl::FailedPreconditionError("the drain would fail: " + operation->blockers(0)));

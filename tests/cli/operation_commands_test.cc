@@ -57,6 +57,24 @@ TEST_F(CliTest, MoveErasesItsProgressLineOnATerminal) {
   EXPECT_EQ(operation.state(), proto::OperationView::STATE_SUCCEEDED);
 }
 
+std::string make_drain(const std::string& state, const std::string& blockers = "") {
+  return fmt::format(R"({{"id":7,"state":"STATE_{}","request":{{"drain":{{}}}},"blockers":[{}]}})",
+                     state, blockers);
+}
+
+TEST_F(CliTest, RepeatedDrainFailsIfItsSwitchIsNoLongerSafeToStop) {
+  server_.add_reply(kStart, make_drain("SUCCEEDED", R"("switch s1 is back in service")"));
+  EXPECT_NE(run_cli("drain s1 --idempotency-key job"), kExitSuccess);
+}
+
+TEST_F(CliTest, DrainWaitsForTheEndOfAnOutdatedReport) {
+  server_.add_reply(kStart, make_drain("RUNNING"));
+  server_.add_reply(kPoll, make_drain("SUCCEEDED", R"("switch s1 has not yet released a/b")"));
+  server_.add_reply(kPoll, make_drain("SUCCEEDED"));
+  EXPECT_EQ(run_cli("drain s1"), kExitSuccess);
+  EXPECT_EQ(output_, "operation 7 succeeded\n");
+}
+
 TEST_F(CliTest, MoveFailsWithTheReasonOfAnAbort) {
   server_.add_reply(kStart, make_operation("RUNNING", "QUEUED"));
   server_.add_reply(kPoll, make_operation("FAILED", "ABORTED", 0, "s2 disconnected"));
