@@ -28,6 +28,8 @@ all values. `zinnia backup` selects a controller with a short read, and then wai
 A read of all keys takes up to about 512 requests instead of one per 1,000 keys. A backup still holds several
 copies of the store in memory.
 
+With 120 such slices, a backup has 1.0 GB, and the API answered 126 s after a restart (one run).
+
 ## Test
 
 `LargeStoreTest.ReadsLargeValuesThatFollowSmallOnes` in tests/store/large_store_test.cc reads through a proxy

@@ -10,6 +10,7 @@
 #include <random>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "base/clock.h"
 #include "config/json_message.h"
@@ -23,7 +24,7 @@ constexpr Duration kBackupTimeout = 900s;
 
 struct Attempt {
   absl::StatusOr<std::string> body;
-  // False if the request cannot have reached a controller.
+  // False if the request cannot have reached a controller's handler.
   bool was_sent = true;
 };
 
@@ -111,7 +112,7 @@ Attempt send_to_endpoint(ConnectionPool& connections, const ApiClientOptions& op
   proto::ApiError error;
   if (parse_json_message(result->body, error, UnknownFields::kIgnore).ok() &&
       !error.error().empty()) {
-    return {absl::Status(code, error.error())};
+    return {absl::Status(code, error.error()), result->status != 429};
   }
   // A 404 without an ApiError does not say that the object is absent: it may be another server's.
   return {
@@ -171,6 +172,9 @@ absl::StatusOr<std::string> ApiClient::send_request(const std::string& method,
   request.path = target;
   request.body = body;
   request.set_header("Content-Type", "application/json");
+  if (method != "GET") {
+    request.set_header("Zinnia-Request-Id", generate_idempotency_key());
+  }
 
   const auto deadline = read_clock() + options_.retry_timeout;
   std::vector<std::string> failures(endpoints.size());
@@ -183,13 +187,11 @@ absl::StatusOr<std::string> ApiClient::send_request(const std::string& method,
       const absl::Status& status = attempt.body.status();
       if (!absl::IsUnavailable(status)) {
         endpoint_index_ = index;
-        // The deletion whose reply was lost may be the reason that the object is absent.
-        if (method == "DELETE" && may_have_executed && absl::IsNotFound(status)) {
-          return "";
-        }
         return std::move(attempt.body);
       }
-      may_have_executed |= attempt.was_sent;
+      if (attempt.was_sent && !std::exchange(may_have_executed, true)) {
+        request.set_header("Zinnia-Retry", "true");
+      }
       failures[index] = fmt::format("{}: {}", endpoints[index], std::string(status.message()));
     }
     if (read_clock() + kRetryInterval >= deadline) {

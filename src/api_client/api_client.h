@@ -34,7 +34,8 @@ absl::Status validate_endpoint(std::string_view endpoint);
 // A blocking, thread-safe client of the HTTP API in api.proto.
 //
 // A request goes to the endpoint that answered last, and to the next one after a connection
-// failure, a timeout or HTTP status 429 or 502 to 504. Every request is safe to repeat.
+// failure, a timeout or HTTP status 429 or 502 to 504. A change carries a request ID, so only
+// one of its attempts takes effect.
 //
 // An error carries the controller's text. Its code is INVALID_ARGUMENT for HTTP status 400,
 // NOT_FOUND for 404, FAILED_PRECONDITION for 409 and UNAVAILABLE if no endpoint served the request.

@@ -109,7 +109,7 @@ Api::Reply Api::submit_slice_request(int success_status, const HttpRequest& requ
   absl::Status status = parse_body(request, body);
   if (status.ok()) {
     body.set_slice(request.path_parameter);
-    status = submit_request(std::move(body)).status;
+    status = submit_request(std::move(body), request).status;
   }
   return status.ok() ? Reply(HttpReply{.status = success_status, .body = "{}"}) : status;
 }
@@ -198,7 +198,8 @@ std::vector<HttpRoute> Api::create_key_routes() {
       "/v1/slices/*/keys", "Get the state of a slice's key rotation",
       [](auto& views, auto& request) { return views.get_key_status(request.path_parameter); });
   const auto rotate_key = [this, get_status = status_route.handler](const HttpRequest& request) {
-    const absl::Status status = submit_request(RotateKeyRequest{request.path_parameter}).status;
+    const absl::Status status =
+        submit_request(RotateKeyRequest{request.path_parameter}, request).status;
     return status.ok() ? get_status(request) : status;
   };
   return {status_route,
@@ -377,7 +378,7 @@ Api::Reply Api::apply_slice(const HttpRequest& request, bool is_dry_run) {
     return absl::InvalidArgumentError(fmt::format(
         "name: '{}' differs from '{}' in the request's path", name, request.path_parameter));
   }
-  const ApiResponse response = submit_request(std::move(apply));
+  const ApiResponse response = submit_request(std::move(apply), request);
   if (!response.status.ok()) {
     return response.status;
   }
@@ -387,7 +388,8 @@ Api::Reply Api::apply_slice(const HttpRequest& request, bool is_dry_run) {
 }
 
 Api::Reply Api::delete_slice(const HttpRequest& request) {
-  const absl::Status status = submit_request(DeleteSliceRequest{request.path_parameter}).status;
+  const absl::Status status =
+      submit_request(DeleteSliceRequest{request.path_parameter}, request).status;
   return status.ok() ? Reply(HttpReply{.body = "{}"}) : status;
 }
 
@@ -398,7 +400,7 @@ Api::Reply Api::start_operation(const HttpRequest& request) {
   if (!status.ok()) {
     return status;
   }
-  const ApiResponse response = submit_request(std::move(operation));
+  const ApiResponse response = submit_request(std::move(operation), request);
   if (!response.status.ok()) {
     return response.status;
   }
@@ -411,7 +413,7 @@ Api::Reply Api::cancel_operation(const HttpRequest& request) {
   if (!id.ok()) {
     return id.status();
   }
-  const ApiResponse response = submit_request(CancelRequest{*id});
+  const ApiResponse response = submit_request(CancelRequest{*id}, request);
   return response.status.ok() ? create_reply(std::get<proto::OperationView>(response.body))
                               : response.status;
 }
@@ -437,9 +439,11 @@ Api::Reply Api::write_backup() {
   return create_reply(reply);
 }
 
-ApiResponse Api::submit_request(ApiRequest request) {
+ApiResponse Api::submit_request(ApiRequest body, const HttpRequest& request) {
+  const RequestOrigin origin{request.request_key, request.is_retry && !request.request_key.empty(),
+                             request.is_abandoned};
   ApiResponse response = start_on_loop<ApiResponse>(loop_, [&](const auto& callback) {
-                           controller_.submit_request(std::move(request), callback);
+                           controller_.submit_request(std::move(body), origin, callback);
                          }).get();
   if (absl::IsUnavailable(response.status)) {
     response.status = absl::UnavailableError(add_store_description(response.status.message()));

@@ -67,7 +67,7 @@ class Api {
   Reply cancel_operation(const HttpRequest& request);
   Reply write_backup();
 
-  ApiResponse submit_request(ApiRequest request);
+  ApiResponse submit_request(ApiRequest body, const HttpRequest& request);
   absl::Status synchronize_cache(Duration timeout);
   // Makes the cache include every committed write, unless `request` has ?stale=true.
   absl::Status synchronize_cache(const HttpRequest& request);

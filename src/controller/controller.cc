@@ -85,9 +85,10 @@ absl::Status Controller::start(const HostPort& switch_listen, TlsIdentityPointer
   return absl::OkStatus();
 }
 
-void Controller::submit_request(ApiRequest request, std::function<void(ApiResponse)> callback) {
+void Controller::submit_request(ApiRequest request, const RequestOrigin& origin,
+                                std::function<void(ApiResponse)> callback) {
   request_callbacks_[++last_request_id_] = std::move(callback);
-  reconciler_.handle_request(last_request_id_, std::move(request), read_clock());
+  reconciler_.handle_request(last_request_id_, std::move(request), read_clock(), origin);
   schedule_poll();
 }
 

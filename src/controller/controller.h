@@ -29,7 +29,8 @@ class Controller {
   absl::Status start(const HostPort& switch_listen, TlsIdentityPointer tls);
 
   // Runs `callback` exactly once, within the reconciler's request timeout.
-  void submit_request(ApiRequest request, std::function<void(ApiResponse)> callback);
+  void submit_request(ApiRequest request, const RequestOrigin& origin,
+                      std::function<void(ApiResponse)> callback);
 
   // Runs `callback` once `condition`, which depends on the store alone, holds, or after `timeout`.
   // Runs it at once if too many callers wait already, because each of them occupies an HTTP thread.

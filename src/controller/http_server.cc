@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <openssl/sha.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -95,13 +96,30 @@ bool is_cross_site_request(const HttpMessage& message, const std::string& scheme
          (!site.empty() && site != "same-origin" && site != "none" && message.path != "/");
 }
 
+// A client can therefore neither match another client's request nor suppress a different one.
+std::string compute_request_key(const Principal& principal, const HttpMessage& message) {
+  const std::string id = message.get_header("zinnia-request-id");
+  if (id.empty()) {
+    return "";
+  }
+  const std::string input =
+      fmt::format("{} {:?} {:?} {} {:?} {}", get_role_name(principal.role), principal.name, id,
+                  message.method, message.path, message.body);
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const uint8_t*>(input.data()), input.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
 // Takes the body of `message`.
 HttpReply dispatch_request(const std::vector<HttpRoute>& routes, const Principal& principal,
                            HttpMessage& message, Duration queue_duration) {
   HttpRequest request{.idempotency_key = message.get_header("idempotency-key"),
-                      .body = std::move(message.body),
                       .queue_duration = queue_duration,
-                      .principal = principal};
+                      .principal = principal,
+                      .request_key = compute_request_key(principal, message),
+                      .is_retry = message.headers.contains("zinnia-retry"),
+                      .is_abandoned = message.is_abandoned};
+  request.body = std::move(message.body);
   const std::string method = get_route_method(message);
   std::vector<std::string> allowed_methods;
   for (const HttpRoute& route : routes) {

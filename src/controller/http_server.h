@@ -34,6 +34,11 @@ struct HttpRequest {
   Duration queue_duration{};
   // Without TLS, every client is an operator.
   Principal principal{Role::kOperator, "anonymous"};
+  // The same for all attempts of a request. Empty without the Zinnia-Request-Id header.
+  std::string request_key;
+  // The Zinnia-Retry header is present.
+  bool is_retry = false;
+  std::function<bool()> is_abandoned;
 };
 
 // What the OpenAPI description says of a route. A null message stands for no body, or an empty one.

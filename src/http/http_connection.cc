@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -42,6 +43,11 @@ HttpReply describe_parse_error(error_code error) {
                     kMaxHeaderSize));
   }
   return create_error_reply(400, "malformed HTTP request: " + error.message());
+}
+
+bool has_peer_closed(int socket) {
+  pollfd entry{.fd = socket, .events = POLLRDHUP};
+  return poll(&entry, 1, 0) == 1;
 }
 
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
@@ -131,9 +137,11 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       send_reply(create_error_reply(400, "the request target is not a percent-encoded path"));
       return;
     }
-    HttpMessage message{.method = std::string(request.method_string()),
-                        .path = target->path(),
-                        .body = std::move(request.body())};
+    HttpMessage message{
+        .method = std::string(request.method_string()),
+        .path = target->path(),
+        .body = std::move(request.body()),
+        .is_abandoned = std::bind_front(has_peer_closed, stream_->get_socket().native_handle())};
     for (const boost::urls::param& parameter : target->params()) {
       if (!parameter.key.empty()) {
         message.query_parameters.emplace_back(parameter.key, parameter.value);

@@ -23,6 +23,8 @@ struct HttpMessage {
   std::vector<std::pair<std::string, std::string>> query_parameters;
   std::map<std::string, std::string> headers;
   std::string body;
+  // Whether the client has closed its side. May be called on any thread, until the reply.
+  std::function<bool()> is_abandoned;
 };
 
 struct HttpReply {

@@ -74,6 +74,15 @@ using ApiRequest =
     std::variant<ApplySliceRequest, DeleteSliceRequest, proto::OperationRequest, CancelRequest,
                  proto::RecoverRequest, proto::AcknowledgeRequest, RotateKeyRequest>;
 
+struct RequestOrigin {
+  // If not empty, at most one of the requests with this key takes effect, at any replica.
+  std::string key;
+  // An earlier attempt may still be evaluated, so even a result that changes nothing is stored.
+  bool is_retry = false;
+  // Whether the client has stopped waiting, which cancels the change. Optional.
+  std::function<bool()> is_abandoned;
+};
+
 struct ApiResponse {
   RequestId request_id = 0;
   // InvalidArgument, NotFound, FailedPrecondition, ResourceExhausted, or Unavailable (no quorum).
@@ -119,7 +128,8 @@ struct ReconcilerOptions {
   Duration unix_time_offset{};
   // An API request that the store has not confirmed by then fails as Unavailable.
   Duration request_timeout = 3s;
-  // Finished operations and automatic moves beyond this count are deleted, oldest first.
+  // Finished operations and automatic moves beyond this count are deleted, oldest first. The same
+  // limit applies to each kind of receipt.
   size_t history_limit = 5000;
   // Random bits for the ID offsets of a store that this replica writes first. Zero selects none.
   uint64_t id_seed = 0;

@@ -275,9 +275,10 @@ void Reconciler::handle_disconnect(ConnectionId connection, Time now) {
   components_->close_connection(connection);
 }
 
-void Reconciler::handle_request(RequestId request_id, ApiRequest request, Time now) {
+void Reconciler::handle_request(RequestId request_id, ApiRequest request, Time now,
+                                const RequestOrigin& origin) {
   components_->advance_time(now);
-  components_->requests.add_request(request_id, std::move(request), components_->time);
+  components_->requests.add_request(request_id, std::move(request), origin, components_->time);
 }
 
 ReconcilerOutput Reconciler::poll(Time now) {

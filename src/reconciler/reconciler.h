@@ -41,8 +41,10 @@ class Reconciler {
   void set_connection_blocked(ConnectionId connection, bool blocked);
   void handle_disconnect(ConnectionId connection, Time now);
 
-  // Yields exactly one ApiResponse from a later poll(), within options.request_timeout.
-  void handle_request(RequestId request_id, ApiRequest request, Time now);
+  // Yields exactly one ApiResponse from a later poll(), within options.request_timeout unless the
+  // request waits behind others that commit.
+  void handle_request(RequestId request_id, ApiRequest request, Time now,
+                      const RequestOrigin& origin = {});
 
   ReconcilerOutput poll(Time now);
 

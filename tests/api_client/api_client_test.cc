@@ -116,11 +116,18 @@ TEST_F(ApiClientTest, ARefusalIsFinal) {
   EXPECT_THAT(second_.get_routes(), SizeIs(0));
 }
 
-TEST_F(ApiClientTest, AnAbsentSliceCountsAsDeletedOnlyAfterAnAmbiguousAttempt) {
+TEST_F(ApiClientTest, MarksARetryAndLeavesItsResultToTheController) {
   first_.add_reply("DELETE /v1/slices/a", "", 504);
   second_.add_reply("DELETE /v1/slices/a", R"({"error":"absent"})", 404);
-  EXPECT_EQ(client_.delete_slice("a"), absl::OkStatus());
   EXPECT_EQ(client_.delete_slice("a"), absl::NotFoundError("absent"));
+  EXPECT_EQ(client_.delete_slice("a"), absl::NotFoundError("absent"));
+  const std::string id = first_.get_request_header(0, "Zinnia-Request-Id");
+  EXPECT_THAT(id, SizeIs(32));
+  EXPECT_EQ(second_.get_request_header(0, "Zinnia-Request-Id"), id);
+  EXPECT_NE(second_.get_request_header(1, "Zinnia-Request-Id"), id);
+  EXPECT_EQ(first_.get_request_header(0, "Zinnia-Retry"), "");
+  EXPECT_EQ(second_.get_request_header(0, "Zinnia-Retry"), "true");
+  EXPECT_EQ(second_.get_request_header(1, "Zinnia-Retry"), "");
 }
 
 TEST_F(ApiClientTest, EncodesNamesAndDistrustsAForeignNotFound) {

@@ -57,6 +57,12 @@ class MockApiServer {
     return bodies_.at(index);
   }
 
+  std::string get_request_header(size_t index, const char* name) const {
+    const std::lock_guard lock(mutex_);
+    const auto header = headers_.at(index).find(name);
+    return header == headers_.at(index).end() ? "" : header->second;
+  }
+
   size_t count_connections() const {
     const std::lock_guard lock(mutex_);
     return client_ports_.size();
@@ -67,6 +73,7 @@ class MockApiServer {
     const std::lock_guard lock(mutex_);
     routes_.push_back(request.method + " " + request.target);
     bodies_.push_back(request.body);
+    headers_.push_back(request.headers);
     client_ports_.insert(request.remote_port);
     std::this_thread::sleep_for(delays_[routes_.back()]);
     auto& replies = replies_[routes_.back()];
@@ -89,6 +96,7 @@ class MockApiServer {
   std::map<std::string, std::chrono::milliseconds> delays_;
   std::vector<std::string> routes_;
   std::vector<std::string> bodies_;
+  std::vector<httplib::Headers> headers_;
   std::set<int> client_ports_;
 };
 

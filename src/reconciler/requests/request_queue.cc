@@ -8,6 +8,7 @@
 #include "reconciler/membership/recovery.h"
 #include "reconciler/requests/acknowledgement.h"
 #include "reconciler/requests/operations.h"
+#include "reconciler/requests/receipts.h"
 #include "reconciler/requests/views.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/slices.h"
@@ -19,6 +20,9 @@ namespace zinnia::reconciler {
 namespace {
 
 constexpr size_t kMaxIdempotencyKeyLength = 256;
+constexpr size_t kMaxReceiptErrorLength = 1024;
+// How many request timeouts a request may spend behind conflicting ones.
+constexpr int kMaxTimeoutCount = 10;
 
 // Checks what needs no cluster state, and fills in defaults.
 absl::Status normalize_request(ApiRequest& body, const ReconcilerOptions& options) {
@@ -64,15 +68,8 @@ proto::SliceView build_applied_view(const ClusterState& state, const proto::Slic
     view.set_name(spec.name());
     return view;
   }
-  view = build_slice_view(state, *slice);
+  view = build_slice_view(state, *slice, planned);
   *view.mutable_spec() = slice->spec();
-  for (int index = 0; index < slice->vswitches_size(); ++index) {
-    const proto::SliceRecord::VSwitch& entry = slice->vswitches(index);
-    if (const auto* vswitch = find_write(planned, make_key(kVSwitchPrefix, entry.id()))) {
-      *view.mutable_vswitches(index) = build_vswitch_view(state, vswitch->vswitch());
-      view.mutable_vswitches(index)->set_name(entry.config().name());
-    }
-  }
   return view;
 }
 
@@ -95,13 +92,16 @@ proto::OperationView build_planned_view(const Step& planned, const std::string& 
 
 }  // namespace
 
-void RequestQueue::add_request(RequestId id, ApiRequest request, Time now) {
+void RequestQueue::add_request(RequestId id, ApiRequest request, const RequestOrigin& origin,
+                               Time now) {
   if (absl::Status status = normalize_request(request, options_); !status.ok()) {
     responses_.push_back({.request_id = id, .status = std::move(status)});
     return;
   }
   requests_[id] = {.body = std::move(request),
+                   .origin = origin,
                    .deadline = now + options_.request_timeout,
+                   .final_deadline = now + kMaxTimeoutCount * options_.request_timeout,
                    .barrier = committer_.request_barrier()};
 }
 
@@ -172,12 +172,13 @@ void RequestQueue::complete_request(RequestId id, const absl::Status& status, co
 }
 
 void RequestQueue::handle_result(RequestId id, TransactionOutcome outcome) {
+  has_store_decided_ |= outcome != TransactionOutcome::kUnknown;
   Request* request = find_value(requests_, id);
   if (request == nullptr) {
     return;
   }
   if (outcome == TransactionOutcome::kSuccess) {
-    complete_request(id, absl::OkStatus());
+    complete_request(id, request->status);
   } else if (outcome == TransactionOutcome::kConflict) {
     --request->uncertain_count;
   } else {
@@ -185,7 +186,39 @@ void RequestQueue::handle_result(RequestId id, TransactionOutcome outcome) {
   }
 }
 
+void RequestQueue::write_receipt(Step& step, const Request& request) const {
+  proto::ReceiptRecord& receipt = add_receipt(step, request.origin, options_.history_limit);
+  receipt.set_error_code(request.status.raw_code());
+  receipt.set_error(std::string(request.status.message().substr(0, kMaxReceiptErrorLength)));
+  receipt.set_outcome(request.outcome);
+  receipt.mutable_discarded_functions()->Assign(request.discarded_functions.begin(),
+                                                request.discarded_functions.end());
+  receipt.set_operation_id(request.operation_id);
+}
+
+bool RequestQueue::read_receipt(Request& request) const {
+  const proto::ReceiptRecord* receipt = find_receipt(state_.store, request.origin);
+  if (receipt != nullptr) {
+    request.status = {static_cast<absl::StatusCode>(receipt->error_code()), receipt->error()};
+    request.outcome = receipt->outcome();
+    request.discarded_functions.assign(receipt->discarded_functions().begin(),
+                                       receipt->discarded_functions().end());
+    request.operation_id = receipt->operation_id();
+  }
+  return receipt != nullptr;
+}
+
 void RequestQueue::run_request(RequestId id, Request& request, Step step) {
+  // A change that the client makes after this check is not in the cache, so the step conflicts.
+  if (!is_dry_run(request.body) && request.origin.is_abandoned && request.origin.is_abandoned()) {
+    complete_request(id, absl::CancelledError("the client has closed its side of the connection"));
+    return;
+  }
+  if (read_receipt(request)) {
+    complete_request(id, request.status);
+    return;
+  }
+  const uint64_t first_id = step.next_id;
   absl::Status status = evaluate_request(step, request);
   if (absl::IsAborted(status)) {
     // It waits for a switch's report, and the next poll evaluates the request again.
@@ -194,9 +227,21 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
   }
   request.obstacle.clear();
   status.Update(check_placement_writes(step));
-  if (!status.ok() || !step.has_writes() || is_dry_run(request.body)) {
+  const bool needs_transaction = (status.ok() && step.has_writes()) ||
+                                 (request.origin.is_retry && !absl::IsUnavailable(status));
+  if (!needs_transaction || is_dry_run(request.body)) {
     complete_request(id, status, step.has_writes() ? &step : nullptr);
     return;
+  }
+  request.status = status;
+  if (!status.ok()) {
+    step.comparisons.clear();
+    step.writes.clear();
+    step.events.clear();
+    step.next_id = first_id;
+  }
+  if (!request.origin.key.empty()) {
+    write_receipt(step, request);
   }
   request.is_waiting = true;
   const auto resume = [this, id] {
@@ -219,22 +264,36 @@ void RequestQueue::run_requests(Time now, double unix_time_s) {
 
 void RequestQueue::flush_output(Time now, ReconcilerOutput& output) {
   for (auto entry = requests_.begin(); entry != requests_.end();) {
-    const auto& [id, request] = *entry++;
+    auto& [id, request] = *entry++;
+    if (has_store_decided_ && request.obstacle.empty()) {
+      request.deadline = std::min(now + options_.request_timeout, request.final_deadline);
+    }
     if (request.deadline > now) {
       output.deadline = std::min(output.deadline, request.deadline);
       continue;
     }
     if (!request.obstacle.empty() && request.uncertain_count == 0) {
-      complete_request(id, absl::FailedPreconditionError(request.obstacle));
+      // Without a receipt, the refusal of a retry is not final.
+      complete_request(id, request.origin.is_retry
+                               ? absl::UnavailableError(request.obstacle)
+                               : absl::FailedPreconditionError(request.obstacle));
       continue;
     }
+    const std::string cause =
+        request.deadline == request.final_deadline
+            ? fmt::format(
+                  "has too many conflicting changes: the request did not commit within {} ms",
+                  kMaxTimeoutCount * options_.request_timeout / 1ms)
+            : fmt::format(
+                  "has no quorum: a majority of the controllers did not confirm the request within "
+                  "{} ms",
+                  options_.request_timeout / 1ms);
     complete_request(id, absl::UnavailableError(fmt::format(
-                             "controller {} has no quorum: a majority of the controllers did not "
-                             "confirm the request within {} ms; {}",
-                             options_.replica_name, options_.request_timeout / 1ms,
+                             "controller {} {}; {}", options_.replica_name, cause,
                              request.uncertain_count == 0 ? "nothing was changed"
                                                           : "it may still take effect")));
   }
+  has_store_decided_ = false;
   output.responses = std::exchange(responses_, {});
 }
 

@@ -11,7 +11,7 @@ class RequestQueue {
   RequestQueue(const ClusterState& state, const ReconcilerOptions& options, Committer& committer)
       : state_(state), options_(options), committer_(committer) {}
 
-  void add_request(RequestId id, ApiRequest request, Time now);
+  void add_request(RequestId id, ApiRequest request, const RequestOrigin& origin, Time now);
   void run_requests(Time now, double unix_time_s);
   // Fails the requests whose timeout has expired, and moves all responses to `output`.
   void flush_output(Time now, ReconcilerOutput& output);
@@ -19,7 +19,10 @@ class RequestQueue {
  private:
   struct Request {
     ApiRequest body;
+    RequestOrigin origin;
+    // Postponed, up to `final_deadline`, whenever the store decides a request's transaction.
     Time deadline = kNever;
+    Time final_deadline = kNever;
     uint64_t barrier = 0;
     // Its transaction is unresolved, or waits for another one.
     bool is_waiting = false;
@@ -30,9 +33,14 @@ class RequestQueue {
     proto::ApplyReply::Outcome outcome = proto::ApplyReply::OUTCOME_UNSPECIFIED;
     std::vector<std::string> discarded_functions;
     uint64_t operation_id = 0;
+    // The result if its transaction commits. That of a refused retry holds only the receipt.
+    absl::Status status;
   };
 
   absl::Status evaluate_request(Step& step, Request& request) const;
+  void write_receipt(Step& step, const Request& request) const;
+  // Returns whether an attempt has left a receipt, and if so copies its result to `request`.
+  bool read_receipt(Request& request) const;
   void run_request(RequestId id, Request& request, Step step);
   void handle_result(RequestId id, TransactionOutcome outcome);
   // `planned` holds the writes of a dry run.
@@ -43,6 +51,8 @@ class RequestQueue {
   Committer& committer_;
   std::map<RequestId, Request> requests_;
   std::vector<ApiResponse> responses_;
+  // Since the last flush_output().
+  bool has_store_decided_ = false;
 };
 
 }  // namespace zinnia::reconciler

@@ -59,10 +59,19 @@ Diagnosis diagnose_attachment(const ClusterState& state,
           status.error()};
 }
 
+RecordPointer find_planned_record(const ClusterState& state, const Step* planned,
+                                  const std::string& key) {
+  const auto* write = planned != nullptr ? find_value(planned->writes, key) : nullptr;
+  return write != nullptr ? *write : state.store.find_record(key);
+}
+
 proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointId id,
                                             const std::string& slice_name,
-                                            const proto::AttachmentSpec& spec) {
-  Diagnosis diagnosis = diagnose_attachment(state, state.store.find_attachment(id));
+                                            const proto::AttachmentSpec& spec,
+                                            const Step* planned = nullptr) {
+  const RecordPointer record = find_planned_record(state, planned, make_key(kAttachmentPrefix, id));
+  const proto::AttachmentRecord* attachment = record ? &record->attachment() : nullptr;
+  Diagnosis diagnosis = diagnose_attachment(state, attachment);
   proto::AttachmentView view;
   view.set_id(id);
   view.set_slice(slice_name);
@@ -71,7 +80,7 @@ proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointI
   view.set_health(diagnosis.health);
   view.set_ready(diagnosis.health == proto::HEALTH_PROTECTED);
   view.set_detail(std::move(diagnosis.detail));
-  if (const proto::AttachmentRecord* attachment = state.store.find_attachment(id)) {
+  if (attachment != nullptr) {
     view.set_gateway(attachment->update().spec().gateway());
     view.set_takeover_count(attachment->takeover_count());
     for (std::string& name : list_ready_standbys(state, *attachment)) {
@@ -87,13 +96,21 @@ proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointI
   return view;
 }
 
-// Limits the stored verdict of a successful drain or consolidation to what is true now.
+// Replaces the stored verdict of a successful drain or consolidation by what is true now. That of a
+// drain covers the switches that its machine or site has now.
 void update_safe_to_stop(const ClusterState& state, proto::OperationView& view) {
+  const std::vector<std::string> emptied(view.safe_to_stop().begin(), view.safe_to_stop().end());
+  view.clear_safe_to_stop();
+  const std::vector<std::string> names =
+      view.request().has_drain() ? select_switches(state.store, view.request().drain().of())
+                                       .value_or(std::vector<std::string>())
+                                 : emptied;
   std::vector<std::string> reasons;
-  for (const std::string& name : std::exchange(*view.mutable_safe_to_stop(), {})) {
+  for (const std::string& name : names) {
     const size_t reason_count = reasons.size();
     if (is_in_service(state.store, state.get_identity(name))) {
-      reasons.push_back(fmt::format("switch {} is back in service", name));
+      reasons.push_back(fmt::format("switch {} is {}in service", name,
+                                    std::ranges::binary_search(emptied, name) ? "back " : ""));
     } else {
       add_blockers(state, name, reasons);
     }
@@ -103,8 +120,10 @@ void update_safe_to_stop(const ClusterState& state, proto::OperationView& view) 
   }
   if (view.request().has_drain()) {
     const std::string target = describe_selector(view.request().drain().of());
-    view.set_detail(reasons.empty() ? target + " is safe to stop"
+    const char* verdict = names.empty() ? " is no longer registered" : " is safe to stop";
+    view.set_detail(reasons.empty() ? target + verdict
                                     : fmt::format("do not stop {}: {}", target, reasons.front()));
+    set_blockers(view, reasons);
   }
 }
 
@@ -193,7 +212,8 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
   return view;
 }
 
-proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceRecord& slice) {
+proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceRecord& slice,
+                                  const Step* planned) {
   proto::SliceView view;
   view.set_name(slice.spec().name());
   view.set_id(slice.id());
@@ -205,15 +225,16 @@ proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceR
   for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
     proto::VSwitchView& vswitch_view = *view.add_vswitches();
     vswitch_view.set_health(proto::HEALTH_STARTING);
-    if (const proto::VSwitchRecord* vswitch = state.store.find_vswitch(entry.id())) {
-      vswitch_view = build_vswitch_view(state, *vswitch);
+    if (const RecordPointer record =
+            find_planned_record(state, planned, make_key(kVSwitchPrefix, entry.id()))) {
+      vswitch_view = build_vswitch_view(state, record->vswitch());
     }
     vswitch_view.set_name(entry.config().name());
     include_health(vswitch_view.health());
   }
   for (int index = 0; index < slice.attachment_ids_size(); ++index) {
     *view.add_attachments() = build_attachment_view(state, slice.attachment_ids(index), view.name(),
-                                                    slice.spec().attachments(index));
+                                                    slice.spec().attachments(index), planned);
     include_health(view.attachments(index).health());
   }
   return view;

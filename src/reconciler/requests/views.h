@@ -2,14 +2,16 @@
 
 // The API's views of the cluster state.
 
-#include "reconciler/state/cluster_state.h"
+#include "reconciler/state/step.h"
 
 namespace zinnia::reconciler {
 
 proto::VSwitchView build_vswitch_view(const ClusterState& state,
                                       const proto::VSwitchRecord& vswitch);
 // Without the specification. Tolerates endpoints that are not in the cache, as in a dry run.
-proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceRecord& slice);
+// The writes of `planned`, a dry run, take precedence over the cached endpoints.
+proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceRecord& slice,
+                                  const Step* planned = nullptr);
 std::vector<proto::AttachmentView> build_attachment_views(const ClusterState& state);
 proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hello& identity);
 proto::MoveView build_move_view(const ClusterState& state, const proto::MoveRecord& move);

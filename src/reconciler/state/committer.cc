@@ -6,8 +6,9 @@ namespace zinnia::reconciler {
 namespace {
 
 constexpr Duration kStoreRetryDelay = 100ms;
-constexpr uint64_t kIdBlockSize = 10'000;
 // More than the largest slice needs.
+constexpr uint64_t kIdBlockSize = 10'000;
+// A step that needs more than are left waits for the next block.
 constexpr uint64_t kMinReservedIds = 1'000;
 // Leaves 2^30 IDs below the offsets, for stores that have none, and as many above them.
 constexpr uint64_t kMinIdOffset = uint64_t{1} << 30;
@@ -195,7 +196,8 @@ void Committer::start_barrier(Time now) {
 }
 
 void Committer::reserve_ids(Time now) {
-  if (end_id_ - next_id_ >= kMinReservedIds || writers_.contains(kMetaKey)) {
+  if ((end_id_ - next_id_ >= kMinReservedIds && steps_without_ids_.empty()) ||
+      writers_.contains(kMetaKey)) {
     return;
   }
   Step step = create_step(now, 0);

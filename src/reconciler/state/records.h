@@ -28,6 +28,7 @@ inline constexpr std::string_view kVSwitchPrefix = "vswitches/";
 inline constexpr std::string_view kAttachmentPrefix = "attachments/";
 inline constexpr std::string_view kOperationPrefix = "operations/";
 inline constexpr std::string_view kMovePrefix = "moves/";
+inline constexpr std::string_view kReceiptPrefix = "receipts/";
 
 std::string make_key(std::string_view prefix, std::string_view name);
 std::string make_key(std::string_view prefix, uint64_t id);

@@ -73,6 +73,9 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
     } else if (record.operation().atomic() && record.operation().move_ids_size() > 1) {
       update_set(indexes_.reversible_operation_ids, record.operation().view().id());
     }
+  } else if (record.has_receipt()) {
+    indexes_.receipts_by_retry.update(record.receipt().is_retry(),
+                                      {record.receipt().sequence(), key}, present);
   } else if (record.has_move()) {
     const proto::MoveRecord& move = record.move();
     const uint64_t operation_id = move.view().operation_id();

@@ -66,6 +66,8 @@ struct StoreIndexes {
   std::set<EndpointId> moving_vswitch_ids;
   // Creation time and key of each finished operation and finished automatic move.
   std::set<std::pair<double, std::string>> history;
+  // The sequence number and key of each receipt.
+  Index<bool, std::pair<uint64_t, std::string>> receipts_by_retry;
 };
 
 // This replica's copy of the store. It runs ahead of the watch by the replica's own transactions.

@@ -1,0 +1,55 @@
+"""The order in which a controller serves requests. Without a quorum, each occupies it for 3 s."""
+
+import json
+import select
+import shutil
+import time
+
+import pytest
+
+from tls_group import start_tls_group
+
+SLICE = {"attachments": [{"name": name, "gateway": "gw1", "stream": {"listen": f"unix:/{name}"}}
+                         for name in ("lan", "wan")],
+         "vswitches": [{"name": "edge", "functions": [{"meter": {}}]}],
+         "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]}
+REQUEST_TIMEOUT_S = 3
+THREAD_COUNT = 64
+
+
+@pytest.fixture(name="group")
+def start_minority(tmp_path):
+    with start_tls_group(tmp_path) as group:
+        group.stop_controllers("c2", "c3")
+        yield group
+        group.processes["c1"].kill()
+    shutil.rmtree(tmp_path)
+
+
+def open_connections(group, identity, count):
+    connections = [group.enter_context(group.open_connection(identity, ("c1", "api")))
+                   for _ in range(count)]
+    for connection in connections:
+        connection.connect()
+    return connections
+
+
+def test_a_tenants_checks_run_one_at_a_time(group):
+    group.run_pki("issue", "tenant", "acme", group.get_tls_directory("acme"))
+    connections = open_connections(group, "acme", 2)
+    start_time = time.monotonic()
+    for connection in connections:
+        connection.request("POST", "/v1/slices/acme/check", json.dumps(SLICE))
+    assert [connection.getresponse().status for connection in connections] == [503, 503]
+    # A lower bound, which no load on the machine can violate.
+    assert time.monotonic() - start_time >= 2 * REQUEST_TIMEOUT_S
+
+
+def test_status_answers_before_queued_requests(group):
+    # The last of them starts after 27 s.
+    connections = open_connections(group, "admin", 10 * THREAD_COUNT)
+    for connection in connections:
+        connection.request("DELETE", "/v1/slices/acme")
+    assert not group.call_api("c1", "status")["quorum"]
+    answered, _, _ = select.select([connection.sock for connection in connections], [], [], 0)
+    assert len(answered) < 8 * THREAD_COUNT
