@@ -27,6 +27,20 @@ constexpr const char* kDeletionsKey = "deletions";
 
 // Keeps a transaction within the store's operation limit and the block of reserved IDs.
 constexpr size_t kMaxRepairsPerTransaction = 64;
+// Repairs that keep failing must not keep all other moves from starting.
+constexpr uint32_t kMaxPrioritizedCopyFailures = 8;
+constexpr Duration kDeferredMoveInterval = 50ms;
+
+// The moves whose copy `step` starts.
+std::vector<const proto::MoveRecord*> list_started_moves(const Step& step) {
+  std::vector<const proto::MoveRecord*> moves;
+  for (const auto& [key, record] : step.writes) {
+    if (record && record->move().view().state() == proto::MoveView::STATE_COPYING) {
+      moves.push_back(&record->move());
+    }
+  }
+  return moves;
+}
 
 // Must give the same result in every replica, which std::hash and absl::Hash do not promise.
 uint64_t compute_rendezvous_weight(std::string_view replica_name, std::string_view key) {
@@ -229,6 +243,24 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
   }
 }
 
+// Each move that starts rewrites the records of its switches. Queued moves would always hold them.
+void Scheduler::prioritize_repairs(const std::string& key, Step& step) {
+  repairing_keys_.erase(key);
+  const std::vector<const proto::MoveRecord*> moves = list_started_moves(step);
+  const auto has_priority = [&](const proto::MoveRecord* move) {
+    return move->view().operation_id() == 0 &&
+           state_.store.find_vswitch(move->vswitch_id())->copy_failures().count() <
+               kMaxPrioritizedCopyFailures;
+  };
+  if (std::ranges::any_of(moves, has_priority)) {
+    repairing_keys_.insert(key);
+  } else if (!repairing_keys_.empty() && !moves.empty() &&
+             moves.front()->view().operation_id() != 0) {
+    step.writes.clear();
+    step.schedule_retry(kDeferredMoveInterval);
+  }
+}
+
 void Scheduler::run_task(const std::string& key, Time now, double unix_time_s) {
   Task& task = tasks_[key];
   timers_.erase({task.wakeup, key});
@@ -238,6 +270,7 @@ void Scheduler::run_task(const std::string& key, Time now, double unix_time_s) {
     step.writes.clear();
     step.schedule_retry(kMemberFailureTimeout);
   }
+  prioritize_repairs(key, step);
   const int64_t revision = state_.store.get_mod_revision(key);
   if (!step.has_writes() || std::exchange(task.due_revision, revision) != revision) {
     task.due_since = kNever;

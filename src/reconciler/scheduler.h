@@ -42,6 +42,7 @@ class Scheduler {
   void evaluate_vswitch(const VSwitchStep& vswitch);
   void start_repairs(Step& step);
   void evaluate_record(const std::string& key, Step& step, Task& task);
+  void prioritize_repairs(const std::string& key, Step& step);
   void run_task(const std::string& key, Time now, double unix_time_s);
   int get_rank(const std::string& key) const;
 
@@ -52,6 +53,8 @@ class Scheduler {
   std::set<std::string> dirty_keys_{kExecutorKey, kPeaksKey};
   // The vswitches that needed a repair when they were last evaluated.
   std::set<EndpointId> repair_ids_;
+  // The tasks whose last step starts a repair, and has yet to commit.
+  std::set<std::string> repairing_keys_;
   ExecutorTimers executor_timers_;
   PeriodicTimers periodic_timers_;
   absl::node_hash_map<std::string, Task> tasks_;

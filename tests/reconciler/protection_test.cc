@@ -92,6 +92,32 @@ TEST_F(ProtectionTest, MemberIsReplacedBeforeACappedMoveStartsAgain) {
   expect_repair_during_move(request, "s5");
 }
 
+TEST_F(ProtectionTest, QueuedMovesOfOtherSlicesDoNotDelayARepair) {
+  create_slice();
+  for (int index = 0; index < 8; ++index) {
+    proto::SliceSpec spec = make_spec(10, fmt::format("t{}", index));
+    spec.set_backups(1);
+    for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+      vswitch.mutable_initial_backups()->RemoveLast();
+    }
+    ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  }
+  disconnect_switch("s5");
+  run_for(1s - now % 1s);
+  // Each transaction takes this long, and each move that starts rewrites the record of s4.
+  tick = 50ms;
+  for (int index = 0; index < 8; ++index) {
+    proto::OperationRequest request = make_move("s4");
+    request.mutable_move()->set_slice(fmt::format("t{}", index));
+    get_core().handle_request(1'000'000 + index, request, now);
+  }
+  run_for(500ms);
+  ASSERT_EQ(get_core().list_moves().moves_size(), 80);
+  lose_switch("s3");
+  run_for(1500ms);
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s2", "s4"));
+}
+
 TEST_F(ProtectionTest, RepairsThatFailDoNotPreventAMove) {
   create_slice();
   start_remote_site(1);
