@@ -76,5 +76,15 @@ TEST_F(WitnessTest, NeighborsOfARestoredConfigurationProveNothing) {
   expect_wait_until_backups_return();
 }
 
+TEST_F(WitnessTest, MembersThatMayHoldADiscardedTermAreListedUntilTheyRetire) {
+  create_slice();
+  lose_backups();
+  ASSERT_TRUE(run_until([&] { return read_placement().survivor_id() != 0; }));
+  EXPECT_THAT(read_placement().unfenced_replica_ids(),
+              ::testing::ElementsAre(get_status("s2").replica_id(), get_status("s3").replica_id()));
+  run_for(2s);
+  EXPECT_THAT(read_placement().unfenced_replica_ids(), ::testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace zinnia::testing

@@ -112,6 +112,24 @@ void record_discarded_views(const VSwitchStep& vswitch, const proto::Member& sur
   }
 }
 
+// Two members without an answer may have committed records that `survivor` lacks. So may an earlier
+// survivor, alone.
+void record_unfenced_replicas(const VSwitchStep& vswitch, const proto::Member& survivor) {
+  const Placement& placement = vswitch.placement;
+  const View view = get_log_view(vswitch.state.get_replica_status(placement, survivor));
+  std::set<ReplicaId> ids;
+  for (const proto::Member* member : list_named_members(placement)) {
+    const proto::ReplicaStatus& status = vswitch.state.get_replica_status(placement, *member);
+    if (status.fence_epoch() != placement.fence_epoch() || get_log_view(status) > view) {
+      ids.insert(member->replica_id());
+    }
+  }
+  if (ids.size() > 1 || vswitch.record.has_superseded_set()) {
+    ids.insert(placement.unfenced_replica_ids().begin(), placement.unfenced_replica_ids().end());
+    vswitch.edit_placement().mutable_unfenced_replica_ids()->Assign(ids.begin(), ids.end());
+  }
+}
+
 // The decision rests on the configuration and on the neighbors' generations and recoveries, and the
 // survivor must get their present fences with its placement.
 void require_unchanged_neighbors(const VSwitchStep& vswitch) {
@@ -151,6 +169,7 @@ void name_survivor(const VSwitchStep& vswitch, const proto::Member& survivor) {
   const Placement& placement = vswitch.placement;
   require_unchanged_neighbors(vswitch);
   record_discarded_views(vswitch, survivor);
+  record_unfenced_replicas(vswitch, survivor);
   settle_move(vswitch, survivor);
   if (!vswitch.record.has_superseded_set()) {
     *vswitch.edit_record().mutable_superseded_set() = placement.current();

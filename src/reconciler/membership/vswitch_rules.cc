@@ -35,6 +35,7 @@ void remove_retired_members(const VSwitchStep& vswitch) {
   if (is_current_set_independent(state, vswitch.placement) &&
       are_senders_updated(state, vswitch.record)) {
     vswitch.edit_placement().clear_retiring();
+    vswitch.edit_placement().clear_unfenced_replica_ids();
     vswitch.edit_record().clear_previous_set();
   } else if (std::ranges::any_of(retiring, is_gone)) {
     auto& members = *vswitch.edit_placement().mutable_retiring();

@@ -111,6 +111,10 @@ void VSwitchStep::install_replica_set(const proto::ReplicaSet& set,
   *edited.mutable_current() = set;
   edited.set_origin(origin);
   edited.clear_survivor_id();
+  // A member of the new set has adopted the survivor's log.
+  auto& ids = *edited.mutable_unfenced_replica_ids();
+  ids.erase(std::remove_if(ids.begin(), ids.end(), std::bind_front(has_replica, std::cref(set))),
+            ids.end());
   *edit_record().mutable_previous_set() = get_voting_set(record);
   edit_record().clear_superseded_set();
   if (record.has_copy_failures()) {
