@@ -318,7 +318,10 @@ TEST_P(RollbackTest, FollowsADrainOfTheTarget) {
   // s2 appends no handoff, so the vswitch could not leave it again.
   run_operation("cordon { name: 's2' }");
   const uint64_t drain_id = start_operation(parse_request("drain { of { name: 's4' } }"));
+  // Otherwise the drain would wait for the handoff of the neighbor on s2.
+  disconnect_switch("s2");
   run_for(2s);
+  connect_switch("s2");
   ASSERT_NE(read_members(0)[0], "s4");
   stop_move();
   EXPECT_THAT(wait_for_operation(drain_id).safe_to_stop(), ElementsAre("s4"));

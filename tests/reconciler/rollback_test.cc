@@ -8,9 +8,9 @@ namespace {
 using proto::OperationView;
 using ::testing::Contains;
 
-class RollbackTest : public FakeCluster {
+class SliceRollbackTest : public FakeCluster {
  protected:
-  RollbackTest() { create_slice(make_spec(2)); }
+  SliceRollbackTest() { create_slice(make_spec(2)); }
 
   // Returns when v0 has committed. The move of v1 then aborts for lack of a path.
   uint64_t start_failing_move(const proto::OperationRequest& request) {
@@ -28,7 +28,7 @@ class RollbackTest : public FakeCluster {
   }
 };
 
-TEST_F(RollbackTest, LaterMoveToTheSameTargetLeavesEveryVSwitchThere) {
+TEST_F(SliceRollbackTest, LaterMoveToTheSameTargetLeavesEveryVSwitchThere) {
   const uint64_t first_id = start_failing_move(make_move("s4"));
   const uint64_t second_id = start_operation(make_move("s4"));
   restore_path("s4");
@@ -38,7 +38,7 @@ TEST_F(RollbackTest, LaterMoveToTheSameTargetLeavesEveryVSwitchThere) {
   EXPECT_EQ(read_members(1)[0], "s4");
 }
 
-TEST_F(RollbackTest, TwoFailedMovesLeaveEveryVSwitchOnTheSource) {
+TEST_F(SliceRollbackTest, TwoFailedMovesLeaveEveryVSwitchOnTheSource) {
   const uint64_t first_id = start_failing_move(make_move("s4"));
   switches["s5"].missing_paths = {"gw2"};
   const uint64_t second_id = start_operation(make_move("s5"));
@@ -49,7 +49,7 @@ TEST_F(RollbackTest, TwoFailedMovesLeaveEveryVSwitchOnTheSource) {
   EXPECT_EQ(read_members(1)[0], "s1");
 }
 
-TEST_F(RollbackTest, UsableFormerBackupReturnsWithoutTheOther) {
+TEST_F(SliceRollbackTest, UsableFormerBackupReturnsWithoutTheOther) {
   start_switch("s6");
   run_for(10ms);
   proto::OperationRequest request = make_move("s4");

@@ -7,6 +7,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/relocation.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
@@ -196,6 +197,9 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
     return absl::FailedPreconditionError(
         fmt::format("attachment {} cannot move: {}", name, obstacle));
   }
+  if (!require_stationary_endpoint(step, update.port().peer_id(), request.to())) {
+    return absl::AbortedError(fmt::format("the neighbor of attachment {} is handing off", name));
+  }
   const MoveView view = build_view(attachment, request.to());
   const uint64_t id = start_attachment_move(step, attachment, view, operation.view().id());
   operation.add_move_ids(id);
@@ -272,14 +276,20 @@ AttachmentPlan plan_attachment_moves(const ClusterState& state,
   return plan;
 }
 
-void dispatch_attachment_moves(Step& step, const proto::OperationRecord& operation) {
+bool dispatch_attachment_moves(Step& step, const proto::OperationRecord& operation) {
   AttachmentPlan plan = plan_attachment_moves(step.state, operation);
   plan.moves.resize(std::min(plan.moves.size(), kMaxMovesPerTransaction));
+  bool is_waiting = false;
   for (auto& [attachment, view] : plan.moves) {
+    if (!require_stationary_endpoint(step, attachment->update().port().peer_id(), view.target())) {
+      is_waiting = true;
+      continue;
+    }
     // A cancellation that commits first must prevent the start.
     step.require_unchanged(get_operation_key(operation));
     start_attachment_move(step, *attachment, std::move(view), operation.view().id());
   }
+  return is_waiting;
 }
 
 std::string describe_gateway_use(const proto::AttachmentRecord& attachment,

@@ -27,7 +27,8 @@ struct AttachmentPlan {
 
 AttachmentPlan plan_attachment_moves(const ClusterState& state,
                                      const proto::OperationRecord& operation);
-void dispatch_attachment_moves(Step& step, const proto::OperationRecord& operation);
+// Returns whether a move waits for the handoff of its attachment's neighbor.
+bool dispatch_attachment_moves(Step& step, const proto::OperationRecord& operation);
 
 // Why the attachment keeps `gateway` from being stopped.
 std::string describe_gateway_use(const proto::AttachmentRecord& attachment,

@@ -51,10 +51,9 @@ class OperationStep {
         !operation_.cancel_requested() && count_pending_moves(step_.store, operation_) > 0;
     const bool is_limited =
         has_pending_moves && (is_preempted || dispatch_moves(step_, operation_));
-    if (!step_.has_writes() && !operation_.cancel_requested()) {
-      dispatch_attachment_moves(step_, operation_);
-    }
-    if (step_.has_writes() || is_limited ||
+    const bool awaits_neighbor = !step_.has_writes() && !operation_.cancel_requested() &&
+                                 dispatch_attachment_moves(step_, operation_);
+    if (step_.has_writes() || is_limited || awaits_neighbor ||
         !step_.store.get_indexes().active_moves_by_operation.get_values(get_id()).empty()) {
       timers_.idle_since = kNever;
       step_.schedule_retry(kReplanDelay);

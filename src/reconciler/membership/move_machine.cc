@@ -9,6 +9,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/membership/move_failure.h"
+#include "reconciler/state/relocation.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -149,6 +150,18 @@ bool are_siblings_ready(const ClusterState& state, const proto::MoveRecord& move
   });
 }
 
+// Whether the neighbors' moves allow this one to be armed. One that keeps the primary never waits.
+bool require_stationary_neighbors(const VSwitchStep& vswitch) {
+  const Placement& placement = vswitch.placement;
+  return placement.pending().planned_primary_id() ==
+             get_primary(placement.current()).replica_id() ||
+         std::ranges::all_of(
+             vswitch.state.store.get_config(vswitch.record).ports(), [&](const proto::Port& port) {
+               return require_stationary_endpoint(vswitch.step, port.peer_id(),
+                                                  get_primary(placement.pending()).switch_name());
+             });
+}
+
 // The switches that have failed in a recent move, or have long been unreachable for the primary.
 std::set<std::string> list_failed_switches(const VSwitchStep& vswitch) {
   std::set<std::string> names = vswitch.list_failed_learners();
@@ -247,7 +260,7 @@ void advance_copying(const VSwitchStep& vswitch, const proto::MoveRecord& move) 
   if (placement.tentative_term() != 0) {
     return;
   }
-  if (!are_siblings_ready(state, move)) {
+  if (!are_siblings_ready(state, move) || !require_stationary_neighbors(vswitch)) {
     vswitch.step.schedule_retry(kSiblingPollInterval);
   } else if (std::ranges::none_of(placement.pending().members(), [&](const proto::Member& member) {
                return vswitch.timers.unreachable_since.contains(member.replica_id());
