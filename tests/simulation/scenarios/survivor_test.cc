@@ -1,5 +1,7 @@
 // Which replica continues a vswitch without a majority, and which must not.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
 
@@ -123,6 +125,22 @@ TEST(Survivor, PrimaryNextToAMovableAttachmentRaisesStateLostAfterBothBackupsRes
     scenario.expect_no_violation();
     EXPECT_EQ(scenario.get_counter("state_losses.after_double_fault"), 1);
   }
+}
+
+TEST(SurvivorKnownBug, FencedSetResumesWithoutControllers) {
+  Scenario scenario({.chain = {.backup_count = 1}, .host_sites = {0, 0}});
+  scenario.start_traffic(5ms);
+  const uint64_t epoch = scenario.get_vswitch_view().epoch();
+  scenario.start_fault(create_pause(scenario.get_host(0)), 2s);
+  scenario.run_for(1900ms);
+  ASSERT_GT(scenario.get_vswitch_view().epoch(), epoch);
+  scenario.isolate_controllers(4s);
+  const uint64_t delivered_count = scenario.get_counter("packets.delivered");
+  scenario.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_GT(scenario.get_counter("packets.delivered"), delivered_count + 100) << "MOV-11",
+      "MOV-11");
+  scenario.expect_no_loss(7s);
 }
 
 }  // namespace
