@@ -6,7 +6,8 @@
 
 **Cause.** `VxlanCodec::path_mtus_` was neither saved nor handed over.
 
-**Fix.** It is part of `Attachment::save_tenant_state`, which both use.
+**Fix.** It is part of `Attachment::save_tenant_state`, which both use. That alone passed a first test, but the original case still dropped 27
+packets in a move: the target splits the segments that it holds before the handoff. Until then it therefore uses the least learned size, which comes with the source's queries.
 
 **Remaining.** A takeover, and a restart in place from 7ed4113, still start without it.
 

@@ -14,4 +14,4 @@
 looks the same to both gateways as one that never got the new route, so the source can tell them apart only by withdrawing. Avoiding that needs
 the routing daemon's state, which a gateway does not have.
 
-**Test.** `MovableAttachmentTest.AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal`.
+**Test.** `MovableAttachmentTest.AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal`. `KnownBugASilentTenantMovesToAGatewayWithoutARoute` shows what remains.

@@ -103,6 +103,8 @@ void VxlanCodec::save_state(proto::SavedAttachment& saved) const {
 }
 
 void VxlanCodec::restore_state(const proto::SavedAttachment& saved) {
+  path_mtu_limit_ = mtu_;
+  lower_path_mtu(path_mtu_limit_, saved.min_path_mtu() != 0 ? saved.min_path_mtu() : mtu_);
   for (const auto& [index, mtu] : saved.path_mtus()) {
     lower_path_mtu(path_mtus_[index % path_mtus_.size()], mtu);
   }
@@ -118,7 +120,8 @@ std::optional<proto::DropReason> VxlanCodec::append_frames(const VxlanPacket& pa
   }
   size_t segment_size = packet.udp_segment_size > 0 ? packet.udp_segment_size : UINT16_MAX;
   if (view.get_protocol() == kProtocolTcp) {
-    const size_t mtu = find_path_mtu({view.get_destination_address(), view.get_address_size()});
+    const size_t mtu = std::min(
+        path_mtu_limit_, find_path_mtu({view.get_destination_address(), view.get_address_size()}));
     const size_t header_size =
         packet.frame.data() + get_payload_offset(view) - view.get_network_header();
     segment_size = mtu - std::min(mtu, header_size);

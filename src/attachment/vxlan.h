@@ -56,6 +56,8 @@ class VxlanCodec {
 
   uint32_t vni_;
   uint16_t mtu_;
+  // Applies to every peer. See SavedAttachment::min_path_mtu.
+  uint16_t path_mtu_limit_ = mtu_;
   // By a hash of the peer's address: the least size that an MSS option or an ICMP error has
   // allowed. Entries only fall, since segments that are too small merely cost throughput.
   std::array<uint16_t, 1024> path_mtus_{};

@@ -13,6 +13,17 @@ using proto::GatewayMessage;
 constexpr size_t kNeighborsPartSize = 512;
 constexpr size_t kNeighborsWindowSize = 128 * kNeighborsPartSize;
 
+// Zero if the port has learned none.
+uint32_t find_min_path_mtu(const Host& host, EndpointId id) {
+  proto::SavedAttachment learned;
+  host.save_learned_state(id, learned);
+  uint32_t min_mtu = 0;
+  for (const auto& [index, mtu] : learned.path_mtus()) {
+    min_mtu = min_mtu == 0 ? mtu : std::min(min_mtu, mtu);
+  }
+  return min_mtu;
+}
+
 }  // namespace
 
 void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
@@ -32,6 +43,9 @@ void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
       attraction_ = {move_id, query.version(), location.view};
     }
     if (attraction_->move_id == move_id) {
+      proto::SavedAttachment learned;
+      learned.set_min_path_mtu(query.min_path_mtu());
+      attachment_.host_.restore_learned_state(id_, learned);
       attraction_->source_route = route;
       attraction_->lease_end =
           std::max(attraction_->lease_end, std::min(Time{query.state_sent_at_ns()}, now) +
@@ -97,6 +111,7 @@ void AttachmentRole::handle_state(const GatewayMessage& message, Time now) {
   }
   if (move_.has_value() && message.state().move_id() == move_->get_request().id()) {
     move_->handle_state(message);
+    move_->set_min_path_mtu(find_min_path_mtu(attachment_.host_, id_));
     if (message.state().lacks_tenant_path()) {
       request_path_proof(message.state().move_id(), now);
     }

@@ -36,6 +36,8 @@ class AttachmentMove {
                  uint64_t version, bool is_floating);
 
   void handle_state(const proto::GatewayMessage& message);
+  // For the following queries.
+  void set_min_path_mtu(uint32_t mtu) { min_path_mtu_ = mtu; }
   // Has no effect once the tenant may be sending to the target.
   void cancel_move();
 
@@ -99,6 +101,7 @@ class AttachmentMove {
   bool needs_target_ingress_ = false;
   // Since when egress has been stopped, with all of it sent.
   Time egress_end_time_ = kNever;
+  uint32_t min_path_mtu_ = 0;
   RetryTimer retry_;
   uint32_t unanswered_count_ = 0;
   std::string error_;

@@ -1,5 +1,6 @@
 """An attachment moves only to a gateway that reaches the tenant, and keeps its path's state."""
 
+import concurrent.futures
 import pathlib
 import subprocess
 import sys
@@ -22,18 +23,21 @@ def serve_connection(address):
 for address in sys.argv[1:]:
     threading.Thread(target=serve_connection, args=[address]).start()
 """
+# Answers each 7,000 bytes with tcpi_data_segs_in, the number of segments so far.
 TCP_SINK = """
 import socket
-socket.create_server(("192.0.2.11", 9000)).accept()[0].makefile("rb").read()
+connection = socket.create_server(("192.0.2.11", 9000)).accept()[0]
+while connection.recv(7000, socket.MSG_WAITALL):
+    connection.sendall(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 156)[152:])
 """
-# Prints a line when it is connected, and sends after it has read one.
+# Sends 7,000 bytes for each line that it reads. Prints the sink's count, also at the start.
 TCP_SOURCE = """
-import socket
-connection = socket.create_connection(("192.0.2.11", 9000))
-input("\\n")
-connection.sendall(bytes(900_000))
-connection.shutdown(socket.SHUT_WR)
-connection.recv(1)
+import socket, sys
+connection = socket.create_connection(("192.0.2.11", 9000), 120)
+print(0, flush=True)
+for _ in sys.stdin:
+    connection.sendall(bytes(7000))
+    print(int.from_bytes(connection.recv(4), sys.byteorder), flush=True)
 """
 
 
@@ -137,12 +141,22 @@ class TenantPathTest(floating_test_base.FloatingTest):
         self.wait_for_standbys(["gw2"])
         with subprocess.Popen([*client.prefix, sys.executable, "-c", TCP_SOURCE], bufsize=0,
                               stdin=subprocess.PIPE, stdout=subprocess.PIPE) as source:
-            source.stdout.readline()
-            self.move_lan()
+            counts = [int(source.stdout.readline())]
+
+            def check_upload():
+                source.stdin.write(b"\n")
+                counts.append(int(source.stdout.readline()))
+                self.assertGreaterEqual(counts[-1] - counts[-2], 7000 / 900)
+
+            # The target splits these segments before the handoff, unless the test is delayed.
+            with concurrent.futures.ThreadPoolExecutor() as pool:
+                move = pool.submit(self.move_lan)
+                lab.wait_until(lambda: self.has_address("gw2", self.get_floating_address(1)),
+                               "announcement")
+                check_upload()
+                move.result()
             lab.restart_gateway(self.processes["gw2"].pid, self.directory / "gw2.log")
-            former_count = server.read_received_count()
-            source.communicate(b"\n", lab.TIMEOUT_S)
-        self.assertGreaterEqual(server.read_received_count() - former_count, 900_000 / 900)
+            check_upload()
 
     def test_a_stream_moves_only_to_a_tcp_connection_that_answers(self):
         self.create_slice({"stream": {"listen": "0.0.0.0:7000", "peers": [self.tenant_address]}})

@@ -1,4 +1,5 @@
 // Moves and takeovers of a floating address and of a routed stream attachment.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "attachment/frames.h"
@@ -231,6 +232,14 @@ TEST_F(MovableAttachmentTest, AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal)
   fabric.run_for(kPortDrainTimeout + 100ms);
   EXPECT_FALSE(is_withdrawn);
   EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
+}
+
+TEST_F(MovableAttachmentTest, KnownBugASilentTenantMovesToAGatewayWithoutARoute) {
+  fabric.follows_attraction = false;
+  start_attachments();
+  fabric.publish_movable_attachments(kStandby);
+  fabric.run_for(kTargetReadyTimeout);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.get_gateway(kFloatingId), 0) << "GW-24", "GW-24");
 }
 
 TEST_F(MovableAttachmentTest, NeighborsDoNotExpireWhileTheirRequestsWaitBehindABacklog) {
