@@ -3,11 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
+#include <google/protobuf/stubs/common.h>
 #include <yaml-cpp/eventhandler.h>
 #include <yaml-cpp/exceptions.h>
 #include <yaml-cpp/parser.h>
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
 #include <map>
 #include <sstream>
@@ -68,8 +70,29 @@ void build_entries(YamlNode& node) {
   }
 }
 
+bool is_utf16(std::string_view text) {
+  return text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff");
+}
+
+// yaml-cpp decodes the escapes \_ and \N to one Latin-1 byte each.
+std::string encode_latin1_escapes(const std::string& value) {
+  std::string encoded;
+  int continuation_count = 0;
+  for (const char byte : value) {
+    const int leading_one_count = std::countl_one(static_cast<uint8_t>(byte));
+    if (leading_one_count == 1 && continuation_count <= 0) {
+      encoded += '\xc2';
+    }
+    continuation_count = (leading_one_count == 1 ? continuation_count : leading_one_count) - 1;
+    encoded += byte;
+  }
+  return encoded;
+}
+
 class TreeBuilder : public YAML::EventHandler {
  public:
+  explicit TreeBuilder(bool is_utf8) : is_utf8_(is_utf8) {}
+
   std::vector<NodePointer> take_roots() { return std::move(roots_); }
 
   void OnDocumentStart(const YAML::Mark& mark) override {
@@ -89,7 +112,7 @@ class TreeBuilder : public YAML::EventHandler {
   void OnScalar(const YAML::Mark& mark, const std::string& tag, YAML::anchor_t anchor,
                 const std::string& value) override {
     open_node(Kind::kScalar, mark, tag, anchor);
-    stack_.back().node.scalar = value;
+    stack_.back().node.scalar = is_utf8_ ? encode_latin1_escapes(value) : value;
     add_size({0, value.size()}, mark);
     close_node();
   }
@@ -185,6 +208,8 @@ class TreeBuilder : public YAML::EventHandler {
   }
 
   std::vector<OpenNode> stack_;
+  // The parser's input is valid UTF-8, so an invalid byte comes from an escape.
+  bool is_utf8_;
   std::vector<NodePointer> roots_;
   std::map<YAML::anchor_t, Anchor> anchors_;
   Size size_;
@@ -208,7 +233,7 @@ uint32_t parse_surrogate_pair(std::string_view text) {
 
 // Guards against input that yaml-cpp would misread without an error.
 std::string prepare_text(std::string_view text) {
-  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+  if (is_utf16(text)) {
     // yaml-cpp decodes UTF-16 itself.
     const std::string_view suffix("\0\n\0#\0", 5);
     return std::string(text).append(suffix.substr(text[0] == '\xff' ? 1 : 0, 4));
@@ -279,7 +304,8 @@ absl::StatusOr<std::vector<std::shared_ptr<const YamlNode>>> parse_yaml_trees(
   try {
     std::istringstream stream(prepare_text(text));
     YAML::Parser parser(stream);
-    TreeBuilder builder;
+    TreeBuilder builder(is_utf16(text) ||
+                        google::protobuf::internal::IsStructurallyValidUTF8(std::string(text)));
     while (parser.HandleNextDocument(builder)) {
     }
     return builder.take_roots();

@@ -71,7 +71,7 @@ class Connection {
 };
 
 // Returns an outgoing connection, which connects when it is started. Resolving a host name, unlike
-// an IP address, starts Asio's resolver thread.
+// an IP address, starts a thread.
 std::unique_ptr<Connection> create_connection(EventLoop& loop, const HostPort& address,
                                               ConnectionLimits limits = {},
                                               TlsIdentityPointer tls = nullptr);

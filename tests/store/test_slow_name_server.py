@@ -1,0 +1,71 @@
+"""A controller rejoins while each lookup of a name in --cluster takes 5 s.
+
+The test runs this file as a program, in network and mount namespaces of its own.
+"""
+
+import os
+import pathlib
+import shutil
+import socket
+import struct
+import subprocess
+import sys
+import threading
+
+from controller_group import NAMES, ControllerGroup
+from harness import wait_until
+from known_bugs import check_promise, mark_known_bug
+
+LOOKUP_DELAY_S = 5
+
+
+def answer_queries(server, is_slow):
+    """Resolves every name to 127.0.0.1."""
+    while True:
+        query, client = server.recvfrom(512)
+        question = query[12:query.index(0, 12) + 5]
+        is_ipv4 = question[-4:-2] == b"\0\1"
+        reply = (query[:2] + struct.pack("!5H", 0x8180, 1, is_ipv4, 0, 0) + question
+                 + is_ipv4 * struct.pack("!HHHIHI", 0xC00C, 1, 1, 60, 4, socket.INADDR_LOOPBACK))
+        threading.Timer(LOOKUP_DELAY_S * is_slow.is_set(), server.sendto, (reply, client)).start()
+
+
+def restart_with_slow_lookups(directory):
+    (directory / "resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30\n")
+    subprocess.run(["mount", "--bind", directory / "resolv.conf", "/etc/resolv.conf"], check=True)
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    server, is_slow = socket.socket(type=socket.SOCK_DGRAM), threading.Event()
+    server.bind(("127.0.0.1", 53))
+    threading.Thread(target=answer_queries, args=(server, is_slow), daemon=True).start()
+    with ControllerGroup(directory) as group:
+        for name in NAMES:
+            group.addresses[name, "peer"] = group.addresses[name, "peer"].replace(
+                "127.0.0.1", f"{name}.zinnia.test")
+        group.start_controllers(*NAMES)
+        group.wait_for_voters()
+        group.stop_controllers("c3")
+        etcd_log = directory / "c3/store/etcd.log"
+        etcd_log.write_text("")
+        is_slow.set()
+        group.start_controllers("c3")
+
+        def get_outcome():
+            if "voting in generation" in group.read_log("c3"):
+                return "joined"
+            return "dial tcp: lookup" in etcd_log.read_text() and "lookup timeout in etcd"
+
+        (directory / "outcome").write_text(wait_until(get_outcome, "a join or a lookup timeout"))
+
+
+@mark_known_bug("SEC-14", depends_on_race=True)
+def test_controller_rejoins_while_lookups_are_slow(tmp_path):
+    user_options = [] if os.geteuid() == 0 else ["--map-root-user"]
+    subprocess.run(["unshare", *user_options, "--net", "--mount", sys.executable, "-B",
+                    __file__, tmp_path], check=True)
+    outcome = (tmp_path / "outcome").read_text()
+    shutil.rmtree(tmp_path)
+    check_promise(outcome == "joined", outcome)
+
+
+if __name__ == "__main__":
+    restart_with_slow_lookups(pathlib.Path(sys.argv[1]))
