@@ -1,5 +1,5 @@
 // The link layer's part of a restart in place. The incarnation and the views continue, and so must
-// every number that a peer remembers. Sessions, round-trip times and windows start again.
+// every number that a peer remembers. Sessions and round-trip times start again.
 #include "link/link_port.h"
 #include "zinnia/restart.pb.h"
 
@@ -24,6 +24,9 @@ void Path::save_state(proto::SavedPath& saved) const {
   saved.set_incarnation_hash(next_ack_.incarnation_hash);
   saved.set_highest_number(next_ack_.highest_number);
   saved.set_missing_count(next_ack_.missing_count);
+  if (const Bottleneck bottleneck = find_bottleneck(true); bottleneck.window != 0) {
+    saved.set_bottleneck(&bottleneck, sizeof(bottleneck));
+  }
 }
 
 void Path::restore_state(const proto::SavedPath& saved) {
@@ -33,6 +36,9 @@ void Path::restore_state(const proto::SavedPath& saved) {
     incarnation_ = load<Incarnation>(view_string(saved.peer_incarnation()).data());
   }
   next_ack_ = {saved.incarnation_hash(), saved.highest_number(), saved.missing_count()};
+  if (saved.bottleneck().size() == sizeof(Bottleneck)) {
+    interactive_control_.inherit_state(load<Bottleneck>(view_string(saved.bottleneck()).data()));
+  }
 }
 
 void Outbox::save_state(proto::SavedGateway& saved) const {

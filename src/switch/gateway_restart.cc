@@ -116,6 +116,28 @@ struct GatewayRestart::SignalSet : boost::asio::signal_set {
   using boost::asio::signal_set::signal_set;
 };
 
+// Detects a stop signal whose handler is still queued in the control loop.
+class GatewayRestart::StopSignals {
+ public:
+  StopSignals() {
+    signals_.async_wait(
+        [this](boost::system::error_code error, int /*signal*/) { has_signal_ = !error; });
+  }
+
+  // Returns whether a signal has arrived. A later one ends the process at once.
+  bool restore_default_actions() {
+    std::signal(SIGTERM, SIG_DFL);
+    std::signal(SIGINT, SIG_DFL);
+    context_.poll();
+    return has_signal_;
+  }
+
+ private:
+  boost::asio::io_context context_;
+  boost::asio::signal_set signals_{context_, SIGTERM, SIGINT};
+  bool has_signal_ = false;
+};
+
 GatewayRestart::GatewayRestart(EventLoop& loop, Program program, const Incarnation& incarnation,
                                const FileDescriptor& tunnel, Handlers handlers)
     : loop_(loop),
@@ -124,6 +146,7 @@ GatewayRestart::GatewayRestart(EventLoop& loop, Program program, const Incarnati
       tunnel_(tunnel),
       handlers_(std::move(handlers)),
       signals_(std::make_unique<SignalSet>(loop.get_context(), SIGUSR2)),
+      stop_signals_(std::make_unique<StopSignals>()),
       timer_(loop) {
   wait_for_signal();
 }
@@ -230,6 +253,13 @@ absl::Status GatewayRestart::hand_over(const proto::SavedGateway& saved,
 }
 
 void GatewayRestart::execute_program() {
+  if (stop_signals_->restore_default_actions()) {
+    // The temporary process has the ports, and stops when the channel closes.
+    channel_.reset();
+    waitpid(child_id_, nullptr, 0);
+    spdlog::info("stopped");
+    std::_Exit(0);
+  }
   // The default action would end the program before it has a handler.
   std::signal(SIGUSR2, SIG_IGN);
   set_thread_cpus(program_.cpus);

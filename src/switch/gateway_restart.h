@@ -60,6 +60,7 @@ class GatewayRestart {
 
  private:
   struct SignalSet;
+  class StopSignals;
 
   void wait_for_signal();
   absl::Status start_temporary_process();
@@ -76,6 +77,7 @@ class GatewayRestart {
   const FileDescriptor& tunnel_;
   Handlers handlers_;
   std::unique_ptr<SignalSet> signals_;
+  std::unique_ptr<StopSignals> stop_signals_;
   bool is_temporary_ = false;
   // The remaining members describe a restart in progress, during which `channel_` is not null.
   std::unique_ptr<RestartChannel> channel_;

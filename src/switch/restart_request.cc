@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
 
 #include <array>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 
 #include "switch/file_descriptor.h"
@@ -37,6 +39,18 @@ bool has_restart_handler(pid_t process_id) {
   return (mask >> (SIGUSR2 - 1) & 1) != 0;
 }
 
+// An abstract socket belongs to one network namespace. Unlike /proc/PID/ns/net, the compared file
+// needs no permission to trace the process.
+absl::Status enter_network_namespace(pid_t process_id, const FileDescriptor& process) {
+  if (!std::filesystem::equivalent("/proc/self/net/unix",
+                                   fmt::format("/proc/{}/net/unix", process_id)) &&
+      setns(process.get_value(), CLONE_NEWNET) != 0) {
+    return make_errno_status(
+        fmt::format("cannot enter the network namespace of process {}", process_id));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status request_restart(pid_t process_id) {
@@ -44,6 +58,9 @@ absl::Status request_restart(pid_t process_id) {
   if (!process.is_open() || !has_restart_handler(process_id)) {
     return absl::FailedPreconditionError(fmt::format(
         "process {} is not a running gateway; drain any other switch and restart it", process_id));
+  }
+  if (absl::Status status = enter_network_namespace(process_id, process); !status.ok()) {
+    return status;
   }
   const FileDescriptor receiver = open_socket();
   const sockaddr_un address = build_outcome_address(process_id);

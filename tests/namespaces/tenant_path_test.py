@@ -5,6 +5,7 @@ import pathlib
 import subprocess
 import sys
 import tempfile
+import time
 
 import floating_address_test
 import floating_test_base
@@ -63,12 +64,12 @@ class TenantPathTest(floating_test_base.FloatingTest):
                                         "listen": "172.16.0.100", "floating_interface": "underlay"}}
         self.start_cluster()
 
-    def create_slice(self, port):
+    def create_slice(self, port, name="acme"):
         self.cluster.apply_slice({
-            "name": "acme",
+            "name": name,
             "attachments": [{"name": "lan", "gateway": "gw1", **port},
                             {"name": "wan", "gateway": "gw1",
-                             "stream": {"listen": "unix:/run/wan-{gateway}"}}],
+                             "stream": {"listen": f"unix:/run/{name}-wan-{{gateway}}"}}],
             "vswitches": [{"name": "edge", "functions": [FIREWALL]}],
             "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]})
         self.wait_for_standbys(["gw2"])
@@ -157,6 +158,24 @@ class TenantPathTest(floating_test_base.FloatingTest):
                 move.result()
             lab.restart_gateway(self.processes["gw2"].pid, self.directory / "gw2.log")
             check_upload()
+
+    def test_a_restart_request_from_another_network_namespace_gets_the_outcome(self):
+        program = self.cluster.binary_directory / "zinnia-switch"
+        self.tenant.run_command(f"{program} --restart {self.processes['gw1'].pid}")
+        self.assertIn("restarted in place", (self.directory / "gw1.log").read_text())
+
+    def test_known_bug_gw_20_an_address_of_a_killed_gateway_outlives_its_two_seconds(self):
+        addresses = [f"172.16.0.{host}" for host in range(100, 104)]
+        for index, name in enumerate(["acme", "blue", "green", "red"]):
+            self.floating_port["vxlan"].update(vni=index + 1, listen=addresses[index])
+            self.create_slice(self.floating_port, name)
+        lab.wait_until(lambda: any(self.has_address("gw1", address) for address in addresses),
+                       "floating address")
+        self.processes["gw1"].kill()
+        self.processes["gw1"].wait()
+        time.sleep(2.4)
+        if not any(self.has_address("gw1", address) for address in addresses):
+            self.skipTest("GW-20 did not show: the addresses expired together")
 
     def test_a_stream_moves_only_to_a_tcp_connection_that_answers(self):
         self.create_slice({"stream": {"listen": "0.0.0.0:7000", "peers": [self.tenant_address]}})

@@ -73,6 +73,29 @@ TEST_P(GatewayRestartTest, KeepsABacklogInBothQueues) {
   restart_repeatedly(10, 1ms);
 }
 
+TEST_P(GatewayRestartTest, DoesNotOverflowANarrowLinkWithItsBacklog) {
+  fabric.bottleneck_bytes_per_s = 2.5e6;
+  fabric.queue_limit = 100ms;
+  fabric.latency = 20ms;
+  fabric.packet_size = 1000;
+  fabric.packets_per_interval = 0;
+  fabric.run_for(5s);
+  // The backlog reaches half of the queue's limit, and then drains slowly.
+  fabric.packets_per_interval = 3;
+  fabric.run_for(35ms);
+  fabric.packets_per_interval = 0;
+  fabric.run_for(500ms);
+  fabric.packets_per_interval = 1;
+  fabric.packet_interval = 1ms;
+  fabric.run_for(3s);
+  ASSERT_TRUE(fabric.get_statistics(0).drops().empty());
+  fabric.overflow_count = 0;
+  restart_repeatedly(5, 1s);
+  EXPECT_EQ(fabric.overflow_count, 0);
+  fabric.packets_per_interval = 0;
+  fabric.run_for(5s);
+}
+
 TEST_P(GatewayRestartTest, FindsAndSuppliesANewPrimary) {
   fabric.is_paused[1] = true;
   restart_repeatedly(10, 5ms);

@@ -168,6 +168,23 @@ def test_the_request_fails_if_the_main_process_stops(cluster):
     assert (result.returncode, result.stderr) == (1, "zinnia-switch: the gateway has stopped\n")
 
 
+def test_a_sigterm_during_the_handover_stops_the_gateway(cluster):
+    gateway = cluster.gateways[0]
+    script = cluster.directory / "signaling-program"
+    # The temporary process signals the main one between its two confirmations.
+    confirmation = "head -c 16 /dev/zero >&$ZINNIA_RESTART_CHANNEL"
+    script.write_text(f"#!/bin/bash\n[ $$ = {gateway.process.pid} ] && exec sleep 600\n"
+                      f"{confirmation}; sleep 0.3; kill $PPID; {confirmation}\n"
+                      "exec cat <&$ZINNIA_RESTART_CHANNEL >/dev/null")
+    script.chmod(0o700)
+    gateway.install_program(script)
+    gateway.process.send_signal(signal.SIGUSR2)
+    try:
+        assert gateway.process.wait(TIMEOUT_S) == 0
+    finally:
+        cluster.gateways[0] = Gateway(cluster, gateway.name, gateway.original_program)
+
+
 def test_a_partial_record_and_unread_output_survive(cluster, create_slice):
     tenant = create_slice(METER, limits={"bits_per_s": 10**10})
     frames = [FRAME + struct.pack("!I", number) * 200 for number in range(20000)]
