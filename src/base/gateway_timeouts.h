@@ -14,6 +14,9 @@ inline constexpr Duration kLeaseRenewalInterval = 10ms;
 
 // Every gateway compares the attachment's location with the primary's at least this often.
 inline constexpr Duration kLocationCheckInterval = 1s;
+// The primary suspects an active gateway that has not done so for this long, even if its address is
+// reachable: another switch may have that address now.
+inline constexpr Duration kMaxAttachmentSilence = 2500ms;
 
 // A standby takes over when the active gateway has been unreachable for a lease and this long, so a
 // shorter stall loses nothing. The sum stays below the 0.5 s that an ingress queue holds.

@@ -45,6 +45,7 @@ void GatewayArbiter::handle_message(const proto::GatewayMessage& message, Time n
   if (get_attachment_view(message) < location.view) {
     context_.slice.send_redirect(origin, id);
   }
+  update_heartbeat(id, location, origin, now);
   if (message.has_state()) {
     handle_state(message, is_located_there, now);
     return;
@@ -57,6 +58,17 @@ void GatewayArbiter::handle_message(const proto::GatewayMessage& message, Time n
     handle_suspicion(message, now);
   }
   context_.slice.send_redirect(origin, context_.id);
+}
+
+void GatewayArbiter::update_heartbeat(EndpointId id, const Location& location, Address origin,
+                                      Time now) {
+  Heartbeat& heartbeat = heartbeats_[id];
+  if (origin == location.address || heartbeat.view != location.view) {
+    heartbeat = {location.view, now};
+  } else if (now - heartbeat.time > kMaxAttachmentSilence) {
+    heartbeat.is_overdue = true;
+    context_.control_task.wake();
+  }
 }
 
 void GatewayArbiter::handle_lease_request(const proto::GatewayMessage& message,
@@ -220,8 +232,10 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
   const bool is_unclaimed = end.peer_generation > location.generation;
   Search& search = open_search(id, location, now);
   search.is_vacant |= is_unclaimed;
-  const bool is_suspected =
-      search.is_vacant || get_path_state(slice, location.address) == PathState::kUnreachable;
+  const Heartbeat& heartbeat = heartbeats_[id];
+  const bool is_suspected = search.is_vacant ||
+                            (heartbeat.is_overdue && heartbeat.view == location.view) ||
+                            get_path_state(slice, location.address) == PathState::kUnreachable;
   // A takeover discards the link's outputs, but not the input that waits for it.
   primary.set_link_suspended(id, is_suspected);
   if (!is_suspected) {

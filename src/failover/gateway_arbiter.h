@@ -57,12 +57,21 @@ class GatewayArbiter {
     Time report_time{};
   };
 
+  // The latest message about an attachment from the gateway of `view`.
+  struct Heartbeat {
+    View view;
+    Time time{};
+    // Another gateway's message has arrived over kMaxAttachmentSilence later.
+    bool is_overdue = false;
+  };
+
   struct Confirmation {
     proto::GatewayMessage reply;
     // It is sent when the log commits up to here. Zero until a barrier is appended.
     uint64_t log_position = 0;
   };
 
+  void update_heartbeat(EndpointId id, const Location& location, Address origin, Time now);
   void handle_lease_request(const proto::GatewayMessage& message, bool is_located_there, Time now);
   void handle_state(const proto::GatewayMessage& message, bool is_located_there, Time now);
   void handle_suspicion(const proto::GatewayMessage& message, Time now);
@@ -82,6 +91,7 @@ class GatewayArbiter {
   // By attachment.
   std::map<EndpointId, Search> searches_;
   std::map<EndpointId, Time> lease_ends_;
+  std::map<EndpointId, Heartbeat> heartbeats_;
   std::map<EndpointId, Suspicion> suspicions_;
   // By attachment and gateway.
   std::map<std::pair<EndpointId, Address>, Confirmation> confirmations_;

@@ -13,7 +13,7 @@ constexpr size_t kKernelFramesPerTurn = 128;
 
 constexpr Duration kBacklogCheckInterval = 20ms;
 
-// The part of `spec` that the host uses. A change of the rest must not recreate a TAP device.
+// The part of `spec` that identifies the port. A change of the rest must not reopen it.
 std::string serialize_port(proto::AttachmentSpec spec) {
   spec.clear_addresses();
   spec.clear_next_hops();
@@ -22,6 +22,11 @@ std::string serialize_port(proto::AttachmentSpec spec) {
   spec.clear_mtu();
   spec.set_site(is_movable(spec) ? "any" : "");
   spec.clear_gateways();
+  if (spec.has_stream()) {
+    spec.mutable_stream()->clear_peers();
+  } else if (spec.has_vxlan()) {
+    spec.mutable_vxlan()->clear_mtu();
+  }
   return spec.SerializeAsString();
 }
 
@@ -51,6 +56,7 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
       close_port();
     }
     spec_ = update.spec();
+    host_.update_attachment(id_, spec_);
     has_kernel_port_ = spec_.has_tap() || spec_.has_vxlan();
     update_routing();
   }

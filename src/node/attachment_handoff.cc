@@ -33,7 +33,9 @@ void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
   const GatewayRoute route =
       get_reply_route(message, move_id != 0 ? id_ : attachment_.end_.peer_id);
   slice_.local.monitor.request_proof(move_id != 0 ? get_primary() : location.address, now);
-  if (move_id != 0) {
+  if (move_id == 0) {
+    standby_leases_.handle_search(now);
+  } else if (!query.source_lacks_client()) {
     request_path_proof(move_id, now);
   }
   if (query.should_attract() && query.token() == token_ &&

@@ -2,10 +2,13 @@
 
 namespace zinnia {
 
+Time compute_lease_expiry(const proto::GatewayMessage::Lease& reply, Time now) {
+  return std::min(Time{reply.requested_at_ns()}, now) + reply.duration_us() * 1us;
+}
+
 void AttachmentLease::handle_reply(const proto::GatewayMessage::Lease& lease, Time now) {
   if (lease.duration_us() != 0) {
-    expiry_ = std::max(expiry_, std::min(Time{lease.requested_at_ns()}, now) +
-                                    std::chrono::microseconds(lease.duration_us()));
+    expiry_ = std::max(expiry_, compute_lease_expiry(lease, now));
     round_trip_ = now - std::clamp(Time{lease.requested_at_ns()}, now - kMaxGatewayLeaseTime, now);
     unanswered_count_ = 0;
   }

@@ -5,6 +5,8 @@
 
 namespace zinnia {
 
+Time compute_lease_expiry(const proto::GatewayMessage::Lease& reply, Time now);
+
 // An active gateway's lease from the vswitch's primary, which starts no takeover before it expires.
 // Requests and replies also carry the location. Only a floating address needs the lease without
 // interruption: a stream client itself ignores a deposed gateway.

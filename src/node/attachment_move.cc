@@ -166,6 +166,7 @@ Time AttachmentMove::query_target(const Source& source, Time now) {
     query.set_token(target_.token());
     query.set_state_sent_at_ns(target_.sent_at_ns());
     query.set_version(version_);
+    query.set_source_lacks_client(!is_floating_ && !source.port.has_client());
     query.set_min_path_mtu(min_path_mtu_);
     send_gateway_message(
         slice_, attachment_id_,

@@ -138,6 +138,12 @@ void AttachmentRole::handle_message(const GatewayMessage& message, Time now) {
         }
       }
       break;
+    case GatewayMessage::kStandbyLeaseRequest:
+      standby_leases_.handle_request(message, now);
+      break;
+    case GatewayMessage::kStandbyLeaseReply:
+      standby_leases_.handle_reply(message, now);
+      break;
     case GatewayMessage::kConfirmationReply:
       confirmation_.handle_reply(message.confirmation_reply());
       break;
@@ -187,7 +193,8 @@ void AttachmentRole::send_state(const GatewayRoute& route, uint64_t move_id, Tim
 
 void AttachmentRole::accept_takeover(const GatewayMessage::Takeover& takeover, Time now) {
   const View view{takeover.epoch(), 0};
-  if (takeover.token() == token_ && attachment_.may_start_view(view)) {
+  if (takeover.token() == token_ && attachment_.may_start_view(view) &&
+      standby_leases_.allows_takeover(now)) {
     attachment_.start_view(view, takeover.generation());
     attachment_.neighbor_wait_end_ = now + kNeighborWaitTimeout;
     if (!is_floating()) {
@@ -232,6 +239,23 @@ Time AttachmentRole::run_standby(Time now) {
   return std::min(deadline, retry_.get_deadline());
 }
 
+void AttachmentRole::set_port_mode(PortMode mode, Time now) {
+  port_mode_ = {mode, attachment_.end_.view};
+  next_refresh_time_ = now + kAddressRefreshInterval;
+  attachment_.host_.set_port_mode(id_, mode, attachment_.end_.view);
+  attachment_.is_egress_blocked_ = false;
+}
+
+Time AttachmentRole::retain_address(PortMode mode, Time now) {
+  if (now >= next_refresh_time_) {
+    if (!standby_leases_.are_valid(attachment_.last_update_, now)) {
+      return standby_leases_.request_leases(attachment_.last_update_, now);
+    }
+    set_port_mode(mode, now);
+  }
+  return next_refresh_time_;
+}
+
 Time AttachmentRole::update_port_mode(Time now) {
   const bool is_active = attachment_.link_ != nullptr;
   PortMode mode = attraction_.has_value() ? PortMode::kAttracting : PortMode::kStandby;
@@ -241,17 +265,16 @@ Time AttachmentRole::update_port_mode(Time now) {
   // Without its lease or confirmation, a gateway could draw the tenant from one that has replaced
   // it.
   const bool is_authorized = is_active ? may_serve_tenant(now) : has_attraction_lease(now);
-  if (!is_authorized && mode != PortMode::kStandby && mode != PortMode::kDraining) {
-    return kNever;
-  }
   const std::pair setting(mode, attachment_.end_.view);
+  if (!is_authorized && mode != PortMode::kStandby && mode != PortMode::kDraining) {
+    const bool has_address = is_floating() && attachment_.is_open_ && port_mode_.has_value() &&
+                             port_mode_->first != PortMode::kStandby;
+    return is_active && has_address ? retain_address(mode, now) : kNever;
+  }
   const bool needs_refresh = is_floating() && is_authorized;
   if (attachment_.is_open_ &&
       (port_mode_ != setting || (needs_refresh && now >= next_refresh_time_))) {
-    port_mode_ = setting;
-    next_refresh_time_ = now + kAddressRefreshInterval;
-    attachment_.host_.set_port_mode(id_, mode, attachment_.end_.view);
-    attachment_.is_egress_blocked_ = false;
+    set_port_mode(mode, now);
   }
   return needs_refresh && attachment_.is_open_ ? next_refresh_time_ : kNever;
 }

@@ -5,6 +5,7 @@
 #include "node/attachment_move.h"
 #include "node/client_confirmation.h"
 #include "node/partner_monitor.h"
+#include "node/standby_leases.h"
 
 namespace zinnia {
 
@@ -116,6 +117,9 @@ class AttachmentRole {
   Time run_confirmation(Time now);
   Time run_standby(Time now);
   Time update_port_mode(Time now);
+  // For an active gateway without a lease from the primary.
+  Time retain_address(PortMode mode, Time now);
+  void set_port_mode(PortMode mode, Time now);
 
   Attachment& attachment_;
   SliceContext& slice_;
@@ -134,6 +138,7 @@ class AttachmentRole {
   bool has_port_change_ = false;
   ClientConfirmation confirmation_;
   PartnerMonitor partner_monitor_;
+  StandbyLeases standby_leases_{slice_, id_};
   // See AttachmentStatus.
   uint64_t takeover_move_id_ = 0;
   // The latest move in request_path_proof(), and the time of its first request.

@@ -70,9 +70,11 @@ class Host : public FunctionGuard {
   virtual bool defer_datagrams(const PlaintextDatagrams& /*datagrams*/) { return false; }
 
   // Opens the tenant's port. After an error the node reports it and retries every second, or at
-  // once after Node::reopen_attachment(). It closes the port before `spec` changes, whatever the
-  // result was.
+  // once after Node::reopen_attachment(). Whatever the result was, it closes the port before any
+  // change of `spec` that update_attachment() cannot apply.
   virtual absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) = 0;
+  // Applies `stream.peers` and `vxlan.mtu` if the port is open.
+  virtual void update_attachment(EndpointId /*id*/, const proto::AttachmentSpec& /*spec*/) {}
   virtual void close_attachment(EndpointId id) = 0;
 
   // Only for the open port of a movable attachment, which starts in kStandby. `view` is the latest

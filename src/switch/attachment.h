@@ -38,6 +38,8 @@ class AttachmentPort {
   // See Host::save_learned_state(). Null for a port that learns nothing.
   virtual VxlanCodec* get_codec() { return nullptr; }
 
+  // See Host::update_attachment().
+  virtual void update_spec(const proto::AttachmentSpec& /*spec*/) {}
   // See Host::set_port_mode(). `decision_time` is when the node checked its authority.
   virtual void set_mode(PortMode /*mode*/, const View& /*view*/, Time /*decision_time*/) {}
   // See Host::probe_tenant_path().

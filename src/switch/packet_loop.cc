@@ -368,6 +368,12 @@ absl::Status PacketLoop::open_attachment(EndpointId id, const proto::AttachmentS
   return status;
 }
 
+void PacketLoop::update_attachment(EndpointId id, const proto::AttachmentSpec& spec) {
+  if (const auto entry = attachments_.find(id); entry != attachments_.end()) {
+    entry->second->update_spec(spec);
+  }
+}
+
 void PacketLoop::close_attachment(EndpointId id) {
   attachments_.erase(id);
   opened_tap_names_.erase(id);

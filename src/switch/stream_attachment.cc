@@ -63,15 +63,30 @@ class StreamAttachment final : public AttachmentPort {
     const std::optional<View> started_view =
         mode == PortMode::kActive || mode == PortMode::kYielding ? std::optional(view)
                                                                  : std::nullopt;
-    if (std::exchange(started_view_, started_view) != started_view) {
+    is_stop_deferred_ = mode == PortMode::kStandby && started_view_.has_value();
+    if (!is_stop_deferred_ && std::exchange(started_view_, started_view) != started_view) {
       send_control_record();
+    }
+  }
+
+  void probe_path(Time min_proof_time) override {
+    if (min_proof_time != Time::min() && std::exchange(is_stop_deferred_, false)) {
+      started_view_.reset();
+      send_control_record();
+    }
+  }
+
+  void update_spec(const proto::AttachmentSpec& spec) override {
+    if (!listener_->update_peers(spec.stream(), client_)) {
+      // The poller reports the end of the connection. No handler may run here.
+      shutdown(client_.get_value(), SHUT_RDWR);
     }
   }
 
   PortState get_state() const override {
     return {
         .client_serial = client_.is_open() ? client_serial_ : 0,
-        .is_settled = output_.empty() && unanswered_stop_count_ == 0,
+        .is_settled = output_.empty() && unanswered_stop_count_ == 0 && !is_stop_deferred_,
         .path_proof_time = listener_->read_proof_time(client_),
         .backlog_size = output_.size() - output_offset_ + listener_->read_backlog_size(client_)};
   }
@@ -181,6 +196,7 @@ class StreamAttachment final : public AttachmentPort {
         close_client();
       }
       ++client_serial_;
+      is_stop_deferred_ = false;
       started_view_.reset();
     }
     if (error == 0 || was_awaited) {
@@ -292,6 +308,9 @@ class StreamAttachment final : public AttachmentPort {
   size_t output_offset_ = 0;
   // Set while the client of a movable attachment is to use this gateway.
   std::optional<View> started_view_;
+  // A takeover has ended `started_view_`. An empty record ends QEMU's reception for good, so the
+  // stop record waits for a move that needs its answer.
+  bool is_stop_deferred_ = false;
   size_t unanswered_stop_count_ = 0;
 };
 

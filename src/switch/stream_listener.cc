@@ -24,6 +24,9 @@ constexpr int kKeepaliveIntervalS = 1;
 // The kernel's maximum: keepalives only show whether a client is responsive.
 constexpr int kKeepaliveCount = 127;
 constexpr int kMaxUnansweredCount = 2;
+// Linux sends no keepalive to a closed window, and its window probes back off to two minutes. A
+// client that is silent for this long may therefore be replaced, whatever it has left unanswered.
+constexpr Duration kMaxClientSilence = 4s;
 
 bool is_stale_socket(const sockaddr_un& address) {
   struct stat file{};
@@ -126,7 +129,7 @@ std::optional<Time> StreamListener::read_proof_time(const FileDescriptor& client
       std::max(state.tcpi_retransmits, state.tcpi_probes) > kMaxUnansweredCount) {
     return std::nullopt;
   }
-  return now - state.tcpi_last_ack_recv * 1ms;
+  return now - std::min(state.tcpi_last_ack_recv, state.tcpi_last_data_recv) * 1ms;
 }
 
 size_t StreamListener::read_backlog_size(const FileDescriptor& client) const {
@@ -145,6 +148,21 @@ bool StreamListener::admit_peer(uint32_t ip_address) {
   });
 }
 
+bool StreamListener::update_peers(const proto::StreamAttachment& spec,
+                                  const FileDescriptor& current_client) {
+  // The controller has validated the specification.
+  peers_ = parse_stream_peers(spec).value_or(peers_);
+  if (!peers_.empty()) {
+    first_client_address_.reset();
+  }
+  sockaddr_in remote{};
+  socklen_t size = sizeof(remote);
+  return !path_.empty() ||
+         getpeername(current_client.get_value(), reinterpret_cast<sockaddr*>(&remote), &size) !=
+             0 ||
+         admit_peer(ntohl(remote.sin_addr.s_addr));
+}
+
 FileDescriptor StreamListener::accept_client(const FileDescriptor& current_client) {
   sockaddr_in remote{};
   socklen_t size = sizeof(remote);
@@ -156,7 +174,7 @@ FileDescriptor StreamListener::accept_client(const FileDescriptor& current_clien
   if (!path_.empty()) {
     set_socket_buffer_sizes(client, kSocketBufferSize);
   } else if (!admit_peer(ntohl(remote.sin_addr.s_addr)) ||
-             read_proof_time(current_client).has_value()) {
+             read_proof_time(current_client) > read_clock() - kMaxClientSilence) {
     client = FileDescriptor();
     errno = EACCES;
   } else {

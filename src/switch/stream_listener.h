@@ -26,6 +26,8 @@ class StreamListener {
   // cause in errno. The cause is EACCES for a TCP client that is not a peer, or that would replace
   // a responsive one.
   FileDescriptor accept_client(const FileDescriptor& current_client);
+  // Returns false if the peers of `spec` exclude `current_client`.
+  bool update_peers(const proto::StreamAttachment& spec, const FileDescriptor& current_client);
 
   // See PortState::path_proof_time. A TCP client acknowledges a keepalive every second.
   std::optional<Time> read_proof_time(const FileDescriptor& client) const;

@@ -102,6 +102,7 @@ class TestFabric::Machine : public Host {
 
   void set_port_mode(EndpointId id, PortMode mode, const View&) override {
     port_modes_[id] = mode;
+    fabric_.port_mode_observer(index_, id, mode);
     if ((mode == PortMode::kAttracting && fabric_.follows_attraction) ||
         mode == PortMode::kActive) {
       fabric_.gateway_nodes_[id] = index_;
@@ -556,6 +557,11 @@ void TestFabric::restart_gateway() {
   successor->inbox = std::move(machines_[0]->inbox);
   successor->deadline = now_;
   machines_[0] = std::move(successor);
+}
+
+void TestFabric::inject_control_message(size_t node, const proto::ControllerMessage& message) {
+  machines_[node]->node.handle_control(message, get_clock(node));
+  machines_[node]->deadline = now_;
 }
 
 void TestFabric::inject_datagram(size_t node, ByteVector datagram) {

@@ -71,6 +71,7 @@ class TestFabric {
   size_t get_gateway(EndpointId id) { return gateway_nodes_[id]; }
   // Replaces node 0 by a new process of the same incarnation, which no controller informs.
   void restart_gateway();
+  void inject_control_message(size_t node, const proto::ControllerMessage& message);
   void inject_datagram(size_t node, ByteVector datagram);
   void inject_records(Bytes records, EndpointId id = kIngressId);
   static proto::SliceKeys create_keys();
@@ -104,6 +105,8 @@ class TestFabric {
   // Changes the state of a port, which is in `mode`.
   std::function<void(size_t node, EndpointId id, PortMode mode, PortState&)> edit_port_state =
       [](size_t, EndpointId, PortMode, PortState&) {};
+  std::function<void(size_t node, EndpointId id, PortMode mode)> port_mode_observer =
+      [](size_t, EndpointId, PortMode) {};
   // Decides the outcome of a guarded call after it has run. A node that stops is paused.
   std::function<FunctionGuard::Outcome()> select_outcome = [] {
     return FunctionGuard::Outcome::kCompleted;

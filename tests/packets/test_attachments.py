@@ -116,6 +116,19 @@ def test_each_vni_reaches_only_its_slice(cluster, create_slice, peer):
     wait_until(lambda: get_drop_counts() == [2, 2], "2 malformed and 2 unknown datagrams")
 
 
+def test_a_change_of_the_mtu_keeps_the_sockets_of_a_vxlan_attachment(create_slice, peer):
+    def get_source():
+        tenant.lan.send_packets(make_udp(HOST, 1000))
+        return peer.socket.recvfrom(2048)[1]
+
+    tenant = create_vxlan_slice(create_slice, peer, 1)
+    source = get_source()
+    tenant.spec["attachments"][1]["vxlan"]["mtu"] = 1400
+    tenant.cluster.call_api("PUT", tenant.path, tenant.spec)
+    tenant.wait_until_protected()
+    assert get_source() == source
+
+
 def test_a_routed_vxlan_attachment_has_the_mtu_of_the_remote_device(create_slice, peer):
     tenant = create_vxlan_slice(create_slice, peer, 1, **ROUTED_WAN)
     packet = make_udp(HOST, 1000, flags="DF") / bytes(1451 - 35)

@@ -218,11 +218,25 @@ def test_a_move_to_a_deposed_gateway_needs_the_answer_to_its_stop_record(tenant)
     target = tenant.connect_client("lan-gw2")
     with pause_switch(tenant.cluster, "gw1"):
         assert target.receive_frame() > tenant.start_record
-    assert tenant.source.receive_frame() == b""
     wait_until(lambda: tenant.get_lan()["standbys"] == ["gw1"], "gw1 as the standby")
     detail = tenant.wait_for_operation(tenant.start_move("gw1"))["detail"]
     assert "the stream client is not connected to gateway gw1" in detail
     tenant.expect_traffic(target)
+    assert tenant.source.receive_frame() == b""
+    tenant.source.send_packets(b"")
+    operation_id = tenant.start_move("gw1")
+    assert target.receive_frame() == b""
+    target.send_packets(b"")
+    assert tenant.wait_for_operation(operation_id)["state"] == "STATE_SUCCEEDED"
+
+
+def test_a_client_with_one_connection_gets_no_stop_record_in_a_takeover_and_its_reversal(tenant):
+    with pause_switch(tenant.cluster, "gw1"):
+        wait_until(lambda: tenant.get_lan()["gateway"] == "gw2", "the takeover")
+    wait_until(lambda: tenant.get_lan()["standbys"] == ["gw1"], "gw1 as the standby")
+    assert tenant.wait_for_operation(tenant.start_move("gw1"))["state"] == "STATE_SUCCEEDED"
+    assert tenant.source.receive_frame() > tenant.start_record
+    tenant.expect_traffic(tenant.source)
 
 
 STREAM = {"stream": {"listen": "unix:./unused"}}

@@ -3,6 +3,7 @@
 import contextlib
 import select
 import socket
+import time
 
 import pytest
 from scapy.layers.inet import IP, UDP
@@ -24,10 +25,19 @@ class TcpSlice:
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             reservation.bind(("127.0.0.1", 0))
             self.address = reservation.getsockname()
-            self.slice.spec["attachments"][0]["stream"] = {
-                "listen": f"127.0.0.1:{self.address[1]}", **stream}
-            self.slice.cluster.call_api("PUT", self.slice.path, self.slice.spec)
-            self.slice.wait_until_protected()
+            self.apply_stream(**stream)
+
+    def apply_stream(self, **stream):
+        self.slice.spec["attachments"][0]["stream"] = {
+            "listen": f"127.0.0.1:{self.address[1]}", **stream}
+        self.slice.cluster.call_api("PUT", self.slice.path, self.slice.spec)
+        self.slice.wait_until_protected()
+
+    def is_client_admitted(self, source="127.0.0.1"):
+        with socket.create_connection(self.address, TIMEOUT_S, (source, 0)) as client:
+            while not select.select([client], [], [], 0.1)[0]:
+                self.slice.wan.send_packets(PACKET)
+            return client.recv(len(RECORD)) == RECORD
 
     @contextlib.contextmanager
     def connect_tenant(self, source):
@@ -65,16 +75,45 @@ def test_a_first_client_that_is_not_a_peer_is_refused_and_counted(cluster, creat
 
 def test_the_tenant_replaces_its_own_unresponsive_connection(create_slice):
     tenant = TcpSlice(create_slice)
-
-    def is_client_admitted():
-        with socket.create_connection(tenant.address, TIMEOUT_S) as client:
-            while not select.select([client], [], [], 0.1)[0]:
-                tenant.slice.wan.send_packets(PACKET)
-            return client.recv(len(RECORD)) == RECORD
-
     with socket.create_connection(tenant.address, TIMEOUT_S) as first_client:
         first_client.sendall(RECORD)
         tenant.slice.wan.expect_packets(PACKET)
         # The socket now discards every segment, as a crashed machine would.
         first_client.setsockopt(socket.IPPROTO_IP, IP_MINTTL, 255)
-        wait_until(is_client_admitted, "the replacement of the first client")
+        wait_until(tenant.is_client_admitted, "the replacement of the first client")
+
+
+def test_the_tenant_replaces_a_connection_that_died_with_a_closed_window(create_slice):
+    tenant = TcpSlice(create_slice)
+    with socket.socket() as first_client:
+        first_client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        first_client.connect(tenant.address)
+        first_client.sendall(RECORD)
+        tenant.slice.wan.expect_packets(PACKET)
+        tenant.slice.wan.send_packets(*[serialize_frame(PACKET)] * 2000)
+        # The interval of the window probes doubles, so three more take longer than TIMEOUT_S.
+        time.sleep(15)
+        first_client.setsockopt(socket.IPPROTO_IP, IP_MINTTL, 255)
+        wait_until(tenant.is_client_admitted, "the replacement of the first client")
+
+
+def test_a_client_that_only_sends_is_not_replaced(create_slice):
+    tenant = TcpSlice(create_slice)
+    with socket.create_connection(tenant.address, TIMEOUT_S) as client:
+        for _ in range(25):
+            time.sleep(0.2)
+            client.sendall(RECORD)
+            tenant.slice.wan.expect_packets(PACKET)
+        tenant.expect_refusal("127.0.0.1")
+
+
+def test_a_change_of_peers_disconnects_only_a_client_that_it_excludes(create_slice):
+    tenant = TcpSlice(create_slice, peers=["127.0.0.2"])
+    with tenant.connect_tenant("127.0.0.2"):
+        tenant.apply_stream(peers=["127.0.0.2", "127.0.0.3"])
+    with socket.create_connection(tenant.address, TIMEOUT_S, ("127.0.0.3", 0)) as client:
+        client.sendall(RECORD)
+        tenant.slice.wan.expect_packets(PACKET)
+        tenant.apply_stream(peers=["127.0.0.2"])
+        assert client.recv(1) == b""
+    tenant.expect_refusal("127.0.0.3")

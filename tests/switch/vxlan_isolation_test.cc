@@ -1,6 +1,7 @@
 // Which attachment gets the datagrams of a socket that several share.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "attachment/frames.h"
 #include "switch/tunnel_socket.h"
@@ -100,6 +101,23 @@ TEST_F(VxlanIsolationTest, APortOpensAlthoughItsSocketIsNeverEmpty) {
     return blue->get_status().ok();
   });
   dispatch_until([&] { return green_frames_.size() == sent_count; });
+}
+
+TEST_F(VxlanIsolationTest, KnownBugAFloodOfOneVniDropsNoFrameOfAnother) {
+  const auto red = open_port(1, red_frames_);
+  const auto blue = open_port(2, blue_frames_);
+  // 42 MB exceed the largest receive buffer.
+  const ByteVector large_frame = build_frame({.payload_size = 1400});
+  for (int count = 0; count < 750; ++count) {
+    send_frame(std::vector<uint8_t>(40, 1), large_frame);
+  }
+  send_frame({2}, large_frame);
+  dispatch_until([&] {
+    send_frame({2}, second_frame_);
+    return !blue_frames_.empty();
+  });
+  ASSERT_FALSE(blue_frames_.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blue_frames_.front(), large_frame) << "ISO-12", "ISO-12");
 }
 
 // Earlier releases set UDP_GRO, and a restart in place inherits their sockets.

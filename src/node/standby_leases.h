@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "base/gateway_timeouts.h"
+#include "link/gateway_message.h"
+
+namespace zinnia {
+
+// Lets an active gateway keep its floating address while the vswitch grants no lease. Each standby
+// promises to accept no takeover for a short time, unless a primary is searching for a successor.
+//
+// The gateway's list of standbys may be outdated, so these leases never permit egress.
+class StandbyLeases {
+ public:
+  StandbyLeases(const SliceContext& slice, EndpointId attachment_id)
+      : slice_(slice), attachment_id_(attachment_id) {}
+
+  // For the active gateway, whose standbys are the other members of `update`.
+
+  // Whether there are standbys, and each has granted a lease.
+  bool are_valid(const proto::AttachmentUpdate& update, Time now) const;
+  // Returns the next deadline.
+  Time request_leases(const proto::AttachmentUpdate& update, Time now);
+  void handle_reply(const proto::GatewayMessage& message, Time now);
+
+  // For a standby.
+
+  void handle_request(const proto::GatewayMessage& message, Time now);
+  void handle_search(Time now) { refusal_end_ = now + kDisputedTakeoverDelay; }
+  bool allows_takeover(Time now) const { return now >= granted_end_; }
+
+ private:
+  std::vector<Address> list_standbys(const proto::AttachmentUpdate& update) const;
+
+  const SliceContext& slice_;
+  EndpointId attachment_id_;
+  std::map<Address, Time> expiries_;
+  Time next_request_time_ = Time::min();
+  Time refusal_end_ = Time::min();
+  Time granted_end_ = Time::min();
+};
+
+}  // namespace zinnia
