@@ -62,15 +62,19 @@ absl::StatusOr<proto::MappingLogPage> read_committed_page(EventLoop& loop, Contr
   const double unix_time_s = read_unix_time() / 1.0s;
   query.mutable_mapping_log()->set_limit(0);
   QueryResult latest = first;
-  while (latest.ok() && latest->commit_position() < first->log_position() &&
-         latest->epoch() == first->epoch() && read_clock() < deadline) {
+  // A later term may have other records at the same positions.
+  const auto is_same_term = [&] {
+    return latest->epoch() == first->epoch() && latest->term() == first->term();
+  };
+  while (latest.ok() && latest->commit_position() < first->log_position() && is_same_term() &&
+         read_clock() < deadline) {
     std::this_thread::sleep_for(kCommitPollInterval);
     latest = query_endpoint(loop, controller, slice_name, vswitch_id, query);
   }
   if (!latest.ok()) {
     return latest.status();
   }
-  if (latest->epoch() != first->epoch() || latest->commit_position() < first->log_position()) {
+  if (!is_same_term() || latest->commit_position() < first->log_position()) {
     return absl::UnavailableError("the primary has not committed its newest mappings");
   }
   if (!first->has_mapping_log()) {

@@ -161,6 +161,11 @@ void FakeSwitch::fill_status(const proto::VSwitchUpdate& update,
 proto::QueryReply FakeSwitch::answer_query(const proto::Query& query) {
   proto::QueryReply reply;
   reply.set_id(query.id());
+  if (query.has_mapping_log() && !mapping_replies_.empty()) {
+    reply.MergeFrom(mapping_replies_.front());
+    mapping_replies_.pop_front();
+    return reply;
+  }
   if (query.has_statistics()) {
     proto::EndpointStatistics& endpoint = *reply.mutable_statistics()->add_endpoints();
     endpoint.set_slice_id(query.statistics().slice_id());

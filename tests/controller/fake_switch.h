@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -23,6 +24,8 @@ class FakeSwitch {
   void hold_copies(bool is_held);
   // Counts drops without reporting them, so that only a query reveals them.
   void add_policy_drops(uint64_t slice_id, uint64_t count) { policy_drops_[slice_id] += count; }
+  // Queries of the mapping log get these replies in order.
+  void add_mapping_reply(const proto::QueryReply& reply) { mapping_replies_.push_back(reply); }
   const std::string& get_refusal() const { return refusal_; }
 
  private:
@@ -47,6 +50,7 @@ class FakeSwitch {
   std::map<uint64_t, proto::AttachmentUpdate> attachments_;
   std::map<uint64_t, uint64_t> epochs_by_endpoint_;
   std::map<uint64_t, uint64_t> policy_drops_;
+  std::deque<proto::QueryReply> mapping_replies_;
   std::string refusal_;
   bool are_copies_held_ = false;
 };
