@@ -216,8 +216,8 @@ Time Replica::run_follower(Time now) {
     follower_.send_acks(false, now);
     return now + kReservePollInterval;
   }
-  const bool has_more_records = follower_.apply_records(
-      snapshots_.is_complete() ? kApplyBytesPerTurn : kLearnBytesPerTurn, now);
+  const bool has_more_records =
+      follower_.apply_records(snapshots_.is_complete() ? kApplyBytesPerTurn : kLearnBytesPerTurn);
   snapshots_.update_learning();
   const Time ack_deadline = follower_.send_acks(snapshots_.is_complete(), now);
   follow_log(now);
@@ -254,7 +254,7 @@ Time Replica::run_control(Time now) {
   const proto::Placement& placement = desired_.placement;
   snapshots_.drop_former_learners();
   if (is_fenced()) {
-    follower_.apply_committed_records(now);
+    follower_.apply_committed_records();
     follow_log(now);
     step_down();
     for (const proto::Member* member : list_named_members(placement)) {

@@ -64,7 +64,7 @@ bool Replica::handle_log_start(ByteReader reader, Address sender, Time now) {
     return false;
   }
   if (header.view != follower_.get_view()) {
-    follower_.apply_committed_records(now);
+    follower_.apply_committed_records();
     follow_log(now);
   }
   if (header.view.term == 0 && log_.get_view() >= header.view) {
@@ -128,7 +128,7 @@ bool Replica::handle_vote(ByteReader reader, Address sender, Time now) {
     return !reader.has_failed();
   }
   // A vote must count every record that this replica has acknowledged.
-  follower_.apply_committed_records(now);
+  follower_.apply_committed_records();
   follow_log(now);
   if (!admit_message(header, sender)) {
     return true;

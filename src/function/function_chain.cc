@@ -24,8 +24,8 @@ void FunctionChain::configure(std::vector<Function*> functions, uint32_t inside_
 
 std::optional<uint32_t> FunctionChain::run_functions(uint32_t port,
                                                      std::span<const MutableBytes> frames,
-                                                     Time clock) {
-  begin_call(clock);
+                                                     const BatchTime& time) {
+  begin_call(time, false);
   batch_.side_ = port == side_ports_[0] ? Side::kInside : Side::kOutside;
   if (batch_.side_ == Side::kOutside) {
     batch_.outside_port_ = port;
@@ -77,12 +77,12 @@ std::span<const PipelineOutput> FunctionChain::collect_outputs() {
   return outputs_;
 }
 
-std::span<const PipelineOutput> FunctionChain::run_timers(Time clock) {
-  begin_call(clock);
+std::span<const PipelineOutput> FunctionChain::run_timers(const BatchTime& time) {
+  begin_call(time, true);
   batch_.packets_.clear();
-  reassembler_.expire_datagrams(clock);
+  reassembler_.expire_datagrams(time.expiry_clock);
   for (size_t step = 0; step < functions_.size(); ++step) {
-    if (functions_[step]->get_next_timer() <= clock) {
+    if (functions_[step]->get_next_timer() <= time.clock) {
       batch_.side_ = Side::kInside;
       functions_[step]->run_timer(batch_);
       finish_step(step, 0);
@@ -94,16 +94,18 @@ std::span<const PipelineOutput> FunctionChain::run_timers(Time clock) {
   return outputs_;
 }
 
-void FunctionChain::begin_call(Time clock) {
+void FunctionChain::begin_call(const BatchTime& time, bool is_from_timer) {
   outputs_.clear();
   batch_.originated_frames_.clear();
-  batch_.clock_ = clock;
+  batch_.time_ = time;
+  batch_.is_from_timer_ = is_from_timer;
+  batch_.refusal_handlers_.clear();
   batch_.outside_port_ = side_ports_[1];
 }
 
 [[gnu::noinline]] bool FunctionChain::reassemble_packet(Packet& packet, uint32_t port) {
   std::optional<Reassembler::Datagram> datagram =
-      reassembler_.add_fragment(packet.view, port, batch_.clock_);
+      reassembler_.add_fragment(packet.view, port, batch_.time_);
   if (!datagram) {
     return false;
   }

@@ -31,18 +31,19 @@ class FunctionChain {
 
   // See Pipeline.
   std::span<const PipelineOutput> process_frames(uint32_t port,
-                                                 std::span<const MutableBytes> frames, Time clock) {
-    run_functions(port, frames, clock);
+                                                 std::span<const MutableBytes> frames,
+                                                 const BatchTime& time) {
+    run_functions(port, frames, time);
     return collect_outputs();
   }
   std::optional<uint32_t> run_functions(uint32_t port, std::span<const MutableBytes> frames,
-                                        Time clock);
+                                        const BatchTime& time);
   std::span<const PipelineOutput> collect_outputs();
   bool edits_frames() const { return edits_frames_; }
   std::span<const FrameEdit> get_reported_edits() const {
     return reports_edits_ ? std::span(batch_.edits_).subspan(1) : std::span<const FrameEdit>();
   }
-  std::span<const PipelineOutput> run_timers(Time clock);
+  std::span<const PipelineOutput> run_timers(const BatchTime& time);
 
   void list_hot_memory(WorkingSet& set) const;
 
@@ -55,7 +56,7 @@ class FunctionChain {
     int reversal_count;
   };
 
-  void begin_call(Time clock);
+  void begin_call(const BatchTime& time, bool is_from_timer);
   // Replaces `packet`, a fragment, with its datagram. Returns false if that is not complete yet.
   bool reassemble_packet(Packet& packet, uint32_t port);
   void append_fragments(const Packet& packet, uint32_t port);

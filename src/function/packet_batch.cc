@@ -4,6 +4,8 @@
 #include <limits>
 #include <utility>
 
+#include "function/verdict.h"
+
 namespace zinnia {
 
 void PacketBatch::originate_packet(ByteVector frame, Side side, const Packet* cause) {
@@ -13,6 +15,23 @@ void PacketBatch::originate_packet(ByteVector frame, Side side, const Packet* ca
   if (parse_packet(originated_frames_.emplace_back(std::move(frame)),
                    follows_cause ? cause->order : std::numeric_limits<uint16_t>::max(), packet)) {
     (side == side_ ? forward_packets_ : reverse_packets_).push_back(packet);
+  }
+}
+
+void PacketBatch::originate_probe(ByteVector frame, Side side,
+                                  std::function<void()> handle_refusal) {
+  refusal_handlers_.emplace_back(frame.data(), std::move(handle_refusal));
+  originate_packet(std::move(frame), side);
+}
+
+void PacketBatch::report_refusal(const Packet& packet, proto::DropReason reason) {
+  if (!is_resource_refusal(reason) && reason != proto::DROP_REASON_POLICER) {
+    return;
+  }
+  for (const auto& [frame, handle_refusal] : refusal_handlers_) {
+    if (frame == packet.view.get_frame().data()) {
+      handle_refusal();
+    }
   }
 }
 

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
 #include "base/drop_counters.h"
-#include "base/time.h"
+#include "function/batch_time.h"
 #include "packet/frame_edit.h"
 #include "packet/rewrite.h"
 
@@ -56,7 +57,12 @@ class PacketBatch {
   Side get_side() const { return side_; }
   // The port that the outside stands for. With a router, which has many, it is the input port.
   uint32_t get_outside_port() const { return outside_port_; }
-  Time get_clock() const { return clock_; }
+  Time get_clock() const { return time_.clock; }
+  // Lookups compare deadlines with this. See BatchTime.
+  Time get_expiry_clock() const { return time_.expiry_clock; }
+  const BatchTime& get_time() const { return time_; }
+  // True if a function's timer has originated all packets.
+  bool is_from_timer() const { return is_from_timer_; }
 
   // See Function::reports_edits().
   void report_edit(const Packet& packet, FrameEdit edit = {{}, FrameEdit::Kind::kArbitrary}) {
@@ -84,6 +90,9 @@ class PacketBatch {
 
   void drop_packet(Packet& packet, proto::DropReason reason) {
     drops_.count_drop(reason);
+    if (is_from_timer_) [[unlikely]] {
+      report_refusal(packet, reason);
+    }
     consume_packet(packet);
   }
 
@@ -97,6 +106,9 @@ class PacketBatch {
   // Sends `frame` as if it came from `side`, through the functions after the calling one in that
   // direction. If that is the batch's direction, it follows `cause`, which may be null.
   void originate_packet(ByteVector frame, Side side, const Packet* cause = nullptr);
+
+  // The same from a timer. `handle_refusal` runs if a limit of a later function drops the packet.
+  void originate_probe(ByteVector frame, Side side, std::function<void()> handle_refusal);
 
   // Sends `packet` back to the side from which it came, and swaps its MAC addresses.
   void reverse_packet(Packet& packet);
@@ -119,11 +131,13 @@ class PacketBatch {
     return result == ParseResult::kOk;
   }
   void count_parse_failure(ParseResult result);
+  void report_refusal(const Packet& packet, proto::DropReason reason);
 
   DropCounters& drops_;
   Side side_ = Side::kInside;
   uint32_t outside_port_ = kNoPort;
-  Time clock_{};
+  BatchTime time_{Time{}};
+  bool is_from_timer_ = false;
   std::vector<Packet> packets_;
   // Indexed by Packet::edit_index.
   std::vector<FrameEdit> edits_{1};
@@ -132,6 +146,8 @@ class PacketBatch {
   std::vector<Packet> forward_packets_;
   std::vector<Packet> reverse_packets_;
   std::vector<ByteVector> originated_frames_;
+  // For each probe, its frame and its handler.
+  std::vector<std::pair<const uint8_t*, std::function<void()>>> refusal_handlers_;
 };
 
 }  // namespace zinnia

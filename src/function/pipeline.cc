@@ -22,6 +22,8 @@ constexpr size_t kHotFunctionBytes = 768;
 constexpr size_t kMaxFragmentBytesOfFullBatch = size_t{1} << 20;
 constexpr size_t kReassemblyBatchSize = 16;
 
+constexpr Duration kExpiryPollInterval = 20ms;
+
 std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, StateStore& store) {
   switch (spec.kind_case()) {
     case proto::FunctionSpec::kFirewall:
@@ -102,13 +104,13 @@ void Pipeline::recreate_functions(DropCounters& drops) {
 
 std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,
                                                            std::span<const MutableBytes> frames,
-                                                           Time clock) {
-  return chain_->process_frames(port, frames, clock);
+                                                           const BatchTime& time) {
+  return chain_->process_frames(port, frames, time);
 }
 
 std::optional<uint32_t> Pipeline::run_functions(uint32_t port, std::span<const MutableBytes> frames,
-                                                Time clock) {
-  return chain_->run_functions(port, frames, clock);
+                                                const BatchTime& time) {
+  return chain_->run_functions(port, frames, time);
 }
 
 std::span<const Pipeline::Output> Pipeline::collect_outputs() { return chain_->collect_outputs(); }
@@ -125,17 +127,22 @@ std::span<const FrameEdit> Pipeline::get_reported_edits() const {
   return chain_->get_reported_edits();
 }
 
-std::span<const Pipeline::Output> Pipeline::run_timers(Time clock) {
-  store_.expire_entries(clock);
-  return chain_->run_timers(clock);
+std::span<const Pipeline::Output> Pipeline::run_timers(const BatchTime& time) {
+  store_.expire_entries(time.expiry_clock);
+  return chain_->run_timers(time);
 }
 
-Time Pipeline::get_next_timer(Time clock) const {
+Time Pipeline::get_next_timer(const BatchTime& time) const {
   Time next = std::min(store_.get_next_expiry(), chain_->get_reassembler().get_next_expiry());
+  if (next != kNever && next > time.expiry_clock) {
+    // The expiry clock stands still while input is blocked.
+    const Duration lag = time.clock - time.expiry_clock;
+    next = std::max(next, time.clock + std::min(lag, kExpiryPollInterval));
+  }
   for (const Stage& stage : stages_) {
     next = std::min(next, stage.function->get_next_timer());
   }
-  return std::max(next, clock);
+  return std::max(next, time.clock);
 }
 
 uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,

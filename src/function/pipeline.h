@@ -11,7 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/drop_counters.h"
-#include "base/time.h"
+#include "function/batch_time.h"
 #include "function/compiled_config.h"
 #include "packet/frame_edit.h"
 #include "state/state_store.h"
@@ -56,7 +56,7 @@ class Pipeline {
   // Processes at most kMaxBatchSize frames that arrived on `port`, and may edit them in place. The
   // result is in order, and valid until the next call while `frames` are.
   std::span<const Output> process_frames(uint32_t port, std::span<const MutableBytes> frames,
-                                         Time clock);
+                                         const BatchTime& time);
 
   // The frame count up to which the outputs of one call stay far below the size limit of the log.
   size_t get_batch_limit() const;
@@ -64,7 +64,7 @@ class Pipeline {
   // The first half of process_frames(). Returns a port if the outputs are exactly `frames` and all
   // leave there, in which case collect_outputs() need not follow.
   std::optional<uint32_t> run_functions(uint32_t port, std::span<const MutableBytes> frames,
-                                        Time clock);
+                                        const BatchTime& time);
   std::span<const Output> collect_outputs();
 
   // False if process_frames() leaves every frame as it was.
@@ -73,9 +73,9 @@ class Pipeline {
   std::span<const FrameEdit> get_reported_edits() const;
 
   // Runs a bounded step of expiry and of the functions' timers.
-  std::span<const Output> run_timers(Time clock);
-  // Returns a time not before `clock`, or kNever.
-  Time get_next_timer(Time clock) const;
+  std::span<const Output> run_timers(const BatchTime& time);
+  // Returns a time not before `time.clock`, or kNever.
+  Time get_next_timer(const BatchTime& time) const;
 
   // Appends at most `limit` flows, possibly none, starting at `cursor` (0 at first). Returns the
   // next cursor, or 0 at the end.

@@ -55,7 +55,8 @@ Reassembler::Key Reassembler::make_key(const PacketView& fragment, const Fragmen
 }
 
 std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView& fragment,
-                                                               uint32_t port, Time clock) {
+                                                               uint32_t port,
+                                                               const BatchTime& time) {
   const FragmentHeader header = read_fragment_header(fragment);
   const size_t size = fragment.get_transport_bytes().size();
   if (size == 0 || header.offset + size > kMaxPayloadSize ||
@@ -66,12 +67,12 @@ std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView&
   const Key key = make_key(fragment, header, port);
   const uint32_t hash = datagrams_.compute_hash(key);
   auto entry = datagrams_.find_entry(key, hash, 0);
-  if (entry && entry->value.expiry <= get_tick(clock)) {
+  if (entry && entry->value.expiry <= get_tick(time.expiry_clock)) {
     drops_.count_drop(proto::DROP_REASON_FRAGMENT_TIMEOUT, take_frames(key).size());
     entry = {};
   }
   PartialDatagram datagram = entry ? entry->value
-                                   : PartialDatagram{.expiry = get_tick(clock + kTimeout) + 1,
+                                   : PartialDatagram{.expiry = get_tick(time.clock + kTimeout) + 1,
                                                      .serial_number = ++datagram_count_};
   if (const Fit fit = add_extent(datagram, header, size); fit != Fit::kFits) {
     // A conflict discards the whole datagram (RFC 5722).

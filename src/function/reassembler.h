@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/drop_counters.h"
+#include "function/batch_time.h"
 #include "packet/fragment.h"
 #include "state/table.h"
 #include "zinnia/slice.pb.h"
@@ -34,7 +35,8 @@ class Reassembler {
   }
 
   // Takes a fragment that arrived on `port`. Returns the datagram if the fragment completes it.
-  std::optional<Datagram> add_fragment(const PacketView& fragment, uint32_t port, Time clock);
+  std::optional<Datagram> add_fragment(const PacketView& fragment, uint32_t port,
+                                       const BatchTime& time);
 
   // Discards a bounded number of datagrams that are older than kTimeout.
   void expire_datagrams(Time clock);

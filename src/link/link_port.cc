@@ -9,6 +9,8 @@ constexpr uint64_t kMaxCoalescedBytes = uint64_t{32} * 1024;
 // New packets wait until they are this fraction of the retained bytes, which gives about this many
 // sends per round trip.
 constexpr uint64_t kSendsPerRoundTrip = 3;
+// How long the packets that a gateway takes over may have waited for it.
+constexpr Duration kMaxTakeoverWait = 250ms;
 
 }  // namespace
 
@@ -31,6 +33,8 @@ bool parse_link_message(MessageType type, Bytes body, LinkMessage& message) {
     case MessageType::kLinkAck:
       return set_content(parse_ack(reader));
     default:
+      message.arrival_notice =
+          reader.get_remaining().subspan(std::min(sizeof(Skip), reader.get_remaining().size()));
       return set_content(parse_skip(reader));
   }
 }
@@ -87,8 +91,14 @@ void LinkPort::handle_message(const LinkMessage& message, Time now) {
   is_peer_gateway_ = header.origin_machine_id != 0;
   if (const auto* segment = std::get_if<Segment>(&message.content)) {
     receiver_.handle_segment(header, *segment, now);
+    if (get_end().is_replicated) {
+      input_arrivals_.trim_ranges(receiver_.get_cursor());
+      input_arrivals_.handle_segment(header, receiver_.queue_.get_end(), now);
+    }
   } else if (const auto* ack = std::get_if<Ack>(&message.content)) {
     sender_.handle_ack({header, message.freed}, *ack, now);
+  } else if (!message.arrival_notice.empty()) {
+    input_arrivals_.handle_notice(header, message.arrival_notice, now);
   } else {
     receiver_.handle_skip(header, std::get<Skip>(message.content));
   }
@@ -104,9 +114,52 @@ void LinkPort::commit(uint64_t log_position) {
   receiver_.commit(log_position);
 }
 
+void LinkPort::announce_arrivals(Time now) {
+  const StreamSender& stream = sender_.stream_;
+  const Location peer = slice_.forwarding.get_change_count() == sender_.forwarding_change_count_
+                            ? sender_.peer_
+                            : slice_.forwarding.get_location(get_end().peer_id);
+  if (peer.view.epoch == 0 || peer.generation != get_end().peer_generation) {
+    return;
+  }
+  const bool is_repair_due =
+      sender_.peer_received_ < stream.get_next_offset() && stream.is_probe_due(now);
+  const std::optional<uint64_t> begin = output_arrivals_.select_notice(
+      {.committed = sender_.get_peer_committed(),
+       .transmitted = stream.get_next_offset(),
+       .send_limit = std::min(sender_.released_.get_committed(),
+                              stream.get_next_offset() + stream.get_window()),
+       .is_receiver_unconfirmed =
+           std::exchange(announced_view_, peer.view) != peer.view || is_repair_due,
+       .is_receiver_answering =
+           sender_.has_peer_answered_ && stream.get_unanswered_probe_count() == 0},
+      now);
+  if (begin.has_value()) {
+    ByteVector body(sizeof(Skip));
+    get_output_arrivals().write_notice(*begin, now, body);
+    const EncodedLinkHeader header(get_end().build_header(peer.view, slice_.local));
+    slice_.get_writer(peer.address).send_message(MessageType::kLinkSkip, header.get_bytes(), body);
+  }
+}
+
+Time LinkPort::transmit_outputs(Time now) {
+  ArrivalTimeline& timeline = get_output_arrivals();
+  timeline.trim_ranges(sender_.get_peer_committed());
+  if (!get_end().is_replicated && sender_.get_cursor() > timeline.get_end()) {
+    const bool is_takeover = sender_.inherited_end_ > timeline.get_end();
+    timeline.append_range(sender_.get_cursor(), is_takeover
+                                                    ? TimeInterval{now - kMaxTakeoverWait, now}
+                                                    : slice_.local.pauses.get_receipt_time(now));
+  }
+  if (!is_peer_gateway_ && sender_.is_end_committed_ && !sender_.is_drained()) {
+    announce_arrivals(now);
+  }
+  return sender_.transmit(now);
+}
+
 Time LinkPort::transmit(Time now) {
   const uint32_t serial = sender_.stream_.get_serial();
-  const Time sender_deadline = sender_.transmit(now);
+  const Time sender_deadline = transmit_outputs(now);
   return std::min(sender_deadline,
                   receiver_.send_acks(now, sender_.stream_.get_serial() != serial));
 }

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "link/arrival_times.h"
 #include "link/link_receiver.h"
 #include "link/link_sender.h"
 
@@ -15,6 +16,8 @@ struct LinkMessage {
   Bytes body;
   // See LinkAckHeader.
   uint64_t freed = 0;
+  // See ArrivalTimeline. It follows a Skip of nothing, where release 0.2.0 ignores it.
+  Bytes arrival_notice;
 };
 
 // Returns false if `body` is malformed.
@@ -52,6 +55,9 @@ class LinkPort {
   LinkSender& get_sender() { return sender_; }
   const LinkSender& get_sender() const { return sender_; }
   LinkReceiver& get_receiver() { return receiver_; }
+  // Only a vswitch knows the arrival times of its input. It must supply those of its output.
+  InputArrivals& get_input_arrivals() { return input_arrivals_; }
+  ArrivalTimeline& get_output_arrivals() { return output_arrivals_.get_timeline(); }
 
   void set_limits(const proto::SliceLimits& limits);
 
@@ -70,10 +76,12 @@ class LinkPort {
 
   // Sends released packets and acknowledgements. Returns the next deadline.
   Time transmit(Time now);
+  // The same without acknowledgements.
+  Time transmit_outputs(Time now);
 
-  // The same, but sends nothing for up to 100 us while the new packets are few beside those that
-  // the peer has yet to commit. A busy peer then receives fewer and larger sends, and an idle link
-  // has no delay. See journal/send-coalescing.md.
+  // Like transmit(), but sends nothing for up to 100 us while the new packets are few beside those
+  // that the peer has yet to commit. A busy peer then receives fewer and larger sends, and an idle
+  // link has no delay. See journal/send-coalescing.md.
   Time transmit_coalesced(Time now);
 
   void list_hot_memory(WorkingSet& set) const;
@@ -84,11 +92,17 @@ class LinkPort {
                                                 LinkEnd end, const proto::SavedLink& saved);
 
  private:
+  void announce_arrivals(Time now);
+
   SliceContext& slice_;
   PeerAdmission admission_;
   bool is_peer_gateway_ = false;
   LinkSender sender_;
   LinkReceiver receiver_;
+  InputArrivals input_arrivals_{slice_};
+  OutputArrivals output_arrivals_;
+  // Of the receiver of the last notice.
+  View announced_view_;
   // The sender's cursor and the time when transmit_coalesced() last let new packets go.
   uint64_t coalesced_cursor_ = 0;
   Time coalesced_time_ = Time::min();

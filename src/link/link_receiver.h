@@ -26,6 +26,7 @@ class LinkReceiver {
 
   // The end of the consumed packets.
   uint64_t get_cursor() const { return stream_.get_position(); }
+  bool has_unread_packet() const { return stream_.has_whole_record(); }
   uint64_t count_unread_bytes() const { return stream_.get_received() - get_cursor(); }
 
   // Whether a successor might not get the unread packets again: their sender is a gateway that has

@@ -85,6 +85,7 @@ class StreamReceiver {
   Time send_acks(uint64_t consumed, Time now, absl::FunctionRef<void(const Sender&, Bytes)> send,
                  bool has_reverse_data = false);
 
+  bool has_whole_record() const;
   uint64_t get_position() const { return position_; }
   uint64_t get_received() const { return received_; }
 
@@ -102,7 +103,6 @@ class StreamReceiver {
     uint64_t change = 0;
   };
 
-  bool has_whole_record() const;
   void insert_range(Range range);
   void merge_ranges();
   void send_ack(Sender& sender, uint64_t consumed,

@@ -68,6 +68,7 @@ class StreamSender {
   uint64_t count_bytes_above_gaps() const {
     return segments_.empty() ? 0 : next_offset_ - segments_.front().begin - bytes_in_flight_;
   }
+  bool is_probe_due(Time now) const { return path_ != nullptr && now >= get_probe_time(); }
   // The number of probes sent since the last acknowledgement.
   uint32_t get_unanswered_probe_count() const { return unanswered_probe_count_; }
   uint64_t take_retransmitted_bytes() { return std::exchange(retransmitted_bytes_, 0); }

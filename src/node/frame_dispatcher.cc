@@ -49,9 +49,8 @@ void FrameDispatcher::handle_section(SliceId slice_id, const SectionOrigin& orig
   };
   // Everything else is rare, or a commit waits for it.
   const MessageType type = get_first_message_type(messages);
-  SectionQueue& queue = type == MessageType::kLinkData || type == MessageType::kLinkAck
-                            ? link_queue_
-                            : replica_queue_;
+  SectionQueue& queue =
+      precedes_packets(type) || type == MessageType::kLinkAck ? link_queue_ : replica_queue_;
   if (should_wait(*slice, queue, now) || queue.has_slice(slice_id)) {
     queue.push_section(slice_id, origin, messages, handle_at_once);
   } else {

@@ -47,7 +47,7 @@ void SectionQueue::push_section(SliceId slice_id, const SectionOrigin& origin, B
     sections_[entry.last_section_number - first_section_number_].next_number = section_number;
   }
   entry.last_section_number = section_number;
-  entry.has_packets |= get_first_message_type(messages) == MessageType::kLinkData;
+  entry.has_packets |= precedes_packets(get_first_message_type(messages));
 }
 
 void SectionQueue::visit_sections(const Entry& entry, Handler handler) const {

@@ -7,6 +7,12 @@
 
 namespace zinnia {
 
+// Whether a section that starts with `type` has packets. A kLinkSkip may announce their arrival
+// times.
+inline bool precedes_packets(MessageType type) {
+  return type == MessageType::kLinkData || type == MessageType::kLinkSkip;
+}
+
 // Copies of received sections, grouped by slice in the order of each slice's first one. All slices
 // share one sequential buffer, so that an arrival touches no memory of its slice.
 class SectionQueue {
@@ -18,7 +24,7 @@ class SectionQueue {
 
   struct Entry {
     SliceId slice_id = 0;
-    // A section starts with MessageType::kLinkData.
+    // See precedes_packets().
     bool has_packets = false;
     // Of all sections that were offered to this entry.
     size_t byte_count = 0;

@@ -9,6 +9,10 @@ constexpr size_t kBytesPerTurn = 256 * 1024;
 // While no other slice is active, longer turns spread the system calls of a backlog.
 constexpr size_t kPacketsPerExclusiveTurn = 3 * kPacketsPerTurn;
 
+// For all ports together, because a packet can be slow or complete a large datagram.
+constexpr Duration kFunctionTimePerTurn = 1ms;
+constexpr uint64_t kOutputBytesPerTurn = uint64_t{4} << 20;
+
 // A link without traffic gets a record when the backups can free this much.
 constexpr uint64_t kMaxUnloggedFreedBytes = uint64_t{1} << 20;
 
@@ -25,21 +29,32 @@ Time BatchProcessor::process_turn(Time now) {
   context_.slice.local.recipes.clear();
   literals_.clear();
   const Time settlement_deadline = retention_.select_literals(literals_, now);
-  const Time clock = log_.get_state().get_clock(now);
   bool has_more_input = retention_.select_recipes(context_.slice.local.recipes);
+  arrivals_.start_turn(now);
   is_blocked_ = {};
-  for (uint32_t port = 0; port < ports_.size(); ++port) {
+  guarded_time_limit_ = context_.slice.local.guard->get_guarded_time() + kFunctionTimePerTurn;
+  output_byte_limit_ = context_.counters.bytes_out + kOutputBytesPerTurn;
+  const uint32_t first_port = std::exchange(first_port_, 0);
+  for (uint32_t offset = 0; offset < ports_.size(); ++offset) {
+    const uint32_t port = (first_port + offset) % ports_.size();
     if (has_room_for(port)) {
-      has_more_input |= process_port(port, clock, now);
+      has_more_input |= process_port(port, now);
     } else {
       is_blocked_[port] = true;
     }
+    if (is_turn_exhausted()) {
+      first_port_ = port + 1;
+      break;
+    }
   }
-  if (pipeline_.get_next_timer(clock) <= clock) {
-    queue_outputs(pipeline_.run_timers(clock), {}, now);
+  const BatchTime time = arrivals_.compute_timer_time(now);
+  const Time clock = time.clock;
+  if (pipeline_.get_next_timer(time) <= clock) {
+    queue_outputs(pipeline_.run_timers(time), {}, now);
+    arrivals_.record_outputs(time.get_arrival(), now);
   }
   append_record(now);
-  const Time next_timer = has_more_input ? clock : pipeline_.get_next_timer(clock);
+  const Time next_timer = has_more_input ? clock : pipeline_.get_next_timer(time);
   return std::min(settlement_deadline, next_timer == kNever ? kNever : now + (next_timer - clock));
 }
 
@@ -47,7 +62,12 @@ bool BatchProcessor::is_unblocked() const {
   return (is_blocked_[0] && has_room_for(0)) || (is_blocked_[1] && has_room_for(1));
 }
 
-bool BatchProcessor::process_port(uint32_t port, Time clock, Time now) {
+bool BatchProcessor::is_turn_exhausted() const {
+  return context_.counters.bytes_out >= output_byte_limit_ ||
+         context_.slice.local.guard->get_guarded_time() >= guarded_time_limit_;
+}
+
+bool BatchProcessor::process_port(uint32_t port, Time now) {
   LinkReceiver& receiver = ports_[port]->get_receiver();
   RecordBatch& batch = context_.slice.local.batch;
   size_t packet_count = 0;
@@ -58,11 +78,11 @@ bool BatchProcessor::process_port(uint32_t port, Time clock, Time now) {
   // Recreating the functions is slow, so a fault ends the turn.
   const auto has_budget = [&, fault_count = pipeline_.get_fault_count()] {
     return packet_count < max_packet_count && byte_count < kBytesPerTurn &&
-           pipeline_.get_fault_count() == fault_count;
+           pipeline_.get_fault_count() == fault_count && !is_turn_exhausted();
   };
   while (has_budget() &&
          receiver.peek_packets(pipeline_.get_batch_limit(port, receiver.get_cursor()), batch) &&
-         process_batch(port, batch, clock, now)) {
+         process_batch(port, batch, now)) {
     packet_count += batch.bodies.size();
     byte_count += batch.bytes.size();
     receiver.consume_batch(batch);
@@ -72,7 +92,7 @@ bool BatchProcessor::process_port(uint32_t port, Time clock, Time now) {
   return !has_budget();
 }
 
-bool BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time clock, Time now) {
+bool BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time now) {
   SwitchContext& local = context_.slice.local;
   const LinkReceiver& receiver = ports_[port]->get_receiver();
   const size_t max_literal_bytes = local.scheduler.is_cpu_contended()
@@ -85,8 +105,9 @@ bool BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time
   if (pipeline.edits_frames()) {
     append_bytes(local.record, batch.bytes);
   }
+  const BatchTime time = arrivals_.compute_batch_time(port, batch, now);
   const std::optional<GuardedPipeline::BatchResult> result =
-      pipeline_.process_batch(port, receiver.get_cursor(), batch, local.record, clock);
+      pipeline_.process_batch(port, receiver.get_cursor(), batch, local.record, time);
   if (!result.has_value()) {
     return false;
   }
@@ -97,6 +118,7 @@ bool BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time
     } else {
       queue_outputs(outcome.outputs, input, now);
     }
+    arrivals_.record_outputs(time.get_arrival(), now);
   };
   if (is_literal) {
     queue_result(nullptr);

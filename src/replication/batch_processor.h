@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/arrival_tracker.h"
 #include "replication/guarded_pipeline.h"
 #include "replication/output_recipe.h"
 #include "replication/output_retention.h"
@@ -29,6 +30,8 @@ class BatchProcessor {
   // The last turn left input unread for lack of room, and there is room now.
   bool is_unblocked() const;
 
+  ArrivalTracker& get_arrivals() { return arrivals_; }
+
   void list_hot_members(WorkingSet& set) const {
     set.add_members(*this, is_blocked_);
     pipeline_.list_hot_members(set);
@@ -55,9 +58,11 @@ class BatchProcessor {
     return ports_.size() > 2 && !ports_[input_port]->is_peer_gateway() &&
            !ports_[output_port]->is_peer_gateway();
   }
-  bool process_port(uint32_t port, Time clock, Time now);
+  // Whether the turn has used up its time or its output.
+  bool is_turn_exhausted() const;
+  bool process_port(uint32_t port, Time now);
   // Returns false if `batch` stays in the input.
-  bool process_batch(uint32_t port, const RecordBatch& batch, Time clock, Time now);
+  bool process_batch(uint32_t port, const RecordBatch& batch, Time now);
   void queue_outputs(std::span<const Pipeline::Output> outputs, const Input& input, Time now);
   // `records` are `record_count` consecutive records of the input.
   void queue_run(uint32_t port, Bytes records, size_t record_count, const Input& input, Time now);
@@ -69,7 +74,13 @@ class BatchProcessor {
   ReplicaLog& log_;
   const LinkPorts& ports_;
   OutputRetention& retention_;
+  ArrivalTracker arrivals_{context_, log_, ports_};
   std::vector<LiteralHeader> literals_;
+  // The values of the guard's time and of the output counter that end the turn.
+  Duration guarded_time_limit_{};
+  uint64_t output_byte_limit_ = 0;
+  // The next turn starts at this port, so that a turn which ends early starves none.
+  uint32_t first_port_ = 0;
   std::array<bool, 2> is_blocked_{};
   GuardedPipeline pipeline_;
 };

@@ -19,15 +19,18 @@ size_t GuardedPipeline::get_batch_limit(uint32_t port, uint64_t offset) const {
              : state_.get_pipeline().get_batch_limit();
 }
 
-std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(
-    uint32_t port, uint64_t offset, const RecordBatch& batch, Bytes original, Time clock) {
+std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(uint32_t port,
+                                                                           uint64_t offset,
+                                                                           const RecordBatch& batch,
+                                                                           Bytes original,
+                                                                           const BatchTime& time) {
   const Quarantine input{state_.get_links()[port].end.get_input_id(),
                          {offset, offset + batch.bytes.size()}};
   const ByteRange quarantine = context_.slice.get_quarantine(input.stream);
   BatchResult result;
   if ((offset < quarantine.begin || offset >= quarantine.end) && run_or_undo(input, [&] {
         Pipeline& pipeline = state_.get_pipeline();
-        result.common_port = pipeline.run_functions(port, batch.bodies, clock);
+        result.common_port = pipeline.run_functions(port, batch.bodies, time);
         result.outputs = result.common_port.has_value() ? Outputs() : pipeline.collect_outputs();
       })) [[likely]] {
     return result;
@@ -41,12 +44,12 @@ std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(
   return BatchResult();
 }
 
-GuardedPipeline::Outputs GuardedPipeline::run_timers(Time clock) {
+GuardedPipeline::Outputs GuardedPipeline::run_timers(const BatchTime& time) {
   Outputs outputs;
-  if (run_or_undo({}, [&] { outputs = state_.get_pipeline().run_timers(clock); })) {
+  if (run_or_undo({}, [&] { outputs = state_.get_pipeline().run_timers(time); })) {
     return outputs;
   }
-  timer_retry_time_ = clock + kTimerRetryInterval;
+  timer_retry_time_ = time.clock + kTimerRetryInterval;
   return {};
 }
 

@@ -25,11 +25,11 @@ class GuardedPipeline {
   // `original` is a copy of `batch.bytes`, or empty if the functions edit nothing. Returns nullopt
   // if the packets must be offered again.
   std::optional<BatchResult> process_batch(uint32_t port, uint64_t offset, const RecordBatch& batch,
-                                           Bytes original, Time clock);
+                                           Bytes original, const BatchTime& time);
 
-  Outputs run_timers(Time clock);
-  Time get_next_timer(Time clock) const {
-    return std::max(state_.get_pipeline().get_next_timer(clock), timer_retry_time_);
+  Outputs run_timers(const BatchTime& time);
+  Time get_next_timer(const BatchTime& time) const {
+    return std::max(state_.get_pipeline().get_next_timer(time), timer_retry_time_);
   }
 
   uint64_t get_fault_count() const { return fault_count_; }

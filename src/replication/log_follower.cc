@@ -44,14 +44,18 @@ bool LogFollower::handle_start(const View& view, const LogStart& start,
 
 void LogFollower::handle_segment(const ReplicaHeader& header, const LogProgress& progress,
                                  const Segment& segment, Address sender, Time now) {
+  const uint64_t former_end = stream_->get_received();
   stream_->handle_segment(stream_->get_sender(header.from_replica, sender), segment, {}, now);
   last_message_time_ = now;
+  if (stream_->get_received() > former_end) {
+    latest_append_time_ = now - context_.slice.estimate_rtt(sender) / 2;
+  }
   commit_position_ = std::max(commit_position_, progress.commit_position);
   tail_ = std::max(tail_, progress.tail);
   context_.slice.local.activity.add_log_input(LoadLevel{progress.load_level});
 }
 
-bool LogFollower::apply_records(uint64_t max_bytes, Time now) {
+bool LogFollower::apply_records(uint64_t max_bytes) {
   if (!stream_.has_value()) {
     return false;
   }
@@ -62,7 +66,7 @@ bool LogFollower::apply_records(uint64_t max_bytes, Time now) {
   RecordBatch& batch = context_.slice.local.batch;
   while (!has_failed_ && log_.get_position() < std::min(limit, budget_end) &&
          stream_->peek_records(1, batch)) {
-    has_failed_ = !log_.apply_record(batch.bodies.front(), now);
+    has_failed_ = !log_.apply_record(batch.bodies.front(), latest_append_time_);
     stream_->consume_batch(batch);
   }
   log_.get_bytes().trim(std::min({tail_, log_.get_recipe_floor(), log_.get_commit_position()}));

@@ -25,8 +25,8 @@ class LogFollower {
                       const Segment& segment, Address sender, Time now);
 
   // Applies records until they exceed `max_bytes`. Returns true if more may be ready.
-  bool apply_records(uint64_t max_bytes, Time now);
-  void apply_committed_records(Time now) { apply_records(log_.get_bytes().get_size(), now); }
+  bool apply_records(uint64_t max_bytes);
+  void apply_committed_records() { apply_records(log_.get_bytes().get_size()); }
 
   // Leaves get_view(), and discards the bytes that were not applied. No primary has counted them.
   void stop_following();
@@ -56,6 +56,8 @@ class LogFollower {
   uint32_t session_ = 0;
   uint64_t sync_position_ = LogStart::kNone;
   uint64_t commit_position_ = 0;
+  // Every received record was appended by this time. A learner applies it later.
+  Time latest_append_time_{};
   Time last_message_time_ = Time::min();
   // The log is kept from here on, in case this replica becomes the primary.
   uint64_t tail_ = 0;

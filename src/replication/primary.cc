@@ -34,6 +34,7 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   view_ = {replica_set.epoch(), replica_set.term()};
   const bool was_primary = !ports_.empty();
   const proto::Handoff* handoff = log_.get_final_handoff();
+  const Time inherited_arrival = processor_.get_arrivals().find_inherited_arrival(now);
   if (log_.get_undecided_handoff() != nullptr) {
     log_.resume_handoff(view_);
     update_ports(now);
@@ -44,6 +45,7 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   *checkpoint.mutable_replica_set() = replica_set;
   checkpoint.set_generation(generation);
   append_checkpoint(std::move(checkpoint), now);
+  processor_.get_arrivals().start_term(inherited_arrival, handoff != nullptr && !was_primary, now);
   // Its ports know what they have transmitted, and its search for outputs continues.
   if (was_primary) {
     return;
@@ -201,6 +203,7 @@ void Primary::append_handoff(const proto::ReplicaSet& replica_set, Time now) {
       handoff.add_transmitted_ends(port->get_sender().find_transmitted_end());
     }
   }
+  processor_.get_arrivals().fill_handoff(handoff, now);
   log_.append_handoff(handoff, now);
 }
 
@@ -273,7 +276,7 @@ Time Primary::transmit_ports(Time now) {
   Time deadline = kNever;
   for (const auto& port : ports_) {
     deadline =
-        std::min(deadline, is_receiving_ ? port->transmit(now) : port->get_sender().transmit(now));
+        std::min(deadline, is_receiving_ ? port->transmit(now) : port->transmit_outputs(now));
     if (port->get_sender().take_stall_change()) {
       context_.control_task.wake();
     }

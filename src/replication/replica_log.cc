@@ -68,7 +68,7 @@ void ReplicaLog::begin_record(RecordType type, size_t body_size, ReplicaState::R
   undo_mark_ = state_.get_store().get_undo_mark();
   std::array<uint8_t, kRecordHeaderSize + sizeof(RecordHeader)> headers;
   store_be32(headers.data(), static_cast<uint32_t>(sizeof(RecordHeader) + body_size));
-  store(&headers[kRecordHeaderSize], RecordHeader{type, state_.get_clock(now).count()});
+  store(&headers[kRecordHeaderSize], RecordHeader{type, state_.stamp_record(now).count()});
   bytes_.append(headers);
   position_ += headers.size() + body_size;
 }
@@ -184,7 +184,7 @@ void ReplicaLog::apply_handoff(const proto::Handoff& handoff) {
   context_.control_task.wake();
 }
 
-bool ReplicaLog::apply_record(Bytes record, Time now) {
+bool ReplicaLog::apply_record(Bytes record, Time latest_append_time) {
   commit(position_);
   state_.get_store().set_undo_recording(false);
   ByteReader reader(record);
@@ -217,7 +217,7 @@ bool ReplicaLog::apply_record(Bytes record, Time now) {
     apply_handoff(handoff);
   }
   position_ = end;
-  state_.set_clock(clock, now);
+  state_.follow_clock(clock, latest_append_time);
   return true;
 }
 

@@ -67,7 +67,7 @@ class ReplicaLog {
 
   // Follower side: applies the committed `record`, which follows get_position(). Returns false if
   // it is malformed.
-  bool apply_record(Bytes record, Time now);
+  bool apply_record(Bytes record, Time latest_append_time);
 
   // Undoes the records that the log with `history` lacks. Returns false, and changes nothing, if
   // one of them is committed or the logs have no view in common.

@@ -6,6 +6,11 @@
 namespace zinnia {
 namespace {
 
+// A machine whose clock is faster than the primary's corrects at most 1/1000 of the time between
+// two records. Anything more is taken as a delay of the record.
+constexpr int kDriftDivisor = 1000;
+constexpr Duration kMaxDriftCorrection = 100ms;
+
 bool are_valid_offsets(uint64_t freed, uint64_t cursor) {
   return freed <= cursor && cursor - freed <= kMaxRetainedBytes && cursor <= kMaxStreamOffset;
 }
@@ -28,6 +33,15 @@ ReplicaState::~ReplicaState() {
 const ReplicaState::Link* ReplicaState::find_link(uint32_t serial) const {
   const auto link = std::ranges::find(metadata_.links, serial, &Link::serial);
   return link == metadata_.links.end() ? nullptr : &*link;
+}
+
+void ReplicaState::follow_clock(Time clock, Time latest_time) {
+  Duration offset = clock - latest_time;
+  if (const std::optional<Time> former_clock = std::exchange(record_clock_, clock)) {
+    offset = std::max(offset, clock_offset_ - std::clamp((clock - *former_clock) / kDriftDivisor,
+                                                         0ns, kMaxDriftCorrection));
+  }
+  clock_offset_ = offset;
 }
 
 void set_primary(proto::ReplicaSet& replica_set, ReplicaId primary_id) {

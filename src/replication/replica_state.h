@@ -64,7 +64,14 @@ class ReplicaState {
 
   // The vswitch's own clock continues from the last record, so it does not depend on the machine.
   Time get_clock(Time now) const { return now + clock_offset_; }
-  void set_clock(Time clock, Time now) { clock_offset_ = clock - now; }
+  Duration get_record_age(Time now) const {
+    return std::max(get_clock(now) - record_clock_.value_or(0ns), 0ns);
+  }
+  // Returns the clock for a record that this replica appends.
+  Time stamp_record(Time now) { return record_clock_.emplace(get_clock(now)); }
+  // Takes the `clock` of a record that another replica appended at `latest_time` or before. A
+  // record that is applied late does not set the clock back.
+  void follow_clock(Time clock, Time latest_time);
 
   void reclaim_dropped_tables() { context_.reclaimer.add_store(store_); }
 
@@ -92,6 +99,8 @@ class ReplicaState {
   Pipeline pipeline_;
   Metadata metadata_;
   Duration clock_offset_;
+  // Of the last record.
+  std::optional<Time> record_clock_;
 };
 
 }  // namespace zinnia

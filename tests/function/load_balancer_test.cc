@@ -26,10 +26,11 @@ std::string make_service(std::string_view settings, int port = 80) {
 class LoadBalancerTest : public testing::Test {
  protected:
   void configure(const std::string& settings, const std::string& limits = "") {
-    ASSERT_TRUE(vswitch_
-                    .configure(fmt::format("limits {{{}}} functions {{id: 1 load_balancer {{{}}}}}",
-                                           limits, settings))
-                    .ok());
+    ASSERT_TRUE(
+        vswitch_
+            .configure(fmt::format("limits {{{}}} {} functions {{id: 1 load_balancer {{{}}}}}",
+                                   limits, inner_functions_, settings))
+            .ok());
     advance_clock(0s);
   }
 
@@ -73,13 +74,15 @@ class LoadBalancerTest : public testing::Test {
   proto::BackendStatistics get_backend(int host) const {
     google::protobuf::RepeatedPtrField<proto::FunctionStatistics> statistics;
     vswitch_.pipeline.read_statistics(statistics);
-    const auto& backends = statistics[0].backends();
+    const auto& backends = statistics.rbegin()->backends();
     const auto backend = std::ranges::find(backends, fmt::format("10.0.0.{}:80", host),
                                            &proto::BackendStatistics::address);
     return backend == backends.end() ? proto::BackendStatistics() : *backend;
   }
 
   TestVSwitch vswitch_;
+  // Between the load balancer and the backends.
+  std::string inner_functions_;
   std::set<int> live_hosts_ = {1, 2};
 };
 
@@ -248,6 +251,76 @@ TEST_F(LoadBalancerTest, DuplicateBackendRecordsAreRemoved) {
   vswitch_.advance_clock(1s);
   // Two configured backends and one that drains.
   EXPECT_EQ(records.get_entry_count(), 3);
+}
+
+TEST_F(LoadBalancerTest, TheNewFlowRateDoesNotApplyToHealthChecks) {
+  inner_functions_ = "functions {id: 2 meter {}}";
+  configure(make_service(fmt::format("{} health_check {{}}", kTwoBackends)), "new_flows_per_s: 10");
+  advance_clock(1s);
+  live_hosts_ = {2};
+  for (uint16_t port = 1; port < 2000; ++port) {
+    process_frame(vswitch_, kInside,
+                  build_frame({.destination = "203.0.113.1", .source_port = port}));
+    advance_clock(10ms);
+  }
+  EXPECT_EQ(get_backend(1).health(), "unhealthy");
+  EXPECT_EQ(get_backend(2).health(), "healthy");
+}
+
+TEST_F(LoadBalancerTest, ACheckThatAFullTableRefusesDoesNotFail) {
+  inner_functions_ = "functions {id: 2 meter {}}";
+  configure(make_service(fmt::format("{} health_check {{}} when_all_down: ALL_DOWN_POLICY_REJECT",
+                                     kTwoBackends)),
+            "flows: 12");
+  const std::vector<int> pinned = send_flows(1000, 10);
+  advance_clock(20s);
+  EXPECT_GT(vswitch_.drops.get_count(proto::DROP_REASON_TABLE_FULL), 0);
+  EXPECT_EQ(send_flows(1000, 10), pinned);
+}
+
+TEST_F(LoadBalancerTest, ARemovedBackendFollowsTheDrainTimeoutOfItsService) {
+  configure(make_service("backends {address: '10.0.0.1'} drain_timeout_s: 1"));
+  send_flows(1000, 1);
+  configure(make_service("backends {address: '10.0.0.2'} drain_timeout_s: 600"));
+  advance_clock(5s);
+  EXPECT_THAT(send_flows(1000, 1), ElementsAre(1));
+  configure(make_service("backends {address: '10.0.0.2'} drain_timeout_s: 2"));
+  EXPECT_THAT(send_flows(1000, 1), ElementsAre(2));
+}
+
+TEST_F(LoadBalancerTest, ANewIntervalDoesNotFailAnOutstandingCheck) {
+  configure(make_service(fmt::format("{} health_check {{interval_s: 2 fall: 1}}", kTwoBackends)));
+  advance_clock(19s);
+  const std::vector<int> pinned = send_flows(1000, 20);
+  live_hosts_ = {2};
+  advance_clock(1200ms);
+  configure(make_service(fmt::format("{} health_check {{interval_s: 3 fall: 1}}", kTwoBackends)));
+  advance_clock(2s);
+  EXPECT_EQ(send_flows(1000, 20), pinned);
+  advance_clock(2s);
+  EXPECT_EQ(get_backend(1).health(), "unhealthy");
+}
+
+TEST_F(LoadBalancerTest, ANewBackendDoesNotProveThatChecksWork) {
+  live_hosts_ = {};
+  const std::string settings = fmt::format("{} health_check {{}} ", kTwoBackends);
+  configure(make_service(settings));
+  advance_clock(20s);
+  const std::vector<int> pinned = send_flows(1000, 20);
+  configure(make_service(settings + "backends {address: '10.0.0.3'}"));
+  EXPECT_EQ(send_flows(1000, 20), pinned);
+}
+
+TEST_F(LoadBalancerTest, AffinityAvoidsAnUnhealthyBackendThatHasPassedOneCheck) {
+  configure(make_service(
+      fmt::format("{} health_check {{rise: 5}} affinity_timeout_s: 600", kTwoBackends)));
+  const int host = send_flows(1000, 1).at(0);
+  live_hosts_.erase(host);
+  advance_clock(10s);
+  live_hosts_.insert(host);
+  advance_clock(3s);
+  ASSERT_EQ(get_backend(host).health(), "unhealthy");
+  EXPECT_THAT(send_flows(2000, 1), ElementsAre(3 - host));
 }
 
 TEST_F(LoadBalancerTest, ErrorsNameTheField) {

@@ -56,6 +56,32 @@ TEST_F(PolicerTest, SubscribersAreInsideAddressesOrIpv6Prefixes) {
   }
 }
 
+TEST_F(PolicerTest, TheMemoryLimitDoesNotBlockTheFlowOfAnIdleSubscriber) {
+  ASSERT_TRUE(
+      vswitch
+          .configure("limits {memory_bytes: 4000} functions {id: 1 policer {per_subscriber: true "
+                     "from_inside {packets_per_s: 10000}}} functions {id: 2 meter {}}")
+          .ok());
+  EXPECT_EQ(vswitch.send_packet(kInside, {}), "forwarded");
+  vswitch.advance_clock(5s);
+  std::string verdict;
+  for (uint16_t port = 1; port < 200; ++port) {
+    verdict = vswitch.send_packet(kInside, {.source = "10.0.0.99", .source_port = port});
+  }
+  EXPECT_EQ(verdict, "memory_limit");
+  EXPECT_EQ(vswitch.send_packet(kInside, {}), "forwarded");
+}
+
+TEST_F(PolicerTest, SubscribersBeyondTheFlowLimitShareOneBucket) {
+  ASSERT_TRUE(vswitch
+                  .configure("limits {flows: 1} functions {id: 1 policer {per_subscriber: true "
+                             "from_inside {packets_per_s: 50}}}")
+                  .ok());
+  EXPECT_EQ(count_forwarded(kInside, {.source = "10.0.0.1"}, 9), 5);
+  EXPECT_EQ(count_forwarded(kInside, {.source = "10.0.0.2"}, 3), 3);
+  EXPECT_EQ(count_forwarded(kInside, {.source = "10.0.0.3"}, 3), 2);
+}
+
 TEST_F(PolicerTest, RefusesSettingsWithoutEffect) {
   EXPECT_FALSE(configure("").ok());
   EXPECT_FALSE(configure("from_inside {packets_per_s: 1 burst_bytes: 100}").ok());

@@ -202,7 +202,8 @@ proto::DropReason ConnectionFilter::admit_flow(PacketBatch& batch, const Packet&
     return proto::DROP_REASON_MALFORMED;
   }
   // An error neither refreshes nor ends its flow.
-  return flows_.find_flow(quoted, get_opposite_side(batch.get_side()), batch.get_clock()) != nullptr
+  return flows_.find_flow(quoted, get_opposite_side(batch.get_side()), batch.get_expiry_clock()) !=
+                 nullptr
              ? kForward
              : proto::DROP_REASON_NO_STATE;
 }

@@ -17,15 +17,29 @@ void FlowLimiter::set_limits(const proto::SliceLimits& limits) {
   limits_ = limits;
 }
 
-proto::DropReason FlowLimiter::admit_flow(size_t flow_count, Time clock) {
+proto::DropReason FlowLimiter::check_capacity(size_t flow_count) const {
   if (limits_.flows() != 0 && flow_count >= limits_.flows()) {
     return proto::DROP_REASON_TABLE_FULL;
   }
   if (limits_.memory_bytes() != 0 && store_.get_charged_bytes() >= limits_.memory_bytes()) {
     return proto::DROP_REASON_MEMORY_LIMIT;
   }
+  return proto::DROP_REASON_UNSPECIFIED;
+}
+
+proto::DropReason FlowLimiter::admit_flow(size_t flow_count, const BatchTime& time) {
+  if (const proto::DropReason reason = check_capacity(flow_count)) {
+    return reason;
+  }
   if (new_flow_tokens_) {
-    new_flow_tokens_->refill_tokens(clock);
+    // The flow takes its token at the earliest time at which it may have arrived and had one.
+    const TimeInterval arrival = time.get_arrival();
+    refill_time_ = std::max(refill_time_, arrival.earliest);
+    new_flow_tokens_->refill_tokens(refill_time_);
+    if (!new_flow_tokens_->has_tokens() && new_flow_tokens_->get_ready_time() <= arrival.latest) {
+      refill_time_ = new_flow_tokens_->get_ready_time();
+      new_flow_tokens_->refill_tokens(refill_time_);
+    }
     if (!new_flow_tokens_->has_tokens()) {
       return proto::DROP_REASON_NEW_FLOW_RATE;
     }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/token_bucket.h"
+#include "function/packet_batch.h"
 #include "state/state_store.h"
 #include "zinnia/slice.pb.h"
 
@@ -18,13 +19,21 @@ class FlowLimiter {
 
   // Call once before creating a flow in a function that has `flow_count` flows. Returns
   // DROP_REASON_UNSPECIFIED if the flow is admitted, and otherwise the limit that refuses it.
-  proto::DropReason admit_flow(size_t flow_count, Time clock);
+  proto::DropReason admit_flow(size_t flow_count, const BatchTime& time);
+  // The same, except that the rate applies only to the tenant's packets, and not to health checks.
+  proto::DropReason admit_flow(size_t flow_count, const PacketBatch& batch) {
+    return batch.is_from_timer() ? check_capacity(flow_count)
+                                 : admit_flow(flow_count, batch.get_time());
+  }
 
  private:
+  proto::DropReason check_capacity(size_t flow_count) const;
+
   const StateStore& store_;
   proto::SliceLimits limits_;
   // Not replicated: a new primary starts with a full burst.
   std::optional<TokenBucket> new_flow_tokens_;
+  Time refill_time_ = Time::min();
 };
 
 }  // namespace zinnia

@@ -75,7 +75,7 @@ class FlowTable {
   // flow, and returns their number.
   template <IpVersions kVersions = IpVersions::kBoth, typename Visitor>
   size_t visit_flows(PacketBatch& batch, Visitor visit) {
-    clock_ = batch.get_clock();
+    batch_ = &batch;
     size_t total_count = 0;
     batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
       const Side side = batch.get_side();
@@ -108,7 +108,7 @@ class FlowTable {
  private:
   bool admit_flow() {
     const proto::DropReason reason =
-        limiter_.admit_flow(get_flow_count() + other_flow_count_, clock_);
+        limiter_.admit_flow(get_flow_count() + other_flow_count_, *batch_);
     const bool is_admitted = reason == proto::DROP_REASON_UNSPECIFIED;
     // The insertion of an admitted flow fails only at the table's own maximum size.
     refusal_reason_ = is_admitted ? proto::DROP_REASON_TABLE_FULL : reason;
@@ -148,7 +148,7 @@ class FlowTable {
     }
     lookups.probe_entries();
     const size_t count = lookups.get_count();
-    const Tick now = get_tick(clock_);
+    const Tick now = get_tick(batch_->get_expiry_clock());
     for (size_t index = 0; index < count; ++index) {
       Lookup<kAddressSize, kSide> lookup(*this, lookups, index, now);
       visit(*members[index], lookup);
@@ -173,8 +173,8 @@ class FlowTable {
   Table<FlowKey<16>, Value> ipv6_table_;
   FlowLimiter limiter_;
   size_t other_flow_count_ = 0;
-  // The current batch's clock.
-  Time clock_{};
+  // Valid during visit_flows().
+  const PacketBatch* batch_ = nullptr;
   proto::DropReason refusal_reason_ = proto::DROP_REASON_TABLE_FULL;
 };
 

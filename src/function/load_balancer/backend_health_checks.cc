@@ -10,6 +10,9 @@ namespace {
 
 // TCP checks come from the ports from this one on.
 constexpr uint16_t kFirstCheckPort = 61440;
+// A check that leaves after this fraction of its round has the next round too.
+constexpr int kCheckLatenessDivisor = 10;
+constexpr Duration kMinCheckPollInterval = 2ms;
 
 // Without health checks, how long a removed backend may leave all UDP clients unanswered.
 constexpr Duration kReplyTimeout = 10s;
@@ -101,6 +104,16 @@ void BackendPool::run_checks(PacketBatch& batch) {
   }
 }
 
+Time BackendPool::find_check_deadline(Record record, Duration interval, Time clock) {
+  SentCheck& sent = sent_checks_[record->key];
+  if (const uint32_t round = record->value.check_round; sent.round != round) {
+    // A former primary sent it.
+    sent = {round, std::min<int64_t>(round - 1, clock / interval) * interval};
+  }
+  // The end of a round, so that the failures of all backends count together.
+  return ((sent.clock + interval - interval / kCheckLatenessDivisor) / interval + 1) * interval;
+}
+
 void BackendPool::run_check(PacketBatch& batch, const ServiceSettings& service,
                             uint64_t backend_id) {
   if (!service.health_check) {
@@ -116,23 +129,40 @@ void BackendPool::run_check(PacketBatch& batch, const ServiceSettings& service,
     return;
   }
   if (value.is_check_pending != 0) {
+    const Time deadline = find_check_deadline(record, check.interval, batch.get_clock());
+    // The reply may be among the waiting input.
+    if (batch.get_expiry_clock() < deadline) {
+      const Duration delay =
+          std::max<Duration>(deadline - batch.get_expiry_clock(), kMinCheckPollInterval);
+      next_check_ = std::min(next_check_, batch.get_clock() + delay);
+      return;
+    }
     record_check_result(value, check, false);
   }
   value.is_awaiting_reply = 0;
   value.check_round = round;
   value.is_check_pending = 1;
   write_record(record, value);
-  batch.originate_packet(make_check(service, record), get_opposite_side(backend_side_));
+  sent_checks_[backend_id] = {round, batch.get_clock()};
+  batch.originate_probe(make_check(service, record), get_opposite_side(backend_side_),
+                        [this, backend_id] {
+                          if (const Record refused = records_.find_stored_entry(backend_id)) {
+                            BackendRecord unchecked = refused->value;
+                            unchecked.is_check_pending = 0;
+                            write_record(refused, unchecked);
+                          }
+                        });
 }
 
-bool BackendPool::track_silence(Records::Reference record, bool is_from_client, Tick now) {
+bool BackendPool::track_silence(Records::Reference record, bool is_from_client, Tick now,
+                                Tick expiry_tick) {
   BackendRecord value = record->value;
   const ServiceSettings* service = find_settings(value);
   if (service == nullptr || service->health_check) {
     return false;
   }
   if (is_from_client && value.is_awaiting_reply != 0) {
-    return value.reply_deadline <= now;
+    return value.reply_deadline <= expiry_tick;
   }
   value.is_check_pending = 0;
   value.is_awaiting_reply = is_from_client ? 1 : 0;

@@ -20,6 +20,15 @@ bool fails_checks(const BackendRecord& record) {
   return record.health == BackendHealth::kUnhealthy && record.has_failed_last_check != 0;
 }
 
+void set_drain_timeout(BackendRecord& record, const ServiceSettings& service) {
+  const Tick drain_timeout = get_tick(service.drain_timeout) + 2;
+  // A drain in progress keeps its start.
+  if (record.drain_deadline != kNoDeadline) {
+    record.drain_deadline += drain_timeout - record.drain_timeout;
+  }
+  record.drain_timeout = drain_timeout;
+}
+
 }  // namespace
 
 BackendPool::BackendPool(StateStore& store, uint64_t function_id)
@@ -99,12 +108,7 @@ void BackendPool::update_records(Time clock) {
       BackendRecord value = record->value;
       value.service_id = service.settings.id;
       value.address = backend.address;
-      const Tick drain_timeout = get_tick(service.settings.drain_timeout) + 2;
-      // A drain in progress keeps its start.
-      if (value.drain_deadline != kNoDeadline) {
-        value.drain_deadline += drain_timeout - value.drain_timeout;
-      }
-      value.drain_timeout = drain_timeout;
+      set_drain_timeout(value, service.settings);
       value.is_removed = 0;
       value.is_awaiting_reply = 0;
       if (backend.is_draining) {
@@ -121,11 +125,14 @@ void BackendPool::update_records(Time clock) {
     }
   }
   std::ranges::sort(configured_ids);
-  for (const uint64_t id : find_records([](const auto& value) { return value.is_removed == 0; })) {
+  for (const uint64_t id : find_records([](const auto&) { return true; })) {
     if (!std::ranges::binary_search(configured_ids, id)) {
       const Records::Reference record = find_record(id, now);
       BackendRecord value = record->value;
       value.is_removed = 1;
+      if (const ServiceSettings* service = find_settings(value)) {
+        set_drain_timeout(value, *service);
+      }
       start_drain(value);
       write_record(record, value);
     }
@@ -153,7 +160,7 @@ bool BackendPool::trusts_checks(const ServiceSettings& service, Tick now) {
   return service.rejects_when_all_down ||
          std::ranges::any_of(service.backends, [&](const BackendSettings& backend) {
            const BackendRecord& value = find_record(backend.id, now)->value;
-           return !backend.is_draining && value.health != BackendHealth::kUnhealthy &&
+           return !backend.is_draining && value.health == BackendHealth::kHealthy &&
                   value.has_failed_last_check == 0;
          });
 }
@@ -175,6 +182,7 @@ void BackendPool::update_removed_backends(Tick now) {
                          trusts_checks(*service, now);
     set_ended_flows(record, is_down || value.has_ended_flows != 0, now);
     if (value.packet_count == 0 || (value.has_ended_flows != 0 && value.needs_sweep == 0)) {
+      sent_checks_.erase(id);
       records_.erase_entry(record);
     }
   }

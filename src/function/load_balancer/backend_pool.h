@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
@@ -109,7 +110,7 @@ class BackendPool {
 
   // Records a UDP datagram of a flow of a removed backend. Returns true if the service has no
   // health check and the backend has stopped answering its clients.
-  bool track_silence(Records::Reference record, bool is_from_client, Tick now);
+  bool track_silence(Records::Reference record, bool is_from_client, Tick now, Tick expiry_tick);
 
   // Runs a bounded step of health checks and drain deadlines.
   void run_timer(PacketBatch& batch);
@@ -127,6 +128,11 @@ class BackendPool {
     uint64_t deadline;
   };
 
+  struct SentCheck {
+    uint32_t round = 0;
+    Time clock{};
+  };
+
   void repair_records();
   void update_records(Time clock);
   void write_record(Records::Reference record, const BackendRecord& value);
@@ -137,6 +143,8 @@ class BackendPool {
                                           BackendHealth health, Tick now);
   void run_checks(PacketBatch& batch);
   void run_check(PacketBatch& batch, const ServiceSettings& service, uint64_t backend_id);
+  // When the pending check of `record` fails.
+  Time find_check_deadline(Records::Reference record, Duration interval, Time clock);
   bool trusts_checks(const ServiceSettings& service, Tick now);
   // Sets has_ended_flows for the backends of `service`, or for those that are removed.
   void update_ended_flows(const ServiceSettings& service, Tick now);
@@ -155,6 +163,8 @@ class BackendPool {
   Time next_check_ = kNever;
   Tick next_drain_deadline_ = kNoDeadline;
   std::vector<uint64_t> backends_to_sweep_;
+  // By backend ID.
+  absl::flat_hash_map<uint64_t, SentCheck> sent_checks_;
 };
 
 }  // namespace zinnia

@@ -18,7 +18,7 @@ auto BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, 
     -> std::optional<Value> {
   const uint32_t hash = key.compute_hash(service.settings.id);
   const BackendSettings* backend =
-      context_.affinity.find_backend(service.settings, key.source, context_.pool, context_.now);
+      context_.affinity.find_backend(service, key.source, context_.pool, context_.expiry_tick);
   if (backend == nullptr) {
     backend = context_.pool.select_backend(service, hash, context_.now);
   }
@@ -30,9 +30,8 @@ auto BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, 
   const std::optional<Key> partner = allocate_partner(key, backend->address, hash);
   Value value{.backend_id = backend->id, .is_from_client = 1};
   value.set_partner(partner.value_or(Key{}));
-  if (const proto::DropReason reason = partner
-                                           ? insert_flow(packet.view, key, value, batch.get_clock())
-                                           : proto::DROP_REASON_TABLE_FULL) {
+  if (const proto::DropReason reason =
+          partner ? insert_flow(packet.view, key, value, batch) : proto::DROP_REASON_TABLE_FULL) {
     batch.drop_packet(packet, reason);
     return std::nullopt;
   }
@@ -66,7 +65,7 @@ auto BalancedFlows<kAddressSize>::open_direct_flow(PacketBatch& batch, Packet& p
   if (partner && can_open && view.has_valid_transport_checksum()) {
     Value value{.is_from_client = static_cast<uint8_t>(is_from_client), .is_direct = 1};
     value.set_partner(*partner);
-    reason = insert_flow(view, key, value, batch.get_clock());
+    reason = insert_flow(view, key, value, batch);
     if (reason == kForward) {
       return value;
     }
@@ -79,9 +78,9 @@ auto BalancedFlows<kAddressSize>::open_direct_flow(PacketBatch& batch, Packet& p
 
 template <size_t kAddressSize>
 proto::DropReason BalancedFlows<kAddressSize>::insert_flow(const PacketView& view, const Key& key,
-                                                           Value value, Time clock) {
+                                                           Value value, const PacketBatch& batch) {
   if (const proto::DropReason reason =
-          context_.limiter.admit_flow(get_flow_count() + other_flow_count_, clock)) {
+          context_.limiter.admit_flow(get_flow_count() + other_flow_count_, batch)) {
     return reason;
   }
   value.connection = key.get_protocol() == kProtocolTcp

@@ -61,7 +61,7 @@ size_t BalancedFlows<kAddressSize>::process_packets(PacketBatch& batch, std::spa
   PrefetchTrigger trigger;
   for (size_t index = 0; index < count; ++index) {
     Packet& packet = *members[index];
-    const Reference entry = lookups.find_entry(index, context_.now);
+    const Reference entry = lookups.find_entry(index, context_.expiry_tick);
     if (!entry) [[unlikely]] {
       process_unknown_packet(batch, packet, lookups.get_key(index));
       continue;
@@ -134,8 +134,9 @@ bool BalancedFlows<kAddressSize>::replaces_flow(const PacketView& view, const Va
   const bool is_from_client = value.is_from_client != 0;
   const bool is_over = value.is_direct == 0 && has_ended(value, backend);
   if (view.get_protocol() != kProtocolTcp) {
-    const bool is_silent = backend && backend->value.is_removed != 0 &&
-                           context_.pool.track_silence(backend, is_from_client, context_.now);
+    const bool is_silent =
+        backend && backend->value.is_removed != 0 &&
+        context_.pool.track_silence(backend, is_from_client, context_.now, context_.expiry_tick);
     return is_from_client && (is_over || is_silent);
   }
   if (!is_from_client || !is_initial_syn(view.get_tcp_flags())) {
@@ -295,10 +296,10 @@ void BalancedFlows<kAddressSize>::write_flow(Reference entry, Value value) {
   const Tick count_deadline = is_open ? deadline | rounding : 0;
   if (count_deadline != value.count_deadline) {
     if (is_open) {
-      context_.pool.count_flows(value.backend_id, count_deadline, 1, context_.now);
+      context_.pool.count_flows(value.backend_id, count_deadline, 1, context_.expiry_tick);
     }
     if (value.count_deadline != 0) {
-      context_.pool.count_flows(value.backend_id, value.count_deadline, -1, context_.now);
+      context_.pool.count_flows(value.backend_id, value.count_deadline, -1, context_.expiry_tick);
     }
     value.count_deadline = count_deadline;
   }
@@ -328,7 +329,7 @@ template <size_t kAddressSize>
 void BalancedFlows<kAddressSize>::erase_flow(Reference entry) {
   const Value& value = entry->value;
   if (value.count_deadline != 0) {
-    context_.pool.count_flows(value.backend_id, value.count_deadline, -1, context_.now);
+    context_.pool.count_flows(value.backend_id, value.count_deadline, -1, context_.expiry_tick);
   }
   if (const Reference partner = find_flow(value.get_partner());
       partner && partner.slot != entry.slot) {

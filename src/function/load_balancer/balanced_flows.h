@@ -24,10 +24,11 @@ struct BalancerContext {
         tcp_tracker(store, function_id),
         limiter(store) {}
 
-  void set_clock(Time clock) {
-    now = get_tick(clock);
+  void set_clock(const BatchTime& time) {
+    now = get_tick(time.clock);
+    expiry_tick = get_tick(time.expiry_clock);
     for (size_t kind = 0; kind < kTimeoutKindCount; ++kind) {
-      deadlines[kind] = DeadlineRange(clock, timeouts[kind]);
+      deadlines[kind] = DeadlineRange(time.clock, timeouts[kind]);
     }
   }
 
@@ -41,6 +42,7 @@ struct BalancerContext {
   std::array<Duration, kTimeoutKindCount> timeouts{};
   // For the current batch's clock.
   Tick now = 0;
+  Tick expiry_tick = 0;
   std::array<DeadlineRange, kTimeoutKindCount> deadlines;
   // These count this replica's time as primary only.
   uint64_t created_flow_count = 0;
@@ -137,7 +139,7 @@ class BalancedFlows {
 
   static Key make_key(const PacketView& view, Side side);
   Reference find_flow(const Key& key) {
-    return table_.find_entry(key, table_.compute_hash(key), context_.now);
+    return table_.find_entry(key, table_.compute_hash(key), context_.expiry_tick);
   }
 
   static bool has_ended(const Value& value, BackendPool::Records::Reference backend) {
@@ -165,7 +167,8 @@ class BalancedFlows {
   std::optional<Value> open_direct_flow(PacketBatch& batch, Packet& packet, const Key& key);
   // Creates both entries of the flow that `view`, with `key`, opens. Returns the limit that refuses
   // it, or DROP_REASON_UNSPECIFIED.
-  proto::DropReason insert_flow(const PacketView& view, const Key& key, Value value, Time clock);
+  proto::DropReason insert_flow(const PacketView& view, const Key& key, Value value,
+                                const PacketBatch& batch);
   // Returns the key of the backend's replies, or nullopt if no source port is free.
   std::optional<Key> allocate_partner(const Key& key, const SocketAddress& backend, uint32_t hash);
   // `view` is that of `packet`, or its specialization.

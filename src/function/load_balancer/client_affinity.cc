@@ -10,21 +10,30 @@ ClientAffinity::Key ClientAffinity::make_key(const ServiceSettings& service, Byt
   return key;
 }
 
-const BackendSettings* ClientAffinity::find_backend(const ServiceSettings& service, Bytes client,
-                                                    BackendPool& pool, Tick now) {
-  if (service.affinity_timeout == Duration::zero()) {
+const BackendSettings* ClientAffinity::find_backend(const BackendPool::Service& service,
+                                                    Bytes client, BackendPool& pool, Tick now) {
+  const ServiceSettings& settings = service.settings;
+  if (settings.affinity_timeout == Duration::zero()) {
     return nullptr;
   }
-  const Key key = make_key(service, client);
+  const Key key = make_key(settings, client);
   const auto entry = backend_ids_.find_entry(key, backend_ids_.compute_hash(key), now);
   if (!entry) {
     return nullptr;
   }
   const uint64_t backend_id = entry->value.backend_id;
-  const auto backend = std::ranges::find(service.backends, backend_id, &BackendSettings::id);
+  const auto backend = std::ranges::find(settings.backends, backend_id, &BackendSettings::id);
   const auto record = pool.find_record(backend_id, now);
-  const bool is_usable = backend != service.backends.end() && !backend->is_draining && record &&
+  const bool is_usable = backend != settings.backends.end() && !backend->is_draining && record &&
                          record->value.has_ended_flows == 0;
+  if (is_usable && record->value.health == BackendHealth::kUnhealthy) {
+    // It stays only if a flow without affinity would get an unhealthy backend too.
+    const BackendSettings* other = pool.select_backend(service, 0, now);
+    if (other == nullptr ||
+        pool.find_record(other->id, now)->value.health != BackendHealth::kUnhealthy) {
+      return nullptr;
+    }
+  }
   return is_usable ? &*backend : nullptr;
 }
 

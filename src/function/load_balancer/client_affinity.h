@@ -16,7 +16,7 @@ class ClientAffinity {
   void set_max_client_count(uint64_t count) { max_client_count_ = count; }
 
   // Returns null if `client` has no affinity, or if its backend drains or is down.
-  const BackendSettings* find_backend(const ServiceSettings& service, Bytes client,
+  const BackendSettings* find_backend(const BackendPool::Service& service, Bytes client,
                                       BackendPool& pool, Tick now);
   // Call this for each new flow.
   void record_backend(const ServiceSettings& service, Bytes client, uint64_t backend_id,

@@ -27,7 +27,7 @@ void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwit
 
 void LoadBalancer::process_batch(PacketBatch& batch) {
   context_.pool.synchronize_records(batch.get_clock());
-  context_.set_clock(batch.get_clock());
+  context_.set_clock(batch.get_time());
   batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
     if (ipv4_flows_.process_packets(batch, packets, ipv6_flows_.get_flow_count()) <
         packets.size()) {
@@ -46,7 +46,7 @@ void LoadBalancer::run_timer(PacketBatch& batch) {
 
 void LoadBalancer::run_sweep_step(PacketBatch& batch) {
   const Time clock = batch.get_clock();
-  context_.set_clock(clock);
+  context_.set_clock(batch.get_time());
   next_sweep_step_ = clock + kSweepStepInterval;
   if (swept_backends_.empty()) {
     swept_backends_ = context_.pool.get_backends_to_sweep();

@@ -57,12 +57,6 @@ void rewrite_packet(const PacketView& view, Side side, const NatSession& session
   rewrite_endpoint(view, get_local_end(side), get_address_bytes(session), session.port);
 }
 
-bool is_resource_refusal(proto::DropReason reason) {
-  return reason == proto::DROP_REASON_NAT_QUOTA ||
-         reason == proto::DROP_REASON_NAT_PORTS_EXHAUSTED ||
-         reason == proto::DROP_REASON_TABLE_FULL || reason == proto::DROP_REASON_MEMORY_LIMIT;
-}
-
 proto::DropReason admit_outbound_packet(const PacketBatch& batch, const Packet& /*packet*/) {
   return batch.get_side() == Side::kInside ? kForward : proto::DROP_REASON_NAT_FILTERED;
 }
@@ -123,6 +117,7 @@ inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState sta
 }
 
 void Nat::process_batch(PacketBatch& batch) {
+  batch_ = &batch;
   clock_ = batch.get_clock();
   mappings_.start_batch();
   tcp_deadlines_ = {DeadlineRange(clock_, settings_.tcp_opening_timeout),
@@ -161,7 +156,7 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
   }
   lookups.probe_entries();
   const size_t count = lookups.get_count();
-  const Tick now = get_tick(clock_);
+  const Tick now = get_tick(batch_->get_expiry_clock());
   const bool has_static_mappings = !settings_.static_mappings.is_empty();
   PrefetchTrigger trigger;
   for (size_t index = 0; index < count; ++index) {
@@ -272,7 +267,8 @@ bool Nat::is_own_echo_request(const PacketView& view) const {
 
 Nat::Reference Nat::find_session(Side side, const NatSessionKey& key) {
   NatSessions::SessionTable& table = sessions_.get_table(side);
-  const Reference session = table.find_entry(key, table.compute_hash(key), get_tick(clock_));
+  const Reference session =
+      table.find_entry(key, table.compute_hash(key), get_tick(batch_->get_expiry_clock()));
   if (session && !is_current(side, *session.entry)) {
     sessions_.erase_session(side, session, clock_);
     return {};
@@ -355,7 +351,7 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
     inside = mapping->inside;
   }
   if (const proto::DropReason reason =
-          ipv6_filter_.get_limiter().admit_flow(get_flow_count(), clock_)) {
+          ipv6_filter_.get_limiter().admit_flow(get_flow_count(), *batch_)) {
     return reason;
   }
   NatMapping mapping;

@@ -90,6 +90,7 @@ class Nat final : public Function {
   IcmpSender icmp_sender_;
 
   // For the current batch.
+  const PacketBatch* batch_ = nullptr;
   Time clock_{};
   std::array<DeadlineRange, 3> tcp_deadlines_;
   // For UDP, and for established TCP.

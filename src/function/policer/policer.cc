@@ -68,7 +68,11 @@ std::optional<FunctionError> validate_policer(const proto::PolicerSpec& spec) {
 }
 
 void Policer::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
-  limiter_.set_limits(config.limits());
+  // An established flow may need a new bucket, so the entries of other functions do not count.
+  const auto get_limit = [](uint64_t value) { return value == 0 ? UINT64_MAX : value; };
+  max_bucket_count_ =
+      std::min(get_limit(config.limits().flows()),
+               get_limit(config.limits().memory_bytes()) / sizeof(Table<Key, Bucket>::Entry));
   is_per_subscriber_ = spec.policer().per_subscriber();
   const auto make_limit = [](uint64_t rate, uint64_t burst) {
     return Limit{rate, (burst == 0 ? std::min(rate / 10, kMaxBurst * 8) : burst) * kUnitsPerToken};
@@ -94,9 +98,8 @@ void Policer::process_batch(PacketBatch& batch) {
     lookups.probe_entries();
     for (size_t position = 0; position < packets.size(); ++position) {
       // An expired bucket has drained, so it is reused and not erased.
-      if (const auto reason =
-              police_packet(packets[position].view, batch.get_side(), batch.get_clock(),
-                            lookups.get_key(position), lookups.find_entry(position, 0))) {
+      if (const auto reason = police_packet(batch, packets[position], lookups.get_key(position),
+                                            lookups.find_entry(position, 0))) {
         batch.drop_packet(packets[position], reason);
       }
     }
@@ -106,7 +109,7 @@ void Policer::process_batch(PacketBatch& batch) {
 Policer::Key Policer::make_key(const PacketView& view, Side side) const {
   const NetworkProtocol protocol = view.get_network_protocol();
   if (!is_per_subscriber_ || protocol == NetworkProtocol::kOther) {
-    return {0, static_cast<uint64_t>(side)};
+    return make_shared_key(side);
   }
   const uint8_t* address =
       side == Side::kInside ? view.get_source_address() : view.get_destination_address();
@@ -114,40 +117,49 @@ Policer::Key Policer::make_key(const PacketView& view, Side side) const {
           static_cast<uint64_t>(side) | static_cast<uint64_t>(protocol) << 8};
 }
 
-proto::DropReason Policer::police_packet(const PacketView& view, Side side, Time clock,
-                                         const Key& key, Table<Key, Bucket>::Reference entry) {
-  const Bucket previous = entry ? entry->value : Bucket{};
-  const Duration elapsed = clock - Time(int64_t{previous.updated_ns});
+// An unused bucket admits any one packet, so a burst below the packet size blocks nothing.
+Duration Policer::Limit::compute_wait(uint64_t used_units, uint64_t cost_units) const {
+  const uint64_t allowed_units = burst_units - std::min(burst_units, cost_units);
+  return Duration(rate == 0 || used_units <= allowed_units
+                      ? 0
+                      : (used_units - allowed_units + rate - 1) / rate);
+}
+
+proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet& packet, Key key,
+                                         Table<Key, Bucket>::Reference entry) {
+  if (!entry && buckets_.get_entry_count() >= max_bucket_count_) {
+    key = make_shared_key(batch.get_side());
+    entry = buckets_.find_stored_entry(key);
+  }
+  const Limit& packet_limit = packet_limits_[static_cast<size_t>(batch.get_side())];
+  const Limit& bit_limit = bit_limits_[static_cast<size_t>(batch.get_side())];
+  const uint64_t bit_cost = packet.view.get_frame().size() * 8 * kUnitsPerToken;
+  const TimeInterval arrival = batch.get_time().get_arrival(packet.order);
+  const Bucket previous = entry ? entry->value : Bucket{arrival.earliest.count()};
+  const Time updated_time = std::min(Time(int64_t{previous.updated_ns}), batch.get_clock());
+  const Duration wait = std::max(packet_limit.compute_wait(previous.packet_units, kUnitsPerToken),
+                                 bit_limit.compute_wait(previous.bit_units, bit_cost));
+  if (wait > std::max(arrival.latest - updated_time, 0ns)) {
+    return proto::DROP_REASON_POLICER;
+  }
+  // The earliest time at which the packet may have arrived and conformed.
+  const Time charge_time = std::max(arrival.earliest, updated_time + wait);
   Duration drain_time{};
-  // An unused bucket admits any one packet, so a burst below the packet size blocks nothing.
-  const auto charge_tokens = [&](uint64_t used_units, const Limit& limit,
-                                 uint64_t token_count) -> std::optional<uint64_t> {
+  const auto charge_units = [&](uint64_t used_units, const Limit& limit,
+                                uint64_t cost_units) -> uint64_t {
     if (limit.rate == 0) {
       return 0;
     }
-    const uint64_t remaining = drain_units(used_units, limit.rate, elapsed);
-    const uint64_t total = remaining + token_count * kUnitsPerToken;
-    if (remaining != 0 && total > limit.burst_units) {
-      return std::nullopt;
-    }
+    const uint64_t total =
+        drain_units(used_units, limit.rate, charge_time - updated_time) + cost_units;
     drain_time = std::max(drain_time, Duration(total / limit.rate));
     return total;
   };
-  const auto index = static_cast<size_t>(side);
-  const auto packet_units = charge_tokens(previous.packet_units, packet_limits_[index], 1);
-  const auto bit_units =
-      charge_tokens(previous.bit_units, bit_limits_[index], view.get_frame().size() * 8);
-  if (!packet_units || !bit_units) {
-    return proto::DROP_REASON_POLICER;
-  }
-  if (!entry && is_per_subscriber_) {
-    if (const proto::DropReason reason = limiter_.admit_flow(buckets_.get_entry_count(), clock)) {
-      return reason;
-    }
-  }
+  const Bucket bucket{charge_time.count(),
+                      charge_units(previous.packet_units, packet_limit, kUnitsPerToken),
+                      charge_units(previous.bit_units, bit_limit, bit_cost), 0};
   // The extra second keeps the entry of a steady sender, instead of deleting and creating it.
-  const Tick deadline = get_tick(clock + drain_time + 1s);
-  return buckets_.write_entry(entry, key, {clock.count(), *packet_units, *bit_units, 0}, deadline)
+  return buckets_.write_entry(entry, key, bucket, get_tick(batch.get_clock() + drain_time + 1s))
              ? proto::DROP_REASON_UNSPECIFIED
              : proto::DROP_REASON_TABLE_FULL;
 }

@@ -3,7 +3,6 @@
 #include <array>
 #include <optional>
 
-#include "function/common/flow_limiter.h"
 #include "function/common/settings.h"
 #include "function/function.h"
 #include "state/batch_lookup.h"
@@ -16,7 +15,7 @@ std::optional<FunctionError> validate_policer(const proto::PolicerSpec& spec);
 // or a failover grants no extra burst.
 class Policer final : public Function {
  public:
-  Policer(StateStore& store, uint64_t id) : buckets_(store, {id, 0}), limiter_(store) {}
+  Policer(StateStore& store, uint64_t id) : buckets_(store, {id, 0}) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool edits_frames() const override { return false; }
@@ -30,6 +29,9 @@ class Policer final : public Function {
   struct Limit {
     uint64_t rate = 0;
     uint64_t burst_units = 0;
+
+    // How long `used_units` must drain until `cost_units` fit.
+    Duration compute_wait(uint64_t used_units, uint64_t cost_units) const;
   };
   struct Key {
     // An IPv4 address or the first half of an IPv6 address, or zero for all traffic together.
@@ -45,13 +47,15 @@ class Policer final : public Function {
     uint32_t reserved;
   };
 
+  static Key make_shared_key(Side side) { return {0, static_cast<uint64_t>(side)}; }
   Key make_key(const PacketView& view, Side side) const;
   // `entry` is the result of a lookup of `key`.
-  proto::DropReason police_packet(const PacketView& view, Side side, Time clock, const Key& key,
+  proto::DropReason police_packet(const PacketBatch& batch, const Packet& packet, Key key,
                                   Table<Key, Bucket>::Reference entry);
 
   Table<Key, Bucket> buckets_;
-  FlowLimiter limiter_;
+  // Further subscribers share one bucket.
+  uint64_t max_bucket_count_ = 0;
   // Indexed by Side.
   std::array<Limit, 2> packet_limits_;
   std::array<Limit, 2> bit_limits_;

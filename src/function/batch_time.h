@@ -1,0 +1,49 @@
+#pragma once
+
+#include <span>
+
+#include "base/time_interval.h"
+
+namespace zinnia {
+
+// The times of one batch or one step of the timers, all on the vswitch's clock.
+struct BatchTime {
+  // The input packets below the index `end` that no earlier run has.
+  struct Run {
+    size_t end;
+    // At the ingress gateway.
+    TimeInterval arrival;
+  };
+
+  // For input that has not waited.
+  template <typename Period>
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  BatchTime(std::chrono::duration<int64_t, Period> current_clock)
+      : BatchTime(current_clock, current_clock, {}) {}
+  BatchTime(Time current_clock, Time oldest_arrival, std::span<const Run> arrival_runs)
+      : clock(current_clock), expiry_clock(oldest_arrival), runs(arrival_runs) {}
+
+  // Of all packets together.
+  TimeInterval get_arrival() const {
+    TimeInterval arrival = get_arrival(0);
+    for (const Run& run : runs) {
+      arrival = arrival.make_union(run.arrival);
+    }
+    return arrival;
+  }
+  // An `index` beyond the input counts as the last one.
+  TimeInterval get_arrival(size_t index) const {
+    return runs.empty()
+               ? TimeInterval{clock, clock}
+               : std::ranges::upper_bound(runs.begin(), runs.end() - 1, index, {}, &Run::end)
+                     ->arrival;
+  }
+
+  Time clock;
+  // The arrival of the oldest packet that waits for the vswitch. An entry whose deadline is later
+  // has not expired, because that packet may refresh it.
+  Time expiry_clock;
+  std::span<const Run> runs;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,99 @@
+#include "replication/arrival_tracker.h"
+
+namespace zinnia {
+namespace {
+
+// A wait of this length suggests that other senders have a backlog too.
+constexpr Duration kMinOutageDuration = 500ms;
+// Longer than two probe intervals of a sender.
+constexpr Duration kSenderRetryTime = 250ms;
+
+}  // namespace
+
+Time ArrivalTracker::find_inherited_arrival(Time now) const {
+  const proto::Handoff* handoff = log_.get_final_handoff();
+  return now - log_.get_state().get_record_age(now) -
+         (handoff != nullptr ? handoff->max_packet_age_us() : 0) * 1us;
+}
+
+void ArrivalTracker::start_term(Time inherited_arrival, bool is_handoff, Time now) {
+  inherited_arrival_ = inherited_arrival;
+  takeover_end_ = now + kSenderRetryTime;
+  for (const auto& port : ports_) {
+    port->get_output_arrivals().append_range(port->get_sender().get_cursor(),
+                                             {inherited_arrival, now});
+    if (is_handoff) {
+      port->get_input_arrivals().expect_relayed_input(inherited_arrival, now);
+    }
+  }
+}
+
+void ArrivalTracker::fill_handoff(proto::Handoff& handoff, Time now) {
+  Time oldest = std::min(find_oldest_arrival(now), is_alone() ? inherited_arrival_ : now);
+  for (const auto& port : ports_) {
+    const Address peer = context_.slice.forwarding.get_location(port->get_end().peer_id).address;
+    const uint64_t first_output = port->get_sender().get_peer_committed();
+    oldest = std::min(oldest, now - context_.slice.estimate_rtt(peer) / 2);
+    if (!port->is_peer_gateway()) {
+      oldest =
+          std::min(oldest, port->get_output_arrivals().find_range(first_output).arrival.earliest);
+    }
+  }
+  handoff.set_max_packet_age_us(std::min<int64_t>((now - oldest) / 1us, UINT32_MAX));
+}
+
+Time ArrivalTracker::find_oldest_arrival(Time now) const {
+  Time oldest = context_.slice.local.pauses.get_receipt_time(now).earliest;
+  for (const auto& port : ports_) {
+    if (const LinkReceiver& receiver = port->get_receiver(); receiver.has_unread_packet()) {
+      oldest = std::min(
+          oldest,
+          port->get_input_arrivals().find_range(receiver.get_cursor(), now).arrival.earliest);
+    }
+  }
+  return oldest;
+}
+
+void ArrivalTracker::start_turn(Time now) {
+  oldest_arrival_ = find_oldest_arrival(now);
+  if (now < outage_end_ && outage_begin_ < oldest_arrival_ - kSenderRetryTime) {
+    oldest_arrival_ = outage_begin_;
+  } else if (now - oldest_arrival_ >= kMinOutageDuration) {
+    outage_begin_ = oldest_arrival_;
+    outage_end_ = now + kSenderRetryTime;
+  }
+}
+
+BatchTime ArrivalTracker::compute_batch_time(uint32_t port, const RecordBatch& batch, Time now) {
+  const Duration clock_offset = log_.get_state().get_clock(now) - now;
+  const uint64_t cursor = ports_[port]->get_receiver().get_cursor();
+  const auto get_offset = [&](Bytes body) {
+    return cursor + (body.data() - batch.bytes.data()) - kRecordHeaderSize;
+  };
+  runs_.clear();
+  for (auto body = batch.bodies.begin(); body != batch.bodies.end();) {
+    const auto [end, arrival] =
+        ports_[port]->get_input_arrivals().find_range(get_offset(*body), now);
+    body = std::ranges::lower_bound(body + 1, batch.bodies.end(), end, {}, get_offset);
+    runs_.push_back({static_cast<size_t>(body - batch.bodies.begin()), arrival + clock_offset});
+  }
+  return {now + clock_offset, oldest_arrival_ + clock_offset, runs_};
+}
+
+BatchTime ArrivalTracker::compute_timer_time(Time now) {
+  // A set of one ignores its neighbors.
+  const Time oldest = std::min({find_oldest_arrival(now), now < outage_end_ ? outage_begin_ : now,
+                                now < takeover_end_ || is_alone() ? inherited_arrival_ : now});
+  return {log_.get_state().get_clock(now), log_.get_state().get_clock(oldest), {}};
+}
+
+void ArrivalTracker::record_outputs(const TimeInterval& arrival, Time now) {
+  const TimeInterval local_arrival = arrival + (now - log_.get_state().get_clock(now));
+  for (const auto& port : ports_) {
+    if (!port->is_peer_gateway()) {
+      port->get_output_arrivals().append_range(port->get_sender().get_cursor(), local_arrival);
+    }
+  }
+}
+
+}  // namespace zinnia

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "replication/output_retention.h"
+
+namespace zinnia {
+
+// Derives the times that a primary's functions use from the arrival times of its links, and passes
+// those on from its input to its output. See BatchTime.
+class ArrivalTracker {
+ public:
+  ArrivalTracker(const VSwitchContext& context, const ReplicaLog& log, const LinkPorts& ports)
+      : context_(context), log_(log), ports_(ports) {}
+
+  // Call before the first record of a term. No packet that is taken over arrived before the result.
+  Time find_inherited_arrival(Time now) const;
+  // Call with that result, once the ports exist.
+  void start_term(Time inherited_arrival, bool is_handoff, Time now);
+  void fill_handoff(proto::Handoff& handoff, Time now);
+
+  // Call before the batches of a turn.
+  void start_turn(Time now);
+  // `batch` is at the cursor of `port`. The result is valid until the next call.
+  BatchTime compute_batch_time(uint32_t port, const RecordBatch& batch, Time now);
+  BatchTime compute_timer_time(Time now);
+  // Gives `arrival`, on the vswitch's clock, to the outputs since the last call.
+  void record_outputs(const TimeInterval& arrival, Time now);
+
+ private:
+  // No packet that is known to wait for this vswitch arrived before the result.
+  Time find_oldest_arrival(Time now) const;
+  bool is_alone() const { return log_.get_state().get_replica_set().members_size() == 1; }
+
+  const VSwitchContext& context_;
+  const ReplicaLog& log_;
+  const LinkPorts& ports_;
+  // As of start_turn().
+  Time oldest_arrival_{};
+  // Until `outage_end_`, senders may still supply packets that are as old as `outage_begin_`.
+  Time outage_begin_{};
+  Time outage_end_ = Time::min();
+  // The same for the start of the term. It delays only timers.
+  Time inherited_arrival_{};
+  Time takeover_end_ = Time::min();
+  absl::InlinedVector<BatchTime::Run, 1> runs_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,159 @@
+// The time that packets wait in the fabric counts neither as a burst nor as idleness.
+#include <gtest/gtest.h>
+
+#include "node/test_fabric.h"
+
+namespace zinnia {
+namespace {
+
+// The sender stays at 80% of the policer's rate, and the burst lasts for 10 ms.
+class PolicedFabricTest : public testing::Test {
+ protected:
+  PolicedFabricTest() {
+    fabric.packet_interval = 1250us;
+    fabric.set_config(
+        "functions {id: 2 policer {from_inside {packets_per_s: 1000 burst_packets: 10}}}");
+    fabric.publish_placement();
+  }
+
+  size_t count_lost_packets() {
+    fabric.run_for(500ms);
+    fabric.packet_interval = kNever;
+    fabric.run_for(1s);
+    return fabric.sent_count - fabric.delivered.size();
+  }
+
+  void pause_nodes(std::initializer_list<size_t> nodes, Duration duration) {
+    for (const size_t node : nodes) {
+      fabric.is_paused[node] = true;
+    }
+    fabric.run_for(duration);
+    fabric.is_paused = {};
+  }
+
+  TestFabric fabric{1, 1h};
+};
+
+TEST_F(PolicedFabricTest, MovesBetweenDistantSitesDropNothing) {
+  fabric.extra_latencies = {0ms, 0ms, 0ms, 0ms, 30ms, 30ms, 30ms};
+  fabric.run_for(500ms);
+  ASSERT_TRUE(fabric.move_vswitch({4, 5, 6}));
+  fabric.run_for(500ms);
+  ASSERT_TRUE(fabric.move_vswitch({1, 2, 3}));
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(PolicedFabricTest, AFailoverDropsNothing) {
+  fabric.latency = 5ms;
+  fabric.run_for(500ms);
+  fabric.is_paused[1] = true;
+  ASSERT_TRUE(fabric.wait_for_primary({2, 3}));
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(PolicedFabricTest, PausesOfTheReplicasDropNothing) {
+  fabric.run_for(100ms);
+  pause_nodes({2, 3}, 2s);
+  fabric.run_for(100ms);
+  pause_nodes({1, 2, 3}, 2s);
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(PolicedFabricTest, APartitionOfTheGatewayDropsNothing) {
+  fabric.run_for(100ms);
+  fabric.filter = [](size_t from, size_t to, Bytes) { return from != 0 && to != 0; };
+  fabric.run_for(500ms);
+  fabric.filter = nullptr;
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(PolicedFabricTest, ASenderAboveTheRateGainsNothing) {
+  fabric.packet_interval = 500us;
+  fabric.run_for(100ms);
+  pause_nodes({2, 3}, 1s);
+  fabric.run_for(100ms);
+  fabric.is_paused[1] = true;
+  const size_t lost_count = count_lost_packets();
+  EXPECT_NEAR(lost_count, fabric.sent_count / 2.0 - 10, 3);
+}
+
+TEST_F(PolicedFabricTest, ABurstThatWaitsForAFailoverGainsNothing) {
+  fabric.packet_interval = kNever;
+  fabric.run_for(2s);
+  fabric.is_paused[1] = fabric.is_paused[2] = true;
+  fabric.packet_interval = 1h;
+  fabric.packets_per_interval = 300;
+  fabric.run_for(200ms);
+  fabric.is_paused[2] = false;
+  EXPECT_EQ(count_lost_packets(), 290);
+}
+
+TEST_F(PolicedFabricTest, TheNewFlowRateDropsNothingAfterAStall) {
+  fabric.set_config("functions {id: 1 meter {}}");
+  fabric.set_new_flow_limit(1000);
+  fabric.run_for(100ms);
+  pause_nodes({2, 3}, 3s);
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+// No backend answers, but that is unknown while earlier input from their side waits.
+TEST(HealthCheckWaitTest, ChecksDoNotFailWhileInputFromTheBackendsIsBlocked) {
+  TestFabric fabric;
+  fabric.set_config(R"(functions {id: 2 load_balancer {services {
+      protocol: "udp" address: "198.51.100.1" port: 80 backends {address: "10.9.0.1"}
+      health_check {interval_s: 1 fall: 2}}}})");
+  fabric.publish_placement();
+  fabric.packet_size = 1400;
+  fabric.blocked_attachments = {TestFabric::kEgressId};
+  fabric.run_for(500ms);
+  fabric.packet_interval = kNever;
+  fabric.run_for(5s);
+  EXPECT_EQ(fabric.get_statistics(1).functions(0).backends(0).health(), "unknown");
+  fabric.resume_egress();
+  fabric.run_for(5s);
+  EXPECT_EQ(fabric.get_statistics(1).functions(0).backends(0).health(), "unhealthy");
+}
+
+class IdleTimeoutTest : public PolicedFabricTest {
+ protected:
+  IdleTimeoutTest() {
+    fabric.flow_count = 10;
+    fabric.packet_interval = 20ms;
+    fabric.set_config("functions {id: 3 meter {idle_timeout_s: 3}}");
+    fabric.publish_placement();
+  }
+
+  uint64_t count_created_flows(size_t node) const {
+    return fabric.get_statistics(node).functions(0).counters().at("flows_created");
+  }
+};
+
+TEST_F(IdleTimeoutTest, ActiveFlowsSurviveAPauseOfTheBackups) {
+  fabric.run_for(1s);
+  pause_nodes({2, 3}, 5s);
+  EXPECT_EQ(count_lost_packets(), 0);
+  EXPECT_EQ(count_created_flows(1), 10);
+}
+
+TEST_F(IdleTimeoutTest, ActiveFlowsSurviveALongFailover) {
+  fabric.run_for(1s);
+  pause_nodes({1, 2}, 5s);
+  fabric.is_paused[1] = true;
+  EXPECT_EQ(count_lost_packets(), 0);
+  EXPECT_EQ(count_created_flows(fabric.get_status(2).committed() ? 2 : 3), 0);
+}
+
+TEST_F(IdleTimeoutTest, ABackupThatAppliedRecordsLateExpiresFlowsOnTime) {
+  fabric.run_for(1s);
+  fabric.packet_interval = 1h;
+  pause_nodes({2, 3}, 2500ms);
+  fabric.run_for(50ms);
+  fabric.is_paused[1] = true;
+  fabric.run_for(2200ms);
+  ASSERT_TRUE(fabric.get_status(2).committed() || fabric.get_status(3).committed());
+  const size_t primary = fabric.get_status(2).committed() ? 2 : 3;
+  EXPECT_EQ(fabric.get_statistics(primary).functions(0).flow_count(), 0);
+}
+
+}  // namespace
+}  // namespace zinnia
