@@ -35,6 +35,7 @@ void print_records(const proto::MappingLogPage& page, Console& console) {
 absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Console& console) {
   uint64_t next_sequence = options.first_sequence;
   uint64_t missed_count = 0;
+  uint32_t log_id = 0;
   // Prints up to the end that the log had at the first request, so that a busy NAT cannot prolong
   // it.
   const auto print_new_records = [&]() -> absl::Status {
@@ -43,6 +44,13 @@ absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Con
           client.read_mapping_log(options.slice, options.vswitch, options.function, next_sequence);
       if (!page.ok()) {
         return page.status();
+      }
+      log_id = log_id == 0 ? page->log_id() : log_id;
+      if (page->log_id() != 0 && page->log_id() != log_id) {
+        return absl::DataLossError(
+            fmt::format("the NAT was created again or lost state, and has a new log; the former "
+                        "log's records from {} on were not read",
+                        next_sequence));
       }
       if (next_sequence > page->end_sequence()) {
         return absl::OutOfRangeError(fmt::format(

@@ -91,7 +91,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
       side_ports[static_cast<size_t>(*side)] = index;
     }
   }
-  chain_->get_reassembler().set_limits(config.limits());
+  chain_->get_reassembler().configure(config);
   chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
   config_ = std::move(compiled);
 }
@@ -143,40 +143,6 @@ Time Pipeline::get_next_timer(const BatchTime& time) const {
     next = std::min(next, stage.function->get_next_timer());
   }
   return std::max(next, time.clock);
-}
-
-uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
-                              google::protobuf::RepeatedPtrField<proto::Flow>& flows) const {
-  size_t remaining = std::max<size_t>(limit, 1);
-  while (cursor >> 40 < stages_.size()) {
-    const Stage& stage = stages_[cursor >> 40];
-    const TableId id{stage.id, static_cast<uint8_t>(cursor >> 32)};
-    const RawTable* table = store_.find_next_table(id);
-    if (table == nullptr || table->get_id().function_id != stage.id) {
-      cursor = ((cursor >> 40) + 1) << 40;
-      continue;
-    }
-    const uint64_t table_cursor = cursor >> 32 << 32;
-    const auto append_flow = [&](Slot, const uint8_t* entry) {
-      --remaining;
-      const Tick deadline = table->get_deadline(entry);
-      proto::Flow flow;
-      if (deadline > get_tick(clock) && stage.function->describe_entry(id.index, entry, flow)) {
-        flow.set_function(stage.name);
-        flow.set_expires_in_s(
-            std::chrono::duration<double>(get_tick_time(deadline) - clock).count());
-        flows.Add(std::move(flow));
-      }
-    };
-    const Slot next = table->get_id() == id
-                          ? table->scan_entries(static_cast<Slot>(cursor), remaining, append_flow)
-                          : kNoSlot;
-    if (next != kNoSlot) {
-      return table_cursor | next;
-    }
-    cursor = table_cursor + (uint64_t{1} << 32);
-  }
-  return 0;
 }
 
 const NatLog* Pipeline::find_mapping_log(const std::string& name) const {

@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "base/protocol.h"
+#include "function/common/mix_hash.h"
+#include "function/common/settings.h"
 #include "packet/rewrite.h"
 
 namespace zinnia {
@@ -34,12 +36,33 @@ size_t compute_output_size(const PacketView& first, size_t payload_size, size_t 
   return payload_size + (payload_size + capacity - 1) / capacity * header_size;
 }
 
+// Release 0.2.0 uses the index of the port. The two sides keep theirs, and no other ID equals one.
+uint32_t compute_port_id(const std::string& name) {
+  if (const std::optional<Side> side = parse_side(name)) {
+    return static_cast<uint32_t>(*side);
+  }
+  uint32_t hash = 0;
+  for (const unsigned char character : name) {
+    hash = mix_hash(hash, character);
+  }
+  return hash | uint32_t{1} << 31;
+}
+
 }  // namespace
 
 Reassembler::Reassembler(StateStore& store, DropCounters& drops)
     : drops_(drops),
       datagrams_(store, {kTableOwnerId, kFirstAuxiliaryTableIndex}),
       chunks_(store, {kTableOwnerId, kFirstAuxiliaryTableIndex + 1}) {}
+
+void Reassembler::configure(const proto::VSwitchConfig& config) {
+  const uint64_t max_bytes = config.limits().fragment_bytes();
+  max_bytes_ = max_bytes == 0 ? kDefaultMaxBytes : max_bytes;
+  port_ids_.clear();
+  for (const proto::Port& port : config.ports()) {
+    port_ids_.push_back(compute_port_id(port.name()));
+  }
+}
 
 Reassembler::Key Reassembler::make_key(const PacketView& fragment, const FragmentHeader& header,
                                        uint32_t port) {
@@ -64,7 +87,12 @@ std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView&
     drops_.count_drop(proto::DROP_REASON_FRAGMENT);
     return std::nullopt;
   }
-  const Key key = make_key(fragment, header, port);
+  Key key = make_key(fragment, header, port);
+  // A primary of release 0.2.0 may have begun the datagram under the index.
+  if (port < port_ids_.size() &&
+      (std::ranges::count(port_ids_, port) > 0 || !datagrams_.find_stored_entry(key))) {
+    key.port = port_ids_[port];
+  }
   const uint32_t hash = datagrams_.compute_hash(key);
   auto entry = datagrams_.find_entry(key, hash, 0);
   if (entry && entry->value.expiry <= get_tick(time.expiry_clock)) {

@@ -30,9 +30,7 @@ class Reassembler {
 
   Reassembler(StateStore& store, DropCounters& drops);
 
-  void set_limits(const proto::SliceLimits& limits) {
-    max_bytes_ = limits.fragment_bytes() == 0 ? kDefaultMaxBytes : limits.fragment_bytes();
-  }
+  void configure(const proto::VSwitchConfig& config);
 
   // Takes a fragment that arrived on `port`. Returns the datagram if the fragment completes it.
   std::optional<Datagram> add_fragment(const PacketView& fragment, uint32_t port,
@@ -54,6 +52,7 @@ class Reassembler {
     // The source, then the destination, then zeros for IPv4.
     std::array<uint8_t, 32> addresses;
     uint32_t identification;
+    // See port_ids_.
     uint32_t port;
     // Zero in datagrams_.
     uint32_t chunk_index;
@@ -111,6 +110,8 @@ class Reassembler {
   Table<Key, PartialDatagram> datagrams_;
   Table<Key, Chunk> chunks_;
   uint64_t max_bytes_ = kDefaultMaxBytes;
+  // For each port, a number that an update of other ports does not change.
+  std::vector<uint32_t> port_ids_;
   uint32_t datagram_count_ = 0;
   Slot eviction_cursor_ = 0;
   Slot scan_cursor_ = 0;

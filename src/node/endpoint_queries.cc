@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "function/common/mix_hash.h"
 #include "function/nat/nat_log.h"
 
 namespace zinnia {
@@ -54,6 +55,8 @@ void read_mapping_log(const EndpointRegistry& endpoints, const proto::Query::Map
   if (const NatLog* log = state.get_pipeline().find_mapping_log(query.function())) {
     log->read_records(query.first_sequence(), std::min(query.limit(), kMaxFlowsPerQuery),
                       state.get_clock(now), *reply.mutable_mapping_log());
+    reply.mutable_mapping_log()->set_log_id(mix_hash(
+        mix_hash(query.vswitch_id(), state.get_metadata().generation), log->get_function_id()));
   }
 }
 

@@ -14,6 +14,14 @@ namespace {
 
 // Further unsolicited SYNs are dropped without an answer.
 constexpr size_t kMaxPendingErrorCount = 1024;
+constexpr Duration kSweepStepInterval = 250us;
+
+NatEndpoint get_remote_mask(proto::NatSpec::Filtering filtering) {
+  return {filtering == proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT ? 0 : ~uint32_t{0},
+          static_cast<uint16_t>(
+              filtering == proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT ? 0xffff : 0),
+          0xff};
+}
 
 // The end of a packet from `side` that the NAT rewrites.
 PacketEnd get_local_end(Side side) {
@@ -79,11 +87,9 @@ Nat::Nat(StateStore& store, uint64_t id)
 void Nat::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchConfig& config) {
   ipv6_filter_.get_limiter().set_limits(config.limits());
   ipv6_filter_.set_settings(settings_.make_filter_settings());
-  remote_masks_[0] = NatEndpoint(
-      settings_.filtering == proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT ? 0 : ~uint32_t{0},
-      settings_.filtering == proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT ? 0xffff : 0,
-      0xff);
-  remote_masks_[1] = NatEndpoint(~uint32_t{0}, 0xffff, 0xff);
+  remote_masks_ = {get_remote_mask(settings_.filtering),
+                   get_remote_mask(proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT)};
+  sweep_cursor_ = 0;
 }
 
 [[gnu::always_inline]] inline NatSessionKey Nat::make_key(const PacketView& view, Side side) const {
@@ -276,6 +282,22 @@ Nat::Reference Nat::find_session(Side side, const NatSessionKey& key) {
   return session;
 }
 
+Nat::Reference Nat::find_former_session(const PacketView& view, Side side) {
+  const NatSessionKey key = read_endpoints(view, side);
+  if (view.get_protocol() == kProtocolTcp || !mappings_.find_mapping(side, key.local)) {
+    return {};
+  }
+  for (const auto filtering : {proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT,
+                               proto::NatSpec::FILTERING_ADDRESS_DEPENDENT,
+                               proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT}) {
+    if (const Reference session =
+            find_session(side, {key.local, key.remote.apply_mask(get_remote_mask(filtering))})) {
+      return session;
+    }
+  }
+  return {};
+}
+
 proto::DropReason Nat::translate_packet(const PacketView& view, Side side) {
   if (view.is_source_routed()) {
     return proto::DROP_REASON_UNSUPPORTED_HEADER;
@@ -338,6 +360,8 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
   if (!view.has_valid_transport_checksum()) {
     return proto::DROP_REASON_BAD_CHECKSUM;
   }
+  // A session that replaces another is no new flow.
+  const Reference former = find_former_session(view, side);
   NatEndpoint inside = key.local;
   if (side == Side::kOutside) {
     const std::optional<NatMapping> mapping = mappings_.find_mapping(side, key.local);
@@ -351,12 +375,16 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
     inside = mapping->inside;
   }
   if (const proto::DropReason reason =
-          ipv6_filter_.get_limiter().admit_flow(get_flow_count(), *batch_)) {
+          former ? kForward : ipv6_filter_.get_limiter().admit_flow(get_flow_count(), *batch_)) {
     return reason;
   }
   NatMapping mapping;
-  if (const proto::DropReason reason = mappings_.acquire_mapping(inside, clock_, mapping)) {
+  if (const proto::DropReason reason =
+          mappings_.acquire_mapping(inside, clock_, static_cast<bool>(former), mapping)) {
     return reason;
+  }
+  if (former) {
+    sessions_.erase_session(side, former, clock_);
   }
   NatTcpConnection connection;
   if (is_tcp) {
@@ -411,7 +439,18 @@ void Nat::defer_error(const PacketView& syn, const NatSessionKey& key) {
   }
 }
 
+Time Nat::get_next_timer() const {
+  if (!due_errors_.empty()) {
+    return Time::min();
+  }
+  return sweep_cursor_ == kNoSlot ? kNever : next_sweep_step_;
+}
+
 void Nat::run_timer(PacketBatch& batch) {
+  if (sweep_cursor_ != kNoSlot) {
+    sweep_cursor_ = sessions_.erase_obsolete_sessions(sweep_cursor_, batch.get_clock());
+    next_sweep_step_ = batch.get_clock() + kSweepStepInterval;
+  }
   for (ByteVector& frame : std::exchange(due_errors_, {})) {
     batch.originate_packet(std::move(frame), Side::kInside);
   }

@@ -26,7 +26,7 @@ class Nat final : public Function {
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
-  Time get_next_timer() const override { return due_errors_.empty() ? kNever : Time::min(); }
+  Time get_next_timer() const override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;
 
@@ -76,6 +76,8 @@ class Nat final : public Function {
 
   // Erases a session that is expired, or that a change of the static mappings made obsolete.
   Reference find_session(Side side, const NatSessionKey& key);
+  // The session that `view` would belong to under another filtering mode.
+  Reference find_former_session(const PacketView& view, Side side);
   void defer_error(const PacketView& syn, const NatSessionKey& key);
 
   NatSettings settings_;
@@ -88,6 +90,9 @@ class Nat final : public Function {
   std::vector<ByteVector> due_errors_;
   IdentificationAllocator identifications_;
   IcmpSender icmp_sender_;
+  // The search for obsolete sessions that follows each configuration, on every new primary too.
+  Slot sweep_cursor_ = kNoSlot;
+  Time next_sweep_step_{};
 
   // For the current batch.
   const PacketBatch* batch_ = nullptr;

@@ -13,7 +13,11 @@ class NatLog {
   enum class Event : uint32_t { kCreated, kReleased };
 
   NatLog(StateStore& store, uint64_t function_id)
-      : range_(store, {function_id, kNatLogRange}), pages_(store, {function_id, kNatLogRecords}) {}
+      : function_id_(function_id),
+        range_(store, {function_id, kNatLogRange}),
+        pages_(store, {function_id, kNatLogRecords}) {}
+
+  uint64_t get_function_id() const { return function_id_; }
 
   // Discards the oldest records if more than `capacity` remain without them.
   void append_record(Event event, NatEndpoint inside, NatEndpoint outside, Time clock,
@@ -44,6 +48,7 @@ class NatLog {
     uint32_t reserved;
   };
 
+  uint64_t function_id_;
   // One entry, with key 0.
   Table<uint64_t, Range> range_;
   Table<uint64_t, Page> pages_;

@@ -80,10 +80,10 @@ NatPortAllocator::Request NatMappings::make_request(NatEndpoint inside,
 }
 
 proto::DropReason NatMappings::acquire_mapping(NatEndpoint inside, Time clock,
-                                               NatMapping& mapping) {
+                                               bool replaces_session, NatMapping& mapping) {
   const auto entry = subscribers_.find_stored_entry(inside.get_address());
   Subscriber subscriber = entry ? entry->value : Subscriber{};
-  if (subscriber.session_count >= settings_.sessions_per_subscriber) {
+  if (!replaces_session && subscriber.session_count >= settings_.sessions_per_subscriber) {
     return proto::DROP_REASON_NAT_QUOTA;
   }
   if (const std::optional<NatMapping> existing = find_mapping(Side::kInside, inside)) {

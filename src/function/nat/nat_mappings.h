@@ -43,7 +43,8 @@ class NatMappings {
   void prefetch_mappings(std::span<NatEndpoint> endpoints);
   // Counts a new session of `inside`, and stores its mapping, which it creates if necessary, in
   // `mapping`. Returns the reason for a refusal, which changes nothing.
-  proto::DropReason acquire_mapping(NatEndpoint inside, Time clock, NatMapping& mapping);
+  proto::DropReason acquire_mapping(NatEndpoint inside, Time clock, bool replaces_session,
+                                    NatMapping& mapping);
   // Reverts acquire_mapping(). The last session starts the port's hold.
   void release_mapping(const NatMapping& mapping, Time clock);
 

@@ -4,6 +4,7 @@ namespace zinnia {
 namespace {
 
 constexpr std::array kSides = {Side::kInside, Side::kOutside};
+constexpr size_t kSessionsPerSweepStep = 256;
 
 NatSession apply_connection(NatSession session, const NatTcpConnection& connection, Side side) {
   session.tcp_state = connection.state;
@@ -63,6 +64,22 @@ void NatSessions::release_session(Side side, const Entry& entry, Time clock) {
 void NatSessions::erase_session(Side side, Reference session, Time clock) {
   release_session(side, *session.entry, clock);
   get_table(side).erase_entry(session);
+}
+
+Slot NatSessions::erase_obsolete_sessions(Slot cursor, Time clock) {
+  SessionTable& table = get_table(Side::kInside);
+  std::vector<NatSessionKey> keys;
+  const Slot next = table.scan_entries(cursor, kSessionsPerSweepStep, [&](const Entry& entry) {
+    if (!mappings_.is_current(get_mapping(Side::kInside, entry))) {
+      keys.push_back(entry.key);
+    }
+  });
+  for (const NatSessionKey& key : keys) {
+    if (const Reference session = table.find_stored_entry(key)) {
+      erase_session(Side::kInside, session, clock);
+    }
+  }
+  return next;
 }
 
 NatSessions::Reference NatSessions::insert_session(Side side, const NatMapping& mapping,

@@ -58,6 +58,10 @@ class NatSessions {
                       Tick deadline);
   void erase_session(Side side, Reference session, Time clock);
 
+  // Erases those of a bounded number of sessions from `cursor` on that a change of the static
+  // mappings has ended. Returns the next cursor, or kNoSlot at the end.
+  Slot erase_obsolete_sessions(Slot cursor, Time clock);
+
   // Takes over the caller's count of `mapping`, and replaces obsolete sessions with the same keys.
   // Returns the entry of `side`, or none if a table is full.
   Reference insert_session(Side side, const NatMapping& mapping, NatEndpoint remote,
