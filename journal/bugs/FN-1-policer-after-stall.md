@@ -1,0 +1,27 @@
+# FN-1: a policer drops conforming packets in a move or a failover
+
+**Found by** a model tester of tenant functions.
+
+**How it showed.** A sender at 80% of the rate lost 3 to 27 packets in four moves between sites, and 36 to 66 in a
+failover.
+
+**Cause.** Packets were charged when they were processed, so each backlog looked like a burst. `new_flows_per_s` had the
+same flaw.
+
+**Fix.** Each link keeps intervals of arrival times for up to 32 ranges of its stream. A receiver assumes receipt time
+less half a round trip, and the sender announces older ages in a notice. The notice follows an empty `Skip`, where 0.2.0
+ignores it (read in its source; an unknown message type would discard the section). A vswitch passes times on to its
+outputs. A packet is charged at the earliest time in its interval at which it conforms, so buckets keep their format.
+
+A lower bound alone was rejected on paper: it admits a burst sent at the start of a stall. So was a credit that the
+receiver derives by itself, since a new primary cannot tell a stall from idleness. The first version still lost 15 of 39
+packets in a move over 30 ms: the target set its clock when it applied the handoff, a commit later than it received it.
+It also put sections that start with a notice in the wrong queue, which an existing test caught.
+
+**Cost.** About 70 to 450 bytes per notice; throughput was not measured. Where a time is uncertain, the interval favors
+the sender: by the length of a pause of a switch, by 0.25 s for the packets that a gateway takes over, and by the span
+of a batch behind another vswitch. The long-term rate is unaffected. A lost notice or a queue in the underlay can still
+look like a burst. Chains of vswitches have no test of their own.
+
+**Test.** `PolicedFabricTest` in `tests/node/input_wait_test.cc`. Six of its tests failed without the fix; the seventh
+checks that a waiting burst gains nothing.
