@@ -8,6 +8,6 @@
 
 **Not fixed, and no fix was built.** The reset would have to carry the outputs above the highest offset that any primary has transmitted into
 the new generation. Only a primary that has led since those outputs were committed knows that offset. Followers must also be able to rebuild the
-carried outputs, which takes a literal record of any size or a new kind of reset. Followers of version 0.2.0 would apply that as a plain reset and diverge.
+carried outputs, which takes a literal record of any size or a new kind of reset. Followers of version 0.2.0 would presumably apply that as a plain reset, and diverge.
 
 **Test.** `GatewayKnownBugTest.ATakeoverKeepsTheOutputsThatWereNeverSentToTheLostGateway` expects the failure.
