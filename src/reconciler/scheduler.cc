@@ -237,7 +237,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     advance_attachment_move(step, record->attachment());
     record_stalled_paths(step, record->attachment());
   } else if (record && record->has_slice()) {
-    reconcile_keys(step, record->slice(), options_);
+    reconcile_keys(step, record->slice(), options_, task.key_timers);
   } else if (record && record->has_operation()) {
     reconcile_operation(step, record->operation());
   }

@@ -5,6 +5,7 @@
 #include "reconciler/fleet/executor.h"
 #include "reconciler/membership/vswitch_step.h"
 #include "reconciler/periodic_tasks.h"
+#include "reconciler/slices/key_rotation.h"
 #include "reconciler/state/committer.h"
 
 namespace zinnia::reconciler {
@@ -35,6 +36,7 @@ class Scheduler {
     // The step's transaction is unresolved, or waits for another one.
     bool is_waiting = false;
     VSwitchTimers vswitch_timers;
+    KeyTimers key_timers;
   };
 
   void mark_vswitches_dirty(const std::set<EndpointId>& ids);

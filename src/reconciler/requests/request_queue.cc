@@ -135,7 +135,7 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
     return acknowledge_state_loss(step, *acknowledgement);
   }
   if (const auto* rotation = std::get_if<RotateKeyRequest>(&request.body)) {
-    return start_key_rotation(step, rotation->slice_name, options_);
+    return start_key_rotation(step, rotation->slice_name, options_, request.former_key_id);
   }
   absl::StatusOr<uint64_t> operation_id = 0;
   if (const auto* operation = std::get_if<proto::OperationRequest>(&request.body)) {

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
-
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/slices/slices.h"
 
@@ -13,7 +11,7 @@ namespace {
 constexpr size_t kSliceKeySize = 32;
 constexpr Duration kCheckInterval = 100ms;
 // The old key outlasts the frames that were in flight when the senders changed keys.
-constexpr double kRetirementDelayS = 2;
+constexpr Duration kRetirementDelay = 2s;
 
 struct KeyHolder {
   proto::Member member;
@@ -51,12 +49,24 @@ proto::SliceRecord& edit_slice(Step& step, const proto::SliceRecord& slice) {
   return record;
 }
 
-void advance_rotation(Step& step, const proto::SliceRecord& slice) {
+void begin_rotation(Step& step, proto::SliceRecord& edited, const ReconcilerOptions& options) {
+  edited.clear_is_rotation_queued();
+  add_slice_key(step.store, options, *edited.mutable_keys());
+  step.events.push_back(fmt::format("slice {} starts a key rotation", edited.spec().name()));
+}
+
+void advance_rotation(Step& step, const proto::SliceRecord& slice, const ReconcilerOptions& options,
+                      KeyTimers& timers) {
   const uint32_t new_id = slice.keys().keys(1).id();
   const bool is_sent = slice.keys().send_key_id() == new_id;
   if (!build_key_status(step.state, slice).pending_switches().empty() ||
-      !check_slice_confirmed(step.state, slice).ok() ||
-      (is_sent && std::abs(step.unix_time_s - slice.keys_changed_at_s()) < kRetirementDelayS)) {
+      !check_slice_confirmed(step.state, slice).ok()) {
+    return;
+  }
+  if (timers.keys_version != slice.keys().version()) {
+    timers = {slice.keys().version(), step.now};
+  }
+  if (is_sent && !step.has_elapsed(timers.confirmed_at, kRetirementDelay)) {
     return;
   }
   // A switch that joins the slice concurrently has confirmed nothing.
@@ -66,13 +76,17 @@ void advance_rotation(Step& step, const proto::SliceRecord& slice) {
   for (const EndpointId id : slice.attachment_ids()) {
     step.require_unchanged(make_key(kAttachmentPrefix, id));
   }
-  proto::SliceKeys& keys = *edit_slice(step, slice).mutable_keys();
+  proto::SliceRecord& edited = edit_slice(step, slice);
+  proto::SliceKeys& keys = *edited.mutable_keys();
   keys.set_send_key_id(new_id);
   if (is_sent) {
     keys.mutable_keys()->DeleteSubrange(0, 1);
   }
   step.events.push_back(fmt::format("slice {} {} key {}", slice.spec().name(),
                                     is_sent ? "accepts only" : "sends with", new_id));
+  if (is_sent && slice.is_rotation_queued()) {
+    begin_rotation(step, edited, options);
+  }
 }
 
 // Keys of an earlier store generation that are later than the stored ones.
@@ -147,7 +161,7 @@ void add_slice_key(const StoreCache& store, const ReconcilerOptions& options,
 }
 
 absl::Status start_key_rotation(Step& step, const std::string& slice_name,
-                                const ReconcilerOptions& options) {
+                                const ReconcilerOptions& options, uint32_t& former_key_id) {
   const auto slice = get_slice_record(step.store, slice_name);
   if (!slice.ok()) {
     return slice.status();
@@ -160,14 +174,23 @@ absl::Status start_key_rotation(Step& step, const std::string& slice_name,
         "the restored store does not hold the keys of slice {} yet; connect all its switches",
         slice_name));
   }
+  const uint32_t newest_id = (*slice)->keys().keys().rbegin()->id();
+  if (former_key_id != 0 && former_key_id != newest_id) {
+    return absl::OkStatus();
+  }
+  former_key_id = newest_id;
   if ((*slice)->keys().keys_size() == 1) {
-    add_slice_key(step.store, options, *edit_slice(step, **slice).mutable_keys());
-    step.events.push_back(fmt::format("slice {} starts a key rotation", slice_name));
+    begin_rotation(step, edit_slice(step, **slice), options);
+  } else if (!(*slice)->is_rotation_queued()) {
+    step.edit_record(make_key(kSlicePrefix, slice_name))
+        .mutable_slice()
+        ->set_is_rotation_queued(true);
   }
   return absl::OkStatus();
 }
 
-void reconcile_keys(Step& step, const proto::SliceRecord& slice, const ReconcilerOptions& options) {
+void reconcile_keys(Step& step, const proto::SliceRecord& slice, const ReconcilerOptions& options,
+                    KeyTimers& timers) {
   const LostKeys lost = find_lost_keys(step.state, slice);
   if (lost.keys != nullptr) {
     // They keep their version, so a switch that connects with later ones still prevails.
@@ -179,7 +202,7 @@ void reconcile_keys(Step& step, const proto::SliceRecord& slice, const Reconcile
     replace_lost_keys(step, slice, options);
   } else if (slice.keys().keys_size() > 1) {
     step.schedule_retry(kCheckInterval);
-    advance_rotation(step, slice);
+    advance_rotation(step, slice, options, timers);
   }
 }
 

@@ -13,12 +13,21 @@ namespace zinnia::reconciler {
 void add_slice_key(const StoreCache& store, const ReconcilerOptions& options,
                    proto::SliceKeys& keys);
 
-// Does nothing while a rotation runs.
+// Queues the rotation while another runs, whose key a switch that has left the slice may know.
+// `former_key_id` is zero at first, and keeps a request that is evaluated again from rotating
+// twice.
 absl::Status start_key_rotation(Step& step, const std::string& slice_name,
-                                const ReconcilerOptions& options);
+                                const ReconcilerOptions& options, uint32_t& former_key_id);
+
+// When this controller replica first saw `keys_version` confirmed by every switch.
+struct KeyTimers {
+  uint64_t keys_version = 0;
+  Time confirmed_at = kNever;
+};
 
 // Adopts the keys that the switches use if the store has lost them, and advances a rotation.
-void reconcile_keys(Step& step, const proto::SliceRecord& slice, const ReconcilerOptions& options);
+void reconcile_keys(Step& step, const proto::SliceRecord& slice, const ReconcilerOptions& options,
+                    KeyTimers& timers);
 
 proto::KeyStatus build_key_status(const ClusterState& state, const proto::SliceRecord& slice);
 

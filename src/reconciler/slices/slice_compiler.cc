@@ -108,6 +108,7 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
   slice.set_generation(previous.generation() + 1);
   *slice.mutable_spec() = spec;
   *slice.mutable_keys() = previous.keys();
+  slice.set_is_rotation_queued(previous.is_rotation_queued());
   slice.set_keys_changed_at_s(previous.keys_changed_at_s());
   for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
     VSwitchEntry& entry = *slice.add_vswitches();
