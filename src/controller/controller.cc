@@ -120,6 +120,7 @@ void Controller::stop_waits() {
 SwitchServerHandlers Controller::create_switch_handlers() {
   return {.on_report =
               [this](ConnectionId id, const proto::SwitchMessage& report) {
+                generation_monitor_.handle_report(report);
                 reconciler_.handle_switch_message(id, report, read_clock());
                 schedule_poll();
               },
@@ -143,6 +144,7 @@ void Controller::handle_store_reload(kv::Snapshot snapshot) {
   spdlog::info("loaded {} records of store generation {} at revision {}", snapshot.entries.size(),
                snapshot.generation, snapshot.revision);
   store_generation_ = snapshot.generation;
+  generation_monitor_.handle_reload(snapshot.generation, rebuild_count);
   event_log_.handle_reload(snapshot);
   reconciler_.handle_store_snapshot(convert_to_events(std::move(snapshot.entries)),
                                     snapshot.revision, static_cast<uint32_t>(snapshot.generation),

@@ -10,6 +10,7 @@
 
 #include "controller/attachment_monitor.h"
 #include "controller/event_log.h"
+#include "controller/generation_monitor.h"
 #include "controller/move_metrics.h"
 #include "controller/read_barrier.h"
 #include "controller/switch_server.h"
@@ -82,6 +83,7 @@ class Controller {
   bool has_store_changed_ = false;
   bool are_waits_stopped_ = false;
   kv::Generation store_generation_ = 0;
+  GenerationMonitor generation_monitor_{store_};
   std::map<std::string, std::string> replica_versions_;
   RequestId last_request_id_ = 0;
   absl::flat_hash_map<RequestId, std::function<void(ApiResponse)>> request_callbacks_;

@@ -88,7 +88,12 @@ absl::StatusOr<std::vector<Entry>> read_entries(MemberContext& context, const Et
 }  // namespace
 
 absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context, const LogTail& tail) {
-  EtcdConfig config = context.create_etcd_config();
+  EtcdConfig config;
+  try {
+    config = context.create_etcd_config();
+  } catch (const std::runtime_error& error) {
+    return absl::UnavailableError(error.what());
+  }
   const absl::Cleanup delete_copy = [&] {
     std::error_code ignored;
     std::filesystem::remove_all(config.data_directory, ignored);

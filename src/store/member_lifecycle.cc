@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "store/backup.h"
+#include "store/force_token.h"
 #include "store/member_creation.h"
 #include "store/member_join.h"
 #include "store/member_maintenance.h"
@@ -24,6 +25,8 @@ constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 2s;
 // How long a member defers to others that are joining, or a forced one to those still starting.
 constexpr Duration kDeferralTimeout = 2s;
+// A voter does not advise a forced rebuild until it has had no quorum for this long.
+constexpr Duration kMaxElectionDuration = 3s;
 constexpr Duration kShutdownTimeout = 300ms;
 // After this many failed exports, a rebuild may proceed without the member's data.
 constexpr int kExportAttemptCount = 3;
@@ -72,6 +75,7 @@ class MemberLifecycle {
     report_.export_summary = {};
     export_retry_time_ = kNever;
     report_.cluster = {};
+    offer_force_token();
     report_.attempt_id = absl::Uniform<uint64_t>(absl::BitGen());
     report_.phase = MemberPhase::kWaiting;
 
@@ -95,14 +99,21 @@ class MemberLifecycle {
     return status;
   }
 
+  void offer_force_token() {
+    if (report_.force_nonce == 0) {
+      report_.force_nonce = load_force_nonce(context_.get_storage().get_force_nonce_file());
+    }
+  }
+
   absl::StatusOr<RunningMember> start_member() {
     const auto start_time = read_clock();
     auto join_deadline = start_time + kDeferralTimeout;
     for (; !context_.is_stopped(); context_.wait_for(kStartPollInterval)) {
-      if (!has_voted_ && read_clock() > start_time + kDeferralTimeout) {
-        report_.force_token = context_.get_options().force_rebuild_token;
-      }
       const ClusterView view = context_.poll_peers();
+      if (!has_voted_ && report_.force_token.empty() &&
+          read_clock() > start_time + kDeferralTimeout) {
+        report_.force_token = resolve_force_token(view, context_.get_options().force_rebuild_token);
+      }
       const Decision decision = decide_start(view, read_unix_time() / 1s);
       context_.set_status({false, decision.description, list_unreachable_names(view)});
       if (decision.action == Action::kCreate) {
@@ -182,7 +193,10 @@ class MemberLifecycle {
     if (report_.stored_log.is_empty()) {
       return create_cluster(context_, {});
     }
-    record_rebuild(exported_entries_, cluster.generation, decision.is_lossless);
+    // A client may have raised the generation above that of the cluster's identity.
+    report_.cluster.generation =
+        std::max(cluster.generation, get_recorded_generation(exported_entries_) + 1);
+    record_rebuild(exported_entries_, report_.cluster.generation, decision.is_lossless);
     return create_cluster(context_, exported_entries_);
   }
 
@@ -199,6 +213,7 @@ class MemberLifecycle {
   absl::Status supervise_voter(const RunningMember& member) {
     MemberMaintenance maintenance(context_, member.directory);
     auto stall_start = read_clock();
+    auto quorum_time = stall_start;
     while (!context_.is_stopped() && member.process->is_running()) {
       context_.get_storage().limit_log_size();
       const auto read = context_.call_etcd(kRangePath, {{"key", encode_bytes(kGenerationKey)}});
@@ -216,12 +231,18 @@ class MemberLifecycle {
                              {},
                              maintenance.list_problems()},
                             /*is_complete=*/is_open);
-        stall_start = read_clock();
+        quorum_time = stall_start = read_clock();
+        if (std::exchange(report_.force_nonce, 0) != 0) {
+          std::filesystem::remove(context_.get_storage().get_force_nonce_file());
+        }
         context_.wait_for(is_open ? kVoterPollInterval : kStartPollInterval);
         continue;
       }
       if (context_.has_untrusted_certificate()) {
         return absl::AbortedError("etcd has not loaded the authority of the new certificate");
+      }
+      if (read_clock() > quorum_time + kMaxElectionDuration) {
+        offer_force_token();
       }
       const std::vector<EtcdMember> members = context_.list_members();
       const ClusterView view = context_.poll_peers();

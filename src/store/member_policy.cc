@@ -38,6 +38,26 @@ bool is_forced(const std::vector<MemberReport>& reports, uint64_t cluster_id) {
          });
 }
 
+// Whether all members report, and their disks include one of every majority.
+bool has_all_writes(const std::vector<MemberReport>& reports) {
+  const size_t disk_count = std::ranges::count_if(
+      reports, [](const MemberReport& report) { return !report.stored_log.is_empty(); });
+  return reports.size() == reports.front().member_names.size() && 2 * disk_count > reports.size();
+}
+
+// Of the clusters of one generation, only one that a majority joined can have acknowledged writes.
+// Their IDs are no guide, since they come from different clocks.
+std::tuple<Generation, ptrdiff_t, StoredLog> rank_log(const std::vector<MemberReport>& reports,
+                                                      const StoredLog& log) {
+  if (log.is_empty()) {
+    return {0, 0, log};
+  }
+  return {log.cluster.generation,
+          std::ranges::count(reports, log.cluster,
+                             [](const MemberReport& report) { return report.stored_log.cluster; }),
+          log};
+}
+
 // Returns the first member with the best confirmed export, or an error that says what to wait for.
 absl::StatusOr<std::string> select_exporter(const std::vector<MemberReport>& reports,
                                             const StoredLog& source) {
@@ -94,13 +114,10 @@ Decision decide_rebuild(const MemberReport& self, const std::vector<MemberReport
   if (*exporter != self.name) {
     return decide_to_wait(fmt::format("waiting for {} to rebuild the store", *exporter));
   }
-  const size_t disk_count = std::ranges::count_if(
-      reports, [](const MemberReport& report) { return !report.stored_log.is_empty(); });
-  return {
-      .action = Action::kCreate,
-      .description = "rebuilding the store from " + source_text,
-      .cluster = cluster,
-      .is_lossless = reports.size() == self.member_names.size() && 2 * disk_count > reports.size()};
+  return {.action = Action::kCreate,
+          .description = "rebuilding the store from " + source_text,
+          .cluster = cluster,
+          .is_lossless = has_all_writes(reports)};
 }
 
 // Decides when no reachable member has a quorum. `reports` includes this member's own.
@@ -108,8 +125,9 @@ Decision decide_creation(const ClusterView& view, std::vector<MemberReport> repo
                          uint64_t unix_time_s) {
   std::ranges::sort(reports, {}, &MemberReport::name);
   // max_element() returns the first maximum, so all members agree on the creator.
-  const MemberReport& creator = *std::ranges::max_element(reports, {}, [](const auto& report) {
-    return std::tuple(report.corruption.empty(), report.stored_log, !report.backup_id.empty());
+  const MemberReport& creator = *std::ranges::max_element(reports, {}, [&](const auto& report) {
+    return std::tuple(report.corruption.empty(), rank_log(reports, report.stored_log),
+                      !report.backup_id.empty());
   });
   const StoredLog& log = creator.stored_log;
   for (const MemberReport& report : reports) {
@@ -119,7 +137,8 @@ Decision decide_creation(const ClusterView& view, std::vector<MemberReport> repo
     }
   }
   for (const MemberReport& report : reports) {
-    if (!report.corruption.empty() && (&report == &creator || log < report.stored_log)) {
+    if (!report.corruption.empty() &&
+        (&report == &creator || rank_log(reports, log) < rank_log(reports, report.stored_log))) {
       return decide_to_wait(fmt::format(
           "{0} may hold the only copy of acknowledged writes, but {1}; start every replica. If "
           "this persists, restore a backup, or discard those writes by moving the directory "
@@ -138,7 +157,7 @@ Decision decide_creation(const ClusterView& view, std::vector<MemberReport> repo
     return decide_to_wait(
         log.is_empty() ? fmt::format("waiting for {}: creating the store needs every replica",
                                      fmt::join(missing_names, ", "))
-                       : describe_force(missing_names, log.cluster.id));
+                       : describe_force(missing_names, log.cluster.id + view.self.force_nonce));
   }
   if (log.is_empty() && creator.name != view.self.name) {
     return decide_to_wait(fmt::format("waiting for {} to create the store", creator.name));
@@ -147,7 +166,7 @@ Decision decide_creation(const ClusterView& view, std::vector<MemberReport> repo
       .generation = log.is_empty() ? 0 : log.cluster.generation + 1,
       .required_voter_count = std::min(reports.size(), view.self.member_names.size() / 2 + 1),
       .backup_id = creator.backup_id};
-  if (!missing_names.empty() || !cluster.backup_id.empty()) {
+  if (log.is_empty() ? !cluster.backup_id.empty() : !has_all_writes(reports)) {
     cluster.generation = std::max(cluster.generation, unix_time_s);
   }
   if (log.is_empty()) {
@@ -251,10 +270,16 @@ bool should_stop_voter(const ClusterView& view, const std::vector<EtcdMember>& m
 
 std::string describe_missing_quorum(const ClusterView& view) {
   const std::vector<std::string> names = list_unreachable_names(view);
-  if (names.empty() || std::ranges::any_of(view.peers, &MemberReport::has_quorum)) {
+  const size_t voter_count =
+      1 + std::ranges::count(view.peers, MemberPhase::kVoting, &MemberReport::phase);
+  if (names.empty() || 2 * voter_count > view.self.member_names.size() ||
+      std::ranges::any_of(view.peers, &MemberReport::has_quorum)) {
     return "no quorum: waiting for a leader";
   }
-  return "no quorum: " + describe_force(names, view.self.cluster.id);
+  if (view.self.force_nonce == 0) {
+    return fmt::format("no quorum: waiting for {}", fmt::join(names, ", "));
+  }
+  return "no quorum: " + describe_force(names, view.self.cluster.id + view.self.force_nonce);
 }
 
 }  // namespace zinnia::kv

@@ -33,7 +33,7 @@ struct Decision {
 std::vector<std::string> list_unreachable_names(const ClusterView& view);
 
 // Decides for a member in MemberPhase::kWaiting. `unix_time_s` is the lowest generation for a
-// restore or a forced rebuild, which cannot know every generation that was in use.
+// restore or a rebuild that may lose writes, which cannot know every generation that was in use.
 Decision decide_start(const ClusterView& view, uint64_t unix_time_s);
 
 // True if all peers of `before`, and no others, have been waiting without interruption. A member

@@ -12,7 +12,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredLog, cluster, position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportSummary, source, digest, is_from_log, is_verified)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, name, member_names, phase, attempt_id, stored_log,
                                    cluster, member_id, has_quorum, force_token, backup_id,
-                                   corruption, export_summary, is_verified, needs_restart, problems)
+                                   corruption, export_summary, is_verified, needs_restart, problems,
+                                   force_nonce)
 
 namespace {
 
@@ -61,11 +62,9 @@ std::optional<ClusterIdentity> decode_identity(const Json& json) {
 Json encode_report(const MemberReport& report) { return add_version(report); }
 
 std::optional<MemberReport> decode_report(const Json& json) {
-  Json report = {{"corruption", ""},
-                 {"export_summary", ExportSummary()},
-                 {"is_verified", false},
-                 {"needs_restart", false},
-                 {"problems", Json::array()}};
+  Json report = {{"corruption", ""},     {"export_summary", ExportSummary()},
+                 {"is_verified", false}, {"needs_restart", false},
+                 {"force_nonce", 0},     {"problems", Json::array()}};
   report.merge_patch(json);
   return decode_versioned<MemberReport>(report);
 }

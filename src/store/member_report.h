@@ -14,8 +14,8 @@ namespace zinnia::kv {
 // One etcd cluster. First boot, rebuild and restore each create one.
 struct ClusterIdentity {
   Generation generation = 0;
-  // The creation time in microseconds; zero for no cluster. It is also the token for a forced
-  // rebuild, and orders clusters of one generation, of which only the last was opened to clients.
+  // The creation time in microseconds; zero for no cluster. Interrupted creations can leave several
+  // clusters of one generation, of which at most one was opened to clients.
   uint64_t id = 0;
   // The generation key, which opens the cluster to clients, is written at this number of voters.
   size_t required_voter_count = 0;
@@ -65,8 +65,8 @@ struct MemberReport {
   ClusterIdentity cluster;
   uint64_t member_id = 0;  // of the running etcd
   bool has_quorum = false;
-  std::string force_token;
-  std::string backup_id;  // not empty: the member was started to restore that backup
+  std::string force_token;  // the ID of the cluster whose rebuild an operator has forced
+  std::string backup_id;    // not empty: the member was started to restore that backup
 
   // The fields below are optional in the encoding.
   // Not empty: `stored_log` is unusable, and is an upper bound of what the member held.
@@ -77,6 +77,7 @@ struct MemberReport {
   bool is_verified = false;
   bool needs_restart = false;  // true until the member votes again
   std::vector<std::string> problems;
+  uint64_t force_nonce = 0;  // see force_token.h; zero while the member offers no token
 };
 
 // Both decoders return nullopt for malformed input and for other format versions.

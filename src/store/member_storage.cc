@@ -82,7 +82,9 @@ MemberStorage::BestLog MemberStorage::find_best_log() const {
   for (const fs::path& directory : list_member_directories(root_)) {
     const fs::path identity_file = directory / kIdentityFile;
     if (!fs::exists(identity_file)) {
-      delete_directory(directory);
+      // A read-only disk must still report its log, or no rebuild can start.
+      std::error_code ignored;
+      fs::remove_all(directory, ignored);
       continue;
     }
     const auto cluster = decode_identity(

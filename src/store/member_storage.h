@@ -33,6 +33,7 @@ class MemberStorage {
 
   std::filesystem::path get_log_file() const { return root_ / "etcd.log"; }
   void limit_log_size() const;
+  std::filesystem::path get_force_nonce_file() const { return root_ / "force-nonce"; }
   std::filesystem::path get_crl_file() const { return root_ / "etcd.crl"; }
   std::filesystem::path get_key_pair_file() const { return root_ / "etcd.pem"; }
 

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "store/etcd_json.h"
+
 namespace zinnia::kv {
 
 std::optional<uint32_t> take_lossless_rebuild_count(std::vector<Entry>& entries,
@@ -21,6 +23,19 @@ std::optional<uint32_t> take_lossless_rebuild_count(std::vector<Entry>& entries,
     return std::nullopt;
   }
   return count;
+}
+
+Generation get_recorded_generation(const std::vector<Entry>& entries) {
+  const auto entry = std::ranges::find(entries, kRebuildHistoryKey, &Entry::key);
+  return entry != entries.end() ? std::strtoull(entry->value.c_str(), nullptr, 10) : 0;
+}
+
+Transaction build_generation_increase(Generation current, Generation used) {
+  std::vector<Entry> history;
+  record_rebuild(history, used + 1, /*is_lossless=*/false);
+  return {.generation = current,
+          .writes = {{std::string(kGenerationKey), std::to_string(used + 1)},
+                     {history.front().key, history.front().value}}};
 }
 
 void record_rebuild(std::vector<Entry>& entries, Generation generation, bool is_lossless) {

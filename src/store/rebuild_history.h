@@ -14,6 +14,13 @@ inline constexpr std::string_view kRebuildHistoryKey = "/zinnia/rebuilds";
 std::optional<uint32_t> take_lossless_rebuild_count(std::vector<Entry>& entries,
                                                     Generation generation);
 
+// The generation for which the history was written. Zero without a history.
+Generation get_recorded_generation(const std::vector<Entry>& entries);
+
+// Changes the generation of a running store from `current` to one above `used`, which a store whose
+// writes are lost has had.
+Transaction build_generation_increase(Generation current, Generation used);
+
 // Updates the history in the sorted `entries` with which `generation` starts. If `is_lossless`,
 // they are all keys of the generation before it.
 void record_rebuild(std::vector<Entry>& entries, Generation generation, bool is_lossless);

@@ -33,6 +33,14 @@ class SupervisorTest : public ClusterTest {
     }
   }
 
+  // The emptied disks may have held any number of later generations.
+  void expect_recovery_in_unused_generation() {
+    wait_for_voters(list_indexes());
+    const Generation generation = read_snapshot(0).generation;
+    EXPECT_GT(generation, 1'000'000'000);
+    expect_recovery(generation);
+  }
+
   std::string get_start_error(const SupervisorOptions& options) {
     return std::string(start_supervisor(options).status().message());
   }
@@ -119,7 +127,7 @@ TEST_F(SupervisorTest, TwoOfThreeRestartingEmptyRebuildFromTheSurvivor) {
   erase_disk(0);
   erase_disk(1);
   start_members({0, 1});
-  expect_recovery(1);
+  expect_recovery_in_unused_generation();
 }
 
 TEST_F(SupervisorTest, TwoOfFiveRestartingRejoinWithoutRebuild) {
@@ -157,7 +165,7 @@ TEST_F(SupervisorTest, EmptyMajorityWaitsForTheMemberWithData) {
   EXPECT_THAT(members[0].supervisor->get_status().unreachable_names, ElementsAre("c2"));
   EXPECT_FALSE(check_quorum(0).ok());
   start_members({2});
-  expect_recovery(1);
+  expect_recovery_in_unused_generation();
 }
 
 TEST_F(SupervisorTest, LongerLogOfAnOlderGenerationLoses) {

@@ -1,7 +1,10 @@
 """Restores, rebuilds and losses of the store, with switches that run slices."""
 
+import glob
 import json
+import os
 import pathlib
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -65,17 +68,36 @@ def test_data_of_version_0_2_0_opens_and_its_slices_start(group, source):
     wan.expect_packets(PACKET)
 
 
+def test_restore_keeps_a_reassigned_socket_and_a_rotated_key(fabric):
+    backup = fabric.write_backup()
+    fabric.stop_switches("gw1")
+    fabric.start_switches("gw1")
+    specs = [build_spec("acme", "port2"), build_spec("beta", "port1")]
+    for spec in specs:
+        fabric.apply_slice(spec)
+    fabric.run_command("rotate-key", "acme")
+    clients = [(fabric.connect_client(wan), fabric.connect_client(lan))
+               for wan, lan in (("acme-wan", "port2"), ("beta-wan", "port1"))]
+    fabric.restart_with_empty_disks("--store-restore", backup)
+    fabric.wait_for_switches()
+    fabric.wait_for_health("acme", "HEALTH_DEGRADED")
+    for spec in reversed(specs):
+        fabric.apply_slice(spec)
+    assert fabric.get_resource("slices/acme/keys")["accepted_key_ids"] == [2]
+    for index, (wan, lan) in enumerate(clients):
+        lan.send_packets(PACKET / bytes([index]))
+        wan.expect_packets(PACKET / bytes([index]))
+
+
 def test_restore_keeps_a_moved_attachment_and_ends_its_stored_move(fabric):
     spec = build_spec("acme", "port-{gateway}")
     spec["attachments"][0]["gateways"] = [spec["attachments"][0].pop("gateway"), "gw2"]
     fabric.apply_slice(spec)
-    # The source starts the move only when it resumes, so the backup has the move as armed.
-    fabric.switches["gw1"].send_signal(signal.SIGSTOP)
-    try:
-        fabric.run_command("move", "acme/lan", "--to", "gw2", "--no-wait")
-        backup = fabric.write_backup()
-    finally:
-        fabric.switches["gw1"].send_signal(signal.SIGCONT)
+    # A client with one connection cannot follow, so the move stays armed for 5 s and then aborts.
+    client = fabric.connect_client("port-gw1")
+    client.receive_any_frame()
+    fabric.run_command("move", "acme/lan", "--to", "gw2", "--no-wait")
+    backup = fabric.write_backup()
 
     def read_settled_gateway():
         wait_until(lambda: all(view["state"] != "STATE_RUNNING" for view in
@@ -83,10 +105,25 @@ def test_restore_keeps_a_moved_attachment_and_ends_its_stored_move(fabric):
         fabric.wait_for_health("acme")
         return fabric.get_resource("slices/acme")["attachments"][0]["gateway"]
 
-    read_settled_gateway()
+    assert read_settled_gateway() == "gw1"
+    fabric.restart_with_empty_disks("--store-restore", backup)
+    assert read_settled_gateway() == "gw1"
+    client.close_socket()
+    fabric.wait_for_switches()
     fabric.run_command("move", "acme/lan", "--to", "gw2")
     fabric.restart_with_empty_disks("--store-restore", backup)
     assert read_settled_gateway() == "gw2"
+
+
+def test_gateway_of_a_slice_that_the_backup_lacks_is_not_safe_to_stop(fabric):
+    fabric.run_command("delete", "slice", "acme")
+    backup = fabric.write_backup()
+    fabric.apply_slice(build_spec("beta", "port2"))
+    fabric.restart_with_empty_disks("--store-restore", backup)
+    fabric.wait_for_switches()
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        fabric.run_command("drain", "gw1")
+    assert "not safe to stop" in failure.value.stdout
 
 
 def test_late_gateway_of_a_lost_store_serves_only_its_former_tenant(fabric):
@@ -137,3 +174,27 @@ def test_store_counts_its_lossless_rebuilds_since_a_restore(fabric):
         assert read_count() >= expected_count
     fabric.restart_with_empty_disks("--store-restore", fabric.write_backup())
     assert read_count() == 0
+
+
+def test_restore_by_a_replica_with_an_earlier_clock_raises_its_generation(fabric):
+    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    environment = {**os.environ, "LD_PRELOAD": library, "FAKETIME": "-1d",
+                   "FAKETIME_DONT_FAKE_MONOTONIC": "1", "ASAN_OPTIONS": "verify_asan_link_order=0"}
+
+    def read_generation():
+        fabric.wait_for_voters()
+        fabric.wait_for_health("acme")
+        return int(fabric.read_values("zinnia-store/generation")[0])
+
+    backup = fabric.write_backup()
+    fabric.restart_with_empty_disks("--store-restore", backup)
+    first_generation = read_generation()
+    fabric.stop_controllers(*NAMES)
+    for name in NAMES:
+        shutil.rmtree(fabric.directory / name / "store")
+        fabric.start_controller(name, ["--insecure", "--store-restore", backup], environment)
+    second_generation = read_generation()
+    assert second_generation > first_generation
+    fabric.stop_controllers(*NAMES)
+    fabric.start_controllers(*NAMES)
+    assert read_generation() > second_generation

@@ -1,0 +1,21 @@
+# RST-22: clock offsets misordered stores
+
+**Found by.** A model tester of the dependencies, such as clocks.
+
+**Symptom.** A rebuild chose an abandoned cluster and lost an acknowledged slice. A second restore through a controller
+with an earlier clock lowered the generation, and no vswitch was confirmed.
+
+**Cause.** Clusters of one generation were ordered by their creators' clocks, and the Unix time was taken as above every
+earlier generation.
+
+**Fix.** Within a generation, the cluster that most disks hold wins, since only a majority can have opened one. A
+controller of a restored store raises the generation above any that a switch reports.
+
+**Cost.** Equal numbers of disks are still ordered by time, which needs an abandoned, an empty and a current disk at
+once. Offsets above a year are not corrected.
+
+**Test.** `RebuildPolicyTest.ClusterOfAMajorityOutranksAnAbandonedOneWithALaterTimestamp`,
+`test_restore_by_a_replica_with_an_earlier_clock_raises_its_generation`.
+
+**Failed attempt.** The first ranking counted empty disks as one cluster, so two of them outranked the only copy of
+generation 0. Six existing tests failed before it was committed.

@@ -1,0 +1,84 @@
+"""Rebuilds with old, unwritable and corrupted disks."""
+
+import json
+import mmap
+import pathlib
+import re
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from controller_group import NAMES, ControllerGroup, encode_bytes
+from harness import start_child, wait_until
+from known_bugs import check_promise, mark_known_bug
+
+
+@pytest.fixture(name="group")
+def create_stopped_group(tmp_path):
+    with ControllerGroup(tmp_path) as group:
+        group.start_controllers(*NAMES)
+        group.wait_for_voters()
+        group.write_value("c1", "test/a", "1")
+        group.stop_controllers(*NAMES)
+        yield group
+    shutil.rmtree(tmp_path)
+
+
+def test_used_token_forces_no_rebuild_from_an_old_disk(group):
+    store, old_store = group.directory / "c1/store", group.directory / "old-store"
+    subprocess.run(["cp", "-a", "--sparse=always", store, old_store], check=True)
+    group.start_controllers("c1")
+    token = wait_until(lambda: re.search(r"rebuild (\d+) ", group.read_log("c1")), "a token")[1]
+    options = ["--insecure", "--store-force-rebuild", token]
+    group.stop_controllers("c1")
+    group.start_controller("c1", options)
+    group.wait_for_voters()
+    group.start_controllers("c2", "c3")
+    group.wait_for_voters()
+    group.write_value("c1", "test/a", "2")
+    group.stop_controllers(*NAMES)
+    shutil.rmtree(store)
+    old_store.rename(store)
+    group.start_controller("c1", options)
+    group.wait_for_log("waiting for c2, c3")
+    # A valid token takes effect after 2 s.
+    time.sleep(6)
+    group.start_controllers("c2", "c3")
+    group.wait_for_voters()
+    assert group.read_values("test/a") == ["2"] * 3
+
+
+def test_two_replicas_rebuild_beside_a_read_only_disk(group, monkeypatch):
+    wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c",
+               'mount -o bind,ro "$0" "$0" && exec "$@"', group.directory / "c1"]
+    with monkeypatch.context() as patch:
+        patch.setattr("controller_group.start_child",
+                      lambda arguments, **options: start_child(wrapper + arguments, **options))
+        group.start_controllers("c1")
+    group.start_controllers("c2", "c3")
+    for name in ("c2", "c3"):
+        wait_until(lambda: "voting in generation" in group.read_log(name), f"{name} votes")
+    group.stop_controllers("c1")
+    assert group.read_values("test/a") == ["1"] * 2
+
+
+# A comparison that happens to run between the corruption and the backup replaces the member.
+@mark_known_bug("RST-21", depends_on_race=True)
+def test_backup_holds_no_value_that_a_running_members_disk_has_corrupted(group):
+    value, corrupted = "allow 10.0.1.0/24", "allow 10.0.3.0/24"
+    group.start_controllers(*NAMES)
+    group.wait_for_voters()
+    group.wait_for_verification()
+    database = group.find_file("c1", "member/snap/db")
+    # etcd serves a write from memory until it commits the next one.
+    for key, text in (("test/rule", value), ("test/next", "a later write")):
+        group.write_value("c1", key, text)
+        wait_until(lambda: text.encode() in database.read_bytes(), "the commit of the database")
+    with open(database, "r+b") as file, mmap.mmap(file.fileno(), 0) as contents:
+        while (offset := contents.find(value.encode())) >= 0:
+            contents[offset:offset + len(value)] = corrupted.encode()
+    if reply := group.send_request("c1", "api", "/v1/backup", {}):
+        backup = pathlib.Path(json.loads(reply)["path"]).read_text()
+        check_promise(encode_bytes(corrupted) not in backup, "the backup has the corrupted value")
