@@ -25,3 +25,9 @@ look like a burst. Chains of vswitches have no test of their own.
 
 **Test.** `PolicedFabricTest` in `tests/node/input_wait_test.cc`. Six of its tests failed without the fix; the seventh
 checks that a waiting burst gains nothing.
+
+With three switches of 0.2.0 among new ones, the tester's script lost only the 15 packets that the policer dropped.
+
+The notices changed the schedules of `Failover.AdjacentPrimariesLeaveASlowHost` and
+`Recovery.RepairHandsOffOverASaturatedPath`, which failed on early drafts. Over 40 seeds they failed 13 and 15 times, both with
+and without notices. Their own seeds pass with the final, smaller notices, but the cause of those failures was not found.
