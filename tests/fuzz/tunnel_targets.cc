@@ -295,11 +295,11 @@ std::vector<ByteVector> make_failover_seeds() {
 }
 
 constexpr int kFirstGatewayKind = proto::GatewayMessage::kQuery;
-constexpr int kGatewayKindCount = proto::GatewayMessage::kVerdict - kFirstGatewayKind + 1;
+constexpr int kGatewayKindCount = proto::GatewayMessage::kStandbyLeaseReply - kFirstGatewayKind + 1;
 
-// Runs a move of both attachments, one whose target is lost, and a takeover. A step's control byte
-// selects a message as in MessageEditor, by its kind. Its bytes are appended, and so replace
-// fields.
+// Runs a move of both attachments, one whose target is lost, a takeover, and an outage of the
+// vswitch. A step's control byte selects a message as in MessageEditor, by its kind. Its bytes are
+// appended, and so replace fields.
 void run_gateway_input(Bytes input) {
   constexpr size_t kStandby = TestFabric::kNodeCount - 1;
   const std::vector<Step> steps = parse_steps(input);
@@ -345,6 +345,12 @@ void run_gateway_input(Bytes input) {
   fabric.is_paused = {};
   fabric.is_paused[kStandby] = true;
   run_until_sent(proto::GatewayMessage::kTakeover);
+  fabric.is_paused = {};
+  fabric.run_for(100ms);
+  for (const size_t node : {1, 2, 3}) {
+    fabric.is_paused[node] = true;
+  }
+  run_until_sent(proto::GatewayMessage::kStandbyLeaseReply);
   check_invariant(
       !input.empty() || std::ssize(message_counts) ==
                             proto::GatewayMessage::descriptor()->oneof_decl(0)->field_count(),
