@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "failover/replica.h"
+
 namespace zinnia::simulation {
 namespace {
 
@@ -55,6 +57,17 @@ SwitchMask find_uncontrolled_switches(Cluster& cluster) {
   return mask;
 }
 
+// Returns the switches whose complete replica has the committed handoff to the view's epoch.
+SwitchMask find_handoff_holders(Cluster& cluster, const proto::VSwitchView& vswitch) {
+  Switches holders = cluster.views.list_members(vswitch);
+  std::erase_if(holders, [&](SimulatedSwitch* host) {
+    const Replica* replica = host->find_replica(vswitch.id());
+    return replica == nullptr || replica->get_role() == proto::ReplicaStatus::ROLE_LEARNER ||
+           replica->build_status().log_epoch() < vswitch.epoch();
+  });
+  return create_mask(holders);
+}
+
 }  // namespace
 
 LivenessChecker::LivenessChecker(Cluster& cluster, const Slice& slice,
@@ -89,9 +102,10 @@ std::vector<LivenessChecker::Quorum> LivenessChecker::list_quorums() const {
       const int majority = members.empty() ? 0 : 2;
       quorums.push_back({create_mask(remove_lost_members(members, index)), majority});
     }
-    // Until its first commit, a new set may lack the end of the log, which only the old set has.
+    // A new set needs the end of the log, from the old set or from a member that has it already.
     const Switches former_members = cluster_.views.list_former_members(vswitch);
-    quorums.push_back({create_mask(former_members), former_members.empty() ? 0 : 1});
+    quorums.push_back({create_mask(former_members) | find_handoff_holders(cluster_, vswitch),
+                       former_members.empty() ? 0 : 1});
   }
   return quorums;
 }

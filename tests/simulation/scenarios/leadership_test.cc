@@ -102,7 +102,7 @@ TEST(Leadership, TimeoutsAdaptToRareNetworkStalls) {
   fleet.start_traffic(40ms);
   start_network_stalls(fleet, 15s);
   fleet.run_for(60s);
-  EXPECT_LE(fleet.count_primary_changes(60s), 24);
+  EXPECT_LE(fleet.count_primary_changes(60s), 12);
 }
 
 TEST(Leadership, TimeoutsAdaptToCpuContention) {
