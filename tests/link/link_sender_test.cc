@@ -39,7 +39,8 @@ class LinkSenderTest : public testing::Test {
   SwitchContext local{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
   SliceContext slice{local, 1};
   EndpointCounters counters;
-  LinkSender sender{slice, counters, {}, std::make_shared<SparseQueue>(allocator, 0)};
+  std::shared_ptr<SparseQueue> queue = std::make_shared<SparseQueue>(allocator, 0);
+  LinkSender sender{slice, counters, {}, queue};
 };
 
 TEST_F(LinkSenderTest, CountsEveryPacketThatTheReceiverHasNotCommittedAtAReset) {
@@ -67,6 +68,31 @@ TEST_F(LinkSenderTest, RetainsCommittedPacketsUntilTheReceiverFreesThem) {
   // A successor has reused the offsets that this sender has not released.
   sender.handle_ack({.freed = 80'000}, {{80'000, 80'000}}, 0s);
   EXPECT_EQ(sender.get_queue().get_begin(), 50'000);
+}
+
+class TransmittedEndTest : public LinkSenderTest {
+ protected:
+  // Transmits 10 packets, of which the receiver acknowledges none.
+  void transmit_batch() {
+    slice.forwarding.update_location(0, {.view = {1, 1}, .address = Address{1}});
+    queue_batches(1);
+    sender.commit(1);
+    sender.transmit(0s);
+  }
+};
+
+TEST_F(TransmittedEndTest, ReadsNothingThatAFollowerHasTrimmedFromTheSharedQueue) {
+  transmit_batch();
+  EXPECT_EQ(sender.find_transmitted_end(), 10'000);
+  queue->append_record(ByteVector(1000 - kRecordHeaderSize));
+  queue->trim(11'000);
+  EXPECT_EQ(sender.find_transmitted_end(), 11'000);
+}
+
+TEST_F(TransmittedEndTest, StopsBelowAHole) {
+  queue->extend(4 * kPageSize);
+  transmit_batch();
+  EXPECT_EQ(sender.find_transmitted_end(), 0);
 }
 
 }  // namespace
