@@ -13,9 +13,12 @@ from harness import SCENARIO, Cluster, wait_until
 PROGRAMS = pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"])
 METER = {"name": "meter", "meter": {}}
 
+# With the default failure timeout, any stall of 10 ms replaces the primary.
+pytestmark = pytest.mark.parametrize("is_primary_fixed", [True, False])
+
 
 @pytest.fixture(name="cluster")
-def start_mutant_cluster(monkeypatch):
+def start_mutant_cluster(monkeypatch, is_primary_fixed):
     """The lab starts the programs beside its own executable."""
     with tempfile.TemporaryDirectory(prefix="zinnia-") as name:
         directory = pathlib.Path(name)
@@ -24,9 +27,8 @@ def start_mutant_cluster(monkeypatch):
         (directory / "zinnia-switch").symlink_to(
             PROGRAMS.parent / "tests/function_faults/switch_crashing_meter")
         monkeypatch.setenv("ZINNIA_BINARY_DIRECTORY", name)
-        # The tests need a fixed primary, which any stall of 10 ms would replace.
         cluster = Cluster(directory,
-                          SCENARIO.replace("topology:", "topology:\n  failure_timeout_ms: 1000"))
+                          SCENARIO + ("  failure_timeout_ms: 1000" if is_primary_fixed else ""))
         yield cluster
         cluster.stop_processes()
 
@@ -39,14 +41,16 @@ def list_disconnected_switches(cluster):
     return [switch["name"] for switch in cluster.get_switches() if not switch["connected"]]
 
 
-def wait_for_log(cluster, switch, text):
-    wait_until(lambda: text in (cluster.log_directory / f"{switch}.log").read_text(),
-               f"'{text}' in the log of {switch}")
+def wait_for_log(cluster, text):
+    """Returns the switches that have logged `text`."""
+    return wait_until(lambda: [path.stem for path in cluster.log_directory.glob("s?.log")
+                               if text in path.read_text()], f"'{text}' in the log of a switch")
 
 
 @pytest.mark.parametrize(("payload", "cause"), [(b"!read", "SIGSEGV for address 0x100000"),
                                                 (b"throw", "exception: deliberate")])
-def test_a_contained_fault_drops_only_its_packet(cluster, create_slice, payload, cause):
+def test_a_contained_fault_drops_only_its_packet(cluster, create_slice, payload, cause,
+                                                 is_primary_fixed):
     tenant = create_slice(METER)
     primary = tenant.get_vswitch()["primary"]
     packets = [create_packet(port, b"valid" if port % 20 else payload)
@@ -55,8 +59,9 @@ def test_a_contained_fault_drops_only_its_packet(cluster, create_slice, payload,
     with tenant.expect_drops("function_fault", 4):
         tenant.lan.send_packets(*packets)
         tenant.wan.expect_packets(*valid_packets)
-    wait_for_log(cluster, primary, cause)
-    assert tenant.get_vswitch()["primary"] == primary
+    faulting_switches = wait_for_log(cluster, cause)
+    if is_primary_fixed:
+        assert faulting_switches == [primary] == [tenant.get_vswitch()["primary"]]
     assert not list_disconnected_switches(cluster)
     assert len(tenant.get_flows()) == len(valid_packets)
     tenant.kill_primary()
@@ -64,7 +69,8 @@ def test_a_contained_fault_drops_only_its_packet(cluster, create_slice, payload,
 
 
 @pytest.mark.parametrize(("payload", "cause"), [(b"write", "SIGSEGV"), (b"abort", "SIGABRT")])
-def test_a_fatal_fault_stops_only_the_first_switch(cluster, create_slice, payload, cause):
+def test_a_fatal_fault_stops_only_the_first_switch(cluster, create_slice, payload, cause,
+                                                   is_primary_fixed):
     tenant = create_slice(METER)
     primary = tenant.get_vswitch()["primary"]
     tenant.lan.send_packets(create_packet(1001))
@@ -75,6 +81,7 @@ def test_a_fatal_fault_stops_only_the_first_switch(cluster, create_slice, payloa
     tenant.lan.send_packets(create_packet(1003))
     tenant.wan.expect_packets(create_packet(1003))
     tenant.wait_until_protected()
-    wait_for_log(cluster, primary, cause)
-    assert list_disconnected_switches(cluster) == [primary]
+    (faulting_switch,) = wait_for_log(cluster, cause)
+    assert list_disconnected_switches(cluster) == [faulting_switch]
+    assert faulting_switch == primary or not is_primary_fixed
     assert len(tenant.get_flows()) == 2
