@@ -73,6 +73,7 @@ class RawTable {
   using ExpiryHandler = std::function<void(const uint8_t* entry, Tick now)>;
   void set_expiry_handler(ExpiryHandler handler) { expiry_handler_ = std::move(handler); }
 
+  Slot get_end_slot() const { return is_used_ ? storage_->slots.get_end_slot() : 0; }
   bool has_changes() const { return !dirty_slots_.empty(); }
   void write_changes(ByteVector& output);
 

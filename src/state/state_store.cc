@@ -135,10 +135,15 @@ bool StateStore::apply_changes(Bytes changes) {
 }
 
 bool StateStore::read_snapshot(SnapshotCursor& cursor, size_t max_bytes, ByteVector& output) const {
+  if (cursor.end_slots.empty()) {
+    for (const auto& [id, table] : tables_) {
+      cursor.end_slots[id] = table->get_end_slot();
+    }
+  }
   auto table = tables_.lower_bound(cursor.table);
   const auto is_table_finished = [&] {
     return table->second->get_entry_count() == 0 ||
-           (table->first == cursor.table && cursor.slot == kNoSlot);
+           (table->first == cursor.table ? cursor.slot : 0) >= cursor.end_slots[table->first];
   };
   const auto skip_finished_tables = [&] {
     while (table != tables_.end() && is_table_finished()) {
@@ -150,7 +155,8 @@ bool StateStore::read_snapshot(SnapshotCursor& cursor, size_t max_bytes, ByteVec
     return true;
   }
   if (table->first != cursor.table) {
-    cursor = {table->first, 0};
+    cursor.table = table->first;
+    cursor.slot = 0;
   }
   const size_t max_count = (max_bytes - std::min(max_bytes, sizeof(SectionHeader))) /
                            (sizeof(Slot) + table->second->get_entry_size());

@@ -22,6 +22,8 @@ struct TableStorage;
 struct SnapshotCursor {
   TableId table;
   uint32_t slot = 0;
+  // As at the start of the scan. A learner gets the entries of later slots from the log.
+  std::map<TableId, uint32_t> end_slots;
 };
 
 // All tables of one replica. It does no I/O, reads no clock and is deterministic.

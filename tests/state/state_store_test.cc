@@ -436,5 +436,30 @@ TEST(UndoLog, RestoresEveryUncommittedStateAfterRandomChanges) {
   }
 }
 
+TEST(Snapshot, EndsAlthoughTheTableGrowsFaster) {
+  SmallReplica primary;
+  SmallReplica learner;
+  uint64_t key = 0;
+  const auto add_entries = [&] {
+    for (const uint64_t end = key + 5000; key < end; ++key) {
+      primary.put_value(key, 1);
+    }
+    return primary.take_changes();
+  };
+  add_entries();
+  learner.store.begin_learning();
+  const Table<uint64_t, SmallValue> learner_table{learner.store, {7, 0}};
+  SnapshotCursor cursor;
+  bool is_finished = false;
+  for (int chunk_count = 0; chunk_count < 50 && !is_finished; ++chunk_count) {
+    ByteVector chunk;
+    is_finished = primary.store.read_snapshot(cursor, 16384, chunk);
+    ASSERT_TRUE(learner.store.apply_snapshot(chunk).has_value());
+    ASSERT_TRUE(learner.store.apply_changes(add_entries()));
+  }
+  EXPECT_TRUE(is_finished);
+  EXPECT_EQ(learner.store.compute_digest(), primary.store.compute_digest());
+}
+
 }  // namespace
 }  // namespace zinnia
