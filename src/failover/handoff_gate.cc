@@ -25,16 +25,15 @@ HandoffGate::HandoffGate(const VSwitchContext& context, const ReplicaHeader& hea
 std::vector<Address> HandoffGate::list_required_neighbors(Time now) {
   std::vector<Address> addresses =
       list_neighbor_addresses(context_.slice, log_.get_state().get_config());
-  const auto is_unreachable = [&](Address neighbor) {
-    return get_path_state(context_.slice, neighbor) == PathState::kUnreachable;
-  };
-  neighbor_loss_time_ =
-      std::ranges::any_of(addresses, is_unreachable) ? std::min(neighbor_loss_time_, now) : kNever;
-  // A short stall of a neighbor must not admit a new primary that is cut off from it.
-  if (pending_.planned_primary_id() == source_id_ ||
-      neighbor_loss_time_ <= now - kSuccessorTimeout) {
-    std::erase_if(addresses, is_unreachable);
-  }
+  std::erase_if(addresses, [&](Address neighbor) {
+    if (get_path_state(context_.slice, neighbor) != PathState::kUnreachable) {
+      neighbor_loss_times_.erase(neighbor);
+      return false;
+    }
+    // A short stall of a neighbor must not admit a new primary that is cut off from it.
+    const Time loss_time = neighbor_loss_times_.try_emplace(neighbor, now).first->second;
+    return pending_.planned_primary_id() == source_id_ || loss_time <= now - kSuccessorTimeout;
+  });
   return addresses;
 }
 

@@ -54,8 +54,8 @@ class HandoffGate {
   PathSurvey survey_;
   bool are_paths_proven_ = false;
   std::vector<std::pair<ReplicaId, Address>> missing_paths_;
-  // Since when some neighbor has been unreachable from the source.
-  Time neighbor_loss_time_ = kNever;
+  // Since when each neighbor has been unreachable from the source.
+  std::map<Address, Time> neighbor_loss_times_;
   // The barrier is the record that starts here.
   uint64_t barrier_position_ = 0;
   Time barrier_time_ = kNever;

@@ -65,6 +65,20 @@ TEST(Router, RingWithDistantBackupsDropsNothing) {
   expect_complete_flow(scenario, 0, 2);
 }
 
+// The target cannot reach gateway 1, which stalls while gateway 0 is down.
+TEST(Router, DeadNeighborDoesNotWaiveTheProofOfAnother) {
+  Scenario scenario({.edit_spec = set_single_router});
+  scenario.crash_processes({&scenario.get_gateway(0)}, 15s);
+  scenario.cut_paths(scenario.list_hosts({3}), {&scenario.get_gateway(1)}, 15s);
+  scenario.mesh_tenants[0].start_flow(1, 2, kMinFrameSize, 5ms, 5s);
+  scenario.run_for(4s);
+  scenario.request_move({3});
+  scenario.run_for(500ms);
+  scenario.start_fault(create_pause(scenario.get_gateway(1)), 100ms);
+  EXPECT_FALSE(scenario.wait_for_move());
+  scenario.expect_no_violation();
+}
+
 // The parameter is the number of backups.
 class RouterWithSilentGateway : public ::testing::TestWithParam<size_t> {
  protected:
