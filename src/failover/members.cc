@@ -39,9 +39,7 @@ PathState get_path_state(const SliceContext& slice, Address address) {
 }
 
 PathState get_path_state(const SliceContext& slice, const proto::Member& member) {
-  Incarnation incarnation{};
-  member.incarnation().copy(reinterpret_cast<char*>(incarnation.data()), incarnation.size());
-  return slice.local.monitor.get_state(Address{member.address()}, incarnation);
+  return slice.local.get_path_state(member);
 }
 
 bool probe_switch(const SliceContext& slice, Address address) {

@@ -12,6 +12,8 @@ constexpr Duration kMaxCommitLateness = 2ms;
 constexpr Duration kConfigTimeout = 500ms;
 // A longer path may be narrow, and the commit of a handoff must not queue behind relayed input.
 constexpr Duration kMaxEarlyRelayRtt = 1ms;
+// Each change of the status causes a report.
+constexpr uint64_t kUnsettledBytesUnit = uint64_t{256} << 10;
 
 }  // namespace
 
@@ -284,6 +286,8 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
     }
   }
   if (gate_ != nullptr) {
+    status.set_unsettled_bytes(primary_->count_unsettled_bytes() / kUnsettledBytesUnit *
+                               kUnsettledBytesUnit);
     for (const auto& [replica_id, address] : gate_->get_missing_paths()) {
       proto::ReplicaStatus::MissingPath& path = *status.add_missing_paths();
       path.set_replica_id(replica_id);

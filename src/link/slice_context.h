@@ -20,6 +20,13 @@ struct SwitchContext {
     return scheduler.is_cpu_contended() ? kContendedAckMargin : Duration{};
   }
 
+  // A member whose process has restarted is unreachable.
+  PathState get_path_state(const proto::Member& member) const {
+    Incarnation expected{};
+    member.incarnation().copy(reinterpret_cast<char*>(expected.data()), expected.size());
+    return monitor.get_state(Address{member.address()}, expected);
+  }
+
   Address address;
   Incarnation incarnation;
   Duration failure_timeout;

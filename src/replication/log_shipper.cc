@@ -224,7 +224,11 @@ Time LogShipper::transmit(Time now) {
     if (follower.stream.get_consumed() < log_.get_bytes().get_begin()) {
       follower.stream.restart(log_.get_bytes().get_begin());
     }
-    if (log_.get_position() - follower.progress.position > kMaxLogTail) {
+    const uint64_t lag = log_.get_position() - follower.progress.position;
+    if (lag > kMaxLogTail ||
+        (lag > kMaxLogTailOverCapacity && commit_position_ > follower.progress.position &&
+         context_.slice.local.allocator.is_over_capacity() &&
+         context_.slice.local.monitor.get_state(follower.address) == PathState::kUnreachable)) {
       drop_lagging_follower(follower.id);
     } else {
       deadline = std::min(deadline, transmit_to(follower, now));

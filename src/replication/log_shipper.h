@@ -7,6 +7,8 @@ namespace zinnia {
 
 // The longest log tail that a primary keeps for a slow follower.
 inline constexpr uint64_t kMaxLogTail = uint64_t{128} << 20;
+// The same for a silent one, while the switch is over its memory capacity.
+inline constexpr uint64_t kMaxLogTailOverCapacity = uint64_t{2} << 20;
 
 // Sends a replica's log to others in one view, and derives the commit position from the
 // acknowledgements of voters. Positions continue across views, so it also supplies whatever a

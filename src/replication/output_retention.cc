@@ -89,6 +89,16 @@ void OutputRetention::defer_holes(std::vector<Recipe> recipes, Time now) {
   unsettled_since_ = std::min(unsettled_since_, now);
 }
 
+uint64_t OutputRetention::count_unsettled_bytes() const {
+  uint64_t byte_count = 0;
+  for (size_t port = 0; port < ports_.size(); ++port) {
+    const uint64_t begin =
+        std::max(outputs_[port].literal_end, ports_[port]->get_sender().get_queue().get_begin());
+    byte_count += std::max(outputs_[port].unsettled_end, begin) - begin;
+  }
+  return byte_count;
+}
+
 uint64_t OutputRetention::get_recipe_floor() const {
   uint64_t floor = deferred_ != nullptr ? deferred_->get_first_position() : log_.get_position();
   for (const auto& pins : inputs_) {

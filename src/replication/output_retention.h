@@ -44,6 +44,7 @@ class OutputRetention {
   }
 
   bool is_settled() const { return unsettled_since_ == kNever; }
+  uint64_t count_unsettled_bytes() const;
   uint64_t get_recipe_floor() const;
 
   // Releases the pins of secured outputs, and tells the receivers what their senders may free.

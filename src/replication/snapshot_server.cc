@@ -6,6 +6,16 @@ namespace {
 constexpr size_t kChunkSize = 14 * 1024;
 constexpr int kChunksPerTurn = 4;
 
+// Whether the copy restores a vswitch's protection, and so must not yield to packets.
+bool is_repair(const SwitchContext& local, const proto::Placement& placement) {
+  const proto::ReplicaSet& current = placement.current();
+  return placement.fence_epoch() > current.epoch() ||
+         placement.pending().members_size() > current.members_size() ||
+         std::ranges::any_of(current.members(), [&](const proto::Member& member) {
+           return local.get_path_state(member) == PathState::kUnreachable;
+         });
+}
+
 }  // namespace
 
 SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaLog& log,
@@ -17,7 +27,9 @@ SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaLog& 
       learner_(learner),
       is_tentative_(placement.tentative_term() != 0),
       queue_(context.slice.local.allocator, 0),
-      stream_(queue_, 0, TrafficClass::kSnapshot),
+      stream_(queue_, 0,
+              is_repair(context.slice.local, placement) ? TrafficClass::kPackets
+                                                        : TrafficClass::kSnapshot),
       task_(context.slice.local.scheduler, Priority::kBackground,
             [this](Time now) { return run(now); }) {
   if (placement.copy_bytes_per_s() != 0) {

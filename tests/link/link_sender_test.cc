@@ -2,24 +2,17 @@
 
 #include <gtest/gtest.h>
 
+#include "link/limited_allocator.h"
+
 namespace zinnia {
 namespace {
 
-class LimitedAllocator final : public PageAllocator {
- public:
-  uint8_t* allocate_page() override { return heap_.allocate_page(); }
-  void free_page(uint8_t* page) override { heap_.free_page(page); }
-  bool is_over_capacity() const override {
-    return heap_.get_used_page_count() * kPageSize > 2 * kMinRetention;
-  }
-
- private:
-  HeapPageAllocator heap_;
-};
-
 class LinkSenderTest : public testing::Test {
  protected:
-  LinkSenderTest() { sender.set_retention_limit(uint64_t{1} << 30); }
+  LinkSenderTest() {
+    allocator.capacity_bytes = 2 * kMinRetention;
+    sender.set_retention_limit(uint64_t{1} << 30);
+  }
 
   // Stages batch N, of 10 packets that take 1,000 bytes each, under log position N.
   void queue_batches(uint64_t batch_count) {

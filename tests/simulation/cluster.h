@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/limited_allocator.h"
 #include "reconciler/fake_store.h"
 #include "simulation/api_views.h"
 #include "simulation/control_protocol.h"
@@ -72,7 +73,7 @@ class Cluster {
   Processes list_controllers() const;
 
   Environment& environment;
-  HeapPageAllocator allocator;
+  LimitedAllocator allocator;
   Network network;
   testing::FakeStore store;
   ApiViews views{*this};

@@ -270,13 +270,19 @@ void advance_copying(const VSwitchStep& vswitch, const proto::MoveRecord& move) 
 }
 
 void advance_armed(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
+  const uint64_t unsettled_bytes =
+      vswitch.state.get_primary_status(vswitch.placement).unsettled_bytes();
+  if (unsettled_bytes != 0 && unsettled_bytes < vswitch.timers.min_unsettled_bytes) {
+    vswitch.timers.min_unsettled_bytes = unsettled_bytes;
+    vswitch.timers.progress_seen_at = vswitch.step.now;
+  }
   std::string reason;
   if (const auto stop = find_stop_request(vswitch.state.store, move)) {
     reason = stop->detail;
   } else if (const auto failure = exclude_failed_member(vswitch)) {
     reason = failure->detail;
   } else if (vswitch.placement.survivor_id() == 0 &&
-             vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kArmedTimeout)) {
+             vswitch.step.has_elapsed(vswitch.timers.progress_seen_at, kArmedTimeout)) {
     // A survivor takes no input, so its followers catch up, and another attempt would be no faster.
     reason = "the source did not hand off in time";
   } else {

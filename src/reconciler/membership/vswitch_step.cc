@@ -38,6 +38,7 @@ VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitch
     timers.phase_identity = identity;
     timers.phase_started_at = step.now;
     timers.progress_seen_at = step.now;
+    timers.min_unsettled_bytes = UINT64_MAX;
     timers.missing_path_since = kNever;
     timers.forced_since = kNever;
   }

@@ -15,6 +15,8 @@ struct VSwitchTimers {
   Time forced_since = kNever;
   Time progress_seen_at = kNever;
   uint64_t copied_entry_count = 0;
+  // The lowest non-zero ReplicaStatus.unsettled_bytes in this phase.
+  uint64_t min_unsettled_bytes = UINT64_MAX;
   // The first move, once it has started, and when this replica saw that. `saw_move_start` is false
   // if the move may be older than this process.
   uint64_t started_move_id = 0;

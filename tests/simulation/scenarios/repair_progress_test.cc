@@ -1,0 +1,94 @@
+// Repairs and copies finish, and a set that waits for one does not exhaust its switches.
+
+#include "simulation/mesh_specs.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+ScenarioOptions create_router_options() {
+  return {.chain = {.bits_per_s = 4'000'000'000},
+          .edit_spec = [](proto::SliceSpec& spec) { set_mesh_topology(spec, {}); },
+          .profile = {.datagram_size = 8972}};
+}
+
+// Sends 90 MB/s to a port whose tenant does not read.
+void fill_port_queue(Scenario& scenario, Duration duration) {
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 30s);
+  scenario.mesh_tenants[0].start_flow(0, 1, 9000, 100us, duration);
+  scenario.run_for(duration + 500ms);
+}
+
+bool wait_for_new_backup(Scenario& scenario, Duration timeout) {
+  const proto::VSwitchView former = scenario.get_vswitch_view();
+  const auto is_repaired = [&] {
+    const proto::VSwitchView& view = scenario.get_vswitch_view();
+    return view.epoch() > former.epoch() && view.backups_size() == former.backups_size();
+  };
+  return scenario.run_until(is_repaired, timeout);
+}
+
+// The queue needs 7 s to reach the new backup.
+TEST(RepairProgress, OutlastsTheArmedTimeoutWhileAQueueIsLogged) {
+  Scenario scenario(create_router_options());
+  fill_port_queue(scenario, 150ms);
+  scenario.environment.profile.lan_bytes_per_s = 2'000'000;
+  scenario.crash_processes(scenario.list_hosts({2}), 25s);
+  EXPECT_TRUE(wait_for_new_backup(scenario, 20s));
+  scenario.expect_no_violation();
+}
+
+// The queue is longer than the log that a primary keeps for a follower.
+TEST(RepairProgress, RouterWithALongQueueFailsOverAfterAMove) {
+  Scenario scenario(create_router_options());
+  fill_port_queue(scenario, 1700ms);
+  scenario.request_move({3, 1, 2});
+  ASSERT_TRUE(scenario.wait_for_move());
+  scenario.run_for(3s);
+  scenario.isolate_controllers(5s);
+  scenario.crash_processes(scenario.list_hosts({3}));
+  scenario.mesh_tenants[0].start_flow(1, 0, kMinFrameSize, 10ms, 1s);
+  scenario.run_for(2s);
+  EXPECT_EQ(scenario.mesh_tenants[0].get_flow(1, 0).delivered_count, 100);
+}
+
+TEST(RepairProgress, CopyDoesNotYieldToTheTrafficOfOtherSlices) {
+  Scenario scenario(
+      {.chain = {.backup_count = 1},
+       .edit_spec =
+           [](proto::SliceSpec& spec) { spec.set_site_diversity(spec.name() == "slice0"); },
+       .slice_count = 2,
+       .host_sites = {0, 1, 0, 1},
+       .gateway_sites = {0, 1},
+       .profile = {.wan_delay = 10ms, .wan_bytes_per_s = 2'500'000, .max_flow_count = 5000}});
+  scenario.tenants[0].tenant.send_packets(0, 10'000, kMinFrameSize);
+  proto::OperationRequest request;
+  request.mutable_move()->set_slice("slice1");
+  request.mutable_move()->set_to(scenario.get_host(0).name);
+  request.mutable_move()->add_backups(scenario.get_host(2).name);
+  scenario.cluster.controllers[0]->submit_request(request, [](const ApiResponse&) {});
+  scenario.run_for(2s);
+  ASSERT_EQ(scenario.get_counter("moves.committed"), 1);
+  for (Duration delay{}; delay < 8s; delay += 1ms) {
+    scenario.environment.schedule_action(
+        delay, [&] { scenario.tenants[1].tenant.send_packets(0, 2, 1400); });
+  }
+  scenario.run_for(2s);
+  scenario.crash_processes(scenario.list_hosts({1}));
+  EXPECT_TRUE(wait_for_new_backup(scenario, 5s));
+  scenario.expect_no_violation();
+}
+
+TEST(RepairProgress, LogForADeadBackupFitsTheMemoryCapacity) {
+  Scenario scenario({.host_sites = {0, 0, 0}, .is_first_host_on_gateway_machine = true});
+  LimitedAllocator& allocator = scenario.cluster.allocator;
+  allocator.capacity_bytes = uint64_t{16} << 20;
+  scenario.crash_processes(scenario.list_hosts({2}), 4s);
+  scenario.start_traffic(250us, 1400);
+  scenario.run_for(3s);
+  EXPECT_LT(allocator.get_used_byte_count(), allocator.capacity_bytes);
+  scenario.expect_no_loss(100ms);
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
