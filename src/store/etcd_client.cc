@@ -107,6 +107,8 @@ void EtcdClient::read_pages(const std::string& prefix, const StoreVersion& versi
                             Callback<absl::StatusOr<Snapshot>> callback) {
   Json request = encode_prefix_range(prefix);
   request["revision"] = version.revision;
+  // The revision is fixed, so a page needs no round trip to a majority.
+  request["serializable"] = true;
   read_next_page(std::make_shared<PagedRead>(PagedRead{std::move(request),
                                                        version.cluster_id,
                                                        {version.generation, version.revision, {}},
@@ -121,6 +123,13 @@ void EtcdClient::read_next_page(const std::shared_ptr<PagedRead>& read) {
       read_next_page(read);
       return;
     }
+    // A member that lags catches up before it answers a linearizable request.
+    if (!page.ok() && get_flag(read->request, "serializable")) {
+      read->request["serializable"] = false;
+      read_next_page(read);
+      return;
+    }
+    read->request["serializable"] = true;
     if (!page.ok()) {
       read->callback(page.status());
       return;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <thread>
 
 #include "store/blocking_calls.h"
@@ -35,8 +36,19 @@ class SizeLimitingProxy {
 
   const HostPort& get_address() const { return address_; }
 
+  // The requests that need a round trip to a majority.
+  std::atomic<int> linearizable_count = 0;
+  // Refuses the other requests, as a member does that has yet to apply their revision.
+  std::atomic<bool> is_lagging = false;
+
  private:
   void forward_request(const std::string& path, const Json& body, const JsonCallback& callback) {
+    if (!get_flag(body, "serializable")) {
+      ++linearizable_count;
+    } else if (is_lagging) {
+      callback(absl::OutOfRangeError("required revision is a future revision"));
+      return;
+    }
     client_.post_request(path, body, 60s, [callback](absl::StatusOr<Json> response) {
       if (response.ok() && response->dump().size() > 3 * kValueSize) {
         response = absl::UnavailableError("the response is too large");
@@ -72,6 +84,17 @@ class LargeStoreTest : public ClusterTest {
     });
     return result.revision;
   }
+
+  Snapshot read_through_proxy(const SizeLimitingProxy& proxy) {
+    const auto store = create_etcd_store(io_context, {.endpoints = {proxy.get_address()}});
+    absl::StatusOr<Snapshot> snapshot;
+    wait_until("a complete read", [&] {
+      snapshot = await_result<Snapshot>(
+          io_context, [&](const auto& callback) { store->read_prefix("test/", callback); });
+      return snapshot.ok();
+    });
+    return snapshot.value();
+  }
 };
 
 TEST_F(LargeStoreTest, ReadsLargeValuesThatFollowSmallOnes) {
@@ -80,16 +103,19 @@ TEST_F(LargeStoreTest, ReadsLargeValuesThatFollowSmallOnes) {
     write_values(prefix, 3, std::string(kValueSize, 'x'));
   }
   write_values("test/e", 100, "small");
-  const SizeLimitingProxy proxy(members[0].options.client_listen);
-  const auto store = create_etcd_store(io_context, {.endpoints = {proxy.get_address()}});
-  absl::StatusOr<Snapshot> snapshot;
-  wait_until("a complete read", [&] {
-    snapshot = await_result<Snapshot>(
-        io_context, [&](const auto& callback) { store->read_prefix("test/", callback); });
-    return snapshot.ok();
-  });
-  EXPECT_EQ(snapshot->entries.size(), 209);
-  EXPECT_TRUE(get_contents(*snapshot) == read_contents(0));
+  SizeLimitingProxy proxy(members[0].options.client_listen);
+  const Snapshot snapshot = read_through_proxy(proxy);
+  EXPECT_EQ(snapshot.entries.size(), 209);
+  EXPECT_TRUE(get_contents(snapshot) == read_contents(0));
+}
+
+TEST_F(LargeStoreTest, PagesNeedAMajorityOnlyAtALaggingMember) {
+  write_values("test/", 400, "small");
+  SizeLimitingProxy proxy(members[0].options.client_listen);
+  EXPECT_EQ(read_through_proxy(proxy).entries.size(), 400);
+  EXPECT_LT(proxy.linearizable_count, 10);
+  proxy.is_lagging = true;
+  EXPECT_EQ(read_through_proxy(proxy).entries.size(), 400);
 }
 
 TEST_F(LargeStoreTest, AWatchThatIsFarBehindCatchesUpInWholeTransactions) {
