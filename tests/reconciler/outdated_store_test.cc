@@ -345,6 +345,16 @@ TEST_F(OutdatedStoreTest, OutdatedVSwitchMovesOnlyAfterTheApply) {
             OperationView::STATE_SUCCEEDED);
 }
 
+TEST_F(OutdatedStoreTest, OutdatedVSwitchWithoutAMajorityIsUnavailable) {
+  ASSERT_EQ(apply_spec(make_spec_with_socket("acme", "/run/other")), absl::OkStatus());
+  lose_switch("s2");
+  lose_switch("s3");
+  restore_store(backup);
+  const proto::VSwitchView view = get_core().get_slice("acme")->vswitches(0);
+  EXPECT_EQ(view.health(), proto::HEALTH_UNAVAILABLE);
+  EXPECT_THAT(view.detail(), HasSubstr("zinnia recover acme"));
+}
+
 TEST_F(OutdatedStoreTest, RecreatedSliceIsAdopted) {
   delete_slice();
   create_slice();
@@ -397,6 +407,24 @@ TEST_F(OutdatedStoreTest, DeletionStandsAfterARebuildAndItsRecordIsTrimmed) {
   run_for(30s);
   for (const auto& [key, entry] : store.entries) {
     EXPECT_THAT(key, ::testing::Not(HasSubstr("deletions/")));
+  }
+}
+
+TEST_F(OutdatedStoreTest, DeletedGatewayThatReturnsRegistersAndClosesItsPort) {
+  for (const bool is_rebuilt : {false, true}) {
+    set_connected({"gw2"}, false);
+    delete_slice();
+    proto::OperationRequest request;
+    request.set_delete_switch("gw2");
+    ASSERT_EQ(send_request(request).status, absl::OkStatus());
+    run_for(30s);
+    if (is_rebuilt) {
+      rebuild_store();
+    }
+    set_connected({"gw2"}, true);
+    ASSERT_EQ(get_core().get_switch("gw2").status(), absl::OkStatus());
+    EXPECT_THAT(list_sockets("gw2"), IsEmpty());
+    create_slice();
   }
 }
 

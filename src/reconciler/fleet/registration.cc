@@ -13,6 +13,7 @@ namespace zinnia::reconciler {
 namespace {
 
 constexpr int kFormerIncarnationLimit = 16;
+constexpr int kDeletedIncarnationLimit = 4096;
 
 }  // namespace
 
@@ -42,6 +43,7 @@ bool is_from_other_store(const ClusterState& state, const Session& session) {
   const StoreCache& store = state.store;
   const IncarnationId& incarnation = session.identity.incarnation();
   if (state.get_identity(session.identity.name()).incarnation() == incarnation ||
+      std::ranges::count(store.get_meta().deleted_incarnations(), incarnation) != 0 ||
       !store.get_indexes().vswitches_by_incarnation.get_values(incarnation).empty()) {
     return false;
   }
@@ -117,6 +119,11 @@ absl::Status delete_switch(Step& step, const std::string& name) {
   if (!blockers.empty()) {
     return absl::FailedPreconditionError("cannot delete a switch in use: " + blockers.front());
   }
+  proto::MetaRecord& meta = *step.edit_record(kMetaKey).mutable_meta();
+  meta.set_switch_deleted_at_s(step.unix_time_s);
+  meta.add_deleted_incarnations(step.state.get_identity(name).incarnation());
+  meta.mutable_deleted_incarnations()->DeleteSubrange(
+      0, std::max(0, meta.deleted_incarnations_size() - kDeletedIncarnationLimit));
   erase_switch_policy(step, name);
   step.erase_record(make_key(kSwitchPrefix, name));
   step.events.push_back(fmt::format("switch {} is deleted", name));

@@ -228,7 +228,10 @@ std::string describe_adoption(const ClusterState& state, const proto::VSwitchRec
   for (std::string& name : names) {
     name = state.describe_switch(name);
   }
-  return fmt::format("the store was rebuilt or restored; waiting for {}", fmt::join(names, ", "));
+  return fmt::format(
+      "the store was rebuilt or restored; waiting for {}, or for `zinnia recover {} "
+      "--accept-state-loss`",
+      fmt::join(names, ", "), vswitch.slice_name());
 }
 
 absl::Status check_placement_writes(const Step& step) {

@@ -148,9 +148,20 @@ Diagnosis diagnose_serving_set(const ClusterState& state, const proto::VSwitchRe
 Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   const Placement& placement = vswitch.placement();
   if (!is_confirmed(state.store, placement)) {
-    return is_slice_outdated(state, state.store.get_slice_of(vswitch))
-               ? Diagnosis{proto::HEALTH_DEGRADED, kOutdatedSliceMessage}
-               : Diagnosis{proto::HEALTH_UNAVAILABLE, describe_adoption(state, vswitch)};
+    if (!is_slice_outdated(state, state.store.get_slice_of(vswitch))) {
+      return {proto::HEALTH_UNAVAILABLE, describe_adoption(state, vswitch)};
+    }
+    const Placement& newest = find_newest_placement(state, placement);
+    const auto may_be_stopped = [&](const proto::Member& member) {
+      return !state.is_gone(member) && (!state.is_reachable(member) ||
+                                        state.get_replica_status(newest, member).lacks_majority());
+    };
+    if (!is_reported_by_majority(state, newest) &&
+        std::ranges::any_of(newest.current().members(), may_be_stopped)) {
+      return {proto::HEALTH_UNAVAILABLE,
+              fmt::format("{}; {}", describe_adoption(state, vswitch), kOutdatedSliceMessage)};
+    }
+    return {proto::HEALTH_DEGRADED, kOutdatedSliceMessage};
   }
   const bool has_handed_off = state.is_handoff_observed(placement);
   const proto::ReplicaStatus& primary = state.get_primary_status(placement);

@@ -62,7 +62,9 @@ void trim_deletions(Step& step) {
   for (const proto::StoreRecord* record : records) {
     const proto::DeletionRecord& deletion = record->deletion();
     const std::chrono::duration<double> age(std::abs(step.unix_time_s - deletion.deleted_at_s()));
-    if (step.writes.size() < kMaxErasuresPerTransaction && age >= kMinDeletionAge &&
+    // A switch that was deleted since may return with the endpoints.
+    if (deletion.deleted_at_s() > step.store.get_meta().switch_deleted_at_s() &&
+        step.writes.size() < kMaxErasuresPerTransaction && age >= kMinDeletionAge &&
         std::ranges::none_of(deletion.endpoint_ids(), is_held)) {
       step.erase_record(make_key(kDeletionPrefix, deletion.slice_id()));
     }
