@@ -6,8 +6,8 @@
 
 **Cause.** The key held the port's index.
 
-**Fix.** It holds a hash of the port's name. `inside` and `outside` keep 0 and 1, and a datagram that 0.2.0 began under
-an index is continued.
+**Fix.** It holds a hash of the port's name. A datagram that 0.2.0 began under
+an index is continued; FN-21 has a mistake in that.
 
 **Cost.** A router that moves to a switch of 0.2.0 does not complete the datagrams that are waiting at that moment.
 

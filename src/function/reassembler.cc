@@ -6,7 +6,6 @@
 
 #include "base/protocol.h"
 #include "function/common/mix_hash.h"
-#include "function/common/settings.h"
 #include "packet/rewrite.h"
 
 namespace zinnia {
@@ -36,11 +35,8 @@ size_t compute_output_size(const PacketView& first, size_t payload_size, size_t 
   return payload_size + (payload_size + capacity - 1) / capacity * header_size;
 }
 
-// Release 0.2.0 uses the index of the port. The two sides keep theirs, and no other ID equals one.
+// No ID equals an index.
 uint32_t compute_port_id(const std::string& name) {
-  if (const std::optional<Side> side = parse_side(name)) {
-    return static_cast<uint32_t>(*side);
-  }
   uint32_t hash = 0;
   for (const unsigned char character : name) {
     hash = mix_hash(hash, character);
@@ -59,6 +55,10 @@ void Reassembler::configure(const proto::VSwitchConfig& config) {
   const uint64_t max_bytes = config.limits().fragment_bytes();
   max_bytes_ = max_bytes == 0 ? kDefaultMaxBytes : max_bytes;
   port_ids_.clear();
+  // Only a router's ports change their indexes.
+  if (std::ranges::none_of(config.functions(), &proto::FunctionSpec::has_router)) {
+    return;
+  }
   for (const proto::Port& port : config.ports()) {
     port_ids_.push_back(compute_port_id(port.name()));
   }
@@ -89,8 +89,7 @@ std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView&
   }
   Key key = make_key(fragment, header, port);
   // A primary of release 0.2.0 may have begun the datagram under the index.
-  if (port < port_ids_.size() &&
-      (std::ranges::count(port_ids_, port) > 0 || !datagrams_.find_stored_entry(key))) {
+  if (port < port_ids_.size() && !datagrams_.find_stored_entry(key)) {
     key.port = port_ids_[port];
   }
   const uint32_t hash = datagrams_.compute_hash(key);

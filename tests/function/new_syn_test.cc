@@ -21,13 +21,14 @@ class NewSynTest : public testing::Test {
         vswitch.configure("functions {id: 1 firewall {rules {action: " + action + "}}}").ok());
   }
   std::string send_segment(uint32_t port, uint8_t flags, uint32_t sequence,
-                           uint32_t acknowledgement = 0) {
-    const FrameSpec spec{.protocol = kProtocolTcp, .flags = flags, .payload_size = 0};
+                           uint32_t acknowledgement = 0, size_t payload_size = 0) {
+    const FrameSpec spec{.protocol = kProtocolTcp, .flags = flags, .payload_size = payload_size};
     ByteVector frame = build_frame(port == kInside ? spec : spec.make_reply(flags));
     store_be32(&frame[38], sequence);
     store_be32(&frame[42], acknowledgement);
     store_be16(&frame[50], 0);
-    store_be16(&frame[50], compute_reference_checksum(Bytes(frame).subspan(26), kProtocolTcp + 20));
+    store_be16(&frame[50], compute_reference_checksum(Bytes(frame).subspan(26),
+                                                      kProtocolTcp + 20 + payload_size));
     return vswitch.send_frame(port, frame);
   }
   void complete_handshake() { ASSERT_EQ(send_segment(kInside, kTcpAck, 101, 501), "forwarded"); }
@@ -63,6 +64,21 @@ TEST_F(NewSynTest, OnlyAnAnswerThatAcknowledgesTheSynEndsTheConnection) {
   ASSERT_EQ(send_segment(kInside, kTcpSyn, kNewSequence), "forwarded");
   EXPECT_EQ(send_segment(kOutside, kRstAck, 1U << 31, kNewSequence + 1), "forwarded");
   EXPECT_EQ(get_state(), "reset");
+}
+
+TEST_F(NewSynTest, TheAnswerMayAcknowledgeTheDataOfTheSyn) {
+  complete_handshake();
+  ASSERT_EQ(send_segment(kInside, kTcpSyn, kNewSequence, 0, 10), "forwarded");
+  EXPECT_EQ(send_segment(kOutside, kSynAck, 2 * kNewSequence, kNewSequence + 11), "forwarded");
+}
+
+TEST_F(NewSynTest, AHandshakeInsideTheFormerWindowsInheritsNoFin) {
+  complete_handshake();
+  ASSERT_EQ(send_segment(kInside, kTcpFin | kTcpAck, 101, 501), "forwarded");
+  ASSERT_EQ(send_segment(kInside, kTcpSyn, 1000), "forwarded");
+  ASSERT_EQ(send_segment(kOutside, kSynAck, 2000, 1001), "forwarded");
+  ASSERT_EQ(send_segment(kInside, kTcpAck, 1001, 2001), "forwarded");
+  EXPECT_EQ(get_state(), "established");
 }
 
 }  // namespace

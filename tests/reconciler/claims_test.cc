@@ -150,6 +150,21 @@ TEST_F(ClaimsTest, StatusNamesStoredSlicesThatConflict) {
   expect_accepted("beta", "gateway: 'gw3' addresses: '10.0.0.1/24'", kSocket);
 }
 
+TEST_F(ClaimsTest, AStoredConflictInTheSiteCostsNoStandby) {
+  start_switch("gw4", "west");
+  run_for(1s);
+  expect_accepted("beta", "gateway: 'gw4'", kVni);
+  run_operation("cordon { name: 'gw3' }");
+  expect_accepted(
+      "acme", "gateways: ['gw1', 'gw3']",
+      "vxlan { vni: 100 remote: '172.16.0.2' listen: '172.16.0.100' floating_interface: 'e1' }");
+  start_switch("gw4");
+  run_for(1s);
+  run_operation("uncordon { name: 'gw3' }");
+  run_for(2s);
+  EXPECT_THAT(switches["gw3"].keys, SizeIs(1));
+}
+
 TEST_F(ClaimsTest, AnUncordonRestoresAllStandbysConcurrently) {
   constexpr size_t kSliceCount = 40;
   run_operation("cordon { name: 'gw3' }");

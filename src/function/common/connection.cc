@@ -174,6 +174,7 @@ proto::DropReason track_tcp_segment(TrackedConnection& connection, const PacketV
   track_synchronized(connection, view, side);
   if (connection != previous) {
     connection.has_pending_syn = 0;
+    connection.is_pending_syn_stored = 0;
   }
   return kForward;
 }

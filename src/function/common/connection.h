@@ -67,7 +67,9 @@ struct TrackedConnection {
   uint8_t was_established : 1 = 0;
   // An endpoint sent a SYN although the connection is open, as it does after a reboot.
   uint8_t has_pending_syn : 1 = 0;
-  uint8_t reserved_flags : 3 = 0;
+  // TcpTracker has the sequence number of that SYN.
+  uint8_t is_pending_syn_stored : 1 = 0;
+  uint8_t reserved_flags : 2 = 0;
   std::array<ReceiveWindow, 2> windows{};
 };
 

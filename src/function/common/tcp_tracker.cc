@@ -45,22 +45,27 @@ proto::DropReason TcpTracker::track_reopening(TrackedConnection& connection, con
   const uint8_t flags = view.get_tcp_flags();
   if (is_initial_syn(flags)) {
     connection.has_pending_syn = 1;
-    store_handshake({get_tcp_sequence(view) + 1, static_cast<uint32_t>(side)},
-                    start_tcp_connection(view, side), view, clock);
+    const auto store_number = [&](uint32_t number) {
+      return store_handshake({number, static_cast<uint32_t>(side)},
+                             start_tcp_connection(view, side), view, clock);
+    };
+    // With TCP Fast Open, the answer may or may not acknowledge the SYN's data.
+    const bool is_stored =
+        store_number(get_tcp_sequence(view) + 1) && store_number(get_tcp_sequence_end(view));
+    connection.is_pending_syn_stored = is_stored ? 1 : 0;
     return kForward;
-  }
-  const proto::DropReason reason = track_tcp_segment(connection, view, side);
-  if (reason == kForward || connection.has_pending_syn == 0 || (flags & kTcpAck) == 0) {
-    return reason;
   }
   const Side originator = get_opposite_side(side);
   const Key key{get_tcp_acknowledgement(view), static_cast<uint32_t>(originator)};
   // A flood that fills the table must not lock out a client that has rebooted.
-  const bool may_be_unrecorded =
-      is_table_full() && (flags & kTcpSyn) != 0 && originator == connection.originator;
-  if (!may_be_unrecorded &&
-      !replaced_syn_acks_.find_entry(key, replaced_syn_acks_.compute_hash(key), get_tick(clock))) {
-    return reason;
+  const bool may_be_unrecorded = connection.is_pending_syn_stored == 0 && (flags & kTcpSyn) != 0 &&
+                                 originator == connection.originator;
+  const bool answers_syn =
+      connection.has_pending_syn != 0 && (flags & kTcpAck) != 0 &&
+      (may_be_unrecorded ||
+       replaced_syn_acks_.find_entry(key, replaced_syn_acks_.compute_hash(key), get_tick(clock)));
+  if (!answers_syn) {
+    return track_tcp_segment(connection, view, side);
   }
   // The entry may belong to another connection, so its window scale is not used.
   connection = TrackedConnection{.state = ConnectionState::kSynSent, .originator = originator};
@@ -69,16 +74,12 @@ proto::DropReason TcpTracker::track_reopening(TrackedConnection& connection, con
   return track_tcp_segment(connection, view, side);
 }
 
-bool TcpTracker::is_table_full() const {
-  return replaced_syn_acks_.get_entry_count() >= kMaxReplacedSynAckCount;
-}
-
-void TcpTracker::store_handshake(const Key& key, const TrackedConnection& connection,
+bool TcpTracker::store_handshake(const Key& key, const TrackedConnection& connection,
                                  const PacketView& view, Time clock) {
-  if (!is_table_full() && view.has_valid_transport_checksum()) {
-    replaced_syn_acks_.write_entry(replaced_syn_acks_.find_stored_entry(key), key, connection,
-                                   get_tick(clock + kReplacedSynAckTimeout));
-  }
+  return replaced_syn_acks_.get_entry_count() < kMaxReplacedSynAckCount &&
+         view.has_valid_transport_checksum() &&
+         replaced_syn_acks_.write_entry(replaced_syn_acks_.find_stored_entry(key), key, connection,
+                                        get_tick(clock + kReplacedSynAckTimeout));
 }
 
 }  // namespace zinnia

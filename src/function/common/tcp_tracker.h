@@ -39,9 +39,8 @@ class TcpTracker {
                                     Side side, Time clock);
   proto::DropReason track_reopening(TrackedConnection& connection, const PacketView& view,
                                     Side side, Time clock);
-  bool is_table_full() const;
-  // Does nothing if the table is full or the checksum of `view` is wrong.
-  void store_handshake(const Key& key, const TrackedConnection& connection, const PacketView& view,
+  // Returns false, and stores nothing, if the table is full or the checksum of `view` is wrong.
+  bool store_handshake(const Key& key, const TrackedConnection& connection, const PacketView& view,
                        Time clock);
 
   // The state of the connection after each replaced SYN-ACK.

@@ -226,7 +226,7 @@ std::vector<std::string> list_claim_keys(const AttachmentClaim& claim) {
 
 absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& slice,
                           const proto::AttachmentSpec& spec,
-                          const std::vector<std::string>& gateways) {
+                          const std::vector<std::string>& gateways, ClaimScope min_scope) {
   std::vector<HeldClaim> requested_claims;
   for (const std::string& name : gateways) {
     if (absl::Status status = check_own_claims(state.store, slice.spec(), spec, name);
@@ -244,7 +244,7 @@ absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& s
     return other.kind_case() == spec.kind_case() &&
            std::ranges::any_of(requested_claims, [&](const HeldClaim& requested) {
              const std::optional<ClaimScope> scope = find_common_scope(*requested.gateway, gateway);
-             return scope && (scope != ClaimScope::kSite || spec.has_vxlan());
+             return scope >= min_scope && (scope != ClaimScope::kSite || spec.has_vxlan());
            });
   };
   absl::Status status;

@@ -5,14 +5,17 @@
 // record keeps the claim until that process has confirmed the release, restarted or been deleted.
 
 #include "reconciler/state/step.h"
+#include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
 
 // Fails with "PATH: CAUSE" if another attachment's claim excludes that of `spec` at one of
 // `gateways`. The code is kAborted if that claim only awaits the confirmation of its release.
+// It ignores the claims at gateways that have less than `min_scope` in common with those.
 absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& slice,
                           const proto::AttachmentSpec& spec,
-                          const std::vector<std::string>& gateways);
+                          const std::vector<std::string>& gateways,
+                          ClaimScope min_scope = ClaimScope::kSite);
 
 // The gateways at which `spec` has a claim that `other` lacks.
 std::vector<std::string> subtract_claims(const StoreCache& store, const proto::AttachmentSpec& spec,

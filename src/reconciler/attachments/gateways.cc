@@ -98,9 +98,14 @@ std::vector<proto::Member> select_members(Step& step, const proto::SliceRecord& 
     if (!identity.gateway() || !(is_needed || is_in_service(state.store, identity))) {
       continue;
     }
-    // A gateway that registered after the `apply` may put two claims into one scope.
+    // A gateway that registered after the `apply` may put two claims into one scope. A conflict
+    // in the active gateway's site exists without this standby too.
+    const bool is_in_active_site =
+        identity.site() == state.get_identity(update.spec().gateway()).site();
     if (std::ranges::count(update.members(), name, &proto::Member::switch_name) != 0 ||
-        check_claims(state, slice, update.spec(), {name}).ok()) {
+        check_claims(state, slice, update.spec(), {name},
+                     is_in_active_site ? ClaimScope::kMachine : ClaimScope::kSite)
+            .ok()) {
       members.push_back(state.make_member(name));
     } else {
       step.schedule_retry(kClaimRetryInterval);
