@@ -56,7 +56,11 @@ groups:
         annotations:
           summary: "{{ $labels.slice }}/{{ $labels.vswitch }} forwards no packets."
       - alert: ZinniaVSwitchDegraded
-        expr: min by (slice, vswitch) (zinnia_vswitch_health{health="degraded"}) == 1
+        # A controller that is cut off from the primary reports `unavailable` instead.
+        expr: >-
+          max by (slice, vswitch) (zinnia_vswitch_health{health="degraded"}) == 1
+          and min by (slice, vswitch)
+          (sum without (health) (zinnia_vswitch_health{health=~"degraded|unavailable"})) == 1
         for: 5m
         labels: {severity: warning}
         annotations:

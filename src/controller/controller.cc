@@ -26,7 +26,6 @@ constexpr Duration kFirstAttachmentSampleDelay = 5s;
 ReconcilerOptions create_reconciler_options(const std::string& name) {
   return {.replica_name = name,
           .generate_random_bytes = generate_random_bytes,
-          .unix_time_offset = read_unix_time() - read_clock(),
           .id_seed = load<uint64_t>(view_string(generate_random_bytes(sizeof(uint64_t))).data())};
 }
 
@@ -187,6 +186,7 @@ void Controller::schedule_poll() {
 
 void Controller::poll_reconciler() {
   is_poll_scheduled_ = false;
+  reconciler_.set_unix_time_offset(read_unix_time() - read_clock());
   ReconcilerOutput output = reconciler_.poll(read_clock());
   for (StateTransaction& transaction : output.transactions) {
     commit_transaction(std::move(transaction));

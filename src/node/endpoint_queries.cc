@@ -142,7 +142,7 @@ EndpointId add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId sl
     }
     if (vswitch != nullptr || endpoints.find_attachment(id) != nullptr ||
         !statistics.drops().empty() || statistics.packets_in() != 0 ||
-        statistics.skipped_gaps() != 0) {
+        statistics.packets_out() != 0 || statistics.skipped_gaps() != 0) {
       *report.add_endpoints() = std::move(statistics);
     }
   }

@@ -92,6 +92,10 @@ class Consolidation {
             return fleet_.switches[other].site == fleet_.switches[host].site &&
                    fleet_.switches[other].accepts_replicas();
           }));
+      // After a failover to the backups' site, the primary's site has to hold the backups.
+      if (vswitch.site_diversity && fleet_.switches[host].accepts_replicas()) {
+        site.machine_count = std::max(site.machine_count, vswitch.replicas.size() - 1);
+      }
     }
   }
 

@@ -41,6 +41,9 @@ class Evacuation {
       }
     }
     plan.moves = assignment_.list_moves();
+    // A pinned vswitch has only reserved its capacity, and moves in a later plan.
+    std::erase_if(plan.moves,
+                  [&](const Move& move) { return fleet_.vswitches[move.vswitch].is_pinned; });
     std::set<Index> sites;
     for (const Move& move : plan.moves) {
       sites.insert(fleet_.switches[move.replicas.front()].site);
@@ -59,8 +62,7 @@ class Evacuation {
     std::vector<Index> affected;
     for (Index index = 0; index < fleet_.vswitches.size(); ++index) {
       const VSwitch& vswitch = fleet_.vswitches[index];
-      if (!vswitch.is_pinned &&
-          std::ranges::any_of(vswitch.replicas, [&](Index host) { return is_evacuated_[host]; })) {
+      if (std::ranges::any_of(vswitch.replicas, [&](Index host) { return is_evacuated_[host]; })) {
         affected.push_back(index);
       }
     }
@@ -91,19 +93,30 @@ class Evacuation {
   bool place_vswitch(Index index, size_t replica_count) {
     const VSwitch& vswitch = fleet_.vswitches[index];
     const Index origin = fleet_.switches[vswitch.replicas.front()].site;
-    for (const Index site : get_sites_by_distance(origin)) {
-      if (site != origin &&
-          !(is_evacuated_[vswitch.replicas.front()] && is_within_bounds(vswitch, site))) {
-        continue;
+    const bool moves_primary = is_evacuated_[vswitch.replicas.front()];
+    const bool may_stay =
+        !moves_primary || vswitch.required_site == kNoIndex || vswitch.required_site == origin;
+    return std::ranges::any_of(get_sites_by_distance(origin), [&](Index site) {
+      return (site == origin ? may_stay : moves_primary && is_within_bounds(vswitch, site)) &&
+             (place_replicas(index, replica_count, site, fleet_.max_utilization,
+                             vswitch.avoided_switches) ||
+              place_without_headroom(index, replica_count, site));
+    });
+  }
+
+  // Admits avoided switches as needed, those with the fewest failures first.
+  bool place_without_headroom(Index index, size_t replica_count, Index site) {
+    const std::vector<Index>& failures = fleet_.vswitches[index].avoided_switches;
+    std::vector<Index> avoided = failures;
+    for (int count = 1; !place_replicas(index, replica_count, site, full_utilization_, avoided);
+         ++count) {
+      if (avoided.empty()) {
+        return false;
       }
-      if (place_replicas(index, replica_count, site, fleet_.max_utilization,
-                         vswitch.avoided_switches) ||
-          place_replicas(index, replica_count, site, full_utilization_, vswitch.avoided_switches) ||
-          place_replicas(index, replica_count, site, full_utilization_, {})) {
-        return true;
-      }
+      std::erase_if(avoided,
+                    [&](Index host) { return std::ranges::count(failures, host) == count; });
     }
-    return false;
+    return true;
   }
 
   Index choose_promoted_backup(Index index, Index site, const Load& max_utilization,
@@ -123,11 +136,13 @@ class Evacuation {
   }
 
   // Assigns `primary` and the backups that can stay. Returns the index of the first missing backup.
-  size_t keep_replicas(Index index, size_t replica_count, Index site, Index primary) {
+  size_t keep_replicas(Index index, size_t replica_count, Index site, Index primary,
+                       std::span<const Index> avoided) {
     const VSwitch& vswitch = fleet_.vswitches[index];
     std::vector<Index> replicas{primary};
     std::ranges::copy_if(vswitch.replicas, std::back_inserter(replicas), [&](Index host) {
       return host != primary && !is_evacuated_[host] && fleet_.switches[host].is_available &&
+             std::ranges::count(avoided, host) == 0 &&
              !(vswitch.site_diversity && fleet_.switches[host].site == site);
     });
     const size_t kept_count = std::min(replicas.size(), replica_count);
@@ -141,7 +156,7 @@ class Evacuation {
                        std::span<const Index> avoided) {
     assignment_.set_replicas(index, std::vector(replica_count, kNoIndex));
     const Index backup = choose_promoted_backup(index, site, max_utilization, avoided);
-    keep_replicas(index, replica_count, site, kNoIndex);
+    keep_replicas(index, replica_count, site, kNoIndex, avoided);
     const Index other = assignment_.find_target(index, 0, site, max_utilization, avoided);
     if (backup == kNoIndex || other == kNoIndex) {
       return std::min(backup, other);
@@ -159,7 +174,7 @@ class Evacuation {
     if (is_evacuated_[primary]) {
       primary = choose_primary(index, replica_count, site, max_utilization, avoided);
     }
-    size_t next_index = keep_replicas(index, replica_count, site, primary);
+    size_t next_index = keep_replicas(index, replica_count, site, primary, avoided);
     for (const Index backup_site : get_sites_by_distance(site)) {
       while (primary != kNoIndex && next_index < replica_count &&
              !(vswitch.site_diversity && backup_site == site)) {

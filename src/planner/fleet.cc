@@ -37,11 +37,20 @@ bool exceeds_limit(const Load& usage, const Load& capacity, const Load& max_util
 }
 
 void complete_site_rtts(std::vector<std::vector<double>>& site_rtts_ms) {
+  const std::vector<std::vector<double>> known_rtts_ms = site_rtts_ms;
   for (size_t via = 0; via < site_rtts_ms.size(); ++via) {
     site_rtts_ms[via][via] = 0;
     for (std::vector<double>& row : site_rtts_ms) {
       for (size_t to = 0; row[via] != kInfinity && to < row.size(); ++to) {
         row[to] = std::min(row[to], row[via] + site_rtts_ms[via][to]);
+      }
+    }
+  }
+  // Tunnels are direct, so a shorter path through a third site does not lower a known RTT.
+  for (size_t from = 0; from < known_rtts_ms.size(); ++from) {
+    for (size_t to = 0; to < known_rtts_ms.size(); ++to) {
+      if (from != to && known_rtts_ms[from][to] != kInfinity) {
+        site_rtts_ms[from][to] = known_rtts_ms[from][to];
       }
     }
   }

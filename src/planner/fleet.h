@@ -77,7 +77,8 @@ struct VSwitch {
   // The primary may move only to sites within `max_rtt_ms` of all `gateway_sites`.
   double max_rtt_ms = kInfinity;
   std::vector<Index> gateway_sites;
-  // Switches to which a move has failed. An evacuation uses them last, and a spread never.
+  // Switches to which a move has failed, once per failure. An evacuation uses them last, and a
+  // spread never.
   std::vector<Index> avoided_switches;
   // If not empty, `replicas` before a drain or a repair. kNoIndex stands for no preference.
   std::vector<Index> home;
@@ -111,7 +112,7 @@ struct Plan {
   // Of a consolidation: the switches that it puts on standby, and those that it takes off standby.
   std::vector<Index> vacated_switches;
   std::vector<Index> activated_switches;
-  // Of an evacuation: the vswitches, pinned ones excepted, for which no valid replica set exists.
+  // Of an evacuation: the vswitches for which no valid replica set exists.
   std::vector<Index> unplaced_vswitches;
   // Of a rebalance: the switches that stay above the threshold.
   std::vector<Index> remaining_hotspots;
@@ -129,7 +130,7 @@ void sort_largest_first(const Fleet& fleet, std::vector<Index>& vswitches,
 double compute_utilization(const Load& usage, const Load& capacity);
 bool exceeds_limit(const Load& usage, const Load& capacity, const Load& max_utilization);
 
-// Replaces each entry with the length of the shortest path, which estimates unmeasured pairs.
+// Estimates each unknown entry as the length of the shortest path.
 void complete_site_rtts(std::vector<std::vector<double>>& site_rtts_ms);
 
 }  // namespace zinnia::planner

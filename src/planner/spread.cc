@@ -158,13 +158,14 @@ class Spread {
 Plan plan_spread(const Fleet& fleet, Index site) { return Spread(fleet, site).build_plan(); }
 
 std::vector<Index> list_sites_to_spread(const Fleet& fleet, const Load& max_utilization) {
-  std::vector<bool> has_oversized_replica(fleet.switches.size());
+  // Without the replicas that alone exceed a switch's headroom, which no spread relieves.
+  std::vector<Load> movable_loads(fleet.switches.size());
   for (const VSwitch& vswitch : fleet.vswitches) {
     for (size_t index = 0; index < vswitch.replicas.size(); ++index) {
       const Index host = vswitch.replicas[index];
-      if (exceeds_limit(vswitch.get_load(index), fleet.switches[host].capacity,
-                        fleet.max_utilization)) {
-        has_oversized_replica[host] = true;
+      if (!exceeds_limit(vswitch.get_load(index), fleet.switches[host].capacity,
+                         fleet.max_utilization)) {
+        movable_loads[host] = movable_loads[host] + vswitch.get_load(index);
       }
     }
   }
@@ -182,9 +183,11 @@ std::vector<Index> list_sites_to_spread(const Fleet& fleet, const Load& max_util
     bool has_hotspot = false;
     for (const Index host : hosts) {
       total = total + assignment.get_usage(host);
-      has_hotspot |=
-          !has_oversized_replica[host] &&
-          exceeds_limit(assignment.get_usage(host), fleet.switches[host].capacity, max_utilization);
+      for (const Resource resource : kResources) {
+        has_hotspot |= movable_loads[host][resource] > 0 &&
+                       assignment.get_usage(host)[resource] >
+                           max_utilization[resource] * fleet.switches[host].capacity[resource];
+      }
     }
     const bool can_add_reserve =
         count_machines(fleet, hosts) > 1 &&

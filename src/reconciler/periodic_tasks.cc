@@ -49,8 +49,9 @@ void start_daily_operations(Step& step, const proto::PlannerSettings& settings) 
     const int64_t elapsed_s = static_cast<int64_t>(step.unix_time_s) - time_of_day_s.value_or(0);
     if (time_of_day_s && elapsed_s >= 0 && elapsed_s % kSecondsPerDay < kMaxScheduleDelayS) {
       proto::OperationRequest request;
-      request.set_idempotency_key(fmt::format(
-          "scheduled-{}-{}", is_spread ? "spread" : "consolidation", elapsed_s / kSecondsPerDay));
+      request.set_idempotency_key(fmt::format("scheduled-{}-{}-{}",
+                                              is_spread ? "spread" : "consolidation",
+                                              elapsed_s / kSecondsPerDay, *time_of_day_s));
       is_spread ? request.mutable_spread() : request.mutable_consolidate();
       start_operation(step, request);
     }

@@ -281,6 +281,10 @@ void Reconciler::handle_request(RequestId request_id, ApiRequest request, Time n
   components_->requests.add_request(request_id, std::move(request), origin, components_->time);
 }
 
+void Reconciler::set_unix_time_offset(Duration offset) {
+  components_->options.unix_time_offset = offset;
+}
+
 ReconcilerOutput Reconciler::poll(Time now) {
   Components& core = *components_;
   core.advance_time(now);

@@ -46,6 +46,8 @@ class Reconciler {
   void handle_request(RequestId request_id, ApiRequest request, Time now,
                       const RequestOrigin& origin = {});
 
+  // Replaces options.unix_time_offset, which a step of the wall clock changes.
+  void set_unix_time_offset(Duration offset);
   ReconcilerOutput poll(Time now);
 
   // Views of the cache, which may be behind the store.

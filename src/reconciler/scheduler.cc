@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/sort_by_key.h"
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/claims.h"
@@ -40,6 +41,23 @@ std::vector<const proto::MoveRecord*> list_started_moves(const Step& step) {
     }
   }
   return moves;
+}
+
+// The order that a consolidation's reserve assumes: small vswitches fit into what is left.
+std::vector<EndpointId> list_largest_first(const ClusterState& state,
+                                           const std::set<EndpointId>& vswitch_ids) {
+  std::vector<EndpointId> ids(vswitch_ids.begin(), vswitch_ids.end());
+  sort_by_key(ids, [&](EndpointId id) {
+    const proto::VSwitchRecord* record = state.store.find_vswitch(id);
+    if (record == nullptr) {
+      return 0.0;
+    }
+    const proto::Placement& placement = record->placement();
+    const proto::Hello& host = state.get_identity(get_primary(placement.current()).switch_name());
+    return -planner::compute_utilization(convert_usage(state.get_demand(placement)),
+                                         convert_capacity(get_capacity(host)));
+  });
+  return ids;
 }
 
 // Must give the same result in every replica, which std::hash and absl::Hash do not promise.
@@ -195,17 +213,18 @@ void Scheduler::evaluate_vswitch(const VSwitchStep& vswitch) {
 void Scheduler::start_repairs(Step& step) {
   ReplicaSelector selector(state_);
   size_t repair_count = 0;
-  for (auto id = repair_ids_.begin();
-       id != repair_ids_.end() && repair_count < kMaxRepairsPerTransaction;) {
+  for (const EndpointId id : list_largest_first(state_, repair_ids_)) {
     bool has_started = false;
-    if (const proto::VSwitchRecord* record = state_.store.find_vswitch(*id)) {
-      const VSwitchStep vswitch(step, *record,
-                                tasks_[make_key(kVSwitchPrefix, *id)].vswitch_timers);
+    if (const proto::VSwitchRecord* record = state_.store.find_vswitch(id)) {
+      const VSwitchStep vswitch(step, *record, tasks_[make_key(kVSwitchPrefix, id)].vswitch_timers);
       const std::optional<RepairNeed> need = find_repair_need(vswitch);
       has_started = need && start_repair(vswitch, *need, selector);
     }
-    repair_count += has_started ? 1 : 0;
-    id = has_started ? std::next(id) : repair_ids_.erase(id);
+    if (!has_started) {
+      repair_ids_.erase(id);
+    } else if (++repair_count == kMaxRepairsPerTransaction) {
+      return;
+    }
   }
 }
 

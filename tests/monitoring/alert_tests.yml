@@ -20,6 +20,32 @@ tests:
             exp_annotations:
               summary: Switch down is down, and is neither cordoned nor on standby.
 
+  - name: a degraded vswitch alerts beside a cut-off controller, unless another sees it protected
+    interval: 1m
+    input_series:
+      - series: 'zinnia_vswitch_health{instance="c1",slice="acme",vswitch="edge",health="degraded"}'
+        values: 1x10
+      - series: 'zinnia_vswitch_health{instance="c1",slice="acme",vswitch="edge",health="unavailable"}'
+        values: 0x10
+      - series: 'zinnia_vswitch_health{instance="c2",slice="acme",vswitch="edge",health="degraded"}'
+        values: 0x10
+      - series: 'zinnia_vswitch_health{instance="c2",slice="acme",vswitch="edge",health="unavailable"}'
+        values: 1x10
+      - series: 'zinnia_vswitch_health{instance="c1",slice="acme",vswitch="core",health="degraded"}'
+        values: 1x10
+      - series: 'zinnia_vswitch_health{instance="c1",slice="acme",vswitch="core",health="unavailable"}'
+        values: 0x10
+      - series: 'zinnia_vswitch_health{instance="c2",slice="acme",vswitch="core",health="degraded"}'
+        values: 0x10
+      - series: 'zinnia_vswitch_health{instance="c2",slice="acme",vswitch="core",health="unavailable"}'
+        values: 0x10
+    alert_rule_test:
+      - alertname: ZinniaVSwitchDegraded
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, slice: acme, vswitch: edge}
+            exp_annotations: {summary: acme/edge lacks a backup.}
+
   - name: a loss of state alerts for one hour
     interval: 1m
     input_series:

@@ -244,6 +244,25 @@ TEST(RebalanceTest, ASecondPlanIsEmpty) {
   EXPECT_THAT(plan_rebalance(fleet, 0.85).moves, IsEmpty());
 }
 
+TEST(SpreadTest, AnOversizedVSwitchStartsASpreadOnlyBesideOtherLoad) {
+  Fleet fleet = make_small_fleet(std::vector<Index>(7));
+  for (Switch& host : fleet.switches) {
+    host.capacity[kPackets] = 2000;
+  }
+  fleet.switches[6].is_standby = fleet.switches[6].was_vacated = true;
+  fleet.vswitches = {{.replicas = {0, 1, 2}, .primary_load = {{0, 1800, 0, 0}}}};
+  const Load limits{{0.85, 0.85, 0.85, 0.7}};
+  EXPECT_THAT(list_sites_to_spread(fleet, limits), IsEmpty());
+  fleet.vswitches.push_back({.replicas = {0, 1, 2}, .primary_load = {{0, 600, 0, 0}}});
+  EXPECT_THAT(list_sites_to_spread(fleet, limits), ElementsAre(0));
+}
+
+TEST(SiteRttTest, AMeasuredPairKeepsItsRttBesideAShorterPath) {
+  std::vector<std::vector<double>> rtts_ms{{0, 2, 50}, {2, 0, 3}, {50, 3, 0}};
+  complete_site_rtts(rtts_ms);
+  EXPECT_EQ(rtts_ms[0][2], 50);
+}
+
 TEST(SiteRttTest, AnUnmeasuredPairGetsTheShortestPath) {
   std::vector<std::vector<double>> rtts_ms{{0, 2, kInfinity}, {2, 0, 3}, {kInfinity, 3, 0}};
   complete_site_rtts(rtts_ms);

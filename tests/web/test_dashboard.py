@@ -16,6 +16,7 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 from harness import wait_until
+from known_bugs import check_promise, mark_known_bug
 
 TIME = r"\d\d:\d\d:\d\d"
 MARKUP = '<img src=x onerror="document.title=1"><script>document.title=2</script> &amp; <b>x</b>'
@@ -73,12 +74,16 @@ def count_elements(browser, selector):
     return browser.execute_script("return document.querySelectorAll(arguments[0]).length", selector)
 
 
-def replace_switch_list(browser, switches):
+def replace_reply(browser, path, reply):
     browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": f"""
-        const body = JSON.stringify({{switches: {json.dumps(switches)}}});
+        const body = JSON.stringify({json.dumps(reply)});
         const original = fetch;
         window.fetch = async (url) =>
-            url.startsWith("v1/switches") ? new Response(body) : original(url);"""})
+            url.startsWith("v1/{path}?") ? new Response(body) : original(url);"""})
+
+
+def replace_switch_list(browser, switches):
+    replace_reply(browser, "switches", {"switches": switches})
 
 
 def run_operation(cluster, request):
@@ -237,3 +242,25 @@ def test_a_banner_marks_an_outdated_page(browser, cluster, pauses_own_controller
         assert count_elements(browser, "body.outdated") == 1
     wait_until(lambda: get_text(browser, "banner") == "", "an empty banner")
     assert count_elements(browser, "body.outdated") == 0
+
+
+@mark_known_bug("OPS-16")
+def test_a_gap_in_the_events_is_shown(browser, cluster):
+    replace_reply(browser, "events", {
+        "events": [{"type": "Failover", "message": "after the gap", "time_s": 1}],
+        "next_cursor": "0-1", "incomplete": True})
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "events", "after the gap")
+    check_promise(re.search("missing|incomplete", get_text(browser, "events")), "no note of a gap")
+
+
+@mark_known_bug("OPS-23")
+def test_a_move_of_the_primary_shows_its_changed_backups(browser, cluster, create_slice):
+    tenant = create_slice({"meter": {}})
+    tenant.move_vswitch()
+    move = {**cluster.call_api("GET", "moves")["moves"][-1], "source": "s1", "target": "s2",
+            "former_backups": ["s3"], "backups": ["new-backup"]}
+    replace_reply(browser, "moves", {"moves": [move]})
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "moves", "primary s1")
+    check_promise("new-backup" in get_text(browser, "moves"), "the new backup is omitted")

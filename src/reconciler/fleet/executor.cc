@@ -154,6 +154,44 @@ class OperationStep {
         });
   }
 
+  // Whether a site has lost a switch, and a new plan would keep more of its `empty_switches`.
+  bool lacks_reserve(const std::vector<std::string>& empty_switches) const {
+    const ClusterState& state = step_.state;
+    const auto is_usable = [&](const std::string& name) {
+      return state.get_liveness(state.make_member(name)) == Liveness::kAlive &&
+             !is_cordoned(step_.store, state.get_identity(name));
+    };
+    std::map<std::string, int> excess_counts_by_site;
+    for (const proto::StoreRecord* record : step_.store.list_records(kSwitchPrefix)) {
+      const proto::Hello& identity = record->switch_record().identity();
+      if (!identity.gateway() && !was_vacated(step_.store, identity.name()) &&
+          !is_usable(identity.name())) {
+        excess_counts_by_site[identity.site()] = 0;
+      }
+    }
+    if (excess_counts_by_site.empty()) {
+      return false;
+    }
+    const auto count_switches = [&](const std::vector<std::string>& names, int change) {
+      for (const std::string& name : names) {
+        if (int* count = find_value(excess_counts_by_site, state.get_identity(name).site())) {
+          *count += is_usable(name) ? change : 0;
+        }
+      }
+    };
+    count_switches(empty_switches, 1);
+    count_switches(plan_operation(step_, operation_).vacated_switches, -1);
+    return std::ranges::any_of(excess_counts_by_site,
+                               [](const auto& entry) { return entry.second > 0; });
+  }
+
+  void restore_reserve() {
+    if (!replan_operation() && operation_.replan_count() >= kMaxReplanCount) {
+      finish_operation(OperationView::STATE_FAILED,
+                       "a switch that was to stay in service has failed or is cordoned");
+    }
+  }
+
   // For a drain or a consolidation.
   void conclude_evacuation() {
     // A placement that preceded the cordon is in the cache once the watch has passed the cordon.
@@ -197,6 +235,10 @@ class OperationStep {
       blockers.insert(blockers.begin(), timers_.planner_blockers.begin(),
                       timers_.planner_blockers.end());
       set_blockers(finish_operation(OperationView::STATE_FAILED, "not safe to stop"), blockers);
+      return;
+    }
+    if (request_.has_consolidate() && lacks_reserve(empty_switches)) {
+      restore_reserve();
       return;
     }
     if (request_.has_consolidate() && !blocked_switches.empty()) {

@@ -76,6 +76,9 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
         "this controller cannot plan, because another one reaches more switches; nothing was "
         "changed");
   }
+  if (absl::Status status = step.state.observations.check_rates_known(); !status.ok()) {
+    return status;
+  }
   std::vector<std::string> blockers;
   if (request.has_drain()) {
     const auto names = cordon_switches(step, request.drain().of());

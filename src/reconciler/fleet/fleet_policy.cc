@@ -148,7 +148,8 @@ bool is_on_standby(const StoreCache& store, const proto::Hello& identity) {
   const auto& standby = store.get_fleet().standby();
   const auto entry = std::ranges::lower_bound(standby, identity.name(), {},
                                               &proto::FleetRecord::Standby::switch_name);
-  return entry != standby.end() && entry->incarnation() == identity.incarnation();
+  return entry != standby.end() && !entry->incarnation().empty() &&
+         entry->incarnation() == identity.incarnation();
 }
 
 bool was_vacated(const StoreCache& store, const std::string& name) {
@@ -216,8 +217,13 @@ absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
       }
     }
   }
-  update_standby(step, *names, {});
   proto::FleetRecord& fleet = edit_fleet(step);
+  // As after a restart, the entry stays and marks its site as consolidated until the next spread.
+  for (proto::FleetRecord::Standby& entry : *fleet.mutable_standby()) {
+    if (std::ranges::count(*names, entry.switch_name()) != 0) {
+      entry.clear_incarnation();
+    }
+  }
   update_name(*fleet.mutable_cordoned_sites(), selector.site(), false);
   for (const std::string& name : selector.standby() ? std::vector<std::string>() : *names) {
     const proto::Hello& identity = step.state.get_identity(name);

@@ -24,6 +24,15 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
   const auto is_at_home = [&](const std::vector<std::string>& names, const std::string& name) {
     return &name == &home[0] ? names.front() == name : std::ranges::count(names, name) != 0;
   };
+  const auto clear_reached_home = [&](const std::vector<std::string>& names) {
+    if (std::ranges::all_of(home, [&](const std::string& name) {
+          return name.empty() || store.find_switch(name) == nullptr || is_at_home(names, name);
+        })) {
+      home.Clear();
+    }
+  };
+  // The switches that were missing from the home may have been deleted since the last move.
+  clear_reached_home(before);
   const proto::OperationRecord* operation = store.find_operation(move.view().operation_id());
   if (operation == nullptr || operation->view().request().has_drain()) {
     if (home.empty()) {
@@ -36,10 +45,7 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
       }
     }
   }
-  if (std::ranges::all_of(
-          home, [&](const std::string& name) { return name.empty() || is_at_home(after, name); })) {
-    home.Clear();
-  }
+  clear_reached_home(after);
 }
 
 }  // namespace zinnia::reconciler

@@ -10,6 +10,7 @@
 #include "planner/evacuation.h"
 #include "planner/rebalance.h"
 #include "planner/spread.h"
+#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "spec/request_text.h"
@@ -45,6 +46,11 @@ class FleetSnapshot {
     }
     for (const proto::StoreRecord* record : step.store.list_records(kSwitchPrefix)) {
       add_switch(record->switch_record().identity());
+    }
+    if (request_.has_drain()) {
+      for (const auto& [attachment, move] : plan_attachment_moves(step.state, operation).moves) {
+        planned_gateways_[attachment->update().attachment_id()] = move.target();
+      }
     }
     for (const proto::StoreRecord* record : step.store.list_records(kVSwitchPrefix)) {
       add_vswitch(record->vswitch());
@@ -86,6 +92,9 @@ class FleetSnapshot {
     }
     add_standby_changes(plan, result);
     add_findings(plan, before, result);
+    if (request_.has_drain()) {
+      add_primary_blockers(result);
+    }
     return result;
   }
 
@@ -245,20 +254,47 @@ class FleetSnapshot {
 
     const proto::SliceSpec& slice = step_.store.get_slice_of(record).spec();
     vswitch.site_diversity = slice.site_diversity();
-    if (!request_.has_drain()) {
-      return;
-    }
     const auto spec = std::ranges::find(slice.vswitches(), step_.store.get_config(record).name(),
                                         &proto::VSwitchSpec::name);
     if (spec != slice.vswitches().end() && !spec->site().empty()) {
       vswitch.required_site = intern_name(sites_, spec->site());
     }
-    if (slice.max_rtt_ms() != 0) {
+    if (request_.has_drain() && !placement.pending().members().empty()) {
+      // The drain has to place what the move in progress leaves.
+      vswitch.replicas = {intern_host(get_primary(placement.pending()).switch_name())};
+      for (const proto::Member* backup : list_backups(placement.pending())) {
+        vswitch.replicas.push_back(intern_host(backup->switch_name()));
+      }
+    }
+    if (request_.has_drain() && slice.max_rtt_ms() != 0) {
       vswitch.max_rtt_ms = slice.max_rtt_ms();
       for (const EndpointId id : step_.store.get_slice_of(record).attachment_ids()) {
-        const proto::AttachmentSpec& attachment = step_.store.find_attachment(id)->update().spec();
-        const planner::Index gateway = intern_host(attachment.gateway());
+        const planner::Index gateway = intern_host(get_final_gateway(id));
         vswitch.gateway_sites.push_back(fleet_.switches[gateway].site);
+      }
+    }
+  }
+
+  // The attachment's gateway after its running or planned move.
+  const std::string& get_final_gateway(EndpointId id) const {
+    if (const std::string* planned = find_value(planned_gateways_, id)) {
+      return *planned;
+    }
+    const proto::AttachmentUpdate& update = step_.store.find_attachment(id)->update();
+    return update.has_move() ? update.move().target().switch_name() : update.spec().gateway();
+  }
+
+  void add_primary_blockers(OperationPlan& result) const {
+    for (size_t index = 0; index < vswitches_.size(); ++index) {
+      const std::vector<planner::Index>& replicas = fleet_.vswitches[index].replicas;
+      if (std::ranges::find_first_of(replicas, vacated_hosts_) == replicas.end()) {
+        continue;
+      }
+      const proto::Member& primary = step_.state.get_acting_primary(vswitches_[index]->placement());
+      if (step_.state.is_gone(primary) || !step_.state.is_reachable(primary)) {
+        result.blockers.push_back(
+            fmt::format("vswitch {} cannot move: its primary on switch {} is unreachable",
+                        step_.store.get_full_name(*vswitches_[index]), primary.switch_name()));
       }
     }
   }
@@ -294,6 +330,7 @@ class FleetSnapshot {
 
   void avoid_failed_targets() {
     std::map<EndpointId, std::vector<planner::Index>> avoided;
+    std::map<std::pair<EndpointId, planner::Index>, size_t> failed_promotion_counts;
     for (const uint64_t id : step_.store.list_move_ids(operation_)) {
       const proto::MoveRecord& move = *step_.store.find_move(id);
       const proto::MoveView& view = move.view();
@@ -305,6 +342,15 @@ class FleetSnapshot {
             avoided[move.vswitch_id()].push_back(find_index(hosts_, name));
           }
         }
+        if (std::ranges::count(view.former_backups(), view.target()) != 0) {
+          ++failed_promotion_counts[{move.vswitch_id(), find_index(hosts_, view.target())}];
+        }
+      }
+    }
+    // A single failure is attributed to the move's new members, not to the promoted backup.
+    for (const auto& [promotion, count] : failed_promotion_counts) {
+      if (count > 1) {
+        std::fill_n(std::back_inserter(avoided[promotion.first]), count, promotion.second);
       }
     }
     for (size_t index = 0; index < vswitches_.size(); ++index) {
@@ -348,6 +394,7 @@ class FleetSnapshot {
   std::deque<proto::Hello> unregistered_identities_;
   std::vector<const proto::Hello*> identities_;
   std::vector<const proto::VSwitchRecord*> vswitches_;
+  std::map<EndpointId, std::string> planned_gateways_;
   NameIndexes hosts_;
   NameIndexes machines_;
   NameIndexes sites_;

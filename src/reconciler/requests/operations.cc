@@ -46,6 +46,11 @@ absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operati
   if (!vswitches.ok()) {
     return vswitches.status();
   }
+  if (step.state.get_identity(request.to()).capacity().packets_per_s() != 0) {
+    if (absl::Status status = step.state.observations.check_rates_known(); !status.ok()) {
+      return status;
+    }
+  }
   ReplicaSelector selector(step.state);
   std::map<EndpointId, uint64_t> move_ids;
   for (const proto::VSwitchRecord* vswitch : *vswitches) {
@@ -53,6 +58,9 @@ absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operati
     if (vswitch->move_ids().empty() && !may_roll_back(step.store, *vswitch) &&
         is_at_destination(step.state, *vswitch, request.to(), request.backups())) {
       step.require_unchanged(make_key(kVSwitchPrefix, vswitch_id));
+      if (!vswitch->home_switches().empty()) {
+        step.edit_vswitch(vswitch_id).clear_home_switches();
+      }
       continue;
     }
     if (vswitch->move_ids_size() >= kMaxQueuedMoves) {

@@ -261,6 +261,10 @@ Resources ClusterState::get_demand(const proto::Placement& placement) const {
       demand.raise_to(get_load(observations, placement, *member).resources);
     }
   }
+  if (const Resources* rates = observations.find_primary_rates(placement.vswitch_id());
+      rates != nullptr && is_reachable(get_primary(placement.current()))) {
+    demand.raise_to(*rates);
+  }
   return demand;
 }
 

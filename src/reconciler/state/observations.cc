@@ -11,6 +11,18 @@ constexpr double kCpuAverageWeight = 0.4;
 // CPU time beyond this is not caused by the packets, but for example by a state copy.
 constexpr double kMaxCpuPerPacketS = 50e-6;
 
+bool is_primary(const Session& session, EndpointId id) {
+  const proto::VSwitchStatus* status = find_value(session.vswitches, id);
+  return status != nullptr &&
+         std::ranges::count(status->replicas(), proto::ReplicaStatus::ROLE_PRIMARY,
+                            &proto::ReplicaStatus::role) != 0;
+}
+
+// The averages of work and packets start at the first measured interval, not at zero.
+double get_work_weight(const Session& session) {
+  return session.load_report_count <= 2 ? 1 : kCpuAverageWeight;
+}
+
 // Returns false if the report is ignored.
 bool record_load(Session& session, const proto::LoadReport& report) {
   if (session.report_time_ns != 0 && report.time_ns() > session.report_time_ns &&
@@ -31,33 +43,30 @@ bool record_load(Session& session, const proto::LoadReport& report) {
     // A counter outlives its endpoint on the switch, so a first sample gives no rate.
     const double packets_per_s =
         previous != nullptr ? compute_rate(previous->packets_in, endpoint.packets_in()) : 0.0;
+    const bool has_primary_role = is_primary(session, endpoint.endpoint_id());
     loads[endpoint.endpoint_id()] = {
         .resources = {.flows = endpoint.entry_count(),
                       .packets_per_s = static_cast<uint64_t>(packets_per_s),
                       .memory_bytes = endpoint.state_bytes()},
         .packets_in = endpoint.packets_in(),
-        .entries_copied = endpoint.entries_copied()};
+        .entries_copied = endpoint.entries_copied(),
+        .is_primary = has_primary_role,
+        .has_complete_rate = has_primary_role && previous != nullptr && previous->is_primary};
   }
+  ++session.load_report_count;
   session.loads = std::move(loads);
   session.cpu_utilization = compute_rate(session.busy_ns, report.busy_ns()) / 1e9;
   session.average_cpu_utilization +=
       kCpuAverageWeight * (session.cpu_utilization - session.average_cpu_utilization);
   const double work = std::min(session.cpu_utilization,
                                compute_rate(session.thread_cpu_ns, report.thread_cpu_ns()) / 1e9);
-  session.average_work += kCpuAverageWeight * (work - session.average_work);
+  session.average_work += get_work_weight(session) * (work - session.average_work);
   session.thread_cpu_ns = report.thread_cpu_ns();
   session.report_time_ns = report.time_ns();
   session.busy_ns = report.busy_ns();
   session.drops = report.drops();
   session.memory_bytes = report.memory_bytes();
   return true;
-}
-
-bool is_primary(const Session& session, EndpointId id) {
-  const proto::VSwitchStatus* status = find_value(session.vswitches, id);
-  return status != nullptr &&
-         std::ranges::count(status->replicas(), proto::ReplicaStatus::ROLE_PRIMARY,
-                            &proto::ReplicaStatus::role) != 0;
 }
 
 template <typename Status>
@@ -136,8 +145,12 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     reporting_by_endpoint_.update(
         status.vswitch_id(), session.identity.incarnation(),
         !status.removed() || session.placements.contains(status.vswitch_id()));
-    if (status.removed()) {
-      packet_rates_.erase(status.vswitch_id());
+    const auto has_replica = [&](const IncarnationId& incarnation) {
+      return find_session(incarnation)->vswitches.contains(status.vswitch_id());
+    };
+    if (status.removed() &&
+        std::ranges::none_of(get_reporting_switches(status.vswitch_id()), has_replica)) {
+      primary_rates_.erase(status.vswitch_id());
     }
   }
   for (const proto::AttachmentStatus& status : message.attachments()) {
@@ -153,23 +166,34 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
 void Observations::attribute_cpu_load(Session& session) {
   double total_packets_per_s = 0;
   for (const auto& [id, load] : session.loads) {
-    const auto packets_per_s = static_cast<double>(load.resources.packets_per_s);
-    total_packets_per_s += packets_per_s;
-    if (is_primary(session, id)) {
-      packet_rates_[id] = packets_per_s;
-    } else if (const double* primary_rate = find_value(packet_rates_, id)) {
-      total_packets_per_s += kBackupCpuShare * *primary_rate;
+    total_packets_per_s += static_cast<double>(load.resources.packets_per_s);
+    if (const Resources* rates = load.is_primary ? nullptr : find_primary_rates(id)) {
+      total_packets_per_s += kBackupCpuShare * static_cast<double>(rates->packets_per_s);
     }
   }
   session.average_packets_per_s +=
-      kCpuAverageWeight * (total_packets_per_s - session.average_packets_per_s);
+      get_work_weight(session) * (total_packets_per_s - session.average_packets_per_s);
   // The cost of a packet falls as the rate rises, so it is not extrapolated to a higher rate.
   const double cpu_per_packet_s = std::min(
       session.average_work / std::max({session.average_packets_per_s, total_packets_per_s, 1.0}),
       kMaxCpuPerPacketS);
   for (auto& [id, load] : session.loads) {
     load.resources.cpu = cpu_per_packet_s * static_cast<double>(load.resources.packets_per_s);
+    if (load.has_complete_rate) {
+      primary_rates_[id] = {.packets_per_s = load.resources.packets_per_s,
+                            .cpu = load.resources.cpu};
+    }
   }
+}
+
+absl::Status Observations::check_rates_known() const {
+  for (const auto& [incarnation, session] : get_sessions()) {
+    if (session.reachable && !session.placements.empty() && session.load_report_count < 2) {
+      return absl::AbortedError("this controller has not yet measured the load of switch " +
+                                session.identity.name());
+    }
+  }
+  return absl::OkStatus();
 }
 
 void Observations::set_reachable(Session& session, bool reachable, Time now) {

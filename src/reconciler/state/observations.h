@@ -15,6 +15,9 @@ struct EndpointLoad {
   Resources resources;
   uint64_t packets_in = 0;
   uint64_t entries_copied = 0;
+  bool is_primary = false;
+  // It was the primary in the previous report too, so the rate covers all of the vswitch's packets.
+  bool has_complete_rate = false;
 };
 
 // What one switch process has told this replica. It outlives the process's connections.
@@ -40,6 +43,8 @@ struct Session {
   proto::Suspicions reported_suspicions;
 
   std::map<EndpointId, EndpointLoad> loads;
+  // Rates are known from the second report on.
+  uint64_t load_report_count = 0;
   uint64_t report_time_ns = 0;
   uint64_t busy_ns = 0;
   uint64_t thread_cpu_ns = 0;
@@ -88,6 +93,12 @@ class Observations {
   // Whether the process has been silent since the start of a long suspicion. That also ends when
   // the reporter stops probing, seconds before a dead switch counts as unreachable.
   bool has_unrefuted_suspicion(const Session& session) const;
+  // The packet rate and CPU load of the last interval in which one switch was the primary, or null.
+  const Resources* find_primary_rates(EndpointId vswitch_id) const {
+    return find_value(primary_rates_, vswitch_id);
+  }
+  // Returns kAborted while a switch that connected with replicas has reported no rates.
+  absl::Status check_rates_known() const;
   const auto& get_sessions() const { return sessions_.get_entries(); }
 
  private:
@@ -106,8 +117,7 @@ class Observations {
   // last_heard of each reachable session.
   std::set<std::pair<Time, IncarnationId>> silence_queue_;
   LivenessChanges changes_;
-  // Of each vswitch, as last reported by a primary.
-  absl::flat_hash_map<EndpointId, double> packet_rates_;
+  absl::flat_hash_map<EndpointId, Resources> primary_rates_;
 };
 
 }  // namespace zinnia::reconciler

@@ -1,0 +1,74 @@
+"""Metrics and captures of an attachment that changes its gateway."""
+
+import re
+import time
+import urllib.request
+
+import pytest
+
+from harness import TIMEOUT_S, Attachment, wait_until
+from known_bugs import check_promise, mark_known_bug
+from monitoring_support import make_request, run_zinnia
+
+
+def wait_for_standby(cluster):
+    def is_ready():
+        view = cluster.call_api("GET", "slices/mobile")
+        return view["health"] == "HEALTH_PROTECTED" and view["attachments"][0]["standbys"]
+
+    wait_until(is_ready, "a standby")
+
+
+@pytest.fixture(autouse=True)
+def create_mobile_slice(cluster):
+    """`lan` starts on gw1 and can move to gw2."""
+    cluster.call_api("PUT", "slices/mobile", {
+        "name": "mobile",
+        "attachments": [
+            {"name": "lan", "gateways": ["gw1", "gw2"],
+             "stream": {"listen": f"unix:{cluster.directory}/lan-{{gateway}}"}},
+            {"name": "wan", "gateway": "gw2",
+             "stream": {"listen": f"unix:{cluster.directory}/wan"}}],
+        "vswitches": [{"name": "edge", "functions": [{"meter": {}}]}],
+        "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]})
+    wait_for_standby(cluster)
+    yield
+    cluster.call_api("DELETE", "slices/mobile")
+
+
+def count_delivered_packets(cluster):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                         urllib.request.HTTPSHandler(context=cluster.ssl_context))
+    with opener.open(f"{cluster.url}/metrics", timeout=TIMEOUT_S) as response:
+        pattern = r'zinnia_packets_total{.*endpoint="lan".*direction="out"} (\S+)'
+        return sum(map(float, re.findall(pattern, response.read().decode())))
+
+
+def test_a_drained_gateway_s_deliveries_count_once(cluster):
+    lan, wan = (Attachment(cluster.directory / name) for name in ("lan-gw1", "wan"))
+    lan.receive_frame()  # The start record.
+    packets = [make_request(port) for port in range(1000, 1005)]
+    wan.send_packets(*packets)
+    lan.expect_packets(*packets)
+    lan.close_socket()
+    wan.close_socket()
+    run_zinnia(cluster, "drain", "gw1")
+    wait_until(lambda: count_delivered_packets(cluster) == len(packets), "the metric")
+    # Each sleep covers a load report: one without the attachment, and one with it.
+    time.sleep(2)
+    run_zinnia(cluster, "uncordon", "gw1")
+    wait_for_standby(cluster)
+    time.sleep(2)
+    assert count_delivered_packets(cluster) == len(packets)
+
+
+@mark_known_bug("OPS-20", depends_on_race=True)
+def test_a_capture_continues_after_a_move(cluster):
+    cluster.call_api("POST", "slices/mobile/capture", {"id": 1, "action": "ACTION_START"})
+    run_zinnia(cluster, "move", "mobile/lan", "--to", "gw2")
+    try:
+        cluster.call_api("POST", "slices/mobile/capture",
+                         {"id": 1, "cursors": {"lan": 0, "wan": 0}})
+    except RuntimeError as error:
+        check_promise("has restarted" not in str(error), str(error))
+        raise
