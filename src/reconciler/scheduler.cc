@@ -47,15 +47,17 @@ std::vector<const proto::MoveRecord*> list_started_moves(const Step& step) {
 std::vector<EndpointId> list_largest_first(const ClusterState& state,
                                            const std::set<EndpointId>& vswitch_ids) {
   std::vector<EndpointId> ids(vswitch_ids.begin(), vswitch_ids.end());
-  sort_by_key(ids, [&](EndpointId id) {
+  sort_by_key(ids, [&](EndpointId id) -> std::pair<double, double> {
     const proto::VSwitchRecord* record = state.store.find_vswitch(id);
     if (record == nullptr) {
-      return 0.0;
+      return {};
     }
     const proto::Placement& placement = record->placement();
     const proto::Hello& host = state.get_identity(get_primary(placement.current()).switch_name());
-    return -planner::compute_utilization(convert_usage(state.get_demand(placement)),
-                                         convert_capacity(get_capacity(host)));
+    const planner::Load load = convert_usage(state.get_demand(placement));
+    // The flow count decides if the primary's switch states no capacity.
+    return {-planner::compute_utilization(load, convert_capacity(get_capacity(host))),
+            -load[planner::kFlows]};
   });
   return ids;
 }

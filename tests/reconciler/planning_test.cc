@@ -146,7 +146,7 @@ TEST_F(PlanningTest, TheLargestVSwitchIsRepairedFirst) {
   run_for(2s);
   lose_switch("s3");
   run_for(5s);
-  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED)) << get_core().list_moves().DebugString();
 }
 
 TEST_F(PlanningTest, KnownBugAStuckMoveBlocksTheSpreadOfAnotherSite) {
@@ -213,6 +213,20 @@ TEST_F(PlanningTest, AMoveWithNothingToDoSetsTheHome) {
   run_operation("uncordon { name: 's1' }");
   run_operation("rebalance {}");
   EXPECT_EQ(read_members()[0], primary);
+}
+
+TEST_F(PlanningTest, AQueuedMoveWithNothingToDoSetsTheHome) {
+  create_slice();
+  set_copies_finish(false);
+  const uint64_t drain_id = start_operation(parse_request("drain { of { name: 's1' } }"));
+  ASSERT_TRUE(wait_for_phase(proto::Placement::PHASE_COPYING));
+  const uint64_t move_id = start_operation(make_move("s2"));
+  set_copies_finish(true);
+  wait_for_operation(drain_id);
+  ASSERT_EQ(wait_for_operation(move_id).moves(0).detail(), "already on switch s2");
+  run_operation("uncordon { name: 's1' }");
+  run_operation("rebalance {}");
+  EXPECT_EQ(read_members()[0], "s2");
 }
 
 TEST_F(PlanningTest, AReplicaReturnsToTheSuccessorOfADeletedSwitch) {

@@ -116,6 +116,14 @@ absl::Status delete_switch(Step& step, const std::string& name) {
                                      step.store.get_full_name(record->vswitch()), name));
     }
   }
+  for (const proto::StoreRecord* record : step.store.list_records(kSlicePrefix)) {
+    for (const proto::AttachmentSpec& attachment : record->slice().spec().attachments()) {
+      if (std::ranges::count(attachment.gateways(), name) != 0) {
+        blockers.push_back(fmt::format("attachment {}/{} lists {} in its `gateways`",
+                                       record->slice().spec().name(), attachment.name(), name));
+      }
+    }
+  }
   if (!blockers.empty()) {
     return absl::FailedPreconditionError("cannot delete a switch in use: " + blockers.front());
   }

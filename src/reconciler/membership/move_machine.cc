@@ -199,6 +199,9 @@ void advance_queued(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
   const std::string& target = move.view().target();
   if (is_at_destination(vswitch.state, vswitch.record, target, move.backups())) {
     finish_move(vswitch, move, MoveView::STATE_COMMITTED, "already on switch " + target);
+    if (!move.rollback()) {
+      vswitch.edit_record().clear_home_switches();
+    }
     return;
   }
   ReplicaSelector selector(vswitch.state, list_failed_switches(vswitch));
