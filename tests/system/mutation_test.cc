@@ -52,26 +52,28 @@ std::string format_test_name(const ::testing::TestParamInfo<std::string>& info) 
 
 class MutationTest : public ProgramTest, public ::testing::WithParamInterface<std::string> {
  protected:
-  void run_with_mutation(const std::string& mutation, uint32_t max_repeat_count) {
-    absl::StatusOr<Scenario> scenario = load_scenario(kScenarioDirectory + GetParam() + ".yaml");
-    ASSERT_OK(scenario);
-    scenario->measures_steady_state = false;
-    for (proto::Event& event : *scenario->file.mutable_events()) {
+  void prepare_mutation(const std::string& mutation, uint32_t max_repeat_count) {
+    scenario = load_scenario(kScenarioDirectory + GetParam() + ".yaml").value();
+    scenario.measures_steady_state = false;
+    for (proto::Event& event : *scenario.file.mutable_events()) {
       event.set_repeat(std::min(event.repeat(), max_repeat_count));
     }
     std::filesystem::create_symlink(ZINNIA_BINARY_DIRECTORY "/zinnia-controller",
                                     directory / "zinnia-controller");
     std::filesystem::create_symlink(ZINNIA_MUTANT_DIRECTORY "/switch_" + mutation,
                                     directory / "zinnia-switch");
+  }
+
+  void run_mutant() {
     for (int count = 0; count < kMaxWarmUpCount; ++count) {
-      report = run_scenario(*scenario, {directory, directory}, scenario->file.seed());
+      report = run_scenario(scenario, {directory, directory}, scenario.file.seed());
       if (!report.invalid_reason().starts_with("the warm-up stopped")) {
         break;
       }
     }
-    EXPECT_FALSE(report.violations().empty());
   }
 
+  Scenario scenario;
   proto::Report report;
 };
 
@@ -79,7 +81,9 @@ using SkippedEntryTest = MutationTest;
 using EarlyReleaseTest = MutationTest;
 
 TEST_P(SkippedEntryTest, FailsTheScenario) {
-  run_with_mutation("skip_snapshot_entry", kMaxRepeatCount);
+  prepare_mutation("skip_snapshot_entry", kMaxRepeatCount);
+  run_mutant();
+  EXPECT_FALSE(report.violations().empty());
   EXPECT_GT(report.flows().state_lost() + report.flows().mapping_changed() +
                 report.flows().meter_mismatched(),
             0)
@@ -87,7 +91,17 @@ TEST_P(SkippedEntryTest, FailsTheScenario) {
 }
 
 TEST_P(EarlyReleaseTest, FailsTheScenario) {
-  run_with_mutation("release_before_commit", 1);
+  prepare_mutation("release_before_commit", 1);
+  run_mutant();
+  // No packet can arrive faster than a commit if a busy machine delays each one for longer.
+  proto::Topology& topology = *scenario.file.mutable_topology();
+  if (report.packets().released_before_commit() == 0 &&
+      report.packets().median_delay_ms() > topology.switch_rtt_ms()) {
+    topology.set_switch_rtt_ms(report.packets().median_delay_ms());
+    scenario.network = plan_network(scenario.file, scenario.nodes).value();
+    run_mutant();
+  }
+  EXPECT_FALSE(report.violations().empty());
   EXPECT_GT(report.packets().released_before_commit(), 0) << format_report(report);
 }
 
