@@ -1,2 +1,2 @@
-zinnia_add_test(store system zinnia_store)
+zinnia_add_test(store system zinnia_store zinnia_lab)
 zinnia_add_pytests(store)

@@ -46,8 +46,6 @@ ClusterTest::~ClusterTest() {
                  log.substr(log.size() - std::min<size_t>(log.size(), 3000)));
     }
   }
-  std::error_code error;
-  fs::remove_all(directory, error);
 }
 
 HostPort ClusterTest::reserve_address() {
@@ -60,8 +58,8 @@ HostPort ClusterTest::reserve_address() {
 }
 
 void ClusterTest::configure_members(size_t member_count, bool is_external) {
-  std::string path = fs::temp_directory_path() / "zinnia-store-XXXXXX";
-  directory = mkdtemp(path.data());
+  temporary_directory_ = get_value(lab::TemporaryDirectory::create_directory());
+  directory = temporary_directory_->get_path();
   std::vector<ClusterMember> cluster;
   cluster.reserve(member_count);
   for (size_t index = 0; index < member_count; ++index) {

@@ -9,6 +9,7 @@
 #include <memory>
 #include <vector>
 
+#include "lab/temporary_directory.h"
 #include "store/connection.h"
 #include "store/etcd_process.h"
 #include "store/etcd_store.h"
@@ -74,6 +75,9 @@ class ClusterTest : public testing::Test {
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard_ =
       boost::asio::make_work_guard(io_context);
   std::vector<Stream::Socket> reservations_;
+  // In memory, because an fsync on a disk that other tests share can outlast a transaction's
+  // timeout.
+  std::unique_ptr<lab::TemporaryDirectory> temporary_directory_;
 };
 
 Contents get_contents(const Snapshot& snapshot);
