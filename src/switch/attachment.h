@@ -34,6 +34,9 @@ class AttachmentPort {
 
   // For a restart in place. It saves no descriptor if the successor must open the port itself.
   virtual void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const = 0;
+  // Sets the socket options with which release 7ed4113 misreads input or loses output. They affect
+  // both processes of a restart in place, so an inherited port sets none before this call.
+  virtual void set_socket_options(bool /*is_enabled*/) {}
 
   // See Host::save_learned_state(). Null for a port that learns nothing.
   virtual VxlanCodec* get_codec() { return nullptr; }

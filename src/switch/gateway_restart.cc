@@ -248,8 +248,19 @@ absl::Status GatewayRestart::hand_over(const proto::SavedGateway& saved,
                                        const DescriptorList& descriptors) {
   absl::Status status = receive_confirmation(*channel_);
   status = status.ok() ? channel_->send_message(saved, descriptors) : status;
-  status = status.ok() ? receive_confirmation(*channel_) : status;
-  return status.ok() ? channel_->send_message(Empty()) : status;
+  proto::RestoreConfirmation confirmation;
+  status = status.ok() ? channel_->receive_message(confirmation).status() : status;
+  if (!status.ok()) {
+    return status;
+  }
+  if (!confirmation.supports_socket_options()) {
+    handlers_.set_socket_options(false);
+  }
+  status = channel_->send_message(Empty());
+  if (!status.ok()) {
+    handlers_.set_socket_options(true);
+  }
+  return status;
 }
 
 void GatewayRestart::execute_program() {
@@ -297,8 +308,11 @@ void GatewayRestart::take_over(
   auto descriptors = channel.receive_message(saved);
   exit_on_error(descriptors.status());
   exit_on_error(restore_state(saved, *descriptors));
-  exit_on_error(channel.send_message(Empty()));
+  proto::RestoreConfirmation confirmation;
+  confirmation.set_supports_socket_options(true);
+  exit_on_error(channel.send_message(confirmation));
   exit_on_error(receive_confirmation(channel));
+  handlers_.set_socket_options(true);
   handlers_.resume_packets();
   if (const pid_t child_id = predecessor.offer.temporary_process_id(); child_id > 0) {
     waitpid(child_id, nullptr, 0);

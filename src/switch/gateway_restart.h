@@ -44,6 +44,8 @@ class GatewayRestart {
     // These run during the pause. After an error the handover is tried again later.
     std::function<size_t()> estimate_backlog_bytes;
     std::function<absl::Status(proto::SavedGateway&, DescriptorList&)> save_state;
+    // See AttachmentPort.
+    std::function<void(bool is_enabled)> set_socket_options;
   };
 
   // Starts a restart at each SIGUSR2.

@@ -352,6 +352,12 @@ absl::Status PacketLoop::restore_state(const proto::SavedGateway& saved,
   return status;
 }
 
+void PacketLoop::set_socket_options(bool is_enabled) {
+  for (const auto& [id, port] : attachments_) {
+    port->set_socket_options(is_enabled);
+  }
+}
+
 absl::Status PacketLoop::open_attachment(EndpointId id, const proto::AttachmentSpec& spec) {
   if (!attachments_.contains(id)) {
     if (absl::Status status = create_port(id, spec, nullptr); !status.ok()) {

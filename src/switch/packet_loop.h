@@ -54,6 +54,8 @@ class PacketLoop final : private Host {
   absl::Status save_state(proto::SavedGateway& saved, DescriptorList& descriptors) const;
   absl::Status restore_state(const proto::SavedGateway& saved,
                              std::vector<FileDescriptor>& descriptors);
+  // See AttachmentPort.
+  void set_socket_options(bool is_enabled);
 
  private:
   absl::Status create_port(EndpointId id, const proto::AttachmentSpec& spec,

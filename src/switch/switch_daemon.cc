@@ -126,6 +126,7 @@ class SwitchDaemon {
             .resume_packets = [this] { start_packet_thread(); },
             .estimate_backlog_bytes = [this] { return packet_loop_->estimate_backlog_bytes(); },
             .save_state = std::bind_front(&PacketLoop::save_state, &*packet_loop_),
+            .set_socket_options = std::bind_front(&PacketLoop::set_socket_options, &*packet_loop_),
         });
   }
 

@@ -48,6 +48,16 @@ class VxlanSocket {
     return status;
   }
 
+  void set_socket_options(bool is_enabled) {
+    if (std::exchange(has_socket_options_, is_enabled) == is_enabled) {
+      return;
+    }
+    for (Queue& queue : queues_) {
+      set_socket_option(queue.socket.get_descriptor(), IPPROTO_IP, IP_PKTINFO, is_enabled ? 1 : 0);
+      queue.has_gro = !queue.socket.disable_gro();
+    }
+  }
+
   bool has_attachment(Key key) const { return attachments_.contains(key); }
   // The input that waits now may be a former tenant's. Unless `is_inherited`, the attachment
   // receives nothing until that is read.
@@ -76,14 +86,12 @@ class VxlanSocket {
   struct Queue {
     Queue(VxlanSocket& owner, TunnelSocket opened)
         : handler([this, &owner](uint32_t /*events*/) { owner.receive_packets(*this); }),
-          socket(std::move(opened)) {
-      set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_PKTINFO, 1);
-    }
+          socket(std::move(opened)) {}
 
     Poller::Handler handler;
     TunnelSocket socket;
     // A socket that an earlier release has opened keeps GRO until it is first empty.
-    bool has_gro = !socket.disable_gro();
+    bool has_gro = true;
     uint64_t overflow_count = 0;
     // Grows no faster than reads reduce TunnelSocket::read_receive_queue_size().
     uint64_t read_position = 0;
@@ -101,6 +109,7 @@ class VxlanSocket {
 
   AttachmentContext& context_;
   std::deque<Queue> queues_;
+  bool has_socket_options_ = false;
   absl::flat_hash_map<Key, Receiver> attachments_;
 };
 
@@ -188,6 +197,14 @@ class VxlanAttachment final : public AttachmentPort {
       socket_->save_sockets(saved, descriptors);
       const Bytes output = sender_.get_unsent_records();
       saved.mutable_output()->assign(output.begin(), output.end());
+    }
+  }
+
+  void set_socket_options(bool is_enabled) override {
+    socket_->set_socket_options(is_enabled);
+    for (const TunnelSocket& socket : sender_.get_sockets()) {
+      // Without it, a send that the qdisc refuses succeeds.
+      set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_RECVERR, is_enabled ? 1 : 0);
     }
   }
 
@@ -370,6 +387,9 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
                                         context, std::move(handlers), inherited);
   if (absl::Status status = attachment->watch_timer(); !status.ok()) {
     return status;
+  }
+  if (inherited == nullptr) {
+    attachment->set_socket_options(true);
   }
   return attachment;
 }

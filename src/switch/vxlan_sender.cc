@@ -32,12 +32,7 @@ VxlanSender::VxlanSender(std::vector<TunnelSocket> sockets, Address remote, Vxla
       codec_(codec),
       context_(context),
       handlers_(handlers),
-      timer_(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)) {
-  for (const TunnelSocket& socket : sockets_) {
-    // Without it, a send that the qdisc refuses succeeds.
-    set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_RECVERR, 1);
-  }
-}
+      timer_(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)) {}
 
 void VxlanSender::defer_records(Bytes records) {
   if (!records.empty()) {

@@ -120,6 +120,28 @@ TEST_F(VxlanIsolationTest, KnownBugAFloodOfOneVniDropsNoFrameOfAnother) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blue_frames_.front(), large_frame) << "ISO-12", "ISO-12");
 }
 
+// The predecessor resumes with the same sockets if the handover fails.
+TEST_F(VxlanIsolationTest, AnInheritedPortSetsNoSocketOptionBeforeTheCommit) {
+  const TunnelSocket socket = *TunnelSocket::open_socket(listen_address_);
+  const int descriptor = socket.get_descriptor().get_value();
+  const auto read_ip_option = [&](int name) {
+    int value = -1;
+    socklen_t size = sizeof(value);
+    getsockopt(descriptor, IPPROTO_IP, name, &value, &size);
+    return value;
+  };
+  std::vector<FileDescriptor> descriptors;
+  proto::SavedPort saved;
+  while (descriptors.size() <= kVxlanSourcePortCount) {
+    saved.add_descriptors(descriptors.size());
+    descriptors.emplace_back(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+  }
+  const InheritedPort inherited{saved, descriptors};
+  const auto port = open_port(1, red_frames_, &inherited);
+  EXPECT_EQ(read_ip_option(IP_PKTINFO), 0);
+  EXPECT_EQ(read_ip_option(IP_RECVERR), 0);
+}
+
 // Earlier releases set UDP_GRO, and a restart in place inherits their sockets.
 TEST_F(VxlanIsolationTest, AnAggregateInAnInheritedSocketReachesOnlyItsFirstVni) {
   std::vector<FileDescriptor> descriptors;
