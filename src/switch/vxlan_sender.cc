@@ -15,6 +15,8 @@ constexpr size_t kDatagramOverhead = 768;
 constexpr Duration kPollInterval = 250us;
 // A window that takes longer to drain is halved. CoDel drops after 100 ms of a standing queue.
 constexpr Duration kMaxDrainTime = 30ms;
+// An unused window returns to kMinWindowSize, before the next hop needs resolving again.
+constexpr Duration kWindowLifetime = 5s;
 // A neighbor that is down, or a frame that the device always refuses, must not block the link.
 constexpr Duration kProgressTimeout = 300ms;
 constexpr Duration kWaitBackoff = 10s;
@@ -68,7 +70,11 @@ Bytes VxlanSender::send_frames(Bytes records) {
 bool VxlanSender::send_frame(Bytes frame, bool may_wait) {
   if (may_wait && unchecked_size_ >= kQueueCheckInterval) {
     unchecked_size_ = 0;
-    if (read_queue_size() >= window_size_) {
+    const uint64_t size = read_queue_size();
+    const Time now = read_clock();
+    window_size_ = now > window_use_time_ + kWindowLifetime ? kMinWindowSize : window_size_;
+    window_use_time_ = size >= kMinWindowSize ? now : window_use_time_;
+    if (size >= window_size_) {
       return false;
     }
   }
@@ -95,9 +101,25 @@ bool VxlanSender::send_frame(Bytes frame, bool may_wait) {
 void VxlanSender::start_timer() {
   if (poll_count_ == 0) {
     wait_start_time_ = progress_time_ = read_clock();
+    queue_size_ = read_queue_size();
+    queue_delay_ = {};
   }
   const itimerspec setting{.it_value = {.tv_nsec = kPollInterval.count()}};
   timerfd_settime(timer_.get_value(), 0, &setting, nullptr);
+}
+
+void VxlanSender::adapt_window(Time now) {
+  // Each window waits for `queue_delay_`, whatever its size.
+  const Duration drain_time = now - wait_start_time_ - queue_delay_;
+  if (drain_time < 2 * queue_delay_) {
+    window_size_ *= 4;
+  } else if (poll_count_ == 1) {
+    // The interface may have been idle for most of the wait.
+    window_size_ *= 2;
+  } else if (drain_time > kMaxDrainTime + 8 * queue_delay_) {
+    window_size_ /= 2;
+  }
+  window_size_ = std::clamp(window_size_, kMinWindowSize, kMaxWindowSize);
 }
 
 void VxlanSender::resume_output() {
@@ -109,16 +131,15 @@ void VxlanSender::resume_output() {
   const Time now = read_clock();
   const uint64_t former_size = std::exchange(queue_size_, read_queue_size());
   progress_time_ = queue_size_ < former_size ? now : progress_time_;
+  queue_delay_ =
+      progress_time_ == wait_start_time_ && queue_size_ > 0 ? now - wait_start_time_ : queue_delay_;
   if (++poll_count_ >= kMinPollCount && now >= progress_time_ + kProgressTimeout) {
     next_wait_time_ = now + kWaitBackoff;
   } else if (queue_size_ > 0) {
     start_timer();
     return;
-  } else if (poll_count_ == 1) {
-    // The interface may have been idle for most of the wait.
-    window_size_ = std::min(2 * window_size_, kMaxWindowSize);
-  } else if (now > wait_start_time_ + kMaxDrainTime) {
-    window_size_ = std::max(window_size_ / 2, kMinWindowSize);
+  } else {
+    adapt_window(now);
   }
   unsent_records_ = send_frames(unsent_records_);
   if (unsent_records_.empty()) {

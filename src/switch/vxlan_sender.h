@@ -40,6 +40,8 @@ class VxlanSender {
   bool send_frame(Bytes frame, bool may_wait);
   void start_timer();
   void resume_output();
+  // After the kernel's queues have drained.
+  void adapt_window(Time now);
 
   // Their source ports let ECMP and RSS spread the attachment's flows.
   std::vector<TunnelSocket> sockets_;
@@ -53,11 +55,15 @@ class VxlanSender {
   // The end of `buffer_`.
   Bytes unsent_records_;
   uint64_t window_size_ = kMinWindowSize;
+  // When read_queue_size() was last found to be at least kMinWindowSize.
+  Time window_use_time_{};
   // An estimate of what has been added to read_queue_size() since the last check.
   size_t unchecked_size_ = 0;
   // Since the last datagram was sent.
   Time wait_start_time_{};
   size_t poll_count_ = 0;
+  // For how long after `wait_start_time_` no datagram left, as behind the packets of other senders.
+  Duration queue_delay_{};
   // At the last poll, and when it last fell or a datagram was sent.
   uint64_t queue_size_ = 0;
   Time progress_time_{};

@@ -1,11 +1,13 @@
 """A VXLAN attachment's output waits for the queues of the gateway's machine."""
 
+import subprocess
 import sys
 
 import namespace_lab as lab
 from namespace_test_base import FIREWALL, NamespaceTest, run_tests
 
 DATAGRAM_COUNT = 1500
+MIN_WINDOW_SIZE = 96 * 1024
 # Prints the number in each datagram. Option 33 is SO_RCVBUFFORCE.
 RECEIVER = """
 import contextlib, socket
@@ -22,6 +24,18 @@ import socket, sys
 sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 for number in range(int(sys.argv[1])):
     sender.sendto(b"%*d" % (int(sys.argv[2]), number), ("192.0.2.11", 9000))
+"""
+# Sends to the address in its first argument for as many seconds as the second says. Its rate is
+# up to 50 Mbit/s, and a full send buffer blocks it.
+BULK_SENDER = """
+import socket, sys, time
+sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 200_000)
+deadline = time.monotonic() + int(sys.argv[2])
+while time.monotonic() < deadline:
+    for _ in range(50):
+        sender.sendto(b"%1250d" % 0, (sys.argv[1], 9000))
+    time.sleep(0.01)
 """
 PING = f"ping -c 1 -w {lab.TIMEOUT_S // 2} -i 0.1 192.0.2.11"
 
@@ -49,6 +63,24 @@ class VxlanBacklogTest(NamespaceTest):
         lab.wait_until(lambda: self.log_path.read_text().count("\n") >= DATAGRAM_COUNT, "output")
         self.assertEqual(list(map(int, self.log_path.read_text().split())),
                          list(range(DATAGRAM_COUNT)))
+
+    def test_the_window_grows_behind_a_standing_queue_of_another_sender(self):
+        self.start_receiver("standing")
+        lab.run_command(f"tc qdisc add dev veth{self.server.index} root "
+                        "tbf rate 20mbit burst 4k limit 8m".split())
+        command = [sys.executable, "-c", BULK_SENDER]
+        competitor = subprocess.Popen(
+            [*command, f"172.16.{self.server.index}.2", str(lab.TIMEOUT_S)])
+        self.addCleanup(competitor.wait)
+        self.addCleanup(competitor.kill)
+        self.start_process(self.client, "bulk", *command, "192.0.2.11", str(lab.TIMEOUT_S))
+        owner = f"pid={self.cluster.find_switch_pid('gw2')},"
+
+        def read_send_queue_size():
+            lines = lab.run_command(["ss", "-Huanp"]).splitlines()
+            return sum(int(line.split()[2]) for line in lines if owner in line)
+
+        lab.wait_until(lambda: read_send_queue_size() > 3 * MIN_WINDOW_SIZE, "larger window")
 
     def test_frames_that_the_device_always_refuses_are_counted_and_block_no_others(self):
         self.start_receiver("refused")
