@@ -93,8 +93,12 @@ void AttachmentMove::wait_for_route(const Source& source, Time now) {
   if (!target_.is_attracting()) {
     stage_start_ = now;
   }
-  if (target_.has_held_ingress() || now >= stage_start_ + kRouteConvergenceTime) {
-    needs_target_ingress_ = source.last_ingress_time > stage_start_ + kMaxUnderlaySkew;
+  // A frame that arrives while the route converges proves nothing, but the tenant's next one does.
+  const Time convergence_time = stage_start_ + kRouteConvergenceTime;
+  const bool expects_ingress = source.last_ingress_time > stage_start_ + kMaxUnderlaySkew;
+  needs_target_ingress_ = source.last_ingress_time >= convergence_time;
+  if (target_.has_held_ingress() || needs_target_ingress_ ||
+      now >= convergence_time + (expects_ingress ? kPortDrainTimeout : Duration{})) {
     enter_stage(Stage::kDraining, now);
   }
 }

@@ -97,7 +97,7 @@ class AttachmentMove {
   Time quiet_time_ = kNever;
   // The target answers, and neither gateway has received a frame while the route converged.
   bool is_route_silent_ = false;
-  // The source received frames although the target attracted them, so silence proves nothing.
+  // The source received a frame after the route should have converged, so silence proves nothing.
   bool needs_target_ingress_ = false;
   // Since when egress has been stopped, with all of it sent.
   Time egress_end_time_ = kNever;

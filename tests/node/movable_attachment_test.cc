@@ -234,6 +234,21 @@ TEST_F(MovableAttachmentTest, AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal)
   EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
 }
 
+TEST_F(MovableAttachmentTest, AFloatingMoveCommitsAfterOneFrameDuringRouteConvergence) {
+  bool is_attracting = false;
+  fabric.port_mode_observer = [&](size_t /*node*/, EndpointId id, PortMode mode) {
+    is_attracting |= id == kFloatingId && mode == PortMode::kAttracting;
+  };
+  fabric.follows_attraction = false;
+  start_attachments();
+  fabric.publish_movable_attachments(kStandby);
+  ASSERT_TRUE(fabric.run_until([&] { return is_attracting; }));
+  fabric.run_for(kRouteConvergenceTime / 2);
+  fabric.inject_records(join_records({build_frame({.payload_size = 10})}), kFloatingId);
+  fabric.run_for(kTargetReadyTimeout);
+  EXPECT_EQ(fabric.get_gateway(kFloatingId), kStandby);
+}
+
 TEST_F(MovableAttachmentTest, KnownBugASilentTenantMovesToAGatewayWithoutARoute) {
   fabric.follows_attraction = false;
   start_attachments();
