@@ -9,8 +9,13 @@ constexpr Duration kVerdictLifetime = 1s;
 constexpr Duration kInterfaceLifetime = 60s;
 
 // Any path of a multipath route counts. The kernel itself refuses a local source from outside.
-bool is_reverse_path(nl_sock* netlink, uint32_t source_ip, int interface_index) {
-  auto route = find_route(netlink, source_ip, RTM_F_FIB_MATCH);
+bool is_reverse_path(nl_sock* netlink, uint32_t source_ip, uint32_t listen_ip,
+                     int interface_index) {
+  auto route = find_route(netlink, source_ip, RTM_F_FIB_MATCH, listen_ip);
+  if (!route.has_value()) {
+    // A floating `listen_ip` may have expired since the datagram arrived.
+    route = find_route(netlink, source_ip, RTM_F_FIB_MATCH);
+  }
   if (!route.has_value()) {
     return false;
   }
@@ -44,14 +49,16 @@ bool may_carry_tap_frames(nl_sock* netlink, int interface_index) {
 
 ArrivalFilter::ArrivalFilter() : netlink_(open_netlink()) {}
 
-bool ArrivalFilter::accepts_datagram(uint32_t source_ip, int interface_index, Time now) {
+bool ArrivalFilter::accepts_datagram(uint32_t source_ip, uint32_t listen_ip, int interface_index,
+                                     Time now) {
   if (now >= verdicts_expiry_) {
     verdicts_.clear();
     verdicts_expiry_ = now + kVerdictLifetime;
   }
-  const auto [verdict, is_new] = verdicts_.try_emplace({source_ip, interface_index}, true);
+  const auto [verdict, is_new] =
+      verdicts_.try_emplace({source_ip, listen_ip, interface_index}, true);
   if (!is_new || interface_index == 0 ||
-      is_reverse_path(netlink_.get(), source_ip, interface_index)) {
+      is_reverse_path(netlink_.get(), source_ip, listen_ip, interface_index)) {
     return verdict->second;
   }
   if (now >= interfaces_expiry_) {

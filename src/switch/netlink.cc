@@ -21,9 +21,11 @@ NetlinkAttributes parse_attributes(Bytes bytes) {
 }
 
 std::optional<NetlinkMessage<rtmsg>> find_route(nl_sock* netlink, uint32_t ip_address,
-                                                unsigned flags) {
-  NetlinkMessage<rtmsg> request{{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_flags = flags}};
+                                                unsigned flags, uint32_t local_ip) {
+  NetlinkMessage<rtmsg> request{
+      {.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32, .rtm_flags = flags}};
   append_object(request.attributes[RTA_DST], __builtin_bswap32(ip_address));
+  append_object(request.attributes[RTA_SRC], __builtin_bswap32(local_ip));
   return query_kernel(netlink, RTM_GETROUTE, request);
 }
 

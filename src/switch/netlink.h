@@ -64,8 +64,8 @@ std::optional<NetlinkMessage<Header>> query_kernel(nl_sock* netlink, int type,
   return {{load<Header>(body.data()), parse_attributes(body.subspan(sizeof(Header)))}};
 }
 
-// `flags` are those of rtmsg.
+// `flags` are those of rtmsg. `local_ip` is the source: zero or an address of the machine.
 std::optional<NetlinkMessage<rtmsg>> find_route(nl_sock* netlink, uint32_t ip_address,
-                                                unsigned flags);
+                                                unsigned flags, uint32_t local_ip = 0);
 
 }  // namespace zinnia

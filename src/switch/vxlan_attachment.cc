@@ -328,6 +328,7 @@ void VxlanSocket::receive_packets(Queue& queue) {
         continue;
       }
       if (!context_.arrival_filter.accepts_datagram(source.get_ip(),
+                                                    queue.socket.get_address().get_ip(),
                                                     queue.socket.get_arrival_interface(), now)) {
         ++context_.drop_counts["vxlan_wrong_interface"];
         continue;

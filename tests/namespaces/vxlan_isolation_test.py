@@ -83,14 +83,22 @@ class VxlanIsolationTest(NamespaceTest):
                 lab.wait_until(lambda: log_path.read_text() or count_drops() == count, "outcome")
                 self.assertEqual(log_path.read_text(), "")
 
-    def test_a_bridge_may_be_the_underlay(self):
-        client, _, _ = self.create_path("bridged", "vxlan", [FIREWALL])
+    def check_bridged_underlay(self, name, table):
+        client, _, _ = self.create_path(name, "vxlan", [FIREWALL])
         lab.run_command(["ip", "-batch", "-"], f"""
-            link add segment up type bridge
+            link add {name} up type bridge
             address flush dev veth{client.index}
-            link set veth{client.index} master segment
-            address add 172.16.{client.index}.1/24 dev segment""")
+            link set veth{client.index} master {name}
+            address add 172.16.{client.index}.1/24 dev {name} noprefixroute
+            route add 172.16.{client.index}.0/24 dev {name} table {table}""")
         client.run_command(f"ping -c 1 -w {lab.TIMEOUT_S // 2} -i 0.1 192.0.2.11")
+
+    def test_a_bridge_may_be_the_underlay(self):
+        self.check_bridged_underlay("bridged", "main")
+
+    def test_a_rule_for_the_listen_address_may_select_the_route_through_a_bridge(self):
+        lab.run_command("ip rule add from 172.31.0.1 table 100".split())
+        self.check_bridged_underlay("policy", 100)
 
     def test_new_ports_do_not_grow_the_descriptor_table(self):
         """Each growth would block the packet thread for an RCU grace period."""
