@@ -67,6 +67,9 @@ class TransmittedEndTest : public LinkSenderTest {
  protected:
   // Transmits 10 packets, of which the receiver acknowledges none.
   void transmit_batch() {
+    proto::SliceKeys keys;
+    keys.add_keys()->set_secret("secret");
+    slice.cipher.update_keys(keys);
     slice.forwarding.update_location(0, {.view = {1, 1}, .address = Address{1}});
     queue_batches(1);
     sender.commit(1);
