@@ -130,10 +130,13 @@ def test_backend_change(create_slice, during_move):
     service = {"protocol": "udp", "address": "192.0.2.1", "port": 7000,
                "backends": [{"address": "10.0.0.1"}]}
     tenant = create_slice({"load_balancer": {"services": [service]}})
-    with NumberedStream(tenant.wan, tenant.lan, "198.51.100.1", "192.0.2.1") as stream:
+    # A removed backend loses its UDP flows if it answers nothing for 10 s.
+    with NumberedStream(tenant.wan, tenant.lan, "198.51.100.1", "192.0.2.1") as stream, \
+            NumberedStream(tenant.lan, tenant.wan, "10.0.0.1", "198.51.100.1") as replies:
         for host in range(2, 7):
             service["backends"] = [{"address": f"10.0.0.{host}"}]
             apply_with_cli(tenant, during_move)
+    replies.assert_clean()
     stream.assert_clean()
     assert stream.destinations == {"10.0.0.1"}
     tenant.wan.send_packets(make_ip("198.51.100.2", "192.0.2.1") / UDP(dport=7000))
