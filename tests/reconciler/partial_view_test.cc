@@ -63,6 +63,32 @@ TEST_P(PartialViewTest, LongCopyThatMakesProgressIsNotAborted) {
   EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
 }
 
+TEST_P(PartialViewTest, SurvivorThatAnotherControllerReachesIsNotFenced) {
+  proto::SliceSpec spec = make_spec();
+  spec.set_backups(1);
+  spec.mutable_vswitches(0)->clear_initial_backups();
+  ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  run_for(1s);
+  ASSERT_THAT(read_members(), ::testing::ElementsAre("s1", "s2"));
+  close_connection("s1");
+  run_for(5s);
+  for (auto& [name, fake] : switches) {
+    fake.finishes_copies = false;
+    if (name != "s2") {
+      cut_path("s2", name);
+    }
+  }
+  run_for(3s);
+  const uint64_t version = read_placement().version();
+  run_for(5s);
+  EXPECT_EQ(read_placement().version(), version);
+  for (auto& [name, fake] : switches) {
+    fake.finishes_copies = true;
+  }
+  run_for(2s);
+  EXPECT_THAT(read_members(), ::testing::ElementsAre("s1", "s3"));
+}
+
 TEST_P(PartialViewTest, RequestsThatDependOnReportsAreLeftToAnotherController) {
   close_all_connections();
   proto::OperationRequest deletion;

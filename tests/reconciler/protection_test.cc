@@ -46,6 +46,16 @@ class ProtectionTest : public FakeCluster {
   }
   proto::VSwitchView get_view() { return get_core().get_slice("acme")->vswitches(0); }
 
+  void start_unfinished_capped_move(const std::string& target,
+                                    const std::vector<std::string>& backups = {}) {
+    switches[target].finishes_copies = false;
+    proto::OperationRequest request = make_move(target);
+    request.mutable_move()->mutable_backups()->Assign(backups.begin(), backups.end());
+    request.set_copy_bytes_per_s(100'000);
+    start_operation(request);
+    ASSERT_TRUE(wait_for_phase(Placement::PHASE_COPYING));
+  }
+
   // Restarts s3 while the copy of `request` to `slow_name` cannot finish.
   void expect_repair_during_move(const proto::OperationRequest& request, const char* slow_name) {
     switches[slow_name].finishes_copies = false;
@@ -90,6 +100,76 @@ TEST_F(ProtectionTest, MemberIsReplacedBeforeACappedMoveStartsAgain) {
   proto::OperationRequest request = make_move("s5");
   request.set_copy_bytes_per_s(100'000);
   expect_repair_during_move(request, "s5");
+}
+
+TEST_F(ProtectionTest, BackupThatRebootsDuringACappedMoveIsRepaired) {
+  start_remote_site(2);
+  create_slice(make_diverse_spec({"s1", "w1", "w2"}));
+  start_unfinished_capped_move("s2");
+  lose_switch("w1");
+  run_for(2s);
+  start_switch("w1", "west");
+  run_for(6s);
+  EXPECT_EQ(get_view().health(), proto::HEALTH_PROTECTED);
+}
+
+TEST_F(ProtectionTest, SwitchThatFailedOnlyInAMoveIsUsedForARepairDuringIt) {
+  start_remote_site(3);
+  create_slice(make_diverse_spec({"s1", "w1", "w2"}));
+  start_unfinished_capped_move("s2", {"w2", "w3"});
+  lose_switch("w3");
+  run_for(1500ms);
+  resume_switch("w3");
+  run_for(6s);
+  lose_switch("w1");
+  run_for(2s);
+  EXPECT_THAT(read_members(), UnorderedElementsAre("s1", "w2", "w3"));
+}
+
+TEST_F(ProtectionTest, LearnerThatRebootsDuringARepairIsUsedAgainDuringACappedMove) {
+  start_remote_site(2);
+  create_slice(make_diverse_spec({"s1", "w1", "w2"}));
+  start_switch("w1", "west").finishes_copies = false;
+  ASSERT_TRUE(wait_for_phase(Placement::PHASE_COPYING));
+  lose_switch("w1");
+  run_for(2s);
+  start_unfinished_capped_move("s2");
+  start_switch("w1", "west");
+  run_for(6s);
+  EXPECT_EQ(get_view().health(), proto::HEALTH_PROTECTED);
+}
+
+TEST_F(ProtectionTest, CopiesThatFailedWithAMajorityDoNotCountAgainstThePrimary) {
+  start_remote_site(3);
+  create_slice(make_diverse_spec({"s1", "w1"}));
+  isolate_switches("w");
+  lose_switch("w1");
+  run_for(20s);
+  ASSERT_THAT(read_members(), ElementsAre("s1", "s2"));
+  for (const char* name : {"s1", "s3", "s4", "s5"}) {
+    cut_path("s2", name);
+  }
+  EXPECT_FALSE(run_until([&] { return read_members()[0] != "s1"; }, 3s));
+  EXPECT_THAT(read_members(), ElementsAre("s1", "s3"));
+}
+
+TEST_F(ProtectionTest, AttemptsOfASurvivorDoNotGrowWithTheDurationOfAnOutage) {
+  proto::SliceSpec spec = make_diverse_spec({"s1", "s2"});
+  spec.clear_site_diversity();
+  create_slice(spec);
+  remove_spares();
+  switches["s3"].finishes_copies = false;
+  cut_path("s1", "s2");
+  cut_path("s1", "s3");
+  cut_path("s2", "s3");
+  run_for(40s);
+  const std::string former_survivor = read_members()[0];
+  ASSERT_TRUE(run_until([&] { return read_members()[0] != former_survivor; }, 60s));
+  switches[former_survivor].suspects.erase("s3");
+  switches["s3"].suspects.erase(former_survivor);
+  switches["s3"].finishes_copies = true;
+  run_for(8s);
+  EXPECT_THAT(read_members(), ElementsAre(former_survivor, "s3"));
 }
 
 TEST_F(ProtectionTest, QueuedMovesOfOtherSlicesDoNotDelayARepair) {

@@ -110,7 +110,7 @@ std::optional<MemberFailure> exclude_failed_member(const VSwitchStep& vswitch) {
   // A restart or a lag says nothing about the machine or its paths.
   if (failure && !vswitch.state.is_gone(*failure->member) &&
       !vswitch.state.is_lagging(vswitch.placement, *failure->member)) {
-    record_copy_failure(vswitch.edit_record(), failure->member->switch_name());
+    record_copy_failure(vswitch.state, vswitch.edit_record(), *failure->member);
   }
   return failure;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "reconciler/fleet/candidates.h"
+#include "reconciler/fleet/copy_failures.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/survivor_rules.h"
 #include "reconciler/timeouts.h"
@@ -28,6 +29,22 @@ bool hears_any_gateway(const VSwitchStep& vswitch) {
                (is_responsive(make_gateway_member(*attachment)) ||
                 std::ranges::any_of(attachment->update().members(), is_responsive));
       });
+}
+
+// Whether this controller replica lacks the survivor's reports, and another has them together with
+// those of `successor` or of the repair's members. A fence would end a copy that may succeed.
+bool is_survivor_observed_only_elsewhere(const VSwitchStep& vswitch,
+                                         const proto::Member* successor) {
+  const ClusterState& state = vswitch.state;
+  const proto::Member* survivor = &get_primary(vswitch.placement.current());
+  MemberList pending_members;
+  for (const proto::Member& member : vswitch.placement.pending().members()) {
+    pending_members.push_back(&member);
+  }
+  return !state.is_reachable(*survivor) &&
+         ((successor != nullptr && state.is_reachable_only_elsewhere({survivor, successor})) ||
+          (!has_primary_failed_copies(vswitch.record) &&
+           state.is_reachable_only_elsewhere(pending_members)));
 }
 
 // Whether the fence waits for a tentative copy. Until the fence, a member that returns restores the
@@ -70,7 +87,8 @@ void fence_if_needed(const VSwitchStep& vswitch) {
       prediction.action != Action::kWait &&
       (prediction.survivor == nullptr || prediction.survivor->replica_id() != survivor_id) &&
       (survivor_id == 0 || state.is_gone(get_primary(placement.current())) ||
-       hears_any_gateway(vswitch));
+       (hears_any_gateway(vswitch) &&
+        !is_survivor_observed_only_elsewhere(vswitch, prediction.survivor)));
   if (!vswitch.step.has_elapsed(
           track_condition(vswitch.timers.fence_needed_since, is_needed, vswitch.step.now),
           kMemberFailureTimeout)) {
@@ -184,7 +202,7 @@ void name_survivor(const VSwitchStep& vswitch, const proto::Member& survivor) {
   }
   if (vswitch.record.has_copy_failures() && &survivor != &get_primary(placement.current())) {
     vswitch.edit_record().mutable_copy_failures()->set_inherited_count(
-        vswitch.record.copy_failures().count());
+        vswitch.record.copy_failures().count_without_majority());
   }
   vswitch.set_primary(survivor, {placement.fence_epoch(), 1});
   vswitch.edit_placement().set_survivor_id(survivor.replica_id());

@@ -256,7 +256,8 @@ void preempt_move(const VSwitchStep& vswitch) {
   ReplicaSelector selector(vswitch.state);
   const std::vector<std::string> names = plan_repair(vswitch, *need, selector);
   // Repairs that keep failing must not keep the move from restoring the backups.
-  if (names.empty() || repeats_failed_copy(vswitch, names)) {
+  if (names.empty() ||
+      (vswitch.record.copy_failures().count() != 0 && repeats_failed_copy(vswitch, names))) {
     vswitch.step.schedule_retry(kMemberFailureTimeout);
     return;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "reconciler/fleet/copy_failures.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/health.h"
 #include "reconciler/membership/move_machine.h"
@@ -47,11 +48,17 @@ void remove_retired_members(const VSwitchStep& vswitch) {
 }
 
 void clear_copy_failures(const VSwitchStep& vswitch) {
+  // The placement keeps its version.
+  const auto edit_record = [&] {
+    return vswitch.step.edit_record(make_key(kVSwitchPrefix, vswitch.placement.vswitch_id()))
+        .mutable_vswitch();
+  };
   if (vswitch.record.has_copy_failures() && is_idle(vswitch.record) &&
       diagnose_vswitch(vswitch.state, vswitch.record).health == proto::HEALTH_PROTECTED) {
-    vswitch.step.edit_record(make_key(kVSwitchPrefix, vswitch.placement.vswitch_id()))
-        .mutable_vswitch()
-        ->clear_copy_failures();
+    edit_record()->clear_copy_failures();
+  } else if (vswitch.record.copy_failures().count_without_majority() != 0 &&
+             has_reported_majority(vswitch.state, vswitch.placement)) {
+    clear_primary_failures(*edit_record());
   }
 }
 

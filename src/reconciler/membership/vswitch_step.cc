@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "reconciler/fleet/copy_failures.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -119,9 +120,8 @@ void VSwitchStep::install_replica_set(const proto::ReplicaSet& set,
   *edit_record().mutable_previous_set() = get_voting_set(record);
   edit_record().clear_superseded_set();
   if (record.has_copy_failures()) {
-    // They no longer count against the primary.
+    clear_primary_failures(edit_record());
     edit_record().mutable_copy_failures()->clear_count();
-    edit_record().mutable_copy_failures()->clear_inherited_count();
   }
 }
 
