@@ -26,6 +26,20 @@ class SliceRollbackTest : public FakeCluster {
     run_for(2ms);
     switches[target].missing_paths.clear();
   }
+  // Cancels a move to s4 whose abort for v1, on s6, is undecided, and then moves v0 to s5.
+  uint64_t move_during_undecided_cancellation() {
+    start_switch("s6").confirms_abort = false;
+    run_for(10ms);
+    wait_for_operation(start_operation(make_move("s6", "v1")));
+    const uint64_t id = start_failing_move(make_move("s4"));
+    EXPECT_TRUE(wait_for_phase(proto::Placement::PHASE_ABORTING, 1));
+    disconnect_switch("s6");
+    EXPECT_EQ(send_request(CancelRequest{id}).status, absl::OkStatus());
+    run_for(1s);
+    EXPECT_EQ(wait_for_operation(start_operation(make_move("s5", "v0"))).state(),
+              OperationView::STATE_SUCCEEDED);
+    return id;
+  }
 };
 
 TEST_F(SliceRollbackTest, LaterMoveToTheSameTargetLeavesEveryVSwitchThere) {
@@ -47,6 +61,29 @@ TEST_F(SliceRollbackTest, TwoFailedMovesLeaveEveryVSwitchOnTheSource) {
   EXPECT_EQ(wait_for_operation(second_id).state(), OperationView::STATE_FAILED);
   EXPECT_EQ(read_members(0)[0], "s1");
   EXPECT_EQ(read_members(1)[0], "s1");
+}
+
+TEST_F(SliceRollbackTest, LaterMoveDoesNotWaitForAnUndecidedSiblingAfterACancellation) {
+  const uint64_t id = move_during_undecided_cancellation();
+  switches["s6"].confirms_abort = true;
+  connect_switch("s6");
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_CANCELLED);
+  EXPECT_EQ(read_members(0)[0], "s5");
+  EXPECT_EQ(read_members(1)[0], "s6");
+}
+
+TEST_F(SliceRollbackTest, SiblingThatCommitsAfterAnEarlyRollbackMovesBack) {
+  const uint64_t id = move_during_undecided_cancellation();
+  // The handoff of v1 precedes the abort.
+  switches["s4"].missing_paths.clear();
+  switches["s6"]
+      .placements.at(read_placement(1).vswitch_id())
+      .set_phase(proto::Placement::PHASE_ARMED);
+  ASSERT_TRUE(run_until([&] { return read_members(1)[0] == "s4"; }));
+  connect_switch("s6");
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_CANCELLED);
+  EXPECT_EQ(read_members(0)[0], "s5");
+  EXPECT_EQ(read_members(1)[0], "s6");
 }
 
 TEST_F(SliceRollbackTest, UsableFormerBackupReturnsWithoutTheOther) {

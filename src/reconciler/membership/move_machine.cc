@@ -327,11 +327,20 @@ bool may_delay_protection(const VSwitchStep& vswitch, const proto::MoveRecord& m
           !list_siblings(state.store, move).empty() || may_roll_back(state.store, vswitch.record));
 }
 
+bool has_rollback(const StoreCache& store, const proto::OperationRecord& operation,
+                  EndpointId vswitch_id) {
+  return std::ranges::any_of(store.list_move_ids(operation), [&](uint64_t id) {
+    const proto::MoveRecord& move = *store.find_move(id);
+    return move.rollback() && move.vswitch_id() == vswitch_id;
+  });
+}
+
 bool may_roll_back(const StoreCache& store, const proto::VSwitchRecord& vswitch) {
   return std::ranges::any_of(store.get_indexes().reversible_operation_ids, [&](uint64_t id) {
     const proto::OperationRecord& operation = *store.find_operation(id);
     if (operation.rolling_back() ||
-        operation.view().request().move().slice() != vswitch.slice_name()) {
+        operation.view().request().move().slice() != vswitch.slice_name() ||
+        has_rollback(store, operation, vswitch.placement().vswitch_id())) {
       return false;
     }
     bool has_moved = false;
@@ -339,8 +348,9 @@ bool may_roll_back(const StoreCache& store, const proto::VSwitchRecord& vswitch)
     for (const uint64_t move_id : store.list_move_ids(operation)) {
       const proto::MoveRecord& move = *store.find_move(move_id);
       const bool is_committed = move.view().state() == MoveView::STATE_COMMITTED;
-      has_moved |= is_committed && move.vswitch_id() == vswitch.placement().vswitch_id();
-      is_undecided |= !is_committed;
+      has_moved |= is_committed && move.attempt_count() > 0 &&
+                   move.vswitch_id() == vswitch.placement().vswitch_id();
+      is_undecided |= !is_committed || move.rollback();
     }
     return has_moved && is_undecided;
   });

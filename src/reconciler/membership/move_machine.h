@@ -30,6 +30,8 @@ bool is_copy_complete(const ClusterState& state, const proto::Placement& placeme
 // Whether `move`, the first of the vswitch, may replace a failed member much later than a repair
 // would: it cannot be armed yet, and is capped, leads to another site or waits for other moves.
 bool may_delay_protection(const VSwitchStep& vswitch, const proto::MoveRecord& move);
+bool has_rollback(const StoreCache& store, const proto::OperationRecord& operation,
+                  EndpointId vswitch_id);
 // Whether a whole-slice move has moved `vswitch` and may yet enqueue its rollback. Later requests
 // wait for that decision, and for the rollback.
 bool may_roll_back(const StoreCache& store, const proto::VSwitchRecord& vswitch);

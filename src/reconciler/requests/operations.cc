@@ -10,6 +10,7 @@
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slices.h"
+#include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -96,7 +97,8 @@ bool has_finished_before(const StoreCache& store, const MoveView& first, const M
 void enqueue_rollback(Step& step, const proto::OperationRecord& operation,
                       const proto::MoveRecord& move) {
   const proto::VSwitchRecord* vswitch = step.store.find_vswitch(move.vswitch_id());
-  if (vswitch == nullptr || move.attempt_count() == 0) {
+  if (vswitch == nullptr || move.attempt_count() == 0 ||
+      has_rollback(step.store, operation, move.vswitch_id())) {
     return;
   }
   proto::MoveRecord& rollback =
@@ -110,9 +112,26 @@ void enqueue_rollback(Step& step, const proto::OperationRecord& operation,
   };
   std::rotate(std::find_if(move_ids.begin(), move_ids.end() - 1, is_queued), move_ids.end() - 1,
               move_ids.end());
-  proto::OperationRecord& edited = step.edit_operation(operation);
-  edited.set_rolling_back(true);
-  edited.add_move_ids(rollback.view().id());
+  step.edit_operation(operation).add_move_ids(rollback.view().id());
+}
+
+// An unfinished move may wait for a majority without a timeout. After a cancellation, a vswitch
+// with later moves therefore moves back at once, which commits the operation to a complete
+// rollback.
+void enqueue_awaited_rollbacks(Step& step, const proto::OperationRecord& operation) {
+  if (!operation.atomic() || !operation.cancel_requested() || operation.rolling_back()) {
+    return;
+  }
+  for (const uint64_t id : step.store.list_move_ids(operation)) {
+    const proto::MoveRecord& move = *step.store.find_move(id);
+    const proto::VSwitchRecord* vswitch = step.store.find_vswitch(move.vswitch_id());
+    if (move.view().state() == MoveView::STATE_COMMITTED && vswitch != nullptr &&
+        !vswitch->move_ids().empty()) {
+      enqueue_rollback(step, operation, move);
+    }
+  }
+  // A later request triggers no evaluation of this operation.
+  step.schedule_retry(kMemberFailureTimeout);
 }
 
 }  // namespace
@@ -180,11 +199,14 @@ void reconcile_operation(Step& step, const proto::OperationRecord& operation) {
   std::vector<const proto::MoveRecord*> committed;
   const MoveView* first_failure = nullptr;
   std::string rollback_failures;
+  bool is_reversed = false;
   for (const uint64_t id : operation.move_ids()) {
     const proto::MoveRecord* move = step.store.find_move(id);
     if (move == nullptr || !is_finished(*move)) {
+      enqueue_awaited_rollbacks(step, operation);
       return;
     }
+    is_reversed |= move->rollback() || move->view().state() != MoveView::STATE_COMMITTED;
     const MoveView& view = move->view();
     if (view.state() == MoveView::STATE_COMMITTED) {
       committed.push_back(move);
@@ -195,18 +217,22 @@ void reconcile_operation(Step& step, const proto::OperationRecord& operation) {
       first_failure = &view;
     }
   }
-  if (first_failure != nullptr && operation.atomic() && !operation.rolling_back()) {
+  if (is_reversed && operation.atomic() && !operation.rolling_back()) {
     for (const proto::MoveRecord* move : committed) {
       enqueue_rollback(step, operation, *move);
     }
     if (step.has_writes()) {
+      step.edit_operation(operation).set_rolling_back(true);
       return;
     }
   }
   OperationView& view = *step.edit_operation(operation).mutable_view();
-  if (first_failure == nullptr) {
+  if (!is_reversed) {
     view.set_state(OperationView::STATE_SUCCEEDED);
     view.set_detail(operation.cancel_requested() ? "the handoff preceded the cancellation" : "");
+  } else if (first_failure == nullptr) {
+    view.set_state(OperationView::STATE_CANCELLED);
+    view.set_detail("cancelled by request" + rollback_failures);
   } else {
     view.set_state(first_failure->state() == MoveView::STATE_CANCELLED
                        ? OperationView::STATE_CANCELLED
