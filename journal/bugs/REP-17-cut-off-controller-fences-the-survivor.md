@@ -13,3 +13,5 @@
 **Cost.** If a controller fails together with a survivor, the next recovery waits until that controller is no longer listed as live. The cut-off controller may still raise the first fence, which can cost one copy.
 
 **Test.** `PartialViewTest.SurvivorThatAnotherControllerReachesIsNotFenced` fails without the fix for each of the three controllers.
+
+**On real processes,** on an overloaded machine, all six slices resumed in 4.0 to 4.7 s after the cut of the primary (3 runs). After the cut of the backup, with slow copies, they took 7.5 to 13.1 s (8 runs), and 7.9 and 8.3 s with every controller connected. Logs explain part of the difference: the cut-off controller sometimes names the cut-off backup first, which cost 0.5 and 2.3 s. The slowest run had 31 fences, none by the cut-off controller; its logs were not kept.
