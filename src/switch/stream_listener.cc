@@ -24,9 +24,6 @@ constexpr int kKeepaliveIntervalS = 1;
 // The kernel's maximum: keepalives only show whether a client is responsive.
 constexpr int kKeepaliveCount = 127;
 constexpr int kMaxUnansweredCount = 2;
-// Linux sends no keepalive to a closed window, and its window probes back off to two minutes. A
-// client that is silent for this long may therefore be replaced, whatever it has left unanswered.
-constexpr Duration kMaxClientSilence = 4s;
 
 bool is_stale_socket(const sockaddr_un& address) {
   struct stat file{};
@@ -174,7 +171,7 @@ FileDescriptor StreamListener::accept_client(const FileDescriptor& current_clien
   if (!path_.empty()) {
     set_socket_buffer_sizes(client, kSocketBufferSize);
   } else if (!admit_peer(ntohl(remote.sin_addr.s_addr)) ||
-             read_proof_time(current_client) > read_clock() - kMaxClientSilence) {
+             read_proof_time(current_client).has_value()) {
     client = FileDescriptor();
     errno = EACCES;
   } else {

@@ -97,6 +97,23 @@ def test_the_tenant_replaces_a_connection_that_died_with_a_closed_window(create_
         wait_until(tenant.is_client_admitted, "the replacement of the first client")
 
 
+def test_a_live_client_with_a_closed_window_is_not_replaced(create_slice):
+    tenant = TcpSlice(create_slice)
+    with socket.socket() as client:
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        client.settimeout(TIMEOUT_S)
+        client.connect(tenant.address)
+        client.sendall(RECORD)
+        tenant.slice.wan.expect_packets(PACKET)
+        tenant.slice.wan.send_packets(*[serialize_frame(PACKET)] * 2000)
+        # Window probes would be over 6 s apart by the end.
+        for _ in range(28):
+            time.sleep(0.5)
+            tenant.expect_refusal("127.0.0.1")
+        with client.makefile("rb") as reader:
+            assert reader.read(2000 * len(RECORD)) == 2000 * RECORD
+
+
 def test_a_client_that_only_sends_is_not_replaced(create_slice):
     tenant = TcpSlice(create_slice)
     with socket.create_connection(tenant.address, TIMEOUT_S) as client:
