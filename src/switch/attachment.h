@@ -14,6 +14,7 @@
 #include "switch/poller.h"
 #include "switch/restart_channel.h"
 #include "switch/task_queue.h"
+#include "switch/tunnel_socket.h"
 #include "transport/cpu_affinity.h"
 #include "transport/event_loop.h"
 #include "zinnia/restart.pb.h"
@@ -37,6 +38,9 @@ class AttachmentPort {
   // Sets the socket options with which release 7ed4113 misreads input or loses output. They affect
   // both processes of a restart in place, so an inherited port sets none before this call.
   virtual void set_socket_options(bool /*is_enabled*/) {}
+
+  // For ClosedPorts. Only the destructor may follow.
+  virtual std::vector<TunnelSocket> take_send_sockets() { return {}; }
 
   // See Host::save_learned_state(). Null for a port that learns nothing.
   virtual VxlanCodec* get_codec() { return nullptr; }

@@ -129,12 +129,19 @@ Time PacketLoop::process_batch() {
   poller_.dispatch_events();
   const bool has_tasks = tasks_.run_tasks(kMaxTasksPerBatch);
   const Time deadline = node_.poll(now_);
+  if (now_ >= closed_ports_.get_deadline()) {
+    proto::SwitchMessage report;
+    closed_ports_.collect_statuses(report, now_);
+    if (!report.attachments().empty()) {
+      handlers_.on_report(std::move(report));
+    }
+  }
   if (now_ >= next_tick_time_) {
     run_tick();
   }
   return has_tasks || poller_.has_remaining_input() || poller_.has_remaining_events()
              ? now_
-             : std::min(deadline, next_tick_time_);
+             : std::min({deadline, next_tick_time_, closed_ports_.get_deadline()});
 }
 
 void PacketLoop::run_tick() {
@@ -315,6 +322,9 @@ size_t PacketLoop::estimate_backlog_bytes() const {
 }
 
 absl::Status PacketLoop::save_state(proto::SavedGateway& saved, DescriptorList& descriptors) const {
+  if (!closed_ports_.is_empty()) {
+    return absl::UnavailableError("the output of a closed VXLAN port has not left the machine");
+  }
   if (absl::Status status = node_.save_state(saved); !status.ok()) {
     return status;
   }
@@ -381,7 +391,9 @@ void PacketLoop::update_attachment(EndpointId id, const proto::AttachmentSpec& s
 }
 
 void PacketLoop::close_attachment(EndpointId id) {
-  attachments_.erase(id);
+  if (auto entry = attachments_.extract(id)) {
+    closed_ports_.add_sockets(id, entry.mapped()->take_send_sockets(), now_);
+  }
   opened_tap_names_.erase(id);
 }
 
@@ -432,6 +444,7 @@ EgressResult PacketLoop::write_egress(EndpointId id, Bytes records) {
 }
 
 void PacketLoop::send_report(proto::SwitchMessage message) {
+  closed_ports_.defer_statuses(message);
   handlers_.on_report(std::move(message));
 }
 

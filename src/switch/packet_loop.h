@@ -5,6 +5,7 @@
 #include "node/node.h"
 #include "switch/attachment.h"
 #include "switch/batch_policy.h"
+#include "switch/closed_ports.h"
 #include "switch/contention_policy.h"
 #include "switch/fault_guard.h"
 #include "switch/page_pool.h"
@@ -103,6 +104,7 @@ class PacketLoop final : private Host {
   // Empty unless the switch is a gateway.
   std::optional<AttachmentContext> attachment_context_;
   absl::flat_hash_map<EndpointId, std::unique_ptr<AttachmentPort>> attachments_;
+  ClosedPorts closed_ports_;
   // The TAP device that each attachment last had open, in this or an earlier process.
   absl::flat_hash_map<EndpointId, std::string> opened_tap_names_;
   SpinPolicy spin_policy_;

@@ -208,6 +208,8 @@ class VxlanAttachment final : public AttachmentPort {
     }
   }
 
+  std::vector<TunnelSocket> take_send_sockets() override { return sender_.take_sockets(); }
+
   VxlanCodec* get_codec() override { return &codec_; }
 
   void append_frames(const VxlanPacket& packet, ByteVector& records) {

@@ -29,6 +29,7 @@ class VxlanSender {
   // The kernel's memory for the datagrams that have not left the machine.
   uint64_t read_queue_size() const;
   const std::vector<TunnelSocket>& get_sockets() const { return sockets_; }
+  std::vector<TunnelSocket> take_sockets() { return std::move(sockets_); }
 
  private:
   // With kQueueCheckInterval, it is below the default of net.ipv4.neigh.*.unres_qlen_bytes.

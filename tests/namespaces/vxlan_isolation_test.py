@@ -100,6 +100,47 @@ class VxlanIsolationTest(NamespaceTest):
         lab.run_command("ip rule add from 172.31.0.1 table 100".split())
         self.check_bridged_underlay("policy", 100)
 
+    def reassign_vni_during_resolution(self, name, request_count):
+        """Returns the payloads that reach the server after a second slice has got its VNI."""
+        client, server, spec = self.create_path(name, "vxlan", [FIREWALL])
+        self.start_process(server, name, sys.executable, "-c", UDP_RECEIVER)
+        server.wait_for_listener(9000)
+        ping = f"ping -c 1 -w {lab.TIMEOUT_S // 2} -i 0.1 192.0.2.11"
+        client.run_command(ping)
+        device = f"veth{server.index}"
+        server.configure_network("link set underlay arp off")
+        lab.run_command(["sysctl", f"net.ipv4.neigh.{device}.mcast_solicit={request_count}"])
+        lab.run_command(f"ip neighbor flush dev {device}".split())
+
+        def queue_datagram():
+            client.run_command(sys.executable, "-c", UDP_SENDER, "dead", "0", "0")
+            return "INCOMPLETE" in lab.run_command(f"ip neighbor show dev {device}".split())
+
+        def apply_successor():
+            try:
+                self.cluster.apply_slice({**spec, "name": f"{name}2"})
+            except RuntimeError as error:
+                self.assertIn("has not confirmed the release", str(error))
+                return False
+            return True
+
+        lab.wait_until(queue_datagram, "queued datagram")
+        self.cluster.run_cli("delete", "slice", name)
+        lab.wait_until(apply_successor, "release")
+        server.configure_network("link set underlay arp on\nneighbor flush dev eth0")
+        client.configure_network("neighbor flush dev eth0")
+        client.run_command(ping)
+        client.run_command(sys.executable, "-c", UDP_SENDER, "abcd", "0", "0")
+        log_path = self.directory / f"{name}.log"
+        lab.wait_until(lambda: "abcd" in log_path.read_text(), "last datagram")
+        return log_path.read_text().split()
+
+    def test_no_frame_leaves_the_neighbor_queue_after_the_release_of_its_vni(self):
+        self.assertEqual(self.reassign_vni_during_resolution("cyan", 3), ["abcd"])
+
+    def test_known_bug_gw_35_a_frame_that_waits_over_ten_seconds_outlives_the_release(self):
+        self.assertIn("dead", self.reassign_vni_during_resolution("pink", 600), "GW-35")
+
     def test_new_ports_do_not_grow_the_descriptor_table(self):
         """Each growth would block the packet thread for an RCU grace period."""
         status = pathlib.Path(f"/proc/{self.cluster.find_switch_pid('gw1')}/status").read_text()

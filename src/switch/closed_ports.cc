@@ -1,0 +1,47 @@
+#include "switch/closed_ports.h"
+
+namespace zinnia {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+// By default, Linux drops the queue of an unresolved neighbor after 3 s. A stalled device must not
+// hide an attachment's status from the controller forever.
+constexpr Duration kDrainTimeout = 10s;
+
+}  // namespace
+
+void ClosedPorts::add_sockets(EndpointId id, std::vector<TunnelSocket> sockets, Time now) {
+  for (TunnelSocket& socket : sockets) {
+    if (socket.read_send_queue_size() > 0) {
+      ports_[id].sockets.push_back(std::move(socket));
+      ports_[id].deadline = now + kDrainTimeout;
+    }
+  }
+}
+
+void ClosedPorts::defer_statuses(proto::SwitchMessage& report) {
+  auto& statuses = *report.mutable_attachments();
+  for (auto status = statuses.begin(); status != statuses.end();) {
+    if (const auto port = ports_.find(status->attachment_id()); port != ports_.end()) {
+      port->second.status = *status;
+      status = statuses.erase(status);
+    } else {
+      ++status;
+    }
+  }
+}
+
+void ClosedPorts::collect_statuses(proto::SwitchMessage& report, Time now) {
+  next_poll_time_ = now + kPollInterval;
+  for (auto& [id, port] : ports_) {
+    std::erase_if(port.sockets, [is_expired = now >= port.deadline](const TunnelSocket& socket) {
+      return is_expired || socket.read_send_queue_size() == 0;
+    });
+    if (port.sockets.empty() && port.status.has_value()) {
+      *report.add_attachments() = *port.status;
+    }
+  }
+  std::erase_if(ports_, [](const auto& entry) { return entry.second.sockets.empty(); });
+}
+
+}  // namespace zinnia
