@@ -22,6 +22,5 @@ switch keeps the outline with the highest generation.
 
 ## What remains
 
-- If every switch has restarted, nothing can contradict the backup, and its slices start as it describes them. Requiring an
-  operator there was considered, but would stop the documented recovery from the loss of a whole installation.
+- A restored slice can still reopen a reassigned address in the two cases that bugs/RST-29 lists.
 - If every controller's disk is old, a rebuild can repeat a generation. Nothing on those disks shows it.

@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
+#include "reconciler/interface.h"
+#include "reconciler/state/record_format.h"
+#include "reconciler/state/records.h"
 #include "store/rebuild_history.h"
 
 namespace zinnia {
@@ -15,6 +18,7 @@ constexpr Duration kMaxClockOffset = std::chrono::years(1);
 
 void GenerationMonitor::handle_reload(kv::Generation generation, uint32_t lossless_rebuild_count) {
   generation_ = generation > lossless_rebuild_count ? generation : 0;
+  first_generation_ = generation_ != 0 ? generation_ - lossless_rebuild_count : 0;
 }
 
 void GenerationMonitor::handle_report(const proto::SwitchMessage& report) {
@@ -35,7 +39,33 @@ void GenerationMonitor::handle_report(const proto::SwitchMessage& report) {
       std::exchange(is_transaction_pending_, true)) {
     return;
   }
-  // It conflicts if this replica has merely not loaded the reported generation yet.
+  store_.read_prefix(fmt::format("{}{}", kStateKeyPrefix, reconciler::kVSwitchPrefix),
+                     [this](const absl::StatusOr<kv::Snapshot>& snapshot) {
+                       is_transaction_pending_ = false;
+                       if (snapshot.ok()) {
+                         handle_vswitch_records(*snapshot);
+                       }
+                     });
+}
+
+void GenerationMonitor::handle_vswitch_records(const kv::Snapshot& snapshot) {
+  // This replica may merely not have loaded the reported generation before the read.
+  if (generation_ == 0 || snapshot.generation != generation_ ||
+      reported_generation_ <= generation_) {
+    return;
+  }
+  if (std::ranges::any_of(snapshot.entries, [&](const kv::Entry& entry) {
+        const std::optional<proto::StoreRecord> record = reconciler::parse_record(entry.value);
+        return record && record->vswitch().placement().version() >> 32 >= first_generation_;
+      })) {
+    spdlog::error(
+        "store generation {} is superseded by {}, which a switch reports; stop this controller, "
+        "and start it with an empty store",
+        generation_, reported_generation_);
+    generation_ = 0;
+    return;
+  }
+  is_transaction_pending_ = true;
   store_.commit_transaction(kv::build_generation_increase(generation_, reported_generation_),
                             [this](const kv::TransactionResult& result) {
                               is_transaction_pending_ = false;

@@ -7,6 +7,8 @@ namespace zinnia {
 
 // A restore takes its generation from one replica's clock, which may be behind the clock of an
 // earlier restore. The switches would then ignore the store, so this raises it above theirs.
+// A store that has already confirmed or created a vswitch keeps its generation: a higher one then
+// belongs to its successor.
 class GenerationMonitor {
  public:
   explicit GenerationMonitor(kv::Store& store) : store_(store) {}
@@ -16,9 +18,13 @@ class GenerationMonitor {
   void handle_report(const proto::SwitchMessage& report);
 
  private:
+  void handle_vswitch_records(const kv::Snapshot& snapshot);
+
   kv::Store& store_;
-  // Zero unless the store's generation derives from a clock.
+  // Zero unless the store's generation derives from a clock and may still be raised.
   kv::Generation generation_ = 0;
+  // The generation of the last restore or lossy rebuild.
+  kv::Generation first_generation_ = 0;
   kv::Generation reported_generation_ = 0;
   bool is_transaction_pending_ = false;
 };

@@ -1,6 +1,7 @@
 #include "controller/http_server.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -85,6 +86,13 @@ absl::Status read_query_parameters(const HttpRoute& route, const HttpMessage& me
     }
   }
   return absl::OkStatus();
+}
+
+bool is_stale_read(const HttpMessage& message) {
+  return std::ranges::any_of(message.query_parameters, [](const auto& parameter) {
+    bool value = false;
+    return parameter.first == "stale" && absl::SimpleAtob(parameter.second, &value) && value;
+  });
 }
 
 // A browser presents its certificate also for requests that another site causes. A link from there
@@ -192,7 +200,9 @@ struct HttpServer::State {
     });
     const Scheduling scheduling = route != routes.end() ? route->scheduling : Scheduling::kShared;
     if (scheduling == Scheduling::kSerialPerClient && principal.role != Role::kOperator) {
-      return strands.try_emplace(principal, handler_threads.get_executor()).first->second;
+      return strands
+          .try_emplace({principal, is_stale_read(message)}, handler_threads.get_executor())
+          .first->second;
     }
     return (scheduling == Scheduling::kReserved ? reserved_threads : handler_threads)
         .get_executor();
@@ -223,7 +233,9 @@ struct HttpServer::State {
   EventLoop loop;
   boost::asio::thread_pool handler_threads{kHttpThreadCount};
   boost::asio::thread_pool reserved_threads{kReservedThreadCount};
-  std::map<Principal, boost::asio::strand<boost::asio::thread_pool::executor_type>> strands;
+  // By client and is_stale_read(), so that a stale read follows no request that waits for a quorum.
+  std::map<std::pair<Principal, bool>, boost::asio::strand<boost::asio::thread_pool::executor_type>>
+      strands;
   std::unique_ptr<Acceptor> acceptor;
   std::thread loop_thread;
 };

@@ -1,5 +1,7 @@
 // What the switches run outranks a store that was restored, rebuilt or lost.
 
+#include <gtest/gtest-spi.h>
+
 #include "reconciler/fake_cluster.h"
 
 namespace zinnia::testing {
@@ -77,6 +79,32 @@ class OutdatedStoreTest : public FakeCluster {
     proto::SliceSpec spec = make_spec(1, name);
     spec.mutable_attachments(0)->mutable_stream()->set_listen("unix:" + path);
     return spec;
+  }
+  static proto::SliceSpec make_spec_with_vni(const std::string& name, const std::string& gateway) {
+    proto::SliceSpec spec = make_spec(1, name);
+    proto::AttachmentSpec& wan = *spec.mutable_attachments(1);
+    wan.set_gateway(gateway);
+    wan.mutable_vxlan()->set_vni(7);
+    wan.mutable_vxlan()->set_remote("172.16.0.2");
+    return spec;
+  }
+  // Takes a backup, deletes acme while `disconnected_names` miss that, gives its VNI to beta at
+  // gw3, and restarts gw2, where acme had it.
+  void reassign_vni(const std::vector<std::string>& disconnected_names) {
+    restart_switch("gw3");
+    create_slice(make_spec_with_vni("acme", "gw2"));
+    move_to_west();
+    backup = store;
+    set_connected(disconnected_names, false);
+    delete_slice();
+    ASSERT_EQ(apply_spec(make_spec_with_vni("beta", "gw3")), absl::OkStatus());
+    restart_switch("gw2");
+  }
+  absl::Status recover_slice() {
+    proto::RecoverRequest request;
+    request.set_slice("acme");
+    request.set_accept_state_loss(true);
+    return send_request(request).status;
   }
   // The listen address of each attachment that the gateway holds.
   std::map<uint64_t, std::string> list_sockets(const std::string& gateway = "gw1") {
@@ -160,6 +188,60 @@ TEST_F(OutdatedStoreTest, SliceDeletedAfterTheBackupOpensNoSocket) {
   EXPECT_THAT(list_sockets(), IsEmpty());
   delete_slice();
   create_slice();
+}
+
+TEST_F(OutdatedStoreTest, ReplicasThatMissedADeletionReopenNoAddress) {
+  reassign_vni(west_switches);
+  set_connected({"gw3"}, false);
+  restore_store(backup);
+  set_connected(west_switches, true);
+  EXPECT_FALSE(list_sockets("gw1").contains(read_slice().attachment_ids(0)));
+  EXPECT_THAT(list_sockets("gw2"), IsEmpty());
+}
+
+TEST_F(OutdatedStoreTest, GatewayThatMissedADeletionReopensNoClaimedAddress) {
+  const std::vector<std::string> names{"w1", "w2", "w3", "gw1"};
+  reassign_vni(names);
+  restore_store(backup);
+  set_connected(names, true);
+  EXPECT_THAT(get_core().get_slice("acme")->attachments(1).detail(), HasSubstr("beta/wan"));
+  EXPECT_THAT(apply_spec(make_spec_with_vni("acme", "gw2")).ToString(), HasSubstr("beta/wan"));
+  EXPECT_THAT(list_sockets("gw2"), IsEmpty());
+}
+
+TEST_F(OutdatedStoreTest, KnownBugGatewayThatMissedADeletionReopensAnUnreportedAddress) {
+  const std::vector<std::string> names{"w1", "w2", "w3", "gw1"};
+  reassign_vni(names);
+  start_switch("gw3");
+  restore_store(backup);
+  set_connected(names, true);
+  ASSERT_THAT(list_sockets("gw3"), IsEmpty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_sockets("gw2"), IsEmpty()) << "RST-29", "RST-29");
+}
+
+TEST_F(OutdatedStoreTest, OnlyAnOperatorReopensAddressesAfterEverySwitchHasRestarted) {
+  const auto sockets = list_sockets();
+  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {
+    start_switch(name);
+  }
+  restore_store(backup);
+  run_for(10s);
+  rebuild_store();
+  EXPECT_THAT(get_core().get_slice("acme")->attachments(0).detail(), HasSubstr("apply"));
+  EXPECT_FALSE(
+      send_request(ApplySliceRequest{.spec = make_spec(), .is_by_tenant = true}).status.ok());
+  run_for(1s);
+  EXPECT_THAT(list_sockets(), IsEmpty());
+  create_slice();
+  EXPECT_EQ(list_sockets(), sockets);
+}
+
+TEST_F(OutdatedStoreTest, LosslessRebuildReopensTheAddressesOfRestartedGateways) {
+  const auto sockets = list_sockets();
+  start_switch("gw1");
+  start_switch("gw2");
+  rebuild_store();
+  EXPECT_EQ(list_sockets(), sockets);
 }
 
 TEST_F(OutdatedStoreTest, SocketOfASliceThatTheStoreLacksIsNotGrantedAgain) {
@@ -353,6 +435,47 @@ TEST_F(OutdatedStoreTest, OutdatedVSwitchWithoutAMajorityIsUnavailable) {
   const proto::VSwitchView view = get_core().get_slice("acme")->vswitches(0);
   EXPECT_EQ(view.health(), proto::HEALTH_UNAVAILABLE);
   EXPECT_THAT(view.detail(), HasSubstr("zinnia recover acme"));
+}
+
+TEST_F(OutdatedStoreTest, OutdatedVSwitchWithoutAMajorityIsAppliedAndThenRecovered) {
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_vswitches(0)->add_functions()->mutable_firewall();
+  create_slice(spec);
+  const auto configs = list_configs();
+  const uint64_t replica_id = get_status("s1").replica_id();
+  lose_switch("s2");
+  lose_switch("s3");
+  restore_store(backup);
+  EXPECT_THAT(recover_slice().ToString(), HasSubstr("apply the slice again"));
+  EXPECT_EQ(apply_spec(spec), absl::OkStatus());
+  EXPECT_EQ(read_placement().fence_epoch(), 0U);
+  EXPECT_EQ(recover_slice(), absl::OkStatus());
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_EQ(get_status("s1").replica_id(), replica_id);
+  EXPECT_EQ(list_configs(), configs);
+}
+
+TEST_F(OutdatedStoreTest, OutdatedVSwitchWithoutAReplicaIsUnavailable) {
+  const proto::SliceSpec spec = make_spec_with_socket("acme", "/run/other");
+  create_slice(spec);
+  for (const char* name : {"s1", "s2", "s3"}) {
+    start_switch(name);
+  }
+  restore_store(backup);
+  EXPECT_EQ(get_core().get_slice("acme")->health(), proto::HEALTH_UNAVAILABLE);
+  EXPECT_EQ(recover_slice(), absl::OkStatus());
+  EXPECT_THAT(get_core().get_slice("acme")->vswitches(0).detail(),
+              ::testing::Not(HasSubstr("zinnia recover")));
+  create_slice(spec);
+}
+
+TEST_F(OutdatedStoreTest, StatusAdvisesNoDeletionOfARecreatedSlice) {
+  delete_slice();
+  create_slice();
+  restore_store(backup);
+  const std::string view = get_core().get_slice("acme")->DebugString();
+  EXPECT_THAT(view, ::testing::Not(HasSubstr("delete it")));
+  EXPECT_THAT(view, HasSubstr("`zinnia apply` adopts"));
 }
 
 TEST_F(OutdatedStoreTest, RecreatedSliceIsAdopted) {

@@ -3,6 +3,7 @@
 import json
 import select
 import shutil
+import socket
 import time
 
 import pytest
@@ -43,6 +44,30 @@ def test_a_tenants_checks_run_one_at_a_time(group):
     assert [connection.getresponse().status for connection in connections] == [503, 503]
     # A lower bound, which no load on the machine can violate.
     assert time.monotonic() - start_time >= 2 * REQUEST_TIMEOUT_S
+
+
+def test_a_tenants_stale_read_answers_before_its_queued_updates(group):
+    group.run_pki("issue", "tenant", "acme", group.get_tls_directory("acme"))
+    # The last update ends after 30 s.
+    reader, *writers = open_connections(group, "acme", 11)
+    for connection in writers:
+        connection.request("PUT", "/v1/slices/acme", json.dumps(SLICE))
+    sockets = [connection.sock for connection in writers]
+    assert select.select(sockets, [], [], 60)[0]
+    reader.request("GET", "/v1/slices/acme?stale=true")
+    assert reader.getresponse().status == 404
+    assert group.read_log("c1").count("api: PUT") < len(writers) - 1
+
+
+def test_abandoned_updates_do_not_wait_for_a_quorum(group):
+    group.run_pki("issue", "tenant", "acme", group.get_tls_directory("acme"))
+    connections = open_connections(group, "acme", 10)
+    for connection in connections:
+        connection.request("PUT", "/v1/slices/acme", json.dumps(SLICE))
+        # SSLSocket.shutdown() would also stop decrypting the reply.
+        socket.socket.shutdown(connection.sock, socket.SHUT_WR)
+    # An update that starts before its client's shutdown does wait, and the others queue behind it.
+    assert any(b"closed its side" in connection.getresponse().read() for connection in connections)
 
 
 def test_status_answers_before_queued_requests(group):

@@ -56,10 +56,16 @@ def test_data_of_version_0_2_0_opens_and_its_slices_start(group, source):
     group.start_switches(*SWITCH_NAMES)
     assert len(group.get_resource("slices")["slices"]) == len(expected["slices"])
     for view in expected["slices"]:
-        group.wait_for_health(view["name"])
+        if source == "store":
+            group.wait_for_health(view["name"])
         actual = group.get_resource(f"slices/{view['name']}")
         for field in ("id", "generation", "spec"):
             assert actual[field] == view[field]
+    if source == "backup":
+        # No gateway shows that the addresses still belong to these slices.
+        for view in expected["slices"]:
+            group.apply_slice(view["spec"])
+            group.wait_for_health(view["name"])
     assert [(view["id"], view["state"]) for view in group.get_resource("operations")["operations"]
             ] == [(view["id"], view["state"]) for view in expected["operations"]]
     assert group.get_resource("slices/fixed/keys")["accepted_key_ids"] == [2]
@@ -176,25 +182,50 @@ def test_store_counts_its_lossless_rebuilds_since_a_restore(fabric):
     assert read_count() == 0
 
 
-def test_restore_by_a_replica_with_an_earlier_clock_raises_its_generation(fabric):
+def restore_with_clock_offset(fabric, backup, offset):
     (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    environment = {**os.environ, "LD_PRELOAD": library, "FAKETIME": "-1d",
+    environment = {**os.environ, "LD_PRELOAD": library, "FAKETIME": offset,
                    "FAKETIME_DONT_FAKE_MONOTONIC": "1", "ASAN_OPTIONS": "verify_asan_link_order=0"}
-
-    def read_generation():
-        fabric.wait_for_voters()
-        fabric.wait_for_health("acme")
-        return int(fabric.read_values("zinnia-store/generation")[0])
-
-    backup = fabric.write_backup()
-    fabric.restart_with_empty_disks("--store-restore", backup)
-    first_generation = read_generation()
-    fabric.stop_controllers(*NAMES)
     for name in NAMES:
         shutil.rmtree(fabric.directory / name / "store")
         fabric.start_controller(name, ["--insecure", "--store-restore", backup], environment)
-    second_generation = read_generation()
+
+
+def read_generation(fabric):
+    fabric.wait_for_voters()
+    fabric.wait_for_health("acme")
+    return int(fabric.read_values("zinnia-store/generation")[0])
+
+
+def test_deposed_store_keeps_its_generation(fabric):
+    backup = fabric.write_backup()
+    fabric.restart_with_empty_disks("--store-restore", backup)
+    read_generation(fabric)
+    fabric.stop_controllers(*NAMES)
+    for name in NAMES:
+        shutil.move(fabric.directory / name / "store", fabric.directory / f"deposed-{name}")
+        (fabric.directory / name / "store").mkdir()
+    restore_with_clock_offset(fabric, backup, "+1d")
+    successor_generation = read_generation(fabric)
+    fabric.stop_controllers(*NAMES)
+    for name in NAMES:
+        shutil.rmtree(fabric.directory / name / "store")
+        shutil.move(fabric.directory / f"deposed-{name}", fabric.directory / name / "store")
+    fabric.start_controllers(*NAMES)
+    wait_until(lambda: any("which a switch reports" in fabric.read_log(name) for name in NAMES),
+               "a controller sees the successor's generation")
+    fabric.wait_for_voters()
+    assert int(fabric.read_values("zinnia-store/generation")[0]) < successor_generation
+
+
+def test_restore_by_a_replica_with_an_earlier_clock_raises_its_generation(fabric):
+    backup = fabric.write_backup()
+    fabric.restart_with_empty_disks("--store-restore", backup)
+    first_generation = read_generation(fabric)
+    fabric.stop_controllers(*NAMES)
+    restore_with_clock_offset(fabric, backup, "-1d")
+    second_generation = read_generation(fabric)
     assert second_generation > first_generation
     fabric.stop_controllers(*NAMES)
     fabric.start_controllers(*NAMES)
-    assert read_generation() > second_generation
+    assert read_generation(fabric) > second_generation

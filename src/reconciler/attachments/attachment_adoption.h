@@ -26,6 +26,15 @@ bool can_adopt_attachment(const ClusterState& state, SliceId slice_id, EndpointI
 proto::AttachmentRecord& adopt_attachment(Step& step, const proto::SliceRecord& slice,
                                           EndpointId id);
 
+// Fails if the confirmation of `attachment` could open an address that a lost write has given to
+// another slice.
+absl::Status check_stored_address(const ClusterState& state,
+                                  const proto::AttachmentRecord& attachment);
+
+// Whether check_stored_address() fails for an attachment of the stored `slice`. An operator's
+// `apply` then grants the addresses again.
+bool needs_address_grant(const ClusterState& state, const proto::SliceRecord& slice);
+
 // Adopts the attachment once its stored specification is known to be the running one.
 void confirm_attachment(Step& step, const proto::AttachmentRecord& attachment);
 

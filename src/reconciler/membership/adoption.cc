@@ -8,6 +8,7 @@
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/recovery.h"
+#include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
 
@@ -64,11 +65,6 @@ std::vector<std::string> list_unreachable_hosts(const ClusterState& state) {
     });
   }
   return names;
-}
-
-bool is_empty_fabric_recorded(const StoreCache& store) {
-  const uint64_t generation = store.get_meta().empty_fabric_generation();
-  return generation != 0 && store.is_lossless_since(generation << 32);
 }
 
 bool holds_earlier_endpoint(const StoreCache& store, const Session& session) {
@@ -138,6 +134,11 @@ bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch) 
                                return state.store.find_switch(member->switch_name()) != nullptr;
                              }) &&
          list_unreachable_hosts(state).empty();
+}
+
+bool is_empty_fabric_recorded(const StoreCache& store) {
+  const uint64_t generation = store.get_meta().empty_fabric_generation();
+  return generation != 0 && store.is_lossless_since(generation << 32);
 }
 
 void record_empty_fabric(Step& step) {
@@ -211,6 +212,11 @@ void adopt_placement(const VSwitchStep& vswitch) {
 
 std::string describe_adoption(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   constexpr size_t kMaxListedSwitches = 8;
+  if (state.observations.get_reporting_switches(vswitch.placement().vswitch_id()).empty() &&
+      is_slice_recreated(state, state.store.get_slice_of(vswitch))) {
+    return "the store was rebuilt or restored, and the switches run a later slice of this name; "
+           "`zinnia apply` adopts it";
+  }
   std::vector<std::string> names = list_unreachable_hosts(state);
   if (names.empty()) {
     return fmt::format(

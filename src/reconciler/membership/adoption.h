@@ -21,6 +21,7 @@ void adopt_placement(const VSwitchStep& vswitch);
 // Records that the store is the only source of the slices, once every switch has connected, none
 // holds anything of an earlier store generation, and every unconfirmed replica's has restarted.
 void record_empty_fabric(Step& step);
+bool is_empty_fabric_recorded(const StoreCache& store);
 
 // Why can_adopt_placement() does not hold.
 std::string describe_adoption(const ClusterState& state, const proto::VSwitchRecord& vswitch);

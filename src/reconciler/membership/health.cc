@@ -156,10 +156,15 @@ Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord
       return !state.is_gone(member) && (!state.is_reachable(member) ||
                                         state.get_replica_status(newest, member).lacks_majority());
     };
+    const auto& members = newest.current().members();
     if (!is_reported_by_majority(state, newest) &&
-        std::ranges::any_of(newest.current().members(), may_be_stopped)) {
+        (std::ranges::any_of(members, may_be_stopped) ||
+         std::ranges::all_of(members, std::bind_front(&ClusterState::is_gone, &state)))) {
       return {proto::HEALTH_UNAVAILABLE,
-              fmt::format("{}; {}", describe_adoption(state, vswitch), kOutdatedSliceMessage)};
+              fmt::format("{}; {}",
+                          vswitch.state_loss_accepted() ? "the forced recovery is pending"
+                                                        : describe_adoption(state, vswitch),
+                          kOutdatedSliceMessage)};
     }
     return {proto::HEALTH_DEGRADED, kOutdatedSliceMessage};
   }

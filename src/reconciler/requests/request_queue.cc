@@ -11,6 +11,7 @@
 #include "reconciler/requests/receipts.h"
 #include "reconciler/requests/views.h"
 #include "reconciler/slices/key_rotation.h"
+#include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slices.h"
 #include "reconciler/slices/tenant_policy.h"
 #include "spec/slice_defaults.h"
@@ -50,6 +51,12 @@ bool is_dry_run(const ApiRequest& body) {
   const auto* apply = std::get_if<ApplySliceRequest>(&body);
   const auto* operation = std::get_if<proto::OperationRequest>(&body);
   return (apply != nullptr && apply->dry_run) || (operation != nullptr && operation->dry_run());
+}
+
+absl::Status check_client_connected(const ApiRequest& body, const RequestOrigin& origin) {
+  return !is_dry_run(body) && origin.is_abandoned && origin.is_abandoned()
+             ? absl::CancelledError("the client has closed its side of the connection")
+             : absl::OkStatus();
 }
 
 const proto::StoreRecord* find_write(const Step* step, const std::string& key) {
@@ -94,7 +101,9 @@ proto::OperationView build_planned_view(const Step& planned, const std::string& 
 
 void RequestQueue::add_request(RequestId id, ApiRequest request, const RequestOrigin& origin,
                                Time now) {
-  if (absl::Status status = normalize_request(request, options_); !status.ok()) {
+  absl::Status status = normalize_request(request, options_);
+  status.Update(check_client_connected(request, origin));
+  if (!status.ok()) {
     responses_.push_back({.request_id = id, .status = std::move(status)});
     return;
   }
@@ -125,6 +134,10 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
     return absl::IsNotFound(status) && request.uncertain_count != 0 ? absl::OkStatus() : status;
   }
   if (const auto* recovery = std::get_if<proto::RecoverRequest>(&request.body)) {
+    if (absl::Status status = check_recovery_order(step, recovery->slice());
+        !status.ok() && request.uncertain_count == 0) {
+      return status;
+    }
     const auto vswitches = select_vswitches(step.store, recovery->slice(), recovery->vswitch());
     const absl::Status status =
         vswitches.ok() ? force_recovery(step, *vswitches, *recovery) : vswitches.status();
@@ -210,8 +223,9 @@ bool RequestQueue::read_receipt(Request& request) const {
 
 void RequestQueue::run_request(RequestId id, Request& request, Step step) {
   // A change that the client makes after this check is not in the cache, so the step conflicts.
-  if (!is_dry_run(request.body) && request.origin.is_abandoned && request.origin.is_abandoned()) {
-    complete_request(id, absl::CancelledError("the client has closed its side of the connection"));
+  if (const absl::Status status = check_client_connected(request.body, request.origin);
+      !status.ok()) {
+    complete_request(id, status);
     return;
   }
   if (read_receipt(request)) {

@@ -40,9 +40,12 @@ Diagnosis diagnose_attachment(const ClusterState& state,
     return {proto::HEALTH_STARTING, "not created yet"};
   }
   if (!is_confirmed(state.store, *attachment)) {
-    return is_slice_outdated(state, *state.store.find_slice(attachment->slice_name()))
-               ? Diagnosis{proto::HEALTH_DEGRADED, kOutdatedSliceMessage}
-               : Diagnosis{proto::HEALTH_STARTING, kUnconfirmedAttachmentMessage};
+    if (is_slice_outdated(state, *state.store.find_slice(attachment->slice_name()))) {
+      return {proto::HEALTH_DEGRADED, kOutdatedSliceMessage};
+    }
+    const absl::Status status = check_stored_address(state, *attachment);
+    return status.ok() ? Diagnosis{proto::HEALTH_STARTING, kUnconfirmedAttachmentMessage}
+                       : Diagnosis{proto::HEALTH_UNAVAILABLE, std::string(status.message())};
   }
   const std::string& gateway = attachment->update().spec().gateway();
   if (!state.is_reachable(make_gateway_member(*attachment))) {

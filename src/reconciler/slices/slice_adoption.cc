@@ -188,6 +188,16 @@ bool has_running_vswitch(const ClusterState& state, const proto::SliceRecord& sl
   });
 }
 
+// Whether a replica of vswitch `id` reports the latest generation of the slice. Without a majority,
+// a gateway must attest that generation. The placement stays unconfirmed.
+bool has_latest_outline(const Step& step, const RunningSlice& running, EndpointId id) {
+  const auto* reported = find_value(running.placements, id);
+  return reported != nullptr &&
+         (*reported)->outline().slice_generation() == running.record.generation() &&
+         has_reported_attachment(step.state, running.record) &&
+         step.now >= step.state.generation_loaded_at + kReconnectTimeout;
+}
+
 // A slice that runs only on disconnected switches has no connected gateway either.
 absl::Status check_any_gateway_reported(const ClusterState& state, const proto::SliceSpec& spec) {
   std::set<std::string> silent_names;
@@ -277,7 +287,8 @@ absl::Status check_slice_adoption(const Step& step, const RunningSlice& running,
     if (entry == slice.vswitches().end()) {
       is_reported = !running.has_unnamed_vswitch;
     } else if (const proto::VSwitchRecord* stored = step.store.find_vswitch(entry->id())) {
-      if (!is_confirmed(step.store, stored->placement()) && !can_adopt_placement(step, *stored)) {
+      if (!is_confirmed(step.store, stored->placement()) && !can_adopt_placement(step, *stored) &&
+          !has_latest_outline(step, running, entry->id())) {
         return absl::UnavailableError(fmt::format("vswitch {}/{}: {}", spec.name(), vswitch.name(),
                                                   describe_adoption(step.state, *stored)));
       }
@@ -295,6 +306,24 @@ absl::Status check_slice_adoption(const Step& step, const RunningSlice& running,
     }
   }
   return absl::OkStatus();
+}
+
+absl::Status check_recovery_order(const Step& step, const std::string& name) {
+  const proto::SliceRecord* slice = step.store.find_slice(name);
+  if (slice == nullptr || !is_slice_outdated(step.state, *slice)) {
+    return absl::OkStatus();
+  }
+  const absl::StatusOr<RunningSlice> running = find_running_slice(step, name);
+  return running.ok() && check_slice_adoption(step, *running, slice->spec()).ok()
+             ? absl::FailedPreconditionError(
+                   fmt::format("slice {} cannot recover yet: {}", name, kOutdatedSliceMessage))
+             : running.status();
+}
+
+bool is_slice_recreated(const ClusterState& state, const proto::SliceRecord& slice) {
+  const std::map<SliceId, ReportedSlice> reported =
+      list_reported_slices(state, slice.spec().name());
+  return reported.size() > reported.count(slice.id());
 }
 
 void adopt_vswitch(Step& step, const proto::Placement& reported) {

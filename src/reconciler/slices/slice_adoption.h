@@ -28,6 +28,13 @@ absl::StatusOr<RunningSlice> find_running_slice(const Step& step, const std::str
 absl::Status check_slice_adoption(const Step& step, const RunningSlice& running,
                                   const proto::SliceSpec& spec);
 
+// Fails if slice `name` is outdated and `apply` can adopt it, because a recovery needs the running
+// configuration.
+absl::Status check_recovery_order(const Step& step, const std::string& name);
+
+// Whether a switch runs another slice under the name of the stored `slice`.
+bool is_slice_recreated(const ClusterState& state, const proto::SliceRecord& slice);
+
 // Writes an unconfirmed record, which adopt_placement() completes.
 void adopt_vswitch(Step& step, const proto::Placement& reported);
 

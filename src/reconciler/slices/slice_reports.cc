@@ -37,6 +37,12 @@ std::vector<AttachmentReport> list_attachment_reports(const ClusterState& state,
   return reports;
 }
 
+bool has_reported_attachment(const ClusterState& state, const proto::SliceRecord& slice) {
+  return std::ranges::any_of(slice.attachment_ids(), [&](EndpointId id) {
+    return !list_attachment_reports(state, slice.id(), id).empty();
+  });
+}
+
 std::vector<EndpointId> list_endpoint_ids(const proto::SliceRecord& slice) {
   std::vector<EndpointId> ids;
   std::ranges::transform(slice.vswitches(), std::back_inserter(ids),

@@ -22,6 +22,9 @@ struct AttachmentReport {
 std::vector<AttachmentReport> list_attachment_reports(const ClusterState& state, SliceId slice_id,
                                                       EndpointId id);
 
+// Whether a gateway holds an attachment of `slice`.
+bool has_reported_attachment(const ClusterState& state, const proto::SliceRecord& slice);
+
 // The vswitches, then the attachments.
 std::vector<EndpointId> list_endpoint_ids(const proto::SliceRecord& slice);
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/candidates.h"
@@ -157,7 +158,7 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   }
   const proto::SliceRecord& previous = running->record;
   if (running->placements.empty() && MessageDifferencer::Equals(previous.spec(), spec) &&
-      !is_slice_outdated(step.state, *existing)) {
+      !is_slice_outdated(step.state, *existing) && !needs_address_grant(step.state, *existing)) {
     return proto::ApplyReply::OUTCOME_UNCHANGED;
   }
   CompiledSlice compiled = compile_slice(step, spec, previous);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 
 namespace zinnia::reconciler {
@@ -45,6 +46,12 @@ absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSp
   // An outdated record may grant an address that has since gone to another tenant.
   if (absl::Status status = check_slice_confirmed(state, *slice); !status.ok()) {
     return status;
+  }
+  if (needs_address_grant(state, *slice)) {
+    return absl::FailedPreconditionError(
+        fmt::format("the store was rebuilt or restored, and the addresses of slice {} are not "
+                    "confirmed; an operator must apply it again",
+                    spec.name()));
   }
   const proto::SliceSpec granted = extract_operator_fields(slice->spec());
   const proto::SliceSpec requested = extract_operator_fields(spec);

@@ -40,9 +40,7 @@ std::optional<proto::StoreRecord> parse_record(const std::string& value) {
       convert_format_1_placement(*record.mutable_vswitch()->mutable_placement());
     }
     record.DiscardUnknownFields();
-    record.set_format_version(2);
-  }
-  if (record.format_version() != kStoreFormatVersion) {
+  } else if (record.format_version() != kStoreFormatVersion) {
     return std::nullopt;
   }
   return record;
