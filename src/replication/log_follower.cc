@@ -69,12 +69,7 @@ bool LogFollower::apply_records(uint64_t max_bytes) {
     has_failed_ = !log_.apply_record(batch.bodies.front(), latest_append_time_);
     stream_->consume_batch(batch);
   }
-  // The log below `needed_position` serves only to bring another follower up to date.
-  const uint64_t needed_position = std::min(log_.get_recipe_floor(), log_.get_commit_position());
-  const bool is_tail_excessive =
-      needed_position > std::max(tail_, log_.get_bytes().get_begin()) + kMaxLogTailOverCapacity &&
-      context_.slice.local.allocator.is_over_capacity();
-  log_.get_bytes().trim(is_tail_excessive ? needed_position : std::min(tail_, needed_position));
+  log_.get_bytes().trim(std::min({tail_, log_.get_recipe_floor(), log_.get_commit_position()}));
   return !has_failed_ && log_.get_position() >= budget_end;
 }
 

@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kChunkSize = 14 * 1024;
 constexpr int kChunksPerTurn = 4;
+// What a repair takes from the packets of a full path waits in their queues, which hold this much.
+constexpr uint64_t kMaxPriorityBytes = kMinRetention / 2;
 
 // Whether the copy restores a vswitch's protection, and so must not yield to packets.
 bool is_repair(const SwitchContext& local, const proto::Placement& placement) {
@@ -61,6 +63,9 @@ void SnapshotServer::handle_log_change() {
 
 Time SnapshotServer::run(Time now) {
   const Time scan_deadline = scan_tables(now);
+  if (stream_.get_next_offset() > kMaxPriorityBytes) {
+    stream_.set_traffic_class(TrafficClass::kSnapshot);
+  }
   const uint64_t limit = uncommitted_.empty() ? queue_.get_end() : uncommitted_.front().offset;
   stream_.transmit(
       {context_.slice.get_writer(learner_), MessageType::kSnapshotData, view_object(header_)},

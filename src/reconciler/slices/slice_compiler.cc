@@ -63,16 +63,30 @@ std::map<ResolvedEnd, proto::Port> compile_links(Step& step, proto::SliceRecord&
     previous_ids[resolve_link(previous, previous.spec().links(index))] = previous.link_ids(index);
   }
   std::map<ResolvedEnd, proto::Port> ports;
+  // A disjoint-set forest of the endpoints that the links so far connect.
+  std::map<EndpointId, EndpointId> parents;
+  const auto find_root = [&](EndpointId id) {
+    while (const EndpointId* parent = find_value(parents, id)) {
+      id = *parent;
+    }
+    return id;
+  };
   for (const proto::LinkSpec& link : slice.spec().links()) {
     const EndPair ends = resolve_link(slice, link);
     const LinkId* previous_id = find_value(previous_ids, ends);
     const LinkId link_id = previous_id != nullptr ? *previous_id : allocate_endpoint_id(step);
     slice.add_link_ids(link_id);
+    const EndpointId first_root = find_root(ends.first.first);
+    const EndpointId second_root = find_root(ends.second.first);
+    if (first_root != second_root) {
+      parents[first_root] = second_root;
+    }
     for (const auto& [local, remote] : {ends, EndPair{ends.second, ends.first}}) {
       proto::Port& port = ports[local];
       port.set_name(local.second);
       port.set_link_id(link_id);
       port.set_peer_id(remote.first);
+      port.set_closes_cycle(first_root == second_root);
     }
   }
   return ports;

@@ -52,16 +52,19 @@ TEST(RepairProgress, RouterWithALongQueueFailsOverAfterAMove) {
   EXPECT_EQ(scenario.mesh_tenants[0].get_flow(1, 0).delivered_count, 100);
 }
 
-TEST(RepairProgress, CopyDoesNotYieldToTheTrafficOfOtherSlices) {
-  Scenario scenario(
-      {.chain = {.backup_count = 1},
-       .edit_spec =
-           [](proto::SliceSpec& spec) { spec.set_site_diversity(spec.name() == "slice0"); },
-       .slice_count = 2,
-       .host_sites = {0, 1, 0, 1},
-       .gateway_sites = {0, 1},
-       .profile = {.wan_delay = 10ms, .wan_bytes_per_s = 2'500'000, .max_flow_count = 5000}});
-  scenario.tenants[0].tenant.send_packets(0, 10'000, kMinFrameSize);
+ScenarioOptions create_narrow_link_options(uint32_t flow_count) {
+  return {
+      .chain = {.backup_count = 1},
+      .edit_spec = [](proto::SliceSpec& spec) { spec.set_site_diversity(spec.name() == "slice0"); },
+      .slice_count = 2,
+      .host_sites = {0, 1, 0, 1},
+      .gateway_sites = {0, 1},
+      .profile = {.wan_delay = 10ms, .wan_bytes_per_s = 2'500'000, .max_flow_count = flow_count}};
+}
+
+// Slice 1 sends over the WAN, and slice 0 loses its backup behind it.
+void crash_backup_beside_traffic(Scenario& scenario, size_t packet_size,
+                                 Duration traffic_duration) {
   proto::OperationRequest request;
   request.mutable_move()->set_slice("slice1");
   request.mutable_move()->set_to(scenario.get_host(0).name);
@@ -69,14 +72,47 @@ TEST(RepairProgress, CopyDoesNotYieldToTheTrafficOfOtherSlices) {
   scenario.cluster.controllers[0]->submit_request(request, [](const ApiResponse&) {});
   scenario.run_for(2s);
   ASSERT_EQ(scenario.get_counter("moves.committed"), 1);
-  for (Duration delay{}; delay < 8s; delay += 1ms) {
+  for (Duration delay{}; delay < traffic_duration; delay += 1ms) {
     scenario.environment.schedule_action(
-        delay, [&] { scenario.tenants[1].tenant.send_packets(0, 2, 1400); });
+        delay, [&, packet_size] { scenario.tenants[1].tenant.send_packets(0, 2, packet_size); });
   }
   scenario.run_for(2s);
   scenario.crash_processes(scenario.list_hosts({1}));
+}
+
+TEST(RepairProgress, CopyDoesNotYieldToTheTrafficOfOtherSlices) {
+  Scenario scenario(create_narrow_link_options(5000));
+  scenario.tenants[0].tenant.send_packets(0, 10'000, kMinFrameSize);
+  crash_backup_beside_traffic(scenario, 1400, 8s);
   EXPECT_TRUE(wait_for_new_backup(scenario, 5s));
   scenario.expect_no_violation();
+}
+
+TEST(RepairProgress, LargeCopyCostsAnotherSliceNoPacket) {
+  Scenario scenario(create_narrow_link_options(200'000));
+  for (int index = 0; index < 40; ++index) {
+    scenario.tenants[0].tenant.send_packets(0, 5000, kMinFrameSize);
+    scenario.run_for(500ms);
+  }
+  crash_backup_beside_traffic(scenario, 1050, 14s);
+  scenario.run_for(13s);
+  scenario.expect_no_loss(5s);
+}
+
+TEST(RepairProgress, FollowerOverItsCapacityKeepsTheLogForASlowBackup) {
+  Scenario scenario({.host_sites = {0, 0, 1},
+                     .is_first_host_on_gateway_machine = true,
+                     .profile = {.wan_delay = 1ms, .wan_bytes_per_s = 2'500'000}});
+  scenario.cluster.allocator.capacity_bytes = uint64_t{1} << 20;
+  scenario.isolate_controllers(20s);
+  for (int index = 0; index < 36; ++index) {
+    scenario.tenants[0].tenant.send_packets(0, 100, 1400);
+    scenario.run_for(20ms);
+  }
+  scenario.crash_processes(scenario.list_hosts({0}), 20s);
+  scenario.start_traffic(100ms, 100);
+  scenario.run_for(8s);
+  scenario.expect_no_loss(5s);
 }
 
 TEST(RepairProgress, LogForADeadBackupFitsTheMemoryCapacity) {
