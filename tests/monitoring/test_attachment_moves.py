@@ -62,10 +62,12 @@ def test_a_drained_gateway_s_deliveries_count_once(cluster):
     assert count_delivered_packets(cluster) == len(packets)
 
 
-@mark_known_bug("OPS-20", depends_on_race=True)
+@mark_known_bug("OPS-20")
 def test_a_capture_continues_after_a_move(cluster):
     cluster.call_api("POST", "slices/mobile/capture", {"id": 1, "action": "ACTION_START"})
     run_zinnia(cluster, "move", "mobile/lan", "--to", "gw2")
+    wait_until(lambda: cluster.call_api("GET", "slices/mobile")["attachments"][0]["gateway"]
+               == "gw2", "lan on gw2")
     try:
         cluster.call_api("POST", "slices/mobile/capture",
                          {"id": 1, "cursors": {"lan": 0, "wan": 0}})

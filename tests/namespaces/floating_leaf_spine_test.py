@@ -13,43 +13,58 @@ route-map floating permit 5
  match metric 1
  set as-path prepend {number} {number} {number} {number}
 """ + floating_route_test.GATEWAY_CONFIG
+# Each ping process sends up to 500 packets/s.
+PING_NAMES = [f"ping{index}" for index in range(4)]
 
 
-class LeafSpineTest(floating_route_test.BgpTest):
-    def connect_through_leaf(self, gateway):
+class LeafSpineBase(floating_route_test.BgpTest):
+    def connect_through_leaf(self, gateway, gateway_config):
         leaf = lab.Host("router", self.host_cpus)
         leaf.run_command("sysctl net.ipv4.ip_forward=1")
         self.connect_underlay(leaf)
         self.connect_underlay(gateway, leaf)
-        self.start_gateway_frr(gateway, GATEWAY_CONFIG)
+        self.start_gateway_frr(gateway, gateway_config)
         self.start_frr(leaf, floating_route_test.ROUTER_CONFIG.format(
             f"172.16.{leaf.index}.1", self.get_underlay_address(gateway),
             number=65000 + leaf.index))
         return leaf
 
-    def test_moves_lose_nothing(self):
-        leaves = [self.connect_through_leaf(gateway) for gateway in self.gateways.values()]
+    def start_traffic(self, gateway_config):
+        leaves = [self.connect_through_leaf(gateway, gateway_config)
+                  for gateway in self.gateways.values()]
         self.start_frr(self.router, floating_route_test.ROUTER_CONFIG.format(
             *map(self.get_underlay_address, leaves), number=65000))
         self.start_cluster()
         client, _, _ = self.create_path("acme", "vxlan", [FIREWALL])
         client.run_command("sh -c", "until ping -c 1 -W 1 192.0.2.11; do :; done")
-        self.start_process(client, "ping", "ping -n -i 0.002 192.0.2.11")
+        for name in PING_NAMES:
+            self.start_process(client, name, "ping -n -i 0.002 -w 900 192.0.2.11")
+        self.wait_for_replies()
 
-        def list_replies():
-            log = (self.directory / "ping.log").read_text()
-            return list(map(int, re.findall(r"icmp_seq=(\d+) ttl", log)))
+    def list_replies(self, name):
+        log = (self.directory / f"{name}.log").read_text()
+        return list(map(int, re.findall(r"icmp_seq=(\d+) ttl", log)))
 
-        def wait_for_replies():
-            count = len(list_replies())
-            lab.wait_until(lambda: len(list_replies()) > count + 200, "echo replies")
+    def wait_for_replies(self):
+        counts = {name: len(self.list_replies(name)) for name in PING_NAMES}
+        lab.wait_until(lambda: all(len(self.list_replies(name)) > count + 200
+                                   for name, count in counts.items()), "echo replies")
 
-        for target in ("gw2", "gw1") * 2:
-            wait_for_replies()
+    def move_attachment(self, targets):
+        for target in targets:
             self.cluster.run_cli("move", "acme/lan", "--to", target)
-        wait_for_replies()
-        replies = list_replies()
-        self.assertEqual([pair for pair in zip(replies, replies[1:]) if pair[1] != pair[0] + 1], [])
+            self.wait_for_replies()
+
+    def list_sequence_errors(self):
+        return [pair for replies in map(self.list_replies, PING_NAMES)
+                for pair in zip(replies, replies[1:]) if pair[1] != (pair[0] + 1) % 2 ** 16]
+
+
+class LeafSpineTest(LeafSpineBase):
+    def test_moves_lose_nothing(self):
+        self.start_traffic(GATEWAY_CONFIG)
+        self.move_attachment(("gw2", "gw1") * 2)
+        self.assertEqual(self.list_sequence_errors(), [])
 
 
 if __name__ == "__main__":

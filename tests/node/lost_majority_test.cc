@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "node/test_fabric.h"
 
 namespace zinnia {
@@ -57,8 +59,9 @@ TEST(LostMajority, ReplicasOfADiscardedTermSupplyNoOutputs) {
   send_packets(fabric);
   fabric.is_paused[1] = true;
   fabric.run_for(3s);
-  EXPECT_EQ(fabric.delivered.size(), fabric.sent_count - first_number);
-  EXPECT_THAT(fabric.delivered, testing::Each(testing::Ge(first_number)));
+  std::vector<uint32_t> expected_numbers(fabric.sent_count - first_number);
+  std::iota(expected_numbers.begin(), expected_numbers.end(), first_number);
+  EXPECT_EQ(fabric.delivered, expected_numbers);
 }
 
 // Each uncommitted configuration would keep its compiled form in memory.

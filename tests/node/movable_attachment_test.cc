@@ -249,6 +249,34 @@ TEST_F(MovableAttachmentTest, AFloatingMoveCommitsAfterOneFrameDuringRouteConver
   EXPECT_EQ(fabric.get_gateway(kFloatingId), kStandby);
 }
 
+TEST_F(MovableAttachmentTest, KnownBugAMoveToAGatewayWithoutARouteLosesFramesBeforeItAborts) {
+  // Only the source has a route, so the underlay drops frames while it withdraws the address.
+  bool is_withdrawn = false;
+  fabric.port_mode_observer = [&](size_t node, EndpointId id, PortMode mode) {
+    is_withdrawn = node == 0 && id == kFloatingId ? mode == PortMode::kDraining : is_withdrawn;
+  };
+  fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
+    if (update.attachment_id() == kStreamId) {
+      update.mutable_spec()->clear_addresses();
+      update.clear_move();
+    }
+  };
+  fabric.follows_attraction = false;
+  start_attachments();
+  fabric.publish_movable_attachments(kStandby);
+  size_t unrouted_count = 0;
+  for (Duration elapsed{}; elapsed < kTargetReadyTimeout + kPortDrainTimeout;
+       elapsed += fabric.packet_interval) {
+    fabric.packets_per_interval = is_withdrawn ? 0 : 1;
+    unrouted_count += is_withdrawn ? 1 : 0;
+    fabric.run_for(fabric.packet_interval);
+  }
+  ASSERT_FALSE(is_withdrawn);
+  ASSERT_EQ(fabric.get_gateway(kFloatingId), 0);
+  ASSERT_EQ(count_lost_packets(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unrouted_count, 0) << "GW-24", "GW-24");
+}
+
 TEST_F(MovableAttachmentTest, KnownBugASilentTenantMovesToAGatewayWithoutARoute) {
   fabric.follows_attraction = false;
   start_attachments();

@@ -328,6 +328,16 @@ TEST_P(RollbackTest, FollowsADrainOfTheTarget) {
   EXPECT_EQ(read_members(0)[0], "s1");
 }
 
+TEST_P(RollbackTest, CompletesADrainOfTheTargetThatWaitsForAConnectedNeighbor) {
+  run_operation("cordon { name: 's2' }");
+  const uint64_t drain_id = start_operation(parse_request("drain { of { name: 's4' } }"));
+  run_for(2s);
+  ASSERT_EQ(read_members(0)[0], "s4");
+  stop_move();
+  EXPECT_THAT(wait_for_operation(drain_id).safe_to_stop(), ElementsAre("s4"));
+  EXPECT_EQ(read_members(0)[0], "s1");
+}
+
 TEST_P(RollbackTest, ConsolidationPutsNoSourceOnStandbyThatAVSwitchReturnsTo) {
   start_switch("s6");
   run_for(100ms);

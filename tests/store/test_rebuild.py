@@ -11,7 +11,7 @@ import time
 import pytest
 
 from controller_group import NAMES, ControllerGroup, encode_bytes
-from harness import start_child, wait_until
+from harness import TIMEOUT_S, start_child, wait_until
 from known_bugs import check_promise, mark_known_bug
 
 
@@ -26,13 +26,20 @@ def create_stopped_group(tmp_path):
     shutil.rmtree(tmp_path)
 
 
-def test_used_token_forces_no_rebuild_from_an_old_disk(group):
-    store, old_store = group.directory / "c1/store", group.directory / "old-store"
-    subprocess.run(["cp", "-a", "--sparse=always", store, old_store], check=True)
+@pytest.mark.parametrize("copy_name", [
+    "before_outage", pytest.param("during_outage", marks=mark_known_bug("RST-16"))])
+def test_used_token_forces_no_rebuild_from_an_old_disk(group, copy_name):
+    store, old_store = group.directory / "c1/store", group.directory / copy_name
+
+    def copy_store(name):
+        subprocess.run(["cp", "-a", "--sparse=always", store, group.directory / name], check=True)
+
+    copy_store("before_outage")
     group.start_controllers("c1")
     token = wait_until(lambda: re.search(r"rebuild (\d+) ", group.read_log("c1")), "a token")[1]
     options = ["--insecure", "--store-force-rebuild", token]
     group.stop_controllers("c1")
+    copy_store("during_outage")
     group.start_controller("c1", options)
     group.wait_for_voters()
     group.start_controllers("c2", "c3")
@@ -42,9 +49,13 @@ def test_used_token_forces_no_rebuild_from_an_old_disk(group):
     shutil.rmtree(store)
     old_store.rename(store)
     group.start_controller("c1", options)
-    group.wait_for_log("waiting for c2, c3")
-    # A valid token takes effect after 2 s.
-    time.sleep(6)
+    group.wait_for_log("waiting for c2, c3", "voting in generation")
+    # A valid token takes effect after 2 s. The expected failure must also show under load.
+    deadline = time.monotonic() + (TIMEOUT_S if copy_name == "during_outage" else 6)
+    while time.monotonic() < deadline:
+        time.sleep(0.1)
+        check_promise("voting in generation" not in group.read_log("c1"),
+                      "the used token forced a second rebuild")
     group.start_controllers("c2", "c3")
     group.wait_for_voters()
     assert group.read_values("test/a") == ["2"] * 3
@@ -79,6 +90,6 @@ def test_backup_holds_no_value_that_a_running_members_disk_has_corrupted(group):
     with open(database, "r+b") as file, mmap.mmap(file.fileno(), 0) as contents:
         while (offset := contents.find(value.encode())) >= 0:
             contents[offset:offset + len(value)] = corrupted.encode()
-    if reply := group.send_request("c1", "api", "/v1/backup", {}):
-        backup = pathlib.Path(json.loads(reply)["path"]).read_text()
-        check_promise(encode_bytes(corrupted) not in backup, "the backup has the corrupted value")
+    reply = wait_until(lambda: group.send_request("c1", "api", "/v1/backup", {}), "a backup")
+    backup = pathlib.Path(json.loads(reply)["path"]).read_text()
+    check_promise(encode_bytes(corrupted) not in backup, "the backup has the corrupted value")

@@ -152,8 +152,16 @@ def test_late_gateway_of_a_lost_store_serves_only_its_former_tenant(fabric):
                                      fabric.get_resource("slices/beta")["attachments"]]),
                "a report of gw1")
     assert not (fabric.directory / "beta-gw1").exists()
-    lan.send_packets(PACKET)
-    wan.expect_packets(PACKET)
+    clients = {"acme": (lan, wan),
+               "beta": tuple(map(fabric.connect_client, ("beta-gw3", "beta-wan")))}
+    # A leaked copy that follows a tenant's first 100 packets would precede its last one.
+    for numbers in (range(100), [100]):
+        packets = {tenant: [PACKET / f"{tenant} {number}" for number in numbers]
+                   for tenant in clients}
+        for tenant, (sender, _) in clients.items():
+            sender.send_packets(*packets[tenant])
+        for tenant, (_, receiver) in clients.items():
+            receiver.expect_packets(*packets[tenant])
 
 
 def test_new_store_repeats_no_id_of_a_lost_one(fabric):

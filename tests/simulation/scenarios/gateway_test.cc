@@ -10,6 +10,9 @@ using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
+// The takeover deadlines below derive from kMaxGatewayStall, and must not grow with it.
+static_assert(kMaxGatewayStall == 300ms);
+
 // `lan` starts on gw0 and `wan` on gw1, and each has the other gateway as its standby.
 class GatewayScenario : public Scenario {
  public:

@@ -130,7 +130,8 @@ TEST(PlannedMove, ExtendsAReserveThatABacklogHasFilled) {
   scenario.run_for(300ms);
   scenario.stop_traffic();
   scenario.run_for(3s);
-  EXPECT_NEAR(overflow_ingress_queue(scenario), 6, 0.2);
+  constexpr double kBacklogMib = 1500.0 * (1400 + kRecordHeaderSize) / (1 << 20);
+  EXPECT_NEAR(overflow_ingress_queue(scenario), 4 + kBacklogMib, 0.01);
   scenario.request_move({0});
   EXPECT_TRUE(scenario.wait_for_move());
   EXPECT_NEAR(overflow_ingress_queue(scenario), 16, 0.01);
