@@ -143,12 +143,13 @@ TEST(Commit, LastBackupCatchesUpWithThePriorityOfOtherLogs) {
 }
 
 // Leaves 1.4 MB of committed outputs that no host can deliver for 6 s.
-void build_output_backlog(Scenario& scenario, PathEffect effect = kCut) {
+void build_output_backlog(Scenario& scenario, PathEffect effect = kCut,
+                          Duration packet_interval = 50us, size_t packet_size = 0) {
   SimulatedSwitch& gateway = scenario.get_gateway(1);
   scenario.start_fault(create_path_fault(scenario.cluster, effect, {&gateway},
                                          scenario.cluster.list_other_processes(gateway)),
                        6s);
-  scenario.start_traffic(50us);
+  scenario.start_traffic(packet_interval, packet_size);
   scenario.run_for(400ms);
   scenario.stop_traffic();
 }
@@ -166,18 +167,33 @@ TEST(Retention, OutputsSurviveAMoveAndACrashOfItsTarget) {
   }
 }
 
+void crash_target_after_old_members_are_freed(Scenario& scenario, size_t target_index) {
+  scenario.request_move({target_index, 4, 5});
+  EXPECT_TRUE(scenario.wait_for_move());
+  const EndpointId vswitch_id = scenario.get_slice_view().vswitches(0).id();
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_TRUE(
+        index == target_index ||
+        scenario.run_until(
+            [&] { return scenario.get_host(index).find_replica(vswitch_id) == nullptr; }, 3s));
+  }
+  scenario.crash_processes(scenario.list_hosts({target_index}));
+}
+
 // The gateway still reports to the controllers, so the old members are freed with their recipes.
 TEST(Retention, OutputsSurviveACrashAfterTheOldMembersAreFreed) {
   Scenario scenario;
   build_output_backlog(scenario, kDatagramCut);
-  scenario.request_move({3, 4, 5});
-  EXPECT_TRUE(scenario.wait_for_move());
-  const EndpointId vswitch_id = scenario.get_slice_view().vswitches(0).id();
-  for (const size_t index : {0, 1, 2}) {
-    EXPECT_TRUE(scenario.run_until(
-        [&] { return scenario.get_host(index).find_replica(vswitch_id) == nullptr; }, 3s));
-  }
-  scenario.crash_processes(scenario.list_hosts({3}));
+  crash_target_after_old_members_are_freed(scenario, 3);
+  scenario.expect_no_loss(7s);
+}
+
+// Batches within max_literal_batch_bytes pin no input, so their outputs must be logged again for
+// the learners. The primary stays: another target would fetch them from the old members.
+TEST(Retention, LiteralOutputsSurviveACrashAfterTheOldMembersAreFreed) {
+  Scenario scenario;
+  build_output_backlog(scenario, kDatagramCut, 1ms, 100);
+  crash_target_after_old_members_are_freed(scenario, 0);
   scenario.expect_no_loss(7s);
 }
 
