@@ -455,7 +455,9 @@ absl::Status Api::synchronize_cache(Duration timeout) {
   const auto synchronize = [&](const auto& callback) {
     controller_.get_read_barrier().synchronize_cache(timeout, callback);
   };
+  const Time start_time = read_clock();
   const absl::Status status = start_on_loop<absl::Status>(loop_, synchronize).get();
+  (status.ok() ? successful_barrier_start_time_ : failed_barrier_start_time_) = start_time;
   has_read_failed_ = !status.ok();
   return status.ok() ? status : absl::UnavailableError(add_store_description(status.message()));
 }
@@ -466,12 +468,23 @@ absl::Status Api::synchronize_cache(const HttpRequest& request) {
   if (!text.empty() && !absl::SimpleAtob(text, &is_stale_allowed)) {
     return absl::InvalidArgumentError(fmt::format("stale must be true or false, not '{}'", text));
   }
+  // A barrier covers every request that arrived before its start.
+  if (is_stale_allowed || request.arrival_time < successful_barrier_start_time_.load()) {
+    return absl::OkStatus();
+  }
+  if (!has_read_failed_) {
+    return synchronize_cache(kReadTimeout);
+  }
   // The time in the queue counts once a read has failed, so that no queue builds up without a
   // quorum.
-  const Duration timeout = has_read_failed_
-                               ? std::max(kMinReadTimeout, kReadTimeout - request.queue_duration)
-                               : kReadTimeout;
-  return is_stale_allowed ? absl::OkStatus() : synchronize_cache(timeout);
+  const Duration timeout =
+      kReadTimeout - std::chrono::floor<std::chrono::seconds>(read_clock() - request.arrival_time);
+  if (timeout <= 0s && request.arrival_time < failed_barrier_start_time_.load()) {
+    return absl::UnavailableError(
+        add_store_description("no quorum: this controller reached no majority of the store while "
+                              "the request was queued"));
+  }
+  return synchronize_cache(std::max(kMinReadTimeout, timeout));
 }
 
 std::string Api::add_store_description(absl::string_view message) const {

@@ -79,6 +79,8 @@ class Api {
   const ApiOptions options_;
   // The last synchronization of the cache has failed.
   std::atomic<bool> has_read_failed_ = false;
+  std::atomic<Time> successful_barrier_start_time_{Time::min()};
+  std::atomic<Time> failed_barrier_start_time_{Time::min()};
   // Absent without TLS. Used on the loop only.
   std::optional<SharedProblems> certificate_problems_;
 };

@@ -120,9 +120,9 @@ std::string compute_request_key(const Principal& principal, const HttpMessage& m
 
 // Takes the body of `message`.
 HttpReply dispatch_request(const std::vector<HttpRoute>& routes, const Principal& principal,
-                           HttpMessage& message, Duration queue_duration) {
+                           HttpMessage& message, Time arrival_time) {
   HttpRequest request{.idempotency_key = message.get_header("idempotency-key"),
-                      .queue_duration = queue_duration,
+                      .arrival_time = arrival_time,
                       .principal = principal,
                       .request_key = compute_request_key(principal, message),
                       .is_retry = message.headers.contains("zinnia-retry"),
@@ -217,9 +217,7 @@ struct HttpServer::State {
       return create_limit_reply(status);
     }
     try {
-      return dispatch_request(
-          routes, principal, message,
-          std::chrono::floor<std::chrono::seconds>(read_clock() - arrival_time));
+      return dispatch_request(routes, principal, message, arrival_time);
     } catch (const std::exception& error) {
       return create_error_reply(500, fmt::format("internal error: {}", error.what()));
     }

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "http/http_connection.h"
 #include "tls/identity.h"
 #include "transport/host_port.h"
@@ -30,8 +31,8 @@ struct HttpRequest {
   // The Idempotency-Key header.
   std::string idempotency_key;
   std::string body;
-  // How long the request has waited for a thread, in whole seconds.
-  Duration queue_duration{};
+  // When the request was complete, before it waited for a thread.
+  Time arrival_time = read_clock();
   // Without TLS, every client is an operator.
   Principal principal{Role::kOperator, "anonymous"};
   // The same for all attempts of a request. Empty without the Zinnia-Request-Id header.

@@ -1,8 +1,10 @@
 """The order in which a controller serves requests. Without a quorum, each occupies it for 3 s."""
 
 import json
+import re
 import select
 import shutil
+import signal
 import socket
 import time
 
@@ -16,6 +18,7 @@ SLICE = {"attachments": [{"name": name, "gateway": "gw1", "stream": {"listen": f
          "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]}
 REQUEST_TIMEOUT_S = 3
 THREAD_COUNT = 64
+READ_COUNT = 100
 
 
 @pytest.fixture(name="group")
@@ -33,6 +36,46 @@ def open_connections(group, identity, count):
     for connection in connections:
         connection.connect()
     return connections
+
+
+def send_simultaneous_reads(group, connections):
+    """Returns the responses to one read per connection, all sent while c1 is paused."""
+    group.processes["c1"].send_signal(signal.SIGSTOP)
+    try:
+        for connection in connections:
+            connection.request("GET", "/v1/slices")
+    finally:
+        group.processes["c1"].send_signal(signal.SIGCONT)
+    return [connection.getresponse() for connection in connections]
+
+
+def open_read_only_connections(group):
+    group.run_pki("issue", "read-only", "monitor", group.get_tls_directory("monitor"))
+    return open_connections(group, "monitor", READ_COUNT)
+
+
+def count_transactions(group):
+    with group.open_connection("c1", ("c1", "client")) as connection:
+        connection.request("GET", "/metrics")
+        metrics = connection.getresponse().read().decode()
+    return int(re.search(r'grpc_server_started_total\{grpc_method="Txn".* (\d+)', metrics)[1])
+
+
+def test_queued_reads_share_a_barrier(tmp_path):
+    with start_tls_group(tmp_path) as group:
+        group.call_api("c1", "slices")
+        connections = open_read_only_connections(group)
+        initial_count = count_transactions(group)
+        responses = send_simultaneous_reads(group, connections)
+        assert count_transactions(group) - initial_count < READ_COUNT
+        assert {response.status for response in responses} <= {200, 503}
+    shutil.rmtree(tmp_path)
+
+
+def test_queued_reads_share_a_failed_barrier(group):
+    responses = send_simultaneous_reads(group, open_read_only_connections(group))
+    assert {response.status for response in responses} == {503}
+    assert any(b"while the request was queued" in response.read() for response in responses)
 
 
 def test_a_tenants_checks_run_one_at_a_time(group):
