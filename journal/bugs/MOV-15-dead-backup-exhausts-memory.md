@@ -11,3 +11,5 @@
 **Cost.** A backup that returns after that needs a new copy, and cannot stand in for the other backup until then.
 
 **Test.** `RepairProgress.LogForADeadBackupFitsTheMemoryCapacity` uses 55 MB of 16 MiB without the fix.
+
+The followers' part of this fix caused MOV-22, and is removed.

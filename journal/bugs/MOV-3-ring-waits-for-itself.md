@@ -17,3 +17,5 @@ routers outside rings, but changes every stored configuration.
 **Tests.** `Router.RingWithDistantBackupsDropsNothing` loses 756 of one flow's 4,002 packets without the fix.
 A test of a routing loop had expected skipped packets after a double fault. None is lost now, which `Retention.RoutersOfALoopDoNotWaitForEachOtherAfterADoubleFault` requires.
 The limit on chains of waiting routers remains for the logs of the former release, and no test reaches it any more.
+
+This fix caused MOV-20, whose fix replaces it.

@@ -11,3 +11,5 @@
 **Cost.** Such a copy competes with tenants' packets, and can add the packets' usual queue of about 8 ms to a narrow link. Not measured.
 
 **Test.** `RepairProgress.CopyDoesNotYieldToTheTrafficOfOtherSlices` fails without the fix.
+
+This fix caused MOV-21, whose fix limits it to the first 2 MiB.
