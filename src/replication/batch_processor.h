@@ -55,8 +55,8 @@ class BatchProcessor {
   }
   // A link is freed in order, so the pins of routers on a ring would wait for each other.
   bool may_close_ring(uint32_t input_port, uint32_t output_port) const {
-    return ports_.size() > 2 && !ports_[input_port]->is_peer_gateway() &&
-           !ports_[output_port]->is_peer_gateway();
+    return !ports_[input_port]->is_peer_gateway() &&
+           log_.get_state().get_config().ports(static_cast<int>(output_port)).closes_cycle();
   }
   // Whether the turn has used up its time or its output.
   bool is_turn_exhausted() const;
