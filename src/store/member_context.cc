@@ -75,6 +75,10 @@ void MemberContext::set_status(SupervisorStatus status, bool is_complete) {
   if (status.description != status_.description && !is_stopped()) {
     spdlog::info("store member {}: {}", options_.name, status.description);
   }
+  // Only a complete report shows that a problem has ended.
+  if (!is_complete && status.problems.empty()) {
+    status.problems = status_.problems;
+  }
   status_ = std::move(status);
   if (is_complete) {
     reported_trust_ = loaded_trust_;

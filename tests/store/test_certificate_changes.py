@@ -39,6 +39,17 @@ def test_status_has_a_problem_until_every_member_has_loaded_a_new_authority(grou
         assert "retrying" in group.read_log(name).partition("voting in generation")[2]
 
 
+def test_a_pending_change_of_trust_stays_listed_without_a_leader(group):
+    group.stop_controllers("c3")
+    subprocess.run([PROGRAMS / "zinnia", "pki", "init", group.directory / "new-ca"], check=True)
+    group.run_pki("trust", group.get_tls_directory("c2"), "--ca", group.directory / "new-ca")
+    wait_until(lambda: "c2 has not loaded" in get_problems(group), "the problem of c2")
+    log_size = len(group.read_log("c1"))
+    group.stop_controllers("c2")
+    wait_until(lambda: "no quorum" in group.read_log("c1")[log_size:], "the loss of the quorum")
+    assert "c2 has not loaded" in get_problems(group)
+
+
 def test_store_recovers_from_a_renewal_before_the_members_have_loaded_its_authority(group):
     trust_new_authority(group)
     subprocess.run([PROGRAMS / "zinnia", "pki", "renew", *list_directories(group),
