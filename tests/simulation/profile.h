@@ -50,6 +50,8 @@ struct Profile {
   std::vector<ProcessLocation> switch_locations;
   std::array<ProcessLocation, kControllerCount> controller_locations;
   std::vector<proto::SliceSpec> slice_specs;
+  // Switches receive configurations without Port.closes_cycle, as version 0.2.0 stored them.
+  bool omits_cycle_flags = false;
 
   // The largest UDP payload of a path, without and with a reduced MTU.
   size_t datagram_size = 1372;

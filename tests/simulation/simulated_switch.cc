@@ -266,6 +266,14 @@ void SimulatedSwitch::handle_control_message(size_t controller_index, Connection
   } else if (!message.refusal().empty()) {
     environment_.write_trace("{} is refused: {}", name, message.refusal());
     handle_connection_reset(controller_index, connection);
+  } else if (environment_.profile.omits_cycle_flags) {
+    proto::ControllerMessage copy = message;
+    for (proto::VSwitchUpdate& update : *copy.mutable_vswitches()) {
+      for (int port = 0; port < update.config().ports_size(); ++port) {
+        update.mutable_config()->mutable_ports(port)->clear_closes_cycle();
+      }
+    }
+    node_->handle_control(copy, read_clock());
   } else {
     node_->handle_control(message, read_clock());
   }

@@ -352,8 +352,12 @@ TEST(Retention, RouterThatWaitsForAPausedGatewayDoesNotDeclareOutputsLost) {
   scenario.expect_no_loss(5200ms);
 }
 
-// In a routing loop, neither router needs the outputs of the other to restore its own.
-TEST(Retention, RoutersOfALoopDoNotWaitForEachOtherAfterADoubleFault) {
+struct RoutingLoopCounts {
+  uint64_t gap_count = 0;
+  uint64_t expired_count = 0;
+};
+
+RoutingLoopCounts run_double_fault_in_routing_loop(bool omits_cycle_flags) {
   const auto add_routing_loop = [](proto::SliceSpec& spec) {
     add_spare_link(spec);
     spec.mutable_vswitches(1)->mutable_functions(3)->mutable_router()->mutable_routes(1)->set_port(
@@ -361,20 +365,34 @@ TEST(Retention, RoutersOfALoopDoNotWaitForEachOtherAfterADoubleFault) {
   };
   Scenario scenario({.chain = {.vswitch_count = 2},
                      .edit_spec = add_routing_loop,
-                     .host_sites = std::vector<size_t>(8)});
+                     .host_sites = std::vector<size_t>(8),
+                     .profile = {.omits_cycle_flags = omits_cycle_flags}});
   crash_machine_of_both_primaries(scenario);
   scenario.crash_processes({&scenario.get_gateway(0)}, 100ms);
   scenario.run_for(6s);
-  uint64_t expired_count = 0;
+  RoutingLoopCounts counts;
   for (const proto::VSwitchView& vswitch : scenario.get_slice_view().vswitches()) {
     proto::EndpointStatistics statistics =
         scenario.cluster.get_switch(vswitch.primary())
             .read_statistics(scenario.get_slice_view().id(), vswitch.id());
-    EXPECT_EQ(statistics.skipped_gaps(), 0);
-    expired_count += (*statistics.mutable_drops())["ttl_exceeded"];
+    counts.gap_count += statistics.skipped_gaps();
+    counts.expired_count += (*statistics.mutable_drops())["ttl_exceeded"];
   }
-  EXPECT_EQ(expired_count, 5);
   EXPECT_EQ(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
+  return counts;
+}
+
+// In a routing loop, neither router needs the outputs of the other to restore its own.
+TEST(Retention, RoutersOfALoopDoNotWaitForEachOtherAfterADoubleFault) {
+  const RoutingLoopCounts counts = run_double_fault_in_routing_loop(/*omits_cycle_flags=*/false);
+  EXPECT_EQ(counts.gap_count, 0);
+  EXPECT_EQ(counts.expired_count, 5);
+}
+
+// Without Port.closes_cycle, each router rebuilds its outputs from those of the other, and only
+// kMaxWaitHopCount ends the wait.
+TEST(Retention, RoutersThatWaitForEachOtherSkipAfterADoubleFault) {
+  EXPECT_GT(run_double_fault_in_routing_loop(/*omits_cycle_flags=*/true).gap_count, 0);
 }
 
 // The repair keeps the primary, and hands off before the lost outputs are abandoned.
