@@ -40,7 +40,7 @@ std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(uint3
     retry_ends_[input.stream] = input.range.end;
     return std::nullopt;
   }
-  context_.counters.drops.count_drop(proto::DROP_REASON_FUNCTION_FAULT);
+  state_.get_unlogged_drops().count_drop(proto::DROP_REASON_FUNCTION_FAULT);
   return BatchResult();
 }
 
@@ -55,7 +55,7 @@ GuardedPipeline::Outputs GuardedPipeline::run_timers(const BatchTime& time) {
 
 bool GuardedPipeline::run_or_undo(const Quarantine& input, absl::FunctionRef<void()> call) {
   FunctionGuard& guard = *context_.slice.local.guard;
-  DropCounters& drops = context_.counters.drops;
+  DropCounters& drops = state_.get_unlogged_drops();
   if (drops.get_total() != former_drops_.get_total()) {
     former_drops_ = drops;
   }

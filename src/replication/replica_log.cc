@@ -64,7 +64,10 @@ RangeSource ReplicaLog::find_outputs(const LinkStreamId& stream, const LogPrefix
 void ReplicaLog::begin_record(RecordType type, size_t body_size, ReplicaState::RestorePoint before,
                               Time now) {
   ZINNIA_CHECK(bytes_.get_end() == position_ && undecided_handoff_ == nullptr);
-  uncommitted_.push_back({position_, recipe_floor_, now, std::move(before)});
+  uncommitted_.push_back({position_, recipe_floor_, now, std::move(before), nullptr});
+  if (DropCounters& drops = state_.get_unlogged_drops(); drops.get_total() != 0) {
+    uncommitted_.back().drops = std::make_unique<DropCounters>(std::exchange(drops, {}));
+  }
   undo_mark_ = state_.get_store().get_undo_mark();
   std::array<uint8_t, kRecordHeaderSize + sizeof(RecordHeader)> headers;
   store_be32(headers.data(), static_cast<uint32_t>(sizeof(RecordHeader) + body_size));
@@ -152,6 +155,12 @@ void ReplicaLog::commit(uint64_t position) {
     if (uncommitted_.front().before.metadata != nullptr) {
       state_.reclaim_dropped_tables();
       context_.control_task.wake();
+    }
+    if (const auto& drops = uncommitted_.front().drops) {
+      for (int index = 0; index < proto::DropReason_ARRAYSIZE; ++index) {
+        const auto reason = static_cast<proto::DropReason>(index);
+        context_.counters.drops.count_drop(reason, drops->get_count(reason));
+      }
     }
     uncommitted_.pop_front();
   }

@@ -82,6 +82,8 @@ class ReplicaLog {
     uint64_t recipe_floor = 0;
     Time appended_at{};
     ReplicaState::RestorePoint before;
+    // Null if there are none. They count at the commit, because a successor would repeat them.
+    std::unique_ptr<DropCounters> drops;
   };
 
   // Appends the headers of a record. The caller appends its `body_size` other bytes.

@@ -21,7 +21,7 @@ ReplicaState::ReplicaState(const VSwitchContext& context, Time now)
     : context_(context),
       store_(std::make_shared<StateStore>(context.slice.local.allocator,
                                           load<uint64_t>(context.slice.local.incarnation.data()))),
-      pipeline_(*store_, context.counters.drops),
+      pipeline_(*store_, unlogged_drops_),
       clock_offset_(-now) {}
 
 ReplicaState::~ReplicaState() {

@@ -55,6 +55,8 @@ class ReplicaState {
   StateStore& get_store() const { return *store_; }
   Pipeline& get_pipeline() { return pipeline_; }
   const Pipeline& get_pipeline() const { return pipeline_; }
+  // What the functions have dropped since the last record.
+  DropCounters& get_unlogged_drops() { return unlogged_drops_; }
   const Metadata& get_metadata() const { return metadata_; }
   const proto::VSwitchConfig& get_config() const { return metadata_.config->spec; }
   const proto::ReplicaSet& get_replica_set() const { return metadata_.replica_set; }
@@ -94,6 +96,7 @@ class ReplicaState {
   // Returns null if `serialized_spec` is invalid.
   ConfigPointer resolve_config(const std::string& serialized_spec) const;
 
+  DropCounters unlogged_drops_;
   const VSwitchContext& context_;
   std::shared_ptr<StateStore> store_;
   Pipeline pipeline_;
