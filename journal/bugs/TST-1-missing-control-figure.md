@@ -10,8 +10,10 @@ baseline was measured, it cannot: the switches detect the contention, and gatewa
 the lab had deleted the logs of those runs. Reading `measure_steady_state` showed no other way to omit the figure. In the run with the loss,
 nine of ten switches logged contention, and a link for about 4,800 packets/s carried 2,000 of the offered 3,000.
 
-**Fix.** These tests are now `DelayScenarioTest`. `scripts/test` runs them after all other tests, one per 8 cores. They keep the logs, and
-accept a missing control only if a switch logged CPU contention. A loss still fails them.
+**Fix.** These tests are now `DelayScenarioTest`. `scripts/test` runs them after all other tests, one per 8 cores. They keep the logs. Their
+assertions are unchanged, so other programs' load can still fail them.
+
+**Rejected.** Accepting a missing control if a switch had logged CPU contention. A review judged that weaker.
 
 **Cost.** A longer release stage.
 

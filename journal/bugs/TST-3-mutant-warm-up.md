@@ -17,13 +17,13 @@ suspect. Warm-ups of `crash-300-primaries` with 7ed4113, at load averages of up 
 
 `update-storm`'s earlier stall is not explained by this.
 
-**Fix.** A mutation test repeats its set-up if the warm-up stops. The run that reaches the scenario must show the mutation's own counter, as
+**Fix.** `EarlyReleaseTest` repeats its set-up if the warm-up stops. The run that reaches the scenario must show the mutation's own counter, as
 before. Tests of the product repeat nothing.
 
 Two further runs had a median delay above 70 ms, so no packet arrived faster than the commit's 2 ms. These tests therefore run with those of
 [TST-1](TST-1-missing-control-figure.md). That was not enough at a load average near 190, with a median of 23 ms. If the median exceeds
-`switch_rtt_ms` and no packet was early, the test now runs once more with that median as `switch_rtt_ms`. Three of three runs on two busy cores
-needed that, and then passed.
+`switch_rtt_ms` and no packet was early, the test is now skipped. A second run with that median as `switch_rtt_ms` passed three of
+three times on two busy cores, but a review judged it weaker.
 
 **Cost.** None in the product.
 

@@ -1,5 +1,4 @@
 // Runs scenarios/ci through zinnia-lab, and checks that the lab fails when a promise is broken.
-#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/substitute.h>
 #include <gmock/gmock.h>
@@ -77,16 +76,7 @@ class DelayScenarioTest : public ScenarioTest {
   // The report has a control figure only if the delay returned to its baseline. It cannot return if
   // other programs take the CPUs, because the switches then batch packets for up to 20 ms.
   void expect_baseline_delay(const proto::Report& report) const {
-    EXPECT_TRUE(report.excess_us().has_control_max() || has_logged_cpu_contention());
-  }
-
- private:
-  bool has_logged_cpu_contention() const {
-    return std::ranges::any_of(
-        std::filesystem::recursive_directory_iterator(directory), [](const auto& entry) {
-          return entry.path().extension() == ".log" &&
-                 absl::StrContains(read_file_or_empty(entry.path()), "CPU contention: batching");
-        });
+    EXPECT_TRUE(report.excess_us().has_control_max());
   }
 };
 
