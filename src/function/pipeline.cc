@@ -128,6 +128,9 @@ std::span<const FrameEdit> Pipeline::get_reported_edits() const {
 }
 
 std::span<const Pipeline::Output> Pipeline::run_timers(const BatchTime& time) {
+  for (const Stage& stage : stages_) {
+    stage.function->prepare_expiry(time.clock);
+  }
   store_.expire_entries(time.expiry_clock);
   return chain_->run_timers(time);
 }
@@ -135,7 +138,7 @@ std::span<const Pipeline::Output> Pipeline::run_timers(const BatchTime& time) {
 Time Pipeline::get_next_timer(const BatchTime& time) const {
   Time next = std::min(store_.get_next_expiry(), chain_->get_reassembler().get_next_expiry());
   if (next != kNever && next > time.expiry_clock) {
-    // The expiry clock stands still while input is blocked.
+    // The expiry clock may stand still while input waits.
     const Duration lag = time.clock - time.expiry_clock;
     next = std::max(next, time.clock + std::min(lag, kExpiryPollInterval));
   }

@@ -47,11 +47,16 @@ Time BatchProcessor::process_turn(Time now) {
       break;
     }
   }
+  for (const uint32_t port : {0, 1}) {
+    if (!has_room_for(port) && ports_[port]->get_receiver().has_unread_packet()) {
+      arrivals_.record_backpressure(now);
+    }
+  }
   const BatchTime time = arrivals_.compute_timer_time(now);
   const Time clock = time.clock;
   if (pipeline_.get_next_timer(time) <= clock) {
     queue_outputs(pipeline_.run_timers(time), {}, now);
-    arrivals_.record_outputs(time.get_arrival(), now);
+    arrivals_.record_outputs(time.arrival, now);
   }
   append_record(now);
   const Time next_timer = has_more_input ? clock : pipeline_.get_next_timer(time);
@@ -92,7 +97,8 @@ bool BatchProcessor::process_port(uint32_t port, Time now) {
   return !has_budget();
 }
 
-bool BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time now) {
+bool BatchProcessor::process_batch(uint32_t port, RecordBatch& batch, Time now) {
+  arrivals_.truncate_batch(port, batch, now);
   SwitchContext& local = context_.slice.local;
   const LinkReceiver& receiver = ports_[port]->get_receiver();
   const size_t max_literal_bytes = local.scheduler.is_cpu_contended()
@@ -105,7 +111,7 @@ bool BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time
   if (pipeline.edits_frames()) {
     append_bytes(local.record, batch.bytes);
   }
-  const BatchTime time = arrivals_.compute_batch_time(port, batch, now);
+  const BatchTime time = arrivals_.compute_batch_time(port, now);
   const std::optional<GuardedPipeline::BatchResult> result =
       pipeline_.process_batch(port, receiver.get_cursor(), batch, local.record, time);
   if (!result.has_value()) {
@@ -118,7 +124,7 @@ bool BatchProcessor::process_batch(uint32_t port, const RecordBatch& batch, Time
     } else {
       queue_outputs(outcome.outputs, input, now);
     }
-    arrivals_.record_outputs(time.get_arrival(), now);
+    arrivals_.record_outputs(time.arrival, now);
   };
   if (is_literal) {
     queue_result(nullptr);

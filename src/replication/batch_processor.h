@@ -61,8 +61,8 @@ class BatchProcessor {
   // Whether the turn has used up its time or its output.
   bool is_turn_exhausted() const;
   bool process_port(uint32_t port, Time now);
-  // Returns false if `batch` stays in the input.
-  bool process_batch(uint32_t port, const RecordBatch& batch, Time now);
+  // May shorten `batch`. Returns false if it stays in the input.
+  bool process_batch(uint32_t port, RecordBatch& batch, Time now);
   void queue_outputs(std::span<const Pipeline::Output> outputs, const Input& input, Time now);
   // `records` are `record_count` consecutive records of the input.
   void queue_run(uint32_t port, Bytes records, size_t record_count, const Input& input, Time now);

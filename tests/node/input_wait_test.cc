@@ -1,7 +1,9 @@
 // The time that packets wait in the fabric counts neither as a burst nor as idleness.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/test_fabric.h"
+#include "packet/frame_builder.h"
 
 namespace zinnia {
 namespace {
@@ -141,6 +143,35 @@ TEST_F(IdleTimeoutTest, ActiveFlowsSurviveALongFailover) {
   fabric.is_paused[1] = true;
   EXPECT_EQ(count_lost_packets(), 0);
   EXPECT_EQ(count_created_flows(fabric.get_status(2).committed() ? 2 : 3), 0);
+}
+
+// The egress does not read, and a backlog of the 10 flows waits for it.
+class BlockedEgressTest : public IdleTimeoutTest {
+ protected:
+  BlockedEgressTest() {
+    fabric.packet_size = 1400;
+    fabric.packet_interval = 50us;
+    fabric.blocked_attachments = {TestFabric::kEgressId};
+    fabric.run_for(500ms);
+    fabric.packet_interval = 20ms;
+  }
+};
+
+TEST_F(BlockedEgressTest, FlowsOfTheOppositeDirectionExpire) {
+  for (uint16_t port = 1; port <= 100; ++port) {
+    fabric.inject_frame(build_frame({.source_port = port}), TestFabric::kEgressId);
+  }
+  fabric.run_for(5s);
+  ASSERT_EQ(count_created_flows(1), 110);
+  EXPECT_LE(fabric.get_statistics(1).functions(0).flow_count(), 10);
+}
+
+TEST_F(BlockedEgressTest, KnownBugFlowsOfTheBacklogExpire) {
+  fabric.run_for(5s);
+  fabric.resume_egress();
+  fabric.run_for(1s);
+  ASSERT_GE(count_created_flows(1), 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_created_flows(1), 10) << "FN-3", "FN-3");
 }
 
 TEST_F(IdleTimeoutTest, ABackupThatAppliedRecordsLateExpiresFlowsOnTime) {

@@ -353,6 +353,13 @@ void TestFabric::inject_records(Bytes records, EndpointId id) {
   gateway.deadline = now_;
 }
 
+void TestFabric::inject_frame(Bytes frame, EndpointId id) {
+  ByteVector record(kRecordHeaderSize);
+  store_be32(record.data(), frame.size());
+  append_bytes(record, frame);
+  inject_records(record, id);
+}
+
 void TestFabric::run_step(Time limit) {
   if (packet_interval != kNever && next_packet_time_ <= now_) {
     for (size_t index = 0; index < packets_per_interval; ++index) {

@@ -131,9 +131,9 @@ void BackendPool::run_check(PacketBatch& batch, const ServiceSettings& service,
   if (value.is_check_pending != 0) {
     const Time deadline = find_check_deadline(record, check.interval, batch.get_clock());
     // The reply may be among the waiting input.
-    if (batch.get_expiry_clock() < deadline) {
+    if (batch.get_time().oldest_arrival < deadline) {
       const Duration delay =
-          std::max<Duration>(deadline - batch.get_expiry_clock(), kMinCheckPollInterval);
+          std::max<Duration>(deadline - batch.get_time().oldest_arrival, kMinCheckPollInterval);
       next_check_ = std::min(next_check_, batch.get_clock() + delay);
       return;
     }

@@ -73,7 +73,7 @@ proto::DropReason admit_outbound_packet(const PacketBatch& batch, const Packet& 
 
 Nat::Nat(StateStore& store, uint64_t id)
     : mappings_(store, id, settings_),
-      sessions_(store, id, mappings_),
+      sessions_(store, id, mappings_, clock_),
       pending_errors_(store, {id, kNatPendingErrors}),
       identifications_(store, {id, kNatIdentifications}),
       ipv6_filter_(store, {id, kNatFilterFlows}, admit_outbound_packet) {

@@ -25,6 +25,7 @@ class Nat final : public Function {
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
+  void prepare_expiry(Time clock) override { clock_ = clock; }
   void run_timer(PacketBatch& batch) override;
   Time get_next_timer() const override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
@@ -83,6 +84,8 @@ class Nat final : public Function {
   NatSettings settings_;
   // The parts of a remote endpoint that belong to the session's key: for UDP and ICMP, and for TCP.
   std::array<NatEndpoint, 2> remote_masks_{};
+  // Of the current batch or sweep.
+  Time clock_{};
   NatMappings mappings_;
   NatSessions sessions_;
   Table<NatSessionKey, PendingError> pending_errors_;
@@ -96,7 +99,6 @@ class Nat final : public Function {
 
   // For the current batch.
   const PacketBatch* batch_ = nullptr;
-  Time clock_{};
   std::array<DeadlineRange, 3> tcp_deadlines_;
   // For UDP, and for established TCP.
   std::array<DeadlineRange, 2> steady_deadlines_;

@@ -134,10 +134,9 @@ void NatMappings::release_mapping(const NatMapping& mapping, Time clock) {
   Subscriber subscriber = entry->value;
   if (const auto port = ports_.find_stored_entry(mapping.outside); port && !mapping.is_static) {
     const uint32_t session_count = port->value.session_count - 1;
-    // `clock` may be rounded down to a tick.
     ports_.update_entry(
         port, {port->value.inside_bits, session_count},
-        session_count == 0 ? get_tick(clock + settings_.port_hold) + 2 : kNoDeadline);
+        session_count == 0 ? get_tick(clock + settings_.port_hold) + 1 : kNoDeadline);
     if (session_count == 0) {
       const auto outside = outside_endpoints_.find_stored_entry(mapping.inside);
       if (outside && outside->value.address == mapping.outside.get_address() &&

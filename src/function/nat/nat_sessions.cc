@@ -14,14 +14,14 @@ NatSession apply_connection(NatSession session, const NatTcpConnection& connecti
 
 }  // namespace
 
-NatSessions::NatSessions(StateStore& store, uint64_t function_id, NatMappings& mappings)
+NatSessions::NatSessions(StateStore& store, uint64_t function_id, NatMappings& mappings,
+                         const Time& clock)
     : mappings_(mappings),
       tables_{SessionTable(store, {function_id, kNatInsideSessions}),
               SessionTable(store, {function_id, kNatOutsideSessions})} {
   for (const Side side : kSides) {
-    get_table(side).set_expiry_handler([this, side](const Entry& entry, Tick now) {
-      release_session(side, entry, get_tick_time(now));
-    });
+    get_table(side).set_expiry_handler(
+        [this, side, &clock](const Entry& entry, Tick) { release_session(side, entry, clock); });
   }
 }
 

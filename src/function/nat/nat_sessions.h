@@ -36,7 +36,8 @@ class NatSessions {
   using Lookups = BatchLookup<NatSessionKey, NatSession>;
   static_assert(sizeof(Entry) == 32);
 
-  NatSessions(StateStore& store, uint64_t function_id, NatMappings& mappings);
+  // An expired session releases its mapping at `clock`, which the caller keeps current.
+  NatSessions(StateStore& store, uint64_t function_id, NatMappings& mappings, const Time& clock);
 
   SessionTable& get_table(Side side) { return tables_[static_cast<size_t>(side)]; }
   size_t get_session_count() const { return tables_[0].get_entry_count(); }

@@ -52,6 +52,25 @@ uint64_t drain_units(uint64_t units, uint64_t rate, Duration elapsed) {
   return rate == 0 || drained >= units ? 0 : units - static_cast<uint64_t>(drained);
 }
 
+// A bucket as one packet finds it.
+struct BucketTimes {
+  Time updated;
+  // When the packet conforms.
+  Time ready;
+  Time drained;
+};
+
+// Merged input is not in order of arrival, but a bucket's time cannot go back. An offset therefore
+// moves a packet that was overtaken as far behind the last charge as it arrived before it. Later
+// packets keep the offset, and so their spacing, until the bucket has idle time to absorb it.
+Duration compute_arrival_offset(Duration previous_offset, const TimeInterval& arrival,
+                                const BucketTimes& times) {
+  const Duration lateness = times.updated - (arrival.latest + previous_offset);
+  return lateness > 0ns
+             ? std::clamp(times.updated + lateness, times.ready, times.drained) - arrival.latest
+             : std::clamp(times.drained - arrival.earliest, 0ns, previous_offset);
+}
+
 }  // namespace
 
 std::optional<FunctionError> validate_policer(const proto::PolicerSpec& spec) {
@@ -134,32 +153,38 @@ proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet&
   const Limit& packet_limit = packet_limits_[static_cast<size_t>(batch.get_side())];
   const Limit& bit_limit = bit_limits_[static_cast<size_t>(batch.get_side())];
   const uint64_t bit_cost = packet.view.get_frame().size() * 8 * kUnitsPerToken;
-  const TimeInterval arrival = batch.get_time().get_arrival(packet.order);
+  const TimeInterval arrival = batch.get_time().arrival;
+  const Time clock = batch.get_clock();
+  const auto compute_drain_time = [&](const Bucket& bucket) {
+    return std::max(packet_limit.compute_drain_time(bucket.packet_units),
+                    bit_limit.compute_drain_time(bucket.bit_units));
+  };
   const Bucket previous = entry ? entry->value : Bucket{arrival.earliest.count()};
-  const Time updated_time = std::min(Time(int64_t{previous.updated_ns}), batch.get_clock());
-  const Duration wait = std::max(packet_limit.compute_wait(previous.packet_units, kUnitsPerToken),
-                                 bit_limit.compute_wait(previous.bit_units, bit_cost));
-  if (wait > std::max(arrival.latest - updated_time, 0ns)) {
+  const Time updated_time = std::min(Time(int64_t{previous.updated_ns}), clock);
+  const Time ready_time =
+      updated_time + std::max(packet_limit.compute_wait(previous.packet_units, kUnitsPerToken),
+                              bit_limit.compute_wait(previous.bit_units, bit_cost));
+  const Duration offset = compute_arrival_offset(
+      previous.arrival_offset_us * 1us, arrival,
+      {updated_time, ready_time, updated_time + compute_drain_time(previous)});
+  if (ready_time > std::min(arrival.latest + offset, clock)) {
     return proto::DROP_REASON_POLICER;
   }
   // The earliest time at which the packet may have arrived and conformed.
-  const Time charge_time = std::max(arrival.earliest, updated_time + wait);
-  Duration drain_time{};
-  const auto charge_units = [&](uint64_t used_units, const Limit& limit,
-                                uint64_t cost_units) -> uint64_t {
-    if (limit.rate == 0) {
-      return 0;
-    }
-    const uint64_t total =
-        drain_units(used_units, limit.rate, charge_time - updated_time) + cost_units;
-    drain_time = std::max(drain_time, Duration(total / limit.rate));
-    return total;
+  const Time charge_time = std::clamp(arrival.earliest + offset, ready_time, clock);
+  const auto charge_units = [&](uint64_t used_units, const Limit& limit, uint64_t cost_units) {
+    return limit.rate == 0
+               ? 0
+               : drain_units(used_units, limit.rate, charge_time - updated_time) + cost_units;
   };
+  // Rounding down would make the next packet with the same arrival time count as overtaken.
+  const int64_t offset_us = std::chrono::ceil<std::chrono::microseconds>(offset).count();
   const Bucket bucket{charge_time.count(),
                       charge_units(previous.packet_units, packet_limit, kUnitsPerToken),
-                      charge_units(previous.bit_units, bit_limit, bit_cost), 0};
+                      charge_units(previous.bit_units, bit_limit, bit_cost),
+                      static_cast<uint32_t>(std::min<int64_t>(offset_us, UINT32_MAX))};
   // The extra second keeps the entry of a steady sender, instead of deleting and creating it.
-  return buckets_.write_entry(entry, key, bucket, get_tick(batch.get_clock() + drain_time + 1s))
+  return buckets_.write_entry(entry, key, bucket, get_tick(clock + compute_drain_time(bucket) + 1s))
              ? proto::DROP_REASON_UNSPECIFIED
              : proto::DROP_REASON_TABLE_FULL;
 }

@@ -32,6 +32,9 @@ class Policer final : public Function {
 
     // How long `used_units` must drain until `cost_units` fit.
     Duration compute_wait(uint64_t used_units, uint64_t cost_units) const;
+    Duration compute_drain_time(uint64_t used_units) const {
+      return compute_wait(used_units, burst_units);
+    }
   };
   struct Key {
     // An IPv4 address or the first half of an IPv6 address, or zero for all traffic together.
@@ -44,7 +47,8 @@ class Policer final : public Function {
     int64_t updated_ns;
     uint64_t packet_units;
     uint64_t bit_units;
-    uint32_t reserved;
+    // See compute_arrival_offset().
+    uint32_t arrival_offset_us;
   };
 
   static Key make_shared_key(Side side) { return {0, static_cast<uint64_t>(side)}; }

@@ -1,0 +1,120 @@
+// Functions whose input arrived at its gateway before the current clock.
+#include <gtest/gtest-spi.h>
+
+#include "function/nat/nat_log.h"
+#include "function/pipeline_fixture.h"
+
+namespace zinnia {
+namespace {
+
+class ArrivalTimeTest : public testing::Test {
+ protected:
+  // Returns how many of `packet_count` packets from the inside, each `age` old, are not forwarded.
+  int count_drops(Duration age, int packet_count = 1, const FrameSpec& spec = {}) {
+    BatchTime time(vswitch.clock - age);
+    time.clock = vswitch.clock;
+    int drop_count = 0;
+    for (int index = 0; index < packet_count; ++index) {
+      ByteVector frame = build_frame(spec);
+      const MutableBytes view = frame;
+      const auto outputs = vswitch.pipeline.process_frames(kInside, {&view, 1}, time);
+      drop_count += outputs.empty() || outputs[0].port != kOutside ? 1 : 0;
+    }
+    return drop_count;
+  }
+
+  TestVSwitch vswitch;
+};
+
+class MergedInputTest : public ArrivalTimeTest {
+ protected:
+  void SetUp() override {
+    vswitch.clock = 1h;
+    ASSERT_EQ(vswitch.configure(
+                  "functions {id: 1 policer {from_inside {packets_per_s: 400 burst_packets: 10}}}"),
+              absl::OkStatus());
+  }
+
+  // Three sites at different distances send 300 packets/s together for 2 s. The policer processes
+  // none of them during the first `stall_duration`.
+  int count_merged_drops(Duration stall_duration) {
+    const Time start = vswitch.clock;
+    int drop_count = 0;
+    for (int index = 1; index <= 500; ++index) {
+      const Duration wait = std::max<Duration>(stall_duration - index * 4ms, 0ms);
+      vswitch.clock = start + index * 4ms + wait;
+      drop_count += count_drops(wait + 120ms);
+      if (index % 5 == 0) {
+        drop_count += count_drops(wait + (index % 50 == 0 ? 0ms : 60ms));
+      }
+    }
+    return drop_count;
+  }
+
+  // One site's packets of the last 2 s, at 100 packets/s.
+  int count_backlog_drops() {
+    int drop_count = 0;
+    for (Duration age = 2s; age > 0s; age -= 10ms) {
+      drop_count += count_drops(age);
+    }
+    return drop_count;
+  }
+};
+
+TEST_F(MergedInputTest, ConformingSitesLoseNothing) {
+  EXPECT_EQ(count_merged_drops(0s), 0);
+  EXPECT_EQ(count_merged_drops(1s), 0);
+  vswitch.clock += 2s;
+  EXPECT_EQ(count_backlog_drops(), 0);
+}
+
+TEST_F(MergedInputTest, ADistantBurstGainsNothing) {
+  EXPECT_EQ(count_drops(0ms), 0);
+  EXPECT_GE(count_drops(120ms, 100), 90);
+}
+
+TEST_F(MergedInputTest, SitesAboveTheRateShareIt) {
+  int drop_count = 0;
+  for (int index = 0; index < 2000; ++index) {
+    vswitch.clock += 1ms;
+    drop_count += count_drops(0ms);
+    drop_count += count_drops(120ms);
+  }
+  EXPECT_NEAR(4000 - drop_count, 810, 1);
+}
+
+TEST_F(MergedInputTest, KnownBugTheSecondOfTwoBacklogsCountsAsABurst) {
+  ASSERT_EQ(count_backlog_drops(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_backlog_drops(), 0) << "FN-1", "FN-1");
+}
+
+// The parameter is true if the sweep finds the expired session, and false if a lookup does.
+class DelayedReleaseTest : public ArrivalTimeTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(DelayedReleaseTest, TheLogAndThePortHoldUseTheTimeOfTheRelease) {
+  ASSERT_EQ(vswitch.configure("functions {id: 1 nat {pool: '203.0.113.1' ports: '2000' "
+                              "timeouts {udp_s: 3 port_hold_s: 6}}}"),
+            absl::OkStatus());
+  ASSERT_EQ(count_drops(0s), 0);
+  vswitch.clock = 12s;
+  if (GetParam()) {
+    BatchTime time(vswitch.clock);
+    time.expiry_clock = 4s;
+    vswitch.pipeline.run_timers(time);
+  } else {
+    EXPECT_EQ(count_drops(8s), 1);
+  }
+  proto::MappingLogPage page;
+  vswitch.pipeline.find_mapping_log("")->read_records(0, 10, vswitch.clock, page);
+  ASSERT_EQ(page.records_size(), 2);
+  EXPECT_EQ(page.records(1).age_s(), 0);
+  vswitch.advance_clock(5900ms);
+  EXPECT_EQ(count_drops(0s, 1, {.source = "10.0.0.77"}), 1);
+  vswitch.advance_clock(2s);
+  EXPECT_EQ(count_drops(0s, 1, {.source = "10.0.0.77"}), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Nat, DelayedReleaseTest, testing::Bool());
+
+}  // namespace
+}  // namespace zinnia

@@ -1,0 +1,91 @@
+#include <fmt/format.h>
+
+#include "function/pipeline_fixture.h"
+#include "node/test_fabric.h"
+
+namespace zinnia {
+namespace {
+
+// Adds a slice whose endpoints have consecutive IDs: an attachment, a meter on nodes 1 to 3, a
+// policer on nodes 4 to 6, and an attachment. A link has the ID of its first endpoint plus 10.
+class VSwitchChainTest : public testing::Test {
+ protected:
+  static constexpr SliceId kSliceId = 29;
+  static constexpr EndpointId kIngressId = 30;
+
+  VSwitchChainTest() {
+    fabric.packet_interval = kNever;
+    add_attachment(kIngressId, kIngressId + 1);
+    add_vswitch(kIngressId + 1, 1, "meter {}");
+    add_vswitch(kIngressId + 2, 4, "policer {from_inside {packets_per_s: 1000 burst_packets: 10}}");
+    add_attachment(kIngressId + 3, kIngressId + 2);
+    for (size_t node = 0; node < TestFabric::kNodeCount; ++node) {
+      fabric.inject_control_message(node, message);
+    }
+    fabric.run_for(1s);
+  }
+
+  static std::string get_incarnation(size_t node) {
+    return static_cast<char>(node + 1) + std::string(15, '\0');
+  }
+
+  void add_location(EndpointId id, size_t node, uint32_t term) {
+    *message.add_forwarding() = parse_message<proto::ForwardingEntry>(fmt::format(
+        "slice_id: {} endpoint_id: {} epoch: 1 generation: 1 version: 1 term: {} address: {}",
+        kSliceId, id, term, TestFabric::get_address(node).value));
+  }
+
+  void add_attachment(EndpointId id, EndpointId peer_id) {
+    auto& update = *message.add_attachments() = parse_message<proto::AttachmentUpdate>(
+        fmt::format("slice_id: {} attachment_id: {} version: 1 generation: 1 epoch: 1 "
+                    "port {{link_id: {} peer_id: {}}}",
+                    kSliceId, id, std::min(id, peer_id) + 10, peer_id));
+    update.set_incarnation(get_incarnation(0));
+    *update.mutable_keys() = TestFabric::create_keys();
+    add_location(id, 0, 0);
+  }
+
+  void add_vswitch(EndpointId id, size_t primary_node, const std::string& function) {
+    auto& update = *message.add_vswitches() = parse_message<proto::VSwitchUpdate>(fmt::format(
+        R"(placement {{slice_id: {} vswitch_id: {} version: 1 generation: 1
+                      current {{epoch: 1 term: 1 planned_primary_id: {}}}}}
+           config {{version: 1 functions {{id: 1 {}}}
+                   ports {{name: "inside" link_id: {} peer_id: {}}}
+                   ports {{name: "outside" link_id: {} peer_id: {}}}}})",
+        kSliceId, id, primary_node, function, id + 9, id - 1, id + 10, id + 1));
+    *update.mutable_keys() = TestFabric::create_keys();
+    for (size_t node = primary_node; node < primary_node + 3; ++node) {
+      proto::Member& member = *update.mutable_placement()->mutable_current()->add_members();
+      member.set_replica_id(node);
+      member.set_incarnation(get_incarnation(node));
+      member.set_address(TestFabric::get_address(node).value);
+    }
+    add_location(id, primary_node, 1);
+  }
+
+  void send_packets(int packet_count) {
+    for (int index = 0; index < packet_count; ++index) {
+      fabric.inject_frame(build_frame({}), kIngressId);
+    }
+    fabric.run_for(50ms);
+  }
+
+  TestFabric fabric;
+  proto::ControllerMessage message;
+};
+
+TEST_F(VSwitchChainTest, AStallBeforeThePolicerCausesNoDropAndGrantsNoBurst) {
+  send_packets(1);
+  ASSERT_EQ(fabric.delivered.size(), 1);
+  fabric.is_paused[1] = fabric.is_paused[2] = true;
+  for (int index = 0; index < 20; ++index) {
+    send_packets(1);
+  }
+  send_packets(200);
+  fabric.is_paused[2] = false;
+  fabric.run_for(3s);
+  EXPECT_EQ(fabric.delivered.size(), 1 + 20 + 10);
+}
+
+}  // namespace
+}  // namespace zinnia
