@@ -31,3 +31,6 @@ With three switches of 0.2.0 among new ones, the tester's script lost only the 1
 The notices changed the schedules of `Failover.AdjacentPrimariesLeaveASlowHost` and
 `Recovery.RepairHandsOffOverASaturatedPath`, which failed on early drafts. Over 40 seeds they failed 13 and 15 times, both with
 and without notices. Their own seeds pass with the final, smaller notices, but the cause of those failures was not found.
+
+This fix caused [FN-22](FN-22-policer-behind-router.md), which names what remains open, and
+[FN-23](FN-23-extra-burst-in-chain.md), whose fix removed the span of a batch and added a test of a chain.

@@ -14,3 +14,6 @@ falsifies the mapping log. A new primary delays its sweep for 0.25 s.
 vswitch, and their flows can still expire (inferred).
 
 **Test.** `IdleTimeoutTest.ActiveFlowsSurviveAPauseOfTheBackups` and `ActiveFlowsSurviveALongFailover`.
+
+This fix caused [FN-24](FN-24-backdated-release.md) and [FN-25](FN-25-slow-reader-fills-table.md). Since the fix of the
+latter, entries expire behind a blocked output again.
