@@ -98,7 +98,6 @@ bool BatchProcessor::process_port(uint32_t port, Time now) {
 }
 
 bool BatchProcessor::process_batch(uint32_t port, RecordBatch& batch, Time now) {
-  arrivals_.truncate_batch(port, batch, now);
   SwitchContext& local = context_.slice.local;
   const LinkReceiver& receiver = ports_[port]->get_receiver();
   const size_t max_literal_bytes = local.scheduler.is_cpu_contended()
@@ -106,6 +105,8 @@ bool BatchProcessor::process_batch(uint32_t port, RecordBatch& batch, Time now) 
                                        : local.max_literal_batch_bytes;
   const bool is_literal =
       receiver.is_input_unprotected() || batch.bytes.size() <= max_literal_bytes;
+  // After that choice, so that the short batches of a backlog are not logged literally.
+  arrivals_.truncate_batch(port, batch, now);
   const Pipeline& pipeline = log_.get_state().get_pipeline();
   local.record.clear();
   if (pipeline.edits_frames()) {
