@@ -6,9 +6,12 @@
 
 **Cause.** All outputs of a batch got the union of its arrival intervals, so a burst inherited the age of the packets before it.
 
-**Fix.** A batch ends where its arrival interval ends. `BatchTime` has one interval instead of a list, which also removes
-the union from `new_flows_per_s`.
+**Fix.** In a vswitch that is linked to another one, a batch ends where its arrival interval ends.
 
-**Cost.** A backlog is processed in more and smaller batches. Throughput was not measured.
+The first version shortened the batches of every vswitch. With it, `Recovery.RepairHandsOffOverASaturatedPath` reported a
+slice without a delivery for 2 s. That test already failed on 15 of 40 seeds (see FN-1). The final version keeps its
+schedule, and the cause of that stall is still unknown.
+
+**Cost.** A backlog in a chain is processed in more and smaller batches. Throughput was not measured.
 
 **Test.** `VSwitchChainTest.AStallBeforeThePolicerCausesNoDropAndGrantsNoBurst`: 200 packets of the burst passed without the fix, and 10 with it.

@@ -1,24 +1,54 @@
 #pragma once
 
+#include <span>
+
 #include "base/time_interval.h"
 
 namespace zinnia {
 
 // The times of one batch or one step of the timers, all on the vswitch's clock.
 struct BatchTime {
+  // The input packets below the index `end` that no earlier run has.
+  struct Run {
+    size_t end;
+    // At the ingress gateway.
+    TimeInterval arrival;
+  };
+
   // For input that has not waited.
   template <typename Period>
   // NOLINTNEXTLINE(google-explicit-constructor)
-  BatchTime(std::chrono::duration<int64_t, Period> current_clock) : clock(current_clock) {}
+  BatchTime(std::chrono::duration<int64_t, Period> current_clock)
+      : BatchTime(current_clock, current_clock, {}) {}
+  BatchTime(Time current_clock, Time oldest_time, std::span<const Run> arrival_runs)
+      : clock(current_clock),
+        oldest_arrival(oldest_time),
+        expiry_clock(oldest_time),
+        runs(arrival_runs) {}
+
+  // Of all packets together.
+  TimeInterval get_arrival() const {
+    TimeInterval arrival = get_arrival(0);
+    for (const Run& run : runs) {
+      arrival = arrival.make_union(run.arrival);
+    }
+    return arrival;
+  }
+  // An `index` beyond the input counts as the last one.
+  TimeInterval get_arrival(size_t index) const {
+    return runs.empty()
+               ? TimeInterval{clock, clock}
+               : std::ranges::upper_bound(runs.begin(), runs.end() - 1, index, {}, &Run::end)
+                     ->arrival;
+  }
 
   Time clock;
-  // When the batch's packets arrived at their ingress gateway.
-  TimeInterval arrival{clock, clock};
   // The arrival of the oldest packet that waits for the vswitch.
-  Time oldest_arrival = clock;
+  Time oldest_arrival;
   // An entry whose deadline is later has not expired, because a waiting packet may refresh it. It
   // equals `oldest_arrival`, except that it keeps running while an output has no room.
-  Time expiry_clock = clock;
+  Time expiry_clock;
+  std::span<const Run> runs;
 };
 
 }  // namespace zinnia

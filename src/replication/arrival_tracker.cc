@@ -67,43 +67,43 @@ void ArrivalTracker::start_turn(Time now) {
   }
 }
 
-ArrivalTimeline::Mark ArrivalTracker::find_input_range(uint32_t port, Time now) const {
-  return ports_[port]->get_input_arrivals().find_range(ports_[port]->get_receiver().get_cursor(),
-                                                       now);
-}
-
-void ArrivalTracker::truncate_batch(uint32_t port, RecordBatch& batch, Time now) const {
-  const uint64_t range_size =
-      find_input_range(port, now).end - ports_[port]->get_receiver().get_cursor();
-  const auto get_offset = [&](Bytes body) -> uint64_t {
-    return body.data() - batch.bytes.data() - kRecordHeaderSize;
-  };
-  const auto end = std::ranges::lower_bound(batch.bodies, range_size, {}, get_offset);
-  if (end != batch.bodies.end()) {
-    batch.bytes = batch.bytes.first(get_offset(*end));
-    batch.bodies.erase(end, batch.bodies.end());
+void ArrivalTracker::truncate_batch(uint32_t port, RecordBatch& batch, Time now) {
+  if (std::ranges::all_of(ports_, &LinkPort::is_peer_gateway)) {
+    return;
   }
+  batch.bodies.resize(compute_batch_time(port, batch, now).runs.front().end);
+  batch.bytes = {batch.bytes.data(), std::to_address(batch.bodies.back().end())};
 }
 
-BatchTime ArrivalTracker::build_batch_time(const TimeInterval& arrival, Time oldest_arrival,
-                                           Time now) const {
-  BatchTime time(log_.get_state().get_clock(now));
-  const Duration clock_offset = time.clock - now;
-  time.arrival = arrival + clock_offset;
-  time.oldest_arrival = oldest_arrival + clock_offset;
-  time.expiry_clock = std::max(oldest_arrival, min_expiry_time_) + clock_offset;
+BatchTime ArrivalTracker::build_batch_time(std::span<const BatchTime::Run> runs,
+                                           Time oldest_arrival, Time now) const {
+  const ReplicaState& state = log_.get_state();
+  BatchTime time(state.get_clock(now), state.get_clock(oldest_arrival), runs);
+  time.expiry_clock = state.get_clock(std::max(oldest_arrival, min_expiry_time_));
   return time;
 }
 
-BatchTime ArrivalTracker::compute_batch_time(uint32_t port, Time now) const {
-  return build_batch_time(find_input_range(port, now).arrival, oldest_arrival_, now);
+BatchTime ArrivalTracker::compute_batch_time(uint32_t port, const RecordBatch& batch, Time now) {
+  const Duration clock_offset = log_.get_state().get_clock(now) - now;
+  const uint64_t cursor = ports_[port]->get_receiver().get_cursor();
+  const auto get_offset = [&](Bytes body) {
+    return cursor + (body.data() - batch.bytes.data()) - kRecordHeaderSize;
+  };
+  runs_.clear();
+  for (auto body = batch.bodies.begin(); body != batch.bodies.end();) {
+    const auto [end, arrival] =
+        ports_[port]->get_input_arrivals().find_range(get_offset(*body), now);
+    body = std::ranges::lower_bound(body + 1, batch.bodies.end(), end, {}, get_offset);
+    runs_.push_back({static_cast<size_t>(body - batch.bodies.begin()), arrival + clock_offset});
+  }
+  return build_batch_time(runs_, oldest_arrival_, now);
 }
 
-BatchTime ArrivalTracker::compute_timer_time(Time now) const {
+BatchTime ArrivalTracker::compute_timer_time(Time now) {
   // A set of one ignores its neighbors.
   const Time oldest = std::min({find_oldest_arrival(now), now < outage_end_ ? outage_begin_ : now,
                                 now < takeover_end_ || is_alone() ? inherited_arrival_ : now});
-  return build_batch_time({now, now}, oldest, now);
+  return build_batch_time({}, oldest, now);
 }
 
 void ArrivalTracker::record_outputs(const TimeInterval& arrival, Time now) {

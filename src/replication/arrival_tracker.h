@@ -21,21 +21,22 @@ class ArrivalTracker {
   void start_turn(Time now);
   // Call after them if input stays unread because its output has no room.
   void record_backpressure(Time now) { backpressure_begin_ = now; }
-  // Shortens `batch`, which is at the cursor of `port`, to the packets with the first one's arrival
-  // interval. Its outputs inherit that interval.
-  void truncate_batch(uint32_t port, RecordBatch& batch, Time now) const;
-  // For the batch at the cursor of `port`.
-  BatchTime compute_batch_time(uint32_t port, Time now) const;
-  BatchTime compute_timer_time(Time now) const;
+  // The outputs of a batch share one arrival interval. If another vswitch may receive them, this
+  // shortens `batch`, which is at the cursor of `port`, to the packets with the first one's
+  // interval.
+  void truncate_batch(uint32_t port, RecordBatch& batch, Time now);
+  // `batch` is at the cursor of `port`. The result is valid until the next call.
+  BatchTime compute_batch_time(uint32_t port, const RecordBatch& batch, Time now);
+  BatchTime compute_timer_time(Time now);
   // Gives `arrival`, on the vswitch's clock, to the outputs since the last call.
   void record_outputs(const TimeInterval& arrival, Time now);
 
  private:
   // No packet that is known to wait for this vswitch arrived before the result.
   Time find_oldest_arrival(Time now) const;
-  ArrivalTimeline::Mark find_input_range(uint32_t port, Time now) const;
-  // Converts the arguments to the vswitch's clock.
-  BatchTime build_batch_time(const TimeInterval& arrival, Time oldest_arrival, Time now) const;
+  // Converts `oldest_arrival` and `now` to the vswitch's clock, which `runs` already use.
+  BatchTime build_batch_time(std::span<const BatchTime::Run> runs, Time oldest_arrival,
+                             Time now) const;
   bool is_alone() const { return log_.get_state().get_replica_set().members_size() == 1; }
 
   const VSwitchContext& context_;
@@ -53,6 +54,7 @@ class ArrivalTracker {
   std::optional<Time> backpressure_begin_;
   // Backpressure can last indefinitely, so it advances this lower bound of the expiry clock.
   Time min_expiry_time_ = Time::min();
+  absl::InlinedVector<BatchTime::Run, 1> runs_;
 };
 
 }  // namespace zinnia

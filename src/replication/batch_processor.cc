@@ -56,7 +56,7 @@ Time BatchProcessor::process_turn(Time now) {
   const Time clock = time.clock;
   if (pipeline_.get_next_timer(time) <= clock) {
     queue_outputs(pipeline_.run_timers(time), {}, now);
-    arrivals_.record_outputs(time.arrival, now);
+    arrivals_.record_outputs(time.get_arrival(), now);
   }
   append_record(now);
   const Time next_timer = has_more_input ? clock : pipeline_.get_next_timer(time);
@@ -112,7 +112,7 @@ bool BatchProcessor::process_batch(uint32_t port, RecordBatch& batch, Time now) 
   if (pipeline.edits_frames()) {
     append_bytes(local.record, batch.bytes);
   }
-  const BatchTime time = arrivals_.compute_batch_time(port, now);
+  const BatchTime time = arrivals_.compute_batch_time(port, batch, now);
   const std::optional<GuardedPipeline::BatchResult> result =
       pipeline_.process_batch(port, receiver.get_cursor(), batch, local.record, time);
   if (!result.has_value()) {
@@ -125,7 +125,7 @@ bool BatchProcessor::process_batch(uint32_t port, RecordBatch& batch, Time now) 
     } else {
       queue_outputs(outcome.outputs, input, now);
     }
-    arrivals_.record_outputs(time.arrival, now);
+    arrivals_.record_outputs(time.get_arrival(), now);
   };
   if (is_literal) {
     queue_result(nullptr);

@@ -11,8 +11,9 @@ class ArrivalTimeTest : public testing::Test {
  protected:
   // Returns how many of `packet_count` packets from the inside, each `age` old, are not forwarded.
   int count_drops(Duration age, int packet_count = 1, const FrameSpec& spec = {}) {
-    BatchTime time(vswitch.clock - age);
-    time.clock = vswitch.clock;
+    const Time arrival = vswitch.clock - age;
+    const BatchTime::Run run{1, {arrival, arrival}};
+    const BatchTime time(vswitch.clock, arrival, {&run, 1});
     int drop_count = 0;
     for (int index = 0; index < packet_count; ++index) {
       ByteVector frame = build_frame(spec);

@@ -33,7 +33,7 @@ proto::DropReason FlowLimiter::admit_flow(size_t flow_count, const BatchTime& ti
   }
   if (new_flow_tokens_) {
     // The flow takes its token at the earliest time at which it may have arrived and had one.
-    const TimeInterval arrival = time.arrival;
+    const TimeInterval arrival = time.get_arrival();
     refill_time_ = std::max(refill_time_, arrival.earliest);
     new_flow_tokens_->refill_tokens(refill_time_);
     if (!new_flow_tokens_->has_tokens() && new_flow_tokens_->get_ready_time() <= arrival.latest) {

@@ -153,7 +153,7 @@ proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet&
   const Limit& packet_limit = packet_limits_[static_cast<size_t>(batch.get_side())];
   const Limit& bit_limit = bit_limits_[static_cast<size_t>(batch.get_side())];
   const uint64_t bit_cost = packet.view.get_frame().size() * 8 * kUnitsPerToken;
-  const TimeInterval arrival = batch.get_time().arrival;
+  const TimeInterval arrival = batch.get_time().get_arrival(packet.order);
   const Time clock = batch.get_clock();
   const auto compute_drain_time = [&](const Bucket& bucket) {
     return std::max(packet_limit.compute_drain_time(bucket.packet_units),
