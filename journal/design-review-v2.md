@@ -19,8 +19,9 @@ Each fault was reproduced before its fix.
 
 For rings, tracking dependencies by byte range would need no limit, but needs a state per range in each transfer.
 Waiting only for silent holders fails as soon as another vswitch stands between the gateway and the router.
-The hop count costs a ring a few seconds after a double fault. `RoutersThatWaitForEachOtherSkipAfterADoubleFault`
-fails without its limit.
+The hop count costs a ring a few seconds after a double fault. Since MOV-3 and MOV-20, that applies to a ring without
+`Port.closes_cycle`, as 0.2.0 stored it. `RoutersThatWaitForEachOtherSkipAfterADoubleFault` runs such a ring, and fails without
+the limit (`unlimited_wait_hops.mutation`).
 
 ## Changed without a reproduction
 

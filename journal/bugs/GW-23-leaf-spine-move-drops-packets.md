@@ -14,3 +14,5 @@ No fix was found for the former route-map. FRR exports the metric as MED, which 
 **Cost.** Operators of such an underlay must add four lines to FRR's configuration. Without them the loss remains.
 
 **Test.** `namespaces.floating_leaf_spine`. With the new route-map and without the metric, it lost 5 or 6 echo replies in each of its four moves.
+`namespaces.floating_without_prepend` is the expected failure for the former route-map.
+With either route-map, [a transient loop between the routers](../review-of-changed-tests.md#a-loop-in-the-underlay) can drop a few packets.

@@ -15,3 +15,4 @@ looks the same to both gateways as one that never got the new route, so the sour
 the routing daemon's state, which a gateway does not have.
 
 **Test.** `MovableAttachmentTest.AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal`. `KnownBugASilentTenantMovesToAGatewayWithoutARoute` shows what remains.
+So does `KnownBugAMoveToAGatewayWithoutARouteLosesFramesBeforeItAborts`.

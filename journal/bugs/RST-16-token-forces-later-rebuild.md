@@ -14,3 +14,4 @@ quorum.
 nonce, and still accepts the token; nothing on that disk can tell it from the original.
 
 **Test.** `test_used_token_forces_no_rebuild_from_an_old_disk`.
+Its `during_outage` case is the expected failure for the copied disk.

@@ -23,6 +23,8 @@ class LeafSpineBase(floating_route_test.BgpTest):
         leaf.run_command("sysctl net.ipv4.ip_forward=1")
         self.connect_underlay(leaf)
         self.connect_underlay(gateway, leaf)
+        # A leaf without a BGP route must drop the packet, so that it does not count as a loop.
+        leaf.configure_network(f"route add blackhole {self.floating_subnet}.0/24")
         self.start_gateway_frr(gateway, gateway_config)
         self.start_frr(leaf, floating_route_test.ROUTER_CONFIG.format(
             f"172.16.{leaf.index}.1", self.get_underlay_address(gateway),
@@ -37,6 +39,8 @@ class LeafSpineBase(floating_route_test.BgpTest):
         self.start_cluster()
         client, _, _ = self.create_path("acme", "vxlan", [FIREWALL])
         client.run_command("sh -c", "until ping -c 1 -W 1 192.0.2.11; do :; done")
+        self.routers = [self.router, *leaves]
+        self.initial_loop_drop_count = self.count_loop_drops()
         for name in PING_NAMES:
             self.start_process(client, name, "ping -n -i 0.002 -w 900 192.0.2.11")
         self.wait_for_replies()
@@ -55,16 +59,29 @@ class LeafSpineBase(floating_route_test.BgpTest):
             self.cluster.run_cli("move", "acme/lan", "--to", target)
             self.wait_for_replies()
 
-    def list_sequence_errors(self):
-        return [pair for replies in map(self.list_replies, PING_NAMES)
-                for pair in zip(replies, replies[1:]) if pair[1] != (pair[0] + 1) % 2 ** 16]
+    def count_loop_drops(self):
+        """Returns the number of packets whose TTL has expired in the underlay."""
+        return sum(int(router.run_command("nstat -asz IpInHdrErrors").split()[2])
+                   for router in self.routers)
+
+    def count_losses_outside_loops(self):
+        """Also asserts that no reply is duplicated or reordered.
+
+        FRR advertises a route before the kernel has it, so two routers that both have a route can
+        form a transient loop. The routers count each packet that such a loop drops.
+        """
+        steps = [(second - first) % 2 ** 16 for replies in map(self.list_replies, PING_NAMES)
+                 for first, second in zip(replies, replies[1:])]
+        self.assertEqual([step for step in steps if not 0 < step < 2 ** 15], [])
+        loop_drop_count = self.count_loop_drops() - self.initial_loop_drop_count
+        return max(0, sum(steps) - len(steps) - loop_drop_count)
 
 
 class LeafSpineTest(LeafSpineBase):
     def test_moves_lose_nothing(self):
         self.start_traffic(GATEWAY_CONFIG)
         self.move_attachment(("gw2", "gw1") * 2)
-        self.assertEqual(self.list_sequence_errors(), [])
+        self.assertEqual(self.count_losses_outside_loops(), 0)
 
 
 if __name__ == "__main__":
