@@ -18,7 +18,7 @@ Such a move clears the home. A home that lacks only deleted switches counts as r
 
 ## Cost
 
-None.
+This fix caused OPS-36.
 
 ## Test
 

@@ -18,7 +18,7 @@ It holds the time of day too.
 
 ## Cost
 
-An upgrade within an hour of a scheduled run repeats that run once (inferred).
+This fix caused OPS-35.
 
 ## Test
 

@@ -18,7 +18,7 @@ Both apply it whenever they move the primary.
 
 ## Cost
 
-Such a drain fails if the named site has no capacity.
+This fix caused OPS-33 and OPS-34, whose fixes replace parts of it.
 
 ## Test
 

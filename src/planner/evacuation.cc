@@ -96,12 +96,17 @@ class Evacuation {
     const bool moves_primary = is_evacuated_[vswitch.replicas.front()];
     const bool may_stay =
         !moves_primary || vswitch.required_site == kNoIndex || vswitch.required_site == origin;
-    return std::ranges::any_of(get_sites_by_distance(origin), [&](Index site) {
+    const auto place_in_site = [&](Index site) {
+      return place_replicas(index, replica_count, site, fleet_.max_utilization,
+                            vswitch.avoided_switches) ||
+             place_without_headroom(index, replica_count, site);
+    };
+    const bool is_placed = std::ranges::any_of(get_sites_by_distance(origin), [&](Index site) {
       return (site == origin ? may_stay : moves_primary && is_within_bounds(vswitch, site)) &&
-             (place_replicas(index, replica_count, site, fleet_.max_utilization,
-                             vswitch.avoided_switches) ||
-              place_without_headroom(index, replica_count, site));
+             place_in_site(site);
     });
+    // A primary that is already outside `required_site` stays in its site as the last choice.
+    return is_placed || (!may_stay && place_in_site(origin));
   }
 
   // Admits avoided switches as needed, those with the fewest failures first.

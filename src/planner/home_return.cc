@@ -74,9 +74,7 @@ class HomeReturn {
 
   // Returns whether the primary is in its home site afterwards.
   bool restore_primary() {
-    const bool is_allowed = vswitch_.required_site == kNoIndex ||
-                            vswitch_.required_site == get_site(vswitch_.home.front());
-    const Index home = is_allowed ? vswitch_.home.front() : kNoIndex;
+    const Index home = vswitch_.home.front();
     const Index site = get_site(home != kNoIndex ? home : vswitch_.replicas.front());
     for (size_t index = 1; index < replicas_.size(); ++index) {
       const Index host = replicas_[index];

@@ -48,10 +48,19 @@ void start_daily_operations(Step& step, const proto::PlannerSettings& settings) 
         parse_time_of_day(is_spread ? settings.spread_at() : settings.consolidate_at());
     const int64_t elapsed_s = static_cast<int64_t>(step.unix_time_s) - time_of_day_s.value_or(0);
     if (time_of_day_s && elapsed_s >= 0 && elapsed_s % kSecondsPerDay < kMaxScheduleDelayS) {
+      const std::string day_key = fmt::format(
+          "scheduled-{}-{}", is_spread ? "spread" : "consolidation", elapsed_s / kSecondsPerDay);
+      const auto runs = step.store.list_records(make_key(kOperationPrefix, day_key));
+      const int64_t due_at_s = static_cast<int64_t>(step.unix_time_s) - elapsed_s % kSecondsPerDay;
+      if (std::ranges::any_of(runs, [&](const proto::StoreRecord* run) {
+            return run->operation().created_at_s() >= static_cast<double>(due_at_s);
+          })) {
+        continue;
+      }
+      // Controllers of the previous release know only `day_key`, so the day's first run uses it.
       proto::OperationRequest request;
-      request.set_idempotency_key(fmt::format("scheduled-{}-{}-{}",
-                                              is_spread ? "spread" : "consolidation",
-                                              elapsed_s / kSecondsPerDay, *time_of_day_s));
+      request.set_idempotency_key(runs.empty() ? day_key
+                                               : fmt::format("{}-{}", day_key, *time_of_day_s));
       is_spread ? request.mutable_spread() : request.mutable_consolidate();
       start_operation(step, request);
     }

@@ -39,11 +39,21 @@ class PlanningTest : public FleetTest {
   void create_slice_outside_its_site() {
     start_site("west");
     create_slice();
+    change_site_to_west();
+  }
+
+  void change_site_to_west() {
     proto::SliceSpec spec = make_spec();
     spec.mutable_vswitches(0)->clear_initial_switch();
     spec.mutable_vswitches(0)->clear_initial_backups();
     spec.mutable_vswitches(0)->set_site("west");
     create_slice(spec);
+  }
+
+  void run_maintenance(const std::string& name, const std::string& field = "name") {
+    run_operation(fmt::format("drain {{ of {{ {}: '{}' }} }}", field, name));
+    run_operation(fmt::format("uncordon {{ {}: '{}' }}", field, name));
+    run_operation("rebalance {}");
   }
 
   static proto::SliceSpec make_movable_spec() {
@@ -258,6 +268,77 @@ TEST_F(PlanningTest, ADailyConsolidationRunsAgainAtALaterTimeOfTheSameDay) {
     run_for(35s);
   }
   EXPECT_THAT(get_core().list_operations().operations(), SizeIs(4));
+}
+
+TEST_F(PlanningTest, ADailyConsolidationDoesNotRunAgainForAnEarlierTime) {
+  run_for(60s);
+  for (const char* time_of_day : {"00:01", "00:00"}) {
+    run_operation(fmt::format("configure {{ consolidate_at: '{}' }}", time_of_day));
+    run_for(5s);
+  }
+  EXPECT_THAT(get_core().list_operations().operations(), SizeIs(3));
+}
+
+TEST_F(PlanningTest, ADailyConsolidationOfThePreviousReleaseIsNotRepeated) {
+  run_operation("idempotency_key: 'scheduled-consolidation-0' consolidate {}");
+  run_operation("configure { consolidate_at: '00:00' }");
+  run_for(35s);
+  EXPECT_THAT(get_core().list_operations().operations(), SizeIs(2));
+}
+
+TEST_F(PlanningTest, ADrainUsesThePresentSiteIfTheRequiredSiteHasNoSwitch) {
+  create_slice_outside_its_site();
+  run_operation("cordon { site: 'west' }");
+  EXPECT_THAT(run_operation("drain { of { name: 's1' } }").safe_to_stop(), ElementsAre("s1"));
+}
+
+TEST_F(PlanningTest, AVSwitchGetsANewHomeInItsChangedSite) {
+  start_switch("west4", "west");
+  create_slice_outside_its_site();
+  run_operation("drain { of { name: 's2' } }");
+  run_maintenance("s1");
+  const std::string primary = read_members()[0];
+  ASSERT_THAT(primary, StartsWith("west"));
+  run_maintenance(primary);
+  EXPECT_EQ(read_members()[0], primary);
+}
+
+TEST_F(PlanningTest, AChangeOfSiteDiscardsAHomeInTheFormerSite) {
+  start_site("west");
+  create_slice();
+  run_operation("drain { of { name: 's1' } }");
+  change_site_to_west();
+  run_operation("uncordon { name: 's1' }");
+  run_operation("rebalance {}");
+  EXPECT_NE(read_members()[0], "s1");
+}
+
+TEST_F(PlanningTest, APrimaryReturnsToARequestedSwitchOutsideItsSite) {
+  create_slice_outside_its_site();
+  wait_for_operation(start_operation(make_move("s5")));
+  for (int round = 0; round < 2; ++round) {
+    run_maintenance("s5");
+    EXPECT_EQ(read_members()[0], "s5");
+  }
+}
+
+TEST_F(PlanningTest, AMoveToTheHomeOfThePrimaryKeepsTheHomesOfTheBackups) {
+  create_slice();
+  run_operation("drain { of { name: 's2' } }");
+  wait_for_operation(start_operation(make_move("s1")));
+  run_operation("uncordon { name: 's2' }");
+  run_operation("rebalance {}");
+  EXPECT_THAT(read_members(), Contains("s2"));
+}
+
+TEST_F(PlanningTest, AVSwitchKeepsItsPacketRateWhileItsPrimaryIsUnreachable) {
+  create_loaded_slice();
+  disconnect_switch("s1");
+  for (int attempt = 0; attempt < 25; ++attempt) {
+    ASSERT_THAT(get_refusal("dry_run: true move { slice: 'acme' vswitch: 'v0' to: 's2' }"),
+                HasSubstr("capacity"));
+    run_for(200ms);
+  }
 }
 
 }  // namespace

@@ -13,6 +13,23 @@ std::vector<std::string> list_switch_names(const proto::ReplicaSet& set) {
   return names;
 }
 
+// Returns an empty string if `spec` sets no `site` for the vswitch.
+std::string get_required_site(const StoreCache& store, const proto::VSwitchRecord& record,
+                              const proto::SliceSpec& spec) {
+  const auto vswitch = std::ranges::find(spec.vswitches(), store.get_config(record).name(),
+                                         &proto::VSwitchSpec::name);
+  return vswitch != spec.vswitches().end() ? vswitch->site() : "";
+}
+
+std::string get_required_site(const StoreCache& store, const proto::VSwitchRecord& record) {
+  return get_required_site(store, record, store.get_slice_of(record).spec());
+}
+
+bool is_outside_site(const StoreCache& store, const std::string& name, const std::string& site) {
+  const proto::SwitchRecord* host = store.find_switch(name);
+  return !site.empty() && host != nullptr && host->identity().site() != site;
+}
+
 }  // namespace
 
 void update_home_switches(const StoreCache& store, const proto::MoveRecord& move,
@@ -24,20 +41,35 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
   const auto is_at_home = [&](const std::vector<std::string>& names, const std::string& name) {
     return &name == &home[0] ? names.front() == name : std::ranges::count(names, name) != 0;
   };
-  const auto clear_reached_home = [&](const std::vector<std::string>& names) {
-    if (std::ranges::all_of(home, [&](const std::string& name) {
+  const std::string site = get_required_site(store, record);
+  const auto reset_reached_home = [&](const std::vector<std::string>& names) {
+    if (!home.empty() && std::ranges::all_of(home, [&](const std::string& name) {
           return name.empty() || store.find_switch(name) == nullptr || is_at_home(names, name);
         })) {
-      home.Clear();
+      if (is_outside_site(store, home[0], site)) {
+        home.Assign(names.begin(), names.end());
+      } else {
+        home.Clear();
+      }
     }
   };
   // The switches that were missing from the home may have been deleted since the last move.
-  clear_reached_home(before);
+  reset_reached_home(before);
+  const bool was_outside = is_outside_site(store, before.front(), site);
+  const bool is_outside = is_outside_site(store, after.front(), site);
   const proto::OperationRecord* operation = store.find_operation(move.view().operation_id());
   if (operation == nullptr || operation->view().request().has_drain()) {
     if (home.empty()) {
       home.Assign(before.begin(), before.end());
+      if (was_outside) {
+        home[0].clear();
+      }
     }
+    if (home[0].empty() && was_outside && !is_outside) {
+      home.Clear();
+    }
+  } else if (is_outside && !is_planned(*operation) && !move.rollback()) {
+    home.Assign(after.begin(), after.end());
   } else {
     for (std::string& name : home) {
       if (!is_planned(*operation) || (is_at_home(before, name) && !is_at_home(after, name))) {
@@ -45,7 +77,36 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
       }
     }
   }
-  clear_reached_home(after);
+  reset_reached_home(after);
+}
+
+void confirm_home_switches(Step& step, const proto::VSwitchRecord& record,
+                           const google::protobuf::RepeatedPtrField<std::string>& backups) {
+  const std::vector<std::string> names = list_switch_names(record.placement().current());
+  const auto& home = record.home_switches();
+  if (!home.empty() && home[0] == names.front() &&
+      std::ranges::all_of(
+          backups, [&](const std::string& name) { return std::ranges::count(home, name) != 0; })) {
+    return;
+  }
+  const EndpointId id = record.placement().vswitch_id();
+  if (is_outside_site(step.store, names.front(), get_required_site(step.store, record))) {
+    step.edit_vswitch(id).mutable_home_switches()->Assign(names.begin(), names.end());
+  } else if (!home.empty()) {
+    step.edit_vswitch(id).clear_home_switches();
+  }
+}
+
+void discard_outdated_home(Step& step, const proto::VSwitchRecord& record,
+                           const proto::SliceSpec& new_spec) {
+  if (record.home_switches().empty()) {
+    return;
+  }
+  const std::string site = get_required_site(step.store, record, new_spec);
+  if (site != get_required_site(step.store, record) &&
+      is_outside_site(step.store, record.home_switches(0), site)) {
+    step.edit_vswitch(record.placement().vswitch_id()).clear_home_switches();
+  }
 }
 
 }  // namespace zinnia::reconciler

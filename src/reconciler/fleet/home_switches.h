@@ -1,13 +1,23 @@
 #pragma once
 
-#include "reconciler/state/store_cache.h"
+#include "reconciler/state/step.h"
 
 namespace zinnia::reconciler {
 
 // Updates record.home_switches for the handoff of `move` from placement.current to
 // placement.pending. A drain or a repair displaces replicas, a requested move sets a new home, and
-// the planner's other moves give up the home of the replicas that they move.
+// the planner's other moves give up the home of the replicas that they move. Only a requested move
+// gives the primary a home outside the vswitch's `site`. That home stays recorded while it is
+// reached.
 void update_home_switches(const StoreCache& store, const proto::MoveRecord& move,
                           const proto::Placement& placement, proto::VSwitchRecord& record);
+
+// Sets the home for a requested move to `backups` and the present primary, which moves nothing.
+void confirm_home_switches(Step& step, const proto::VSwitchRecord& record,
+                           const google::protobuf::RepeatedPtrField<std::string>& backups);
+
+// Discards a home that is outside the vswitch's `site` in `new_spec`, if that changes the `site`.
+void discard_outdated_home(Step& step, const proto::VSwitchRecord& record,
+                           const proto::SliceSpec& new_spec);
 
 }  // namespace zinnia::reconciler

@@ -199,8 +199,9 @@ void advance_queued(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
   const std::string& target = move.view().target();
   if (is_at_destination(vswitch.state, vswitch.record, target, move.backups())) {
     finish_move(vswitch, move, MoveView::STATE_COMMITTED, "already on switch " + target);
-    if (!move.rollback()) {
-      vswitch.edit_record().clear_home_switches();
+    const auto* operation = vswitch.state.store.find_operation(move.view().operation_id());
+    if (!move.rollback() && operation != nullptr && operation->view().request().has_move()) {
+      confirm_home_switches(vswitch.step, vswitch.record, move.backups());
     }
     return;
   }

@@ -8,6 +8,7 @@
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_operations.h"
+#include "reconciler/fleet/home_switches.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slices.h"
 #include "reconciler/timeouts.h"
@@ -59,9 +60,7 @@ absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operati
     if (vswitch->move_ids().empty() && !may_roll_back(step.store, *vswitch) &&
         is_at_destination(step.state, *vswitch, request.to(), request.backups())) {
       step.require_unchanged(make_key(kVSwitchPrefix, vswitch_id));
-      if (!vswitch->home_switches().empty()) {
-        step.edit_vswitch(vswitch_id).clear_home_switches();
-      }
+      confirm_home_switches(step, *vswitch, request.backups());
       continue;
     }
     if (vswitch->move_ids_size() >= kMaxQueuedMoves) {

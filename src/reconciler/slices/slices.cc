@@ -10,6 +10,7 @@
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/home_switches.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/key_rotation.h"
@@ -181,9 +182,12 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
     } else if (!is_confirmed(step.store, vswitch->placement())) {
       // Its confirmation sends the configuration.
       step.require_unchanged(make_key(kVSwitchPrefix, entry.id()));
-    } else if (step.store.get_config(*vswitch).version() != entry.config().version()) {
-      // A placement version thereby implies a configuration, whichever replica sends it.
-      step.edit_vswitch(entry.id());
+    } else {
+      discard_outdated_home(step, *vswitch, spec);
+      if (step.store.get_config(*vswitch).version() != entry.config().version()) {
+        // A placement version thereby implies a configuration, whichever replica sends it.
+        step.edit_vswitch(entry.id());
+      }
     }
   }
   erase_obsolete_endpoints(step, existing, previous, slice);

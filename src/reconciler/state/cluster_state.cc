@@ -261,8 +261,13 @@ Resources ClusterState::get_demand(const proto::Placement& placement) const {
       demand.raise_to(get_load(observations, placement, *member).resources);
     }
   }
+  // The traffic of an unreachable primary resumes on the backup that a failover promotes.
+  const auto& members = placement.current().members();
+  const auto reachable_count = std::ranges::count_if(
+      members, [&](const proto::Member& member) { return is_reachable(member); });
   if (const Resources* rates = observations.find_primary_rates(placement.vswitch_id());
-      rates != nullptr && is_reachable(get_primary(placement.current()))) {
+      rates != nullptr &&
+      (is_reachable(get_primary(placement.current())) || 2 * reachable_count >= members.size())) {
     demand.raise_to(*rates);
   }
   return demand;
