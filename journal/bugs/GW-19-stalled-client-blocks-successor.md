@@ -4,17 +4,18 @@
 
 **Symptom.** After a stall of 30 s and the loss of the client's machine, the next client was still refused 121 s later.
 
-**Cause.** The gateway waited for three unanswered probes. For a closed window Linux sends window probes instead of keepalives, and doubles
+**Cause.** The gateway waits for three unanswered probes. For a closed window Linux sends window probes instead of keepalives, and doubles
 their interval up to 120 s.
 
-**Fix.** The gateway writes no more than the client's window, so the kernel keeps sending keepalives. It polls for a reopened window,
-at intervals from 50 µs to 10 ms. The script's successor was served after 3 s.
+**Not fixed.** Two attempts were undone:
 
-**A first fix** let a peer replace any client that had been silent for 4 s. That included a live one between two window probes, and so weakened the promise.
-`TCP_RTO_MAX_MS` was not tried: it needs Linux 6.15, and would also shorten the partition that a connection survives.
+1. A peer could replace any client that had been silent for 4 s. That included a live one between two window probes, and so weakened the promise.
+2. The gateway wrote no more than the client's window, so that the kernel kept sending keepalives, and polled for a reopened window. The successor
+   was served after 3 s. But live clients lost frames after [a lost window update](GW-38-lost-window-update.md) or
+   [a long partition](GW-39-partition-with-closed-window.md), which is worse than this bug. Polling for 100 closed windows also took 10% of a core (one run).
 
-**Cost.** Output to a Python client on loopback fell from 2.10, 2.05 and 1.36 Gbit/s to 1.07, 1.15 and 1.55, at a load average of about 300 on 32 cores.
-The socket's send buffer no longer holds a slow client's backlog in addition to the link's queue. A TCP attachment needs one more descriptor.
-A client that shrinks its window would still get window probes (inferred); Linux did not in eight traffic patterns.
+Not tried: `TCP_RTO_MAX_MS`, which needs Linux 6.15 and would also shorten the partition that a connection survives; and the second attempt
+with an acknowledgement elicited every 200 ms.
 
-**Tests.** `test_the_tenant_replaces_a_connection_that_died_with_a_closed_window`. `test_a_live_client_with_a_closed_window_is_not_replaced` fails with the first fix.
+**Tests.** `test_the_tenant_replaces_a_connection_that_died_with_a_closed_window` is an expected failure.
+`test_a_live_client_with_a_closed_window_is_not_replaced` fails with the first attempt, and `test_the_gateway_probes_a_closed_window` with the second.

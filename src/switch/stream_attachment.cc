@@ -1,10 +1,8 @@
 #include "switch/stream_attachment.h"
 
 #include <sys/socket.h>
-#include <sys/timerfd.h>
 
 #include "switch/stream_listener.h"
-#include "switch/tcp_window.h"
 
 namespace zinnia {
 namespace {
@@ -15,9 +13,6 @@ static_assert(kAttachmentBufferSize > 2 * kMaxStreamRecordSize);
 constexpr size_t kMaxReadsBeforeReplacement = 256;
 // About what the default buffer of a Unix socket holds of full-size frames.
 constexpr ssize_t kMinBlockingReadSize = ssize_t{128} * 1024;
-// The kernel has no event for a reopened window. The interval grows while the window stays closed.
-constexpr Duration kMinWindowPollInterval = 50us;
-constexpr Duration kMaxWindowPollInterval = 10ms;
 
 class StreamAttachment final : public AttachmentPort {
  public:
@@ -34,17 +29,6 @@ class StreamAttachment final : public AttachmentPort {
   ~StreamAttachment() override {
     poller_.unwatch_descriptor(listener_->get_descriptor());
     poller_.unwatch_descriptor(client_);
-    poller_.unwatch_descriptor(window_timer_);
-  }
-
-  absl::Status open_window_timer() {
-    if (!listener_->is_tcp()) {
-      return absl::OkStatus();
-    }
-    window_timer_ = FileDescriptor(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC));
-    return window_timer_.is_open()
-               ? poller_.watch_descriptor(window_timer_, EPOLLIN | EPOLLET, window_handler_)
-               : make_errno_status("timerfd_create");
   }
 
   absl::Status watch_listener(uint32_t events) {
@@ -182,15 +166,6 @@ class StreamAttachment final : public AttachmentPort {
 
   // Returns the number of bytes written, or -1 if the connection has failed.
   ssize_t send_bytes(Bytes bytes) {
-    // Data beyond the window would replace keepalives with window probes, which back off to two
-    // minutes. A dead client would then count as responsive.
-    if (listener_->is_tcp()) {
-      bytes = bytes.first(std::min(bytes.size(), read_free_window_size(client_)));
-    }
-    window_poll_interval_ =
-        bytes.empty() ? std::clamp<Duration>(window_poll_interval_ * 5 / 4, kMinWindowPollInterval,
-                                             kMaxWindowPollInterval)
-                      : Duration{};
     const ssize_t size = send(client_.get_value(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
     return size < 0 && errno == EAGAIN ? 0 : size;
   }
@@ -273,9 +248,6 @@ class StreamAttachment final : public AttachmentPort {
   }
 
   void flush_output() {
-    if (output_.empty()) {
-      return;
-    }
     const ssize_t size = send_bytes(Bytes(output_).subspan(output_offset_));
     if (size < 0) {
       // A client that has shut down only its input causes no hang-up. Its frames stay readable.
@@ -288,12 +260,6 @@ class StreamAttachment final : public AttachmentPort {
       output_offset_ = 0;
       watch_client(EPOLLIN).IgnoreError();
       handlers_.on_egress_resumed();
-    } else if (window_poll_interval_ > Duration{}) {
-      watch_client(EPOLLIN).IgnoreError();
-      const itimerspec setting{.it_value = {.tv_nsec = window_poll_interval_.count()}};
-      timerfd_settime(window_timer_.get_value(), 0, &setting, nullptr);
-    } else {
-      watch_client(EPOLLIN | EPOLLOUT).IgnoreError();
     }
   }
 
@@ -329,10 +295,6 @@ class StreamAttachment final : public AttachmentPort {
   AttachmentHandlers handlers_;
   Poller::Handler listener_handler_;
   Poller::Handler client_handler_;
-  Poller::Handler window_handler_{[this](uint32_t /*events*/) { serve_client(EPOLLOUT); }};
-  FileDescriptor window_timer_;
-  // Zero unless the last write found the window of a TCP client closed.
-  Duration window_poll_interval_{};
   std::unique_ptr<StreamListener> listener_;
   uint32_t listener_events_ = 0;
   // Egress is blocked for a connection in the listener's queue.
@@ -364,7 +326,6 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_stream_attachment(
   auto attachment =
       std::make_unique<StreamAttachment>(*std::move(listener), context, std::move(handlers));
   absl::Status status = attachment->watch_listener(EPOLLIN);
-  status.Update(attachment->open_window_timer());
   if (inherited != nullptr) {
     status.Update(attachment->restore_state(*inherited));
   }

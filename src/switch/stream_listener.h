@@ -22,7 +22,6 @@ class StreamListener {
   ~StreamListener();
 
   const FileDescriptor& get_descriptor() const { return socket_; }
-  bool is_tcp() const { return path_.empty(); }
   // Returns a non-blocking connection that may replace `current_client`, or no descriptor with the
   // cause in errno. The cause is EACCES for a TCP client that is not a peer, or that would replace
   // a responsive one.

@@ -1,6 +1,8 @@
 """Only the tenant can use a TCP stream attachment."""
 
 import contextlib
+import pathlib
+import re
 import select
 import socket
 import time
@@ -9,10 +11,17 @@ import pytest
 from scapy.layers.inet import IP, UDP
 
 from harness import TIMEOUT_S, serialize_frame, wait_until
+from known_bugs import check_promise, mark_known_bug
 
 IP_MINTTL = 21
 PACKET = IP(src="10.0.0.1", dst="192.0.2.1") / UDP(sport=1000, dport=2000)
 RECORD = len(serialize_frame(PACKET)).to_bytes(4, "big") + serialize_frame(PACKET)
+
+
+def has_window_probe_timer(local_port, remote_port):
+    # State 1 is TCP_ESTABLISHED, and timer 4 is the zero window probe timer.
+    return re.search(rf":{local_port:04X} \w+:{remote_port:04X} 01 \S+ 04:",
+                     pathlib.Path("/proc/net/tcp").read_text())
 
 
 class TcpSlice:
@@ -47,6 +56,18 @@ class TcpSlice:
             yield
             self.slice.wan.send_packets(PACKET)
             assert client.recv(len(RECORD)) == RECORD
+
+    @contextlib.contextmanager
+    def connect_stalled_client(self):
+        """Yields a client that has 2,000 records to read, far more than its receive window."""
+        with socket.socket() as client:
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            client.settimeout(TIMEOUT_S)
+            client.connect(self.address)
+            client.sendall(RECORD)
+            self.slice.wan.expect_packets(PACKET)
+            self.slice.wan.send_packets(*[serialize_frame(PACKET)] * 2000)
+            yield client
 
     def expect_refusal(self, source):
         with socket.create_connection(self.address, TIMEOUT_S, (source, 0)) as client:
@@ -83,30 +104,30 @@ def test_the_tenant_replaces_its_own_unresponsive_connection(create_slice):
         wait_until(tenant.is_client_admitted, "the replacement of the first client")
 
 
+@mark_known_bug("GW-19")
 def test_the_tenant_replaces_a_connection_that_died_with_a_closed_window(create_slice):
     tenant = TcpSlice(create_slice)
-    with socket.socket() as first_client:
-        first_client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-        first_client.connect(tenant.address)
-        first_client.sendall(RECORD)
-        tenant.slice.wan.expect_packets(PACKET)
-        tenant.slice.wan.send_packets(*[serialize_frame(PACKET)] * 2000)
-        # The interval of the window probes doubles, so three more take longer than TIMEOUT_S.
+    with tenant.connect_stalled_client() as first_client:
+        # The interval of the window probes doubles, so three more take over a minute.
         time.sleep(15)
         first_client.setsockopt(socket.IPPROTO_IP, IP_MINTTL, 255)
-        wait_until(tenant.is_client_admitted, "the replacement of the first client")
+        # Twice the duration of three keepalives.
+        time.sleep(6)
+        check_promise(tenant.is_client_admitted(), "the dead client's successor is refused")
+
+
+def test_the_gateway_probes_a_closed_window(create_slice):
+    """Otherwise a lost window update stops the output until the next keepalive."""
+    tenant = TcpSlice(create_slice)
+    with tenant.connect_stalled_client() as client:
+        ports = (tenant.address[1], client.getsockname()[1])
+        wait_until(lambda: has_window_probe_timer(*ports), "the gateway's window probe timer")
 
 
 def test_a_live_client_with_a_closed_window_is_not_replaced(create_slice):
     tenant = TcpSlice(create_slice)
-    with socket.socket() as client:
-        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-        client.settimeout(TIMEOUT_S)
-        client.connect(tenant.address)
-        client.sendall(RECORD)
-        tenant.slice.wan.expect_packets(PACKET)
-        tenant.slice.wan.send_packets(*[serialize_frame(PACKET)] * 2000)
-        # Window probes would be over 6 s apart by the end.
+    with tenant.connect_stalled_client() as client:
+        # Window probes are over 6 s apart by the end.
         for _ in range(28):
             time.sleep(0.5)
             tenant.expect_refusal("127.0.0.1")
