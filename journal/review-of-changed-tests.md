@@ -106,3 +106,5 @@ and the spine briefly forward to each other. With `ip monitor` on every router, 
 
 The test now subtracts the packets whose TTL expired at the routers, which is weaker than no loss at all. A leaf without a route drops
 packets instead of returning them, so GW-23's loss is not subtracted: the expected failure uses the same count.
+
+Both fixes of GW-19 were undone after this review, so W24 is unchanged.
