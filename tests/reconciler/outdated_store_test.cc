@@ -236,6 +236,28 @@ TEST_F(OutdatedStoreTest, OnlyAnOperatorReopensAddressesAfterEverySwitchHasResta
   EXPECT_EQ(list_sockets(), sockets);
 }
 
+TEST_F(OutdatedStoreTest, KnownBugColdUpgradeOfARestoredStoreOpensNoPort) {
+  const auto sockets = list_sockets();
+  restore_store(backup);
+  ASSERT_EQ(list_sockets(), sockets);
+  // Release 0.2.0 confirms only the vswitches. It writes no rebuild history, which counts as 1.
+  FakeStore former_store = store;
+  former_store.lossless_rebuild_count = 1;
+  for (const auto& [key, entry] : backup.entries) {
+    proto::StoreRecord record;
+    if (record.ParseFromString(entry.value.value_or("")) && record.has_attachment()) {
+      former_store.entries[key] = entry;
+    }
+  }
+  start_switch("gw1");
+  start_switch("gw2");
+  store = former_store;
+  restart_controllers();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_sockets(), sockets) << "RST-33", "RST-33");
+  ASSERT_EQ(apply_spec(make_spec()), absl::OkStatus());
+  EXPECT_EQ(list_sockets(), sockets);
+}
+
 TEST_F(OutdatedStoreTest, LosslessRebuildReopensTheAddressesOfRestartedGateways) {
   const auto sockets = list_sockets();
   start_switch("gw1");
