@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kMinOutageDuration = 500ms;
 // Longer than two probe intervals of a sender.
 constexpr Duration kSenderRetryTime = 250ms;
+// Less backpressure than this may come from the backlog of an outage, whose flows must not expire.
+constexpr Duration kMinSustainedBackpressure = 500ms;
 
 }  // namespace
 
@@ -17,6 +19,9 @@ Time ArrivalTracker::find_inherited_arrival(Time now) const {
 }
 
 void ArrivalTracker::start_term(Time inherited_arrival, bool is_handoff, Time now) {
+  if (first_term_begin_ == Time::min()) {
+    first_term_begin_ = now;
+  }
   inherited_arrival_ = inherited_arrival;
   takeover_end_ = now + kSenderRetryTime;
   for (const auto& port : ports_) {
@@ -57,6 +62,10 @@ Time ArrivalTracker::find_oldest_arrival(Time now) const {
 void ArrivalTracker::start_turn(Time now) {
   if (const std::optional<Time> begin = std::exchange(backpressure_begin_, std::nullopt)) {
     min_expiry_time_ = std::max(min_expiry_time_, oldest_arrival_) + (now - *begin);
+    backpressure_duration_ += now - *begin;
+    if (backpressure_duration_ >= kMinSustainedBackpressure) {
+      min_expiry_time_ = std::max(min_expiry_time_, first_term_begin_ + backpressure_duration_);
+    }
   }
   oldest_arrival_ = find_oldest_arrival(now);
   if (now < outage_end_ && outage_begin_ < oldest_arrival_ - kSenderRetryTime) {

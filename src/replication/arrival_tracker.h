@@ -54,6 +54,10 @@ class ArrivalTracker {
   std::optional<Time> backpressure_begin_;
   // Backpressure can last indefinitely, so it advances this lower bound of the expiry clock.
   Time min_expiry_time_ = Time::min();
+  // That bound is not replicated. After sustained backpressure, a primary assumes that its input
+  // also waited for a blocked output until `first_term_begin_`.
+  Time first_term_begin_ = Time::min();
+  Duration backpressure_duration_{};
   absl::InlinedVector<BatchTime::Run, 1> runs_;
 };
 

@@ -155,15 +155,41 @@ class BlockedEgressTest : public IdleTimeoutTest {
     fabric.run_for(500ms);
     fabric.packet_interval = 20ms;
   }
+
+  void open_opposite_flows() {
+    for (uint16_t port = 1; port <= 100; ++port) {
+      fabric.inject_frame(build_frame({.source_port = port}), TestFabric::kEgressId);
+    }
+  }
 };
 
 TEST_F(BlockedEgressTest, FlowsOfTheOppositeDirectionExpire) {
-  for (uint16_t port = 1; port <= 100; ++port) {
-    fabric.inject_frame(build_frame({.source_port = port}), TestFabric::kEgressId);
-  }
+  open_opposite_flows();
   fabric.run_for(5s);
   ASSERT_EQ(count_created_flows(1), 110);
   EXPECT_LE(fabric.get_statistics(1).functions(0).flow_count(), 10);
+}
+
+TEST_F(BlockedEgressTest, FlowsOfTheOppositeDirectionExpireAfterAMove) {
+  fabric.run_for(5s);
+  ASSERT_TRUE(fabric.move_vswitch({4, 5, 6}));
+  open_opposite_flows();
+  fabric.run_for(2s);
+  ASSERT_GE(fabric.get_statistics(4).functions(0).flow_count(), 100);
+  fabric.run_for(3s);
+  EXPECT_LE(fabric.get_statistics(4).functions(0).flow_count(), 10);
+}
+
+TEST_F(BlockedEgressTest, FlowsOfTheOppositeDirectionExpireAfterAFailover) {
+  fabric.run_for(5s);
+  fabric.is_paused[1] = true;
+  ASSERT_TRUE(fabric.wait_for_primary({2, 3}));
+  open_opposite_flows();
+  fabric.run_for(2s);
+  const size_t primary = fabric.get_status(2).committed() ? 2 : 3;
+  ASSERT_GE(fabric.get_statistics(primary).functions(0).flow_count(), 100);
+  fabric.run_for(3s);
+  EXPECT_LE(fabric.get_statistics(primary).functions(0).flow_count(), 10);
 }
 
 TEST_F(BlockedEgressTest, KnownBugFlowsOfTheBacklogExpire) {
