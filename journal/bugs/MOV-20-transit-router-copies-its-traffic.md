@@ -14,3 +14,5 @@ Slices without a cycle keep their configurations.
 and so has MOV-3, until its next change.
 
 **Test.** `Router.TransitRouterOutsideARingSendsNoPacketsToItsBackups` delivers 1,644 of 2,673 packets without the fix.
+
+MOV-23 narrows the marks further.

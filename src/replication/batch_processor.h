@@ -55,8 +55,9 @@ class BatchProcessor {
   }
   // A link is freed in order, so the pins of routers on a ring would wait for each other.
   bool may_close_ring(uint32_t input_port, uint32_t output_port) const {
-    return !ports_[input_port]->is_peer_gateway() &&
-           log_.get_state().get_config().ports(static_cast<int>(output_port)).closes_cycle();
+    const proto::VSwitchConfig& config = log_.get_state().get_config();
+    return config.ports(static_cast<int>(input_port)).closes_cycle() &&
+           config.ports(static_cast<int>(output_port)).closes_cycle();
   }
   // Whether the turn has used up its time or its output.
   bool is_turn_exhausted() const;

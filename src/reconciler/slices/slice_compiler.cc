@@ -63,33 +63,51 @@ std::map<ResolvedEnd, proto::Port> compile_links(Step& step, proto::SliceRecord&
     previous_ids[resolve_link(previous, previous.spec().links(index))] = previous.link_ids(index);
   }
   std::map<ResolvedEnd, proto::Port> ports;
-  // A disjoint-set forest of the endpoints that the links so far connect.
-  std::map<EndpointId, EndpointId> parents;
-  const auto find_root = [&](EndpointId id) {
-    while (const EndpointId* parent = find_value(parents, id)) {
-      id = *parent;
-    }
-    return id;
-  };
   for (const proto::LinkSpec& link : slice.spec().links()) {
     const EndPair ends = resolve_link(slice, link);
     const LinkId* previous_id = find_value(previous_ids, ends);
     const LinkId link_id = previous_id != nullptr ? *previous_id : allocate_endpoint_id(step);
     slice.add_link_ids(link_id);
-    const EndpointId first_root = find_root(ends.first.first);
-    const EndpointId second_root = find_root(ends.second.first);
-    if (first_root != second_root) {
-      parents[first_root] = second_root;
-    }
     for (const auto& [local, remote] : {ends, EndPair{ends.second, ends.first}}) {
       proto::Port& port = ports[local];
       port.set_name(local.second);
       port.set_link_id(link_id);
       port.set_peer_id(remote.first);
-      port.set_closes_cycle(first_root == second_root);
     }
   }
   return ports;
+}
+
+// Marks the ports of `id` that lie on a cycle which passes none of `excluded_ids`, and then
+// excludes `id`. Each cycle is thereby marked at its first vswitch.
+void mark_cycle_ports(EndpointId id, std::set<EndpointId>& excluded_ids,
+                      std::map<ResolvedEnd, proto::Port>& ports) {
+  excluded_ids.insert(id);
+  // A disjoint-set forest of the remaining endpoints.
+  std::map<EndpointId, EndpointId> parents;
+  const auto find_root = [&](EndpointId root) {
+    while (const EndpointId* parent = find_value(parents, root)) {
+      root = *parent;
+    }
+    return root;
+  };
+  std::vector<proto::Port*> own_ports;
+  for (auto& [end, port] : ports) {
+    const bool has_remaining_peer = !excluded_ids.contains(port.peer_id());
+    if (end.first == id && (has_remaining_peer || port.peer_id() == id)) {
+      own_ports.push_back(&port);
+    } else if (has_remaining_peer && !excluded_ids.contains(end.first) &&
+               find_root(end.first) != find_root(port.peer_id())) {
+      parents.emplace(find_root(port.peer_id()), find_root(end.first));
+    }
+  }
+  std::map<EndpointId, int> port_counts;
+  for (const proto::Port* port : own_ports) {
+    ++port_counts[find_root(port->peer_id())];
+  }
+  for (proto::Port* port : own_ports) {
+    port->set_closes_cycle(port_counts[find_root(port->peer_id())] > 1);
+  }
 }
 
 void compile_functions(const StoreCache& store, const proto::VSwitchSpec& spec,
@@ -133,6 +151,10 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
     slice.add_attachment_ids(keep_or_allocate(find_attachment_id(previous, attachment.name())));
   }
   std::map<ResolvedEnd, proto::Port> ports = compile_links(step, slice, previous);
+  std::set<EndpointId> excluded_ids;
+  for (const VSwitchEntry& entry : slice.vswitches()) {
+    mark_cycle_ports(entry.id(), excluded_ids, ports);
+  }
   for (const EndpointId id : slice.attachment_ids()) {
     compiled.attachment_ports.push_back(ports[{id, ""}]);
   }

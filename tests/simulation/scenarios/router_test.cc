@@ -66,20 +66,27 @@ TEST(Router, RingWithDistantBackupsDropsNothing) {
 }
 
 // The WAN could not carry a copy of the traffic to each backup.
-TEST(Router, TransitRouterOutsideARingSendsNoPacketsToItsBackups) {
-  const auto set_topology = [](proto::SliceSpec& spec) {
-    set_mesh_topology(spec, {});
+void expect_no_transit_literals(size_t router_count) {
+  const auto set_topology = [router_count](proto::SliceSpec& spec) {
+    set_mesh_topology(spec, {.router_count = router_count});
+    // With two routers, this lists the unused link between them before the used one.
+    spec.mutable_links()->SwapElements(spec.links_size() - 1,
+                                       spec.links_size() - static_cast<int>(router_count));
     insert_vswitch(spec, 0);
     insert_vswitch(spec, 1);
   };
   Scenario scenario({.edit_spec = set_topology,
-                     .host_sites = {0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1},
+                     .host_sites = {0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1},
                      .profile = {.wan_delay = 5ms, .wan_bytes_per_s = 2'500'000}});
   scenario.mesh_tenants[0].start_flow(0, 1, 9000, 1500us, 4s);
   scenario.run_for(4s);
   scenario.expect_no_violation();
   expect_complete_flow(scenario, 0, 1);
 }
+
+TEST(Router, TransitRouterOutsideARingSendsNoPacketsToItsBackups) { expect_no_transit_literals(1); }
+
+TEST(Router, PacketsThatUseOneLinkOfARingAreNotSentToBackups) { expect_no_transit_literals(2); }
 
 // The target cannot reach gateway 1, which stalls while gateway 0 is down.
 TEST(Router, DeadNeighborDoesNotWaiveTheProofOfAnother) {
