@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "reconciler/fake_cluster.h"
+#include "reconciler/state/records.h"
 
 namespace zinnia::testing {
 namespace {
@@ -317,6 +318,26 @@ TEST_F(ProtectionTest, PrimaryWithBrokenPathsToEverySpareIsReplaced) {
   run_for(5s);
   EXPECT_EQ(get_view().health(), proto::HEALTH_PROTECTED);
   EXPECT_EQ(read_members()[0], "s2");
+}
+
+// Another replica seems able to replace the primary, but misses the decision after each fence.
+TEST_F(ProtectionTest, PrimaryThatSurvivesItsFailedCopiesGetsNewAttempts) {
+  proto::SliceSpec spec = make_diverse_spec({"s1", "s2"});
+  spec.clear_site_diversity();
+  create_slice(spec);
+  for (const char* name : {"s2", "s3", "s4", "s5"}) {
+    cut_path("s1", name);
+  }
+  std::set<uint64_t> fence_epochs;
+  std::set<uint64_t> copy_epochs;
+  for (const Time end = now + 15s; now < end; run_for(tick)) {
+    const proto::Placement placement = read_placement();
+    switches["s2"].is_running = !reconciler::is_fenced(placement);
+    fence_epochs.insert(placement.fence_epoch());
+    copy_epochs.insert(placement.pending().epoch());
+  }
+  EXPECT_GT(fence_epochs.size(), 2);
+  EXPECT_GE(copy_epochs.size(), fence_epochs.size());
 }
 
 TEST_F(ProtectionTest, FailedCopyCountsAgainstEverySwitchOfItsMachine) {

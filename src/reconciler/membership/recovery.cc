@@ -200,7 +200,10 @@ void name_survivor(const VSwitchStep& vswitch, const proto::Member& survivor) {
       vswitch.retire_member(member);
     }
   }
-  if (vswitch.record.has_copy_failures() && &survivor != &get_primary(placement.current())) {
+  // A primary that no other replica could replace gets new attempts too. It would otherwise be
+  // fenced again before its next copy.
+  if (vswitch.record.has_copy_failures() && (&survivor != &get_primary(placement.current()) ||
+                                             has_primary_failed_copies(vswitch.record))) {
     vswitch.edit_record().mutable_copy_failures()->set_inherited_count(
         vswitch.record.copy_failures().count_without_majority());
   }
