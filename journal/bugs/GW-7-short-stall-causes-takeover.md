@@ -17,3 +17,5 @@ vswitch's primary of 7ed4113 keeps the former delay.
 **Test.** `MovableAttachmentTest.AStallOf300MsLosesNothingAtTheContractedRate`. Three simulator tests asserted the former delay:
 `StandbyTakesOverFromAnIdleGateway`, `StandbyTakesOverWithoutAController` and `DeposedGatewayDoesNotServeANewConnection`. Their
 deadlines and the faults that must outlast them grew by exactly those 300 ms.
+
+**Measured later.** In three alternating runs of `gateway-crash`, the outage rose from 88 to 90 ms to 400 to 405 ms, and the crashes lost about three times as many packets.
