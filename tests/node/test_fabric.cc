@@ -228,6 +228,12 @@ void TestFabric::set_fragment_limit(uint64_t fragment_bytes) {
   publish_placement();
 }
 
+void TestFabric::set_flow_limit(uint64_t flow_limit) {
+  config_.set_version(config_.version() + 1);
+  config_.mutable_limits()->set_flows(flow_limit);
+  publish_placement();
+}
+
 void TestFabric::set_new_flow_limit(uint64_t new_flows_per_s) {
   config_.set_version(config_.version() + 1);
   config_.mutable_limits()->set_new_flows_per_s(new_flows_per_s);

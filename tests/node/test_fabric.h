@@ -47,6 +47,7 @@ class TestFabric {
   // Raises the rate, and with it the retention of the links from 4 MiB.
   void set_contracted_rate(uint64_t bits_per_s);
   void set_fragment_limit(uint64_t fragment_bytes);
+  void set_flow_limit(uint64_t flow_limit);
   void set_new_flow_limit(uint64_t new_flows_per_s);
   void publish_placement();
   // Of the latest replica on `node`: as last reported, and as it is now.
