@@ -114,7 +114,7 @@ void AttachmentRole::handle_state(const GatewayMessage& message, Time now) {
   if (move_.has_value() && message.state().move_id() == move_->get_request().id()) {
     move_->handle_state(message);
     move_->set_min_path_mtu(find_min_path_mtu(attachment_.host_, id_));
-    if (message.state().lacks_tenant_path()) {
+    if (message.state().lacks_tenant_path() || message.state().lacks_bgp_session()) {
       request_path_proof(message.state().move_id(), now);
     }
   } else if (unconfirmed_handoff_.has_value() &&

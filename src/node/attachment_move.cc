@@ -77,6 +77,10 @@ void AttachmentMove::wait_for_target(const Source& source, Time now) {
     obstacle = fmt::format("gateway {} does not reach the next hop to vxlan.remote",
                            request_.target().switch_name());
   }
+  // If neither has one, the underlay may use another routing protocol.
+  if (obstacle.empty() && target_.lacks_bgp_session() && !source.port.lacks_bgp_session) {
+    obstacle = fmt::format("gateway {} has no BGP session", request_.target().switch_name());
+  }
   if (obstacle.empty()) {
     enter_stage(is_floating_ ? Stage::kAttracting : Stage::kDraining, now);
     port_mode_ = PortMode::kYielding;

@@ -53,6 +53,9 @@ struct PortState {
   std::optional<Time> path_proof_time = kNever;
   // About how many written bytes wait in the gateway's machine for a stream client.
   size_t backlog_size = 0;
+  // A routing daemon must announce the floating address, and the last probe found no established
+  // BGP connection in the gateway's network namespace.
+  bool lacks_bgp_session = false;
 };
 
 // Everything that a Node does to the outside. The daemon implements it with sockets and the

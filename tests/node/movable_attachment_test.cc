@@ -150,6 +150,18 @@ TEST_F(MovableAttachmentTest, ATakeoverPrefersAMoreDistantStandbyThatReachesTheR
   EXPECT_EQ(wait_for_successor(kFloatingId), kStandby);
 }
 
+TEST_F(MovableAttachmentTest, ATakeoverPrefersAMoreDistantStandbyThatHasABgpSession) {
+  fabric.standby_nodes = {kOtherStandby, kStandby};
+  fabric.extra_latencies[kStandby] = 60ms;
+  fabric.edit_port_state = [](size_t node, EndpointId /*id*/, PortMode /*mode*/, PortState& state) {
+    state.lacks_bgp_session = node == kOtherStandby;
+  };
+  start_attachments();
+  start_traffic();
+  fabric.is_paused[0] = true;
+  EXPECT_EQ(wait_for_successor(kFloatingId), kStandby);
+}
+
 TEST_F(MovableAttachmentTest, AMoveWaitsForAProofOfTheTargetsPathThatIsNewerThanTheMove) {
   Time proof_time = 1s;
   fabric.edit_port_state = [&](size_t node, EndpointId /*id*/, PortMode /*mode*/,
