@@ -1,4 +1,5 @@
 #include "node/hosted_vswitch.h"
+#include "node/standby_leases.h"
 
 namespace zinnia {
 namespace {
@@ -136,7 +137,12 @@ void HostedVSwitch::handle_link_message(const LinkMessage& message, Time now) {
 }
 
 void HostedVSwitch::handle_gateway_message(const proto::GatewayMessage& message, Time now) {
-  if (!replicas_.empty() && replicas_.back()->get_term() != nullptr) {
+  if (replicas_.empty()) {
+    return;
+  }
+  if (message.has_standby_lease_request()) {
+    grant_lease_without_standby(context_.slice, desired_.placement.current(), message);
+  } else if (replicas_.back()->get_term() != nullptr) {
     replicas_.back()->get_term()->handle_gateway_message(message, now);
   }
 }

@@ -3,6 +3,20 @@
 #include "node/attachment_lease.h"
 
 namespace zinnia {
+namespace {
+
+// Returns the lease's duration.
+Duration send_lease(const SliceContext& slice, const proto::GatewayMessage& request) {
+  const EndpointId id = request.location().endpoint_id();
+  const Duration duration = kGatewayLeaseTime + 2 * slice.estimate_rtt(Address{request.origin()});
+  proto::GatewayMessage reply;
+  *reply.mutable_standby_lease_reply() = request.standby_lease_request();
+  reply.mutable_standby_lease_reply()->set_duration_us(duration / 1us);
+  send_gateway_message(slice, id, get_reply_route(request, id), reply);
+  return duration;
+}
+
+}  // namespace
 
 std::vector<Address> StandbyLeases::list_standbys(const proto::AttachmentUpdate& update) const {
   std::vector<Address> standbys;
@@ -16,7 +30,10 @@ std::vector<Address> StandbyLeases::list_standbys(const proto::AttachmentUpdate&
 
 bool StandbyLeases::are_valid(const proto::AttachmentUpdate& update, Time now) const {
   const std::vector<Address> standbys = list_standbys(update);
-  return !standbys.empty() && std::ranges::all_of(standbys, [&](Address standby) {
+  if (standbys.empty()) {
+    return std::ranges::any_of(expiries_, [&](const auto& entry) { return now < entry.second; });
+  }
+  return std::ranges::all_of(standbys, [&](Address standby) {
     const auto expiry = expiries_.find(standby);
     return expiry != expiries_.end() && now < expiry->second;
   });
@@ -27,7 +44,11 @@ Time StandbyLeases::request_leases(const proto::AttachmentUpdate& update, Time n
     next_request_time_ = now + kMaxRetryInterval;
     proto::GatewayMessage request;
     request.mutable_standby_lease_request()->set_requested_at_ns(now.count());
-    for (const Address standby : list_standbys(update)) {
+    const std::vector<Address> standbys = list_standbys(update);
+    if (standbys.empty()) {
+      send_to_members(slice_, attachment_id_, update.port().peer_id(), request);
+    }
+    for (const Address standby : standbys) {
       send_gateway_message(slice_, attachment_id_, {attachment_id_, standby}, request);
     }
   }
@@ -43,12 +64,17 @@ void StandbyLeases::handle_request(const proto::GatewayMessage& message, Time no
   if (now < refusal_end_ || origin != slice_.forwarding.get_location(attachment_id_).address) {
     return;
   }
-  const Duration duration = kGatewayLeaseTime + 2 * slice_.estimate_rtt(origin);
-  granted_end_ = std::max(granted_end_, now + duration);
-  proto::GatewayMessage reply;
-  *reply.mutable_standby_lease_reply() = message.standby_lease_request();
-  reply.mutable_standby_lease_reply()->set_duration_us(duration / 1us);
-  send_gateway_message(slice_, attachment_id_, get_reply_route(message, attachment_id_), reply);
+  granted_end_ = std::max(granted_end_, now + send_lease(slice_, message));
+}
+
+void grant_lease_without_standby(const SliceContext& slice, const proto::ReplicaSet& replica_set,
+                                 const proto::GatewayMessage& request) {
+  const EndpointId id = request.location().endpoint_id();
+  const Address origin{request.origin()};
+  if (replica_set.members_size() <= 2 && slice.forwarding.get_location(id).address == origin &&
+      slice.forwarding.list_members(id) == std::vector{origin}) {
+    send_lease(slice, request);
+  }
 }
 
 }  // namespace zinnia

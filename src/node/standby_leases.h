@@ -10,6 +10,8 @@ namespace zinnia {
 // Lets an active gateway keep its floating address while the vswitch grants no lease. Each standby
 // promises to accept no takeover for a short time, unless a primary is searching for a successor.
 //
+// Without a standby, a replica of a vswitch with one backup confirms that there is none.
+//
 // The gateway's list of standbys may be outdated, so these leases never permit egress.
 class StandbyLeases {
  public:
@@ -18,7 +20,7 @@ class StandbyLeases {
 
   // For the active gateway, whose standbys are the other members of `update`.
 
-  // Whether there are standbys, and each has granted a lease.
+  // Whether each standby, or without one a replica, has granted a lease.
   bool are_valid(const proto::AttachmentUpdate& update, Time now) const;
   // Returns the next deadline.
   Time request_leases(const proto::AttachmentUpdate& update, Time now);
@@ -40,5 +42,10 @@ class StandbyLeases {
   Time refusal_end_ = Time::min();
   Time granted_end_ = Time::min();
 };
+
+// For a replica of the attachment's vswitch. Only a set without a spare member grants the lease,
+// because a larger one loses its majority mainly in a partition, beyond which a standby may start.
+void grant_lease_without_standby(const SliceContext& slice, const proto::ReplicaSet& replica_set,
+                                 const proto::GatewayMessage& request);
 
 }  // namespace zinnia
