@@ -66,6 +66,9 @@ class LinkPort {
 
   // Adopts the peer's fence from the forwarding table if that is newer.
   void follow_fence();
+  void accept_view(const View& view) {
+    admission_.accepted_view = std::max(admission_.accepted_view, view);
+  }
 
   // Also learns the peer's location from the header.
   void handle_message(const LinkMessage& message, Time now);

@@ -61,7 +61,24 @@ uint64_t LinkSender::count_records(uint64_t begin, uint64_t end) const {
   return count;
 }
 
+uint64_t LinkSender::withdraw_packets(std::optional<uint64_t> delivered_end) {
+  inherit_peer_committed(delivered_end.value_or(0));
+  uint64_t begin = peer_committed_;
+  while (!delivered_end.has_value() &&
+         (begin = queue_->find_known_range(begin).begin) < transmitted_end_ &&
+         begin + queue_->get_bytes().read_record_size(begin) <= transmitted_end_) {
+    begin += queue_->get_bytes().read_record_size(begin);
+  }
+  withdrawn_begin_ = begin;
+  return begin;
+}
+
 void LinkSender::count_reset_drops() {
+  if (withdrawn_begin_.has_value()) {
+    counters_.drops.count_drop(proto::DROP_REASON_LINK_RESET,
+                               count_records(peer_committed_, *withdrawn_begin_));
+    return;
+  }
   const uint64_t count = count_marks_.empty()
                              ? count_records(peer_committed_, get_cursor())
                              : count_records(peer_committed_, count_marks_.front().first) +
@@ -184,7 +201,8 @@ void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
 }
 
 uint64_t LinkSender::get_send_limit() const {
-  const uint64_t limit = std::min(released_.get_committed(), range_.end);
+  const uint64_t limit = std::min(
+      {released_.get_committed(), range_.end, is_suspended_ ? transmitted_end_ : UINT64_MAX});
   if (!is_behind_hole()) {
     return limit;
   }
@@ -251,6 +269,7 @@ Time LinkSender::transmit(Time now) {
   const uint64_t limit = std::max(get_send_limit(), range_.begin);
   if (stream_.transmit(route, limit, now)) {
     counters_.retransmitted_bytes += stream_.take_retransmitted_bytes();
+    transmitted_end_ = std::max(transmitted_end_, stream_.get_next_offset());
   }
   query_location(std::max(unanswered_probe_count_, stream_.get_unanswered_probe_count()));
   return std::min({probe_deadline, foreign_flight_.deadline, stream_.get_deadline(limit, now)});

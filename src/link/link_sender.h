@@ -89,7 +89,8 @@ class LinkSender {
 
   // False while the path or the receiver holds back more released packets than a turn produces.
   bool has_room() const { return !is_suspended_ && !has_unsent_bytes(kMaxUnsentBytes); }
-  // A suspended sender has no room, and still transmits. Returns whether that has changed.
+  // A suspended sender has no room, and transmits no new bytes. Returns whether that has
+  // changed.
   bool set_suspended(bool is_suspended) {
     return std::exchange(is_suspended_, is_suspended) != is_suspended;
   }
@@ -123,6 +124,12 @@ class LinkSender {
 
   // Counts the packets that the receiver has not committed, because it has lost its state.
   void count_reset_drops();
+  // Before a reset: returns the offset from which the packets go to the next link, and are no
+  // drops. Without `delivered_end`, those are the packets that no sender has transmitted
+  // completely.
+  uint64_t withdraw_packets(std::optional<uint64_t> delivered_end);
+  // No predecessor has transmitted the packets with which the queue started.
+  void mark_untransmitted() { transmitted_end_ = 0; }
 
   void handle_ack(const LinkAckHeader& header, Ack ack, Time now);
 
@@ -193,6 +200,10 @@ class LinkSender {
   uint64_t inherited_end_;
   // The same until the receiver has said how many of them it has committed, and then zero.
   uint64_t unconfirmed_end_ = inherited_end_;
+  // No sender has transmitted a byte from this offset on.
+  uint64_t transmitted_end_ = inherited_end_;
+  // The result of withdraw_packets().
+  std::optional<uint64_t> withdrawn_begin_;
   ForeignFlight foreign_flight_;
   std::unique_ptr<Bottleneck> inherited_bottleneck_;
   // What `stream_` may read. It ends at UINT64_MAX unless a hole follows.

@@ -91,13 +91,16 @@ proto::Checkpoint Primary::build_checkpoint() const {
 }
 
 void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
-                                const proto::VSwitchConfig* config,
-                                std::pair<EndpointId, uint32_t> reset) {
+                                const proto::VSwitchConfig* config, const LinkReset& reset) {
   const ReplicaState& state = log_.get_state();
+  const View logged_view = state.get_metadata().confirmation_view;
+  const View confirmation_view = logged_view.epoch != 0 ? logged_view : view_;
+  checkpoint.set_confirmation_epoch(confirmation_view.epoch);
+  checkpoint.set_confirmation_term(confirmation_view.term);
   const ForwardingTable& forwarding = context_.slice.forwarding;
   for (const auto& port : (config != nullptr ? *config : state.get_config()).ports()) {
-    const uint32_t peer_generation = port.peer_id() == reset.first
-                                         ? reset.second
+    const uint32_t peer_generation = port.peer_id() == reset.peer_id
+                                         ? reset.peer_generation
                                          : forwarding.get_location(port.peer_id()).generation;
     ReplicaState::Link link;
     for (size_t index = 0; index < state.get_links().size(); ++index) {
@@ -110,6 +113,7 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
         link.end.is_reset_by(peer_generation)) {
       checkpoint.set_last_link_serial(checkpoint.last_link_serial() + 1);
       link = {checkpoint.last_link_serial(), link.end, link.admission};
+      link.cursors.output = port.peer_id() == reset.peer_id ? reset.output_size : 0;
     }
     link.end.peer_generation = std::max(link.end.peer_generation, peer_generation);
     link.admission.follow_fence(forwarding, port.peer_id());
@@ -175,8 +179,33 @@ void Primary::refuse_epoch(Epoch epoch, Time now) {
   append_checkpoint(std::move(checkpoint), now);
 }
 
-void Primary::reset_link(EndpointId peer_id, uint32_t peer_generation, Time now) {
-  append_checkpoint(build_checkpoint(), now, nullptr, {peer_id, peer_generation});
+size_t Primary::find_port_index(EndpointId peer_id) const {
+  return std::ranges::find(ports_, peer_id,
+                           [](const auto& port) { return port->get_end().peer_id; }) -
+         ports_.begin();
+}
+
+void Primary::reset_link(EndpointId peer_id, uint32_t peer_generation, Time now,
+                         std::optional<uint64_t> delivered_end) {
+  const size_t port = find_port_index(peer_id);
+  OutputCarryover carryover(log_.get_state().get_links()[port].outputs,
+                            ports_[port]->get_sender().withdraw_packets(delivered_end));
+  append_checkpoint(build_checkpoint(), now, nullptr,
+                    {peer_id, peer_generation, carryover.get_size()});
+  if (carryover.get_size() != 0) {
+    ports_[port]->get_sender().mark_untransmitted();
+    carryover.set_destination(log_.get_state().get_links()[port].outputs);
+    carryovers_.push_back(std::move(carryover));
+  }
+}
+
+void Primary::log_peer_view(EndpointId peer_id, Time now) {
+  for (const auto& port : ports_) {
+    if (port->get_end().peer_id == peer_id) {
+      port->accept_view(context_.slice.forwarding.get_location(peer_id).view);
+    }
+  }
+  log_peer_changes(now);
 }
 
 void Primary::set_link_suspended(EndpointId peer_id, bool is_suspended) {
@@ -312,11 +341,25 @@ Time Primary::recover_outputs(Time now) {
   return deadline;
 }
 
+Time Primary::copy_carried_outputs(Time now) {
+  if (carryovers_.back().copy_part(context_.slice.local.record)) {
+    carryovers_.pop_back();
+  }
+  input_deadline_ = Time::min();
+  return now;
+}
+
 Time Primary::transmit(Time now) {
   if (!is_receiving_) {
     return transmit_ports(now);
   }
-  const Time deadline = recovery_ != nullptr ? recover_outputs(now) : kNever;
+  // A recovery would find no source for the holes that a carryover has yet to fill.
+  Time deadline = kNever;
+  if (!carryovers_.empty()) {
+    deadline = copy_carried_outputs(now);
+  } else if (recovery_ != nullptr) {
+    deadline = recover_outputs(now);
+  }
   // A set of one decides alone. Nothing in it is on two machines, so its neighbors hear nothing.
   const bool is_alone = log_.get_state().get_replica_set().members_size() == 1;
   if (is_alone) {
@@ -349,7 +392,7 @@ void Primary::stop_receiving() {
 void Primary::list_hot_members(WorkingSet& set) const {
   set.add_members(*this, retention_);
   processor_.list_hot_members(set);
-  set.add_members(input_deadline_, recovery_);
+  set.add_members(input_deadline_, carryovers_);
   for (const auto& port : ports_) {
     set.add_owned(port);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replication/batch_processor.h"
+#include "replication/output_carryover.h"
 #include "replication/output_recovery.h"
 
 namespace zinnia {
@@ -22,8 +23,13 @@ class Primary {
   void apply_config(const CompiledConfig& config, Time now);
   void start_learner_log(Time now);
   void refuse_epoch(Epoch epoch, Time now);
-  // Starts the link to `peer_id` again, in a generation that no location has yet.
-  void reset_link(EndpointId peer_id, uint32_t peer_generation, Time now);
+  // Starts the link to `peer_id` again, in a generation that no location has yet. It keeps the
+  // outputs that no primary has transmitted, or if the peer is known to have delivered nothing from
+  // `delivered_end` on, all of those.
+  void reset_link(EndpointId peer_id, uint32_t peer_generation, Time now,
+                  std::optional<uint64_t> delivered_end = {});
+  // Logs the view in the location of `peer_id` as accepted, unless the log has it.
+  void log_peer_view(EndpointId peer_id, Time now);
   // Input for a suspended link waits at its sender, as it does for a link without room.
   void set_link_suspended(EndpointId peer_id, bool is_suspended);
   void append_barrier(Time now);
@@ -79,18 +85,26 @@ class Primary {
   void list_input_memory(WorkingSet& set) const;
 
  private:
+  struct LinkReset {
+    EndpointId peer_id;
+    uint32_t peer_generation;
+    // Of the outputs with which the new link starts.
+    uint64_t output_size;
+  };
+
+  // `peer_id` must be a neighbor.
+  size_t find_port_index(EndpointId peer_id) const;
   // Returns the logged metadata, without configuration and links.
   proto::Checkpoint build_checkpoint() const;
   // Adds the links of `config`, or if that is null of the current one, and appends `checkpoint`.
-  // `reset` has the arguments of reset_link().
   void append_checkpoint(proto::Checkpoint checkpoint, Time now,
-                         const proto::VSwitchConfig* config = nullptr,
-                         std::pair<EndpointId, uint32_t> reset = {});
+                         const proto::VSwitchConfig* config = nullptr, const LinkReset& reset = {});
   // Makes the ports match the logged links.
   void update_ports(Time now);
   void log_peer_changes(Time now);
   void stage_record();
   Time recover_outputs(Time now);
+  Time copy_carried_outputs(Time now);
   Time transmit_ports(Time now);
 
   const VSwitchContext& context_;
@@ -104,6 +118,7 @@ class Primary {
   bool is_receiving_ = true;
   // Null once no queue has a hole.
   std::unique_ptr<OutputRecovery> recovery_;
+  std::vector<OutputCarryover> carryovers_;
   // Of each port's link.
   std::vector<uint32_t> serials_;
   // Sends what a commit has released before the switch processes more input.

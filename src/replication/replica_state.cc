@@ -103,6 +103,7 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   metadata_.generation = checkpoint.generation();
   metadata_.last_link_serial = checkpoint.last_link_serial();
   metadata_.refused_epoch = checkpoint.refused_epoch();
+  metadata_.confirmation_view = {checkpoint.confirmation_epoch(), checkpoint.confirmation_term()};
   return true;
 }
 

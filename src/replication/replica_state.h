@@ -35,6 +35,8 @@ class ReplicaState {
     uint32_t generation = 0;
     uint32_t last_link_serial = 0;
     Epoch refused_epoch = 0;
+    // See Checkpoint.confirmation_epoch.
+    View confirmation_view;
     // One for each port of the configuration.
     std::vector<Link> links;
   };

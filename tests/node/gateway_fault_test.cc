@@ -52,7 +52,29 @@ class GatewayFaultTest : public testing::Test {
     };
   }
 
+  void move_stream_to_standby() {
+    fabric.publish_movable_attachments(kStandby);
+    ASSERT_TRUE(fabric.run_until([&] { return fabric.get_gateway(kStreamId) == kStandby; }));
+    fabric.run_for(100ms);
+  }
+
+  void pause_target_before_handoff() {
+    fabric.edit_port_state = [this](size_t /*node*/, EndpointId /*id*/, PortMode mode,
+                                    PortState& /*state*/) {
+      is_draining |= mode == PortMode::kDraining;
+    };
+    fabric.publish_movable_attachments(kStandby);
+    ASSERT_TRUE(fabric.run_until([&] { return is_draining; }));
+    fabric.is_paused[kStandby] = true;
+  }
+
+  void expect_ascending_deliveries() const {
+    EXPECT_EQ(std::ranges::adjacent_find(fabric.delivered, std::greater_equal()),
+              fabric.delivered.end());
+  }
+
   TestFabric fabric;
+  bool is_draining = false;
   size_t renewal_count = 0;
 };
 
@@ -63,6 +85,21 @@ TEST_F(GatewayFaultTest, AFloatingAddressIsRenewedWhileItsVSwitchHasNoMajorityOr
       EXPECT_GT(count_renewals(kAddressLifetime / 2), 0) << "after the pause of node " << node;
     }
   }
+}
+
+TEST_F(GatewayFaultTest, AFloatingAddressWithoutAStandbyIsRenewedWhileOneOfTwoReplicasAnswers) {
+  ASSERT_TRUE(fabric.move_vswitch({1, 2}));
+  fabric.standby_nodes = {};
+  fabric.publish_movable_attachments();
+  for (const size_t node : {2, 1}) {
+    fabric.is_paused = {};
+    fabric.is_paused[node] = true;
+    fabric.run_for(kAddressLifetime);
+    EXPECT_GT(count_renewals(kAddressLifetime / 2), 0) << "in the pause of node " << node;
+  }
+  isolate_nodes({0});
+  fabric.run_for(kLocationCheckInterval);
+  EXPECT_EQ(count_renewals(5s), 0);
 }
 
 TEST_F(GatewayFaultTest, AFloatingAddressIsNotRenewedWhileOneStandbyIsWithTheMajority) {
@@ -96,14 +133,7 @@ TEST_F(GatewayFaultTest, AStandbyTakesOverFromAReachableSwitchThatLacksTheAttach
 using GatewayKnownBugTest = GatewayFaultTest;
 
 TEST_F(GatewayKnownBugTest, APauseOfTheTargetBeforeItReceivesTheHandoffLosesNothing) {
-  bool is_draining = false;
-  fabric.edit_port_state = [&](size_t /*node*/, EndpointId /*id*/, PortMode mode,
-                               PortState& /*state*/) {
-    is_draining |= mode == PortMode::kDraining;
-  };
-  fabric.publish_movable_attachments(kStandby);
-  ASSERT_TRUE(fabric.run_until([&] { return is_draining; }));
-  fabric.is_paused[kStandby] = true;
+  pause_target_before_handoff();
   send_packets(2s);
   fabric.is_paused[kStandby] = false;
   send_packets(1s);
@@ -111,14 +141,53 @@ TEST_F(GatewayKnownBugTest, APauseOfTheTargetBeforeItReceivesTheHandoffLosesNoth
   ASSERT_EQ(std::ranges::count(fabric.delivered, fabric.sent_count - 1), 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.delivered.size(), fabric.sent_count) << "GW-14",
                           "GW-14");
+  expect_ascending_deliveries();
 }
 
-TEST_F(GatewayKnownBugTest, ATakeoverKeepsTheOutputsThatWereNeverSentToTheLostGateway) {
+// Only the log tells the next primary that the target has been active.
+TEST_F(GatewayFaultTest, ANewPrimaryRepeatsNothingThatALostTargetHasDelivered) {
+  pause_target_before_handoff();
+  fabric.run_for(5ms);
+  fabric.filter = [](size_t from, size_t to, Bytes /*datagram*/) {
+    return to != 0 && to != kOtherStandby && (from != kStandby || to == 1);
+  };
+  fabric.is_paused[kStandby] = false;
+  send_packets(10ms);
+  ASSERT_FALSE(fabric.delivered.empty());
+  isolate_nodes({1, kStandby});
+  fabric.run_for(3s);
+  send_packets(10ms);
+  fabric.run_for(1s);
+  ASSERT_EQ(fabric.delivered.back(), fabric.sent_count - 1);
+  expect_ascending_deliveries();
+}
+
+TEST_F(GatewayFaultTest, ATakeoverKeepsTheQueueOfARoutersPort) {
+  fabric.set_config(R"(
+      ports { name: "third" link_id: 23 peer_id: 13 }
+      functions { id: 2 router {
+        ports { name: "inside" addresses: "10.255.255.254/8" }
+        ports { name: "outside" addresses: "192.0.2.254/24" }
+        ports { name: "third" addresses: "198.51.100.254/24" } } })");
+  move_stream_to_standby();
+  fabric.packet_size = 1400;
+  fabric.is_paused[kStandby] = true;
+  send_packets(100ms);
+  // The primary suspects the gateway by now.
+  const uint32_t former_count = fabric.sent_count;
+  fabric.packet_interval = 200us;
+  send_packets(1s);
+  fabric.run_for(1s);
+  EXPECT_EQ(std::ranges::count_if(fabric.delivered,
+                                  [&](uint32_t number) { return number >= former_count; }),
+            fabric.sent_count - former_count);
+  expect_ascending_deliveries();
+}
+
+TEST_F(GatewayFaultTest, ATakeoverKeepsTheOutputsThatWereNeverSentToTheLostGateway) {
   constexpr size_t kBurstCount = 2000;
   fabric.packet_size = 1400;
-  fabric.publish_movable_attachments(kStandby);
-  ASSERT_TRUE(fabric.run_until([&] { return fabric.get_gateway(kStreamId) == kStandby; }));
-  fabric.run_for(100ms);
+  move_stream_to_standby();
   size_t transmitted_size = 0;
   fabric.filter = [&](size_t /*from*/, size_t to, Bytes datagram) {
     transmitted_size += to == kStandby ? datagram.size() : 0;
@@ -133,8 +202,13 @@ TEST_F(GatewayKnownBugTest, ATakeoverKeepsTheOutputsThatWereNeverSentToTheLostGa
   fabric.run_for(1s);
   ASSERT_EQ(std::ranges::count(fabric.delivered, fabric.sent_count - 1), 1);
   const size_t lost_count = fabric.sent_count - fabric.delivered.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost_count, transmitted_size / fabric.packet_size) << "GW-15",
-                          "GW-15");
+  EXPECT_LE(lost_count, transmitted_size / fabric.packet_size);
+  EXPECT_EQ((*fabric.get_statistics(1).mutable_drops())["link_reset"], lost_count);
+  // The lost gateway delivers what it was sent, before it learns of the takeover.
+  fabric.is_paused[kStandby] = false;
+  fabric.run_for(1s);
+  std::ranges::sort(fabric.delivered);
+  expect_ascending_deliveries();
 }
 
 }  // namespace
