@@ -22,5 +22,4 @@ switch keeps the outline with the highest generation.
 
 ## What remains
 
-- A restored slice can still reopen a reassigned address in the two cases that bugs/RST-29 lists.
 - If every controller's disk is old, a rebuild can repeat a generation. Nothing on those disks shows it.

@@ -8,27 +8,27 @@ restarted and the backup was restored, 100 of acme's 100 frames entered beta's s
 **Cause.** The replicas that had missed the deletion confirmed the vswitch, which confirmed the attachments. But the release
 of an address waits only for gateways, so replicas prove nothing about it. The confirmation also checked no claims.
 
-**Fix.** After a loss of writes, an attachment is confirmed only if a gateway still holds an attachment of its slice, and no
-other slice claims the address where it would be opened again. Otherwise it waits for an operator's `apply`, which checks
-the claims. That includes a restore after every switch has restarted. A tenant's `apply` is refused meanwhile.
+**First fix, incomplete.** An attachment was confirmed if any gateway still held any attachment of its slice, and no other
+slice's claim was reported. The address still reopened if another gateway had also missed the deletion and the new owner's
+gateway had restarted. Backups of 0.1.0 were exempt, because `UpgradeTest` required their slices to start unaided. An even
+earlier version took two rebuilds of a 0.2.0 store for a loss of writes.
 
-**Cost.** A slice whose gateways all restart between the loss of the store and the restore stays closed until it is applied
-again. After the loss of a whole installation, that is every slice.
+**Fix.** Only the gateway of an address proves anything about it. When an attachment is confirmed after a possible loss of
+writes, its record lists the allowed gateways that do not report it as `unconfirmed_gateways`. They get no update until they
+report it, or an operator applies the slice, which checks the claims. A tenant's `apply` is refused meanwhile. Backups of
+0.1.0 are no exception.
 
-**Tests.** In `OutdatedStoreTest`: `ReplicasThatMissedADeletionReopenNoAddress`,
-`GatewayThatMissedADeletionReopensNoClaimedAddress` and `OnlyAnOperatorReopensAddressesAfterEverySwitchHasRestarted`.
+Leaving the whole attachment unconfirmed was rejected from the source: one restarted standby would have kept the active
+gateway from getting keys and placements.
 
-`test_data_of_version_0_2_0_opens_and_its_slices_start[backup]` had required the addresses to reopen unchecked, and now
-applies the slices first.
+**Cost.** After a restore or a lossy rebuild, a gateway that has restarted or was drained serves no stored attachment until
+the slice is applied again. Its attachments are unavailable, or degraded if it is a standby, and a key rotation waits.
 
-**Failed attempt.** The first version took two rebuilds of a 0.2.0 store for a loss of writes, and kept its ports closed.
-The `[store]` case of that test failed, and is unchanged.
+**Tests.** In `OutdatedStoreTest`: `ReplicasThatMissedADeletionReopenNoAddress`, `GatewayThatMissedADeletionReopensNoClaimedAddress`,
+`GatewayThatMissedADeletionReopensNoUnreportedAddress` and `OnlyAnOperatorReopensAddressesAfterEverySwitchHasRestarted`.
+On real processes: `test_standby_that_restarted_before_a_restore_opens_no_port_until_an_apply`.
 
-**Still open.**
-
-- The address reopens if the replicas and another gateway of the slice missed the deletion, and the new owner's gateway
-  reports nothing: `KnownBugGatewayThatMissedADeletionReopensAnUnreportedAddress`. The reports then equal those after a
-  plain restart of one gateway, whose port `RestoreTest.GatewayThatRestartedAfterTheBackupGetsAHigherGeneration` requires
-  to reopen without an operator.
-- A backup of release 0.1.0 still starts all its slices once every switch has restarted. The first version of the fix had
-  no such exception, and failed `UpgradeTest.EverySliceRunsAgainOnceTheSwitchesHaveRestarted`, a published upgrade path.
+Three tests had required addresses to reopen unchecked. They now require closed ports, apply the slices, and make their
+former checks: `test_data_of_version_0_2_0_opens_and_its_slices_start[backup]`,
+`RestoreTest.GatewayThatRestartedAfterTheBackupGetsAHigherGeneration`, and the restore case of
+`UpgradeTest.EverySliceRunsAgainOnceTheSwitchesHaveRestarted`.

@@ -1,7 +1,5 @@
 # RST-33: a restored store of 0.2.0 opens no port after a cold upgrade
 
-**Not fixed.**
-
 **Found by.** A model tester of the fixes. The fix of RST-29 caused it.
 
 **Symptom.** Release 0.2.0 restored a backup and ran its slice. Later the controllers and gateways stopped, and started with
@@ -11,7 +9,9 @@ restore, and also if the controllers were upgraded while the gateways ran.
 **Cause.** Inferred from the source, and modeled by the test: 0.2.0 does not raise an attachment's version after a restore.
 `may_have_lost_writes()` therefore stays true, and the attachment needs a running gateway or an operator's `apply`.
 
-**Workaround.** Upgrade the controllers while the gateways run, or apply each slice again.
+**Fix.** The write that confirms a vswitch after a possible loss of writes records the store's generation in
+`restored_generation`. If all vswitches of a slice were confirmed without that mark, 0.2.0 has already opened the slice's
+addresses and granted them to nobody else since, so they need no evidence. The cost is one field.
 
 **Rejected fixes.** These were judged from the source, and not built.
 
@@ -21,7 +21,4 @@ restore, and also if the controllers were upgraded while the gateways ran.
 - Skip the check in a store without `/zinnia/rebuilds`. A restored external cluster has none either, and a slice that was
   deleted after the backup would reopen its address once every switch has restarted.
 
-A fix probably needs a stored marker, and one migration that confirms the attachments of the vswitches that 0.2.0 confirmed.
-
-**Test.** `OutdatedStoreTest.KnownBugColdUpgradeOfARestoredStoreOpensNoPort` expects the failure, and checks that `apply`
-opens the ports.
+**Test.** `OutdatedStoreTest.ColdUpgradeOfARestoredStoreOpensItsPorts`. On real processes, 100 of 100 packets now arrive.

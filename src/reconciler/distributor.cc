@@ -90,7 +90,9 @@ void add_attachment_update(const ClusterState& state, const proto::AttachmentRec
                            const proto::Hello& recipient, proto::ControllerMessage& message) {
   const bool is_named =
       list_gateway_incarnations(attachment.update()).contains(recipient.incarnation());
-  if (!is_confirmed(state.store, attachment) || (is_unbound(attachment.update()) && !is_named)) {
+  if (!is_confirmed(state.store, attachment) ||
+      (is_named ? !is_gateway_confirmed(attachment, recipient.name())
+                : is_unbound(attachment.update()))) {
     return;
   }
   proto::AttachmentUpdate& update = *message.add_attachments();

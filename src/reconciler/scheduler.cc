@@ -257,6 +257,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     reconcile_attachment(step, record->attachment());
     advance_attachment_move(step, record->attachment());
     record_stalled_paths(step, record->attachment());
+    confirm_gateways(step, record->attachment());
   } else if (record && record->has_slice()) {
     reconcile_keys(step, record->slice(), options_, task.key_timers);
   } else if (record && record->has_operation()) {

@@ -1,7 +1,5 @@
 // What the switches run outranks a store that was restored, rebuilt or lost.
 
-#include <gtest/gtest-spi.h>
-
 #include "reconciler/fake_cluster.h"
 
 namespace zinnia::testing {
@@ -209,14 +207,27 @@ TEST_F(OutdatedStoreTest, GatewayThatMissedADeletionReopensNoClaimedAddress) {
   EXPECT_THAT(list_sockets("gw2"), IsEmpty());
 }
 
-TEST_F(OutdatedStoreTest, KnownBugGatewayThatMissedADeletionReopensAnUnreportedAddress) {
+TEST_F(OutdatedStoreTest, GatewayThatMissedADeletionReopensNoUnreportedAddress) {
   const std::vector<std::string> names{"w1", "w2", "w3", "gw1"};
   reassign_vni(names);
   start_switch("gw3");
   restore_store(backup);
   set_connected(names, true);
   ASSERT_THAT(list_sockets("gw3"), IsEmpty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_sockets("gw2"), IsEmpty()) << "RST-29", "RST-29");
+  EXPECT_THAT(list_sockets("gw2"), IsEmpty());
+  rebuild_store();
+  restart_switch("gw2");
+  EXPECT_THAT(list_sockets("gw2"), IsEmpty());
+}
+
+TEST_F(OutdatedStoreTest, LateGatewayThatHoldsItsAddressNeedsNoApply) {
+  const auto sockets = list_sockets();
+  set_connected({"gw1"}, false);
+  restore_store(backup);
+  set_connected({"gw1"}, true);
+  restart_switch("gw1");
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_EQ(list_sockets(), sockets);
 }
 
 TEST_F(OutdatedStoreTest, OnlyAnOperatorReopensAddressesAfterEverySwitchHasRestarted) {
@@ -236,25 +247,27 @@ TEST_F(OutdatedStoreTest, OnlyAnOperatorReopensAddressesAfterEverySwitchHasResta
   EXPECT_EQ(list_sockets(), sockets);
 }
 
-TEST_F(OutdatedStoreTest, KnownBugColdUpgradeOfARestoredStoreOpensNoPort) {
+TEST_F(OutdatedStoreTest, ColdUpgradeOfARestoredStoreOpensItsPorts) {
   const auto sockets = list_sockets();
   restore_store(backup);
   ASSERT_EQ(list_sockets(), sockets);
   // Release 0.2.0 confirms only the vswitches. It writes no rebuild history, which counts as 1.
   FakeStore former_store = store;
   former_store.lossless_rebuild_count = 1;
-  for (const auto& [key, entry] : backup.entries) {
+  for (auto& [key, entry] : former_store.entries) {
     proto::StoreRecord record;
-    if (record.ParseFromString(entry.value.value_or("")) && record.has_attachment()) {
-      former_store.entries[key] = entry;
+    ASSERT_TRUE(record.ParseFromString(entry.value.value_or("")));
+    if (record.has_attachment()) {
+      entry = backup.entries.at(key);
+    } else if (record.has_vswitch()) {
+      record.mutable_vswitch()->clear_restored_generation();
+      entry.value = record.SerializeAsString();
     }
   }
   start_switch("gw1");
   start_switch("gw2");
   store = former_store;
   restart_controllers();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_sockets(), sockets) << "RST-33", "RST-33");
-  ASSERT_EQ(apply_spec(make_spec()), absl::OkStatus());
   EXPECT_EQ(list_sockets(), sockets);
 }
 

@@ -252,6 +252,8 @@ TEST_F(RestoreTest, GatewayThatRestartedAfterTheBackupGetsAHigherGeneration) {
   start_switch("gw1");
   restore_store();
   run_for(1s);
+  ASSERT_TRUE(switches["gw1"].attachments.empty());
+  create_slice();
   EXPECT_GT(switches["gw1"].attachments.begin()->second.generation(), generation);
 }
 

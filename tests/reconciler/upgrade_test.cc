@@ -12,6 +12,7 @@ namespace {
 
 using ::testing::HasSubstr;
 
+constexpr uint32_t kRestoredGeneration = 1'800'000'000;
 constexpr std::array kSliceNames{"stable", "recovered", "copying",
                                  "armed",  "sealed",    "sealed-move"};
 
@@ -60,6 +61,16 @@ TEST_P(UpgradeTest, EverySliceRunsAgainOnceTheSwitchesHaveRestarted) {
     run_for(200ms);
   }
   run_for(5s);
+  if (GetParam() == kRestoredGeneration) {
+    for (const auto& [name, fake] : switches) {
+      EXPECT_TRUE(fake.attachments.empty()) << name;
+    }
+    for (const char* name : kSliceNames) {
+      ASSERT_EQ(send_request(ApplySliceRequest{get_core().get_slice(name)->spec()}).status,
+                absl::OkStatus());
+    }
+    run_for(1s);
+  }
   for (const char* name : kSliceNames) {
     const proto::SliceView slice = *get_core().get_slice(name);
     EXPECT_EQ(slice.health(), proto::HEALTH_PROTECTED) << slice.DebugString();
@@ -75,7 +86,7 @@ TEST_P(UpgradeTest, EverySliceRunsAgainOnceTheSwitchesHaveRestarted) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Generations, UpgradeTest, ::testing::Values(0, 1, 1'800'000'000));
+INSTANTIATE_TEST_SUITE_P(Generations, UpgradeTest, ::testing::Values(0, 1, kRestoredGeneration));
 
 TEST(RecordFormatTest, RecoveredSetOfFormat1IsNotTakenForAnEmptyOne) {
   proto::StoreRecord record;

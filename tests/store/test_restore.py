@@ -63,6 +63,15 @@ def test_data_of_version_0_2_0_opens_and_its_slices_start(group, source):
             assert actual[field] == view[field]
     if source == "backup":
         # No gateway shows that the addresses still belong to these slices.
+        def is_waiting_for_apply(name):
+            view = group.get_resource(f"slices/{name}")
+            return (all(vswitch["health"] == "HEALTH_PROTECTED" for vswitch in view["vswitches"])
+                    and all("apply the slice again" in attachment["detail"]
+                            for attachment in view["attachments"]))
+
+        wait_until(lambda: all(is_waiting_for_apply(view["name"]) for view in expected["slices"]),
+                   "every slice runs and asks for an apply")
+        assert not [path for path in group.directory.iterdir() if path.is_socket()]
         for view in expected["slices"]:
             group.apply_slice(view["spec"])
             group.wait_for_health(view["name"])
@@ -119,6 +128,31 @@ def test_restore_keeps_a_moved_attachment_and_ends_its_stored_move(fabric):
     fabric.run_command("move", "acme/lan", "--to", "gw2")
     fabric.restart_with_empty_disks("--store-restore", backup)
     assert read_settled_gateway() == "gw2"
+
+
+def test_standby_that_restarted_before_a_restore_opens_no_port_until_an_apply(fabric):
+    fabric.start_switches("gw3")
+    fabric.wait_for_switches(fabric.switches)
+    spec = build_spec("acme", "port-{gateway}")
+    spec["attachments"][0]["gateways"] = [spec["attachments"][0].pop("gateway"), "gw3"]
+    fabric.apply_slice(spec)
+    standby_socket = fabric.directory / "port-gw3"
+    wait_until(standby_socket.exists, "the standby's socket")
+    backup = fabric.write_backup()
+    fabric.stop_controllers(*NAMES)
+    fabric.stop_switches("gw3")
+    standby_socket.unlink(missing_ok=True)
+    fabric.start_switches("gw3")
+    fabric.restart_with_empty_disks("--store-restore", backup)
+    fabric.wait_for_switches(fabric.switches)
+    wait_until(lambda: standby_socket.exists() or fabric.get_resource("slices/acme")[
+        "attachments"][0]["health"] == "HEALTH_DEGRADED", "the attachment's confirmation")
+    assert not standby_socket.exists()
+    with pytest.raises(subprocess.CalledProcessError):
+        fabric.run_command("move", "acme/lan", "--to", "gw3")
+    assert not standby_socket.exists()
+    fabric.apply_slice(spec)
+    wait_until(standby_socket.exists, "the standby's socket")
 
 
 def test_gateway_of_a_slice_that_the_backup_lacks_is_not_safe_to_stop(fabric):

@@ -1,8 +1,9 @@
 #include "reconciler/attachments/attachment_adoption.h"
 
+#include <fmt/format.h>
+
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
-#include "reconciler/membership/adoption.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
@@ -23,29 +24,43 @@ void add_member(const StoreCache& store, const proto::Member& gateway,
   }
 }
 
-// The allowed gateways that do not hold the attachment.
-std::vector<std::string> list_gateways_without_report(const ClusterState& state,
-                                                      const proto::AttachmentUpdate& update) {
-  std::vector<std::string> names = list_allowed_gateways(state.store, update.spec());
-  for (const AttachmentReport& report :
+// Release 0.2.0 leaves an attachment's version unchanged through any number of rebuilds, and does
+// not count them. But every restore raises the generation to the Unix time. A restore after which
+// that release has confirmed the vswitches has already opened the addresses.
+bool may_have_lost_writes(const StoreCache& store, const proto::AttachmentRecord& attachment) {
+  constexpr uint32_t kMinRestoredGeneration = 1'000'000;
+  const uint64_t version = attachment.update().version();
+  const auto is_restored = [&](const proto::SliceRecord::VSwitch& entry) {
+    const proto::VSwitchRecord& vswitch = *store.find_vswitch(entry.id());
+    return !store.is_lossless_since(vswitch.placement().version()) ||
+           vswitch.restored_generation() > version >> 32;
+  };
+  return store.get_generation() >= kMinRestoredGeneration && !store.is_lossless_since(version) &&
+         std::ranges::any_of(store.find_slice(attachment.slice_name())->vswitches(), is_restored);
+}
+
+// The gateways at which a lost write may have given the address to another slice. The release of an
+// address waits only for its own gateway, so no other switch's report proves anything.
+std::vector<std::string> list_unconfirmed_gateways(const ClusterState& state,
+                                                   const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  std::vector<std::string> names(attachment.unconfirmed_gateways().begin(),
+                                 attachment.unconfirmed_gateways().end());
+  if (may_have_lost_writes(state.store, attachment)) {
+    names = list_allowed_gateways(state.store, update.spec());
+  }
+  if (names.empty()) {
+    return names;
+  }
+  for (const auto& [gateway, status] :
        list_attachment_reports(state, update.slice_id(), update.attachment_id())) {
-    std::erase(names, report.gateway.switch_name());
+    if (state.is_reachable(gateway) && !state.is_gone(gateway) &&
+        status->slice_generation() <=
+            state.store.find_slice(attachment.slice_name())->generation()) {
+      std::erase(names, gateway.switch_name());
+    }
   }
   return names;
-}
-
-// Release 0.2.0 leaves an attachment's version unchanged through any number of rebuilds, and does
-// not count them. But every restore raises the generation to the Unix time.
-bool may_have_lost_writes(const StoreCache& store, const proto::AttachmentUpdate& update) {
-  constexpr uint32_t kMinRestoredGeneration = 1'000'000;
-  return store.get_generation() >= kMinRestoredGeneration &&
-         !store.is_lossless_since(update.version());
-}
-
-// The upgrade from record format 1 restarts every switch, and resumes the slices of a backup too.
-bool is_upgraded_from_format_1(const StoreCache& store, EndpointId id) {
-  return is_empty_fabric_recorded(store) &&
-         store.find_record(make_key(kAttachmentPrefix, id))->format_version() == 1;
 }
 
 }  // namespace
@@ -106,25 +121,35 @@ proto::AttachmentRecord& adopt_attachment(Step& step, const proto::SliceRecord& 
 
 absl::Status check_stored_address(const ClusterState& state,
                                   const proto::AttachmentRecord& attachment) {
-  const proto::AttachmentUpdate& update = attachment.update();
-  if (!may_have_lost_writes(state.store, update) ||
-      is_upgraded_from_format_1(state.store, update.attachment_id())) {
+  const std::vector<std::string> names = list_unconfirmed_gateways(state, attachment);
+  if (names.empty()) {
     return absl::OkStatus();
   }
-  const proto::SliceRecord& slice = *state.store.find_slice(attachment.slice_name());
-  // Replicas prove nothing, because the release of an address does not wait for them.
-  if (!has_reported_attachment(state, slice)) {
-    return absl::FailedPreconditionError(
-        "the store was rebuilt or restored, and no connected gateway runs the slice; if its "
-        "addresses still belong to it, apply the slice again");
-  }
-  return check_claims(state, slice, update.spec(), list_gateways_without_report(state, update));
+  absl::Status status = check_claims(state, *state.store.find_slice(attachment.slice_name()),
+                                     attachment.update().spec(), names);
+  status.Update(absl::FailedPreconditionError(
+      fmt::format("the store was rebuilt or restored, and the attachment is not reported by {}; "
+                  "if its address there still belongs to it, apply the slice again",
+                  fmt::join(names, ", "))));
+  return status;
 }
 
 bool needs_address_grant(const ClusterState& state, const proto::SliceRecord& slice) {
   return std::ranges::any_of(slice.attachment_ids(), [&](EndpointId id) {
-    return !check_stored_address(state, *state.store.find_attachment(id)).ok();
+    return !list_unconfirmed_gateways(state, *state.store.find_attachment(id)).empty();
   });
+}
+
+void confirm_gateways(Step& step, const proto::AttachmentRecord& attachment) {
+  const std::vector<std::string> names = list_unconfirmed_gateways(step.state, attachment);
+  if (!std::ranges::equal(names, attachment.unconfirmed_gateways())) {
+    step.edit_attachment(attachment.update().attachment_id())
+        .mutable_unconfirmed_gateways()
+        ->Assign(names.begin(), names.end());
+  }
+  if (!names.empty()) {
+    step.schedule_retry(kMemberFailureTimeout);
+  }
 }
 
 void confirm_attachment(Step& step, const proto::AttachmentRecord& attachment) {
@@ -137,19 +162,14 @@ void confirm_attachment(Step& step, const proto::AttachmentRecord& attachment) {
   const auto is_reachable = [&](const std::string& name) {
     return state.is_reachable(state.make_member(name));
   };
-  // Any gateway may report another slice's claim to an address that would be opened again.
-  const std::vector<std::string> awaited_gateways =
-      !may_have_lost_writes(state.store, update) ||
-              list_gateways_without_report(state, update).empty()
-          ? list_allowed_gateways(step.store, update.spec())
-          : list_gateways(step.store);
   // A restarted gateway reports nothing, so a vswitch must show that the slice has not changed.
   if (std::ranges::any_of(slice.vswitches(), is_vswitch_confirmed) &&
       (step.now >= state.generation_loaded_at + kReconnectTimeout ||
-       std::ranges::all_of(awaited_gateways, is_reachable)) &&
+       std::ranges::all_of(list_allowed_gateways(step.store, update.spec()), is_reachable)) &&
       can_adopt_attachment(state, slice.id(), update.attachment_id()) &&
-      !is_slice_outdated(state, slice) && check_stored_address(state, attachment).ok()) {
+      !is_slice_outdated(state, slice)) {
     adopt_attachment(step, slice, update.attachment_id());
+    confirm_gateways(step, attachment);
   } else {
     step.schedule_retry(kMemberFailureTimeout);
   }

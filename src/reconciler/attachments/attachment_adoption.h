@@ -26,8 +26,16 @@ bool can_adopt_attachment(const ClusterState& state, SliceId slice_id, EndpointI
 proto::AttachmentRecord& adopt_attachment(Step& step, const proto::SliceRecord& slice,
                                           EndpointId id);
 
-// Fails if the confirmation of `attachment` could open an address that a lost write has given to
-// another slice.
+// Whether `gateway` may open the address of the confirmed `attachment`.
+inline bool is_gateway_confirmed(const proto::AttachmentRecord& attachment,
+                                 const std::string& gateway) {
+  return std::ranges::count(attachment.unconfirmed_gateways(), gateway) == 0;
+}
+
+// Updates `unconfirmed_gateways` from the gateways' reports.
+void confirm_gateways(Step& step, const proto::AttachmentRecord& attachment);
+
+// Fails if a lost write may have given the address of `attachment` at any gateway to another slice.
 absl::Status check_stored_address(const ClusterState& state,
                                   const proto::AttachmentRecord& attachment);
 

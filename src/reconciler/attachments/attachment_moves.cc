@@ -47,6 +47,9 @@ std::string describe_obstacle(const ClusterState& state, const proto::Attachment
   if (!state.is_reachable(target)) {
     return fmt::format("gateway {} is not connected", name);
   }
+  if (!is_gateway_confirmed(attachment, name)) {
+    return std::string(check_stored_address(state, attachment).message());
+  }
   const std::string& error = state.get_attachment_status(attachment, target).error();
   return error.empty() || error == kPortOpeningMessage ? ""
                                                        : fmt::format("gateway {}: {}", name, error);

@@ -43,11 +43,11 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
   }
   // A conflict between stored slices must not prevent their other changes.
   const proto::AttachmentRecord* stored = store.find_attachment(slice.attachment_ids(index));
-  const absl::Status status =
-      check_claims(state, slice, spec,
-                   stored != nullptr && is_confirmed(store, *stored)
-                       ? subtract_claims(store, spec, stored->update().spec())
-                       : names);
+  const absl::Status status = check_claims(
+      state, slice, spec,
+      stored != nullptr && is_confirmed(store, *stored) && stored->unconfirmed_gateways().empty()
+          ? subtract_claims(store, spec, stored->update().spec())
+          : names);
   return {status.code(), fmt::format("attachments[{}].{}", index, std::string(status.message()))};
 }
 
@@ -258,6 +258,10 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
   const proto::AttachmentUpdate& previous = record.update();
   proto::AttachmentSpec spec = slice_spec.attachments(index);
   const std::vector<std::string> names = list_allowed_gateways(step.store, spec);
+  if (!record.unconfirmed_gateways().empty()) {
+    std::ranges::for_each(names, std::bind_front(guard_claims, std::ref(step)));
+    step.edit_attachment(id).clear_unconfirmed_gateways();
+  }
   const bool keeps_gateway = std::ranges::count(names, previous.spec().gateway()) != 0;
   spec.set_gateway(keeps_gateway ? previous.spec().gateway()
                                  : choose_first_gateway(step.state, spec));

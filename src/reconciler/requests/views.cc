@@ -48,6 +48,11 @@ Diagnosis diagnose_attachment(const ClusterState& state,
                        : Diagnosis{proto::HEALTH_UNAVAILABLE, std::string(status.message())};
   }
   const std::string& gateway = attachment->update().spec().gateway();
+  const absl::Status address_status = check_stored_address(state, *attachment);
+  if (!address_status.ok() && !is_gateway_confirmed(*attachment, gateway) &&
+      state.is_reachable(state.make_member(gateway))) {
+    return {proto::HEALTH_UNAVAILABLE, std::string(address_status.message())};
+  }
   if (!state.is_reachable(make_gateway_member(*attachment))) {
     return {proto::HEALTH_UNAVAILABLE, fmt::format("gateway {} is not connected", gateway)};
   }
@@ -57,6 +62,9 @@ Diagnosis diagnose_attachment(const ClusterState& state,
   const proto::AttachmentStatus& status = state.get_attachment_status(*attachment);
   if (status.version() < attachment->update().version() || status.error() == kPortOpeningMessage) {
     return {proto::HEALTH_STARTING, fmt::format("waiting for gateway {}", gateway)};
+  }
+  if (status.error().empty() && !address_status.ok()) {
+    return {proto::HEALTH_DEGRADED, std::string(address_status.message())};
   }
   return {status.error().empty() ? proto::HEALTH_PROTECTED : proto::HEALTH_UNAVAILABLE,
           status.error()};

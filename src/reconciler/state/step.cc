@@ -44,6 +44,9 @@ proto::VSwitchRecord& Step::edit_vswitch(EndpointId id) {
   proto::VSwitchRecord& record = *edit_record(make_key(kVSwitchPrefix, id)).mutable_vswitch();
   record.mutable_placement()->set_version(
       store.get_successor(cached != nullptr ? cached->placement().version() : 0));
+  if (cached != nullptr && !store.is_lossless_since(cached->placement().version())) {
+    record.set_restored_generation(store.get_generation());
+  }
   return record;
 }
 
