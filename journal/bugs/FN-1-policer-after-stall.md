@@ -32,5 +32,25 @@ The notices changed the schedules of `Failover.AdjacentPrimariesLeaveASlowHost` 
 `Recovery.RepairHandsOffOverASaturatedPath`, which failed on early drafts. Over 40 seeds they failed 13 and 15 times, both with
 and without notices. Their own seeds pass with the final, smaller notices, but the cause of those failures was not found.
 
-This fix caused [FN-22](FN-22-policer-behind-router.md), which names what remains open, and
+This fix caused [FN-22](FN-22-policer-behind-router.md) and
 [FN-23](FN-23-extra-burst-in-chain.md), whose fix removed the span of a batch and added a test of a chain.
+
+## The second of two backlogs
+
+**Cause.** A bucket had one time. Once the first site's backlog had advanced it to the present, the second site's had
+no time to be charged to: 187 of its 200 conforming packets were dropped.
+
+**Fix.** A bucket whose input may be merged records when it was idle, in seven segments that are merged by their relative
+error. An overtaken packet consumes idle time after its arrival, and a secondary bucket that is not ahead of it limits its burst.
+This replaces the offset of FN-22. All of it is in the buckets' table, so it is replicated, and a backup of 0.2.0 accepts it.
+`new_flows_per_s` uses the same history, without secondary buckets.
+
+Rejected on paper: merging by arrival time in the router, which would have to wait for a site that is cut off; and a single
+credit in the bucket's spare field, which either lets old idleness pay for a later overload or starves a third backlog.
+
+**Cost.** Behind a router or another vswitch, each admitted packet writes three entries instead of one, and
+`limits.memory_bytes` holds a third as many buckets. Throughput was not measured. Sites with different delays each get a
+burst, as in 0.2.0.
+
+**Test.** Five new tests of `MergedInputTest` failed without the fix; with random stalls, 31,795 packets were dropped instead of none.
+`SitesAboveTheRateShareIt` expected 810 packets, which counted 48 such drops as right. It now expects 858.

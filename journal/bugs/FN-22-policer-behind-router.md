@@ -15,8 +15,9 @@ Rejected on paper: wider intervals at the router, which grant each distant burst
 at the router, which a move loses.
 
 **Cost.** Interleaved bursts of several sites can use the tokens of the time that they waited (inferred). If one site's
-whole backlog follows another's, it still counts as a burst, as in 0.2.0: a bucket has no history to charge it to. That
-part of FN-1 is open, and `MergedInputTest.KnownBugTheSecondOfTwoBacklogsCountsAsABurst` shows it.
+whole backlog follows another's, it still counts as a burst, as in 0.2.0: a bucket has no history to charge it to.
 
 **Test.** `MergedInputTest.ConformingSitesLoseNothing` lost 126 of 600 packets without the fix. Two more tests of that
 suite check that the burst and the rate still apply.
+
+The [second fix of FN-1](FN-1-policer-after-stall.md#the-second-of-two-backlogs) replaced the offset, and removed both costs.

@@ -27,6 +27,10 @@ class TokenBucket {
     return last_refill_ +
            Duration(static_cast<int64_t>(std::max(0.0, -tokens_) / tokens_per_ns_) + 1);
   }
+  // The time after the last refill at which the bucket is full.
+  Time get_full_time() const {
+    return last_refill_ + Duration(static_cast<int64_t>((burst_ - tokens_) / tokens_per_ns_));
+  }
 
  private:
   double tokens_per_ns_;

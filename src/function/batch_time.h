@@ -24,7 +24,8 @@ struct BatchTime {
       : clock(current_clock),
         oldest_arrival(oldest_time),
         expiry_clock(oldest_time),
-        runs(arrival_runs) {}
+        runs(arrival_runs),
+        may_be_merged(!arrival_runs.empty()) {}
 
   // Of all packets together.
   TimeInterval get_arrival() const {
@@ -46,9 +47,12 @@ struct BatchTime {
   // The arrival of the oldest packet that waits for the vswitch.
   Time oldest_arrival;
   // An entry whose deadline is later has not expired, because a waiting packet may refresh it. It
-  // equals `oldest_arrival`, except that it keeps running while an output has no room.
+  // equals `oldest_arrival`, except that it keeps running while an output has no room. Pipeline
+  // passes that excess to its functions only while one of them is near a limit.
   Time expiry_clock;
   std::span<const Run> runs;
+  // The input may come from several gateways, and so out of the order of arrival.
+  bool may_be_merged;
 };
 
 }  // namespace zinnia

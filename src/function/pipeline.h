@@ -101,11 +101,18 @@ class Pipeline {
     std::unique_ptr<Function> function;
   };
 
+  // Returns `time` with the expiry clock that the functions use.
+  BatchTime limit_expiry_clock(BatchTime time) const;
+  // The same for a call of the functions, after which that clock does not go back.
+  BatchTime advance_expiry_clock(const BatchTime& time);
+
   StateStore& store_;
   // The functions refer to its parts.
   ConfigPointer config_ = std::make_shared<CompiledConfig>();
   std::vector<Stage> stages_;
   std::unique_ptr<FunctionChain> chain_;
+  // How far a function near its limit has let the expiry clock pass waiting input.
+  Time forced_expiry_clock_ = Time::min();
 };
 
 }  // namespace zinnia

@@ -1,5 +1,5 @@
 // Functions whose input arrived at its gateway before the current clock.
-#include <gtest/gtest-spi.h>
+#include <random>
 
 #include "function/nat/nat_log.h"
 #include "function/pipeline_fixture.h"
@@ -52,10 +52,10 @@ class MergedInputTest : public ArrivalTimeTest {
     return drop_count;
   }
 
-  // One site's packets of the last 2 s, at 100 packets/s.
-  int count_backlog_drops() {
+  // One site's packets of the last 2 s.
+  int count_backlog_drops(Duration packet_interval = 10ms) {
     int drop_count = 0;
-    for (Duration age = 2s; age > 0s; age -= 10ms) {
+    for (Duration age = 2s; age > 0s; age -= packet_interval) {
       drop_count += count_drops(age);
     }
     return drop_count;
@@ -81,12 +81,97 @@ TEST_F(MergedInputTest, SitesAboveTheRateShareIt) {
     drop_count += count_drops(0ms);
     drop_count += count_drops(120ms);
   }
-  EXPECT_NEAR(4000 - drop_count, 810, 1);
+  // The arrivals span 2.12 s.
+  EXPECT_NEAR(4000 - drop_count, 10 + 848, 1);
 }
 
-TEST_F(MergedInputTest, KnownBugTheSecondOfTwoBacklogsCountsAsABurst) {
-  ASSERT_EQ(count_backlog_drops(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_backlog_drops(), 0) << "FN-1", "FN-1");
+TEST_F(MergedInputTest, ConsecutiveBacklogsOfConformingSitesLoseNothing) {
+  for (int site = 0; site < 3; ++site) {
+    EXPECT_EQ(count_backlog_drops(), 0);
+  }
+  for (int site = 0; site < 9; ++site) {
+    EXPECT_EQ(count_backlog_drops(100ms), 0);
+  }
+}
+
+TEST_F(MergedInputTest, ASecondBacklogGetsOnlyTheRateThatWasUnusedAtItsArrival) {
+  for (int index = 0; index < 100; ++index) {
+    vswitch.clock += 100ms;
+    ASSERT_EQ(count_drops(2100ms), 0);
+  }
+  // Each site sends 500 packets, and the rate allows 810.
+  ASSERT_EQ(count_backlog_drops(4ms), 0);
+  EXPECT_NEAR(count_backlog_drops(4ms), 190, 3);
+}
+
+TEST_F(MergedInputTest, ABurstBetweenAnotherSitesPacketsGainsNothing) {
+  int drop_count = 0;
+  for (Duration age = 1s; age > 0s; age -= 10ms) {
+    ASSERT_EQ(count_drops(age), 0);
+    drop_count += count_drops(2s);
+  }
+  EXPECT_EQ(drop_count, 90);
+}
+
+// Five sites send 50 packets/s each, and each site's link stalls at random.
+TEST_F(MergedInputTest, RandomStallsOfConformingSitesLoseNothing) {
+  std::mt19937 random(1);
+  std::array<Time, 5> next_arrivals;
+  next_arrivals.fill(vswitch.clock);
+  std::array<Time, 5> stall_ends{};
+  int drop_count = 0;
+  for (int step = 0; step < 300'000; ++step) {
+    vswitch.advance_clock(1ms);
+    for (size_t site = 0; site < next_arrivals.size(); ++site) {
+      if (random() % 2000 == 0) {
+        stall_ends[site] = vswitch.clock + static_cast<int>(random() % 3000) * 1ms;
+      }
+      for (Time& arrival = next_arrivals[site];
+           std::max(arrival, stall_ends[site]) <= vswitch.clock; arrival += 20ms) {
+        drop_count += count_drops(vswitch.clock - arrival);
+      }
+    }
+  }
+  EXPECT_EQ(drop_count, 0);
+}
+
+TEST_F(MergedInputTest, BacklogsShareTheRateOfNewFlows) {
+  ASSERT_EQ(vswitch.configure("limits {new_flows_per_s: 100} functions {id: 2 meter {}}"),
+            absl::OkStatus());
+  uint16_t port = 0;
+  // Each site opens 400 flows, and the rate allows 1,100.
+  for (const int expected_drop_count : {0, 0, 100}) {
+    int drop_count = 0;
+    for (Duration age = 10s; age > 0s; age -= 25ms) {
+      drop_count += count_drops(age, 1, {.source_port = ++port});
+    }
+    EXPECT_NEAR(drop_count, expected_drop_count, expected_drop_count * 0.03);
+  }
+}
+
+// Input has waited for a blocked output since the start, while the inside opens 10 flows/s.
+TEST(BlockedOutputTest, RetainedEntriesMakeNoLimitRefuseAFlow) {
+  const std::string nat =
+      "functions {id: 1 nat {pool: '203.0.113.1' timeouts {udp_s: 1 port_hold_s: 0} ";
+  for (const std::string& config :
+       {nat + "ports: '2001-2100'}}", nat + "ports_per_subscriber: 100}}",
+        nat + "sessions_per_subscriber: 100}}", nat + "}} limits {flows: 100}",
+        nat + "}} limits {memory_bytes: 20000}"}) {
+    TestVSwitch vswitch;
+    ASSERT_EQ(vswitch.configure(config), absl::OkStatus());
+    for (uint16_t port = 1; port <= 1000; ++port) {
+      BatchTime time(port * 100ms);
+      time.oldest_arrival = 0s;
+      vswitch.pipeline.run_timers(time);
+      ByteVector frame = build_frame({.source_port = port});
+      const MutableBytes view = frame;
+      ASSERT_EQ(vswitch.pipeline.process_frames(kInside, {&view, 1}, time)[0].port, kOutside)
+          << config;
+      if (port == 40) {
+        EXPECT_EQ(vswitch.read_flows().size(), 40) << config;
+      }
+    }
+  }
 }
 
 // The parameter is true if the sweep finds the expired session, and false if a lookup does.

@@ -1,5 +1,4 @@
 // The time that packets wait in the fabric counts neither as a burst nor as idleness.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/test_fabric.h"
@@ -149,6 +148,7 @@ TEST_F(IdleTimeoutTest, ActiveFlowsSurviveALongFailover) {
 class BlockedEgressTest : public IdleTimeoutTest {
  protected:
   BlockedEgressTest() {
+    fabric.set_flow_limit(150);
     fabric.packet_size = 1400;
     fabric.packet_interval = 50us;
     fabric.blocked_attachments = {TestFabric::kEgressId};
@@ -156,6 +156,7 @@ class BlockedEgressTest : public IdleTimeoutTest {
     fabric.packet_interval = 20ms;
   }
 
+  // These use more than half of the flow limit.
   void open_opposite_flows() {
     for (uint16_t port = 1; port <= 100; ++port) {
       fabric.inject_frame(build_frame({.source_port = port}), TestFabric::kEgressId);
@@ -192,12 +193,24 @@ TEST_F(BlockedEgressTest, FlowsOfTheOppositeDirectionExpireAfterAFailover) {
   EXPECT_LE(fabric.get_statistics(primary).functions(0).flow_count(), 10);
 }
 
-TEST_F(BlockedEgressTest, KnownBugFlowsOfTheBacklogExpire) {
+TEST_F(BlockedEgressTest, FlowsOfTheBacklogSurvive) {
   fabric.run_for(5s);
   fabric.resume_egress();
   fabric.run_for(1s);
-  ASSERT_GE(count_created_flows(1), 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_created_flows(1), 10) << "FN-3", "FN-3");
+  EXPECT_EQ(count_created_flows(1), 10);
+  fabric.packet_interval = kNever;
+  fabric.run_for(5s);
+  EXPECT_EQ(fabric.get_statistics(1).functions(0).flow_count(), 0);
+}
+
+TEST_F(BlockedEgressTest, FlowsOfTheBacklogSurviveAMove) {
+  fabric.run_for(5s);
+  ASSERT_TRUE(fabric.move_vswitch({4, 5, 6}));
+  fabric.run_for(5s);
+  fabric.resume_egress();
+  fabric.run_for(1s);
+  EXPECT_EQ(fabric.get_statistics(4).functions(0).flow_count(), 10);
+  EXPECT_EQ(count_created_flows(4), 0);
 }
 
 TEST_F(IdleTimeoutTest, ABackupThatAppliedRecordsLateExpiresFlowsOnTime) {

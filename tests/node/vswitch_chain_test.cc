@@ -87,5 +87,28 @@ TEST_F(VSwitchChainTest, AStallBeforeThePolicerCausesNoDropAndGrantsNoBurst) {
   EXPECT_EQ(fabric.delivered.size(), 1 + 20 + 10);
 }
 
+TEST_F(VSwitchChainTest, PausesOfTheReplicasCauseNoDrop) {
+  size_t sent_count = 0;
+  const auto send_for_one_second = [&] {
+    for (int index = 0; index < 800; ++index, ++sent_count) {
+      fabric.inject_frame(build_frame({}), kIngressId);
+      fabric.run_for(1250us);
+    }
+  };
+  send_for_one_second();
+  for (const std::vector<size_t>& nodes :
+       {std::vector<size_t>{5, 6}, {2, 3, 5, 6}, {1, 5, 6}, {1, 2, 5, 6}, {2, 3, 4}}) {
+    for (const size_t node : nodes) {
+      fabric.is_paused[node] = true;
+    }
+    send_for_one_second();
+    fabric.is_paused = {};
+    send_for_one_second();
+    send_for_one_second();
+  }
+  fabric.run_for(1s);
+  EXPECT_EQ(fabric.delivered.size(), sent_count);
+}
+
 }  // namespace
 }  // namespace zinnia

@@ -13,6 +13,7 @@ void FlowLimiter::set_limits(const proto::SliceLimits& limits) {
     new_flow_tokens_.reset();
   } else if (limits.new_flows_per_s() != limits_.new_flows_per_s()) {
     new_flow_tokens_.emplace(rate, rate * kBurstSeconds);
+    refill_time_ = Time::min();
   }
   limits_ = limits;
 }
@@ -27,6 +28,19 @@ proto::DropReason FlowLimiter::check_capacity(size_t flow_count) const {
   return proto::DROP_REASON_UNSPECIFIED;
 }
 
+bool FlowLimiter::is_near_limit(size_t flow_count) const {
+  return (limits_.flows() != 0 && flow_count > limits_.flows() / 2) ||
+         (limits_.memory_bytes() != 0 && store_.get_charged_bytes() > limits_.memory_bytes() / 2);
+}
+
+void FlowLimiter::refill_tokens(Time time) {
+  if (refill_time_ != Time::min()) {
+    history_.append_segment(time - refill_time_, time - new_flow_tokens_->get_full_time());
+  }
+  refill_time_ = time;
+  new_flow_tokens_->refill_tokens(time);
+}
+
 proto::DropReason FlowLimiter::admit_flow(size_t flow_count, const BatchTime& time) {
   if (const proto::DropReason reason = check_capacity(flow_count)) {
     return reason;
@@ -34,11 +48,16 @@ proto::DropReason FlowLimiter::admit_flow(size_t flow_count, const BatchTime& ti
   if (new_flow_tokens_) {
     // The flow takes its token at the earliest time at which it may have arrived and had one.
     const TimeInterval arrival = time.get_arrival();
-    refill_time_ = std::max(refill_time_, arrival.earliest);
-    new_flow_tokens_->refill_tokens(refill_time_);
+    if (arrival.earliest > refill_time_) {
+      refill_tokens(arrival.earliest);
+    } else if (arrival.latest < refill_time_ &&
+               history_.consume_idle_time(
+                   refill_time_ - arrival.earliest,
+                   Duration(std::nano::den / limits_.new_flows_per_s() + 1))) {
+      return proto::DROP_REASON_UNSPECIFIED;
+    }
     if (!new_flow_tokens_->has_tokens() && new_flow_tokens_->get_ready_time() <= arrival.latest) {
-      refill_time_ = new_flow_tokens_->get_ready_time();
-      new_flow_tokens_->refill_tokens(refill_time_);
+      refill_tokens(new_flow_tokens_->get_ready_time());
     }
     if (!new_flow_tokens_->has_tokens()) {
       return proto::DROP_REASON_NEW_FLOW_RATE;

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/token_bucket.h"
+#include "function/common/idle_history.h"
 #include "function/packet_batch.h"
 #include "state/state_store.h"
 #include "zinnia/slice.pb.h"
@@ -26,14 +27,20 @@ class FlowLimiter {
                                  : admit_flow(flow_count, batch.get_time());
   }
 
+  // See Function::is_near_limit().
+  bool is_near_limit(size_t flow_count) const;
+
  private:
   proto::DropReason check_capacity(size_t flow_count) const;
+  void refill_tokens(Time time);
 
   const StateStore& store_;
   proto::SliceLimits limits_;
   // Not replicated: a new primary starts with a full burst.
   std::optional<TokenBucket> new_flow_tokens_;
   Time refill_time_ = Time::min();
+  // Ends at `refill_time_`.
+  IdleHistory history_;
 };
 
 }  // namespace zinnia

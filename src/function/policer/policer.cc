@@ -52,23 +52,19 @@ uint64_t drain_units(uint64_t units, uint64_t rate, Duration elapsed) {
   return rate == 0 || drained >= units ? 0 : units - static_cast<uint64_t>(drained);
 }
 
-// A bucket as one packet finds it.
-struct BucketTimes {
-  Time updated;
-  // When the packet conforms.
-  Time ready;
-  Time drained;
-};
+// The arrival times of one site's packets may decrease by this much.
+constexpr Duration kArrivalJitter = 2ms;
+// The numbers of a main bucket's related entries. A slice has at most 64 attachments.
+constexpr uint64_t kFirstHistoryNumber = 1;
+constexpr uint64_t kFirstSecondaryNumber = 3;
+constexpr uint64_t kMaxSecondaryCount = 64;
 
-// Merged input is not in order of arrival, but a bucket's time cannot go back. An offset therefore
-// moves a packet that was overtaken as far behind the last charge as it arrived before it. Later
-// packets keep the offset, and so their spacing, until the bucket has idle time to absorb it.
-Duration compute_arrival_offset(Duration previous_offset, const TimeInterval& arrival,
-                                const BucketTimes& times) {
-  const Duration lateness = times.updated - (arrival.latest + previous_offset);
-  return lateness > 0ns
-             ? std::clamp(times.updated + lateness, times.ready, times.drained) - arrival.latest
-             : std::clamp(times.drained - arrival.earliest, 0ns, previous_offset);
+bool is_overtaken(const TimeInterval& arrival, int64_t updated_ns) {
+  return arrival.latest + kArrivalJitter < Time(updated_ns);
+}
+
+uint64_t compute_bit_units(const Packet& packet) {
+  return packet.view.get_frame().size() * 8 * kUnitsPerToken;
 }
 
 }  // namespace
@@ -89,9 +85,12 @@ std::optional<FunctionError> validate_policer(const proto::PolicerSpec& spec) {
 void Policer::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   // An established flow may need a new bucket, so the entries of other functions do not count.
   const auto get_limit = [](uint64_t value) { return value == 0 ? UINT64_MAX : value; };
-  max_bucket_count_ =
-      std::min(get_limit(config.limits().flows()),
-               get_limit(config.limits().memory_bytes()) / sizeof(Table<Key, Bucket>::Entry));
+  // A bucket's history counts only toward the memory limit.
+  const auto compute_max_count = [&](uint64_t entries_per_bucket) {
+    return std::min(get_limit(config.limits().flows() * entries_per_bucket),
+                    get_limit(config.limits().memory_bytes()) / sizeof(Table<Key, Bucket>::Entry));
+  };
+  max_bucket_counts_ = {compute_max_count(1), compute_max_count(kFirstSecondaryNumber)};
   is_per_subscriber_ = spec.policer().per_subscriber();
   const auto make_limit = [](uint64_t rate, uint64_t burst) {
     return Limit{rate, (burst == 0 ? std::min(rate / 10, kMaxBurst * 8) : burst) * kUnitsPerToken};
@@ -144,47 +143,123 @@ Duration Policer::Limit::compute_wait(uint64_t used_units, uint64_t cost_units) 
                       : (used_units - allowed_units + rate - 1) / rate);
 }
 
-proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet& packet, Key key,
-                                         Table<Key, Bucket>::Reference entry) {
-  if (!entry && buckets_.get_entry_count() >= max_bucket_count_) {
-    key = make_shared_key(batch.get_side());
-    entry = buckets_.find_stored_entry(key);
-  }
+Duration Policer::compute_drain_time(const Bucket& bucket, Side side) const {
+  return std::max(packet_limits_[static_cast<size_t>(side)].compute_drain_time(bucket.packet_units),
+                  bit_limits_[static_cast<size_t>(side)].compute_drain_time(bucket.bit_units));
+}
+
+bool Policer::charge_bucket(Bucket& bucket, const PacketBatch& batch, const Packet& packet,
+                            const TimeInterval& arrival) const {
   const Limit& packet_limit = packet_limits_[static_cast<size_t>(batch.get_side())];
   const Limit& bit_limit = bit_limits_[static_cast<size_t>(batch.get_side())];
-  const uint64_t bit_cost = packet.view.get_frame().size() * 8 * kUnitsPerToken;
-  const TimeInterval arrival = batch.get_time().get_arrival(packet.order);
-  const Time clock = batch.get_clock();
-  const auto compute_drain_time = [&](const Bucket& bucket) {
-    return std::max(packet_limit.compute_drain_time(bucket.packet_units),
-                    bit_limit.compute_drain_time(bucket.bit_units));
-  };
-  const Bucket previous = entry ? entry->value : Bucket{arrival.earliest.count()};
-  const Time updated_time = std::min(Time(int64_t{previous.updated_ns}), clock);
+  const uint64_t bit_cost = compute_bit_units(packet);
+  const Time updated_time(int64_t{bucket.updated_ns});
   const Time ready_time =
-      updated_time + std::max(packet_limit.compute_wait(previous.packet_units, kUnitsPerToken),
-                              bit_limit.compute_wait(previous.bit_units, bit_cost));
-  const Duration offset = compute_arrival_offset(
-      previous.arrival_offset_us * 1us, arrival,
-      {updated_time, ready_time, updated_time + compute_drain_time(previous)});
-  if (ready_time > std::min(arrival.latest + offset, clock)) {
-    return proto::DROP_REASON_POLICER;
+      updated_time + std::max(packet_limit.compute_wait(bucket.packet_units, kUnitsPerToken),
+                              bit_limit.compute_wait(bucket.bit_units, bit_cost));
+  if (ready_time > std::max(arrival.latest, updated_time)) {
+    return false;
   }
-  // The earliest time at which the packet may have arrived and conformed.
-  const Time charge_time = std::clamp(arrival.earliest + offset, ready_time, clock);
+  const Time charge_time = std::max(arrival.earliest, ready_time);
   const auto charge_units = [&](uint64_t used_units, const Limit& limit, uint64_t cost_units) {
     return limit.rate == 0
                ? 0
                : drain_units(used_units, limit.rate, charge_time - updated_time) + cost_units;
   };
-  // Rounding down would make the next packet with the same arrival time count as overtaken.
-  const int64_t offset_us = std::chrono::ceil<std::chrono::microseconds>(offset).count();
-  const Bucket bucket{charge_time.count(),
-                      charge_units(previous.packet_units, packet_limit, kUnitsPerToken),
-                      charge_units(previous.bit_units, bit_limit, bit_cost),
-                      static_cast<uint32_t>(std::min<int64_t>(offset_us, UINT32_MAX))};
+  bucket = {charge_time.count(), charge_units(bucket.packet_units, packet_limit, kUnitsPerToken),
+            charge_units(bucket.bit_units, bit_limit, bit_cost), 0};
+  return true;
+}
+
+std::optional<Policer::Key> Policer::select_secondary_key(const Key& key,
+                                                          const TimeInterval& arrival,
+                                                          bool may_create) const {
+  for (uint64_t index = 0; index < kMaxSecondaryCount; ++index) {
+    const Key candidate = key.make_related(kFirstSecondaryNumber + index);
+    const Reference entry = buckets_.find_stored_entry(candidate);
+    if (entry ? !is_overtaken(arrival, entry->value.updated_ns) : may_create) {
+      return candidate;
+    }
+  }
+  return std::nullopt;
+}
+
+IdleHistory Policer::read_history(const Key& key) const {
+  HistoryEntries values{};
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (const auto entry =
+            buckets_.find_stored_entry(key.make_related(kFirstHistoryNumber + index))) {
+      values[index] = entry->value;
+    }
+  }
+  return IdleHistory(std::bit_cast<IdleHistory::Encoding>(values));
+}
+
+void Policer::write_history(const Key& key, const IdleHistory& history, Tick deadline) {
+  const auto values = std::bit_cast<HistoryEntries>(history.encode_segments());
+  for (size_t index = 0; index < values.size(); ++index) {
+    const Key related = key.make_related(kFirstHistoryNumber + index);
+    buckets_.write_entry(buckets_.find_stored_entry(related), related, values[index], deadline);
+  }
+}
+
+proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet& packet, Key key,
+                                         Reference entry) {
+  const bool may_be_merged = batch.get_time().may_be_merged;
+  const bool has_room = buckets_.get_entry_count() < max_bucket_counts_[may_be_merged ? 1 : 0];
+  const Side side = batch.get_side();
+  if (!entry && !has_room) {
+    key = make_shared_key(side);
+    entry = buckets_.find_stored_entry(key);
+  }
+  TimeInterval arrival = batch.get_time().get_arrival(packet.order);
+  const Time clock = batch.get_clock();
+  const auto read_bucket = [&](Reference stored) {
+    Bucket value = stored ? stored->value : Bucket{arrival.earliest.count()};
+    value.updated_ns = std::min(int64_t{value.updated_ns}, clock.count());
+    return value;
+  };
   // The extra second keeps the entry of a steady sender, instead of deleting and creating it.
-  return buckets_.write_entry(entry, key, bucket, get_tick(clock + compute_drain_time(bucket) + 1s))
+  const auto compute_deadline = [&](const Bucket& value) {
+    return get_tick(clock + compute_drain_time(value, side) + 1s);
+  };
+  Bucket bucket = read_bucket(entry);
+  const Time updated_time(int64_t{bucket.updated_ns});
+  std::optional<Key> secondary_key;
+  Bucket secondary{};
+  if (is_overtaken(arrival, bucket.updated_ns)) {
+    secondary_key = select_secondary_key(key, arrival, has_room);
+    if (secondary_key) {
+      secondary = read_bucket(buckets_.find_stored_entry(*secondary_key));
+      if (!charge_bucket(secondary, batch, packet, arrival)) {
+        return proto::DROP_REASON_POLICER;
+      }
+    }
+    // Without idle time in the history, it is charged after the packets that overtook it.
+    arrival.latest = clock;
+  }
+  if (may_be_merged) {
+    IdleHistory history = entry ? read_history(key) : IdleHistory();
+    const Time drained_time = updated_time + compute_drain_time(bucket, side);
+    const bool uses_history =
+        secondary_key &&
+        history.consume_idle_time(
+            updated_time - Time(int64_t{secondary.updated_ns}),
+            compute_drain_time({0, kUnitsPerToken, compute_bit_units(packet)}, side));
+    if (!uses_history && !charge_bucket(bucket, batch, packet, arrival)) {
+      return proto::DROP_REASON_POLICER;
+    }
+    const Time charge_time(int64_t{bucket.updated_ns});
+    history.append_segment(charge_time - updated_time, charge_time - drained_time);
+    write_history(key, history, compute_deadline(bucket));
+  } else if (!charge_bucket(bucket, batch, packet, arrival)) {
+    return proto::DROP_REASON_POLICER;
+  }
+  if (secondary_key) {
+    buckets_.write_entry(buckets_.find_stored_entry(*secondary_key), *secondary_key, secondary,
+                         compute_deadline(secondary));
+  }
+  return buckets_.write_entry(entry, key, bucket, compute_deadline(bucket))
              ? proto::DROP_REASON_UNSPECIFIED
              : proto::DROP_REASON_TABLE_FULL;
 }

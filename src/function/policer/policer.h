@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "function/common/idle_history.h"
 #include "function/common/settings.h"
 #include "function/function.h"
 #include "state/batch_lookup.h"
@@ -13,12 +14,19 @@ std::optional<FunctionError> validate_policer(const proto::PolicerSpec& spec);
 
 // Drops the packets that exceed a packet rate or a bit rate. The buckets are replicated, so a move
 // or a failover grants no extra burst.
+//
+// Merged input is not in order of arrival, but a bucket's time cannot go back. An overtaken packet
+// is charged twice instead: to a secondary bucket that is not ahead of it, which limits its burst,
+// and to the main bucket's IdleHistory, which limits the rate of all packets together.
 class Policer final : public Function {
  public:
   Policer(StateStore& store, uint64_t id) : buckets_(store, {id, 0}) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool edits_frames() const override { return false; }
+  bool is_near_limit() const override {
+    return buckets_.get_entry_count() > max_bucket_counts_[0] / 2;
+  }
   void process_batch(PacketBatch& batch) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;
@@ -41,25 +49,43 @@ class Policer final : public Function {
     uint64_t subscriber;
     // The side and the subscriber's network protocol.
     uint64_t scope;
+
+    // The key of another entry that belongs to this main bucket.
+    Key make_related(uint64_t entry_number) const {
+      return {subscriber, scope | entry_number << 32};
+    }
   };
   // A full bucket needs no entry, so an entry expires once its usage has drained.
   struct [[gnu::packed]] Bucket {
     int64_t updated_ns;
     uint64_t packet_units;
     uint64_t bit_units;
-    // See compute_arrival_offset().
-    uint32_t arrival_offset_us;
+    uint32_t reserved;
   };
+  using Reference = Table<Key, Bucket>::Reference;
+  // A history is stored among the buckets, because replicas of release 0.2.0 have no other table.
+  using HistoryEntries = std::array<Bucket, 2>;
 
   static Key make_shared_key(Side side) { return {0, static_cast<uint64_t>(side)}; }
   Key make_key(const PacketView& view, Side side) const;
   // `entry` is the result of a lookup of `key`.
   proto::DropReason police_packet(const PacketBatch& batch, const Packet& packet, Key key,
-                                  Table<Key, Bucket>::Reference entry);
+                                  Reference entry);
+  // Charges `bucket` at the earliest time within `arrival` at which `packet` conforms. Returns
+  // false, and changes nothing, if there is none.
+  bool charge_bucket(Bucket& bucket, const PacketBatch& batch, const Packet& packet,
+                     const TimeInterval& arrival) const;
+  Duration compute_drain_time(const Bucket& bucket, Side side) const;
+  // The key of the first secondary bucket of `key` that has not overtaken `arrival`. Without
+  // `may_create`, the bucket must exist.
+  std::optional<Key> select_secondary_key(const Key& key, const TimeInterval& arrival,
+                                          bool may_create) const;
+  IdleHistory read_history(const Key& key) const;
+  void write_history(const Key& key, const IdleHistory& history, Tick deadline);
 
   Table<Key, Bucket> buckets_;
-  // Further subscribers share one bucket.
-  uint64_t max_bucket_count_ = 0;
+  // Further subscribers share one bucket. Indexed by BatchTime::may_be_merged.
+  std::array<uint64_t, 2> max_bucket_counts_{};
   // Indexed by Side.
   std::array<Limit, 2> packet_limits_;
   std::array<Limit, 2> bit_limits_;
