@@ -33,8 +33,8 @@ bool is_superseded(const ClusterState& state, const Placement& placement) {
 }
 
 Epoch get_latest_epoch(const Placement& placement) {
-  return std::max(
-      {placement.current().epoch(), placement.pending().epoch(), placement.fence_epoch()});
+  return std::max({placement.current().epoch(), placement.pending().epoch(),
+                   placement.fence_epoch(), placement.resumption_set().epoch()});
 }
 
 // A replica can learn of an epoch from the log, without the placement that announced it.
