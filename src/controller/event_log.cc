@@ -56,9 +56,11 @@ void add_vswitch_events(const proto::VSwitchRecord& vswitch, const std::string& 
   }
   const std::string path = fmt::format("{}/{}", vswitch.slice_name(), name);
   const std::string& primary = placement.current().members(0).switch_name();
-  if (reconciler::is_fenced(placement)) {
+  if (reconciler::is_recovering(placement)) {
+    const bool has_new_primary = vswitch.last_failover().epoch() == placement.fence_epoch();
     add_event(events, "RecoveryStarted", placement.fence_epoch(),
-              fmt::format("{} has no majority and is fenced; its primary was {}", path, primary));
+              fmt::format("{} has no majority and is fenced; its primary was {}", path,
+                          has_new_primary ? vswitch.last_failover().source() : primary));
   }
   if (vswitch.has_last_failover()) {
     const proto::VSwitchRecord::Failover& failover = vswitch.last_failover();

@@ -22,9 +22,13 @@ HandoffGate::HandoffGate(const VSwitchContext& context, const ReplicaHeader& hea
       armed_position_(log.get_position()),
       survey_(context, header, series) {}
 
-std::vector<Address> HandoffGate::list_required_neighbors(Time now) {
+std::vector<Address> HandoffGate::list_required_neighbors(const proto::Placement& placement,
+                                                          Time now) {
   std::vector<Address> addresses =
       list_neighbor_addresses(context_.slice, log_.get_state().get_config());
+  for (const uint64_t address : placement.neighbor_target_addresses()) {
+    addresses.push_back({address});
+  }
   std::erase_if(addresses, [&](Address neighbor) {
     if (get_path_state(context_.slice, neighbor) != PathState::kUnreachable) {
       neighbor_loss_times_.erase(neighbor);
@@ -37,8 +41,8 @@ std::vector<Address> HandoffGate::list_required_neighbors(Time now) {
   return addresses;
 }
 
-Time HandoffGate::survey_paths(Time now) {
-  std::vector<Address> addresses = list_required_neighbors(now);
+Time HandoffGate::survey_paths(const proto::Placement& placement, Time now) {
+  std::vector<Address> addresses = list_required_neighbors(placement, now);
   for (const proto::Member& member : pending_.members()) {
     addresses.push_back({member.address()});
   }

@@ -20,7 +20,7 @@ class HandoffGate {
               const ReplicaLog& log, proto::ReplicaSet pending, bool is_armed);
 
   // Returns the next deadline.
-  Time survey_paths(Time now);
+  Time survey_paths(const proto::Placement& placement, Time now);
   void handle_survey_reply(ReplicaId replica_id, ByteReader reader) {
     survey_.handle_reply(replica_id, reader);
   }
@@ -37,7 +37,7 @@ class HandoffGate {
 
  private:
   // The neighbors to which the new members must prove a path.
-  std::vector<Address> list_required_neighbors(Time now);
+  std::vector<Address> list_required_neighbors(const proto::Placement& placement, Time now);
   bool has_applied(const LogShipper& shipper, const proto::Member& member, uint64_t position) const;
   bool has_unreachable_member() const;
   // A queue of the slice has no room for the pause. A repair never waits for that.

@@ -70,9 +70,9 @@ void PrimaryTerm::secure_gateway_inputs(Time now) {
   }
 }
 
-void PrimaryTerm::add_pending_followers(const Placement& placement, Time now) {
+void PrimaryTerm::add_pending_followers(const proto::ReplicaSet& pending, Time now) {
   const uint64_t position = log_.get_position();
-  for (const proto::Member& member : placement.pending().members()) {
+  for (const proto::Member& member : pending.members()) {
     if (member.replica_id() == header_.from_replica ||
         shipper_->has_follower(member.replica_id())) {
       continue;
@@ -83,6 +83,15 @@ void PrimaryTerm::add_pending_followers(const Placement& placement, Time now) {
     if (may_append && log_.get_position() == position) {
       primary_->start_learner_log(now);
     }
+  }
+}
+
+void PrimaryTerm::prepare_resumption(Time now) {
+  const proto::ReplicaSet& set = desired_.placement.resumption_set();
+  if (is_alone_ && set.epoch() > header_.view.epoch && resumption_gate_ == nullptr) {
+    add_pending_followers(set, now);
+    resumption_gate_ =
+        std::make_unique<HandoffGate>(context_, header_, ++last_series_, log_, set, true);
   }
 }
 
@@ -122,14 +131,18 @@ void PrimaryTerm::apply_instructions(Time now) {
   // A new learner has compiled only the newest configuration, so its log starts with that. Those of
   // an earlier term join at once, while the log that they lack is still held.
   if (is_moving && (config_deadline_ == kNever || shipper_->get_commit_position() == 0)) {
-    add_pending_followers(placement, now);
+    add_pending_followers(pending, now);
   }
   if (log_.get_undecided_handoff() != nullptr) {
     return;
   }
-  shipper_->retain_followers(pending.members());
+  prepare_resumption(now);
+  Members followers = pending.members();
+  followers.MergeFrom(placement.resumption_set().members());
+  shipper_->retain_followers(followers);
   shipper_->set_tentative(is_moving && placement.tentative_term() != 0);
-  shipper_->set_hedging(!is_moving || placement.phase() != Placement::PHASE_ARMED);
+  shipper_->set_hedging(resumption_gate_ == nullptr &&
+                        (!is_moving || placement.phase() != Placement::PHASE_ARMED));
   const ReplicaState& state = log_.get_state();
   if (is_moving && placement.phase() == Placement::PHASE_ABORTING &&
       pending.epoch() > state.get_metadata().refused_epoch) {
@@ -172,8 +185,10 @@ void PrimaryTerm::handle_link_message(const LinkMessage& message, Time now) {
 void PrimaryTerm::handle_survey_reply(const ReplicaHeader& header, ByteReader reader) {
   if (header.view == header_.view) {
     transfer_.handle_survey_reply(header.from_replica, reader);
-    if (gate_ != nullptr) {
-      gate_->handle_survey_reply(header.from_replica, reader);
+    for (HandoffGate* gate : {gate_.get(), resumption_gate_.get()}) {
+      if (gate != nullptr) {
+        gate->handle_survey_reply(header.from_replica, reader);
+      }
     }
   }
 }
@@ -188,11 +203,15 @@ bool PrimaryTerm::takes_input(Time now) const {
          appended_at >= now - kMaxCommitLateness - 2 * shipper_->get_commit_rtt().value_or(0ns);
 }
 
-void PrimaryTerm::run_handoff_gate(Time now) {
-  switch (gate_->get_action(*shipper_, now)) {
+void PrimaryTerm::run_handoff_gate(HandoffGate* gate, Time now) {
+  if (gate == nullptr || !primary_->is_settled()) {
+    return;
+  }
+  switch (gate->get_action(*shipper_, now)) {
     case HandoffGate::Action::kHandOff:
-      primary_->append_handoff(gate_->get_pending(), now);
+      primary_->append_handoff(gate->get_pending(), now);
       gate_.reset();
+      resumption_gate_.reset();
       break;
     case HandoffGate::Action::kAppendBarrier:
       primary_->append_barrier(now);
@@ -230,10 +249,9 @@ Time PrimaryTerm::run(Time now) {
   if (gate_ != nullptr) {
     context_.slice.moves.report_move();
   }
-  if (gate_ != nullptr && primary_->is_settled()) {
-    run_handoff_gate(now);
-  }
+  run_handoff_gate(gate_.get(), now);
   if (is_alone_) {
+    run_handoff_gate(resumption_gate_.get(), now);
     log_.commit(log_.get_position());
   }
   // A survivor keeps its log for the fenced members, which may return at any time.
@@ -261,9 +279,12 @@ Time PrimaryTerm::run_control(Time now) {
   if (log_.get_undecided_handoff() != nullptr) {
     return kNever;
   }
-  return std::min({config_deadline_, gate_ != nullptr ? gate_->survey_paths(now) : kNever,
-                   transfer_.run(*shipper_, gate_ == nullptr, now),
-                   transfer_.get_successor_id() == 0 ? arbiter_.run(*primary_, now) : kNever});
+  return std::min(
+      {config_deadline_, gate_ != nullptr ? gate_->survey_paths(desired_.placement, now) : kNever,
+       resumption_gate_ != nullptr ? resumption_gate_->survey_paths(desired_.placement, now)
+                                   : kNever,
+       transfer_.run(*shipper_, gate_ == nullptr, now),
+       transfer_.get_successor_id() == 0 ? arbiter_.run(*primary_, now) : kNever});
 }
 
 ReplicaId PrimaryTerm::get_ready_successor_id() const {

@@ -46,12 +46,13 @@ class PrimaryTerm {
   void apply_instructions(Time now);
   bool have_followers_compiled(uint64_t config_version) const;
   void update_config(Time now);
-  void add_pending_followers(const proto::Placement& placement, Time now);
+  void add_pending_followers(const proto::ReplicaSet& pending, Time now);
+  void prepare_resumption(Time now);
   // The switches that may have outputs which this replica lacks.
   std::vector<Address> list_holders() const;
   void secure_gateway_inputs(Time now);
   bool takes_input(Time now) const;
-  void run_handoff_gate(Time now);
+  void run_handoff_gate(HandoffGate* gate, Time now);
   void relay_input(const proto::ReplicaSet& next_set);
 
   const VSwitchContext& context_;
@@ -64,6 +65,8 @@ class PrimaryTerm {
   bool has_settled_ = false;
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<LogShipper> shipper_;
+  // For Placement.resumption_set.
+  std::unique_ptr<HandoffGate> resumption_gate_;
   std::unique_ptr<HandoffGate> gate_;
   // When a configuration that waits for the followers is applied regardless, or kNever.
   Time config_deadline_ = kNever;

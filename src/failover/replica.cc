@@ -288,6 +288,9 @@ void Replica::update_watches() {
       addresses.push_back({member.address()});
     }
   }
+  for (const uint64_t address : desired_.placement.neighbor_target_addresses()) {
+    addresses.push_back({address});
+  }
   watches_.set_addresses(std::move(addresses));
 }
 

@@ -97,6 +97,12 @@ void confirm_home_switches(Step& step, const proto::VSwitchRecord& record,
   }
 }
 
+void restore_home_switches(const proto::MoveRecord& rollback, proto::VSwitchRecord& record) {
+  record.clear_home_switches();
+  record.add_home_switches(rollback.view().target());
+  record.mutable_home_switches()->MergeFrom(rollback.backups());
+}
+
 void discard_outdated_home(Step& step, const proto::VSwitchRecord& record,
                            const proto::SliceSpec& new_spec) {
   if (record.home_switches().empty()) {

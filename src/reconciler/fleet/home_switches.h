@@ -16,6 +16,9 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
 void confirm_home_switches(Step& step, const proto::VSwitchRecord& record,
                            const google::protobuf::RepeatedPtrField<std::string>& backups);
 
+// Makes the destination of a failed `rollback` the home, so that a rebalance completes it.
+void restore_home_switches(const proto::MoveRecord& rollback, proto::VSwitchRecord& record);
+
 // Discards a home that is outside the vswitch's `site` in `new_spec`, if that changes the `site`.
 void discard_outdated_home(Step& step, const proto::VSwitchRecord& record,
                            const proto::SliceSpec& new_spec);

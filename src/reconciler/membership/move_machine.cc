@@ -150,16 +150,25 @@ bool are_siblings_ready(const ClusterState& state, const proto::MoveRecord& move
   });
 }
 
-// Whether the neighbors' moves allow this one to be armed. One that keeps the primary never waits.
-bool require_stationary_neighbors(const VSwitchStep& vswitch) {
+// Returns Placement.neighbor_target_addresses, or nullopt while a neighbor's move must end before
+// this one is armed. One that keeps the primary never waits.
+std::optional<std::vector<uint64_t>> require_stationary_neighbors(const VSwitchStep& vswitch) {
   const Placement& placement = vswitch.placement;
-  return placement.pending().planned_primary_id() ==
-             get_primary(placement.current()).replica_id() ||
-         std::ranges::all_of(
-             vswitch.state.store.get_config(vswitch.record).ports(), [&](const proto::Port& port) {
-               return require_stationary_endpoint(vswitch.step, port.peer_id(),
-                                                  get_primary(placement.pending()).switch_name());
-             });
+  std::vector<uint64_t> addresses;
+  if (placement.pending().planned_primary_id() == get_primary(placement.current()).replica_id()) {
+    return addresses;
+  }
+  for (const proto::Port& port : vswitch.state.store.get_config(vswitch.record).ports()) {
+    if (!require_stationary_endpoint(vswitch.step, port.peer_id(),
+                                     get_primary(placement.pending()).switch_name())) {
+      const Relocation relocation = *find_relocation(vswitch.state, port.peer_id());
+      if (relocation.is_observable) {
+        return std::nullopt;
+      }
+      addresses.push_back(relocation.target.address());
+    }
+  }
+  return addresses;
 }
 
 // The switches that have failed in a recent move, or have long been unreachable for the primary.
@@ -264,11 +273,15 @@ void advance_copying(const VSwitchStep& vswitch, const proto::MoveRecord& move) 
   if (placement.tentative_term() != 0) {
     return;
   }
-  if (!are_siblings_ready(state, move) || !require_stationary_neighbors(vswitch)) {
+  const auto addresses =
+      are_siblings_ready(state, move) ? require_stationary_neighbors(vswitch) : std::nullopt;
+  if (!addresses) {
     vswitch.step.schedule_retry(kSiblingPollInterval);
   } else if (std::ranges::none_of(placement.pending().members(), [&](const proto::Member& member) {
                return vswitch.timers.unreachable_since.contains(member.replica_id());
              })) {
+    vswitch.edit_placement().mutable_neighbor_target_addresses()->Assign(addresses->begin(),
+                                                                         addresses->end());
     arm_move(vswitch, move);
   }
 }
@@ -449,6 +462,9 @@ void finish_move(const VSwitchStep& vswitch, const proto::MoveRecord& move, Move
                   estimate_move_time_s(vswitch, move));
   auto& ids = *vswitch.edit_record().mutable_move_ids();
   ids.erase(std::find(ids.begin(), ids.end(), move.view().id()));
+  if (move.rollback() && state != MoveView::STATE_COMMITTED) {
+    restore_home_switches(move, vswitch.edit_record());
+  }
 }
 
 void interrupt_move(const VSwitchStep& vswitch, const std::string& reason) {
@@ -478,10 +494,16 @@ void interrupt_move(const VSwitchStep& vswitch, const std::string& reason) {
 }
 
 void record_handoff(const VSwitchStep& vswitch) {
-  if (!vswitch.state.is_handoff_observed(vswitch.placement)) {
+  const proto::ReplicaSet* set = vswitch.state.find_observed_set(vswitch.placement);
+  if (set == nullptr) {
     return;
   }
   const proto::ReplicaSet& pending = vswitch.placement.pending();
+  if (set != &pending) {
+    interrupt_move(vswitch, "the missing member has returned");
+    vswitch.install_replica_set(*set, Placement::ORIGIN_HANDOFF);
+    return;
+  }
   const proto::MoveRecord* move = find_started_move(vswitch);
   if (move != nullptr) {
     update_home_switches(vswitch.state.store, *move, vswitch.placement, vswitch.edit_record());

@@ -69,38 +69,6 @@ bool awaits_tentative_copy(const VSwitchStep& vswitch, const RecoveryDecision& p
          (placement.tentative_term() == 0 || !is_copy_complete(state, placement));
 }
 
-// A fence stops whatever still runs, so it is raised only if a rule is expected to end it.
-void fence_if_needed(const VSwitchStep& vswitch) {
-  const ClusterState& state = vswitch.state;
-  const Placement& placement = vswitch.placement;
-  const ReplicaId survivor_id = placement.survivor_id();
-  if (vswitch.record.state_loss_accepted()) {
-    fence_replicas(vswitch, "an operator forced a recovery");
-    return;
-  }
-  RecoveryDecision prediction;
-  if (survivor_id != 0 || assess_majority(state, vswitch.record) >= Majority::kDoubtful) {
-    prediction = decide_recovery(state, vswitch.record, Evidence::kPredicted);
-    vswitch.step.schedule_retry(kMemberFailureTimeout);
-  }
-  const bool is_needed =
-      prediction.action != Action::kWait &&
-      (prediction.survivor == nullptr || prediction.survivor->replica_id() != survivor_id) &&
-      (survivor_id == 0 || state.is_gone(get_primary(placement.current())) ||
-       (hears_any_gateway(vswitch) &&
-        !is_survivor_observed_only_elsewhere(vswitch, prediction.survivor)));
-  if (!vswitch.step.has_elapsed(
-          track_condition(vswitch.timers.fence_needed_since, is_needed, vswitch.step.now),
-          kMemberFailureTimeout)) {
-    return;
-  }
-  if (!awaits_tentative_copy(vswitch, prediction)) {
-    fence_replicas(vswitch, survivor_id != 0 ? "the survivor failed" : kMajorityLost);
-  } else if (placement.has_pending() && placement.tentative_term() == 0) {
-    interrupt_move(vswitch, kMajorityLost);
-  }
-}
-
 void withdraw_fence_if_useless(const VSwitchStep& vswitch) {
   const ClusterState& state = vswitch.state;
   // After a survivor has been named, the current set can never resume.
@@ -122,8 +90,9 @@ void record_discarded_views(const VSwitchStep& vswitch, const proto::Member& sur
   auto& ranges = *vswitch.edit_record().mutable_discarded_views();
   proto::VSwitchRecord::DiscardedViews& range = *ranges.Add();
   range.set_log_epoch(status.log_epoch());
-  range.set_log_term(status.log_term());
-  range.set_fence_epoch(vswitch.placement.fence_epoch());
+  // A survivor that is named with its fence has every commit, but its report may be outdated.
+  range.set_log_term(is_fenced(vswitch.placement) ? status.log_term() : UINT32_MAX);
+  range.set_fence_epoch(vswitch.edit_placement().fence_epoch());
   if (ranges.size() > kMaxDiscardedViewRanges) {
     ranges[0].set_fence_epoch(ranges[1].fence_epoch());
     ranges.DeleteSubrange(1, 1);
@@ -183,11 +152,40 @@ void settle_move(const VSwitchStep& vswitch, const proto::Member& survivor) {
   }
 }
 
+// Null unless `survivor` is in a set of two that has had no survivor.
+const proto::Member* find_other_member(const VSwitchStep& vswitch, const proto::Member& survivor) {
+  const proto::ReplicaSet& set = vswitch.placement.current();
+  if (vswitch.record.has_superseded_set() || set.members_size() != 2 ||
+      !has_replica(set, survivor.replica_id())) {
+    return nullptr;
+  }
+  return &set.members(set.members(0).replica_id() == survivor.replica_id() ? 1 : 0);
+}
+
+// The set has the members of the superseded one, so a later fence covers its commits too.
+void reserve_resumption_set(const VSwitchStep& vswitch, const proto::Member& survivor) {
+  Placement& edited = vswitch.edit_placement();
+  edited.clear_resumption_set();
+  const proto::Member* other = find_other_member(vswitch, survivor);
+  if (other != nullptr && !vswitch.state.is_gone(*other)) {
+    proto::ReplicaSet& set = *edited.mutable_resumption_set();
+    set.set_epoch(vswitch.allocate_epoch());
+    set.set_term(1);
+    set.set_planned_primary_id(survivor.replica_id());
+    *set.add_members() = survivor;
+    *set.add_members() = *other;
+  }
+}
+
 void name_survivor(const VSwitchStep& vswitch, const proto::Member& survivor) {
   const Placement& placement = vswitch.placement;
+  const Epoch epoch = vswitch.edit_placement().fence_epoch();
   require_unchanged_neighbors(vswitch);
   record_discarded_views(vswitch, survivor);
-  record_unfenced_replicas(vswitch, survivor);
+  if (is_fenced(placement)) {
+    record_unfenced_replicas(vswitch, survivor);
+  }
+  reserve_resumption_set(vswitch, survivor);
   settle_move(vswitch, survivor);
   if (!vswitch.record.has_superseded_set()) {
     *vswitch.edit_record().mutable_superseded_set() = placement.current();
@@ -207,11 +205,96 @@ void name_survivor(const VSwitchStep& vswitch, const proto::Member& survivor) {
     vswitch.edit_record().mutable_copy_failures()->set_inherited_count(
         vswitch.record.copy_failures().count_without_majority());
   }
-  vswitch.set_primary(survivor, {placement.fence_epoch(), 1});
+  vswitch.set_primary(survivor, {epoch, 1});
   vswitch.edit_placement().set_survivor_id(survivor.replica_id());
   vswitch.edit_record().clear_state_loss_accepted();
-  vswitch.log_event(fmt::format("switch {} is the survivor in epoch {}", survivor.switch_name(),
-                                placement.fence_epoch()));
+  vswitch.log_event(
+      fmt::format("switch {} is the survivor in epoch {}", survivor.switch_name(), epoch));
+}
+
+// Every commit of a set of two is on both members, so no answer to a fence is needed. A fence
+// without its survivor would stop the set for as long as the controllers lack their quorum.
+bool can_name_with_fence(const VSwitchStep& vswitch, const RecoveryDecision& prediction) {
+  const Placement& placement = vswitch.placement;
+  return prediction.action == Action::kContinue && !is_handoff_possible(placement) &&
+         find_other_member(vswitch, *prediction.survivor) != nullptr &&
+         vswitch.state.get_replica_status(placement, *prediction.survivor).log_epoch() ==
+             placement.current().epoch() &&
+         hears_any_gateway(vswitch);
+}
+
+void start_recovery(const VSwitchStep& vswitch, const RecoveryDecision& prediction,
+                    std::string_view reason) {
+  fence_replicas(vswitch, reason);
+  if (can_name_with_fence(vswitch, prediction)) {
+    name_survivor(vswitch, *prediction.survivor);
+  }
+}
+
+// A fence stops whatever still runs, so it is raised only if a rule is expected to end it.
+void fence_if_needed(const VSwitchStep& vswitch) {
+  const ClusterState& state = vswitch.state;
+  const Placement& placement = vswitch.placement;
+  const ReplicaId survivor_id = placement.survivor_id();
+  if (vswitch.record.state_loss_accepted()) {
+    fence_replicas(vswitch, "an operator forced a recovery");
+    return;
+  }
+  RecoveryDecision prediction;
+  if (survivor_id != 0 || assess_majority(state, vswitch.record) >= Majority::kDoubtful) {
+    prediction = decide_recovery(state, vswitch.record, Evidence::kPredicted);
+    vswitch.step.schedule_retry(kMemberFailureTimeout);
+  }
+  const bool is_needed =
+      prediction.action != Action::kWait &&
+      (prediction.survivor == nullptr || prediction.survivor->replica_id() != survivor_id) &&
+      (survivor_id == 0 || state.is_gone(get_primary(placement.current())) ||
+       (hears_any_gateway(vswitch) &&
+        !is_survivor_observed_only_elsewhere(vswitch, prediction.survivor)));
+  if (!vswitch.step.has_elapsed(
+          track_condition(vswitch.timers.fence_needed_since, is_needed, vswitch.step.now),
+          kMemberFailureTimeout)) {
+    return;
+  }
+  if (!awaits_tentative_copy(vswitch, prediction)) {
+    start_recovery(vswitch, prediction, survivor_id != 0 ? "the survivor failed" : kMajorityLost);
+  } else if (placement.has_pending() && placement.tentative_term() == 0) {
+    interrupt_move(vswitch, kMajorityLost);
+  }
+}
+
+bool is_being_drained(const StoreCache& store, const std::string& switch_name) {
+  return std::ranges::any_of(store.get_indexes().running_planned_operation_ids, [&](uint64_t id) {
+    const proto::OperationRecord& operation = *store.find_operation(id);
+    return operation.view().request().has_drain() && !operation.cancel_requested() &&
+           std::ranges::count(operation.vacated_switches(), switch_name) != 0;
+  });
+}
+
+// A primary that no controller reaches, such as a revoked one, learns of no move. Its backups still
+// follow it, so a drain takes its role by a recovery.
+void depose_disconnected_primary(const VSwitchStep& vswitch) {
+  const ClusterState& state = vswitch.state;
+  const proto::Member& primary = state.get_acting_primary(vswitch.placement);
+  RecoveryDecision prediction;
+  if (!state.is_reachable(primary) && !state.is_gone(primary)) {
+    // The start of a drain triggers no evaluation.
+    vswitch.step.schedule_retry(kMemberFailureTimeout);
+    if (is_being_drained(state.store, primary.switch_name()) && !state.has_partial_view &&
+        !state.is_reachable_only_elsewhere({&primary})) {
+      prediction = decide_recovery(state, vswitch.record, Evidence::kPredicted);
+    }
+  }
+  const bool is_possible =
+      prediction.action == Action::kContinue && hears_any_gateway(vswitch) &&
+      std::ranges::none_of(state.list_senders(vswitch.record), [&](const proto::Member& sender) {
+        return state.is_path_broken(sender, *prediction.survivor);
+      });
+  if (vswitch.step.has_elapsed(
+          track_condition(vswitch.timers.deposition_needed_since, is_possible, vswitch.step.now),
+          kSilenceTimeout)) {
+    start_recovery(vswitch, prediction, "the drained primary is not connected to a controller");
+  }
 }
 
 // Returns false if no switches can take the set.
@@ -280,6 +363,7 @@ bool lacks_answer_of_connected_member(const VSwitchStep& vswitch) {
 void resolve_fence(const VSwitchStep& vswitch) {
   Step& step = vswitch.step;
   vswitch.timers.fence_needed_since = kNever;
+  vswitch.timers.deposition_needed_since = kNever;
   step.schedule_retry(kMemberFailureTimeout);
   const RecoveryDecision decision = decide_recovery(step.state, vswitch.record, Evidence::kFenced);
   const bool is_forced = vswitch.record.state_loss_accepted();
@@ -327,7 +411,14 @@ void fence_replicas(const VSwitchStep& vswitch, std::string_view reason) {
 }
 
 void advance_recovery(const VSwitchStep& vswitch) {
-  is_fenced(vswitch.placement) ? resolve_fence(vswitch) : fence_if_needed(vswitch);
+  if (is_fenced(vswitch.placement)) {
+    resolve_fence(vswitch);
+    return;
+  }
+  fence_if_needed(vswitch);
+  if (!vswitch.step.has_writes()) {
+    depose_disconnected_primary(vswitch);
+  }
 }
 
 absl::Status force_recovery(Step& step, std::span<const proto::VSwitchRecord* const> vswitches,

@@ -91,6 +91,7 @@ void VSwitchStep::drop_pending_set() const {
   edited.clear_learners();
   edited.clear_copy_bytes_per_s();
   edited.clear_tentative_term();
+  edited.clear_neighbor_target_addresses();
 }
 
 void VSwitchStep::retire_member(const proto::Member& member) const {
@@ -113,6 +114,7 @@ void VSwitchStep::install_replica_set(const proto::ReplicaSet& set,
   *edited.mutable_current() = set;
   edited.set_origin(origin);
   edited.clear_survivor_id();
+  edited.clear_resumption_set();
   // A member of the new set has adopted the survivor's log.
   auto& ids = *edited.mutable_unfenced_replica_ids();
   ids.erase(std::remove_if(ids.begin(), ids.end(), std::bind_front(has_replica, std::cref(set))),

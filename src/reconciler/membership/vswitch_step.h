@@ -23,6 +23,7 @@ struct VSwitchTimers {
   Time move_seen_at = kNever;
   bool saw_move_start = false;
   Time fence_needed_since = kNever;
+  Time deposition_needed_since = kNever;
   // Since when the primary has not been the planned one.
   Time failed_over_at = kNever;
   // Since when the primary has reported each replica as unreachable.

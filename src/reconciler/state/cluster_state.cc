@@ -233,10 +233,17 @@ bool ClusterState::is_lagging(const proto::Placement& placement,
                             member.replica_id()) != 0;
 }
 
-bool ClusterState::is_handoff_observed(const proto::Placement& placement) const {
-  return has_move_report(*this, placement, [&](const proto::ReplicaStatus& status) {
+const proto::ReplicaSet* ClusterState::find_observed_set(const proto::Placement& placement) const {
+  const proto::ReplicaSet& resumption_set = placement.resumption_set();
+  for (const proto::Member& member : resumption_set.members()) {
+    if (get_replica_status(placement, member).log_epoch() == resumption_set.epoch()) {
+      return &resumption_set;
+    }
+  }
+  const bool has_moved = has_move_report(*this, placement, [&](const proto::ReplicaStatus& status) {
     return status.log_epoch() == placement.pending().epoch();
   });
+  return has_moved ? &placement.pending() : nullptr;
 }
 
 bool ClusterState::is_handoff_refused(const proto::Placement& placement) const {

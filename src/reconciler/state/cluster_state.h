@@ -84,8 +84,12 @@ struct ClusterState {
   const proto::ReplicaStatus& get_primary_status(const proto::Placement& placement) const;
   // Whether the primary reports that its log can no longer bring `member` up to date.
   bool is_lagging(const proto::Placement& placement, const proto::Member& member) const;
-  // Whether any replica reports that the handoff to placement.pending, or its refusal, committed.
-  bool is_handoff_observed(const proto::Placement& placement) const;
+  // The pending or the resumption set, if a replica reports that the handoff to it committed.
+  const proto::ReplicaSet* find_observed_set(const proto::Placement& placement) const;
+  bool is_handoff_observed(const proto::Placement& placement) const {
+    return find_observed_set(placement) != nullptr;
+  }
+  // Whether any replica reports that the refusal of placement.pending committed.
   bool is_handoff_refused(const proto::Placement& placement) const;
   // Whether the acting primary can commit through `backup`.
   bool is_backup_healthy(const proto::Placement& placement, const proto::Member& backup) const;
