@@ -314,6 +314,19 @@ TEST_P(RollbackTest, FollowsTheUnfinishedMoveOfADrain) {
   EXPECT_EQ(read_members(1)[0], "s2");
 }
 
+TEST_P(RollbackTest, FinishesWhenADisconnectedSourceReturns) {
+  disconnect_switch("s1");
+  if (GetParam()) {
+    send_request(CancelRequest{move_id});
+  }
+  EXPECT_THAT(wait_for_operation(move_id).detail(), HasSubstr("v0 could not move back"));
+  switches["s2"].appends_handoff = true;
+  connect_switch("s1");
+  tick = 10ms;
+  EXPECT_TRUE(run_until([&] { return read_members(0)[0] == "s1"; }, 100s));
+  EXPECT_THAT(read_members(0), ElementsAre("s1", "s2", "s3"));
+}
+
 TEST_P(RollbackTest, FollowsADrainOfTheTarget) {
   // s2 appends no handoff, so the vswitch could not leave it again.
   run_operation("cordon { name: 's2' }");

@@ -1,7 +1,5 @@
 // Which replica continues a vswitch without a majority, and which must not.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
 
@@ -127,7 +125,7 @@ TEST(Survivor, PrimaryNextToAMovableAttachmentRaisesStateLostAfterBothBackupsRes
   }
 }
 
-TEST(SurvivorKnownBug, FencedSetResumesWithoutControllers) {
+TEST(Survivor, FencedSetResumesWithoutControllers) {
   Scenario scenario({.chain = {.backup_count = 1}, .host_sites = {0, 0}});
   scenario.start_traffic(5ms);
   const uint64_t epoch = scenario.get_vswitch_view().epoch();
@@ -137,10 +135,49 @@ TEST(SurvivorKnownBug, FencedSetResumesWithoutControllers) {
   scenario.isolate_controllers(4s);
   const uint64_t delivered_count = scenario.get_counter("packets.delivered");
   scenario.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_GT(scenario.get_counter("packets.delivered"), delivered_count + 100) << "MOV-11",
-      "MOV-11");
+  EXPECT_GT(scenario.get_counter("packets.delivered"), delivered_count + 100);
   scenario.expect_no_loss(7s);
+}
+
+TEST(Survivor, DrainDeposesAPrimaryThatNoControllerReaches) {
+  for (const uint32_t backup_count : {1, 2}) {
+    SCOPED_TRACE(fmt::format("{} backups", backup_count));
+    Scenario scenario({.chain = {.backup_count = backup_count}});
+    scenario.start_traffic(5ms);
+    scenario.cut_paths(scenario.list_hosts({0}), scenario.cluster.list_controllers(), 25s);
+    const std::string name = scenario.get_host(0).name;
+    scenario.run_for(12s);
+    EXPECT_EQ(scenario.get_vswitch_view().primary(), name);
+    proto::OperationRequest request;
+    request.set_idempotency_key("drain");
+    request.mutable_drain()->mutable_of()->set_name(name);
+    scenario.cluster.controllers[0]->submit_request(
+        request, [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
+    scenario.run_for(10s);
+    EXPECT_NE(scenario.get_vswitch_view().primary(), name);
+    EXPECT_THAT(scenario.get_vswitch_view().backups(), ::testing::Not(::testing::Contains(name)));
+    EXPECT_EQ(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
+    scenario.expect_no_loss(200ms);
+  }
+}
+
+// The controllers are cut off at each millisecond around the steps of the recovery.
+TEST(Survivor, SetOfTwoResumesWheneverTheControllersAreLost) {
+  for (const size_t paused_index : {0, 1}) {
+    for (Duration delay = 300ms; delay < 420ms; delay += 1ms) {
+      SCOPED_TRACE(fmt::format("host {}, {} ns", paused_index, delay.count()));
+      Scenario scenario({.chain = {.backup_count = 1}, .host_sites = {0, 0, 0}});
+      scenario.start_traffic(5ms);
+      scenario.start_fault(create_pause(scenario.get_host(paused_index)), 1s);
+      scenario.run_for(delay);
+      scenario.isolate_controllers(3s);
+      scenario.run_for(1500ms);
+      const uint64_t delivered_count = scenario.get_counter("packets.delivered");
+      scenario.run_for(1s);
+      EXPECT_GT(scenario.get_counter("packets.delivered"), delivered_count + 100);
+      scenario.expect_no_loss(7s);
+    }
+  }
 }
 
 }  // namespace
