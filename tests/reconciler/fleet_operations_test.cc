@@ -322,7 +322,6 @@ TEST_P(RollbackTest, FinishesWhenADisconnectedSourceReturns) {
   EXPECT_THAT(wait_for_operation(move_id).detail(), HasSubstr("v0 could not move back"));
   switches["s2"].appends_handoff = true;
   connect_switch("s1");
-  tick = 10ms;
   EXPECT_TRUE(run_until([&] { return read_members(0)[0] == "s1"; }, 100s));
   EXPECT_THAT(read_members(0), ElementsAre("s1", "s2", "s3"));
 }
