@@ -1,23 +1,18 @@
-# SEC-10: a revoked primary keeps its slices (open)
+# SEC-10: a revoked primary keeps its slices
 
-## Found by
+**Found by** a model tester of access control, at 7ed4113.
 
-A model tester of access control, at 7ed4113.
+**How it showed.** A revoked switch that kept running stayed the primary, and `drain` and `rotate-key` timed out.
 
-## Symptom
+**Cause.** A move needs the primary's connection to a controller, and the backups, which still hear it, have no reason to elect. The rotation waits for every named member.
 
-A revoked switch that keeps running stays the primary, and `drain` and `rotate-key` time out.
+**Fix.** When no controller has reached a drained primary for 3.5 s, the controller runs the recovery of a set without a majority. The backups' answers cover every commit,
+and the neighbors ignore the former epoch, so nothing waits for the revoked switch. The recovery does not start if its survivor is cut off from a sender.
 
-## Cause
+The first guess was that this needs a new message between switches. Two such designs were dropped unbuilt: a request to transfer waits for the revoked party, and
+backups that refuse to follow it cannot elect in a set of two.
 
-A move needs the primary's connection to a controller, and the backups, which still hear it, have no reason to
-elect. The rotation waits for every named member.
+**Cost.** Traffic pauses as in a recovery: under 200 ms in the simulator, with one or two backups. A revoked gateway's attachments still cannot move; stop it, so that a standby takes over.
 
-## Fix
-
-Not attempted. Controllers would have to tell the backups to stop following one member, which is a new element
-of the replication protocol and of its model. Until then, drain a switch before revoking it, or stop it.
-
-## Test
-
-tests/security/test_revoked_primary.py is the expected failure.
+**Tests.** `Survivor.DrainDeposesAPrimaryThatNoControllerReaches` fails without the fix. tests/security/test_revoked_primary.py drains a revoked primary on real processes.
+The tester's script held in five of five runs.

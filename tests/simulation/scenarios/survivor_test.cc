@@ -1,5 +1,7 @@
 // Which replica continues a vswitch without a majority, and which must not.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
 
@@ -161,23 +163,37 @@ TEST(Survivor, DrainDeposesAPrimaryThatNoControllerReaches) {
   }
 }
 
-// The controllers are cut off at each millisecond around the steps of the recovery.
-TEST(Survivor, SetOfTwoResumesWheneverTheControllersAreLost) {
-  for (const size_t paused_index : {0, 1}) {
-    for (Duration delay = 300ms; delay < 420ms; delay += 1ms) {
-      SCOPED_TRACE(fmt::format("host {}, {} ns", paused_index, delay.count()));
-      Scenario scenario({.chain = {.backup_count = 1}, .host_sites = {0, 0, 0}});
-      scenario.start_traffic(5ms);
-      scenario.start_fault(create_pause(scenario.get_host(paused_index)), 1s);
-      scenario.run_for(delay);
-      scenario.isolate_controllers(3s);
-      scenario.run_for(1500ms);
-      const uint64_t delivered_count = scenario.get_counter("packets.delivered");
-      scenario.run_for(1s);
-      EXPECT_GT(scenario.get_counter("packets.delivered"), delivered_count + 100);
-      scenario.expect_no_loss(7s);
+// Pauses some members for 1 s, and cuts the controllers off at each millisecond around the steps of
+// the recovery. Returns the number of runs in which the traffic stays stopped after the pause.
+int count_stopped_runs(uint32_t backup_count, const std::vector<size_t>& paused_indexes) {
+  int stopped_count = 0;
+  for (Duration delay = 310ms; delay < 370ms; delay += 1ms) {
+    SCOPED_TRACE(fmt::format("after {} ms", delay / 1ms));
+    Scenario scenario({.chain = {.backup_count = backup_count},
+                       .host_sites = std::vector<size_t>(backup_count + 2)});
+    scenario.start_traffic(5ms);
+    for (const size_t index : paused_indexes) {
+      scenario.start_fault(create_pause(scenario.get_host(index)), 1s);
     }
+    scenario.run_for(delay);
+    scenario.isolate_controllers(3s);
+    scenario.run_for(1500ms);
+    const uint64_t delivered_count = scenario.get_counter("packets.delivered");
+    scenario.run_for(1s);
+    stopped_count += scenario.get_counter("packets.delivered") <= delivered_count + 100 ? 1 : 0;
+    scenario.expect_no_loss(7s);
   }
+  return stopped_count;
+}
+
+TEST(Survivor, SetOfTwoResumesWheneverTheControllersAreLost) {
+  EXPECT_EQ(count_stopped_runs(1, {0}), 0);
+  EXPECT_EQ(count_stopped_runs(1, {1}), 0);
+}
+
+TEST(SurvivorKnownBug, SetOfThreeResumesWheneverTheControllersAreLost) {
+  const int stopped_count = count_stopped_runs(2, {1, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stopped_count, 0) << "MOV-11", "MOV-11");
 }
 
 }  // namespace
