@@ -1,4 +1,4 @@
-# OPS-7: a hot site does not spread (partly open)
+# OPS-7: a hot site does not spread
 
 ## Found by
 
@@ -16,11 +16,14 @@ runs.
 
 ## Fix
 
-A hot switch starts a spread if any replica that is not oversized adds to the hot resource. The second cause
-is not fixed, and no fix was tried: the running consolidation would have to give up the site, or its next plan
-would undo the spread.
+A hot switch starts a spread if any replica that is not oversized adds to the hot resource. An operation on all sites
+gives up a site in which it has no move left to a spread of that site, and its later plans exclude the site. The delay of automatic
+spreads counts from a consolidation's last progress, not from its end.
 
-## Test
+## Cost
 
-`SpreadTest.AnOversizedVSwitchStartsASpreadOnlyBesideOtherLoad`. Expected failure:
-`PlanningTest.KnownBugAStuckMoveBlocksTheSpreadOfAnotherSite`.
+The consolidation does not list that site's switches as safe to stop. Scheduled operations on all sites still wait for it.
+
+## Tests
+
+`SpreadTest.AnOversizedVSwitchStartsASpreadOnlyBesideOtherLoad` and `PlanningTest.AStuckMoveBlocksOnlyTheSpreadOfItsOwnSite`.

@@ -6,6 +6,7 @@
 
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/planning.h"
+#include "reconciler/requests/dispatch.h"
 #include "reconciler/requests/operations.h"
 #include "reconciler/timeouts.h"
 
@@ -136,12 +137,18 @@ void run_periodic_tasks(Step& step, PeriodicTimers& timers, bool is_elected) {
     timers = {step.now, step.now, step.now};
   }
   const std::set<uint64_t>& running_ids = step.store.get_indexes().running_planned_operation_ids;
+  std::vector<std::array<uint64_t, 3>> progress;
   for (const uint64_t id : running_ids) {
     timers.balanced_at = step.now;
     timers.returnable_since = kNever;
     if (step.store.find_operation(id)->view().request().has_consolidate()) {
-      timers.consolidating_at = step.now;
+      progress.push_back(
+          {id, count_pending_moves(step.store, *step.store.find_operation(id)),
+           step.store.get_indexes().active_moves_by_operation.get_values(id).size()});
     }
+  }
+  if (std::exchange(timers.consolidation_progress, progress) != progress) {
+    timers.consolidating_at = step.now;
   }
   if (is_elected && !step.state.has_partial_view &&
       step.has_elapsed(timers.started_at, kSilenceTimeout)) {

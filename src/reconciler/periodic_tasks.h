@@ -12,7 +12,9 @@ struct PeriodicTimers {
   Time checkpointed_at = kNever;
   // When a rebalance was last found to be unnecessary, or another operation was running.
   Time balanced_at = kNever;
+  // When a consolidation last advanced, and its ID and its pending and running moves at that time.
   Time consolidating_at = Time::min();
+  std::vector<std::array<uint64_t, 3>> consolidation_progress;
   Time load_checked_at = Time::min();
   Time return_checked_at = Time::min();
   // Since when every check has found replicas that can return to their home.

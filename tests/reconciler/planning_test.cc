@@ -1,5 +1,4 @@
 // Plans that are made while loads, moves, switches or specifications change.
-#include <gtest/gtest-spi.h>
 
 #include "reconciler/fleet_fixture.h"
 
@@ -159,14 +158,30 @@ TEST_F(PlanningTest, TheLargestVSwitchIsRepairedFirst) {
   EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED)) << get_core().list_moves().DebugString();
 }
 
-TEST_F(PlanningTest, KnownBugAStuckMoveBlocksTheSpreadOfAnotherSite) {
+TEST_F(PlanningTest, AStuckMoveBlocksOnlyTheSpreadOfItsOwnSite) {
   create_spread_slice(8, 8, 0);
   start_site("west");
   set_copies_finish(false);
-  start_operation(parse_request("consolidate {}"));
+  const uint64_t id = start_operation(parse_request("consolidate {}"));
   ASSERT_TRUE(run_until([&] { return count_moves(proto::MoveView::STATE_COPYING) > 0; }));
-  const std::string refusal = get_refusal("spread { site: 'west' }");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(refusal, Not(HasSubstr("is already"))) << "OPS-7", "OPS-7");
+  EXPECT_THAT(get_refusal("spread {}"), HasSubstr("is already"));
+  EXPECT_THAT(get_refusal("spread { site: 'east' }"), HasSubstr("is already"));
+  ASSERT_EQ(get_refusal("spread { site: 'west' }"), "OK");
+  // The failure of a switch in service makes the consolidation plan again.
+  lose_switch(get_core().get_operation(id)->moves(0).target());
+  set_copies_finish(true);
+  const OperationView view = wait_for_operation(id);
+  EXPECT_EQ(view.state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(view.safe_to_stop(), ::testing::Each(::testing::StartsWith("s")));
+}
+
+TEST_F(PlanningTest, TheDryRunOfADrainExpectsTheRecoveryOfADisconnectedPrimary) {
+  create_slice();
+  disconnect_switch("s1");
+  run_for(5s);
+  const OperationView view = run_dry("drain { of { name: 's1' } }");
+  EXPECT_THAT(view.safe_to_stop(), ElementsAre("s1"));
+  EXPECT_THAT(view.warnings(), ::testing::Contains(HasSubstr("acme/v0 first needs a new primary")));
 }
 
 TEST_F(PlanningTest, ASiteSpreadsAfterItsStandbySwitchesWereUncordoned) {

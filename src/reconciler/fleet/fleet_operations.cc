@@ -48,22 +48,40 @@ void estimate_cost(const ClusterState& state, proto::OperationRecord& operation)
       std::max(duration_s, total_s / settings.max_concurrent_moves()));
 }
 
-// Two operations that optimize the same switches would undo each other's moves.
-absl::Status check_optimization(const Step& step, const OperationRequest& request) {
+void exclude_site(Step& step, const proto::OperationRecord& operation, const std::string& site) {
+  proto::OperationRecord& edited = step.edit_operation(operation);
+  edited.add_excluded_sites(site);
+  edited.clear_vacated_switches();
+  for (const std::string& name : operation.vacated_switches()) {
+    if (step.state.get_identity(name).site() != site) {
+      edited.add_vacated_switches(name);
+    }
+  }
+}
+
+// Two operations that optimize the same switches would undo each other's moves. One on all sites
+// may be stuck elsewhere, so it gives up a site in which it has no move left to a spread.
+absl::Status claim_sites(Step& step, const OperationRequest& request) {
   const std::string& site = get_site_scope(request);
   if (!site.empty() && step.store.get_indexes().switches_by_site.get_values(site).empty()) {
     return absl::NotFoundError(fmt::format("no switch is in site \"{}\"", site));
   }
   for (const uint64_t id : step.store.get_indexes().running_planned_operation_ids) {
-    const OperationRequest& other = step.store.find_operation(id)->view().request();
-    const std::string& other_site = get_site_scope(other);
-    if (!request.dry_run() && !other.has_drain() &&
-        (site.empty() || other_site.empty() || site == other_site)) {
+    const proto::OperationRecord& other = *step.store.find_operation(id);
+    const std::string& other_site = get_site_scope(other.view().request());
+    if (request.dry_run() || other.view().request().has_drain() ||
+        (!site.empty() && !other_site.empty() && site != other_site) ||
+        std::ranges::count(other.excluded_sites(), site) != 0) {
+      continue;
+    }
+    if (!request.has_spread() || site.empty() || !other_site.empty() ||
+        has_unfinished_move_in_site(step.state, other, site)) {
       return absl::FailedPreconditionError(
           fmt::format("operation {} is already rebalancing, consolidating or spreading; wait for "
                       "it or cancel it",
                       id));
     }
+    exclude_site(step, other, site);
   }
   return absl::OkStatus();
 }
@@ -87,7 +105,7 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
     }
     operation.mutable_vacated_switches()->Assign(names->begin(), names->end());
     blockers = plan_attachment_moves(step.state, operation).blockers;
-  } else if (absl::Status status = check_optimization(step, request); !status.ok()) {
+  } else if (absl::Status status = claim_sites(step, request); !status.ok()) {
     return status;
   }
   // The write makes concurrent requests conflict, so that each sees the others.

@@ -13,6 +13,7 @@
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/membership/recovery.h"
 #include "spec/request_text.h"
 
 namespace zinnia::reconciler {
@@ -120,8 +121,12 @@ class FleetSnapshot {
                                  : planner::plan_consolidation(fleet_, scope);
   }
 
+  bool is_excluded_site(const std::string& site) const {
+    return std::ranges::count(operation_.excluded_sites(), site) != 0;
+  }
+
   bool is_spread_site(const std::string& site) const {
-    return request_.has_spread() &&
+    return request_.has_spread() && !is_excluded_site(site) &&
            (request_.spread().site().empty() || request_.spread().site() == site);
   }
 
@@ -213,7 +218,8 @@ class FleetSnapshot {
          .machine = intern_name(machines_, identity.machine()),
          .capacity = convert_capacity(get_capacity(identity)),
          .is_available = step_.state.get_liveness(process) == Liveness::kAlive,
-         .is_cordoned = identity.gateway() || is_withheld || is_cordoned(step_.store, identity),
+         .is_cordoned = identity.gateway() || is_withheld || is_excluded_site(identity.site()) ||
+                        is_cordoned(step_.store, identity),
          .is_standby = is_standby,
          .was_vacated = was_vacated(step_.store, identity.name())});
   }
@@ -291,7 +297,15 @@ class FleetSnapshot {
         continue;
       }
       const proto::Member& primary = step_.state.get_acting_primary(vswitches_[index]->placement());
-      if (step_.state.is_gone(primary) || !step_.state.is_reachable(primary)) {
+      if (!step_.state.is_gone(primary) && step_.state.is_reachable(primary)) {
+        continue;
+      }
+      if (std::ranges::count(vacated_hosts_, find_index(hosts_, primary.switch_name())) != 0 &&
+          can_depose_primary(step_.state, *vswitches_[index])) {
+        result.warnings.push_back(
+            fmt::format("vswitch {} first needs a new primary, because switch {} is not connected",
+                        step_.store.get_full_name(*vswitches_[index]), primary.switch_name()));
+      } else {
         result.blockers.push_back(
             fmt::format("vswitch {} cannot move: its primary on switch {} is unreachable",
                         step_.store.get_full_name(*vswitches_[index]), primary.switch_name()));

@@ -19,11 +19,10 @@ constexpr int kMaxDiscardedViewRanges = 8;
 
 // A controller replica that hears no gateway of the slice may be cut off itself, together with a
 // member that would be a useless survivor.
-bool hears_any_gateway(const VSwitchStep& vswitch) {
-  const ClusterState& state = vswitch.state;
+bool hears_any_gateway(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   const auto is_responsive = std::bind_front(&ClusterState::is_responsive, &state);
   return std::ranges::any_of(
-      state.store.get_slice_of(vswitch.record).attachment_ids(), [&](EndpointId id) {
+      state.store.get_slice_of(vswitch).attachment_ids(), [&](EndpointId id) {
         const proto::AttachmentRecord* attachment = state.store.find_attachment(id);
         return attachment != nullptr &&
                (is_responsive(make_gateway_member(*attachment)) ||
@@ -220,7 +219,7 @@ bool can_name_with_fence(const VSwitchStep& vswitch, const RecoveryDecision& pre
          find_other_member(vswitch, *prediction.survivor) != nullptr &&
          vswitch.state.get_replica_status(placement, *prediction.survivor).log_epoch() ==
              placement.current().epoch() &&
-         hears_any_gateway(vswitch);
+         hears_any_gateway(vswitch.state, vswitch.record);
 }
 
 void start_recovery(const VSwitchStep& vswitch, const RecoveryDecision& prediction,
@@ -249,7 +248,7 @@ void fence_if_needed(const VSwitchStep& vswitch) {
       prediction.action != Action::kWait &&
       (prediction.survivor == nullptr || prediction.survivor->replica_id() != survivor_id) &&
       (survivor_id == 0 || state.is_gone(get_primary(placement.current())) ||
-       (hears_any_gateway(vswitch) &&
+       (hears_any_gateway(vswitch.state, vswitch.record) &&
         !is_survivor_observed_only_elsewhere(vswitch, prediction.survivor)));
   if (!vswitch.step.has_elapsed(
           track_condition(vswitch.timers.fence_needed_since, is_needed, vswitch.step.now),
@@ -276,24 +275,18 @@ bool is_being_drained(const StoreCache& store, const std::string& switch_name) {
 void depose_disconnected_primary(const VSwitchStep& vswitch) {
   const ClusterState& state = vswitch.state;
   const proto::Member& primary = state.get_acting_primary(vswitch.placement);
-  RecoveryDecision prediction;
-  if (!state.is_reachable(primary) && !state.is_gone(primary)) {
+  const bool is_disconnected = !state.is_reachable(primary) && !state.is_gone(primary);
+  if (is_disconnected) {
     // The start of a drain triggers no evaluation.
     vswitch.step.schedule_retry(kMemberFailureTimeout);
-    if (is_being_drained(state.store, primary.switch_name()) && !state.has_partial_view &&
-        !state.is_reachable_only_elsewhere({&primary})) {
-      prediction = decide_recovery(state, vswitch.record, Evidence::kPredicted);
-    }
   }
-  const bool is_possible =
-      prediction.action == Action::kContinue && hears_any_gateway(vswitch) &&
-      std::ranges::none_of(state.list_senders(vswitch.record), [&](const proto::Member& sender) {
-        return state.is_path_broken(sender, *prediction.survivor);
-      });
+  const bool is_needed = is_disconnected && is_being_drained(state.store, primary.switch_name()) &&
+                         can_depose_primary(state, vswitch.record);
   if (vswitch.step.has_elapsed(
-          track_condition(vswitch.timers.deposition_needed_since, is_possible, vswitch.step.now),
+          track_condition(vswitch.timers.deposition_needed_since, is_needed, vswitch.step.now),
           kSilenceTimeout)) {
-    start_recovery(vswitch, prediction, "the drained primary is not connected to a controller");
+    start_recovery(vswitch, decide_recovery(state, vswitch.record, Evidence::kPredicted),
+                   "the drained primary is not connected to a controller");
   }
 }
 
@@ -372,7 +365,7 @@ void resolve_fence(const VSwitchStep& vswitch) {
   const Time forced_since = track_condition(vswitch.timers.forced_since, is_forced, step.now);
   if (decision.action == Action::kContinue) {
     if (awaits_responsive_member(vswitch) ||
-        (!hears_any_gateway(vswitch) &&
+        (!hears_any_gateway(vswitch.state, vswitch.record) &&
          !step.has_elapsed(vswitch.timers.phase_started_at, kSilenceTimeout))) {
       return;
     }
@@ -408,6 +401,18 @@ void fence_replicas(const VSwitchStep& vswitch, std::string_view reason) {
   edited.set_fence_epoch(vswitch.allocate_epoch());
   edited.clear_survivor_id();
   vswitch.log_event(fmt::format("fenced at epoch {}: {}", edited.fence_epoch(), reason));
+}
+
+bool can_depose_primary(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
+  if (state.has_partial_view || !is_confirmed(state.store, vswitch.placement()) ||
+      state.is_reachable_only_elsewhere({&state.get_acting_primary(vswitch.placement())})) {
+    return false;
+  }
+  const RecoveryDecision prediction = decide_recovery(state, vswitch, Evidence::kPredicted);
+  return prediction.action == Action::kContinue && hears_any_gateway(state, vswitch) &&
+         std::ranges::none_of(state.list_senders(vswitch), [&](const proto::Member& sender) {
+           return state.is_path_broken(sender, *prediction.survivor);
+         });
 }
 
 void advance_recovery(const VSwitchStep& vswitch) {

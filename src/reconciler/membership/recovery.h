@@ -10,6 +10,9 @@ namespace zinnia::reconciler {
 // Raises the fence to a new epoch.
 void fence_replicas(const VSwitchStep& vswitch, std::string_view reason);
 
+// Whether the backups could continue without a primary that no controller replica reaches.
+bool can_depose_primary(const ClusterState& state, const proto::VSwitchRecord& vswitch);
+
 // Fences, names a survivor or withdraws the fence, if one of these is due.
 void advance_recovery(const VSwitchStep& vswitch);
 

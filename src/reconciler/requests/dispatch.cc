@@ -163,6 +163,25 @@ size_t count_pending_moves(const StoreCache& store, const proto::OperationRecord
   return operation.plan_size() - cursor.next_index() + cursor.deferred_indexes_size();
 }
 
+bool has_unfinished_move_in_site(const ClusterState& state, const proto::OperationRecord& operation,
+                                 const std::string& site) {
+  const Cursor cursor = get_cursor(state.store, operation.view().id());
+  for (int index = 0; index < operation.plan_size(); ++index) {
+    const proto::PlannedMove& move = operation.plan(index);
+    const proto::VSwitchRecord* vswitch = state.store.find_vswitch(move.vswitch_id());
+    const bool is_pending =
+        std::cmp_greater_equal(index, cursor.next_index()) ||
+        std::ranges::count(cursor.deferred_indexes(), static_cast<uint32_t>(index)) != 0;
+    if (vswitch != nullptr && (is_pending || !is_idle(*vswitch)) &&
+        std::ranges::any_of(move.switches(), [&](const std::string& name) {
+          return state.get_identity(name).site() == site;
+        })) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool dispatch_moves(Step& step, const proto::OperationRecord& operation) {
   Dispatcher dispatcher(step, operation);
   const Cursor before = get_cursor(step.store, operation.view().id());

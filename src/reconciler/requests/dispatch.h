@@ -23,6 +23,9 @@ proto::ExecutorRecord::Cursor get_cursor(const StoreCache& store, uint64_t opera
 // A cursor at the start of the plan is not stored.
 void set_cursor(Step& step, const proto::ExecutorRecord::Cursor& cursor);
 size_t count_pending_moves(const StoreCache& store, const proto::OperationRecord& operation);
+// Whether a running or pending move of the operation's plan has a switch in `site`.
+bool has_unfinished_move_in_site(const ClusterState& state, const proto::OperationRecord& operation,
+                                 const std::string& site);
 
 // Starts as many moves of the plan as the limits allow, in one transaction, and skips the obsolete
 // ones. Moves of any origin count against the limits. Returns whether a limit held a move back.
