@@ -1,8 +1,15 @@
 #include "failover/election.h"
 
 namespace zinnia {
+namespace {
 
 using enum Vote::Kind;
+
+constexpr Duration kMinHoldDown = 1s;
+constexpr Duration kMaxHoldDown = 64s;
+constexpr int kHoldDownFactor = 4;
+
+}  // namespace
 
 View Election::get_view(Epoch epoch) const {
   const auto ballot = ballots_.find(epoch);
@@ -27,6 +34,13 @@ bool Election::enter_view(const View& view, Time now) {
   Ballot& ballot = ballots_.try_emplace(view.epoch, fresh).first->second;
   if (view.term <= ballot.term) {
     return false;
+  }
+  if (view.term > 1) {
+    const Duration next_hold_down =
+        std::clamp(kHoldDownFactor * hold_down_, kMinHoldDown, kMaxHoldDown);
+    hold_down_ =
+        now < get_hold_down_end() + kHoldDownFactor * next_hold_down ? next_hold_down : Duration{};
+    last_change_time_ = now;
   }
   ballot = fresh;
   retry_ = {};
@@ -68,10 +82,13 @@ bool Election::has_usable_primary(Time now) const {
   const PathState state = get_path_state(context_.slice, *primary);
   if (state == PathState::kDegraded) {
     // If every path is bad, the cause is here or common to all members.
-    return std::ranges::none_of(get_members(), [&](const proto::Member& member) {
-      return get_path_state(context_.slice, member) == PathState::kReachable &&
-             context_.slice.local.monitor.has_low_loss(Address{member.address()});
-    });
+    return now < get_hold_down_end() ||
+           std::ranges::none_of(
+               get_members(),
+               [&](const proto::Member& member) {
+                 return get_path_state(context_.slice, member) == PathState::kReachable &&
+                        context_.slice.local.monitor.has_low_loss(Address{member.address()});
+               });
   }
   return state != PathState::kUnreachable ||
          context_.slice.local.monitor.may_be_congested(Address{primary->address()});
@@ -169,6 +186,9 @@ Time Election::measure_other_paths(Time now) {
   const proto::Member* primary = find_primary();
   if (primary == nullptr || get_path_state(context_.slice, *primary) != PathState::kDegraded) {
     return kNever;
+  }
+  if (now < get_hold_down_end()) {
+    return get_hold_down_end();
   }
   for (const proto::Member& member : get_members()) {
     context_.slice.local.monitor.measure_loss(Address{member.address()}, now);
