@@ -118,6 +118,12 @@ absl::Status run_controller(const ControllerFlags& flags) {
   }
 
   std::unique_ptr<kv::Supervisor> supervisor;
+  settings->store.on_corruption = [&](const absl::Status& status) {
+    spdlog::error("the store is corrupted: {}", std::string(status.message()));
+    if (supervisor) {
+      supervisor->request_comparison();
+    }
+  };
   EventLoop loop;
   const std::unique_ptr<kv::Store> store =
       kv::create_etcd_store(loop.get_context(), settings->store);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "store/etcd_json.h"
+#include "store/record_checksum.h"
 
 namespace zinnia::kv {
 namespace {
@@ -51,7 +52,9 @@ struct EtcdClient::PagedRead {
 };
 
 EtcdClient::EtcdClient(boost::asio::io_context& io_context, const EtcdStoreOptions& options)
-    : io_context_(io_context), is_external_(options.is_external) {
+    : io_context_(io_context),
+      is_external_(options.is_external),
+      on_corruption_(options.on_corruption) {
   for (const HostPort& address : options.endpoints) {
     endpoints_.emplace_back(io_context, address, options.tls);
   }
@@ -113,6 +116,31 @@ void EtcdClient::read_pages(const std::string& prefix, const StoreVersion& versi
                                                        version.cluster_id,
                                                        {version.generation, version.revision, {}},
                                                        std::move(callback)}));
+}
+
+void EtcdClient::read_verified_pages(const std::string& prefix, const StoreVersion& version,
+                                     Callback<absl::StatusOr<Snapshot>> callback) {
+  auto handle_snapshot = [this, callback = std::move(callback)](absl::StatusOr<Snapshot> snapshot) {
+    for (size_t index = 0; snapshot.ok() && index < snapshot->entries.size(); ++index) {
+      Entry& entry = snapshot->entries[index];
+      if (absl::Status status = unwrap_value(entry.key, entry.value); !status.ok()) {
+        snapshot = std::move(status);
+      }
+    }
+    callback(std::move(snapshot));
+  };
+  read_pages(prefix, version, std::move(handle_snapshot));
+}
+
+absl::Status EtcdClient::unwrap_value(const std::string& key, std::string& value) {
+  absl::Status status = verify_checksum(key, value);
+  if (status.ok()) {
+    remove_checksum(value);
+  } else {
+    endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
+    on_corruption_(status);
+  }
+  return status;
 }
 
 void EtcdClient::read_next_page(const std::shared_ptr<PagedRead>& read) {

@@ -39,6 +39,11 @@ class EtcdClient {
   // Reads `prefix` at `version`, in pages whose entry count adapts to the size of the values.
   void read_pages(const std::string& prefix, const StoreVersion& version,
                   Callback<absl::StatusOr<Snapshot>> callback);
+  // As read_pages(), but applies unwrap_value() to each entry.
+  void read_verified_pages(const std::string& prefix, const StoreVersion& version,
+                           Callback<absl::StatusOr<Snapshot>> callback);
+  // Verifies and removes the checksum of a stored `value`. A mismatch selects the next endpoint.
+  absl::Status unwrap_value(const std::string& key, std::string& value);
 
  private:
   struct Request;
@@ -49,6 +54,7 @@ class EtcdClient {
 
   boost::asio::io_context& io_context_;
   bool is_external_;
+  std::function<void(const absl::Status&)> on_corruption_;
   std::vector<HttpClient> endpoints_;
   size_t endpoint_index_ = 0;
 };

@@ -76,6 +76,12 @@ Json encode_prefix_range(std::string prefix) {
   return range;
 }
 
+Json encode_condition(const Condition& condition) {
+  return {{"key", encode_bytes(condition.key)},
+          {"target", "MOD"},
+          {"mod_revision", std::to_string(condition.revision)}};
+}
+
 Json encode_write(const Write& write) {
   Json operation;
   Json& request = operation[write.value ? "request_put" : "request_delete_range"];
@@ -88,8 +94,7 @@ Json encode_write(const Write& write) {
 
 Json encode_generation_creation(Generation generation) {
   Json request;
-  request["compare"].push_back(
-      {{"key", encode_bytes(kGenerationKey)}, {"target", "MOD"}, {"mod_revision", "0"}});
+  request["compare"].push_back(encode_condition({std::string(kGenerationKey), 0}));
   request["success"].push_back(
       encode_write({std::string(kGenerationKey), std::to_string(generation)}));
   return request;

@@ -40,7 +40,8 @@ void remove_reserved_entries(std::vector<Entry>& entries);
 
 // The `key` and `range_end` fields that select `prefix`.
 Json encode_prefix_range(std::string prefix);
-// One operation of a transaction.
+// One comparison, and one operation, of a transaction.
+Json encode_condition(const Condition& condition);
 Json encode_write(const Write& write);
 // A transaction that writes the generation key unless it exists.
 Json encode_generation_creation(Generation generation);

@@ -11,6 +11,7 @@
 #include "store/etcd_client.h"
 #include "store/etcd_json.h"
 #include "store/etcd_watch.h"
+#include "store/record_checksum.h"
 #include "store/replica_presence.h"
 
 namespace zinnia::kv {
@@ -38,11 +39,12 @@ Json encode_transaction(const Transaction& transaction) {
                          {"target", "VALUE"},
                          {"value", encode_bytes(std::to_string(transaction.generation))}});
   for (const Condition& condition : transaction.conditions) {
-    comparisons.push_back({{"key", encode_bytes(condition.key)},
-                           {"target", "MOD"},
-                           {"mod_revision", std::to_string(condition.revision)}});
+    comparisons.push_back(encode_condition(condition));
   }
-  for (const Write& write : transaction.writes) {
+  for (Write write : transaction.writes) {
+    if (write.value) {
+      add_checksum(write.key, *write.value);
+    }
     request["success"].push_back(encode_write(write));
   }
   if (transaction.writes.empty()) {
@@ -123,7 +125,7 @@ class EtcdStore final : public Store {
     client_.read_version([this, prefix, callback = std::move(callback)](
                              const absl::StatusOr<StoreVersion>& version) {
       if (version.ok()) {
-        client_.read_pages(prefix, *version, callback);
+        client_.read_verified_pages(prefix, *version, callback);
       } else {
         callback(version.status());
       }

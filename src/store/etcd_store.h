@@ -17,6 +17,8 @@ struct EtcdStoreOptions {
   // supervised cluster is unavailable until a supervisor has written that key.
   bool is_external = false;
   TlsIdentityPointer tls;
+  // Runs when a member returns a record that does not match its checksum.
+  std::function<void(const absl::Status&)> on_corruption = [](const absl::Status&) {};
 };
 
 // Returns a store that uses etcd's v3 JSON gateway and runs on `io_context`. Connects on demand.

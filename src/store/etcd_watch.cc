@@ -36,7 +36,7 @@ class EtcdWatch final : public Subscription {
     }));
   }
 
-  void restart_watch(bool needs_reload) {
+  void restart_watch(bool needs_reload, Duration delay = kRetryInterval) {
     guard_.invalidate_callbacks();
     stream_.reset();
     // An external cluster can be restored under its old ID and generation, and then reuses
@@ -44,7 +44,7 @@ class EtcdWatch final : public Subscription {
     if (needs_reload || client_.is_external()) {
       delivered_.reset();
     }
-    schedule_step(kRetryInterval, &EtcdWatch::connect_watch);
+    schedule_step(delay, &EtcdWatch::connect_watch);
   }
 
   bool is_same_history(const StoreVersion& version) const {
@@ -65,16 +65,17 @@ class EtcdWatch final : public Subscription {
   }
 
   void load_snapshot(const StoreVersion& version) {
-    client_.read_pages(prefix_, version,
-                       guard_.wrap_callback([this, version](absl::StatusOr<Snapshot> snapshot) {
-                         if (!snapshot.ok()) {
-                           restart_watch(true);
-                           return;
-                         }
-                         delivered_ = version;
-                         open_stream();
-                         notify_handlers(handlers_.on_reload, *std::move(snapshot));
-                       }));
+    client_.read_verified_pages(
+        prefix_, version, guard_.wrap_callback([this, version](absl::StatusOr<Snapshot> snapshot) {
+          if (!snapshot.ok()) {
+            restart_watch(true,
+                          absl::IsDataLoss(snapshot.status()) ? kProbeInterval : kRetryInterval);
+            return;
+          }
+          delivered_ = version;
+          open_stream();
+          notify_handlers(handlers_.on_reload, *std::move(snapshot));
+        }));
   }
 
   void open_stream() {
@@ -138,9 +139,14 @@ class EtcdWatch final : public Subscription {
         return;
       }
       delivered_->revision = entry.revision;
-      if (entry.key.starts_with(prefix_)) {
-        changes.push_back(std::move(entry));
+      if (!entry.key.starts_with(prefix_)) {
+        continue;
       }
+      if (entry.value && !client_.unwrap_value(entry.key, *entry.value).ok()) {
+        restart_watch(true);
+        return;
+      }
+      changes.push_back(std::move(entry));
     }
     if (!changes.empty()) {
       notify_handlers(handlers_.on_changes, std::move(changes));

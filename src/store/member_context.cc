@@ -161,19 +161,18 @@ absl::StatusOr<Json> MemberContext::handle_tail_request(const Json& body) const 
   return absl::DataLossError(error.what());
 }
 
-absl::StatusOr<std::string> MemberContext::read_digest(const std::string& member_name,
+absl::StatusOr<Snapshot> MemberContext::read_snapshot(const StoreVersion& version) {
+  return await_result<Snapshot>(
+      io_context_, [&](auto callback) { etcd_client_.read_pages("", version, callback); });
+}
+
+absl::StatusOr<std::string> MemberContext::read_digest(const std::string& peer_name,
                                                        const StoreVersion& version,
                                                        Duration expected_duration) {
-  const Json body = {{"cluster_id", version.cluster_id}, {"revision", version.revision}};
-  const auto response = await_result<Json>(io_context_, [&](JsonCallback callback) {
-    if (member_name == options_.name) {
-      handle_digest_request(body, std::move(callback));
-    } else {
-      peer_clients_.at(member_name)
-          .post_request(kDigestPath, body, kDigestTimeout + 4 * expected_duration,
-                        std::move(callback));
-    }
-  });
+  const auto response =
+      await_response(io_context_, peer_clients_.at(peer_name), kDigestPath,
+                     {{"cluster_id", version.cluster_id}, {"revision", version.revision}},
+                     kDigestTimeout + 4 * expected_duration);
   if (!response.ok()) {
     return response.status();
   }

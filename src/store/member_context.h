@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <map>
 #include <memory>
@@ -28,7 +29,7 @@ struct RunningMember {
 };
 
 // What all phases of a supervisor share. It answers the other supervisors during every wait. Only
-// get_status() and request_stop() may be called from other threads.
+// get_status(), request_comparison() and request_stop() may be called from other threads.
 class MemberContext {
  public:
   // `options` has numeric listen addresses and includes this member in `cluster`.
@@ -46,6 +47,9 @@ class MemberContext {
   // Logs the description if it changed. `is_complete` says that the problems include the peers'.
   // After a change of the trust, get_status() has a problem until the first such call.
   void set_status(SupervisorStatus status, bool is_complete = false);
+
+  void request_comparison() { is_comparison_requested_ = true; }
+  bool take_comparison_request() { return is_comparison_requested_.exchange(false); }
 
   void request_stop() { io_context_.stop(); }
   bool is_stopped() const { return io_context_.stopped(); }
@@ -65,11 +69,12 @@ class MemberContext {
   // error is OUT_OF_RANGE if that log cannot supply them.
   absl::StatusOr<LogTail> fetch_log_tail(const std::string& peer_name, const StoredLog& source,
                                          uint64_t index);
-  // Returns the digest of all keys at `version` in the database of the voter `member_name`.
-  // `expected_duration` extends the timeout of a request to another member.
-  absl::StatusOr<std::string> read_digest(const std::string& member_name,
-                                          const StoreVersion& version,
-                                          Duration expected_duration = {});
+  // Returns all keys at `version` in this member's database, as they are stored.
+  absl::StatusOr<Snapshot> read_snapshot(const StoreVersion& version);
+  // Returns the digest of the same in the database of the voter `peer_name`. `expected_duration`
+  // extends the timeout.
+  absl::StatusOr<std::string> read_digest(const std::string& peer_name, const StoreVersion& version,
+                                          Duration expected_duration);
 
   // Reads the disk, and updates the report.
   void load_best_log();
@@ -104,6 +109,7 @@ class MemberContext {
   // At the start of etcd.
   std::shared_ptr<const Trust> loaded_trust_;
   Timer tls_timer_{loop_};
+  std::atomic<bool> is_comparison_requested_ = false;
   mutable std::mutex status_mutex_;
   SupervisorStatus status_;
   // `loaded_trust_` at the last complete status.

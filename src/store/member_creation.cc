@@ -8,6 +8,7 @@
 #include "store/backup.h"
 #include "store/blocking_calls.h"
 #include "store/etcd_client.h"
+#include "store/record_checksum.h"
 
 namespace zinnia::kv {
 namespace {
@@ -81,6 +82,9 @@ absl::StatusOr<std::vector<Entry>> read_entries(MemberContext& context, const Et
   if (!snapshot.ok()) {
     return snapshot.status();
   }
+  if (absl::Status status = verify_checksums(snapshot->entries); !status.ok()) {
+    return status;
+  }
   remove_reserved_entries(snapshot->entries);
   return std::move(snapshot->entries);
 }
@@ -116,8 +120,10 @@ absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context, const 
   return read_entries(context, config, **process);
 }
 
-absl::StatusOr<RunningMember> create_cluster(MemberContext& context,
-                                             const std::vector<Entry>& entries) {
+absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector<Entry> entries) {
+  for (Entry& entry : entries) {
+    add_checksum(entry.key, entry.value);
+  }
   MemberReport& report = context.get_report();
   EtcdConfig config = context.create_etcd_config();
   // The token makes the cluster ID unique, so members of earlier clusters are refused.

@@ -11,7 +11,6 @@ namespace zinnia::kv {
 absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context, const LogTail& tail);
 
 // Starts the only voter of the report's cluster, writes `entries` to it and reads them back.
-absl::StatusOr<RunningMember> create_cluster(MemberContext& context,
-                                             const std::vector<Entry>& entries);
+absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector<Entry> entries);
 
 }  // namespace zinnia::kv

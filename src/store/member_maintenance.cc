@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "store/backup.h"
+#include "store/record_checksum.h"
 
 namespace zinnia::kv {
 namespace {
@@ -15,6 +17,36 @@ constexpr Duration kRunInterval = 1s;
 constexpr Duration kRetryInterval = 5s;
 // Above this share of the quota, the alarm would return at once.
 constexpr uint64_t kMaxUsagePercent = 90;
+// A transaction that adds checksums ends at either limit. One concurrent write fails all of it.
+constexpr size_t kChecksumBatchCount = 64;
+constexpr size_t kChecksumBatchBytes = 512 << 10;
+// After this many incomplete comparisons in a row, the status has a problem.
+constexpr int kMaxFailedComparisonCount = 3;
+
+// Rewrites the records that a release up to 0.2.0 wrote, unless they have changed since `entries`
+// were read. Returns whether all transactions succeeded.
+bool add_missing_checksums(MemberContext& context, std::vector<Entry> entries) {
+  std::erase_if(entries,
+                [](const Entry& entry) { return !needs_checksum(entry.key, entry.value); });
+  bool is_complete = true;
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    Json request;
+    for (size_t byte_count = 0; entry != entries.end() && byte_count < kChecksumBatchBytes &&
+                                request["success"].size() < kChecksumBatchCount;
+         ++entry) {
+      add_checksum(entry->key, entry->value);
+      byte_count += entry->value.size();
+      request["compare"].push_back(encode_condition({entry->key, entry->revision}));
+      request["success"].push_back(encode_write({entry->key, entry->value}));
+    }
+    const auto response = context.call_etcd(kTransactionPath, request, kLoadTimeout);
+    if (!response.ok()) {
+      return false;
+    }
+    is_complete = is_complete && get_flag(*response, "succeeded");
+  }
+  return is_complete;
+}
 
 }  // namespace
 
@@ -45,6 +77,10 @@ absl::Status MemberMaintenance::run_due_tasks() {
   if (report.needs_restart && wait_duration >= kRunInterval && !is_restarted_by_peer &&
       can_restart_voter(remaining, wait_duration)) {
     return absl::AbortedError("the trusted authorities or the revoked controllers have changed");
+  }
+  // A failed comparison is repeated soon in any case.
+  if (context_.take_comparison_request() && failed_comparison_count_ == 0) {
+    next_comparison_time_ = {};
   }
   absl::Status status =
       read_clock() < next_comparison_time_ ? absl::OkStatus() : compare_contents(view);
@@ -82,14 +118,25 @@ absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
   }
   const StoreVersion version{get_cluster_id(*read), 0, get_header_revision(*read)};
   const Time start_time = read_clock();
-  const auto own_digest = context_.read_digest(view.self.name, version);
-  const Duration digest_duration = read_clock() - start_time;
-  if (!own_digest.ok()) {
+  auto snapshot = context_.read_snapshot(version);
+  comparison_problem_.clear();
+  ++failed_comparison_count_;
+  const auto report_failure = [this](const std::string& name, const absl::Status& status) {
+    if (failed_comparison_count_ >= kMaxFailedComparisonCount) {
+      comparison_problem_ = fmt::format("cannot read the keys of {} for a comparison: {}", name,
+                                        std::string(status.message()));
+    }
+  };
+  if (!snapshot.ok()) {
+    report_failure(view.self.name, snapshot.status());
     return absl::OkStatus();
   }
+  const std::string own_digest = compute_digest(snapshot->entries);
+  const Duration digest_duration = read_clock() - start_time;
+  const absl::Status checksum_status = verify_checksums(snapshot->entries);
   std::map<std::string, std::vector<std::string>> names_by_digest;
   std::map<std::string, size_t> verified_counts;
-  names_by_digest[*own_digest].push_back(view.self.name);
+  names_by_digest[own_digest].push_back(view.self.name);
   // A voter has no digest until it has applied `version`.
   bool has_all_digests = true;
   for (const MemberReport& peer : view.peers) {
@@ -102,23 +149,29 @@ absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
       verified_counts[*digest] += peer.is_verified ? 1 : 0;
     } else {
       has_all_digests = false;
+      report_failure(peer.name, digest.status());
     }
   }
   const size_t majority = view.self.member_names.size() / 2 + 1;
-  comparison_problem_.clear();
-  if (names_by_digest.extract(*own_digest).mapped().size() >= majority && names_by_digest.empty() &&
-      has_all_digests) {
+  if (names_by_digest.extract(own_digest).mapped().size() >= majority && names_by_digest.empty() &&
+      has_all_digests && checksum_status.ok()) {
     context_.get_report().is_verified = true;
     context_.get_storage().mark_verified(directory_);
-    next_comparison_time_ = read_clock() + context_.get_options().comparison_interval;
+    failed_comparison_count_ = 0;
+    if (add_missing_checksums(context_, std::move(snapshot->entries))) {
+      next_comparison_time_ = read_clock() + context_.get_options().comparison_interval;
+    }
     return absl::OkStatus();
   }
   for (const auto& [digest, names] : names_by_digest) {
     comparison_problem_ =
         fmt::format("holds other keys than {}, so a database is corrupted", fmt::join(names, ", "));
-    if (verified_counts[digest] >= majority) {
+    if ((checksum_status.ok() ? verified_counts[digest] : names.size()) >= majority) {
       return absl::DataLossError("this member " + comparison_problem_);
     }
+  }
+  if (!checksum_status.ok()) {
+    comparison_problem_ = "has a corrupted database: " + std::string(checksum_status.message());
   }
   return absl::OkStatus();
 }

@@ -33,6 +33,7 @@ class MemberMaintenance {
   Time next_comparison_time_{};
   Time next_compaction_time_{};
   Time trust_change_time_{};
+  int failed_comparison_count_ = 0;
   std::string comparison_problem_;
   std::string space_problem_;
   std::vector<MemberReport> peers_;

@@ -32,6 +32,7 @@ class ThreadSupervisor final : public Supervisor {
   }
 
   SupervisorStatus get_status() const override { return context_->get_status(); }
+  void request_comparison() override { context_->request_comparison(); }
 
  private:
   std::unique_ptr<MemberContext> context_;

@@ -64,6 +64,8 @@ class Supervisor {
 
   // Thread-safe.
   virtual SupervisorStatus get_status() const = 0;
+  // Thread-safe. Starts the next comparison of the keys early, which replaces a corrupted member.
+  virtual void request_comparison() = 0;
 };
 
 // Returns without waiting for the other members. Fails on invalid options, an address in use, a

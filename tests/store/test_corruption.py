@@ -1,19 +1,26 @@
 """A corrupted file on one controller never changes or removes an acknowledged write."""
 
+import base64
 import concurrent.futures
+import json
 import mmap
 import os
+import pathlib
 import re
 import shutil
 import subprocess
 
 import pytest
 
-from controller_group import NAMES, ControllerGroup
+from controller_group import NAMES, ControllerGroup, encode_bytes
 from harness import wait_until
 
 KEY = "test/rule"
 VALUE = "allow 10.0.1.0/24"
+RECORD_KEY = "/zinnia/state/test"
+RECORD_TEXT = "deny 10.0.1.0/24"
+# As release 0.2.0 writes it: format version 2, no checksum, and RECORD_TEXT in the unused field 15.
+RECORD = f"\x08\x02\x7a{chr(len(RECORD_TEXT))}{RECORD_TEXT}"
 DATABASE = "member/snap/db"
 LOG = "member/wal/*.wal"
 
@@ -26,6 +33,34 @@ def flip_bit(path, text):
             contents[offset + len(text) - len("1.0/24")] ^= 2
 
 
+def write_record(group):
+    """Writes RECORD, and restarts a member, whose first comparison adds the checksum."""
+    def has_checksum(name):
+        (entry,) = group.call_etcd(name, "kv/range", key=encode_bytes(RECORD_KEY))["kvs"]
+        return len(base64.b64decode(entry["value"])) > len(RECORD)
+
+    group.write_value("c1", RECORD_KEY, RECORD)
+    group.stop_controllers("c3")
+    group.start_controllers("c3")
+    group.wait_for_voters()
+    wait_until(lambda: all(map(has_checksum, NAMES)), "the record's checksum")
+
+
+def corrupt_running_member(group, name):
+    def serves_corrupted_record():
+        """etcd serves a write from memory until a later commit, which may also rewrite the page."""
+        group.write_value(name, "test/later", "")
+        database = group.find_file(name, DATABASE)
+        if RECORD_TEXT.encode() in database.read_bytes():
+            flip_bit(database, RECORD_TEXT)
+            return False
+        (entry,) = group.call_etcd(name, "kv/range", key=encode_bytes(RECORD_KEY))["kvs"]
+        return RECORD_TEXT.encode() not in base64.b64decode(entry["value"])
+
+    group.wait_for_verification()
+    wait_until(serves_corrupted_record, f"a corrupted record in {name}")
+
+
 def assert_rebuild_waits(group, cause):
     directories = [path for name in NAMES for path in group.list_member_directories(name)]
     group.start_controllers(*NAMES)
@@ -33,6 +68,12 @@ def assert_rebuild_waits(group, cause):
     assert all(cause in group.read_log(name) for name in NAMES)
     assert cause in group.send_request("c1", "api", "/v1/status")
     assert all(path.exists() for path in directories)
+
+
+def assert_backup_has_record(group):
+    reply = wait_until(lambda: group.send_request("c3", "api", "/v1/backup", {}), "a backup")
+    backup = json.loads(pathlib.Path(json.loads(reply)["path"]).read_text())
+    assert {"key": encode_bytes(RECORD_KEY), "value": encode_bytes(RECORD)} in backup["entries"]
 
 
 def assert_rebuild_keeps(group, value):
@@ -58,6 +99,7 @@ def create_aged_store(tmp_path_factory):
         group.start_controllers(*NAMES)
         group.wait_for_voters()
         group.write_value("c1", KEY, VALUE)
+        write_record(group)
         # After more entries than --snapshot-count, members join through a snapshot.
         with concurrent.futures.ThreadPoolExecutor(32) as pool:
             list(pool.map(lambda _: group.write_value("c1", "test/filler", ""), range(10100)))
@@ -98,6 +140,27 @@ def test_rebuild_waits_if_the_only_two_databases_differ(aged_group):
     aged_group.stop_controllers(*NAMES)
     shutil.rmtree(aged_group.directory / "c1")
     assert_rebuild_keeps(aged_group, VALUE)
+
+
+def test_rebuild_does_not_believe_a_corrupted_record_in_the_last_copy(aged_group):
+    flip_bit(aged_group.find_file("c1", DATABASE), RECORD_TEXT)
+    for name in ("c2", "c3"):
+        shutil.rmtree(aged_group.directory / name)
+    assert_rebuild_waits(aged_group, "no replica can read a current database")
+    assert f"{RECORD_KEY} does not match its checksum" in aged_group.read_log("c1")
+
+
+def test_intact_record_outranks_two_equally_corrupted_ones(aged_group):
+    for name in ("c1", "c2"):
+        flip_bit(aged_group.find_file(name, DATABASE), RECORD_TEXT)
+    assert_rebuild_keeps(aged_group, VALUE)
+    assert_backup_has_record(aged_group)
+
+
+def test_member_with_a_corrupted_record_joins_again_before_it_writes_a_backup(group):
+    write_record(group)
+    corrupt_running_member(group, "c3")
+    assert_backup_has_record(group)
 
 
 def keep_one_current_disk(group):

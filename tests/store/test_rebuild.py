@@ -1,8 +1,5 @@
-"""Rebuilds with old, unwritable and corrupted disks."""
+"""Rebuilds with old and unwritable disks."""
 
-import json
-import mmap
-import pathlib
 import re
 import shutil
 import subprocess
@@ -10,7 +7,7 @@ import time
 
 import pytest
 
-from controller_group import NAMES, ControllerGroup, encode_bytes
+from controller_group import NAMES, ControllerGroup
 from harness import TIMEOUT_S, start_child, wait_until
 from known_bugs import check_promise, mark_known_bug
 
@@ -73,23 +70,3 @@ def test_two_replicas_rebuild_beside_a_read_only_disk(group, monkeypatch):
         wait_until(lambda: "voting in generation" in group.read_log(name), f"{name} votes")
     group.stop_controllers("c1")
     assert group.read_values("test/a") == ["1"] * 2
-
-
-# A comparison that happens to run between the corruption and the backup replaces the member.
-@mark_known_bug("RST-21", depends_on_race=True)
-def test_backup_holds_no_value_that_a_running_members_disk_has_corrupted(group):
-    value, corrupted = "allow 10.0.1.0/24", "allow 10.0.3.0/24"
-    group.start_controllers(*NAMES)
-    group.wait_for_voters()
-    group.wait_for_verification()
-    database = group.find_file("c1", "member/snap/db")
-    # etcd serves a write from memory until it commits the next one.
-    for key, text in (("test/rule", value), ("test/next", "a later write")):
-        group.write_value("c1", key, text)
-        wait_until(lambda: text.encode() in database.read_bytes(), "the commit of the database")
-    with open(database, "r+b") as file, mmap.mmap(file.fileno(), 0) as contents:
-        while (offset := contents.find(value.encode())) >= 0:
-            contents[offset:offset + len(value)] = corrupted.encode()
-    reply = wait_until(lambda: group.send_request("c1", "api", "/v1/backup", {}), "a backup")
-    backup = pathlib.Path(json.loads(reply)["path"]).read_text()
-    check_promise(encode_bytes(corrupted) not in backup, "the backup has the corrupted value")
