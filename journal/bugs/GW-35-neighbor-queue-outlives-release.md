@@ -12,8 +12,16 @@ Deleting the neighbor entry was rejected without a trial: it needs `CAP_NET_ADMI
 
 **Cost.** While the remote endpoint is down, the release takes up to 3 s longer, so an `apply` that needs it may be refused once.
 
-**Remaining.** The wait ends after 10 s, so that a stalled device cannot hide an attachment's status. From the code: a crash of the gateway also ends it, and after
-a change of the VNI so does a new connection to a controller, whose first report has every status.
+**Second fix.** The first one had three gaps, each reproduced on real processes:
 
-**Tests.** In `namespaces.vxlan_isolation`: `test_no_frame_leaves_the_neighbor_queue_after_the_release_of_its_vni`, and
-`test_known_bug_gw_35_a_frame_that_waits_over_ten_seconds_outlives_the_release` for what remains.
+| Gap | Fix |
+|---|---|
+| The wait ended after 10 s, so that a stalled device could not hide a status. | It has no timeout. The status is sent, with `has_orphaned_output`, and confirms no release. |
+| The full report of a new connection bypassed `ClosedPorts`. | It passes through it. So does a port that closes after an error (from the source). |
+| A restart counted as a release. | No socket counts a dead process's datagrams, so `OrphanedOutput` follows the namespace's unresolved neighbors, and then its qdiscs. Until each has been empty, the controller keeps that gateway's VXLAN releases pending. |
+
+A device that never drains now blocks the VNI's reassignment, and a restart in place, until the operator repairs it.
+`zinnia delete switch` still frees the claim, because no process is left to ask.
+
+**Tests.** `namespaces.vni_release`, and in `namespaces.vxlan_isolation`: `test_no_frame_leaves_the_neighbor_queue_after_the_release_of_its_vni`
+and `test_the_release_waits_for_a_resolution_of_over_ten_seconds`.

@@ -12,7 +12,11 @@ network namespace. A gateway's Hello has its working directory and its namespace
 in separate namespaces of one machine may still use the same port. `/var/run` counts as `/run`. `status` names stored slices that
 already conflict, and their other fields can still change.
 
-**Limit.** The controller cannot see other symbolic links or bind mounts, nor the working directory of an earlier gateway.
+The controller cannot see other symbolic links, so the gateway refuses a path that has one, and names the real path. An owner file beside
+the socket was rejected without a trial: a cordoned standby has a claim but no open port, so it would have no file.
+
+**Limit.** Two bind mounts of one directory still look distinct. They cannot be refused, since the packaged unit's `/run/zinnia` is a bind mount.
+A gateway of 0.2.0 reports no working directory.
 
 **Cost.** Two optional fields in the Hello. `apply` refuses files that it accepted before.
 

@@ -40,7 +40,8 @@ absl::StatusOr<std::filesystem::path> create_unique_directory(const std::filesys
     return absl::ErrnoToStatus(errno,
                                absl::StrCat("cannot create a directory in ", parent.c_str()));
   }
-  return path;
+  // A gateway refuses a socket path with a symbolic link.
+  return std::filesystem::canonical(path);
 }
 
 }  // namespace

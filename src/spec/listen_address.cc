@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
 
 namespace zinnia {
@@ -35,6 +36,12 @@ absl::StatusOr<ListenAddress> parse_listen_address(std::string_view text) {
         "expected the absolute path of a socket, or ./NAME, after unix:, got \"{}\"", path));
   }
   return ListenAddress{.unix_path = std::filesystem::path(path).lexically_normal()};
+}
+
+std::string normalize_socket_path(const std::string& path, const std::string& working_directory) {
+  std::string normalized = (std::filesystem::path(working_directory) / path).lexically_normal();
+  // The Filesystem Hierarchy Standard makes /var/run an alias of /run.
+  return normalized.starts_with("/var/run/") ? normalized.substr(std::strlen("/var")) : normalized;
 }
 
 }  // namespace zinnia

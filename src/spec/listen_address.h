@@ -22,4 +22,7 @@ struct ListenAddress {
 // Parses A.B.C.D:PORT or unix:PATH.
 absl::StatusOr<ListenAddress> parse_listen_address(std::string_view text);
 
+// The absolute form of a `unix_path`, by which the claims of sockets are compared.
+std::string normalize_socket_path(const std::string& path, const std::string& working_directory);
+
 }  // namespace zinnia

@@ -4,27 +4,24 @@ namespace zinnia {
 namespace {
 
 constexpr Duration kPollInterval = 10ms;
-// By default, Linux drops the queue of an unresolved neighbor after 3 s. A stalled device must not
-// hide an attachment's status from the controller forever.
-constexpr Duration kDrainTimeout = 10s;
 
 }  // namespace
 
-void ClosedPorts::add_sockets(EndpointId id, std::vector<TunnelSocket> sockets, Time now) {
+void ClosedPorts::add_sockets(EndpointId id, std::vector<TunnelSocket> sockets) {
   for (TunnelSocket& socket : sockets) {
     if (socket.read_send_queue_size() > 0) {
       ports_[id].sockets.push_back(std::move(socket));
-      ports_[id].deadline = now + kDrainTimeout;
     }
   }
 }
 
-void ClosedPorts::defer_statuses(proto::SwitchMessage& report) {
+void ClosedPorts::defer_releases(proto::SwitchMessage& report) {
   auto& statuses = *report.mutable_attachments();
   for (auto status = statuses.begin(); status != statuses.end();) {
     if (const auto port = ports_.find(status->attachment_id()); port != ports_.end()) {
       port->second.status = *status;
-      status = statuses.erase(status);
+      status->set_has_orphaned_output(true);
+      status = status->removed() ? statuses.erase(status) : status + 1;
     } else {
       ++status;
     }
@@ -34,9 +31,8 @@ void ClosedPorts::defer_statuses(proto::SwitchMessage& report) {
 void ClosedPorts::collect_statuses(proto::SwitchMessage& report, Time now) {
   next_poll_time_ = now + kPollInterval;
   for (auto& [id, port] : ports_) {
-    std::erase_if(port.sockets, [is_expired = now >= port.deadline](const TunnelSocket& socket) {
-      return is_expired || socket.read_send_queue_size() == 0;
-    });
+    std::erase_if(port.sockets,
+                  [](const TunnelSocket& socket) { return socket.read_send_queue_size() == 0; });
     if (port.sockets.empty() && port.status.has_value()) {
       *report.add_attachments() = *port.status;
     }

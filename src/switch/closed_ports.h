@@ -9,15 +9,16 @@
 namespace zinnia {
 
 // The closed ports whose output waits in the kernel, as for an unresolved neighbor. The controller
-// takes an attachment's next status as the release of its former VNI, so that status is deferred.
+// takes an attachment's next status as the release of its former VNI, which must wait for that.
 class ClosedPorts {
  public:
-  void add_sockets(EndpointId id, std::vector<TunnelSocket> sockets, Time now);
+  void add_sockets(EndpointId id, std::vector<TunnelSocket> sockets);
   bool is_empty() const { return ports_.empty(); }
 
-  // Removes the statuses of these ports' attachments from `report`.
-  void defer_statuses(proto::SwitchMessage& report);
-  // Adds the latest deferred status of each port whose output has left.
+  // Sets `has_orphaned_output` in the statuses of these ports' attachments, and removes those that
+  // report a removal.
+  void defer_releases(proto::SwitchMessage& report);
+  // Adds the latest status, unchanged, of each port whose output has left.
   void collect_statuses(proto::SwitchMessage& report, Time now);
   // When collect_statuses() is due.
   Time get_deadline() const { return is_empty() ? kNever : next_poll_time_; }
@@ -25,7 +26,6 @@ class ClosedPorts {
  private:
   struct Port {
     std::vector<TunnelSocket> sockets;
-    Time deadline{};
     std::optional<proto::AttachmentStatus> status;
   };
 

@@ -233,6 +233,21 @@ void PacketLoop::schedule_ingress() {
   next_ingress_time_ = delay > Duration::zero() ? read_clock() + delay : kNever;
 }
 
+proto::SwitchMessage PacketLoop::build_full_report() {
+  proto::SwitchMessage report = node_.build_full_report();
+  closed_ports_.defer_releases(report);
+  report.mutable_hello()->set_has_orphaned_output(has_orphaned_output_);
+  return report;
+}
+
+void PacketLoop::set_orphaned_output(bool is_present) {
+  if (has_orphaned_output_.exchange(is_present) && !is_present) {
+    proto::SwitchMessage report;
+    report.set_is_orphaned_output_drained(true);
+    handlers_.on_report(std::move(report));
+  }
+}
+
 void PacketLoop::complete_load_report(proto::LoadReport& report) const {
   report.set_time_ns(now_.count());
   report.set_busy_ns(busy_time_.count());
@@ -337,6 +352,7 @@ absl::Status PacketLoop::save_state(proto::SavedGateway& saved, DescriptorList& 
       attachment.clear_port();
     }
   }
+  saved.set_has_orphaned_output(has_orphaned_output_);
   saved.mutable_opened_tap_names()->insert(opened_tap_names_.begin(), opened_tap_names_.end());
   return absl::OkStatus();
 }
@@ -348,6 +364,7 @@ absl::Status PacketLoop::restore_state(const proto::SavedGateway& saved,
   now_ = read_clock();
   node_.restore_state(saved, now_);
   send_mode_ = SendMode::kNormal;
+  has_orphaned_output_ = saved.has_orphaned_output();
   opened_tap_names_.insert(saved.opened_tap_names().begin(), saved.opened_tap_names().end());
   absl::Status status;
   for (const proto::SavedAttachment& attachment : saved.attachments()) {
@@ -379,7 +396,7 @@ absl::Status PacketLoop::open_attachment(EndpointId id, const proto::AttachmentS
   if (status.ok()) {
     opened_tap_names_[id] = spec.tap().name();
   } else if (!attachment.is_opening()) {
-    attachments_.erase(id);
+    close_port(id);
   }
   return status;
 }
@@ -390,10 +407,14 @@ void PacketLoop::update_attachment(EndpointId id, const proto::AttachmentSpec& s
   }
 }
 
-void PacketLoop::close_attachment(EndpointId id) {
+void PacketLoop::close_port(EndpointId id) {
   if (auto entry = attachments_.extract(id)) {
-    closed_ports_.add_sockets(id, entry.mapped()->take_send_sockets(), now_);
+    closed_ports_.add_sockets(id, entry.mapped()->take_send_sockets());
   }
+}
+
+void PacketLoop::close_attachment(EndpointId id) {
+  close_port(id);
   opened_tap_names_.erase(id);
 }
 
@@ -444,7 +465,7 @@ EgressResult PacketLoop::write_egress(EndpointId id, Bytes records) {
 }
 
 void PacketLoop::send_report(proto::SwitchMessage message) {
-  closed_ports_.defer_statuses(message);
+  closed_ports_.defer_releases(message);
   handlers_.on_report(std::move(message));
 }
 

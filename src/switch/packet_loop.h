@@ -44,6 +44,11 @@ class PacketLoop final : private Host {
   // The time to pass to the node.
   Time get_time() const { return now_; }
 
+  // The node's, without the releases that must wait.
+  proto::SwitchMessage build_full_report();
+  // See Hello.has_orphaned_output. The getter is thread-safe.
+  bool has_orphaned_output() const { return has_orphaned_output_; }
+  void set_orphaned_output(bool is_present);
   // Adds the fields that the node does not know.
   void complete_load_report(proto::LoadReport& report) const;
 
@@ -61,6 +66,7 @@ class PacketLoop final : private Host {
  private:
   absl::Status create_port(EndpointId id, const proto::AttachmentSpec& spec,
                            const InheritedPort* inherited);
+  void close_port(EndpointId id);
   VxlanCodec* find_codec(EndpointId id) const;
   void read_tunnel();
   // Processes one batch of input. Returns the next deadline.
@@ -105,6 +111,7 @@ class PacketLoop final : private Host {
   std::optional<AttachmentContext> attachment_context_;
   absl::flat_hash_map<EndpointId, std::unique_ptr<AttachmentPort>> attachments_;
   ClosedPorts closed_ports_;
+  std::atomic<bool> has_orphaned_output_ = false;
   // The TAP device that each attachment last had open, in this or an earlier process.
   absl::flat_hash_map<EndpointId, std::string> opened_tap_names_;
   SpinPolicy spin_policy_;

@@ -9,6 +9,7 @@
 #include <sys/un.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "spec/listen_address.h"
 
@@ -36,6 +37,20 @@ bool is_stale_socket(const sockaddr_un& address) {
   return connect(probe.get_value(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) !=
              0 &&
          errno == ECONNREFUSED;
+}
+
+// The controller cannot see that a path with a symbolic link is another slice's socket.
+absl::Status check_real_path(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path working_directory = std::filesystem::current_path(error);
+  const std::string real_path = std::filesystem::weakly_canonical(working_directory / path, error);
+  // bind() reports an inaccessible directory.
+  if (error || normalize_socket_path(real_path, working_directory) ==
+                   normalize_socket_path(path, working_directory)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("the path contains a symbolic link; use its real path {:?}", real_path));
 }
 
 }  // namespace
@@ -78,6 +93,9 @@ StreamListener::~StreamListener() {
 }
 
 absl::Status StreamListener::bind_unix_socket(const std::string& path) {
+  if (absl::Status status = check_real_path(path); !status.ok()) {
+    return status;
+  }
   sockaddr_un address{.sun_family = AF_UNIX};
   // parse_listen_address() has checked the length.
   path.copy(address.sun_path, sizeof(address.sun_path) - 1);

@@ -16,6 +16,7 @@
 #include "switch/controller_session.h"
 #include "switch/gateway_restart.h"
 #include "switch/message_parts.h"
+#include "switch/orphaned_output.h"
 #include "switch/packet_heap.h"
 #include "switch/packet_loop.h"
 #include "switch/page_arena.h"
@@ -24,6 +25,8 @@
 
 namespace zinnia {
 namespace {
+
+constexpr Duration kOrphanedOutputPollInterval = 50ms;
 
 void convert_to_unix_time(proto::CapturePage& page) {
   const Duration offset = read_unix_time() - read_clock();
@@ -135,19 +138,37 @@ class SwitchDaemon {
       restart_->take_over(*std::move(predecessor),
                           std::bind_front(&PacketLoop::restore_state, &*packet_loop_));
     } else {
+      packet_loop_->set_orphaned_output(hello_.gateway() && !OrphanedOutput().poll_queues());
       start_packet_thread();
     }
-    control_loop_.run();
+    {
+      const std::jthread thread(std::bind_front(&SwitchDaemon::wait_for_orphaned_output, this));
+      control_loop_.run();
+    }
     stop_packet_thread();
     packet_loop_.reset();
     arena_.return_pages(pool_.take_free_pages());
   }
 
  private:
+  void wait_for_orphaned_output(const std::stop_token& token) {
+    if (!packet_loop_->has_orphaned_output()) {
+      return;
+    }
+    spdlog::info("releasing no VNI until the machine's neighbor queues and qdiscs have drained");
+    for (OrphanedOutput output; !token.stop_requested();
+         std::this_thread::sleep_for(kOrphanedOutputPollInterval)) {
+      if (output.poll_queues()) {
+        packet_loop_->post_task([this] { packet_loop_->set_orphaned_output(false); });
+        return;
+      }
+    }
+  }
+
   // These run on the packet thread.
 
   void post_hello(size_t session_index, ConnectionId id) {
-    proto::SwitchMessage report = packet_loop_->get_node().build_full_report();
+    proto::SwitchMessage report = packet_loop_->build_full_report();
     report.mutable_hello()->MergeFrom(hello_);
     // The controller's metrics count from this report on.
     *report.mutable_load() = packet_loop_->get_node().build_load_report(0);

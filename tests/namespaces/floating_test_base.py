@@ -81,10 +81,17 @@ class FloatingTest(CaptureTest):
         return f"{self.floating_subnet}.{100 + attachment_number}"
 
     def start_daemon(self, program, name, options, prefix=()):
-        with open(self.directory / f"{name}.log", "wb") as log:
-            self.processes[name] = subprocess.Popen(
-                [*prefix, self.cluster.binary_directory / program, "--name", name, "--insecure",
-                 *options.split()], stdout=log, stderr=log)
+        self.start_command(name, [*prefix, self.cluster.binary_directory / program, "--name", name,
+                                  "--insecure", *options.split()])
+
+    def restart_daemon(self, name):
+        self.processes[name].kill()
+        self.processes[name].wait()
+        self.start_command(name, self.processes[name].args)
+
+    def start_command(self, name, arguments):
+        with open(self.directory / f"{name}.log", "ab") as log:
+            self.processes[name] = subprocess.Popen(arguments, stdout=log, stderr=log)
         self.addCleanup(self.processes[name].wait)
         self.addCleanup(self.processes[name].kill)
 

@@ -42,7 +42,7 @@ for _ in sys.stdin:
 """
 
 
-class TenantPathTest(floating_test_base.FloatingTest):
+class TenantPathBase(floating_test_base.FloatingTest):
     floating_interface = "underlay"
     floating_subnet = "172.16.0"
     get_underlay_address = floating_address_test.SharedSegmentTest.get_underlay_address
@@ -94,6 +94,8 @@ class TenantPathTest(floating_test_base.FloatingTest):
             self.move_lan()
         self.assertEqual(self.get_lan()["gateway"], "gw1")
 
+
+class TenantPathTest(TenantPathBase):
     def test_a_floating_address_moves_only_once_the_target_has_resolved_its_next_hop(self):
         self.set_standby_connected(False)
         self.create_slice(self.floating_port)

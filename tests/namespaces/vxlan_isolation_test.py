@@ -138,8 +138,8 @@ class VxlanIsolationTest(NamespaceTest):
     def test_no_frame_leaves_the_neighbor_queue_after_the_release_of_its_vni(self):
         self.assertEqual(self.reassign_vni_during_resolution("cyan", 3), ["abcd"])
 
-    def test_known_bug_gw_35_a_frame_that_waits_over_ten_seconds_outlives_the_release(self):
-        self.assertIn("dead", self.reassign_vni_during_resolution("pink", 600), "GW-35")
+    def test_the_release_waits_for_a_resolution_of_over_ten_seconds(self):
+        self.assertEqual(self.reassign_vni_during_resolution("pink", 15), ["abcd"])
 
     def test_new_ports_do_not_grow_the_descriptor_table(self):
         """Each growth would block the packet thread for an RCU grace period."""

@@ -4,6 +4,8 @@ import os
 
 import pytest
 
+from harness import wait_until
+
 
 def build_spec(name, lan_path, wan_path):
     return {
@@ -25,3 +27,17 @@ def test_a_relative_path_is_refused_until_the_absolute_one_is_released(cluster):
         cluster.call_api("PUT", "slices/blue", blue)
     cluster.call_api("DELETE", "slices/red")
     assert cluster.call_api("PUT", "slices/blue", blue)["outcome"] == "OUTCOME_CREATED"
+
+
+def test_a_gateway_refuses_a_socket_path_with_a_symbolic_link(cluster):
+    """It could be the socket of another slice, whose gateway is restarting."""
+    (cluster.directory / "alias").symlink_to(".")
+    cluster.call_api("PUT", "slices/green", build_spec(
+        "green", cluster.directory / "alias" / "aliased", cluster.directory / "green"))
+
+    def is_refused():
+        return "symbolic link" in str(cluster.call_api("GET", "slices/green"))
+
+    path = cluster.directory / "aliased"
+    wait_until(lambda: path.exists() or is_refused(), "the gateway's decision")
+    assert not path.exists()

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <filesystem>
-
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/slices/deletions.h"
@@ -48,11 +46,14 @@ const proto::Hello& get_latest_identity(const ClusterState& state, const std::st
   return session != nullptr && session->identity.gateway() ? session->identity : registered;
 }
 
-std::string normalize_socket_path(const std::string& path, const proto::Hello& gateway) {
-  std::string normalized =
-      (std::filesystem::path(gateway.working_directory()) / path).lexically_normal();
-  // The Filesystem Hierarchy Standard makes /var/run an alias of /run.
-  return normalized.starts_with("/var/run/") ? normalized.substr(std::strlen("/var")) : normalized;
+// VXLAN output can outlive its process in the kernel.
+bool awaits_orphaned_output(const proto::Hello& gateway, const PendingRelease& release) {
+  return gateway.has_orphaned_output() && release.spec().has_vxlan();
+}
+
+bool is_released_by_restart(const proto::Hello& gateway, const PendingRelease& release) {
+  return release.incarnation() != gateway.incarnation() &&
+         !awaits_orphaned_output(gateway, release);
 }
 
 std::optional<HeldClaim> build_claim(const proto::AttachmentSpec& spec, const proto::Hello& gateway,
@@ -62,7 +63,7 @@ std::optional<HeldClaim> build_claim(const proto::AttachmentSpec& spec, const pr
     return std::nullopt;
   }
   if (auto& stream = claim->stream; stream && !stream->unix_path.empty()) {
-    stream->unix_path = normalize_socket_path(stream->unix_path, gateway);
+    stream->unix_path = normalize_socket_path(stream->unix_path, gateway.working_directory());
   }
   return HeldClaim{*std::move(claim), &gateway, slice_id, "attachment " + full_name};
 }
@@ -101,6 +102,9 @@ std::optional<std::string> describe_conflict(const HeldClaim& requested, const H
         "; that attachment has given it up, but gateway {0} has not confirmed the release: "
         "reconnect or restart it, or stop it and run `zinnia delete switch {0}`",
         held.gateway->name());
+    if (held.claim.vxlan) {
+      description += "; a connected gateway confirms it once its output has left the machine";
+    }
   }
   return description;
 }
@@ -162,7 +166,7 @@ std::vector<HeldClaim> list_held_claims(const ClusterState& state, Predicate is_
   for (const std::string& name : list_gateways(state.store)) {
     const proto::Hello& gateway = get_latest_identity(state, name);
     for (const PendingRelease& release : state.store.find_switch(name)->pending_releases()) {
-      if (release.incarnation() != gateway.incarnation() || !is_relevant(release.spec(), gateway)) {
+      if (is_released_by_restart(gateway, release) || !is_relevant(release.spec(), gateway)) {
         continue;
       }
       if (auto claim =
@@ -201,14 +205,15 @@ absl::Status check_own_claims(const StoreCache& store, const proto::SliceSpec& s
 // A missing status proves nothing, because an earlier update may still be on its way.
 bool is_released(const ClusterState& state, const proto::Hello& gateway,
                  const PendingRelease& release) {
-  if (release.incarnation() != gateway.incarnation()) {
+  if (is_released_by_restart(gateway, release)) {
     return true;
   }
   const Session* session = state.observations.find_session(gateway.incarnation());
   const uint64_t* version = session != nullptr
                                 ? find_value(session->attachment_versions, release.attachment_id())
                                 : nullptr;
-  return version != nullptr && *version >= release.version();
+  return version != nullptr && *version >= release.version() &&
+         !awaits_orphaned_output(gateway, release);
 }
 
 // Two claims that can carry one tenant's packets to another have one of these in common.
@@ -317,9 +322,9 @@ void finish_claim_releases(Step& step, const std::string& gateway) {
     return;
   }
   std::vector<PendingRelease> remaining;
-  std::ranges::remove_copy_if(
-      record->pending_releases(), std::back_inserter(remaining),
-      std::bind_front(is_released, std::cref(step.state), std::cref(record->identity())));
+  std::ranges::remove_copy_if(record->pending_releases(), std::back_inserter(remaining),
+                              std::bind_front(is_released, std::cref(step.state),
+                                              std::cref(get_latest_identity(step.state, gateway))));
   if (std::cmp_less(remaining.size(), record->pending_releases_size())) {
     step.edit_record(make_key(kSwitchPrefix, gateway))
         .mutable_switch_record()

@@ -3,6 +3,7 @@
 // Who owns each VNI, socket, TAP name and floating address. An attachment claims its own at every
 // gateway that its specification permits, in service or not. When it gives one up, the gateway's
 // record keeps the claim until that process has confirmed the release, restarted or been deleted.
+// The release of a VNI also waits for the output that the gateway's kernel still holds.
 
 #include "reconciler/state/step.h"
 #include "spec/attachment_spec.h"

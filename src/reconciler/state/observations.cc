@@ -133,6 +133,9 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     session.reported_suspicions = message.suspicions();
   }
   set_reachable(session, true, now);
+  if (message.is_orphaned_output_drained()) {
+    session.identity.clear_has_orphaned_output();
+  }
   session.slice_keys.insert(message.slice_keys().begin(), message.slice_keys().end());
   if (!message.predecessor().empty() && session.predecessors.insert(message.predecessor()).second) {
     changes_.incarnations.insert(session.identity.incarnation());
@@ -157,8 +160,10 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     record_status(session, session.attachments, status.attachment_id(), status);
     reporting_by_endpoint_.update(status.attachment_id(), session.identity.incarnation(),
                                   !status.removed());
-    session.attachment_versions[status.attachment_id()] =
-        status.removed() && status.version() == 0 ? kDeletedVersion : status.version();
+    if (!status.has_orphaned_output()) {
+      session.attachment_versions[status.attachment_id()] =
+          status.removed() && status.version() == 0 ? kDeletedVersion : status.version();
+    }
   }
 }
 

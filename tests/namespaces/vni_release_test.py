@@ -1,0 +1,97 @@
+"""A VNI gets no new tenant while frames of the former one wait in a gateway's kernel."""
+
+import json
+import socket
+import sys
+
+import namespace_lab as lab
+import tenant_path_test
+from namespace_test_base import run_tests
+
+# Prints the payload of each VXLAN packet's frame.
+RECEIVER = """
+import socket
+receiver = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+receiver.bind(("", 4789))
+while True:
+    print(receiver.recv(2000)[22:].decode(), flush=True)
+"""
+
+
+class VniReleaseTest(tenant_path_test.TenantPathBase):
+    def setUp(self):
+        super().setUp()
+        self.gateway = self.gateways["gw1"]
+        self.start_process(self.tenant, "receiver", sys.executable, "-c", RECEIVER)
+        self.tenant.wait_for_listener(4789)
+        self.apply_slice("red", 100, "--wait")
+
+    def apply_slice(self, name, vni, *options):
+        self.cluster.run_cli("apply", *options, "-f", "-", input_text=json.dumps({
+            "name": name,
+            "attachments": [
+                {"name": "lan", "gateway": "gw1",
+                 "vxlan": {"vni": vni, "remote": self.tenant_address}},
+                {"name": "wan", "gateway": "gw2", "stream": {"listen": f"unix:/run/{name}"}}],
+            "vswitches": [{"name": "edge", "functions": [{"meter": {}}]}],
+            "links": [{"from": "lan", "to": "edge.inside"},
+                      {"from": "edge.outside", "to": "wan"}]}))
+
+    def send_frames_until(self, name, condition):
+        frame = bytes.fromhex("020000000001" "020000000002" "88b5") + name.encode().ljust(1000)
+        with socket.socket(socket.AF_UNIX) as client:
+            client.connect(f"/run/{name}")
+            lab.wait_until(lambda: client.sendall(len(frame).to_bytes(4, "big") + frame)
+                           or condition(), f"frames of {name}")
+
+    def list_received_names(self):
+        return (self.directory / "receiver.log").read_text().split()
+
+    def fill_neighbor_queue(self):
+        self.tenant.configure_network("link set underlay arp off")
+        self.gateway.run_command("sysctl net.ipv4.neigh.underlay.mcast_solicit=600")
+        self.send_frames_until("red", lambda: "INCOMPLETE" in self.gateway.run_command(
+            f"ip neighbor show {self.tenant_address}"))
+
+    def is_successor_accepted(self):
+        try:
+            self.apply_slice("blue", 100, "--wait")
+        except RuntimeError as error:
+            self.assertIn("has not confirmed the release", str(error))
+            return False
+        return True
+
+    def check_release_waits_for(self, host, command):
+        lab.wait_until(lambda: self.cluster.count_connected_switches() == 5, "connected switches")
+        self.assertFalse(self.is_successor_accepted())
+        host.run_command(command)
+        lab.wait_until(self.is_successor_accepted, "release")
+        self.send_frames_until("blue", lambda: "blue" in self.list_received_names())
+
+    def test_a_new_connection_to_the_controller_confirms_no_release(self):
+        self.fill_neighbor_queue()
+        self.apply_slice("red", 101, "--wait")
+        self.restart_daemon("c1")
+        self.check_release_waits_for(self.tenant, "ip link set underlay arp on")
+
+    def test_the_release_waits_for_the_neighbor_queue_of_a_crashed_process(self):
+        self.fill_neighbor_queue()
+        self.cluster.run_cli("delete", "slice", "red")
+        log_path = self.directory / "gw1.log"
+        log_path.write_text("")
+        self.restart_daemon("gw1")
+        lab.wait_until(lambda: "connected to controller" in log_path.read_text(), "restart")
+        lab.restart_gateway(self.processes["gw1"].pid, log_path)
+        self.check_release_waits_for(self.tenant, "ip link set underlay arp on")
+
+    def test_the_release_waits_for_the_qdisc_backlog_of_a_crashed_process(self):
+        self.gateway.run_command("tc qdisc add dev underlay root tbf rate 64bit burst 2k limit 9k")
+        self.send_frames_until("red", lambda: json.loads(self.gateway.run_command(
+            "tc -json -statistics qdisc show dev underlay"))[0]["backlog"] > 4000)
+        self.restart_daemon("gw1")
+        self.cluster.run_cli("delete", "slice", "red")
+        self.check_release_waits_for(self.gateway, "tc qdisc del dev underlay root")
+
+
+if __name__ == "__main__":
+    run_tests()
