@@ -1,4 +1,4 @@
-# ISO-12: VNIs of one remote endpoint share a receive buffer (open)
+# ISO-12: VNIs of one remote endpoint share a receive buffer
 
 **Found by** a comparison of the documented limits with the promises. See [packet-thread-stalls.md](../packet-thread-stalls.md).
 
@@ -6,11 +6,14 @@
 
 **Cause.** The remote address alone selects one of a `listen` address's 13 sockets, and a slice's rate limit applies only after the read.
 
-**Not fixed, and no fix was built.** A tenant with a `listen` address of its own is not affected.
+**Fix.** `VxlanQueues` adds one socket for each port to the reuseport group, and generates a classic BPF filter that selects it by VNI
+and remote address. Closing a socket would renumber the group, so a released one is reused. A port that is inherited from 0.2.0 gets its socket
+after the commit of the restart, and reads it only once the shared sockets' older input is read. Version 0.2.0 reads all inherited sockets, so a rollback works.
 
-| Option | Obstacle |
-|---|---|
-| Add the VNI to the hash | One pair in 13 would still share a buffer. |
-| A socket for each attachment, selected by a generated filter | The likely fix, now that these sockets have no GRO. Closing a socket renumbers its group, so sockets must be reused. A restart in place from version 0.2.0 must drain the inherited ones before it changes the filter, or it reorders packets. |
+Adding the VNI to the hash was rejected: one pair in 13 would still share a buffer.
 
-**Test.** `VxlanIsolationTest.KnownBugAFloodOfOneVniDropsNoFrameOfAnother` expects the failure.
+**Cost.** One descriptor for each port, and a linear search in the kernel for each datagram, which was not measured. A filter has room for 817 ports
+of one `listen` address; further ones share buffers as before. The kernel steers a GSO or GRO aggregate by its first datagram, so an endpoint
+that mixes VNIs in one aggregate has those datagrams delivered to the right ports, but through another port's buffer and possibly out of order.
+
+**Tests.** `VxlanIsolationTest.AFloodOfOneVniDropsNoFrameOfAnother`, formerly an expected failure, and `AnInheritedPortChangesToItsOwnSocketInOrder`.

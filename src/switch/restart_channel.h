@@ -16,6 +16,9 @@ class DescriptorList {
  public:
   // Returns the index under which the receiver finds `descriptor`.
   uint32_t add_descriptor(const FileDescriptor& descriptor);
+  bool has_descriptor(const FileDescriptor& descriptor) const {
+    return indexes_.contains(descriptor.get_value());
+  }
   const std::vector<int>& get_values() const { return values_; }
 
  private:

@@ -1,9 +1,7 @@
 #include "switch/tunnel_socket.h"
 
-#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
-#include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -79,18 +77,29 @@ absl::StatusOr<std::vector<TunnelSocket>> TunnelSocket::open_socket_group(Addres
     address = socket->address_;
     sockets.push_back(*std::move(socket));
   }
-  std::array<sock_filter, 3> instructions{{
-      {.code = BPF_LD | BPF_W | BPF_ABS,
-       .k = static_cast<uint32_t>(SKF_NET_OFF + offsetof(iphdr, saddr))},
-      {.code = BPF_ALU | BPF_MOD | BPF_K, .k = count},
-      {.code = BPF_RET | BPF_A},
-  }};
-  const sock_fprog program{instructions.size(), instructions.data()};
-  if (setsockopt(sockets.back().socket_.get_value(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
-                 sizeof(program)) != 0) {
-    return make_errno_status("cannot divide the receive queue of UDP " + format_address(address));
+  if (absl::Status status = sockets.back().set_group_filter({}, count); !status.ok()) {
+    return status;
   }
   return sockets;
+}
+
+absl::StatusOr<TunnelSocket> TunnelSocket::open_group_member() const {
+  return bind_socket(address_, receive_buffer_, true, true);
+}
+
+absl::Status TunnelSocket::set_group_filter(std::vector<sock_filter> instructions, uint32_t count) {
+  instructions.insert(instructions.end(),
+                      {
+                          {.code = BPF_LD | BPF_W | BPF_ABS, .k = kSourceAddressOffset},
+                          {.code = BPF_ALU | BPF_MOD | BPF_K, .k = count},
+                          {.code = BPF_RET | BPF_A},
+                      });
+  const sock_fprog program{static_cast<uint16_t>(instructions.size()), instructions.data()};
+  if (setsockopt(socket_.get_value(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                 sizeof(program)) != 0) {
+    return make_errno_status("cannot divide the receive queue of UDP " + format_address(address_));
+  }
+  return absl::OkStatus();
 }
 
 std::vector<TunnelSocket> TunnelSocket::adopt_sockets(std::vector<FileDescriptor> descriptors,

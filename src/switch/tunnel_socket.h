@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
+#include <linux/filter.h>
 
 #include <atomic>
 #include <memory>
@@ -30,6 +31,13 @@ class TunnelSocket {
                                                                      uint32_t count,
                                                                      size_t batch_size,
                                                                      bool is_floating = false);
+
+  // Adds a socket to the group of this one, with the next index. Closing a socket changes the index
+  // of another.
+  absl::StatusOr<TunnelSocket> open_group_member() const;
+  // `instructions` may return the index of a datagram's socket. They precede the rule above.
+  absl::Status set_group_filter(std::vector<sock_filter> instructions, uint32_t count);
+  static constexpr auto kSourceAddressOffset = static_cast<uint32_t>(SKF_NET_OFF + 12);
 
   // Opens a socket that only sends, from an ephemeral port. The machine need not have `ip` yet.
   static absl::StatusOr<TunnelSocket> open_send_socket(uint32_t ip);

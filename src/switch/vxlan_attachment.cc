@@ -3,18 +3,15 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
-#include <deque>
-
 #include "attachment/vxlan.h"
 #include "spec/attachment_spec.h"
 #include "switch/floating_address.h"
+#include "switch/vxlan_queues.h"
 #include "switch/vxlan_sender.h"
 
 namespace zinnia {
 namespace {
 
-// Receive queues per listen address. A prime, so that regularly spaced remote addresses differ.
-constexpr uint32_t kQueueCount = 13;
 constexpr size_t kReceiveBatchSize = 16;
 constexpr size_t kMaxAggregatesPerDispatch = 128;
 
@@ -22,95 +19,64 @@ class VxlanAttachment;
 
 }  // namespace
 
+// Passes the datagrams of one listen address to their attachments, whatever queue they arrive in:
+// the kernel selects one queue for all datagrams of an aggregate.
 class VxlanSocket {
  public:
-  // The remote IP address and the VNI.
-  using Key = std::pair<uint32_t, uint32_t>;
+  using Key = VxlanQueues::Key;
 
-  VxlanSocket(std::vector<TunnelSocket> sockets, AttachmentContext& context) : context_(context) {
-    for (TunnelSocket& socket : sockets) {
-      queues_.emplace_back(*this, std::move(socket));
-    }
-  }
-  ~VxlanSocket() {
-    for (const Queue& queue : queues_) {
-      context_.poller.unwatch_descriptor(queue.socket.get_descriptor());
-    }
-    context_.vxlan_sockets.erase(queues_.front().socket.get_address());
-  }
+  VxlanSocket(Address address, AttachmentContext& context)
+      : address_(address),
+        context_(context),
+        queues_(context.poller, std::bind_front(&VxlanSocket::receive_packets, this)) {}
+  ~VxlanSocket() { context_.vxlan_sockets.erase(address_); }
 
-  absl::Status watch_input() {
-    absl::Status status;
-    for (Queue& queue : queues_) {
-      status.Update(
-          context_.poller.watch_descriptor(queue.socket.get_descriptor(), EPOLLIN, queue.handler));
-    }
-    return status;
-  }
+  VxlanQueues& get_queues() { return queues_; }
 
   void set_socket_options(bool is_enabled) {
-    if (std::exchange(has_socket_options_, is_enabled) == is_enabled) {
-      return;
+    if (std::exchange(has_socket_options_, is_enabled) != is_enabled) {
+      queues_.set_socket_options(is_enabled);
     }
-    for (Queue& queue : queues_) {
-      set_socket_option(queue.socket.get_descriptor(), IPPROTO_IP, IP_PKTINFO, is_enabled ? 1 : 0);
-      queue.has_gro = !queue.socket.disable_gro();
+    if (is_enabled && !inherited_keys_.empty()) {
+      queues_.assign_queues(std::exchange(inherited_keys_, {}));
     }
   }
 
   bool has_attachment(Key key) const { return attachments_.contains(key); }
-  // The input that waits now may be a former tenant's. Unless `is_inherited`, the attachment
+  // The input that waits now may be a former tenant's. Unless it is inherited, the attachment
   // receives nothing until that is read.
-  void add_attachment(Key key, VxlanAttachment& attachment, bool is_inherited) {
-    Queue& queue = get_queue(key);
-    const bool is_receiving =
-        is_inherited || !wait_until_readable(queue.socket.get_descriptor(), {});
-    attachments_[key] = {&attachment, is_receiving};
-    if (!is_receiving) {
-      queue.start_positions[key] = queue.read_position + queue.socket.read_receive_queue_size();
+  void add_attachment(Key key, VxlanAttachment& attachment, const InheritedPort* inherited) {
+    attachments_[key] = &attachment;
+    if (inherited != nullptr) {
+      queues_.restore_queue(key, inherited->saved);
+      inherited_keys_.push_back(key);
+      return;
+    }
+    queues_.assign_queues({&key, 1});
+    if (VxlanQueues::Barrier barrier = queues_.create_barrier(); !barrier.is_passed()) {
+      start_barriers_[key] = std::move(barrier);
     }
   }
   void remove_attachment(Key key) {
     attachments_.erase(key);
-    get_queue(key).start_positions.erase(key);
+    start_barriers_.erase(key);
+    queues_.release_queue(key);
   }
-  bool is_receiving(Key key) const { return attachments_.at(key).is_receiving; }
-
-  void save_sockets(proto::SavedPort& saved, DescriptorList& descriptors) const {
-    for (const Queue& queue : queues_) {
-      saved.add_descriptors(descriptors.add_descriptor(queue.socket.get_descriptor()));
-    }
-  }
+  bool is_receiving(Key key) const { return !start_barriers_.contains(key); }
 
  private:
-  struct Queue {
-    Queue(VxlanSocket& owner, TunnelSocket opened)
-        : handler([this, &owner](uint32_t /*events*/) { owner.receive_packets(*this); }),
-          socket(std::move(opened)) {}
+  void receive_packets(VxlanQueues::Queue& queue);
+  void start_receivers();
 
-    Poller::Handler handler;
-    TunnelSocket socket;
-    // A socket that an earlier release has opened keeps GRO until it is first empty.
-    bool has_gro = true;
-    uint64_t overflow_count = 0;
-    // Grows no faster than reads reduce TunnelSocket::read_receive_queue_size().
-    uint64_t read_position = 0;
-    // Of the attachments that do not receive yet.
-    std::map<Key, uint64_t> start_positions;
-  };
-  struct Receiver {
-    VxlanAttachment* attachment = nullptr;
-    bool is_receiving = false;
-  };
-
-  Queue& get_queue(Key key) { return queues_[key.first % queues_.size()]; }
-  void receive_packets(Queue& queue);
-  void start_receivers(Queue& queue, bool is_drained);
-
+  Address address_;
   AttachmentContext& context_;
-  std::deque<Queue> queues_;
+  VxlanQueues queues_;
   bool has_socket_options_ = false;
-  absl::flat_hash_map<Key, Receiver> attachments_;
+  // Their queues may change only once the restart in place has committed.
+  std::vector<Key> inherited_keys_;
+  absl::flat_hash_map<Key, VxlanAttachment*> attachments_;
+  // Of the attachments that do not receive yet.
+  std::map<Key, VxlanQueues::Barrier> start_barriers_;
 };
 
 namespace {
@@ -125,7 +91,7 @@ class VxlanAttachment final : public AttachmentPort {
         handlers_(std::move(handlers)),
         codec_(config.vni, config.mtu),
         sender_(std::move(send_sockets), config.remote, codec_, context, handlers_) {
-    socket_->add_attachment(get_key(), *this, inherited != nullptr);
+    socket_->add_attachment(get_key(), *this, inherited);
     if (!config.floating_interface.empty()) {
       floating_address_.emplace(config, context, handlers_, inherited != nullptr);
     }
@@ -194,7 +160,7 @@ class VxlanAttachment final : public AttachmentPort {
       for (const TunnelSocket& socket : sender_.get_sockets()) {
         saved.add_descriptors(descriptors.add_descriptor(socket.get_descriptor()));
       }
-      socket_->save_sockets(saved, descriptors);
+      socket_->get_queues().save_sockets(get_key(), saved, descriptors);
       const Bytes output = sender_.get_unsent_records();
       saved.mutable_output()->assign(output.begin(), output.end());
     }
@@ -244,8 +210,8 @@ std::vector<TunnelSocket> adopt_sockets(const InheritedPort& inherited, int begi
 absl::StatusOr<std::vector<TunnelSocket>> open_sockets(const VxlanConfig& config,
                                                        const InheritedPort* inherited) {
   if (inherited == nullptr) {
-    return TunnelSocket::open_socket_group(config.local, kQueueCount, kReceiveBatchSize,
-                                           !config.floating_interface.empty());
+    return TunnelSocket::open_socket_group(config.local, VxlanQueues::kSharedQueueCount,
+                                           kReceiveBatchSize, !config.floating_interface.empty());
   }
   return adopt_sockets(*inherited, kVxlanSourcePortCount, inherited->saved.descriptors_size(),
                        kReceiveBatchSize);
@@ -280,9 +246,11 @@ absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(const VxlanConfig& c
   if (!opened.ok()) {
     return opened.status();
   }
-  auto socket = std::make_shared<VxlanSocket>(*std::move(opened), context);
-  if (absl::Status status = socket->watch_input(); !status.ok()) {
-    return status;
+  auto socket = std::make_shared<VxlanSocket>(address, context);
+  for (TunnelSocket& member : *opened) {
+    if (absl::Status status = socket->get_queues().add_socket(std::move(member)); !status.ok()) {
+      return status;
+    }
   }
   context.vxlan_sockets[address] = socket;
   return socket;
@@ -290,18 +258,18 @@ absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(const VxlanConfig& c
 
 }  // namespace
 
-void VxlanSocket::start_receivers(Queue& queue, bool is_drained) {
-  std::erase_if(queue.start_positions, [&](const auto& entry) {
-    Receiver& receiver = attachments_.at(entry.first);
-    receiver.is_receiving = is_drained || queue.read_position >= entry.second;
-    if (receiver.is_receiving) {
-      receiver.attachment->report_status_change();
+void VxlanSocket::start_receivers() {
+  for (auto entry = start_barriers_.begin(); entry != start_barriers_.end();) {
+    if (const Key key = entry->first; entry->second.is_passed()) {
+      entry = start_barriers_.erase(entry);
+      attachments_.at(key)->report_status_change();
+    } else {
+      ++entry;
     }
-    return receiver.is_receiving;
-  });
+  }
 }
 
-void VxlanSocket::receive_packets(Queue& queue) {
+void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
   ByteVector& records = context_.records;
   records.clear();
   VxlanAttachment* owner = nullptr;
@@ -325,7 +293,7 @@ void VxlanSocket::receive_packets(Queue& queue) {
         continue;
       }
       const auto entry = attachments_.find(Key{source.get_ip(), packet->vni});
-      if (entry == attachments_.end() || !entry->second.is_receiving) {
+      if (entry == attachments_.end() || !is_receiving(entry->first)) {
         ++context_.drop_counts["vxlan_unknown_vni"];
         continue;
       }
@@ -335,9 +303,9 @@ void VxlanSocket::receive_packets(Queue& queue) {
         ++context_.drop_counts["vxlan_wrong_interface"];
         continue;
       }
-      if (entry->second.attachment != owner || records.size() >= kAttachmentBufferSize / 4) {
+      if (entry->second != owner || records.size() >= kAttachmentBufferSize / 4) {
         deliver_records();
-        owner = entry->second.attachment;
+        owner = entry->second;
       }
       owner->append_frames(*packet, records);
     } while (!aggregate.empty());
@@ -349,7 +317,10 @@ void VxlanSocket::receive_packets(Queue& queue) {
     is_drained = queue.socket.receive_aggregates(handle_aggregate);
   }
   deliver_records();
-  start_receivers(queue, is_drained);
+  // No further event follows if the last batch was full and has emptied the socket.
+  queue.drain_count +=
+      is_drained || !wait_until_readable(queue.socket.get_descriptor(), {}) ? 1 : 0;
+  start_receivers();
   if (queue.has_gro && is_drained) {
     queue.has_gro = !queue.socket.disable_gro();
   }

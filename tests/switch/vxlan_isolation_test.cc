@@ -1,7 +1,6 @@
 // Which attachment gets the datagrams of a socket that several share.
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "attachment/frames.h"
 #include "switch/tunnel_socket.h"
@@ -103,7 +102,7 @@ TEST_F(VxlanIsolationTest, APortOpensAlthoughItsSocketIsNeverEmpty) {
   dispatch_until([&] { return green_frames_.size() == sent_count; });
 }
 
-TEST_F(VxlanIsolationTest, KnownBugAFloodOfOneVniDropsNoFrameOfAnother) {
+TEST_F(VxlanIsolationTest, AFloodOfOneVniDropsNoFrameOfAnother) {
   const auto red = open_port(1, red_frames_);
   const auto blue = open_port(2, blue_frames_);
   // 42 MB exceed the largest receive buffer.
@@ -117,7 +116,37 @@ TEST_F(VxlanIsolationTest, KnownBugAFloodOfOneVniDropsNoFrameOfAnother) {
     return !blue_frames_.empty();
   });
   ASSERT_FALSE(blue_frames_.empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blue_frames_.front(), large_frame) << "ISO-12", "ISO-12");
+  EXPECT_EQ(blue_frames_.front(), large_frame);
+}
+
+TEST_F(VxlanIsolationTest, AnInheritedPortChangesToItsOwnSocketInOrder) {
+  std::vector<FileDescriptor> descriptors;
+  proto::SavedPort saved;
+  const auto save_socket = [&](const TunnelSocket& socket) {
+    saved.add_descriptors(descriptors.size());
+    descriptors.emplace_back(fcntl(socket.get_descriptor().get_value(), F_DUPFD_CLOEXEC, 0));
+  };
+  while (descriptors.size() < kVxlanSourcePortCount) {
+    save_socket(*TunnelSocket::open_send_socket(listen_address_.get_ip()));
+  }
+  const auto shared_sockets = *TunnelSocket::open_socket_group(listen_address_, 13, 1);
+  std::ranges::for_each(shared_sockets, save_socket);
+  // More than one dispatch reads.
+  for (int count = 0; count < 3; ++count) {
+    send_frame(std::vector<uint8_t>(50, 1), first_frame_);
+  }
+  const InheritedPort inherited{saved, descriptors};
+  const auto red = open_port(1, red_frames_, &inherited);
+  red->set_socket_options(true);
+  send_frame({1}, second_frame_);
+  dispatch_until([&] { return red_frames_.size() == 151; });
+  EXPECT_EQ(red_frames_.back(), second_frame_);
+
+  send_frame({1}, second_frame_);
+  ASSERT_TRUE(poller_.wait_for_events(kTestTimeout));
+  for (const TunnelSocket& socket : shared_sockets) {
+    EXPECT_FALSE(wait_until_readable(socket.get_descriptor(), {}));
+  }
 }
 
 // The predecessor resumes with the same sockets if the handover fails.
