@@ -49,6 +49,8 @@ class VxlanCodec {
   // For a restart in place or a move.
   void save_state(proto::SavedAttachment& saved) const;
   void restore_state(const proto::SavedAttachment& saved);
+  // The least size that applies to any peer, or zero if that is the configured MTU.
+  uint32_t get_min_path_mtu() const;
 
  private:
   uint16_t& find_path_mtu(Bytes address);
@@ -61,6 +63,7 @@ class VxlanCodec {
   // By a hash of the peer's address: the least size that an MSS option or an ICMP error has
   // allowed. Entries only fall, since segments that are too small merely cost throughput.
   std::array<uint16_t, 1024> path_mtus_{};
+  uint16_t min_learned_mtu_ = mtu_;
 };
 
 }  // namespace zinnia

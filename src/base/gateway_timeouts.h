@@ -26,6 +26,8 @@ inline constexpr Duration kMaxGatewayStall = 300ms;
 inline constexpr Duration kDisputedTakeoverDelay = 500ms;
 // It also applies above this round trip, because a congested WAN can be silent for a whole lease.
 inline constexpr Duration kMaxLocalGatewayRtt = 2ms;
+// A planned move of a vswitch waits at most this long for its primary to decide a takeover.
+inline constexpr Duration kMaxTakeoverDecisionTime = 1s;
 
 // After a takeover or a stream client's backlog, egress waits at most this long for neighbors to
 // answer. One that is down delays the others, while the ingress queue that holds the backlog fills.

@@ -24,7 +24,7 @@ GatewayArbiter::Search& GatewayArbiter::open_search(EndpointId id, const Locatio
                                                     Time now) {
   Search& search = searches_[id];
   if (search.view != location.view) {
-    search = {location.view, now};
+    search = {location.view, now, now};
   }
   return search;
 }
@@ -151,6 +151,7 @@ Time GatewayArbiter::send_confirmations(Primary& primary, Time now) {
     const auto [id, gateway] = entry->first;
     Confirmation& confirmation = entry->second;
     if (confirmation.log_position == 0) {
+      primary.log_peer_view(id, now);
       primary.append_barrier(now);
       confirmation.log_position = log_.get_position();
     }
@@ -176,7 +177,7 @@ Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, bo
   }
   const std::vector<Address> members = context_.slice.forwarding.list_members(id);
   // A gateway that holds the tenant's frames or has a path to the tenant is worth waiting for.
-  std::tuple<bool, bool, bool, bool, bool, uint64_t, Address> best;
+  std::tuple<bool, bool, bool, bool, bool, bool, uint64_t, Address> best;
   for (const auto& [address, answer] : search.answers) {
     if (now - answer.time >= kSuccessorTimeout || !answer.state.is_open()) {
       continue;
@@ -185,7 +186,7 @@ Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, bo
       return {};
     }
     // A former standby may not have heard of its removal.
-    if (std::ranges::count(members, address) == 0) {
+    if (std::ranges::count(members, address) == 0 || answer.state.is_outdated()) {
       continue;
     }
     // While no standby answers either, the fault may be here. After the heal, a standby's answer
@@ -202,9 +203,30 @@ Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, bo
     // The hash spreads the attachments of one gateway over its standbys.
     best = std::max(best, {answer.state.has_held_ingress(), answer.state.has_client(),
                            !answer.state.lacks_tenant_path(), !answer.state.lacks_bgp_session(),
-                           is_due, mix_hash(id, address.value), is_due ? address : Address{}});
+                           answer.state.has_abandoned_handoff(), is_due,
+                           mix_hash(id, address.value), is_due ? address : Address{}});
   }
   return std::get<Address>(best);
+}
+
+std::optional<uint64_t> GatewayArbiter::find_delivered_end(const LinkEnd& end,
+                                                           const Search& search) const {
+  const Location location = context_.slice.forwarding.get_location(end.peer_id);
+  const auto answer = search.answers.find(location.address);
+  if (answer == search.answers.end() || end.peer_generation != location.generation) {
+    return std::nullopt;
+  }
+  const proto::GatewayMessage::AbandonedHandoff& handoff = answer->second.state.abandoned_handoff();
+  const ReplicaState::Metadata& metadata = log_.get_state().get_metadata();
+  const bool may_be_confirmed =
+      View{handoff.vswitch_epoch(), handoff.vswitch_term()} < metadata.confirmation_view ||
+      std::ranges::any_of(metadata.links, [&](const ReplicaState::Link& link) {
+        return link.end.link_id == end.link_id && link.admission.accepted_view > location.view;
+      });
+  return handoff.link_id() == end.link_id && handoff.vswitch_generation() == end.generation &&
+                 View{handoff.epoch(), handoff.term()} == location.view && !may_be_confirmed
+             ? std::optional(handoff.egress_cursor())
+             : std::nullopt;
 }
 
 Time GatewayArbiter::send_takeover(EndpointId id, Search& search, Time now) {
@@ -236,7 +258,7 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
   const bool is_suspected = search.is_vacant ||
                             (heartbeat.is_overdue && heartbeat.view == location.view) ||
                             get_path_state(slice, location.address) == PathState::kUnreachable;
-  // A takeover discards the link's outputs, but not the input that waits for it.
+  // A takeover discards the transmitted outputs, but not the others or the input that waits.
   primary.set_link_suspended(id, is_suspected);
   if (!is_suspected) {
     searches_.erase(id);
@@ -252,7 +274,9 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
     takeover.set_token(search.answers[search.successor].state.token());
     takeover.set_epoch(location.view.epoch + (generation - location.generation));
     takeover.set_generation(generation);
-    primary.reset_link(id, generation, now);
+    const std::optional<uint64_t> delivered_end = find_delivered_end(end, search);
+    takeover.set_reverts_handoff(delivered_end.has_value());
+    primary.reset_link(id, generation, now, delivered_end);
     search.log_position = log_.get_position();
     search.retry = {};
     return now;
@@ -268,6 +292,17 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
   const Time due_time = search.start_time + get_lease_time(location.address) +
                         (search.is_vacant ? Duration{} : kMaxGatewayStall);
   return std::min(search.retry.get_deadline(), due_time > now ? due_time : kNever);
+}
+
+bool GatewayArbiter::is_deciding(Time now) const {
+  return std::ranges::any_of(searches_,
+                             [&](const auto& entry) {
+                               return now < entry.second.creation_time + kMaxTakeoverDecisionTime;
+                             }) ||
+         std::ranges::any_of(suspicions_, [&](const auto& entry) {
+           return entry.second.start_time < entry.second.report_time &&
+                  now < entry.second.start_time + kMaxTakeoverDecisionTime;
+         });
 }
 
 Time GatewayArbiter::run(Primary& primary, Time now) {

@@ -10,7 +10,8 @@ namespace zinnia {
 //
 // A takeover is a record that resets the link to a new generation. The primary that appended it
 // offers that generation to one standby, and only after the commit. Every output belongs to one
-// generation, so two gateways never deliver the same packet.
+// generation, so two gateways never deliver the same packet. Those that the lost gateway cannot
+// have delivered pass to the new generation.
 //
 // It also decides whether one gateway of a move has lost the other, and confirms to a gateway with
 // a new stream client that no takeover has deposed it.
@@ -23,6 +24,9 @@ class GatewayArbiter {
 
   // May append to the log. Returns the next deadline.
   Time run(Primary& primary, Time now);
+  // A takeover or a verdict may follow soon. Another primary would start its delay again, and would
+  // not know which outputs were transmitted.
+  bool is_deciding(Time now) const;
 
  private:
   struct Answer {
@@ -37,6 +41,7 @@ class GatewayArbiter {
     View view;
     // Since when it has not been heard to be active.
     Time start_time{};
+    Time creation_time{};
     // It has answered that it is a standby.
     bool is_vacant = false;
     RetryTimer retry;
@@ -83,6 +88,9 @@ class GatewayArbiter {
   Search& open_search(EndpointId id, const Location& location, Time now);
   // Returns Address{} if no standby may take over yet.
   Address choose_successor(EndpointId id, const Search& search, bool is_unclaimed, Time now) const;
+  // Returns the end of the delivered outputs, if a handoff's target is known to have delivered
+  // none.
+  std::optional<uint64_t> find_delivered_end(const LinkEnd& end, const Search& search) const;
   Time run_search(Primary& primary, const LinkEnd& end, Time now);
   Time send_takeover(EndpointId id, Search& search, Time now);
 

@@ -85,8 +85,8 @@ bool HandoffGate::has_unreachable_member() const {
 }
 
 bool HandoffGate::is_postponed(Time now) const {
-  return context_.slice.moves.has_full_queue(now) && pending_.planned_primary_id() != source_id_ &&
-         !has_unreachable_member();
+  return (context_.slice.moves.has_full_queue(now) || is_takeover_pending_) &&
+         pending_.planned_primary_id() != source_id_ && !has_unreachable_member();
 }
 
 Duration HandoffGate::compute_repair_margin(Time now) const {

@@ -29,6 +29,8 @@ class HandoffGate {
     return missing_paths_;
   }
 
+  // See GatewayArbiter::is_deciding().
+  void set_takeover_pending(bool is_pending) { is_takeover_pending_ = is_pending; }
   // After kAppendBarrier the caller appends a record at once.
   Action get_action(const LogShipper& shipper, Time now);
 
@@ -40,7 +42,8 @@ class HandoffGate {
   std::vector<Address> list_required_neighbors(const proto::Placement& placement, Time now);
   bool has_applied(const LogShipper& shipper, const proto::Member& member, uint64_t position) const;
   bool has_unreachable_member() const;
-  // A queue of the slice has no room for the pause. A repair never waits for that.
+  // A queue of the slice has no room for the pause, or a takeover is pending. A repair never waits
+  // for those.
   bool is_postponed(Time now) const;
   // What a move that restores a backup adds to allowed_lag_. Requires an earlier barrier.
   Duration compute_repair_margin(Time now) const;
@@ -50,6 +53,7 @@ class HandoffGate {
   const ReplicaLog& log_;
   proto::ReplicaSet pending_;
   bool is_armed_;
+  bool is_takeover_pending_ = false;
   uint64_t armed_position_;
   PathSurvey survey_;
   bool are_paths_proven_ = false;

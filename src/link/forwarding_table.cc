@@ -22,6 +22,11 @@ bool ForwardingTable::is_movable_attachment(EndpointId endpoint_id) const {
   return entry != memberships_.end() && entry->second.is_movable_attachment;
 }
 
+SpecRevision ForwardingTable::get_spec_revision(EndpointId endpoint_id) const {
+  const auto entry = memberships_.find(endpoint_id);
+  return entry == memberships_.end() ? SpecRevision{} : entry->second.spec_revision;
+}
+
 void ForwardingTable::update_location(EndpointId endpoint_id, const Location& location) {
   if (location.view > get_location(endpoint_id).view) {
     locations_[endpoint_id] = location;
@@ -38,6 +43,9 @@ void ForwardingTable::apply_redirect(const Redirect& redirect) {
 void ForwardingTable::apply_entry(const proto::ForwardingEntry& entry) {
   update_location(entry.endpoint_id(),
                   {{entry.epoch(), entry.term()}, entry.generation(), Address{entry.address()}});
+  if (entry.spec_version() > get_spec_revision(entry.endpoint_id()).version) {
+    memberships_[entry.endpoint_id()].spec_revision = {entry.spec_version(), entry.spec_digest()};
+  }
   if (entry.version() <= get_fence(entry.endpoint_id()).version) {
     return;
   }

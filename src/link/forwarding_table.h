@@ -23,6 +23,12 @@ struct Fence {
   Epoch epoch = 0;
 };
 
+// ForwardingEntry.spec_version and spec_digest.
+struct SpecRevision {
+  uint64_t version = 0;
+  uint64_t digest = 0;
+};
+
 // The locations of one slice's endpoints. Entries come from the controller, from redirects and from
 // the headers of link messages; the highest view wins whatever the order of arrival.
 class ForwardingTable {
@@ -39,6 +45,8 @@ class ForwardingTable {
   // The switches that may become the endpoint's primary.
   std::vector<Address> list_members(EndpointId endpoint_id) const;
   bool is_movable_attachment(EndpointId endpoint_id) const;
+  // The latest that a controller or another switch has sent.
+  SpecRevision get_spec_revision(EndpointId endpoint_id) const;
 
   void update_location(EndpointId endpoint_id, const Location& location);
   void apply_redirect(const Redirect& redirect);
@@ -54,6 +62,7 @@ class ForwardingTable {
     Fence fence;
     std::vector<Address> addresses;
     bool is_movable_attachment = false;
+    SpecRevision spec_revision;
   };
 
   uint64_t change_count_ = 0;

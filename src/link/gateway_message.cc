@@ -18,6 +18,9 @@ void send_gateway_message(const SliceContext& slice, EndpointId attachment_id,
   entry.set_term(location.view.term);
   entry.set_generation(location.generation);
   entry.set_address(location.address.value);
+  const SpecRevision revision = slice.forwarding.get_spec_revision(attachment_id);
+  entry.set_spec_version(revision.version);
+  entry.set_spec_digest(revision.digest);
   slice.get_writer(route.relay != Address{} ? route.relay : route.destination)
       .send_message(MessageType::kGateway, view_string(message.SerializeAsString()));
 }

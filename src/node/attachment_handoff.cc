@@ -26,6 +26,12 @@ uint32_t find_min_path_mtu(const Host& host, EndpointId id) {
 
 }  // namespace
 
+Time AttachmentRole::compute_target_lease_end(int64_t state_sent_at_ns, Address source,
+                                              Time now) const {
+  return std::min(Time{state_sent_at_ns}, now) + kAttractionLeaseTime +
+         2 * slice_.estimate_rtt(source);
+}
+
 void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
   const GatewayMessage::Query& query = message.query();
   const uint64_t move_id = query.move_id();
@@ -45,14 +51,11 @@ void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
       attraction_ = {move_id, query.version(), location.view};
     }
     if (attraction_->move_id == move_id) {
-      proto::SavedAttachment learned;
-      learned.set_min_path_mtu(query.min_path_mtu());
-      attachment_.host_.restore_learned_state(id_, learned);
+      apply_min_path_mtu(query.min_path_mtu());
       attraction_->source_route = route;
       attraction_->lease_end =
-          std::max(attraction_->lease_end, std::min(Time{query.state_sent_at_ns()}, now) +
-                                               kAttractionLeaseTime +
-                                               2 * slice_.estimate_rtt(location.address));
+          std::max(attraction_->lease_end,
+                   compute_target_lease_end(query.state_sent_at_ns(), location.address, now));
     }
   }
   send_state(route, move_id, now);
@@ -132,8 +135,8 @@ void AttachmentRole::handle_state(const GatewayMessage& message, Time now) {
 
 void AttachmentRole::replace_partner() {
   if (unconfirmed_handoff_.has_value()) {
-    // The target may have delivered packets, so only a reset of the link is safe.
-    unconfirmed_handoff_.reset();
+    // The target may still accept it, so only a reset of the link is safe.
+    abandoned_handoff_ = std::exchange(unconfirmed_handoff_, std::nullopt);
     retry_ = {};
   } else if (is_fetching()) {
     takeover_move_id_ = received_move_id_;
@@ -144,7 +147,7 @@ void AttachmentRole::replace_partner() {
 }
 
 Time AttachmentRole::run_move(Time now) {
-  if (!move_.has_value() || is_fetching()) {
+  if (!move_.has_value() || is_fetching() || !is_handoff_confirmed()) {
     return kNever;
   }
   std::optional<RoutedInterface>& interface = attachment_.interface_;
@@ -165,20 +168,22 @@ Time AttachmentRole::run_move(Time now) {
     attachment_.is_report_due_ |= std::exchange(takeover_move_id_, move_id) != move_id;
   }
   if (move_->get_stage() == AttachmentMove::Stage::kReady) {
-    start_handoff();
+    start_handoff(now);
   }
   return deadline;
 }
 
-void AttachmentRole::start_handoff() {
-  PendingHandoff pending{.target = {move_->get_request().target().address()}};
+void AttachmentRole::start_handoff(Time now) {
+  const GatewayMessage::State target_state = move_->get_target_state();
+  PendingHandoff pending{.target = {move_->get_request().target().address()}, .start_time = now};
   proto::SavedAttachment saved;
   attachment_.save_tenant_state(saved);
   pending.neighbors = saved.SerializeAsString();
   // Its waiting frames must not count as drops.
   attachment_.interface_.reset();
   GatewayMessage::Handoff& handoff = *pending.message.mutable_handoff();
-  handoff.set_token(move_->get_target_token());
+  handoff.set_token(target_state.token());
+  handoff.set_state_sent_at_ns(target_state.sent_at_ns());
   handoff.set_move_id(move_->get_request().id());
   former_link_ = step_down();
   // Releases the tenant's last frames.
@@ -195,6 +200,17 @@ void AttachmentRole::start_handoff() {
   handoff.set_ingress_begin(former_link_->get_sender().get_queue().get_begin());
   handoff.set_ingress_committed(former_link_->get_sender().get_peer_committed());
   handoff.set_ingress_end(former_link_->get_sender().get_cursor());
+  if (target_state.confirms_handoff()) {
+    const View vswitch_view = slice_.forwarding.get_location(end.peer_id).view;
+    GatewayMessage::AbandonedHandoff& report = pending.report.emplace();
+    report.set_link_id(end.link_id);
+    report.set_epoch(end.view.epoch);
+    report.set_term(end.view.term);
+    report.set_egress_cursor(handoff.egress_cursor());
+    report.set_vswitch_epoch(vswitch_view.epoch);
+    report.set_vswitch_term(vswitch_view.term);
+    report.set_vswitch_generation(end.peer_generation);
+  }
   unconfirmed_handoff_ = std::move(pending);
 }
 
@@ -249,6 +265,11 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
                                  handoff.egress_cursor(), ingress);
   attachment_.link_->get_sender().inherit_peer_committed(handoff.ingress_committed());
   attachment_.start_view(view, end.generation);
+  // A request for the client may have left at the same time, with the former view.
+  handoff_confirmation_.require_reply(-now);
+  if (now >= compute_target_lease_end(handoff.state_sent_at_ns(), Address{message.origin()}, now)) {
+    confirmation_.require_reply(-now);
+  }
   if (!is_floating() && proof_move_id_ == handoff.move_id()) {
     attachment_.credit_pause({proof_request_time_, now});
   }

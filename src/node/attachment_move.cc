@@ -81,6 +81,13 @@ void AttachmentMove::wait_for_target(const Source& source, Time now) {
   if (obstacle.empty() && target_.lacks_bgp_session() && !source.port.lacks_bgp_session) {
     obstacle = fmt::format("gateway {} has no BGP session", request_.target().switch_name());
   }
+  if (obstacle.empty() && target_.is_outdated()) {
+    obstacle =
+        fmt::format("gateway {} has an outdated specification", request_.target().switch_name());
+  }
+  if (obstacle.empty() && slice_.moves.has_full_queue(now)) {
+    obstacle = "a queue of the slice has no room for the pause of a further move";
+  }
   if (obstacle.empty()) {
     enter_stage(is_floating_ ? Stage::kAttracting : Stage::kDraining, now);
     port_mode_ = PortMode::kYielding;

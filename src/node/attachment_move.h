@@ -59,7 +59,7 @@ class AttachmentMove {
   // The tenant may be sending to the target.
   bool is_attracting() const { return should_attract_ && stage_ < Stage::kReady; }
   bool has_replaced_target() const { return has_replaced_target_; }
-  uint64_t get_target_token() const { return target_.token(); }
+  const proto::GatewayMessage::State& get_target_state() const { return target_; }
   // Why the move was refused.
   const std::string& get_error() const { return error_; }
 

@@ -1,6 +1,7 @@
 #include "node/attachment_role.h"
 
 #include "node/attachment.h"
+#include "zinnia/restart.pb.h"
 
 namespace zinnia {
 
@@ -14,6 +15,12 @@ AttachmentRole::AttachmentRole(Attachment& attachment, RangeTransfers& transfers
       token_(load<uint64_t>(slice_.local.incarnation.data()) + version) {}
 
 bool AttachmentRole::is_floating() const { return attachment_.spec_.has_vxlan(); }
+
+bool AttachmentRole::is_outdated() const {
+  const SpecRevision latest = slice_.forwarding.get_spec_revision(id_);
+  return latest.version > attachment_.version_ &&
+         latest.digest != attachment_.last_update_.spec_digest();
+}
 
 Address AttachmentRole::get_primary() const {
   return slice_.forwarding.get_location(attachment_.end_.peer_id).address;
@@ -44,8 +51,12 @@ bool AttachmentRole::may_serve_tenant(Time now) const {
                        : confirmation_.allows_generation(attachment_.end_.generation);
 }
 
+bool AttachmentRole::is_handoff_confirmed() const {
+  return handoff_confirmation_.allows_generation(attachment_.end_.generation);
+}
+
 bool AttachmentRole::may_write_frames(Time now) const {
-  return may_serve_tenant(now) &&
+  return may_serve_tenant(now) && is_handoff_confirmed() &&
          (is_floating() || (port_mode_.has_value() && port_mode_->first != PortMode::kDraining));
 }
 
@@ -75,6 +86,8 @@ void AttachmentRole::apply_update(const proto::AttachmentUpdate& update) {
 
 void AttachmentRole::handle_activation() {
   lease_ = {};
+  handoff_confirmation_ = {};
+  abandoned_handoff_.reset();
   move_.reset();
   fetcher_.reset();
   former_link_.reset();
@@ -84,6 +97,7 @@ void AttachmentRole::handle_activation() {
 }
 
 std::unique_ptr<LinkPort> AttachmentRole::step_down() {
+  handoff_confirmation_ = {};
   move_.reset();
   fetcher_.reset();
   unconfirmed_handoff_.reset();
@@ -105,6 +119,7 @@ void AttachmentRole::follow_location() {
   const Location location = slice_.forwarding.get_location(id_);
   if (location.view > attachment_.end_.view) {
     abandon_link();
+    abandoned_handoff_.reset();
   }
   if (location.generation != attachment_.end_.generation) {
     former_link_.reset();
@@ -146,6 +161,10 @@ void AttachmentRole::handle_message(const GatewayMessage& message, Time now) {
       break;
     case GatewayMessage::kConfirmationReply:
       confirmation_.handle_reply(message.confirmation_reply());
+      handoff_confirmation_.handle_reply(message.confirmation_reply());
+      break;
+    case GatewayMessage::kMinPathMtu:
+      shared_min_path_mtu_ = message.min_path_mtu();
       break;
     case GatewayMessage::kVerdict:
       if (partner_monitor_.accepts_verdict(message.verdict())) {
@@ -166,6 +185,11 @@ GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
   state.set_sent_at_ns(now.count());
   state.set_is_standby(attachment_.link_ == nullptr && !unconfirmed_handoff_.has_value());
   state.set_is_open(attachment_.is_open_);
+  state.set_is_outdated(is_outdated());
+  state.set_confirms_handoff(true);
+  if (abandoned_handoff_.has_value() && abandoned_handoff_->report.has_value()) {
+    *state.mutable_abandoned_handoff() = *abandoned_handoff_->report;
+  }
   // After a takeover the client closes its connection to the deposed gateway, and a partition
   // delays that. The connection counts again only when the client has answered its stop record.
   const bool is_stopped = !port_mode_.has_value() || port_mode_->first == PortMode::kStandby;
@@ -195,11 +219,19 @@ void AttachmentRole::send_state(const GatewayRoute& route, uint64_t move_id, Tim
 void AttachmentRole::accept_takeover(const GatewayMessage::Takeover& takeover, Time now) {
   const View view{takeover.epoch(), 0};
   if (takeover.token() == token_ && attachment_.may_start_view(view) &&
-      standby_leases_.allows_takeover(now)) {
+      standby_leases_.allows_takeover(now) && !is_outdated()) {
+    apply_min_path_mtu(shared_min_path_mtu_);
+    const std::optional<PendingHandoff> handoff = std::exchange(abandoned_handoff_, std::nullopt);
     attachment_.start_view(view, takeover.generation());
+    if (proto::SavedAttachment saved; handoff.has_value() && takeover.reverts_handoff() &&
+                                      saved.ParseFromString(handoff->neighbors)) {
+      attachment_.restore_tenant_state(saved, now);
+    }
     attachment_.neighbor_wait_end_ = now + kNeighborWaitTimeout;
     if (!is_floating()) {
-      attachment_.credit_pause({now - kLocationCheckInterval - kDisputedTakeoverDelay, now});
+      attachment_.credit_pause({std::min(now - kLocationCheckInterval - kDisputedTakeoverDelay,
+                                         handoff.has_value() ? handoff->start_time : now),
+                                now});
     }
     end_attraction(now);
   }
@@ -232,12 +264,31 @@ Time AttachmentRole::run_standby(Time now) {
   if (retry_.is_due(now)) {
     retry_.record_attempt(now);
     if (unconfirmed_handoff_.has_value()) {
+      slice_.moves.report_move();
       send_handoff();
     } else {
       send_to_members(slice_, id_, attachment_.end_.peer_id, build_state(0, now));
     }
   }
   return std::min(deadline, retry_.get_deadline());
+}
+
+void AttachmentRole::share_min_path_mtu(Time now) {
+  const uint32_t mtu = attachment_.host_.get_min_path_mtu(id_);
+  if (std::exchange(shared_min_path_mtu_, mtu) != mtu || (mtu != 0 && now >= next_share_time_)) {
+    next_share_time_ = now + kLocationCheckInterval;
+    GatewayMessage message;
+    message.set_min_path_mtu(mtu);
+    for (const Address gateway : slice_.forwarding.list_members(id_)) {
+      send_gateway_message(slice_, id_, {id_, gateway}, message);
+    }
+  }
+}
+
+void AttachmentRole::apply_min_path_mtu(uint32_t mtu) {
+  proto::SavedAttachment learned;
+  learned.set_min_path_mtu(mtu);
+  attachment_.host_.restore_learned_state(id_, learned);
 }
 
 void AttachmentRole::set_port_mode(PortMode mode, Time now) {
@@ -286,13 +337,17 @@ Time AttachmentRole::run_confirmation(Time now) {
     port_mode_.reset();
   }
   const LinkEnd& end = attachment_.end_;
-  return confirmation_.run(
-      slice_, id_, end.peer_id,
-      attachment_.link_ != nullptr ? std::optional(end.generation) : std::nullopt, now);
+  const std::optional<uint32_t> generation =
+      attachment_.link_ != nullptr ? std::optional(end.generation) : std::nullopt;
+  return std::min(confirmation_.run(slice_, id_, end.peer_id, generation, now),
+                  handoff_confirmation_.run(slice_, id_, end.peer_id, generation, now));
 }
 
 Time AttachmentRole::run(Time now) {
   run_attraction(now);
+  if (is_floating() && attachment_.link_ != nullptr) {
+    share_min_path_mtu(now);
+  }
   Time deadline = run_fetcher(now);
   deadline = std::min(deadline, run_move(now));
   deadline =

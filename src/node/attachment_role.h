@@ -48,7 +48,7 @@ class AttachmentRole {
   // Outside a move, the token is all that a restart in place must keep.
   bool is_moving() const {
     return move_id_ != 0 || is_fetching() || unconfirmed_handoff_.has_value() ||
-           attraction_.has_value();
+           attraction_.has_value() || !is_handoff_confirmed();
   }
   uint64_t get_token() const { return token_; }
   void set_token(uint64_t token) { token_ = token; }
@@ -77,9 +77,14 @@ class AttachmentRole {
     size_t acked_size = 0;
     size_t sent_size = 0;
     uint32_t attempt_count = 0;
+    // Absent if the target may deliver packets without the vswitch's confirmation.
+    std::optional<proto::GatewayMessage::AbandonedHandoff> report;
+    Time start_time{};
   };
 
   bool is_floating() const;
+  // See GatewayMessage.State.
+  bool is_outdated() const;
   Address get_primary() const;
   bool has_recent_proof(Address address, Time now) const;
   // Asks the host for an answer from the tenant's side that is newer than the move.
@@ -88,6 +93,10 @@ class AttachmentRole {
   bool has_path_proof(const PortState& port, uint64_t move_id) const;
   // Whether the active gateway knows that no takeover has deposed it.
   bool may_serve_tenant(Time now) const;
+  // False from an accepted handoff until the vswitch has committed its view.
+  bool is_handoff_confirmed() const;
+  // The end of the lease that the source of a move grants by returning the time of a State.
+  Time compute_target_lease_end(int64_t state_sent_at_ns, Address source, Time now) const;
   bool has_attraction_lease(Time now) const {
     return attraction_.has_value() && now < attraction_->lease_end;
   }
@@ -106,7 +115,7 @@ class AttachmentRole {
   // Returns the link, or null on a standby.
   std::unique_ptr<LinkPort> step_down();
   void abandon_link();
-  void start_handoff();
+  void start_handoff(Time now);
   void send_handoff();
   // Returns whether `received_neighbors_` is complete.
   bool receive_neighbors(const proto::GatewayMessage::Handoff& handoff);
@@ -116,6 +125,9 @@ class AttachmentRole {
   void run_attraction(Time now);
   Time run_confirmation(Time now);
   Time run_standby(Time now);
+  // The renewals of the lease make the active gateway call this often enough.
+  void share_min_path_mtu(Time now);
+  void apply_min_path_mtu(uint32_t mtu);
   Time update_port_mode(Time now);
   // For an active gateway without a lease from the primary.
   Time retain_address(PortMode mode, Time now);
@@ -144,9 +156,13 @@ class AttachmentRole {
   // The latest move in request_path_proof(), and the time of its first request.
   uint64_t proof_move_id_ = 0;
   Time proof_request_time_{};
+  // As the active gateway has last sent it to the standbys, or zero.
+  uint32_t shared_min_path_mtu_ = 0;
+  Time next_share_time_{};
 
   // While active.
   AttachmentLease lease_;
+  ClientConfirmation handoff_confirmation_;
   std::optional<AttachmentMove> move_;
   std::unique_ptr<RangeClient> fetcher_;
   LinkStreamId fetched_stream_{};
@@ -155,6 +171,8 @@ class AttachmentRole {
   // After a handoff. The link still transmits its ingress, and supplies it to the target.
   std::unique_ptr<LinkPort> former_link_;
   std::optional<PendingHandoff> unconfirmed_handoff_;
+  // Its target is lost. It lasts until the next view.
+  std::optional<PendingHandoff> abandoned_handoff_;
   RetryTimer retry_;
 
   // As the target of a move.

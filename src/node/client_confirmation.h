@@ -10,9 +10,9 @@ namespace zinnia {
 // the client connected, or in a later one. A standby asks too, so a move or takeover does not wait.
 class ClientConfirmation {
  public:
-  bool allows_generation(uint32_t generation) const {
-    return client_serial_ == 0 || generation >= min_generation_;
-  }
+  bool allows_generation(uint32_t generation) const { return generation >= min_generation_; }
+  // Allows no generation until a reply to a request with `request_id`.
+  void require_reply(Time request_id);
 
   // Takes PortState::client_serial, and returns whether it has changed.
   bool set_client(uint64_t client_serial, Time now);
@@ -26,8 +26,8 @@ class ClientConfirmation {
   static constexpr uint32_t kUnconfirmed = UINT32_MAX;
 
   uint64_t client_serial_ = 0;
-  Time connection_time_{};
-  uint32_t min_generation_ = kUnconfirmed;
+  Time request_id_{};
+  uint32_t min_generation_ = 0;
   RetryTimer retry_;
 };
 

@@ -91,6 +91,8 @@ class Host : public FunctionGuard {
   // What an open port has learned about the tenant's hosts, for a move or a restart in place.
   virtual void save_learned_state(EndpointId /*id*/, proto::SavedAttachment& /*saved*/) const {}
   virtual void restore_learned_state(EndpointId /*id*/, const proto::SavedAttachment& /*saved*/) {}
+  // The least path MTU in that state, or zero if it has none.
+  virtual uint32_t get_min_path_mtu(EndpointId /*id*/) const { return 0; }
 
   // `records` holds one or more whole records, each an Ethernet frame.
   virtual EgressResult write_egress(EndpointId id, Bytes records) = 0;

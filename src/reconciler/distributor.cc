@@ -55,6 +55,14 @@ void apply_reported_location(const ClusterState& state, const std::string& slice
   }
 }
 
+uint64_t compute_spec_digest(const proto::AttachmentUpdate& update) {
+  proto::AttachmentSpec spec = update.spec();
+  spec.clear_gateway();
+  spec.clear_gateways();
+  spec.clear_site();
+  return std::hash<std::string>()(spec.SerializeAsString()) + update.port().link_id();
+}
+
 void add_forwarding_entry(const ClusterState& state, EndpointId id, ForwardingEntries& entries) {
   const StoreCache& store = state.store;
   if (const proto::VSwitchRecord* vswitch = store.find_vswitch(id)) {
@@ -71,6 +79,10 @@ void add_forwarding_entry(const ClusterState& state, EndpointId id, ForwardingEn
     entry.set_term(attachment->update().term());
     entry.set_version(attachment->update().version());
     entry.set_is_movable_attachment(is_movable(attachment->update().spec()));
+    if (entry.is_movable_attachment()) {
+      entry.set_spec_version(entry.version());
+      entry.set_spec_digest(compute_spec_digest(attachment->update()));
+    }
     for (const proto::Member& member : attachment->update().members()) {
       entry.add_member_addresses(member.address());
     }
@@ -102,6 +114,7 @@ void add_attachment_update(const ClusterState& state, const proto::AttachmentRec
     update.set_slice_name(attachment.slice_name());
     update.set_slice_generation(slice->generation());
     if (is_movable(update.spec())) {
+      update.set_spec_digest(compute_spec_digest(update));
       *update.mutable_spec() = localize_spec(update.spec(), recipient.name());
       add_forwarding_entry(state, update.attachment_id(), *update.mutable_neighbors());
     }

@@ -1,5 +1,4 @@
 // Movable attachments while a gateway or their vswitch is unavailable.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/gateway_timeouts.h"
@@ -130,18 +129,56 @@ TEST_F(GatewayFaultTest, AStandbyTakesOverFromAReachableSwitchThatLacksTheAttach
   EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
 }
 
-using GatewayKnownBugTest = GatewayFaultTest;
+TEST_F(GatewayFaultTest, ATakeoverKeepsTheLeastLearnedPathMtu) {
+  fabric.min_path_mtus[0] = 940;
+  fabric.run_for(2 * kLeaseRenewalInterval);
+  fabric.is_paused[0] = true;
+  ASSERT_TRUE(fabric.run_until([&] { return fabric.get_gateway(kFloatingId) != 0; }));
+  EXPECT_EQ(fabric.min_path_mtus[fabric.get_gateway(kFloatingId)], 940);
+}
 
-TEST_F(GatewayKnownBugTest, APauseOfTheTargetBeforeItReceivesTheHandoffLosesNothing) {
+TEST_F(GatewayFaultTest, AStandbyThatMissedAChangeOfTheSpecificationDoesNotTakeOver) {
+  proto::ControllerMessage message;
+  fabric.edit_attachment = [&](const proto::AttachmentUpdate& current) {
+    proto::AttachmentUpdate& update = *message.add_attachments() = current;
+    update.set_version(UINT32_MAX);
+    update.set_spec_digest(update.attachment_id() == kStreamId ? 1 : 0);
+    proto::ForwardingEntry& entry = *update.add_neighbors();
+    entry.set_endpoint_id(update.attachment_id());
+    entry.set_spec_version(update.version());
+    entry.set_spec_digest(update.spec_digest());
+  };
+  fabric.publish_movable_attachments();
+  // Only the active gateway has a controller.
+  fabric.inject_control_message(0, message);
+  fabric.run_for(2 * kLocationCheckInterval);
+  fabric.is_paused[0] = true;
+  fabric.run_for(3s);
+  EXPECT_NE(fabric.get_gateway(kFloatingId), 0);
+  EXPECT_EQ(fabric.get_gateway(kStreamId), 0);
+  fabric.inject_control_message(kStandby, message);
+  EXPECT_TRUE(fabric.run_until([&] { return fabric.get_gateway(kStreamId) == kStandby; }));
+}
+
+TEST_F(GatewayFaultTest, APauseOfTheTargetBeforeItReceivesTheHandoffLosesNothing) {
   pause_target_before_handoff();
   send_packets(2s);
   fabric.is_paused[kStandby] = false;
   send_packets(1s);
   fabric.run_for(1s);
   ASSERT_EQ(std::ranges::count(fabric.delivered, fabric.sent_count - 1), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.delivered.size(), fabric.sent_count) << "GW-14",
-                          "GW-14");
+  EXPECT_EQ(fabric.delivered.size(), fabric.sent_count);
   expect_ascending_deliveries();
+}
+
+TEST_F(GatewayFaultTest, ATargetThatResumesAfterTheTakeoverDoesNotStartItsClient) {
+  pause_target_before_handoff();
+  fabric.run_for(100ms);
+  isolate_nodes({kStandby});
+  fabric.run_for(2s);
+  fabric.is_paused[kStandby] = false;
+  fabric.run_for(1s);
+  EXPECT_EQ(fabric.get_gateway(kStreamId), 0);
 }
 
 // Only the log tells the next primary that the target has been active.

@@ -100,6 +100,15 @@ class TestFabric::Machine : public Host {
     return state;
   }
 
+  uint32_t get_min_path_mtu(EndpointId id) const override {
+    return id == kIngressId ? fabric_.min_path_mtus[index_] : 0;
+  }
+  void restore_learned_state(EndpointId id, const proto::SavedAttachment& saved) override {
+    if (id == kIngressId) {
+      fabric_.min_path_mtus[index_] = saved.min_path_mtu();
+    }
+  }
+
   void set_port_mode(EndpointId id, PortMode mode, const View&) override {
     port_modes_[id] = mode;
     fabric_.port_mode_observer(index_, id, mode);

@@ -100,6 +100,8 @@ class TestFabric {
   std::set<EndpointId> blocked_attachments;
   std::function<void(EndpointId id, Bytes frame)> egress_observer;
   std::vector<size_t> standby_nodes{kNodeCount - 1};
+  // What the ingress's port has learned on each node.
+  std::array<uint32_t, kNodeCount> min_path_mtus{};
   // Whether the underlay routes a floating address to the target of a move.
   bool follows_attraction = true;
   // Changes each update of publish_movable_attachments().

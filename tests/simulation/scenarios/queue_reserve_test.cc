@@ -89,6 +89,32 @@ TEST_F(LastingBacklog, PostponesMovesWhenItsReserveIsFull) {
   scenario.expect_no_loss(8s);
 }
 
+TEST(QueueReserve, PostponesTheMovesOfAnAttachmentWhenItIsFull) {
+  // The saturated link leads to `wan`, so each of its moves lengthens the backlog of `lan`.
+  Scenario scenario(
+      {.chain = {.mobility = Mobility::kStream},
+       .gateway_sites = {1, 1},
+       .profile = {.wan_delay = 40ms, .wan_bytes_per_s = 2'500'000, .max_flow_count = 10}});
+  const auto move_attachment = [&] {
+    proto::OperationRequest request;
+    request.mutable_move()->set_slice("slice0");
+    request.mutable_move()->set_vswitch("wan");
+    request.mutable_move()->set_to(scenario.get_gateway(1).name == "gw0" ? "gw1" : "gw0");
+    scenario.submit_move(request);
+    return scenario.wait_for_move();
+  };
+  scenario.start_traffic(build_backlog(scenario), kFrameSize);
+  for (size_t move_count = 0; move_attachment(); ++move_count) {
+    ASSERT_EQ(scenario.count_lost_packets(), 0) << "after " << move_count << " moves";
+    ASSERT_LT(move_count, 2000);
+  }
+  EXPECT_GT(get_peak_queue_size(scenario), kQueueLimit * 5 / 2);
+  scenario.stop_traffic();
+  scenario.run_for(6s);
+  EXPECT_TRUE(move_attachment());
+  scenario.expect_no_loss(8s);
+}
+
 TEST_F(LastingBacklog, DoesNotPostponeMovesIfItOverflowsAnyway) {
   scenario.start_traffic(link_interval / 3, kFrameSize);
   while (move_count < 5) {

@@ -130,7 +130,6 @@ void Scenario::isolate_controllers(Duration duration) {
 void Scenario::request_move(const std::vector<size_t>& host_indexes,
                             std::optional<int> vswitch_index) {
   proto::OperationRequest request;
-  request.set_idempotency_key(std::to_string(cluster.allocate_id()));
   proto::MoveRequest& move = *request.mutable_move();
   move.set_slice(get_slice_view().name());
   if (vswitch_index.has_value()) {
@@ -140,6 +139,11 @@ void Scenario::request_move(const std::vector<size_t>& host_indexes,
   for (const size_t index : std::span(host_indexes).subspan(1)) {
     move.add_backups(get_host(index).name);
   }
+  submit_move(std::move(request));
+}
+
+void Scenario::submit_move(proto::OperationRequest request) {
+  request.set_idempotency_key(std::to_string(cluster.allocate_id()));
   is_move_committed_.reset();
   operation_id_ = 0;
   cluster.controllers[0]->submit_request(request, [this](const ApiResponse& response) {

@@ -64,6 +64,7 @@ class Scenario : public Simulation, private Observer {
   // `host_indexes` has the new primary, and then no backups or all of them. Without
   // `vswitch_index`, the whole slice moves.
   void request_move(const std::vector<size_t>& host_indexes, std::optional<int> vswitch_index = 0);
+  void submit_move(proto::OperationRequest request);
   // Cancels the last requested move as soon as its request is answered.
   void cancel_move();
 
