@@ -22,7 +22,8 @@ def test_drain_moves_a_revoked_primary(cluster, create_slice):
             return None
 
     path = f"operations/{wait_until(start_drain, 'the start of the drain')['id']}"
-    wait_until(lambda: cluster.call_api("GET", path)["state"] != "running", "the end of the drain")
+    wait_until(lambda: cluster.call_api("GET", path)["state"] != "STATE_RUNNING",
+               "the end of the drain")
     assert cluster.call_api("GET", path)["safe_to_stop"] == [primary]
     assert tenant.get_vswitch()["primary"] != primary
     tenant.wait_until_protected()
