@@ -207,6 +207,7 @@ void PrimaryTerm::run_handoff_gate(HandoffGate* gate, Time now) {
   if (gate == nullptr || !primary_->is_settled()) {
     return;
   }
+  gate->set_takeover_pending(arbiter_.is_deciding(now));
   switch (gate->get_action(*shipper_, now)) {
     case HandoffGate::Action::kHandOff:
       primary_->append_handoff(gate->get_pending(), now);

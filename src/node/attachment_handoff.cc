@@ -13,17 +13,6 @@ using proto::GatewayMessage;
 constexpr size_t kNeighborsPartSize = 512;
 constexpr size_t kNeighborsWindowSize = 128 * kNeighborsPartSize;
 
-// Zero if the port has learned none.
-uint32_t find_min_path_mtu(const Host& host, EndpointId id) {
-  proto::SavedAttachment learned;
-  host.save_learned_state(id, learned);
-  uint32_t min_mtu = 0;
-  for (const auto& [index, mtu] : learned.path_mtus()) {
-    min_mtu = min_mtu == 0 ? mtu : std::min(min_mtu, mtu);
-  }
-  return min_mtu;
-}
-
 }  // namespace
 
 Time AttachmentRole::compute_target_lease_end(int64_t state_sent_at_ns, Address source,
@@ -116,7 +105,7 @@ void AttachmentRole::handle_state(const GatewayMessage& message, Time now) {
   }
   if (move_.has_value() && message.state().move_id() == move_->get_request().id()) {
     move_->handle_state(message);
-    move_->set_min_path_mtu(find_min_path_mtu(attachment_.host_, id_));
+    move_->set_min_path_mtu(attachment_.host_.get_min_path_mtu(id_));
     if (message.state().lacks_tenant_path() || message.state().lacks_bgp_session()) {
       request_path_proof(message.state().move_id(), now);
     }

@@ -459,6 +459,11 @@ void PacketLoop::restore_learned_state(EndpointId id, const proto::SavedAttachme
   }
 }
 
+uint32_t PacketLoop::get_min_path_mtu(EndpointId id) const {
+  const VxlanCodec* codec = find_codec(id);
+  return codec != nullptr ? codec->get_min_path_mtu() : 0;
+}
+
 EgressResult PacketLoop::write_egress(EndpointId id, Bytes records) {
   const auto entry = attachments_.find(id);
   return entry == attachments_.end() ? EgressResult::kDown : entry->second->write_egress(records);

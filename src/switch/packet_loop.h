@@ -92,6 +92,7 @@ class PacketLoop final : private Host {
   void probe_tenant_path(EndpointId id, Time min_proof_time) override;
   void save_learned_state(EndpointId id, proto::SavedAttachment& saved) const override;
   void restore_learned_state(EndpointId id, const proto::SavedAttachment& saved) override;
+  uint32_t get_min_path_mtu(EndpointId id) const override;
   EgressResult write_egress(EndpointId id, Bytes records) override;
   void send_report(proto::SwitchMessage message) override;
   Outcome run_guarded(EndpointId vswitch_id, absl::FunctionRef<void()> call) override;

@@ -199,6 +199,16 @@ TEST_F(GatewayFaultTest, ANewPrimaryRepeatsNothingThatALostTargetHasDelivered) {
   expect_ascending_deliveries();
 }
 
+TEST_F(GatewayFaultTest, MovesOfTheVSwitchDoNotPostponeATakeover) {
+  move_stream_to_standby();
+  fabric.is_paused[kStandby] = true;
+  for (size_t index = 0; fabric.get_gateway(kStreamId) == kStandby; ++index) {
+    ASSERT_LT(index, 3);
+    send_packets(10ms);
+    ASSERT_TRUE(fabric.move_vswitch({index % 2 == 0 ? 4U : 1U, 2, 3}));
+  }
+}
+
 TEST_F(GatewayFaultTest, ATakeoverKeepsTheQueueOfARoutersPort) {
   fabric.set_config(R"(
       ports { name: "third" link_id: 23 peer_id: 13 }
