@@ -24,6 +24,17 @@ constexpr size_t kReassemblyBatchSize = 16;
 
 constexpr Duration kExpiryPollInterval = 20ms;
 
+// The batch sizes allow for fragments of 512 bytes of data, after an IPv4 header of up to 60.
+size_t compute_fragment_factor(const proto::VSwitchConfig& config) {
+  size_t factor = 1;
+  for (const proto::FunctionSpec& function : config.functions()) {
+    for (const proto::RouterPort& port : function.router().ports()) {
+      factor = std::max<size_t>(factor, port.mtu() == 0 ? 1 : 512 / (port.mtu() - 60));
+    }
+  }
+  return factor;
+}
+
 std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, StateStore& store) {
   switch (spec.kind_case()) {
     case proto::FunctionSpec::kFirewall:
@@ -93,6 +104,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
   }
   chain_->get_reassembler().configure(config);
   chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
+  fragment_factor_ = compute_fragment_factor(config);
   config_ = std::move(compiled);
 }
 
@@ -133,9 +145,10 @@ std::optional<uint32_t> Pipeline::run_functions(uint32_t port, std::span<const M
 std::span<const Pipeline::Output> Pipeline::collect_outputs() { return chain_->collect_outputs(); }
 
 size_t Pipeline::get_batch_limit() const {
-  return chain_->get_reassembler().count_chunk_bytes() > kMaxFragmentBytesOfFullBatch
-             ? kReassemblyBatchSize
-             : kMaxBatchSize;
+  const size_t limit = chain_->get_reassembler().count_chunk_bytes() > kMaxFragmentBytesOfFullBatch
+                           ? kReassemblyBatchSize
+                           : kMaxBatchSize;
+  return std::max<size_t>(limit / fragment_factor_, 1);
 }
 
 bool Pipeline::edits_frames() const { return chain_->edits_frames(); }

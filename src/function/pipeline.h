@@ -111,6 +111,8 @@ class Pipeline {
   ConfigPointer config_ = std::make_shared<CompiledConfig>();
   std::vector<Stage> stages_;
   std::unique_ptr<FunctionChain> chain_;
+  // By how much a router's smallest MTU can multiply the fragments of a batch.
+  size_t fragment_factor_ = 1;
   // How far a function near its limit has let the expiry clock pass waiting input.
   Time forced_expiry_clock_ = Time::min();
 };

@@ -233,9 +233,10 @@ std::optional<Reassembler::Datagram> Reassembler::join_frames(std::vector<ByteVe
   ByteVector payload(datagram.total_size);
   std::optional<PacketView> first;
   size_t input_size = 0;
+  std::vector<PacketView> fragments;
   for (ByteVector& frame : frames) {
     // The frames are checked again because another replica may have written them.
-    PacketView view;
+    PacketView& view = fragments.emplace_back();
     if (view.parse_frame(frame) != ParseResult::kOk || !view.is_fragment()) {
       return std::nullopt;
     }
@@ -259,6 +260,9 @@ std::optional<Reassembler::Datagram> Reassembler::join_frames(std::vector<ByteVe
   if (whole.parse_frame(result.frame) != ParseResult::kOk || whole.is_fragment() ||
       !has_headers_in_first_fragment(whole, payload.size() - first->get_transport_bytes().size())) {
     return std::nullopt;
+  }
+  for (const PacketView& fragment : fragments) {
+    copy_congestion_mark(fragment, whole);
   }
   return result;
 }

@@ -87,6 +87,19 @@ ByteVector make_whole_datagram(const PacketView& first, Bytes payload) {
   return frame;
 }
 
+void copy_congestion_mark(const PacketView& fragment, const PacketView& whole) {
+  const bool is_ipv4 = whole.get_network_protocol() == NetworkProtocol::kIpv4;
+  const uint8_t ecn_mask = is_ipv4 ? 0x03 : 0x30;
+  uint8_t* header = whole.get_network_header();
+  if ((fragment.get_network_header()[1] & ecn_mask) != ecn_mask || (header[1] & ecn_mask) == 0) {
+    return;
+  }
+  header[1] |= ecn_mask;
+  if (is_ipv4) {
+    finish_ipv4_header(header, load_be16(header + 2), 0);
+  }
+}
+
 void split_datagram(const PacketView& view, size_t max_size, uint32_t identification,
                     std::vector<ByteVector>& frames) {
   const bool is_ipv4 = view.get_network_protocol() == NetworkProtocol::kIpv4;

@@ -21,6 +21,10 @@ FragmentHeader read_fragment_header(const PacketView& view);
 // `payload`, or an empty frame if it would exceed the range of the IP length field.
 ByteVector make_whole_datagram(const PacketView& first, Bytes payload);
 
+// If `fragment` has the ECN mark "congestion experienced", gives it to `whole`, its datagram,
+// unless that is not ECN-capable (RFC 3168, section 5.3).
+void copy_congestion_mark(const PacketView& fragment, const PacketView& whole);
+
 // Appends to `frames` the fragments of `view`, a whole IP packet or an IPv4 fragment, each of at
 // most `max_size` IP bytes if that leaves room for 8 bytes of data. `identification` applies to
 // IPv6 only.

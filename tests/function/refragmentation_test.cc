@@ -1,0 +1,50 @@
+#include "function/forwarding_fixture.h"
+#include "function/router/router_settings.h"
+#include "packet/fragment.h"
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kNetworkOffset = 14;
+
+TEST(RefragmentationTest, ACongestionMarkOnAnyFragmentIsKept) {
+  for (const bool is_ipv6 : {false, true}) {
+    ByteVector datagram = build_frame({.source = is_ipv6 ? "fd00::1" : "10.0.0.1",
+                                       .destination = is_ipv6 ? "fd00::2" : "10.0.0.2",
+                                       .payload_size = 2000});
+    PacketView view;
+    ASSERT_EQ(view.parse_frame(datagram), ParseResult::kOk);
+    const int shift = is_ipv6 ? 4 : 0;
+    // Two fragments with ECT(0), and the same two with CE.
+    std::vector<ByteVector> fragments;
+    for (const int code_point : {2, 3}) {
+      datagram[kNetworkOffset + 1] = code_point << shift;
+      split_datagram(view, 1280, 7, fragments);
+    }
+    TestVSwitch vswitch;
+    ASSERT_EQ(vswitch.configure("functions {id: 1 meter {}}"), absl::OkStatus());
+    process_frame(vswitch, kInside, fragments[0]);
+    EXPECT_TRUE(process_frame(vswitch, kInside, fragments[3]) ==
+                (std::vector<SentFrame>{{kOutside, fragments[2]}, {kOutside, fragments[3]}}));
+  }
+}
+
+// A turn ends only between two batches.
+TEST(RefragmentationTest, ASmallMtuDoesNotMultiplyTheOutputsOfABatch) {
+  auto config = parse_message<proto::VSwitchConfig>(R"(
+      ports {name: "outside"} ports {name: "inside"}
+      functions {id: 1 router {ports {name: "outside" mtu: 68} ports {name: "inside"}
+                               routes {prefixes: "0.0.0.0/0" port: "outside"}}})");
+  compile_routes(config);
+  TestVSwitch vswitch;
+  ASSERT_EQ(vswitch.pipeline.apply_config(config), absl::OkStatus());
+  std::vector<ByteVector> frames(vswitch.pipeline.get_batch_limit(),
+                                 build_frame({.payload_size = 8900}));
+  const std::vector<MutableBytes> batch(frames.begin(), frames.end());
+  const size_t output_count = vswitch.pipeline.process_frames(kInside, batch, vswitch.clock).size();
+  EXPECT_GT(output_count, 100);
+  EXPECT_LT(output_count, 10'000);
+}
+
+}  // namespace
+}  // namespace zinnia
