@@ -12,6 +12,17 @@ uint16_t combine_side_and_protocol(Side side, uint8_t protocol) {
   return static_cast<int>(side) << 8 | protocol;
 }
 
+// A rule that allows ping must not let every neighbor change the routes of the hosts.
+bool can_match_route_control(const Rule& rule) {
+  const auto is_link_local = [](const IpPrefix& prefix) {
+    constexpr int kLinkLocalBits = 0xfe80 >> 6;
+    return prefix.is_ipv6 && prefix.first >> 118 == kLinkLocalBits &&
+           prefix.last >> 118 == kLinkLocalBits;
+  };
+  return rule.action != proto::FirewallRule::ACTION_ALLOW || rule.protocols.empty() ||
+         std::ranges::any_of(rule.sources, is_link_local);
+}
+
 }  // namespace
 
 template <typename Value>
@@ -81,7 +92,9 @@ void Classifier::EndpointFields::add_rule(uint32_t rule_index, std::span<const I
 }
 
 Classifier::Classifier(std::vector<Rule> rules)
-    : rules_(std::move(rules)), word_count_((rules_.size() + 63) / 64) {
+    : rules_(std::move(rules)),
+      word_count_((rules_.size() + 63) / 64),
+      route_control_bits_(word_count_) {
   for (uint32_t index = 0; index < rules_.size(); ++index) {
     add_rule(index);
     indexes_by_identity_.emplace(rules_[index].identity, index);
@@ -113,6 +126,9 @@ void Classifier::add_rule(uint32_t index) {
       rule.destinations.empty() && rule.destination_ports.empty()) {
     unconditional_bits_ |= uint64_t{1} << index;
   }
+  if (can_match_route_control(rule)) {
+    route_control_bits_[index / 64] |= uint64_t{1} << (index % 64);
+  }
   source_.add_rule(index, rule.sources, rule.source_ports);
   destination_.add_rule(index, rule.destinations, rule.destination_ports);
 }
@@ -131,8 +147,10 @@ size_t Classifier::search_rules(const PacketView& view, Side side) const {
   const bool has_ports = view.has_ports();
   const uint64_t* protocol = side_and_protocol_.find_row(
       combine_side_and_protocol(side, view.get_protocol()), word_count_);
+  const bool is_route_control = view.is_icmp() && view.get_icmp_kind() == IcmpKind::kRouteControl;
   // The other fields cannot exclude a first candidate that has no conditions on them.
-  if (word_count_ > 0 && (protocol[0] & -protocol[0] & unconditional_bits_) != 0) {
+  if (word_count_ > 0 && !is_route_control &&
+      (protocol[0] & -protocol[0] & unconditional_bits_) != 0) {
     return std::countr_zero(protocol[0]);
   }
   const uint64_t* source = find_address_row(source_, view.get_source_address());
@@ -143,7 +161,8 @@ size_t Classifier::search_rules(const PacketView& view, Side side) const {
       destination_.port.find_row(has_ports ? view.get_destination_port() : 0, word_count_);
   for (size_t word = 0; word < word_count_; ++word) {
     const uint64_t matches = protocol[word] & source[word] & destination[word] & source_port[word] &
-                             destination_port[word];
+                             destination_port[word] &
+                             (is_route_control ? route_control_bits_[word] : UINT64_MAX);
     if (matches != 0) {
       return word * 64 + std::countr_zero(matches);
     }

@@ -81,6 +81,8 @@ class Classifier {
   Field<uint16_t> side_and_protocol_;
   // Those of the first 64 rules that admit every address and port.
   uint64_t unconditional_bits_ = 0;
+  // One bit for each rule that can match a router advertisement or an ICMPv6 redirect.
+  std::vector<uint64_t> route_control_bits_;
   EndpointFields source_;
   EndpointFields destination_;
 };
