@@ -29,5 +29,5 @@ client. That misjudges one-way protocols, whose flows then move early, so it app
 backends and not to `drain`. The deadline shares the field of the check round, so the record keeps its size.
 
 A new SYN on a flow of a draining backend replaces the flow. Waiting for the backend's answer, as for other
-backends, hangs if it is dead and gives it a new connection if it is not. The price is that a forged SYN
-with the right five-tuple ends a connection that is already draining.
+backends, hangs if it is dead and gives it a new connection if it is not. An established connection is
+[kept until the handshake completes](bugs/FN-32-forged-syn-ends-draining-connection.md).

@@ -22,6 +22,8 @@ using Record = BackendPool::Records::Reference;
 // The TCP sequence number of the last check, or its ICMP identifier and sequence number.
 uint32_t get_check_token(Record record) { return mix_hash(record->key, record->value.check_round); }
 
+uint16_t get_check_port(uint32_t token) { return kFirstCheckPort | token >> 16; }
+
 ByteVector make_check(const ServiceSettings& service, Record record) {
   const HealthCheckSettings& check = *service.health_check;
   const SocketAddress& backend = record->value.address;
@@ -31,9 +33,9 @@ ByteVector make_check(const ServiceSettings& service, Record record) {
   if (!check.is_tcp) {
     return make_echo_request(addresses, token >> 16, token);
   }
-  return make_tcp_segment(addresses,
-                          {static_cast<uint16_t>(kFirstCheckPort | token >> 16),
-                           check.port == 0 ? backend.port : check.port, token, 0, kTcpSyn});
+  return make_tcp_segment(
+      addresses,
+      {get_check_port(token), check.port == 0 ? backend.port : check.port, token, 0, kTcpSyn});
 }
 
 void record_check_result(BackendRecord& record, const HealthCheckSettings& check, bool has_passed) {
@@ -49,6 +51,15 @@ void record_check_result(BackendRecord& record, const HealthCheckSettings& check
 }
 
 }  // namespace
+
+bool BackendPool::is_check_handshake(const PacketView& view) {
+  if (view.get_protocol() != kProtocolTcp || (view.get_tcp_flags() & kTcpSyn) == 0) {
+    return false;
+  }
+  return (view.get_tcp_flags() & kTcpAck) == 0
+             ? view.get_source_port() == get_check_port(get_tcp_sequence(view))
+             : view.get_destination_port() == get_check_port(get_tcp_acknowledgement(view) - 1);
+}
 
 bool BackendPool::handle_check_reply(PacketBatch& batch, Packet& packet) {
   const PacketView& view = packet.view;

@@ -105,6 +105,9 @@ class BackendPool {
   // expires by itself, so the deletion of an idle flow needs no call.
   void count_flows(uint64_t backend_id, Tick deadline, int change, Tick now);
 
+  // True for the SYN of any load balancer's TCP check and for its SYN-ACK, and for one in 4,096
+  // other handshakes from the same ports.
+  static bool is_check_handshake(const PacketView& view);
   // Consumes `packet` and returns true if it answers a health check. It came from the backends.
   bool handle_check_reply(PacketBatch& batch, Packet& packet);
 

@@ -30,6 +30,9 @@ auto BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, 
   const std::optional<Key> partner = allocate_partner(key, backend->address, hash);
   Value value{.backend_id = backend->id, .is_from_client = 1};
   value.set_partner(partner.value_or(Key{}));
+  if (key.get_protocol() == kProtocolTcp) {
+    value.mac_index = context_.mac_addresses.record_addresses(packet.view.get_frame());
+  }
   if (const proto::DropReason reason =
           partner ? insert_flow(packet.view, key, value, batch) : proto::DROP_REASON_TABLE_FULL) {
     batch.drop_packet(packet, reason);
@@ -54,7 +57,9 @@ auto BalancedFlows<kAddressSize>::open_direct_flow(PacketBatch& batch, Packet& p
   const bool has_conflict = static_cast<bool>(find_flow(*partner));
   if (has_conflict) {
     partner = is_from_client ? allocate_partner(key, backend, key.compute_hash(0)) : std::nullopt;
-  } else if (!context_.pool.is_backend_endpoint(backend, key.get_protocol())) {
+  } else if (!context_.pool.is_backend_endpoint(backend, key.get_protocol()) ||
+             BackendPool::is_check_handshake(view)) {
+    // A handshake that only resembles a health check opens its flow with the third segment.
     return std::nullopt;
   }
   // A connection may be older than the backend's configuration, so it needs no SYN.

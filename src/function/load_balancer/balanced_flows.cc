@@ -63,7 +63,7 @@ size_t BalancedFlows<kAddressSize>::process_packets(PacketBatch& batch, std::spa
     Packet& packet = *members[index];
     const Reference entry = lookups.find_entry(index, context_.expiry_tick);
     if (!entry) [[unlikely]] {
-      process_unknown_packet(batch, packet, lookups.get_key(index));
+      process_packet(batch, packet, lookups.get_key(index), entry);
       continue;
     }
     const auto backend = context_.pool.find_record(entry->value.backend_id, context_.now);
@@ -77,7 +77,7 @@ size_t BalancedFlows<kAddressSize>::process_packets(PacketBatch& batch, std::spa
       if (trigger.count_slow_packet(index)) {
         prefetch_partners(lookups, members.data(), index);
       }
-      process_known_packet(batch, packet, entry, backend);
+      process_packet(batch, packet, lookups.get_key(index), entry);
     });
   }
   return count;
@@ -105,14 +105,29 @@ void BalancedFlows<kAddressSize>::prefetch_partners(const Lookups& lookups, Pack
 }
 
 template <size_t kAddressSize>
+void BalancedFlows<kAddressSize>::process_packet(PacketBatch& batch, Packet& packet, const Key& key,
+                                                 Reference entry) {
+  if (const Reference selected = select_connection(packet.view, key, entry)) {
+    process_known_packet(batch, packet, selected);
+  } else {
+    process_unknown_packet(batch, packet, key);
+  }
+}
+
+template <size_t kAddressSize>
 void BalancedFlows<kAddressSize>::process_known_packet(PacketBatch& batch, Packet& packet,
-                                                       Reference entry,
-                                                       BackendPool::Records::Reference backend) {
+                                                       Reference entry) {
+  const auto backend = context_.pool.find_record(entry->value.backend_id, context_.now);
   const PacketView& view = packet.view;
   const Value& value = entry->value;
   if (replaces_flow(view, value, backend) && view.has_valid_transport_checksum()) {
     const Key key = entry->key;
-    erase_flow(entry);
+    if (value.connection.was_established != 0 && !is_closed(value.connection.state) &&
+        !has_ended(value, backend)) {
+      toggle_suspension(entry);
+    } else {
+      erase_flow(entry);
+    }
     process_unknown_packet(batch, packet, key);
   } else if (value.is_direct != 0) {
     // Tracking only selects the timeout of a direct flow.
@@ -258,8 +273,9 @@ bool BalancedFlows<kAddressSize>::translate_error(PacketBatch& batch, Packet& pa
     return false;
   }
   // The error travels like a reply to the quoted packet.
-  const Reference entry =
-      find_flow(make_key(quoted, batch.get_side()).make_reply(batch.get_side()));
+  const Key key = make_key(quoted, batch.get_side()).make_reply(batch.get_side());
+  Reference entry = find_flow(key.toggle_suspension());
+  entry = entry ? entry : find_flow(key);
   if (!entry) {
     return false;
   }
@@ -361,11 +377,12 @@ Slot BalancedFlows<kAddressSize>::sweep_flows(PacketBatch& batch, Slot cursor) {
     }
     // A client accepts a reset only at its exact sequence number (RFC 5961), which the entry does
     // not have. It answers this keep-alive with that number, and the answer gets the reset.
-    batch.originate_packet(make_tcp_segment({key.destination, key.source, key.get_vlan_id()},
-                                            {key.get_destination_port(), key.get_source_port(),
-                                             connection.get_window(kClient).base - 1,
-                                             connection.get_window(kBackend).base, kTcpAck}),
-                           get_opposite_side(key.get_side()));
+    ByteVector keep_alive = make_tcp_segment(
+        {key.destination, key.source, key.get_vlan_id()},
+        {key.get_destination_port(), key.get_source_port(), connection.get_window(kClient).base - 1,
+         connection.get_window(kBackend).base, kTcpAck});
+    context_.mac_addresses.write_reply_addresses(entry->value.mac_index, keep_alive);
+    batch.originate_packet(std::move(keep_alive), get_opposite_side(key.get_side()));
   }
   return next;
 }

@@ -9,6 +9,7 @@
 #include "function/common/tcp_tracker.h"
 #include "function/load_balancer/backend_pool.h"
 #include "function/load_balancer/client_affinity.h"
+#include "function/load_balancer/client_mac_addresses.h"
 #include "state/batch_lookup.h"
 
 namespace zinnia {
@@ -21,6 +22,7 @@ struct BalancerContext {
       : pool(store, function_id),
         affinity(store, {function_id, kFirstAuxiliaryTableIndex + 2}),
         identifications(store, {function_id, kFirstAuxiliaryTableIndex + 3}),
+        mac_addresses(store, {function_id, kFirstAuxiliaryTableIndex + 3}),
         tcp_tracker(store, function_id),
         limiter(store) {}
 
@@ -35,6 +37,7 @@ struct BalancerContext {
   BackendPool pool;
   ClientAffinity affinity;
   IdentificationAllocator identifications;
+  ClientMacAddresses mac_addresses;
   TcpTracker tcp_tracker;
   FlowLimiter limiter;
   IcmpSender icmp_sender;
@@ -106,6 +109,8 @@ class BalancedFlows {
       reply.set_ports(get_destination_port(), get_source_port(), side);
       return reply;
     }
+    // Converts between a client's key and that of its suspended flow, which no packet has.
+    Key toggle_suspension() const { return {source, destination, transport ^ uint64_t{1} << 41}; }
     // Unlike the table's own hash, it is the same on all replicas.
     uint32_t compute_hash(uint64_t seed) const {
       return KeyHasher(seed).compute_hash(view_object(*this).data(), sizeof(Key));
@@ -125,7 +130,8 @@ class BalancedFlows {
     uint8_t has_ended;
     // A direct flow has no `backend_id`.
     uint8_t is_direct;
-    uint8_t reserved;
+    // From ClientMacAddresses, for a TCP flow of a service.
+    uint8_t mac_index;
 
     Side get_sender() const { return is_from_client != 0 ? kClient : kBackend; }
     Key get_partner() const { return load<Key>(partner_bytes.data()); }
@@ -151,9 +157,11 @@ class BalancedFlows {
   [[gnu::noinline]] void prefetch_partners(const Lookups& lookups, Packet* const* packets,
                                            size_t first_index);
 
-  [[gnu::noinline]] void process_known_packet(PacketBatch& batch, Packet& packet, Reference entry,
-                                              BackendPool::Records::Reference backend);
-  [[gnu::noinline]] void process_unknown_packet(PacketBatch& batch, Packet& packet, const Key& key);
+  // The slow path. `entry` is the result of a lookup of `key`.
+  [[gnu::noinline]] void process_packet(PacketBatch& batch, Packet& packet, const Key& key,
+                                        Reference entry);
+  void process_known_packet(PacketBatch& batch, Packet& packet, Reference entry);
+  void process_unknown_packet(PacketBatch& batch, Packet& packet, const Key& key);
   // True if `view`, a packet of the flow with `value`, starts a new flow in its place.
   bool replaces_flow(const PacketView& view, const Value& value,
                      BackendPool::Records::Reference backend);
@@ -175,6 +183,13 @@ class BalancedFlows {
   void translate_packet(PacketBatch& batch, Packet& packet, const PacketView& view,
                         const Value& value);
   bool translate_error(PacketBatch& batch, Packet& packet);
+
+  // Suspends or resumes the flow of `entry`, a client's entry, and returns its new entry. It
+  // replaces a flow with the new key.
+  Reference toggle_suspension(Reference entry);
+  // `entry` is the result of a lookup of `key`, that of `view`. Resumes and returns a suspended
+  // flow instead if `view` belongs to it, and erases that flow if `view` establishes `entry`.
+  Reference select_connection(const PacketView& view, const Key& key, Reference entry);
 
   // Writes both entries of a flow. `value` is that of `entry`.
   void write_flow(Reference entry, Value value);
