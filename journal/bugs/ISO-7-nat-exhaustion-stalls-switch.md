@@ -16,5 +16,5 @@ The bitmaps alone made the tester's script pass, with no loss.
 
 **Cost.** Two clock reads per batch. A preemption inside a function counts against its slice, up to eight rounds.
 
-**Test.** `TurnBudgetTest.ASlowBatchEndsTheTurn` (11 calls in one turn without the fix). The bitmaps change only the time, so no test
-fails without them.
+**Test.** `TurnBudgetTest.ASlowBatchEndsTheTurn` (11 calls in one turn without the fix). Without the bitmaps,
+`NatPortAllocatorTest.OneDrawFindsTheOnlyPortThatNoStaticMappingReserves` fails, because the single draw hits a static port.
