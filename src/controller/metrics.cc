@@ -184,7 +184,7 @@ void add_vswitch(const Labels& labels, const proto::VSwitchView& view, const Loa
   set.add_sample("vswitch_state_lost_timestamp_seconds",
                  "Unix time of the last loss of state, or zero.", labels, view.state_lost_at_s());
   if (const auto* statistics = registry.find_statistics(view.primary(), view.id())) {
-    set.add_sample("vswitch_state_bytes", "Table memory of the primary.", labels,
+    set.add_sample("vswitch_state_bytes", "State memory of the primary.", labels,
                    statistics->state_bytes());
     set.add_sample("vswitch_replication_lag_bytes",
                    "Log bytes that the slowest backup has not acknowledged.", labels,

@@ -10,6 +10,7 @@
 #include "function/reassembler.h"
 #include "function/router/router.h"
 #include "function/router/router_settings.h"
+#include "function/settings_memory.h"
 #include "function/validation.h"
 
 namespace zinnia {
@@ -94,7 +95,10 @@ absl::StatusOr<ConfigPointer> compile_config(proto::VSwitchConfig spec) {
   auto config = std::make_shared<CompiledConfig>();
   for (const proto::FunctionSpec& function : spec.functions()) {
     config->functions.push_back(compile_function(function, spec));
+    config->memory_bytes += estimate_compiled_bytes(function);
   }
+  // The routes are in `spec`, in its encoding and in the router.
+  config->memory_bytes += 3 * spec.route_table().ByteSizeLong();
   config->serialized_spec = spec.SerializeAsString();
   config->spec = std::move(spec);
   return config;

@@ -19,6 +19,8 @@ struct CompiledConfig {
   std::string serialized_spec;
   // For Function::use_compiled(), one for each of `spec.functions`.
   std::vector<std::any> functions;
+  // An estimate for all of the above.
+  uint64_t memory_bytes = 0;
 };
 
 using ConfigPointer = std::shared_ptr<const CompiledConfig>;

@@ -139,6 +139,7 @@ EndpointId add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId sl
     const HostedVSwitch* vswitch = endpoints.find_vswitch(id);
     if (vswitch != nullptr) {
       vswitch->add_statistics(statistics);
+      report.set_memory_bytes(report.memory_bytes() + vswitch->get_config_bytes());
     }
     if (vswitch != nullptr || endpoints.find_attachment(id) != nullptr ||
         !statistics.drops().empty() || statistics.packets_in() != 0 ||

@@ -203,9 +203,9 @@ RangeSource HostedVSwitch::find_outputs(const RangeHeader& request, const LogPre
 
 // Charges the slice for the packets that a replica processes and the log that it writes or applies.
 Time HostedVSwitch::run(Time now) {
-  const EndpointCounters& counters = context_.counters;
   Time deadline = kNever;
   for (const auto& replica : replicas_) {
+    const TrafficCounts& counters = replica->get_log().get_state().get_processed_traffic();
     const uint64_t packet_count = counters.packets_in;
     const uint64_t input_byte_count = counters.bytes_in;
     const uint64_t byte_count = input_byte_count + replica->get_log().get_position();
@@ -259,6 +259,12 @@ void HostedVSwitch::report_status(Time now) {
   }
 }
 
+uint64_t HostedVSwitch::get_config_bytes() const {
+  const Replica* replica = get_replica();
+  return replica == nullptr ? 0
+                            : replica->get_log().get_state().get_metadata().config->memory_bytes;
+}
+
 void HostedVSwitch::add_statistics(proto::EndpointStatistics& statistics) const {
   const Replica* replica = get_replica();
   if (replica == nullptr || replica->get_role() == proto::ReplicaStatus::ROLE_RETIRED) {
@@ -266,7 +272,7 @@ void HostedVSwitch::add_statistics(proto::EndpointStatistics& statistics) const 
   }
   const ReplicaState& state = replica->get_log().get_state();
   statistics.set_entry_count(state.get_store().get_flow_count());
-  statistics.set_state_bytes(state.get_store().get_memory_bytes());
+  statistics.set_state_bytes(state.get_store().get_memory_bytes() + get_config_bytes());
   statistics.set_entries_copied(replica->get_snapshots().get_copied_entry_count());
   state.get_pipeline().read_statistics(*statistics.mutable_functions());
   if (const PrimaryTerm* term = replica->get_term()) {

@@ -42,6 +42,8 @@ class HostedVSwitch {
   }
   // As last reported.
   const proto::VSwitchStatus& get_status() const { return status_; }
+  // An estimate for the configuration of the newest replica.
+  uint64_t get_config_bytes() const;
   void add_statistics(proto::EndpointStatistics& statistics) const;
 
   void list_hot_members(WorkingSet& set) const;

@@ -24,9 +24,15 @@ void ArrivalTracker::start_term(Time inherited_arrival, bool is_handoff, Time no
   }
   inherited_arrival_ = inherited_arrival;
   takeover_end_ = now + kSenderRetryTime;
-  for (const auto& port : ports_) {
-    port->get_output_arrivals().append_range(port->get_sender().get_cursor(),
-                                             {inherited_arrival, now});
+  const ReplicaState& state = log_.get_state();
+  for (size_t index = 0; index < ports_.size(); ++index) {
+    const auto& port = ports_[index];
+    // Outputs may have waited since long before the last record. A handoff states their age.
+    const Time output_time =
+        now - (state.get_clock(now) - state.get_links()[index].output_times.oldest_clock);
+    port->get_output_arrivals().append_range(
+        port->get_sender().get_cursor(),
+        {std::min(inherited_arrival, is_handoff ? now : output_time), now});
     if (is_handoff) {
       port->get_input_arrivals().expect_relayed_input(inherited_arrival, now);
     }

@@ -33,7 +33,7 @@ Time BatchProcessor::process_turn(Time now) {
   arrivals_.start_turn(now);
   is_blocked_ = {};
   guarded_time_limit_ = context_.slice.local.guard->get_guarded_time() + kFunctionTimePerTurn;
-  output_byte_limit_ = context_.counters.bytes_out + kOutputBytesPerTurn;
+  output_byte_limit_ = traffic_.bytes_out + kOutputBytesPerTurn;
   const uint32_t first_port = std::exchange(first_port_, 0);
   for (uint32_t offset = 0; offset < ports_.size(); ++offset) {
     const uint32_t port = (first_port + offset) % ports_.size();
@@ -68,7 +68,7 @@ bool BatchProcessor::is_unblocked() const {
 }
 
 bool BatchProcessor::is_turn_exhausted() const {
-  return context_.counters.bytes_out >= output_byte_limit_ ||
+  return traffic_.bytes_out >= output_byte_limit_ ||
          context_.slice.local.guard->get_guarded_time() >= guarded_time_limit_;
 }
 
@@ -92,8 +92,8 @@ bool BatchProcessor::process_port(uint32_t port, Time now) {
     byte_count += batch.bytes.size();
     receiver.consume_batch(batch);
   }
-  context_.counters.packets_in += packet_count;
-  context_.counters.bytes_in += byte_count - packet_count * kRecordHeaderSize;
+  traffic_.packets_in += packet_count;
+  traffic_.bytes_in += byte_count - packet_count * kRecordHeaderSize;
   return !has_budget();
 }
 
@@ -168,8 +168,8 @@ void BatchProcessor::queue_literal(uint32_t port, Bytes frame, const Input& inpu
   const uint64_t begin = sender.get_cursor();
   has_backpressure(input.port, port) ? sender.queue_packet(frame) : sender.offer_packet(frame);
   add_literal(port, begin);
-  ++context_.counters.packets_out;
-  context_.counters.bytes_out += frame.size();
+  ++traffic_.packets_out;
+  traffic_.bytes_out += frame.size();
 }
 
 void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count,
@@ -185,8 +185,8 @@ void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count
     return;
   }
   sender.queue_records(records, record_count);
-  context_.counters.packets_out += record_count;
-  context_.counters.bytes_out += records.size() - record_count * kRecordHeaderSize;
+  traffic_.packets_out += record_count;
+  traffic_.bytes_out += records.size() - record_count * kRecordHeaderSize;
   if (input.recipe == nullptr || port == input.port || may_close_ring(input.port, port) ||
       (may_overflow && !sender.has_room())) {
     add_literal(port, begin);

@@ -75,6 +75,7 @@ class BatchProcessor {
   ReplicaLog& log_;
   const LinkPorts& ports_;
   OutputRetention& retention_;
+  TrafficCounts& traffic_ = log_.get_state().get_processed_traffic();
   ArrivalTracker arrivals_{context_, log_, ports_};
   std::vector<LiteralHeader> literals_;
   // The values of the guard's time and of the output counter that end the turn.

@@ -64,7 +64,9 @@ RangeSource ReplicaLog::find_outputs(const LinkStreamId& stream, const LogPrefix
 void ReplicaLog::begin_record(RecordType type, size_t body_size, ReplicaState::RestorePoint before,
                               Time now) {
   ZINNIA_CHECK(bytes_.get_end() == position_ && undecided_handoff_ == nullptr);
-  uncommitted_.push_back({position_, recipe_floor_, now, std::move(before), nullptr});
+  const TrafficCounts& traffic = state_.get_processed_traffic();
+  uncommitted_.push_back({position_, recipe_floor_, now, std::move(before), nullptr,
+                          traffic - std::exchange(logged_traffic_, traffic)});
   if (DropCounters& drops = state_.get_unlogged_drops(); drops.get_total() != 0) {
     uncommitted_.back().drops = std::make_unique<DropCounters>(std::exchange(drops, {}));
   }
@@ -111,6 +113,7 @@ void ReplicaLog::append_batch(std::span<const LinkUpdate> updates,
   for (const LinkUpdate& update : updates) {
     ZINNIA_CHECK(state_.apply_link_update(update));
   }
+  state_.update_output_times(state_.get_clock(now));
   for (const LiteralHeader& literal : literals) {
     const SparseQueue& outputs = *state_.get_links()[literal.port].outputs;
     const uint64_t end = literal.offset + literal.size;
@@ -162,6 +165,11 @@ void ReplicaLog::commit(uint64_t position) {
         context_.counters.drops.count_drop(reason, drops->get_count(reason));
       }
     }
+    const TrafficCounts& traffic = uncommitted_.front().traffic;
+    context_.counters.packets_in += traffic.packets_in;
+    context_.counters.bytes_in += traffic.bytes_in;
+    context_.counters.packets_out += traffic.packets_out;
+    context_.counters.bytes_out += traffic.bytes_out;
     uncommitted_.pop_front();
   }
   state_.get_store().commit_changes(uncommitted_.empty() ? undo_mark_

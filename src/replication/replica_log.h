@@ -84,6 +84,8 @@ class ReplicaLog {
     ReplicaState::RestorePoint before;
     // Null if there are none. They count at the commit, because a successor would repeat them.
     std::unique_ptr<DropCounters> drops;
+    // These also count at the commit.
+    TrafficCounts traffic;
   };
 
   // Appends the headers of a record. The caller appends its `body_size` other bytes.
@@ -94,6 +96,8 @@ class ReplicaLog {
 
   const VSwitchContext& context_;
   ReplicaState state_;
+  // The processed traffic as of the last record.
+  TrafficCounts logged_traffic_;
   ByteQueue bytes_;
   uint64_t position_ = 0;
   uint64_t recipe_floor_ = 0;

@@ -42,6 +42,17 @@ void ReplicaState::follow_clock(Time clock, Time latest_time) {
                                                          0ns, kMaxDriftCorrection));
   }
   clock_offset_ = offset;
+  update_output_times(clock);
+}
+
+void ReplicaState::update_output_times(Time clock) {
+  for (Link& link : metadata_.links) {
+    OutputTimes& times = link.output_times;
+    if (const uint64_t begin = link.outputs->get_begin(); begin >= times.mark_offset) {
+      times = {begin >= times.end ? clock : times.mark_clock, times.end, clock};
+    }
+    times.end = link.cursors.output;
+  }
 }
 
 void set_primary(proto::ReplicaSet& replica_set, ReplicaId primary_id) {
@@ -95,6 +106,7 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
                      former != nullptr ? former->outputs
                                        : std::make_shared<SparseQueue>(
                                              context_.slice.local.allocator, entry.freed())});
+    links.back().output_times = former != nullptr ? former->output_times : OutputTimes{};
     links.back().outputs->extend(entry.output_cursor());
     links.back().outputs->trim(entry.freed());
   }

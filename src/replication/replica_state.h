@@ -8,6 +8,18 @@
 
 namespace zinnia {
 
+struct TrafficCounts {
+  uint64_t packets_in = 0;
+  uint64_t bytes_in = 0;
+  uint64_t packets_out = 0;
+  uint64_t bytes_out = 0;
+
+  TrafficCounts operator-(const TrafficCounts& other) const {
+    return {packets_in - other.packets_in, bytes_in - other.bytes_in,
+            packets_out - other.packets_out, bytes_out - other.bytes_out};
+  }
+};
+
 // Makes `primary_id` the first member.
 void set_primary(proto::ReplicaSet& replica_set, ReplicaId primary_id);
 
@@ -15,6 +27,17 @@ void set_primary(proto::ReplicaSet& replica_set, ReplicaId primary_id);
 // ReplicaLog decides when it changes.
 class ReplicaState {
  public:
+  // Bounds the age of a link's retained outputs, on the vswitch's clock.
+  struct OutputTimes {
+    // No retained output was logged before this.
+    Time oldest_clock{};
+    // Nor was any from `mark_offset` on logged before `mark_clock`.
+    uint64_t mark_offset = 0;
+    Time mark_clock{};
+    // The output cursor of the last record.
+    uint64_t end = 0;
+  };
+
   struct Link {
     uint32_t serial = 0;
     // Without a view.
@@ -25,6 +48,7 @@ class ReplicaState {
     uint64_t logged_freed = 0;
     // A backup has holes for the outputs that the log holds as recipes.
     std::shared_ptr<SparseQueue> outputs;
+    OutputTimes output_times;
   };
 
   // Everything except the tables and the clock.
@@ -57,6 +81,9 @@ class ReplicaState {
   StateStore& get_store() const { return *store_; }
   Pipeline& get_pipeline() { return pipeline_; }
   const Pipeline& get_pipeline() const { return pipeline_; }
+  // What this replica has processed, including work that was undone.
+  TrafficCounts& get_processed_traffic() { return processed_traffic_; }
+  const TrafficCounts& get_processed_traffic() const { return processed_traffic_; }
   // What the functions have dropped since the last record.
   DropCounters& get_unlogged_drops() { return unlogged_drops_; }
   const Metadata& get_metadata() const { return metadata_; }
@@ -76,6 +103,9 @@ class ReplicaState {
   // Takes the `clock` of a record that another replica appended at `latest_time` or before. A
   // record that is applied late does not set the clock back.
   void follow_clock(Time clock, Time latest_time);
+
+  // Call once the links have the cursors of a record with `clock`.
+  void update_output_times(Time clock);
 
   void reclaim_dropped_tables() { context_.reclaimer.add_store(store_); }
 
@@ -99,6 +129,7 @@ class ReplicaState {
   ConfigPointer resolve_config(const std::string& serialized_spec) const;
 
   DropCounters unlogged_drops_;
+  TrafficCounts processed_traffic_;
   const VSwitchContext& context_;
   std::shared_ptr<StateStore> store_;
   Pipeline pipeline_;

@@ -33,6 +33,14 @@ TEST(DropCounterTest, APacketThatADeposedPrimaryAndItsSuccessorDropCountsOnce) {
   fabric.packets_per_interval = 0;
   fabric.run_for(1s);
   EXPECT_EQ(count_policy_drops(fabric), fabric.sent_count);
+  uint64_t packet_count = 0;
+  uint64_t byte_count = 0;
+  for (const size_t node : {1, 2, 3}) {
+    packet_count += fabric.get_load_report(node).endpoints(0).packets_in();
+    byte_count += fabric.get_load_report(node).endpoints(0).bytes_in();
+  }
+  EXPECT_EQ(packet_count, fabric.sent_count);
+  EXPECT_EQ(byte_count, fabric.sent_count * fabric.packet_size);
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ class FrameDispatcherTest : public testing::Test {
 
   size_t count_served_slices() const {
     return std::ranges::count(get_report(WideFabric::kPrimary).endpoints(), 1,
-                              &proto::EndpointStatistics::packets_in);
+                              &proto::EndpointStatistics::entry_count);
   }
 
   HeapPageAllocator allocator_;

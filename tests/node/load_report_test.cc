@@ -1,6 +1,7 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <gtest/gtest.h>
 
+#include "node/test_fabric.h"
 #include "node/wide_fabric.h"
 
 namespace zinnia {
@@ -26,6 +27,17 @@ TEST(LoadReport, BoundedStepsGiveTheSameReportAsOneCall) {
   EXPECT_EQ(report.endpoints_size(), kSliceCount);
   EXPECT_TRUE(
       google::protobuf::util::MessageDifferencer::Equals(report, node.build_load_report(0)));
+}
+
+TEST(ConfigMemoryTest, TheReportIncludesTheCompiledConfiguration) {
+  TestFabric fabric;
+  fabric.packets_per_interval = 0;
+  fabric.set_config("functions {id: 2 firewall {rules {action: ACTION_DROP name: '" +
+                    std::string(100'000, 'x') + "'}}}");
+  fabric.publish_placement();
+  fabric.run_for(100ms);
+  EXPECT_GE(fabric.get_statistics(1).state_bytes(), 300'000);
+  EXPECT_GE(fabric.get_load_report(2).memory_bytes(), 300'000);
 }
 
 }  // namespace

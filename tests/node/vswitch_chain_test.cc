@@ -70,6 +70,15 @@ class VSwitchChainTest : public testing::Test {
     fabric.run_for(50ms);
   }
 
+  // At 80% of the policer's rate.
+  void send_for_one_second() {
+    for (int index = 0; index < 800; ++index, ++sent_count) {
+      fabric.inject_frame(build_frame({}), kIngressId);
+      fabric.run_for(1250us);
+    }
+  }
+
+  size_t sent_count = 0;
   TestFabric fabric;
   proto::ControllerMessage message;
 };
@@ -87,14 +96,18 @@ TEST_F(VSwitchChainTest, AStallBeforeThePolicerCausesNoDropAndGrantsNoBurst) {
   EXPECT_EQ(fabric.delivered.size(), 1 + 20 + 10);
 }
 
+TEST_F(VSwitchChainTest, OutputsThatANewPrimaryInheritsAreNoBurst) {
+  send_for_one_second();
+  fabric.filter = [](size_t from, size_t to, Bytes) { return from == 0 || from > 3 || to <= 3; };
+  send_for_one_second();
+  fabric.is_paused[1] = true;
+  fabric.filter = nullptr;
+  send_for_one_second();
+  fabric.run_for(1s);
+  EXPECT_EQ(fabric.delivered.size(), sent_count);
+}
+
 TEST_F(VSwitchChainTest, PausesOfTheReplicasCauseNoDrop) {
-  size_t sent_count = 0;
-  const auto send_for_one_second = [&] {
-    for (int index = 0; index < 800; ++index, ++sent_count) {
-      fabric.inject_frame(build_frame({}), kIngressId);
-      fabric.run_for(1250us);
-    }
-  };
   send_for_one_second();
   for (const std::vector<size_t>& nodes :
        {std::vector<size_t>{5, 6}, {2, 3, 5, 6}, {1, 5, 6}, {1, 2, 5, 6}, {2, 3, 4}}) {

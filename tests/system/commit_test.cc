@@ -9,17 +9,25 @@ class CommitTest : public ClusterTest {
   // The primary must stay on s1, and a paused backup must not be replaced.
   CommitTest() { topology_options = "failure_timeout_ms: 600000"; }
 
-  // Waits until the primary has processed at least `count` packets in all.
-  absl::Status wait_for_processing(uint64_t count) {
-    return lab->wait_until([&]() -> absl::Status {
-      ZINNIA_ASSIGN_OR_RETURN(const proto::SliceStatistics statistics,
-                              lab->get_api().get_slice_statistics("acme"));
-      for (const auto& endpoint : statistics.endpoints()) {
-        if (endpoint.switch_name() == "s1" && endpoint.statistics().packets_in() >= count) {
-          return absl::OkStatus();
-        }
+  // The bytes of the primary's log that a backup lacks.
+  absl::StatusOr<uint64_t> get_replication_lag() {
+    ZINNIA_ASSIGN_OR_RETURN(const proto::SliceStatistics statistics,
+                            lab->get_api().get_slice_statistics("acme"));
+    for (const auto& endpoint : statistics.endpoints()) {
+      if (endpoint.switch_name() == "s1") {
+        return endpoint.statistics().replication_lag_bytes();
       }
-      return absl::UnavailableError(statistics.ShortDebugString());
+    }
+    return absl::UnavailableError(statistics.ShortDebugString());
+  }
+
+  // Waits until the primary has logged packets beyond `former_lag_bytes`.
+  absl::Status wait_for_processing(uint64_t former_lag_bytes) {
+    return lab->wait_until([&]() -> absl::Status {
+      ZINNIA_ASSIGN_OR_RETURN(const uint64_t lag_bytes, get_replication_lag());
+      return lag_bytes > former_lag_bytes
+                 ? absl::OkStatus()
+                 : absl::UnavailableError("the primary has logged no packet");
     });
   }
 
@@ -38,12 +46,14 @@ class CommitTest : public ClusterTest {
     ASSERT_OK(start_cluster(vswitch));
     const auto delivered_before = wait_for_quiescence();
     ASSERT_OK(delivered_before);
+    const auto lag_before = get_replication_lag();
+    ASSERT_OK(lag_before);
     lab->get_cluster().pause_node("s2");
     lab->get_cluster().pause_node("s3");
 
     workload->start_traffic();
     // The primary then holds outputs that it has not committed, and further packets queue up.
-    ASSERT_OK(wait_for_processing(*delivered_before + 1));
+    ASSERT_OK(wait_for_processing(*lag_before));
     const uint64_t expected_sent = workload->get_progress().sent + 2000;
     ASSERT_OK(lab->wait_until([&] {
       return workload->get_progress().sent >= expected_sent

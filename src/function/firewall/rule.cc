@@ -111,13 +111,18 @@ uint64_t compute_identity(const Rule& rule) {
 
 }  // namespace
 
-std::optional<FunctionError> parse_rules(const proto::FirewallSpec& spec,
-                                         std::vector<Rule>* rules) {
+int64_t count_rule_values(const proto::FirewallSpec& spec) {
   int64_t value_count = 0;
   for (const proto::FirewallRule& rule : spec.rules()) {
     value_count += rule.source_size() + rule.destination_size() + rule.source_ports_size() +
                    rule.destination_ports_size();
   }
+  return value_count;
+}
+
+std::optional<FunctionError> parse_rules(const proto::FirewallSpec& spec,
+                                         std::vector<Rule>* rules) {
+  const int64_t value_count = count_rule_values(spec);
   if (spec.rules_size() > kMaxRuleCount || value_count > kMaxRuleValueCount) {
     return FunctionError{
         "firewall.rules",

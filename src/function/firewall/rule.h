@@ -32,6 +32,9 @@ struct Rule {
   uint64_t identity = 0;
 };
 
+// The prefixes and port ranges of all rules.
+int64_t count_rule_values(const proto::FirewallSpec& spec);
+
 // Fills `rules` unless it is null, or returns the first error with a path relative to the
 // FunctionSpec.
 std::optional<FunctionError> parse_rules(const proto::FirewallSpec& spec, std::vector<Rule>* rules);

@@ -8,6 +8,8 @@ namespace zinnia {
 namespace {
 
 constexpr size_t kMaxUpdatesPerStep = 8;
+// Each load report repeats the names.
+constexpr size_t kMaxReportedNameSize = 128;
 
 }  // namespace
 
@@ -32,8 +34,9 @@ void RuleCounters::read_counts(std::span<const Rule> rules,
       const uint32_t index = entry.value.rule_index;
       if (index < rules.size() && rules[index].identity == entry.key) {
         const std::string& name = rules[index].name;
-        (*statistics.mutable_counters())[name.empty() ? fmt::format("rules[{}]", index)
-                                                      : fmt::format("rule:{}", name)] =
+        (*statistics.mutable_counters())[name.empty() || name.size() > kMaxReportedNameSize
+                                             ? fmt::format("rules[{}]", index)
+                                             : fmt::format("rule:{}", name)] =
             entry.value.packet_count;
       }
     });

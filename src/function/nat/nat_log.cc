@@ -19,7 +19,8 @@ void NatLog::append_record(Event event, NatEndpoint inside, NatEndpoint outside,
   pages_.write_entry(page_entry, page_number, page, kNoDeadline);
   range.end_position += 1;
   // One page per record is enough to shrink the log after `capacity` was lowered.
-  if ((range.first_page + 1) * kRecordsPerPage + capacity <= range.end_position) {
+  const uint32_t max_count = page_entry ? capacity : std::min(capacity, growth_limit_);
+  if ((range.first_page + 1) * kRecordsPerPage + max_count <= range.end_position) {
     if (const auto oldest = pages_.find_stored_entry(uint64_t{range.first_page})) {
       pages_.erase_entry(oldest);
     }

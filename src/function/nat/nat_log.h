@@ -12,12 +12,18 @@ class NatLog {
  public:
   enum class Event : uint32_t { kCreated, kReleased };
 
+  // With a record's share of its entry and of the index.
+  static constexpr uint64_t kBytesPerRecord = 32;
+
   NatLog(StateStore& store, uint64_t function_id)
       : function_id_(function_id),
         range_(store, {function_id, kNatLogRange}),
         pages_(store, {function_id, kNatLogRecords}) {}
 
   uint64_t get_function_id() const { return function_id_; }
+
+  // The log does not grow beyond `count` records. A longer log keeps its length.
+  void set_growth_limit(uint32_t count) { growth_limit_ = count; }
 
   // Discards the oldest records if more than `capacity` remain without them.
   void append_record(Event event, NatEndpoint inside, NatEndpoint outside, Time clock,
@@ -49,6 +55,7 @@ class NatLog {
   };
 
   uint64_t function_id_;
+  uint32_t growth_limit_ = UINT32_MAX;
   // One entry, with key 0.
   Table<uint64_t, Range> range_;
   Table<uint64_t, Page> pages_;

@@ -51,6 +51,7 @@ class NatMappings {
   // True if half of the pool is used, or if a subscriber is known to be short of ports or sessions.
   bool is_near_limit() const;
 
+  NatLog& get_log() { return log_; }
   const NatLog& get_log() const { return log_; }
   void read_counters(google::protobuf::Map<std::string, uint64_t>& counters) const;
 

@@ -75,6 +75,8 @@ class StaticMappings {
   std::bitset<65536> ports_;
 };
 
+inline constexpr uint32_t kDefaultLogRecordCount = 262144;
+
 // A parsed NatSpec.
 struct NatSettings {
   struct Exemption {
@@ -101,7 +103,7 @@ struct NatSettings {
   uint32_t max_held_port_count = ~uint32_t{0};
   StaticMappings static_mappings;
   std::vector<Exemption> exemptions;
-  uint32_t log_record_count = 262144;
+  uint32_t log_record_count = kDefaultLogRecordCount;
   bool passes_non_ipv4 = false;
   Duration tcp_opening_timeout{};
   Duration tcp_established_timeout{};

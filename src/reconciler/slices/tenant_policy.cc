@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "function/settings_memory.h"
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 
@@ -70,6 +71,19 @@ absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSp
     return absl::PermissionDeniedError(
         fmt::format("vswitches: only an operator may raise the number of functions above {}",
                     count_functions(slice->spec())));
+  }
+  for (int index = 0; index < spec.vswitches_size(); ++index) {
+    const auto compute_excess_bytes = [&](const proto::SliceSpec& version) {
+      return compute_excess_settings_bytes(spec.limits(), version.vswitches(index).functions());
+    };
+    // What is stored may stay above the limits.
+    if (compute_excess_bytes(spec) > compute_excess_bytes(slice->spec())) {
+      return absl::PermissionDeniedError(fmt::format(
+          "vswitches[{}].functions: the rules, routes, services and log_records need {} bytes more "
+          "than limits.{} allows; only an operator may make this change",
+          index, compute_excess_bytes(spec),
+          spec.limits().memory_bytes() != 0 ? "memory_bytes" : "flows"));
+    }
   }
   return absl::OkStatus();
 }
