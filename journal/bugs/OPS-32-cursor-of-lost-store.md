@@ -1,4 +1,4 @@
-# OPS-32: the cursor of a lost store hides events (open)
+# OPS-32: the cursor of a lost store hides events
 
 ## Found by
 
@@ -14,9 +14,10 @@ The new store has generation 0 again, and a cursor beyond the log's position is 
 
 ## Fix
 
-Not fixed, and no fix was tried. Comparing positions is not enough: another controller's cursor may be ahead,
-and the new store may pass the old revision. The cursor needs an identity of the store.
+A cursor ends with the store's random offset of slice IDs. The cursor of another store counts as older than every event.
+Comparing positions is not enough: another controller's cursor may be ahead, and the new store may pass the old revision.
+Stores that 0.2.0 created have no offset, so their cursors stay readable for its controllers.
 
 ## Test
 
-Expected failure: `EventLogTest.KnownBugTheCursorOfALostStoreHidesEvents`.
+`EventLogTest.CursorOfALostStoreHidesNoEvent`.

@@ -24,9 +24,10 @@ struct ImpliedEvent {
   proto::ClusterEvent event;
 };
 
-std::string format_cursor(EventCursor cursor) {
+std::string format_cursor(EventCursor cursor, uint32_t store_id) {
   return fmt::format("{}-{}", cursor.generation, cursor.revision) +
-         (cursor.observed_at_ms == 0 ? "" : fmt::format("-{}", cursor.observed_at_ms));
+         (cursor.observed_at_ms == 0 ? "" : fmt::format("-{}", cursor.observed_at_ms)) +
+         (store_id == 0 ? "" : fmt::format(".{}", store_id));
 }
 
 std::string capitalize_word(std::string word) {
@@ -167,10 +168,12 @@ std::vector<ImpliedEvent> list_implied_events(const proto::StoreRecord& record,
 }  // namespace
 
 absl::StatusOr<EventCursor> parse_event_cursor(const std::string& text) {
-  const std::vector<std::string> parts = absl::StrSplit(text, absl::MaxSplits('-', 2));
+  const std::vector<std::string> halves = absl::StrSplit(text, absl::MaxSplits('.', 1));
+  const std::vector<std::string> parts = absl::StrSplit(halves[0], absl::MaxSplits('-', 2));
   EventCursor cursor;
   if (parts.size() < 2 || !absl::SimpleAtoi(parts[0], &cursor.generation) ||
       !absl::SimpleAtoi(parts[1], &cursor.revision) ||
+      (halves.size() == 2 && !absl::SimpleAtoi(halves[1], &cursor.store_id)) ||
       (parts.size() == 3 && !absl::SimpleAtoi(parts[2], &cursor.observed_at_ms))) {
     return absl::InvalidArgumentError(
         fmt::format("cursor must come from an earlier reply, such as 1-42, not '{}'", text));
@@ -181,9 +184,13 @@ absl::StatusOr<EventCursor> parse_event_cursor(const std::string& text) {
 void EventLog::handle_reload(const kv::Snapshot& snapshot) {
   identities_by_key_.clear();
   vswitch_names_.clear();
+  const uint32_t former_store_id = std::exchange(store_id_, 0);
   // A slice's key sorts before those of its vswitches.
   for (const kv::Entry& entry : snapshot.entries) {
     update_record(entry.key, entry.value, true);
+  }
+  if (store_id_ != former_store_id) {
+    events_.clear();
   }
   horizon_ = position_ = {snapshot.generation, snapshot.revision};
 }
@@ -204,7 +211,6 @@ void EventLog::add_observed_events(std::vector<proto::ClusterEvent> events) {
 
 void EventLog::append_events(std::vector<proto::ClusterEvent> events) {
   for (proto::ClusterEvent& event : events) {
-    event.set_cursor(format_cursor(position_));
     event.set_time_s(read_unix_time() / 1.0s);
     events_.emplace_back(position_, std::move(event));
   }
@@ -214,6 +220,10 @@ void EventLog::append_events(std::vector<proto::ClusterEvent> events) {
 }
 
 proto::EventList EventLog::read_events(std::optional<EventCursor> cursor, size_t limit) const {
+  // The position of another store's cursor precedes all events of this one.
+  if (cursor && std::exchange(cursor->store_id, 0) != store_id_) {
+    cursor = EventCursor();
+  }
   auto entry = cursor ? std::ranges::upper_bound(events_, *cursor, {},
                                                  [](const auto& pair) { return pair.first; })
                       : events_.end() - static_cast<ptrdiff_t>(std::min(limit, events_.size()));
@@ -223,11 +233,11 @@ proto::EventList EventLog::read_events(std::optional<EventCursor> cursor, size_t
   for (;
        entry != events_.end() && (std::cmp_less(list.events_size(), limit) || entry->first == last);
        ++entry) {
-    *list.add_events() = entry->second;
+    (*list.add_events() = entry->second).set_cursor(format_cursor(entry->first, store_id_));
     last = entry->first;
   }
-  list.set_next_cursor(
-      format_cursor(entry != events_.end() ? last : std::max(position_, cursor.value_or(last))));
+  list.set_next_cursor(format_cursor(
+      entry != events_.end() ? last : std::max(position_, cursor.value_or(last)), store_id_));
   return list;
 }
 
@@ -247,6 +257,9 @@ std::vector<proto::ClusterEvent> EventLog::update_record(std::string_view key,
       event.set_message(fmt::format("slice {} no longer exists", event.slice()));
     }
     return events;
+  }
+  if (name == reconciler::kMetaKey && record.ParseFromString(*value)) {
+    store_id_ = record.meta().slice_id_offset();
   }
   // The large records of the planner have no slash in their keys, and imply no event.
   if (name.find('/') == std::string::npos || !record.ParseFromString(*value)) {

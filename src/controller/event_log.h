@@ -19,11 +19,14 @@ struct EventCursor {
   kv::Revision revision = 0;
   // Unix time of an observation that followed that position, or zero.
   int64_t observed_at_ms = 0;
+  // The store's random offset of slice IDs, which tells it from a lost store. Zero in the stores of
+  // releases up to 0.2.0, whose controllers cannot parse it.
+  uint32_t store_id = 0;
 
   auto operator<=>(const EventCursor&) const = default;
 };
 
-// Parses GENERATION-REVISION[-OBSERVED_AT_MS].
+// Parses GENERATION-REVISION[-OBSERVED_AT_MS][.STORE_ID].
 absl::StatusOr<EventCursor> parse_event_cursor(const std::string& text);
 
 // Derives events from the store's changes, and keeps the newest ones in memory.
@@ -39,7 +42,7 @@ class EventLog {
   void add_observed_events(std::vector<proto::ClusterEvent> events);
 
   bool has_events_after(EventCursor cursor) const {
-    return !events_.empty() && events_.back().first > cursor;
+    return cursor.store_id != store_id_ || (!events_.empty() && events_.back().first > cursor);
   }
   // Returns the first `limit` events after `cursor`, or without one the last `limit`. The result
   // is longer if the limit falls inside a transaction that it has begun.
@@ -58,6 +61,8 @@ class EventLog {
   // By the key of the vswitch's record, which does not hold the name.
   absl::flat_hash_map<std::string, std::string> vswitch_names_;
   std::deque<std::pair<EventCursor, proto::ClusterEvent>> events_;
+  // The positions in this class have no `store_id`.
+  uint32_t store_id_ = 0;
   // `events_` has every event after `horizon_`, up to `position_`.
   EventCursor horizon_;
   EventCursor position_;

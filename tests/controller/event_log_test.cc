@@ -1,27 +1,34 @@
 #include "controller/event_log.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace zinnia {
 namespace {
 
 // Returns the events after `cursor` of a store in generation 0 that has one event at `revision`.
-proto::EventList read_store_events(kv::Revision revision, std::optional<EventCursor> cursor) {
+proto::EventList read_store_events(uint32_t store_id, kv::Revision revision,
+                                   std::optional<EventCursor> cursor) {
   EventLog log([](const proto::MoveView&) {});
   kv::Snapshot snapshot{};
   snapshot.revision = revision;
+  proto::StoreRecord record;
+  record.mutable_meta()->set_slice_id_offset(store_id);
+  snapshot.entries.push_back({"/zinnia/state/meta", record.SerializeAsString()});
   log.handle_reload(snapshot);
   log.add_observed_events({proto::ClusterEvent()});
   return log.read_events(cursor, 10);
 }
 
-TEST(EventLogTest, KnownBugTheCursorOfALostStoreHidesEvents) {
-  const auto cursor = parse_event_cursor(read_store_events(100, std::nullopt).next_cursor());
+TEST(EventLogTest, CursorOfALostStoreHidesNoEvent) {
+  auto cursor = parse_event_cursor(read_store_events(7, 100, std::nullopt).next_cursor());
   ASSERT_TRUE(cursor.ok());
-  const proto::EventList list = read_store_events(1, *cursor);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(list.incomplete() || !list.events().empty()) << "OPS-32",
-                          "OPS-32");
+  const proto::EventList list = read_store_events(8, 1, *cursor);
+  EXPECT_TRUE(list.incomplete());
+  EXPECT_EQ(list.events_size(), 1);
+  cursor = parse_event_cursor(list.next_cursor());
+  ASSERT_TRUE(cursor.ok());
+  EXPECT_EQ(cursor->revision, 1);
+  EXPECT_FALSE(read_store_events(8, 1, *cursor).incomplete());
 }
 
 }  // namespace
