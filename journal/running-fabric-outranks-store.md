@@ -22,4 +22,4 @@ switch keeps the outline with the highest generation.
 
 ## What remains
 
-- If every controller's disk is old, a rebuild can repeat a generation. Nothing on those disks shows it.
+If every controller's disk is old, only the switches' reports show that a rebuild has repeated a generation (bugs/RST-15).

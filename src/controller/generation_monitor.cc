@@ -13,12 +13,24 @@ namespace {
 
 // Keeps a faulty switch from using up the 2^32 generations.
 constexpr Duration kMaxClockOffset = std::chrono::years(1);
+// Only a generation that derives from the Unix time is this high.
+constexpr kv::Generation kMinClockGeneration = 1'000'000;
 
 }  // namespace
 
 void GenerationMonitor::handle_reload(kv::Generation generation, uint32_t lossless_rebuild_count) {
-  generation_ = generation > lossless_rebuild_count ? generation : 0;
-  first_generation_ = generation_ != 0 ? generation_ - lossless_rebuild_count : 0;
+  generation_ = generation;
+  first_generation_ = generation - std::min<kv::Generation>(generation, lossless_rebuild_count);
+  is_repetition_possible_ = generation != 0 && lossless_rebuild_count != 0;
+}
+
+bool GenerationMonitor::may_repeat_generation() const {
+  return is_repetition_possible_ && reported_generation_ >= generation_ &&
+         (reported_generation_ == generation_ || reported_generation_ < kMinClockGeneration);
+}
+
+bool GenerationMonitor::is_behind_earlier_restore() const {
+  return first_generation_ != 0 && reported_generation_ > generation_;
 }
 
 void GenerationMonitor::handle_report(const proto::SwitchMessage& report) {
@@ -35,7 +47,7 @@ void GenerationMonitor::handle_report(const proto::SwitchMessage& report) {
   for (const proto::AttachmentStatus& status : report.attachments()) {
     record_version(status.version());
   }
-  if (generation_ == 0 || reported_generation_ <= generation_ ||
+  if (generation_ == 0 || !(may_repeat_generation() || is_behind_earlier_restore()) ||
       std::exchange(is_transaction_pending_, true)) {
     return;
   }
@@ -50,14 +62,22 @@ void GenerationMonitor::handle_report(const proto::SwitchMessage& report) {
 
 void GenerationMonitor::handle_vswitch_records(const kv::Snapshot& snapshot) {
   // This replica may merely not have loaded the reported generation before the read.
-  if (generation_ == 0 || snapshot.generation != generation_ ||
-      reported_generation_ <= generation_) {
+  if (generation_ == 0 || snapshot.generation != generation_) {
     return;
   }
-  if (std::ranges::any_of(snapshot.entries, [&](const kv::Entry& entry) {
-        const std::optional<proto::StoreRecord> record = reconciler::parse_record(entry.value);
-        return record && record->vswitch().placement().version() >> 32 >= first_generation_;
-      })) {
+  kv::Generation confirmed_generation = 0;
+  for (const kv::Entry& entry : snapshot.entries) {
+    if (const std::optional<proto::StoreRecord> record = reconciler::parse_record(entry.value)) {
+      confirmed_generation =
+          std::max(confirmed_generation, record->vswitch().placement().version() >> 32);
+    }
+  }
+  is_repetition_possible_ =
+      is_repetition_possible_ && !snapshot.entries.empty() && confirmed_generation < generation_;
+  if (!may_repeat_generation() && !is_behind_earlier_restore()) {
+    return;
+  }
+  if (!may_repeat_generation() && confirmed_generation >= first_generation_) {
     spdlog::error(
         "store generation {} is superseded by {}, which a switch reports; stop this controller, "
         "and start it with an empty store",
@@ -66,7 +86,9 @@ void GenerationMonitor::handle_vswitch_records(const kv::Snapshot& snapshot) {
     return;
   }
   is_transaction_pending_ = true;
-  store_.commit_transaction(kv::build_generation_increase(generation_, reported_generation_),
+  const auto used_generation =
+      std::max<kv::Generation>(reported_generation_, read_unix_time() / 1s);
+  store_.commit_transaction(kv::build_generation_increase(generation_, used_generation),
                             [this](const kv::TransactionResult& result) {
                               is_transaction_pending_ = false;
                               if (result.outcome == kv::Outcome::kSuccess) {

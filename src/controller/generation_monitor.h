@@ -9,6 +9,9 @@ namespace zinnia {
 // earlier restore. The switches would then ignore the store, so this raises it above theirs.
 // A store that has already confirmed or created a vswitch keeps its generation: a higher one then
 // belongs to its successor.
+//
+// A rebuild from disks that are all old repeats a generation. That shows if a switch reports it
+// although the store has confirmed none of its vswitches, and is corrected in the same way.
 class GenerationMonitor {
  public:
   explicit GenerationMonitor(kv::Store& store) : store_(store) {}
@@ -18,13 +21,18 @@ class GenerationMonitor {
   void handle_report(const proto::SwitchMessage& report);
 
  private:
+  // Whether the switches report a generation that a lossless rebuild of this store could have had.
+  bool may_repeat_generation() const;
+  bool is_behind_earlier_restore() const;
   void handle_vswitch_records(const kv::Snapshot& snapshot);
 
   kv::Store& store_;
-  // Zero unless the store's generation derives from a clock and may still be raised.
+  // Zero unless the store's generation may still be raised.
   kv::Generation generation_ = 0;
-  // The generation of the last restore or lossy rebuild.
+  // The generation of the last restore or lossy rebuild; zero if there was none.
   kv::Generation first_generation_ = 0;
+  // True until a read has shown that this store may have issued what the switches report.
+  bool is_repetition_possible_ = false;
   kv::Generation reported_generation_ = 0;
   bool is_transaction_pending_ = false;
 };

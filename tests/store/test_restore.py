@@ -271,3 +271,27 @@ def test_restore_by_a_replica_with_an_earlier_clock_raises_its_generation(fabric
     fabric.stop_controllers(*NAMES)
     fabric.start_controllers(*NAMES)
     assert read_generation(fabric) > second_generation
+
+
+def test_rebuild_from_three_old_disks_deletes_no_later_slice(fabric):
+    fabric.stop_controllers(*NAMES)
+    for name in NAMES:
+        subprocess.run(["cp", "-a", "--sparse=always", fabric.directory / name / "store",
+                        fabric.directory / f"old-{name}"], check=True)
+    fabric.start_controllers(*NAMES)
+    used_generation = read_generation(fabric)
+    spec = build_spec("beta", "port2")
+    fabric.apply_slice(spec)
+    ids = list_ids(fabric.get_resource("slices/beta"))
+    wan, lan = map(fabric.connect_client, ("beta-wan", "port2"))
+    fabric.stop_controllers(*NAMES)
+    for name in NAMES:
+        shutil.rmtree(fabric.directory / name / "store")
+        shutil.move(fabric.directory / f"old-{name}", fabric.directory / name / "store")
+    fabric.start_controllers(*NAMES)
+    assert read_generation(fabric) > used_generation
+    fabric.wait_for_switches()
+    fabric.apply_slice(spec)
+    assert list_ids(fabric.get_resource("slices/beta")) == ids
+    lan.send_packets(PACKET)
+    wan.expect_packets(PACKET)

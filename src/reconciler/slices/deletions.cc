@@ -12,6 +12,15 @@ constexpr Duration kMinDeletionAge = 10s;
 // Keeps a transaction within the store's operation limit.
 constexpr size_t kMaxErasuresPerTransaction = 1000;
 
+// After a rebuild from old disks, the switches run IDs of this generation that the store has not
+// issued. They then confirm none of its vswitches, and the controller raises the generation.
+bool may_repeat_generation(const StoreCache& store) {
+  const std::vector<const proto::StoreRecord*> records = store.list_records(kVSwitchPrefix);
+  return !records.empty() && std::ranges::none_of(records, [&](const proto::StoreRecord* record) {
+    return is_confirmed(store, record->vswitch().placement());
+  });
+}
+
 }  // namespace
 
 bool knows_all_endpoints(const StoreCache& store, SliceId slice_id) {
@@ -38,8 +47,9 @@ void record_deletion(Step& step, SliceId slice_id, EndpointId id) {
 
 bool is_deleted(const StoreCache& store, SliceId slice_id, EndpointId id) {
   const RecordPointer record = store.find_record(make_key(kDeletionPrefix, slice_id));
-  return id >> 32 == store.get_generation() || knows_all_endpoints(store, slice_id) ||
-         (record && std::ranges::count(record->deletion().endpoint_ids(), id) != 0);
+  return (record && std::ranges::count(record->deletion().endpoint_ids(), id) != 0) ||
+         ((id >> 32 == store.get_generation() || knows_all_endpoints(store, slice_id)) &&
+          !(store.is_current(id) && may_repeat_generation(store)));
 }
 
 void trim_deletions(Step& step) {
