@@ -10,8 +10,12 @@ it, and an acknowledged slice was gone.
 **Fix.** The token also contains a nonce that a member writes to its disk during the outage, and erases with the next
 quorum.
 
-**Cost.** A token ends when its issuer's disk is emptied. A copy of a disk that is taken during the outage has the
-nonce, and still accepts the token; nothing on that disk can tell it from the original.
+A copy of the directory that was taken during the outage had the nonce too. The file now also records its own inode number
+and creation time, and a copy draws a new nonce.
+
+**Cost.** A token ends when its issuer's directory is emptied or copied.
+
+**No fix is possible** for a snapshot of the whole block device that was taken during the outage. Its controller has the
+same disk, options and unreachable peers as at the start that the operator wanted to force.
 
 **Test.** `test_used_token_forces_no_rebuild_from_an_old_disk`.
-Its `during_outage` case is the expected failure for the copied disk.

@@ -1,17 +1,32 @@
 #include "store/force_token.h"
 
 #include <absl/random/random.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
 namespace zinnia::kv {
+namespace {
+
+// The inode number and creation time, which no copy of `file` shares with it.
+std::string read_file_identity(const std::filesystem::path& file) {
+  struct statx status{};
+  statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status);
+  return fmt::format("{}:{}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
+}  // namespace
 
 uint64_t load_force_nonce(const std::filesystem::path& file) {
   uint64_t nonce = 0;
-  std::ifstream(file) >> nonce;
-  if (nonce == 0) {
+  std::string identity;
+  std::ifstream(file) >> nonce >> identity;
+  if (nonce == 0 || identity != read_file_identity(file)) {
     nonce = uint64_t{1} + absl::Uniform<uint32_t>(absl::BitGen());
-    std::ofstream(file) << nonce << '\n';
+    std::ofstream output(file);
+    output << nonce << ' ' << read_file_identity(file) << '\n';
   }
   return nonce;
 }

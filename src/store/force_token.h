@@ -8,7 +8,8 @@
 // outage. A disk from before the outage has the ID but not the nonce, so it accepts no used token.
 namespace zinnia::kv {
 
-// Returns the nonzero nonce in `file`, which is created if necessary and possible.
+// Returns the nonzero nonce in `file`, which is created if necessary and possible. A copy of the
+// file gets a new nonce, because the original's token may have been used since.
 uint64_t load_force_nonce(const std::filesystem::path& file);
 
 // Returns the ID of the cluster that `token` names with the nonce of any member in `view`, as a
