@@ -11,10 +11,14 @@ earlier generation.
 **Fix.** Within a generation, the cluster that most disks hold wins, since only a majority can have opened one. A
 controller of a restored store raises the generation above any that a switch reports.
 
-**Cost.** Equal numbers of disks are still ordered by time, which needs an abandoned, an empty and a current disk at
-once. Offsets above a year are not corrected.
+That left an abandoned, an empty and a current disk ordered by time. Each member now records the cluster that it has seen
+open to clients, which outranks the others of its generation, also among the directories of one disk.
+
+**Cost.** One more file. Disks of 0.2.0 lack it, and so does a member that stops before its supervisor's next poll, normally
+20 ms after the opening. Offsets above a year are not corrected.
 
 **Test.** `RebuildPolicyTest.ClusterOfAMajorityOutranksAnAbandonedOneWithALaterTimestamp`,
+`test_current_disk_outranks_an_abandoned_one_beside_an_empty_one`,
 `test_restore_by_a_replica_with_an_earlier_clock_raises_its_generation`.
 
 **Failed attempt.** The first ranking counted empty disks as one cluster, so two of them outranked the only copy of

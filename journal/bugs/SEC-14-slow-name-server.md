@@ -1,4 +1,4 @@
-# SEC-14: slow name lookups prevent reconnection (partly open)
+# SEC-14: slow name lookups prevent reconnection
 
 ## Found by
 
@@ -19,16 +19,16 @@ resolves its peers' names itself, within a dial timeout of under 5 s.
 Zinnia's own connections use a name's last address at once, and refresh it on a thread per name
 (src/transport/resolver.cc). Switches and supervisors now reconnect.
 
-Still open: the joining etcd logs `dial tcp: lookup`, so the controller does not vote until the lookups are
-fast again. Numeric peer URLs would fail the verification of certificates that list only the name. A proxy in
-the supervisor for etcd's peer connections was not tried. Numeric addresses in `--cluster`, or entries in
-/etc/hosts, need no name server.
+With names in `--cluster`, etcd reaches its peers through a SOCKS5 proxy in its controller, which uses that resolver
+(src/store/peer_proxy.cc). TLS stays between the two etcd processes. Numeric peer URLs would fail the verification of
+certificates that list only the name.
 
 ## Cost
 
-After a name's address changes, one attempt goes to the former address.
+After a name's address changes, one attempt goes to the former address. Raft traffic to a named peer takes one more loopback
+connection. A starting etcd still looks up the members' names itself, so with lookups of 5 s a controller voted 62 s after
+its restart.
 
 ## Test
 
-tests/transport/slow_lookup_test.cc fails without the fix. tests/store/test_slow_name_server.py is the
-expected failure.
+tests/transport/slow_lookup_test.cc and tests/store/test_slow_name_server.py.

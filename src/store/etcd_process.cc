@@ -31,7 +31,8 @@ std::vector<std::string> build_arguments(const EtcdConfig& config) {
       "--election-timeout=500",
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=5m",
-      "--snapshot-count=10000",
+      fmt::format("--snapshot-count={}", kSnapshotEntryCount),
+      "--max-wals=2",
       fmt::format("--quota-backend-bytes={}", config.quota_bytes),
       // One more than the limit, for the comparison of the generation.
       fmt::format("--max-txn-ops={}", kMaxTransactionOperations + 1),
@@ -59,8 +60,8 @@ std::vector<std::string> build_arguments(const EtcdConfig& config) {
 }
 
 // Runs between fork() and exec, so it calls only async-signal-safe functions.
-[[noreturn]] void execute_child(const char* program, char* const* arguments, const char* log_file,
-                                pid_t parent_id) {
+[[noreturn]] void execute_child(const char* program, char* const* arguments,
+                                char* const* environment, const char* log_file, pid_t parent_id) {
   sigset_t no_signals;
   sigemptyset(&no_signals);
   const int log = open(log_file, O_WRONLY | O_CREAT | O_APPEND, 0600);
@@ -68,26 +69,31 @@ std::vector<std::string> build_arguments(const EtcdConfig& config) {
       dup2(log, STDOUT_FILENO) >= 0 && dup2(log, STDERR_FILENO) >= 0 &&
       sigprocmask(SIG_SETMASK, &no_signals, nullptr) == 0) {
     closefrom(STDERR_FILENO + 1);
-    // etcd reads settings from ETCD_* variables and would send peer traffic through HTTP_PROXY.
-    char* const environment[] = {nullptr};
     execve(program, arguments, environment);
   }
   _exit(127);
 }
 
-// Returns the process ID, or -1 with errno set.
-pid_t start_child(const std::filesystem::path& program, std::vector<std::string> arguments,
-                  const std::filesystem::path& log_file) {
+std::vector<char*> list_pointers(std::vector<std::string>& strings) {
   std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) {
-    pointers.push_back(argument.data());
+  pointers.reserve(strings.size() + 1);
+  for (std::string& text : strings) {
+    pointers.push_back(text.data());
   }
   pointers.push_back(nullptr);
+  return pointers;
+}
+
+// Returns the process ID, or -1 with errno set.
+pid_t start_child(const std::filesystem::path& program, std::vector<std::string> arguments,
+                  const std::filesystem::path& log_file,
+                  std::vector<std::string> environment = {}) {
+  const std::vector<char*> pointers = list_pointers(arguments);
+  const std::vector<char*> variables = list_pointers(environment);
   const pid_t parent_id = getpid();
   const pid_t process_id = fork();
   if (process_id == 0) {
-    execute_child(program.c_str(), pointers.data(), log_file.c_str(), parent_id);
+    execute_child(program.c_str(), pointers.data(), variables.data(), log_file.c_str(), parent_id);
   }
   return process_id;
 }
@@ -126,7 +132,8 @@ absl::StatusOr<std::unique_ptr<EtcdProcess>> EtcdProcess::start_process(const Et
     // A peer's source address may be that of a proxy or of another interface.
     arguments.push_back(select_flag_name(*program, "peer-skip-client-san-verification"));
   }
-  const pid_t process_id = start_child(*program, std::move(arguments), config.log_file);
+  const pid_t process_id =
+      start_child(*program, std::move(arguments), config.log_file, config.environment);
   if (process_id < 0) {
     return absl::ErrnoToStatus(errno, "cannot start etcd");
   }

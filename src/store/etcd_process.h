@@ -15,6 +15,8 @@ namespace zinnia::kv {
 
 // etcd raises NOSPACE when its database, with the history of its keys, reaches this size.
 inline constexpr uint64_t kDefaultQuotaBytes = uint64_t{8} << 30;
+// etcd takes a snapshot, and shortens its Raft log, after this many entries.
+inline constexpr uint64_t kSnapshotEntryCount = 1000;
 
 struct EtcdConfig {
   std::string name;
@@ -29,6 +31,8 @@ struct EtcdConfig {
   std::filesystem::path key_pair_file;
   std::filesystem::path crl_file;
   uint64_t quota_bytes = kDefaultQuotaBytes;
+  // etcd inherits no variable, because it reads settings from ETCD_* and a proxy from HTTP_PROXY.
+  std::vector<std::string> environment;
 };
 
 absl::StatusOr<std::filesystem::path> find_etcd_program();

@@ -12,6 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 using proto::etcd::Record;
 
+constexpr char kLogDirectory[] = "member/wal";
 // A record is preceded by 8 bytes: its size in the low 56 bits, and above them a flag and the size
 // of the padding to a multiple of 8.
 constexpr size_t kHeaderSize = 8;
@@ -104,22 +105,33 @@ void visit_segment(const fs::path& segment, bool is_last_segment,
   }
 }
 
-}  // namespace
-
-void visit_records(const fs::path& data_directory, const RecordHandlers& handlers) {
-  const fs::path directory = data_directory / "member/wal";
+std::set<fs::path> list_segments(const fs::path& data_directory) {
   std::set<fs::path> segments;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(data_directory / kLogDirectory)) {
     if (entry.path().extension() == ".wal") {
       segments.insert(entry.path());
     }
   }
+  return segments;
+}
+
+}  // namespace
+
+uint64_t read_last_segment_index(const fs::path& data_directory) {
+  const std::set<fs::path> segments = list_segments(data_directory);
+  // The name is SEQUENCE-INDEX.wal, in hexadecimal.
+  const std::string name = segments.empty() ? "" : segments.rbegin()->stem();
+  return std::strtoull(name.substr(name.find('-') + 1).c_str(), nullptr, 16);
+}
+
+void visit_records(const fs::path& data_directory, const RecordHandlers& handlers) {
+  const std::set<fs::path> segments = list_segments(data_directory);
   std::optional<uint32_t> previous_checksum;
   for (const fs::path& segment : segments) {
     visit_segment(segment, segment == *segments.rbegin(), previous_checksum, handlers);
   }
   if (!previous_checksum) {
-    throw std::runtime_error(directory.string() + " holds no record");
+    throw std::runtime_error((data_directory / kLogDirectory).string() + " holds no record");
   }
 }
 

@@ -22,6 +22,9 @@ struct RecordHandlers {
 // log cannot be found, because a segment is missing or truncated or a record's size is corrupted.
 void visit_records(const std::filesystem::path& data_directory, const RecordHandlers& handlers);
 
+// The index of the first entry of the last segment. Zero until the first segment is full.
+uint64_t read_last_segment_index(const std::filesystem::path& data_directory);
+
 // Sets the record's checksum from `crc`, which covers all previous records.
 void write_record(std::ostream& output, Crc32c& crc, proto::etcd::Record& record);
 

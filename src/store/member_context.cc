@@ -52,7 +52,9 @@ absl::Status MemberContext::start_server() {
     return acceptor.status();
   }
   acceptor_ = *std::move(acceptor);
-  return absl::OkStatus();
+  std::vector<HostPort> peers;
+  std::ranges::transform(options_.cluster, std::back_inserter(peers), &ClusterMember::peer_address);
+  return peer_proxy_.start_proxy(std::move(peers));
 }
 
 const ClusterMember& MemberContext::get_member(const std::string& name) const {
@@ -109,6 +111,15 @@ absl::StatusOr<Json> MemberContext::call_etcd(std::string_view path, const Json&
   return await_result<Json>(io_context_, [&](JsonCallback callback) {
     etcd_client_.post_request(path, body, timeout, std::move(callback));
   });
+}
+
+void MemberContext::call_etcd_concurrently(std::string_view path, const Json& body, size_t count) {
+  size_t pending_count = count;
+  for (size_t index = 0; index < count; ++index) {
+    etcd_client_.post_request(path, body, kRequestTimeout, [&](const auto&) { --pending_count; });
+  }
+  while (pending_count > 0 && io_context_.run_one() > 0) {
+  }
 }
 
 std::vector<EtcdMember> MemberContext::list_members() {
@@ -191,6 +202,16 @@ void MemberContext::handle_digest_request(const Json& body, JsonCallback callbac
       });
 }
 
+absl::Status MemberContext::complete_directory() try {
+  if (!incomplete_directory_.empty()) {
+    storage_->mark_complete(incomplete_directory_, report_.cluster);
+    incomplete_directory_.clear();
+  }
+  return absl::OkStatus();
+} catch (const std::runtime_error& error) {
+  return absl::UnavailableError(error.what());
+}
+
 void MemberContext::handle_request(const std::string& path, const Json& body,
                                    JsonCallback callback) {
   const std::string operation = get_string(body, "operation");
@@ -208,6 +229,10 @@ void MemberContext::handle_request(const std::string& path, const Json& body,
   } else if (report_.phase != MemberPhase::kVoting ||
              get_unsigned(body, "cluster_id") != report_.cluster.id) {
     callback(absl::FailedPreconditionError(options_.name + " is not a voter of that cluster"));
+  } else if (const absl::Status status =
+                 operation == "promote" ? complete_directory() : absl::OkStatus();
+             !status.ok()) {
+    callback(status);
   } else {
     etcd_client_.post_request("/v3/cluster/member/" + operation, get_field(body, "body"),
                               kMembershipTimeout, std::move(callback));
@@ -215,8 +240,10 @@ void MemberContext::handle_request(const std::string& path, const Json& body,
 }
 
 void MemberContext::load_best_log() {
+  incomplete_directory_.clear();
   best_log_ = storage_->find_best_log();
   report_.stored_log = best_log_.log;
+  report_.was_opened = best_log_.was_opened;
   report_.corruption = best_log_.summary.corruption;
   if (!report_.corruption.empty()) {
     spdlog::warn("store member {}: {}", options_.name, report_.corruption);
@@ -254,7 +281,8 @@ EtcdConfig MemberContext::create_etcd_config() {
           .tls = options_.tls,
           .key_pair_file = storage_->get_key_pair_file(),
           .crl_file = storage_->get_crl_file(),
-          .quota_bytes = options_.quota_bytes};
+          .quota_bytes = options_.quota_bytes,
+          .environment = peer_proxy_.get_environment()};
 }
 
 absl::Status MemberContext::get_exit_error() const {

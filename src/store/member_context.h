@@ -12,6 +12,7 @@
 #include "store/http_client.h"
 #include "store/member_policy.h"
 #include "store/member_storage.h"
+#include "store/peer_proxy.h"
 #include "store/supervisor.h"
 #include "store/supervisor_server.h"
 
@@ -58,6 +59,8 @@ class MemberContext {
   ClusterView poll_peers();
   absl::StatusOr<Json> call_etcd(std::string_view path, const Json& body,
                                  Duration timeout = kRequestTimeout);
+  // Sends `count` equal requests at once, and ignores their results.
+  void call_etcd_concurrently(std::string_view path, const Json& body, size_t count);
   // Empty if this member's etcd does not answer.
   std::vector<EtcdMember> list_members();
   // Calls /v3/cluster/member/OPERATION on the etcd of `peer_name`, if that is a voter of this
@@ -75,6 +78,13 @@ class MemberContext {
   // extends the timeout.
   absl::StatusOr<std::string> read_digest(const std::string& peer_name, const StoreVersion& version,
                                           Duration expected_duration);
+
+  // Marks the `directory` of a new cluster complete before the first promotion, when another disk
+  // holds that cluster too. Otherwise, interrupted rebuilds could leave one disk generations ahead
+  // of a store that the others create without it. load_best_log() cancels this.
+  void set_incomplete_directory(std::filesystem::path directory) {
+    incomplete_directory_ = std::move(directory);
+  }
 
   // Reads the disk, and updates the report.
   void load_best_log();
@@ -95,6 +105,7 @@ class MemberContext {
   void update_tls_files();
   void handle_request(const std::string& path, const Json& body, JsonCallback callback);
   absl::StatusOr<Json> handle_tail_request(const Json& body) const;
+  absl::Status complete_directory();
   void handle_digest_request(const Json& body, JsonCallback callback);
 
   SupervisorOptions options_;
@@ -104,8 +115,10 @@ class MemberContext {
   EtcdClient etcd_client_;
   std::map<std::string, HttpClient> peer_clients_;
   std::unique_ptr<Acceptor> acceptor_;
+  PeerProxy peer_proxy_;
   MemberReport report_;
   MemberStorage::BestLog best_log_;
+  std::filesystem::path incomplete_directory_;
   // At the start of etcd.
   std::shared_ptr<const Trust> loaded_trust_;
   Timer tls_timer_{loop_};

@@ -150,7 +150,11 @@ absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector
   if (compute_digest(*stored_entries) != compute_digest(entries)) {
     return absl::DataLossError("the new store returns other keys than were written to it");
   }
-  context.get_storage().mark_complete(config.data_directory, report.cluster);
+  if (report.cluster.required_voter_count > 1) {
+    context.set_incomplete_directory(config.data_directory);
+  } else {
+    context.get_storage().mark_complete(config.data_directory, report.cluster);
+  }
   report.member_id = get_member_id(*response);
   return RunningMember{config.data_directory, *std::move(process)};
 }

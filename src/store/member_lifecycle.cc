@@ -214,12 +214,16 @@ class MemberLifecycle {
     MemberMaintenance maintenance(context_, member.directory);
     auto stall_start = read_clock();
     auto quorum_time = stall_start;
+    bool is_marked_opened = false;
     while (!context_.is_stopped() && member.process->is_running()) {
       context_.get_storage().limit_log_size();
       const auto read = context_.call_etcd(kRangePath, {{"key", encode_bytes(kGenerationKey)}});
       report_.has_quorum = read.ok();
       if (read.ok()) {
         const bool is_open = read->contains("kvs") || open_to_clients();
+        if (is_open && !std::exchange(is_marked_opened, true)) {
+          context_.get_storage().mark_opened(report_.cluster);
+        }
         if (absl::Status status = is_open ? maintenance.run_due_tasks() : absl::OkStatus();
             !status.ok()) {
           return status;

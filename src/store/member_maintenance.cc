@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "store/backup.h"
+#include "store/log_compaction.h"
 #include "store/record_checksum.h"
 
 namespace zinnia::kv {
@@ -51,6 +52,10 @@ bool add_missing_checksums(MemberContext& context, std::vector<Entry> entries) {
 }  // namespace
 
 absl::Status MemberMaintenance::run_due_tasks() {
+  // A joining member needs the entries that follow the snapshot that it is receiving.
+  if (std::ranges::count(peers_, MemberPhase::kJoining, &MemberReport::phase) == 0) {
+    pad_log(context_, directory_);
+  }
   if (read_clock() < next_run_time_) {
     return absl::OkStatus();
   }

@@ -47,12 +47,15 @@ bool has_all_writes(const std::vector<MemberReport>& reports) {
 
 // Of the clusters of one generation, only one that a majority joined can have acknowledged writes.
 // Their IDs are no guide, since they come from different clocks.
-std::tuple<Generation, ptrdiff_t, StoredLog> rank_log(const std::vector<MemberReport>& reports,
-                                                      const StoredLog& log) {
+std::tuple<Generation, bool, ptrdiff_t, StoredLog> rank_log(
+    const std::vector<MemberReport>& reports, const StoredLog& log) {
   if (log.is_empty()) {
-    return {0, 0, log};
+    return {0, false, 0, log};
   }
-  return {log.cluster.generation,
+  const auto has_opened = [&](const MemberReport& report) {
+    return report.was_opened && report.stored_log.cluster == log.cluster;
+  };
+  return {log.cluster.generation, std::ranges::any_of(reports, has_opened),
           std::ranges::count(reports, log.cluster,
                              [](const MemberReport& report) { return report.stored_log.cluster; }),
           log};

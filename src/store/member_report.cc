@@ -13,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportSummary, source, digest, is_from_log, i
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, name, member_names, phase, attempt_id, stored_log,
                                    cluster, member_id, has_quorum, force_token, backup_id,
                                    corruption, export_summary, is_verified, needs_restart, problems,
-                                   force_nonce)
+                                   force_nonce, was_opened)
 
 namespace {
 
@@ -64,7 +64,8 @@ Json encode_report(const MemberReport& report) { return add_version(report); }
 std::optional<MemberReport> decode_report(const Json& json) {
   Json report = {{"corruption", ""},     {"export_summary", ExportSummary()},
                  {"is_verified", false}, {"needs_restart", false},
-                 {"force_nonce", 0},     {"problems", Json::array()}};
+                 {"force_nonce", 0},     {"problems", Json::array()},
+                 {"was_opened", false}};
   report.merge_patch(json);
   return decode_versioned<MemberReport>(report);
 }

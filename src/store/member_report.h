@@ -78,6 +78,8 @@ struct MemberReport {
   bool needs_restart = false;  // true until the member votes again
   std::vector<std::string> problems;
   uint64_t force_nonce = 0;  // see force_token.h; zero while the member offers no token
+  // The member has seen the cluster of `stored_log` with enough voters to serve clients.
+  bool was_opened = false;
 };
 
 // Both decoders return nullopt for malformed input and for other format versions.

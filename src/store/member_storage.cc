@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 constexpr char kDirectoryPrefix[] = "member-";
 constexpr char kIdentityFile[] = "cluster.json";
 constexpr char kUnverifiedFile[] = "unverified";
+constexpr char kOpenedFile[] = "opened-cluster";
 constexpr uintmax_t kMaxLogSize = 16 << 20;
 
 void sync_path(const fs::path& path) {
@@ -25,6 +26,20 @@ void sync_path(const fs::path& path) {
   if (error != 0) {
     throw fs::filesystem_error("cannot sync", path, {error, std::generic_category()});
   }
+}
+
+// Atomic and durable.
+void replace_file(const fs::path& file, const std::string& line) {
+  const fs::path temporary_file = fs::path(file).replace_extension("tmp");
+  std::ofstream output(temporary_file);
+  output << line << '\n';
+  output.close();
+  if (!output) {
+    throw fs::filesystem_error("cannot write", temporary_file, {errno, std::generic_category()});
+  }
+  sync_path(temporary_file);
+  fs::rename(temporary_file, file);
+  sync_path(file.parent_path());
 }
 
 std::vector<fs::path> list_member_directories(const fs::path& root) {
@@ -78,6 +93,11 @@ void MemberStorage::limit_log_size() const {
 }
 
 MemberStorage::BestLog MemberStorage::find_best_log() const {
+  uint64_t opened_id = 0;
+  std::ifstream(root_ / kOpenedFile) >> opened_id;
+  const auto rank_log = [&](const StoredLog& log) {
+    return std::tuple(log.cluster.generation, !log.is_empty() && log.cluster.id == opened_id, log);
+  };
   BestLog best;
   for (const fs::path& directory : list_member_directories(root_)) {
     const fs::path identity_file = directory / kIdentityFile;
@@ -95,8 +115,9 @@ MemberStorage::BestLog MemberStorage::find_best_log() const {
                                        identity_file.string());
     }
     const StoredLog log{cluster.value_or(kUnknownCluster), summary.position};
-    if (best.log < log || (best.log == log && summary.corruption.empty())) {
-      best = {log, directory, summary, !fs::exists(directory / kUnverifiedFile)};
+    if (rank_log(best.log) < rank_log(log) || (best.log == log && summary.corruption.empty())) {
+      best = {log, directory, summary, !fs::exists(directory / kUnverifiedFile),
+              log.cluster.id == opened_id};
     }
   }
   return best;
@@ -114,18 +135,14 @@ fs::path MemberStorage::create_member_directory() const {
 void MemberStorage::mark_complete(const fs::path& directory, const ClusterIdentity& cluster) const {
   std::ofstream(directory / kUnverifiedFile).close();
   sync_path(directory / kUnverifiedFile);
-  const fs::path temporary_file = directory / "cluster.tmp";
-  std::ofstream output(temporary_file);
-  output << encode_identity(cluster) << '\n';
-  output.close();
-  if (!output) {
-    throw fs::filesystem_error("cannot write", temporary_file, {errno, std::generic_category()});
-  }
-  sync_path(temporary_file);
-  fs::rename(temporary_file, directory / kIdentityFile);
-  for (const fs::path& path : {directory, root_, root_ / ".."}) {
+  replace_file(directory / kIdentityFile, encode_identity(cluster).dump());
+  for (const fs::path& path : {root_, root_ / ".."}) {
     sync_path(path);
   }
+}
+
+void MemberStorage::mark_opened(const ClusterIdentity& cluster) const {
+  replace_file(root_ / kOpenedFile, std::to_string(cluster.id));
 }
 
 void MemberStorage::mark_verified(const fs::path& directory) const {

@@ -19,6 +19,7 @@ class MemberStorage {
     std::filesystem::path directory;
     LogSummary summary;
     bool is_verified = false;
+    bool was_opened = false;
   };
 
   // Creates and locks the directory.
@@ -43,6 +44,8 @@ class MemberStorage {
   std::filesystem::path create_member_directory() const;
   // Records durably that `directory` holds at least the initial contents of `cluster`.
   void mark_complete(const std::filesystem::path& directory, const ClusterIdentity& cluster) const;
+  // Records durably that `cluster` has enough voters to serve clients.
+  void mark_opened(const ClusterIdentity& cluster) const;
   // Records that the other members have confirmed `directory`, and deletes all other directories.
   void mark_verified(const std::filesystem::path& directory) const;
 

@@ -19,6 +19,14 @@ TEST(RebuildPolicyTest, ClusterOfAMajorityOutranksAnAbandonedOneWithALaterTimest
   EXPECT_EQ(decide_start(view, kUnixTime).source.cluster.id, opened.id);
 }
 
+TEST(RebuildPolicyTest, OneDiskOfAnOpenedClusterOutranksAnAbandonedOneWithALaterTimestamp) {
+  const ClusterIdentity opened{.generation = 1, .id = 100};
+  ClusterView view{make_report("a", {.generation = 1, .id = 200}),
+                   {make_report("b", {}), make_report("c", opened)}};
+  view.peers.back().was_opened = true;
+  EXPECT_EQ(decide_start(view, kUnixTime).source.cluster.id, opened.id);
+}
+
 TEST(RebuildPolicyTest, MajorityOfEmptyDisksSkipsTheGenerationsThatTheyMayHaveHeld) {
   ClusterView view{make_report("a", {.generation = 1, .id = 100}),
                    {make_report("b", {}), make_report("c", {})}};

@@ -14,7 +14,6 @@ import threading
 
 from controller_group import NAMES, ControllerGroup
 from harness import wait_until
-from known_bugs import check_promise, mark_known_bug
 
 LOOKUP_DELAY_S = 5
 
@@ -54,17 +53,19 @@ def restart_with_slow_lookups(directory):
                 return "joined"
             return "dial tcp: lookup" in etcd_log.read_text() and "lookup timeout in etcd"
 
+        # Before it connects, etcd spends up to 30 s on lookups that compare the members' URLs.
+        wait_until(lambda: "joining the store" in group.read_log("c3"), "the start of the join")
+        wait_until(etcd_log.read_text, "the first message of etcd")
         (directory / "outcome").write_text(wait_until(get_outcome, "a join or a lookup timeout"))
 
 
-@mark_known_bug("SEC-14", depends_on_race=True)
 def test_controller_rejoins_while_lookups_are_slow(tmp_path):
     user_options = [] if os.geteuid() == 0 else ["--map-root-user"]
     subprocess.run(["unshare", *user_options, "--net", "--mount", sys.executable, "-B",
                     __file__, tmp_path], check=True)
     outcome = (tmp_path / "outcome").read_text()
     shutil.rmtree(tmp_path)
-    check_promise(outcome == "joined", outcome)
+    assert outcome == "joined"
 
 
 if __name__ == "__main__":

@@ -1,0 +1,31 @@
+# Leads about the store
+
+## etcd's versions
+
+Only etcd 3.4.23 was run. A model compared src/store with stored copies of etcd's repository. The copies name commits, not
+releases, so the versions are inferred from their directory layout and imports.
+
+| File and commit | Version | Result |
+|---|---|---|
+| server/wal/encoder.go 6e45947, walpb/record.proto fe9812e | 3.5 | Same framing, padding and chained CRC. A snapshot record gains `conf_state`, which an export copies unchanged. |
+| server/storage/wal/wal.go 047302b | 3.6 | Same five record types, CRC-32C and segments of 64,000,000 bytes. |
+| server/etcdserver/bootstrap.go 0211f5a | Before 3.6 | IDs come from the log's metadata, `--force-new-cluster` keeps committed entries, and a log without a snapshot needs no database. |
+| server/storage/wal/encoder.go 0df717f | 3.7 | Same framing, padding and CRC. |
+
+The fields of Raft's entries and hard states, and the start-up of 3.7, were not compared.
+
+## Verdicts
+
+| Lead | Verdict |
+|---|---|
+| A disk that is generations ahead returns after its replacement. | Reproduced and fixed: RST-34. |
+| IDs repeat after a lost store; a later slice adopts a deleted one's flows. | RST-12 and RST-13. |
+| A switch gets a placement before it is registered, and counts as one of a lost store. | From the source, it cannot: `is_from_other_store()` exempts every process that a placement names. |
+| A restart in place forgets deleted attachments, so a restore reopens them. | From the source, not since RST-29: a gateway gets only the attachments that it reports. |
+| A slice whose attachments alone changed is not degraded after a restore. | It is: `OutdatedStoreTest.FormerSocketStaysWithItsNewTenant`. |
+| A rebuild replays a very long log; a restore rewrites many large slices. | RST-23 bounds the log, and RST-14 lets watches catch up. |
+| A rebuild by a newer etcd refuses the older members. | Confirmed from `isCompatibleWithVers()`. The store stays closed until they are upgraded, and loses no write. The manual says so. |
+| A name in `--cluster` resolves to 127.0.1.1 on its own machine. | From the source, the store listens there, and the first boot waits for it. The manual names the remedy. |
+| A restored store that is deposed before it confirms a vswitch raises its generation. | From the source, it does. It needs two running stores, which the procedures forbid, and looks the same as the clock offset of RST-22. |
+| A restore forgets a later `StateLost`, and `discarded_views`. | Not settled. Only the store holds them, so they are among the writes that a restore loses. The effect on a later recovery was not run. |
+| A real `NOSPACE`; an external cluster of several members. | Not run. |
