@@ -150,7 +150,8 @@ absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector
   if (compute_digest(*stored_entries) != compute_digest(entries)) {
     return absl::DataLossError("the new store returns other keys than were written to it");
   }
-  if (report.cluster.required_voter_count > 1) {
+  // A restore has no former directory to fall back on.
+  if (report.cluster.required_voter_count > 1 && !report.stored_log.is_empty()) {
     context.set_incomplete_directory(config.data_directory);
   } else {
     context.get_storage().mark_complete(config.data_directory, report.cluster);

@@ -77,17 +77,35 @@ NON_JOINING_ETCD = """#!/bin/bash
 """
 
 
-def test_disk_of_interrupted_rebuilds_does_not_outrank_later_writes(group):
+def interrupt_creation(group, *options):
+    """Stops the controllers after one has created a cluster, and before any has joined it."""
     wrapper = group.directory / "etcd"
     wrapper.write_text(NON_JOINING_ETCD.format(etcd=shutil.which("etcd")))
     wrapper.chmod(0o755)
+    for name in NAMES:
+        group.start_controller(name, ["--insecure", *options],
+                               {**os.environ, "PATH": f"{group.directory}:{os.environ['PATH']}"})
+    wait_until(lambda: "waiting for more voters" in "".join(map(group.read_log, NAMES)),
+               "a new cluster")
+    group.stop_controllers(*NAMES)
+
+
+def test_interrupted_restore_keeps_the_keys_of_the_backup(group):
+    group.start_controllers(*NAMES)
+    group.wait_for_voters()
+    reply = wait_until(lambda: group.send_request("c1", "api", "/v1/backup", {}), "a backup")
+    group.stop_controllers(*NAMES)
+    for name in NAMES:
+        shutil.rmtree(group.directory / name / "store")
+    interrupt_creation(group, "--store-restore", json.loads(reply)["path"])
+    group.start_controllers(*NAMES)
+    group.wait_for_voters()
+    assert group.read_values("test/a") == ["1"] * 3
+
+
+def test_disk_of_interrupted_rebuilds_does_not_outrank_later_writes(group):
     for _ in range(3):
-        for name in NAMES:
-            group.start_controller(name, environment={
-                **os.environ, "PATH": f"{group.directory}:{os.environ['PATH']}"})
-        wait_until(lambda: "waiting for more voters" in "".join(map(group.read_log, NAMES)),
-                   "a new cluster")
-        group.stop_controllers(*NAMES)
+        interrupt_creation(group)
     creator = next(name for name in NAMES if "waiting for more voters" in group.read_log(name))
     store, replaced_store = group.directory / creator / "store", group.directory / "replaced"
     store.rename(replaced_store)
