@@ -254,7 +254,7 @@ void PacketLoop::complete_load_report(proto::LoadReport& report) const {
   timespec cpu_time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
   report.set_thread_cpu_ns((cpu_time.tv_sec * 1s + cpu_time.tv_nsec * 1ns) / 1ns);
-  report.set_memory_bytes(pages_.get_used_page_count() * kPageSize);
+  report.set_memory_bytes(report.memory_bytes() + pages_.get_used_page_count() * kPageSize);
   if (const uint64_t count = tunnel_.get_send_failure_count(); count > 0) {
     (*report.mutable_drops())["tunnel_send_failed"] = count;
   }

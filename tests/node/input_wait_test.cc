@@ -1,4 +1,5 @@
 // The time that packets wait in the fabric counts neither as a burst nor as idleness.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/test_fabric.h"
@@ -201,6 +202,17 @@ TEST_F(BlockedEgressTest, FlowsOfTheBacklogSurvive) {
   fabric.packet_interval = kNever;
   fabric.run_for(5s);
   EXPECT_EQ(fabric.get_statistics(1).functions(0).flow_count(), 0);
+}
+
+TEST_F(BlockedEgressTest, KnownBugFlowsOfTheBacklogExpireNearALimit) {
+  open_opposite_flows();
+  fabric.run_for(2s);
+  open_opposite_flows();
+  fabric.run_for(3s);
+  fabric.resume_egress();
+  fabric.run_for(1s);
+  ASSERT_GE(count_created_flows(1), 110);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_created_flows(1), 110) << "FN-3", "FN-3");
 }
 
 TEST_F(BlockedEgressTest, FlowsOfTheBacklogSurviveAMove) {

@@ -16,8 +16,8 @@ uint16_t combine_side_and_protocol(Side side, uint8_t protocol) {
 bool can_match_route_control(const Rule& rule) {
   const auto is_link_local = [](const IpPrefix& prefix) {
     constexpr int kLinkLocalBits = 0xfe80 >> 6;
-    return prefix.is_ipv6 && prefix.first >> 118 == kLinkLocalBits &&
-           prefix.last >> 118 == kLinkLocalBits;
+    return prefix.is_ipv6 && (prefix.first >> 118) == kLinkLocalBits &&
+           (prefix.last >> 118) == kLinkLocalBits;
   };
   return rule.action != proto::FirewallRule::ACTION_ALLOW || rule.protocols.empty() ||
          std::ranges::any_of(rule.sources, is_link_local);
