@@ -25,8 +25,12 @@ add_test(NAME simulation.SeededSampleWithStandbys
          COMMAND zinnia-simulator --standbys --seeds 30 --jobs ${job_count} --keep-going)
 add_test(NAME simulation.SeededSampleWithRouters
          COMMAND zinnia-simulator --routers --seeds 30 --jobs ${job_count} --keep-going)
+add_test(NAME simulation.SeededSampleWithSiteDiversity
+         COMMAND zinnia-simulator --routers --site-diversity --seeds 30 --jobs ${job_count}
+                 --keep-going)
 set_tests_properties(simulation.SeededSample simulation.SeededSampleWithStandbys
                      simulation.SeededSampleWithRouters simulation.MovesAddNoLoss
+                     simulation.SeededSampleWithSiteDiversity
                      PROPERTIES LABELS unit TIMEOUT 900 PROCESSORS 2)
 
 # Two processes have different addresses and hash seeds, and only one of them writes a trace.

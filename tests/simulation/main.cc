@@ -19,6 +19,7 @@ struct ProgramOptions {
   uint64_t move_count = 100;
   size_t job_count = 1;
   RunVariant variant = RunVariant::kChains;
+  bool has_site_diversity = false;
   bool compares_moves = false;
 };
 
@@ -33,7 +34,8 @@ RunResult run_seed(const ProgramOptions& options, uint64_t seed) {
   RunOptions run = options.run;
   run.seed = seed;
   return options.compares_moves ? compare_with_and_without_moves(run)
-                                : run_with_faults(run, options.move_count, options.variant);
+                                : run_with_faults(run, options.move_count, options.variant,
+                                                  options.has_site_diversity);
 }
 
 void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& result,
@@ -44,11 +46,13 @@ void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& r
   }
   if (!result.violations.empty()) {
     ++summary.totals["seeds.failed"];
-    std::cout << fmt::format("  replay: zinnia-simulator --seed {} {} --trace\n", seed,
-                             options.compares_moves
-                                 ? "--compare-moves"
-                                 : fmt::format("--moves {}{}", options.move_count,
-                                               kVariantFlags[static_cast<size_t>(options.variant)]))
+    std::cout << fmt::format(
+                     "  replay: zinnia-simulator --seed {} {} --trace\n", seed,
+                     options.compares_moves
+                         ? "--compare-moves"
+                         : fmt::format("--moves {}{}{}", options.move_count,
+                                       kVariantFlags[static_cast<size_t>(options.variant)],
+                                       options.has_site_diversity ? " --site-diversity" : ""))
               << std::flush;
   }
   summary.digest ^= result.digest;
@@ -114,6 +118,9 @@ int run_program(int argument_count, char** arguments) {
          "--routers", [&] { options.variant = RunVariant::kRouters; },
          "Give one slice routers with three or more ports, rings and jumbo frames")
       ->excludes("--compare-moves", "--standbys");
+  app.add_flag("--site-diversity", options.has_site_diversity,
+               "Use two or three sites, and set site_diversity in some slices")
+      ->excludes("--compare-moves");
   app.add_flag("--trace", is_tracing, "Print every fault, report and decision")->excludes(jobs);
   app.add_flag("--keep-going", options.run.continues_after_violation, "Continue after a violation");
   CLI11_PARSE(app, argument_count, arguments);

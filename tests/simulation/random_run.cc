@@ -39,6 +39,21 @@ struct RandomRun : Simulation {
   std::deque<MeshWorkload> mesh_workloads;
 };
 
+// Also assigns new sites, so that each host has two machines with hosts outside its site.
+void draw_site_diversity(Random& random, Profile& profile) {
+  const size_t host_count = profile.switch_locations.size() - kGatewayCount;
+  const size_t site_count = random.draw_integer(host_count < 4 ? 3 : 2, 3);
+  const auto assign_site = [&](ProcessLocation& location) {
+    location.site = location.machine < kGatewayCount ? random.draw_index(site_count)
+                                                     : location.machine % site_count;
+  };
+  std::ranges::for_each(profile.switch_locations, assign_site);
+  std::ranges::for_each(profile.controller_locations, assign_site);
+  for (proto::SliceSpec& spec : profile.slice_specs) {
+    spec.set_site_diversity(&spec == &profile.slice_specs.back() || random.draw_boolean(0.5));
+  }
+}
+
 }  // namespace
 
 RunResult collect_result(Environment& environment) {
@@ -52,7 +67,8 @@ void add_counters(const Counters& counters, Counters& totals) {
   }
 }
 
-RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVariant variant) {
+RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVariant variant,
+                          bool has_site_diversity) {
   Profile profile = draw_profile(options.seed);
   Random random(options.seed);
   if (variant == RunVariant::kRouters) {
@@ -66,6 +82,9 @@ RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVar
     }
   }
   profile.connection_reset_probability = random.draw_option({0.0, 0.0, 0.005, 0.1});
+  if (has_site_diversity) {
+    draw_site_diversity(random, profile);
+  }
   RandomRun run(options, std::move(profile));
   Environment& environment = run.environment;
   while (!environment.is_stopped() && environment.counters["moves"] < move_count &&
