@@ -247,7 +247,7 @@ struct RangeHeader {
   ByteRange range;
   // In data: see RangeSource.
   uint64_t wait_hop_count = 0;
-  // In a request: see RangeClient::set_urgent_offset().
+  // In a request: see RangeClient::set_urgent_offset(). In data: RangeSource::awaits_gateway.
   uint64_t urgent_offset = 0;
 };
 

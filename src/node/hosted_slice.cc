@@ -160,7 +160,12 @@ bool HostedSlice::handle_range_message(MessageType type, ByteReader reader, Addr
       transfers_.handle_request(header, *source, sender);
     }
   } else if (const HostedVSwitch* vswitch = find_vswitch(header.stream.from_endpoint)) {
-    transfers_.handle_request(header, vswitch->find_outputs(header, prefix), sender);
+    RangeSource source = vswitch->find_outputs(header, prefix);
+    const Replica* replica = vswitch->get_replica();
+    const PrimaryTerm* term = replica != nullptr ? replica->get_term() : nullptr;
+    const OutputRecovery* recovery = term != nullptr ? term->get_primary().get_recovery() : nullptr;
+    source.awaits_gateway = recovery != nullptr && recovery->awaits_gateway(header.stream);
+    transfers_.handle_request(header, source, sender);
   }
   return !reader.has_failed();
 }

@@ -226,10 +226,34 @@ std::optional<uint64_t> OutputRecovery::find_input_hop_count(uint32_t link_seria
   return hop_count;
 }
 
+bool OutputRecovery::awaits_gateway(const LinkStreamId& stream) const {
+  const ReplicaState& state = log_.get_state();
+  const auto output =
+      std::ranges::find(state.get_links(), stream,
+                        [](const ReplicaState::Link& link) { return link.end.get_output_id(); });
+  return output != state.get_links().end() && std::ranges::any_of(inputs_, [&](const auto& entry) {
+           const ReplicaState::Link* link = state.find_link(entry.first);
+           if (link == nullptr || !entry.second.may_arrive()) {
+             return false;
+           }
+           const ForwardingTable& forwarding = context_.slice.forwarding;
+           const Location sender = forwarding.get_location(link->end.peer_id);
+           const bool is_gateway =
+               sender.view.term == 0 || forwarding.is_movable_attachment(link->end.peer_id);
+           return (is_gateway || (entry.second.client->is_holder_awaiting_gateway() &&
+                                  context_.slice.local.monitor.get_state(sender.address) !=
+                                      PathState::kUnreachable)) &&
+                  std::ranges::any_of(entry.second.recipes, [&](const Recipe& recipe) {
+                    return fills_hole(recipe, output->serial);
+                  });
+         });
+}
+
 bool OutputRecovery::is_blocking_other_ports(size_t port, const Output& output) const {
   const LinkSender& sender = ports_[port]->get_sender();
   return ports_.size() > 2 && sender.get_cursor() > output.inherited_end &&
-         output.stall >= (sender.is_nearly_full() ? kGapTimeout : kSilentSenderTimeout);
+         (output.gateway_stall >= kSilentSenderTimeout ||
+          (sender.is_nearly_full() && output.stall >= kGapTimeout));
 }
 
 Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
@@ -254,6 +278,9 @@ Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
   // The waits of the vswitches in a chain overlap.
   output.wait = has_progress ? Duration{} : output.wait + elapsed;
   output.stall += elapsed;
+  output.gateway_stall = output.stall < kDeferralTimeout || awaits_gateway(link.end.get_output_id())
+                             ? std::min(output.gateway_stall + elapsed, output.stall)
+                             : Duration{};
   if (is_blocking_other_ports(port, output)) {
     sender.set_hole_state(HoleState::kAbandoned);
   } else if (!has_progress && !find_input_hop_count(link.serial).has_value()) {

@@ -17,7 +17,7 @@ inline Duration compute_holder_timeout(const SliceContext& slice, Address holder
 // the senders retain. One machine's loss never defeats both.
 //
 // After a second fault a sender may be silent for any time. A router then abandons the holes of a
-// port rather than hold back or drop the packets of its other ports.
+// port rather than drop the packets of its other ports, or hold them back for a gateway.
 class OutputRecovery {
  public:
   // Asks `holders` from `start_time` on, and the senders from `rebuild_time` on, which each
@@ -40,6 +40,8 @@ class OutputRecovery {
 
   // Notes which outputs the neighbor needs first, and returns RangeSource::wait_hop_count.
   uint64_t handle_neighbor_request(const RangeHeader& request);
+  // Whether a hole of the output `stream` needs a gateway's input, directly or through neighbors.
+  bool awaits_gateway(const LinkStreamId& stream) const;
   // A holder has supplied a hole that could not be rebuilt, and that the log may have passed over.
   bool has_late_outputs() const { return has_late_outputs_; }
 
@@ -66,6 +68,8 @@ class OutputRecovery {
     Duration wait{};
     // For how long no hole has been filled.
     Duration stall{};
+    // The last part of `stall`, throughout which awaits_gateway() was true.
+    Duration gateway_stall{};
     // The end of the queue when the recovery started.
     uint64_t inherited_end = 0;
     // RangeHeader::urgent_offset in the receiver's latest request.
