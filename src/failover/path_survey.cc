@@ -5,6 +5,8 @@ namespace {
 
 // The reply must fit the smallest datagram.
 constexpr size_t kMaxAddressesPerRequest = 40;
+// A path that carries only datagrams smaller than its proofs for this long is unusable.
+constexpr Duration kProofTimeout = 2 * kMaxUsableRtt;
 
 }  // namespace
 
@@ -76,7 +78,9 @@ void SurveyResponder::handle_request(const ReplicaHeader& header, ByteReader rea
       }
       if (monitor.get_proof_time(address) < series_time) {
         monitor.request_proof(address, series_time);
-        state = std::max(state, PathState::kUnknown);
+        const bool drops_proofs =
+            state <= PathState::kDegraded && now > series_time + kProofTimeout;
+        state = std::max(state, drops_proofs ? PathState::kUnreachable : PathState::kUnknown);
       }
     }
     append_object(body, SurveyResult{address, static_cast<uint64_t>(state)});

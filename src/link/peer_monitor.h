@@ -45,7 +45,7 @@ class PeerMonitor {
   // Probes an idle path every kFrequentProbeInterval until `end`.
   void probe_frequently(Address address, Time end);
   // Probes a watched peer at once, with a datagram of the path's full size that is answered by one.
-  // Both are small if that has succeeded in the last 10 s.
+  // Both have kMinDatagramSize if that has succeeded in the last 10 s.
   // The result is a get_proof_time() from `min_time` on, or kUnreachable.
   void request_proof(Address address, Time min_time);
   // When the latest answered full-size probe was sent, or Time::min().

@@ -16,7 +16,8 @@ constexpr uint32_t kSteadyBatchCount = 16;
 constexpr uint32_t kMaxProofProbeCount = 16;
 // Each unanswered full-size probe adds this to the interval, because it may have caused the loss.
 constexpr Duration kProofBackoffPerByte = 2us;
-// Further proofs have no padding for this long. That of one move could take 40 ms of 20 Mbit/s.
+// Further proofs have kMinDatagramSize for this long, above which the MTU search adapts. The
+// full-size ones of one move could take 40 ms of 20 Mbit/s.
 constexpr Duration kFullSizeProofLifetime = 10s;
 
 }  // namespace
@@ -110,8 +111,9 @@ void PeerProber::handle_probe(const PeerProbe& probe, Time now) {
       send_reply(PeerProbe::Type::kMtuReply, 0);
       break;
     case PeerProbe::Type::kProofRequest:
-      send_reply(PeerProbe::Type::kProofReply,
-                 probe.datagram_size == 0 ? 0 : search.get_datagram_size());
+      send_reply(PeerProbe::Type::kProofReply, probe.datagram_size <= kMinDatagramSize
+                                                   ? probe.datagram_size
+                                                   : search.get_datagram_size());
       break;
     case PeerProbe::Type::kMtuReply:
       if (mtu_probe_.has_value() && probe.datagram_size == search.get_probe_size()) {
@@ -122,7 +124,8 @@ void PeerProber::handle_probe(const PeerProbe& probe, Time now) {
     case PeerProbe::Type::kProofReply:
       unanswered_proof_count_ = 0;
       proof_time_ = std::max(proof_time_, std::min(Time(probe.sent_at_ns), now));
-      full_size_proof_time_ = probe.datagram_size == 0 ? full_size_proof_time_ : proof_time_;
+      full_size_proof_time_ =
+          probe.datagram_size > kMinDatagramSize ? proof_time_ : full_size_proof_time_;
       remaining_proof_count_ = proof_time_ >= min_proof_time_ ? 0 : remaining_proof_count_;
       break;
   }
@@ -285,7 +288,7 @@ Time PeerProber::probe_full_size(Time now) {
   }
   const RttEstimator& rtt = path_.get_rtt();
   const size_t size = now < full_size_proof_time_ + kFullSizeProofLifetime
-                          ? 0
+                          ? kMinDatagramSize
                           : path_.get_mtu_search().get_datagram_size();
   const Duration retry_interval =
       (rtt.has_sample() ? rtt.get_smoothed() + rtt.get_ack_margin() : kDefaultFailureTimeout) +

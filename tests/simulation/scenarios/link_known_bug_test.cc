@@ -23,19 +23,5 @@ TEST(KnownBug, LossOfTheNearBackupStallsTraffic) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay / 1ms, 2000) << "MOV-12", "MOV-12");
 }
 
-TEST(KnownBug, PathProofMissesAFallenMtu) {
-  Scenario scenario({.profile = {.reduced_datagram_size = 600}});
-  for (const size_t target : {3, 0}) {
-    scenario.request_move({target, 1, 2});
-    ASSERT_TRUE(scenario.wait_for_move());
-  }
-  scenario.start_fault(create_path_fault(scenario.cluster, kReducedMtu, scenario.list_hosts({3}),
-                                         {&scenario.get_gateway(1)}),
-                       8s);
-  scenario.request_move({3, 1, 2});
-  const bool is_committed = scenario.wait_for_move();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed) << "MOV-17", "MOV-17");
-}
-
 }  // namespace
 }  // namespace zinnia::simulation
