@@ -110,6 +110,10 @@ HandoffGate::Action HandoffGate::get_action(const LogShipper& shipper, Time now)
     barrier_time_ = kNever;
     return Action::kWait;
   }
+  // A survivor forwards nothing before its handoff, so there is no pause to limit.
+  if (log_.get_state().get_replica_set().members_size() == 1) {
+    return Action::kHandOff;
+  }
   if (barrier_time_ != kNever) {
     const auto backup = std::ranges::find_if(members, [&](const proto::Member& member) {
       return &member != target && has_applied(shipper, member, barrier_position_ + 1);

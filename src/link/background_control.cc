@@ -32,7 +32,7 @@ constexpr int kJitterWeight = 4;
 constexpr int kNoiseWeight = 2;
 // The window grows despite this much loss. At a policer or a short queue, that growth soon causes
 // more, and every loss then reduces the window for kPolicerLifetime.
-constexpr double kMaxRandomLossRatio = 0.1;
+constexpr double kMaxRandomLossRatio = 0.2;
 constexpr double kMaxExcessLostSegments = 12;
 constexpr Duration kPolicerLifetime = 10s;
 

@@ -56,8 +56,9 @@ class CongestionControl {
 
   // Delays the next transmission by `duration`, less up to `max_credit` of unused earlier time.
   void delay_next_send(Duration duration, Duration max_credit, Time now) {
-    next_send_time_ = std::max(next_send_time_, now - max_credit - 4 * scheduling_delay_) +
-                      std::min(duration, kMaxPacingDelay);
+    next_send_time_ =
+        std::min(std::max(next_send_time_, now - max_credit - 4 * scheduling_delay_) + duration,
+                 now + kMaxPacingDelay);
   }
 
   const RttEstimator& get_rtt() const { return rtt_; }
@@ -67,7 +68,8 @@ class CongestionControl {
  private:
   // A shorter scheduling delay also occurs on a busy thread that has a core of its own.
   static constexpr Duration kMinSchedulingDelay = 1ms;
-  // An RTT that includes a stall of the peer must not postpone the transmission that corrects it.
+  // An RTT that includes a stall of the peer must not postpone the transmission that corrects it,
+  // nor must the probes of an outage, which do not wait for the pacing.
   static constexpr Duration kMaxPacingDelay = 100ms;
 
   const RttEstimator& rtt_;

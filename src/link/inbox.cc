@@ -68,7 +68,8 @@ proto::DropReason Inbox::handle_slice_frame(Address sender, const ReceivedFrame&
   }
   ByteReader reader(frame.body.first(frame.header.size));
   const auto offer = reader.read_object<SessionOffer>();
-  if (reader.has_failed() || !outbox_.handle_offer(sender, *cipher, offer, frame.header)) {
+  if (reader.has_failed() ||
+      !outbox_.handle_offer(sender, *cipher, offer, frame.header, frame.datagram.ack)) {
     return proto::DROP_REASON_TUNNEL_MALFORMED;
   }
   summary_.incarnation = frame.header.incarnation;

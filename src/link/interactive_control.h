@@ -31,6 +31,9 @@ class InteractiveControl final : public CongestionControl {
   void handle_loss(uint64_t byte_count, Time sent_at, Time now) override;
   void handle_outage_end(Time now) override;
   void handle_transmission(uint64_t byte_count, Time now) override;
+  // Takes each acknowledgement's counts of all the path's datagrams. See LossMeter.
+  void add_datagrams(int64_t total_count, int64_t lost_count, Time now);
+  uint64_t get_validated_window() const { return validated_window_; }
   bool is_window_reduced() const { return window_ < kWindowAfterOutage; }
   Bottleneck describe_bottleneck() const;
   // Continues with the state of a path that has the same route.
@@ -70,6 +73,14 @@ class InteractiveControl final : public CongestionControl {
     bool was_blocked = false;
   };
 
+  struct LossInterval {
+    Time end{};
+    int64_t total_count = 0;
+    int64_t lost_count = 0;
+  };
+
+  // Pacing enforces a limit below kMinWindowUnderHeavyLoss.
+  double compute_window_limit() const;
   void finish_round(Time now);
   Duration get_base_rtt() const { return std::max(get_rtt().get_minimum(), raised_base_rtt_); }
   Duration get_target_delay() const;
@@ -80,6 +91,11 @@ class InteractiveControl final : public CongestionControl {
   uint64_t window_ = kInitialWindow;
   // Loss reduces the window only this far. It falls while the loss exceeds kHeavyLossRatio.
   double loss_floor_ = kMinWindowWithoutQueue;
+  // Rises while a queue overflows, and each unit halves compute_window_limit(). It counts the
+  // datagrams of the path, because a small window's losses are repaired by probes and reach no
+  // handle_loss().
+  double overload_ = 0;
+  LossInterval loss_interval_;
   // The largest window that a measured delivery rate has justified since the last reduction.
   uint64_t validated_window_ = 0;
   // The least RTT since a queue outlasted the reduction to kMinWindow.

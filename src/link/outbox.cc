@@ -54,7 +54,8 @@ Tunnel& Outbox::get_tunnel(Address address) {
 }
 
 bool Outbox::can_use_session(const SliceBinding& binding) const {
-  return (binding.is_confirmed && binding.session_id == binding.tunnel->session->id) ||
+  return (binding.is_confirmed && binding.session_id == binding.tunnel->session->id &&
+          binding.tunnel->session->is_confirmed) ||
          binding.address == address_;
 }
 
@@ -86,9 +87,19 @@ void Outbox::append_offer(Address destination, const SliceCipher& cipher) {
 }
 
 bool Outbox::handle_offer(Address sender, const SliceCipher& cipher, const SessionOffer& offer,
-                          const FrameHeader& frame) {
+                          const FrameHeader& frame, const PathAck& ack) {
   SliceBinding& binding = get_binding(sender, cipher);
   Tunnel& tunnel = *binding.tunnel;
+  if (tunnel.session != nullptr &&
+      tunnel.path.get_incarnation() == tunnel.session->peer_incarnation &&
+      frame.incarnation != tunnel.session->peer_incarnation && !tunnel.path.is_new_ack(ack)) {
+    // Both processes can read slice frames, and the one that runs answers this offer.
+    tunnel.session->is_confirmed = false;
+    if (tunnel.batch.get_frame_slice_id() != cipher.get_slice_id()) {
+      start_slice_frame(binding, cipher, 0, true);
+    }
+    return true;
+  }
   if (tunnel.session == nullptr || tunnel.session->peer_key != offer.public_key) {
     std::unique_ptr<Session> session = key_exchange_.create_session(offer.public_key, frame.nonce);
     if (session == nullptr) {

@@ -71,9 +71,10 @@ class Outbox {
 
   // Appends a SessionOffer under the key of `cipher`, which the peer answers.
   void append_offer(Address destination, const SliceCipher& cipher);
-  // Takes the offer of an authentic slice frame. Returns false if it is invalid.
+  // Takes the offer of an authentic slice frame. Returns false if it is invalid. The offer of
+  // another process may be a replay, so it replaces a working session only if `ack` is new.
   bool handle_offer(Address sender, const SliceCipher& cipher, const SessionOffer& offer,
-                    const FrameHeader& frame);
+                    const FrameHeader& frame, const PathAck& ack);
 
   // Makes the next flush() send at least one datagram. Returns false if there is no key for one.
   bool ensure_datagram(Tunnel& tunnel);

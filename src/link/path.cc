@@ -92,13 +92,18 @@ void Path::record_arrival(const DatagramHeader& header, const Incarnation& sende
   }
 }
 
+bool Path::is_new_ack(const PathAck& ack) const {
+  const uint32_t count = ack.highest_number - static_cast<uint32_t>(acked_number_);
+  return ack.incarnation_hash == local_incarnation_hash_ && count != 0 &&
+         count <= sent_number_ - acked_number_;
+}
+
 void Path::handle_ack(const DatagramHeader& header, const Incarnation& sender, Time now) {
   const PathAck& ack = header.ack;
-  const uint32_t count = ack.highest_number - static_cast<uint32_t>(acked_number_);
-  if (ack.incarnation_hash != local_incarnation_hash_ || count == 0 ||
-      count > sent_number_ - acked_number_) {
+  if (!is_new_ack(ack)) {
     return;
   }
+  const uint32_t count = ack.highest_number - static_cast<uint32_t>(acked_number_);
   if (get_overdue_time() < now - kMinOutageDuration) {
     interactive_control_.handle_outage_end(now);
   }
@@ -129,6 +134,7 @@ void Path::handle_ack(const DatagramHeader& header, const Incarnation& sender, T
                   now);
   send_loss_.add_datagrams(count, rtt_.get_latest() > kMaxUsableRtt ? int64_t{count} : lost_count,
                            rtt_.get_minimum(), now);
+  interactive_control_.add_datagrams(count, lost_count, now);
   if (lost_count < 0) {
     rtt_.handle_reordering(now);
   } else if (lost_count > 0) {

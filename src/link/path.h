@@ -49,6 +49,8 @@ class Path {
   // Takes the header of an authentic datagram that is no replay.
   void handle_header(const DatagramHeader& header, const Incarnation& sender, Time now);
 
+  // Whether `ack` covers a datagram for the first time, which a replayed one cannot.
+  bool is_new_ack(const PathAck& ack) const;
   // When an acknowledgement must leave in a datagram of its own.
   Time get_ack_deadline() const { return ack_deadline_; }
   // Since when a requested acknowledgement could have arrived, or kNever if none is outstanding.
@@ -67,6 +69,8 @@ class Path {
   SendBudget& get_budget(TrafficClass traffic_class) {
     return budgets_[get_budget_index(traffic_class)];
   }
+  // The part of the window for logs and packets that a measured delivery rate has justified.
+  uint64_t get_validated_window() const { return interactive_control_.get_validated_window(); }
   // Empty unless congestion limits packets. On a short path only a backlog shows that, because a
   // busy host reduces the window too.
   Bottleneck find_bottleneck(bool has_backlog) const;

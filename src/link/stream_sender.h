@@ -74,6 +74,9 @@ class StreamSender {
   uint64_t take_retransmitted_bytes() { return std::exchange(retransmitted_bytes_, 0); }
   // Each describes the path of the latest transmit(), and is zero before the first.
   uint64_t get_window() const;
+  uint64_t get_validated_window() const {
+    return path_ == nullptr ? 0 : path_->get_validated_window();
+  }
   Bottleneck find_bottleneck(bool has_backlog) const {
     return path_ == nullptr ? Bottleneck{} : path_->find_bottleneck(has_backlog);
   }

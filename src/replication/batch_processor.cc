@@ -77,12 +77,14 @@ bool BatchProcessor::process_port(uint32_t port, Time now) {
   RecordBatch& batch = context_.slice.local.batch;
   size_t packet_count = 0;
   size_t byte_count = 0;
+  port_literal_bytes_ = 0;
   const size_t max_packet_count = context_.slice.local.activity.get_active_slice_count() > 1
                                       ? kPacketsPerTurn
                                       : kPacketsPerExclusiveTurn;
   // Recreating the functions is slow, so a fault ends the turn.
   const auto has_budget = [&, fault_count = pipeline_.get_fault_count()] {
     return packet_count < max_packet_count && byte_count < kBytesPerTurn &&
+           port_literal_bytes_ <= max_port_literal_bytes_ &&
            pipeline_.get_fault_count() == fault_count && !is_turn_exhausted();
   };
   while (has_budget() &&
@@ -200,6 +202,7 @@ void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count
 
 void BatchProcessor::add_literal(uint32_t port, uint64_t begin) {
   const auto size = static_cast<uint32_t>(ports_[port]->get_sender().get_cursor() - begin);
+  port_literal_bytes_ += size;
   if (!literals_.empty() && literals_.back().port == port &&
       literals_.back().offset + literals_.back().size == begin) {
     literals_.back().size += size;

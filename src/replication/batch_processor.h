@@ -36,6 +36,9 @@ class BatchProcessor {
     set.add_members(*this, is_blocked_);
     pipeline_.list_hot_members(set);
   }
+  // A turn reads no further batch from a port whose literals exceed `byte_count`. A record commits
+  // only as a whole, so it must not occupy a narrow path for long.
+  void limit_literals(uint64_t byte_count) { max_port_literal_bytes_ = byte_count; }
 
  private:
   // The batch whose records an output may be one of.
@@ -81,6 +84,8 @@ class BatchProcessor {
   // The values of the guard's time and of the output counter that end the turn.
   Duration guarded_time_limit_{};
   uint64_t output_byte_limit_ = 0;
+  uint64_t max_port_literal_bytes_ = UINT64_MAX;
+  uint64_t port_literal_bytes_ = 0;
   // The next turn starts at this port, so that a turn which ends early starves none.
   uint32_t first_port_ = 0;
   std::array<bool, 2> is_blocked_{};

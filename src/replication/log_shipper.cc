@@ -13,6 +13,10 @@ constexpr Duration kSharedCommitMargin = 2ms;
 constexpr Duration kLearnerSendInterval = 8ms;
 // The log may get this fraction of a window ahead of a voter's path. Every packet waits behind it.
 constexpr uint64_t kUnsentLogDivisor = 4;
+// A narrow link drops most of an untested window, and needs seconds to repair it. The uncommitted
+// log is therefore also limited to a multiple of the validated window.
+constexpr uint64_t kLogFlightFactor = 4;
+constexpr uint64_t kMinLogFlight = uint64_t{128} << 10;
 
 struct HedgingDelays {
   Duration send_interval;
@@ -268,16 +272,33 @@ std::optional<Duration> LogShipper::get_commit_rtt() const {
 bool LogShipper::has_room() const {
   return log_.get_commit_position() == log_.get_position() ||
          std::ranges::any_of(followers_, [&](const auto& follower) {
+           const StreamSender& stream = follower->stream;
+           const uint64_t max_flight =
+               std::max(kMinLogFlight, kLogFlightFactor * stream.get_validated_window());
            return follower->is_voter() &&
-                  log_.get_position() <= follower->stream.get_next_offset() +
-                                             follower->stream.get_window() / kUnsentLogDivisor;
+                  log_.get_position() <=
+                      std::min(stream.get_next_offset() + stream.get_window() / kUnsentLogDivisor,
+                               log_.get_commit_position() + max_flight);
          });
+}
+
+uint64_t LogShipper::get_validated_window() const {
+  uint64_t window = 0;
+  for (const auto& follower : followers_) {
+    window = std::max(window, follower->is_voter() ? follower->stream.get_validated_window() : 0);
+  }
+  return window;
 }
 
 uint64_t LogShipper::get_slowest_position() const {
   uint64_t position = log_.get_commit_position();
+  // No probe reveals that a learner which has never answered is dead, as a fenced member may be.
+  const bool has_working_learner = std::ranges::any_of(followers_, [](const auto& follower) {
+    return !follower->is_voter() && follower->session != 0;
+  });
   for (const auto& follower : followers_) {
-    if (follower->is_answering()) {
+    const bool is_absent = has_working_learner && !follower->is_voter() && follower->session == 0;
+    if (follower->is_answering() && !is_absent) {
       position = std::min(position, follower->progress.position);
     }
   }

@@ -65,6 +65,8 @@ class LogShipper {
 
   // False while the path to every voter holds back a part of the log.
   bool has_room() const;
+  // The largest Path::get_validated_window() of a voter.
+  uint64_t get_validated_window() const;
   // The least Progress::position of the followers that answer.
   uint64_t get_slowest_position() const;
   Progress get_progress(ReplicaId replica_id) const;

@@ -50,6 +50,7 @@ class Primary {
     input_deadline_ = Time::min();
   }
   void pace_literals(uint64_t slowest_position) { retention_.pace_literals(slowest_position); }
+  void limit_literals(uint64_t byte_count) { processor_.limit_literals(byte_count); }
   // Processes a bounded amount of input into one record.
   void process_input(Time now);
 

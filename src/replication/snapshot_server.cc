@@ -63,7 +63,8 @@ void SnapshotServer::handle_log_change() {
 
 Time SnapshotServer::run(Time now) {
   const Time scan_deadline = scan_tables(now);
-  if (stream_.get_next_offset() > kMaxPriorityBytes) {
+  // A narrow link drops most of the first window, and the background one must not repair that.
+  if (stream_.get_consumed() > kMaxPriorityBytes) {
     stream_.set_traffic_class(TrafficClass::kSnapshot);
   }
   const uint64_t limit = uncommitted_.empty() ? queue_.get_end() : uncommitted_.front().offset;

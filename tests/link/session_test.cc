@@ -141,6 +141,23 @@ TEST_F(SessionTest, OneOfferOfARestartedPeerEndsTheSessionForEverySlice) {
   EXPECT_THAT(network[1].message_counts, ElementsAre(Pair(1, 1), Pair(2, 1)));
 }
 
+TEST_F(SessionTest, ReplayedOfferOfAFormerProcessKeepsTheSession) {
+  send_messages({1});
+  ByteVector first_contact = datagram;
+  network.restart_switch(0);
+  network[0].add_slice(2);
+  send_messages({1, 2});
+  ASSERT_THAT(send_messages({2}), ElementsAre(kSession));
+  // This discards the slice's replay windows.
+  network[1].ciphers.erase(1);
+  network[1].add_slice(1);
+  const uint64_t session_id = network[1].outbox.find_session(TestNetwork::get_address(0))->id;
+  network[1].inbox.handle_datagram(first_contact, network.now);
+  EXPECT_THAT(send_messages({2}), ElementsAre(kSession));
+  EXPECT_EQ(network[1].message_counts[2], 3);
+  EXPECT_EQ(network[1].outbox.find_session(TestNetwork::get_address(0))->id, session_id);
+}
+
 TEST_F(SessionTest, LocalMessagesUseNoDatagram) {
   for (int index = 0; index < 1000; ++index) {
     network[0].send_message(0, 1 + index % 2, kMaxUnsplitMessageSize);

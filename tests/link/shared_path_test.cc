@@ -214,6 +214,15 @@ TEST_F(SharedPathTest, HeavyRandomLossDoesNotStarveACopy) {
   }
 }
 
+TEST_F(SharedPathTest, RandomLossAboveTenPercentDoesNotStarveACopy) {
+  for (const double probability : {0.1, 0.12, 0.15, 0.19}) {
+    create_link(10ms, 2e9);
+    network->set_loss(probability);
+    add_stream(TrafficClass::kSnapshot);
+    EXPECT_LT(transfer_bytes(1, 10'000'000), 5) << "loss " << probability;
+  }
+}
+
 // A policer gives no warning through the delay, and its losses also hit the tenants' packets.
 TEST_F(SharedPathTest, CopiesCauseLittleLossAtAPolicer) {
   for (const size_t pair_count : {1, 5}) {
