@@ -1,6 +1,6 @@
 version: 1
 description: >
-  Drains two machines in turn under 8 equal tenants, each with a firewall of 750,000 flows,
+  Drains two machines in turn under 8 equal tenants, each with a firewall and a meter of 750,000 flows,
   a third of them IPv6. They send 600,000 packets/s, mostly of full size. Sized for 32 cores.
 topology:
   sites:
@@ -20,6 +20,7 @@ tenants:
             - firewall:
                 rules: [{action: allow, from: inside}]
                 timeouts: {udp_s: 3600, udp_stream_s: 3600, icmp_s: 3600}
+            - meter: {idle_timeout_s: 3600}
     traffic:
       packets_per_s: 75000
       persistent_flows: 750000

@@ -5,20 +5,8 @@
 namespace zinnia::lab {
 namespace {
 
-constexpr Duration kMinPollInterval = 100ms;
-// Each reply lists every vswitch, and must not take the CPUs of a large fleet.
-constexpr Duration kPollIntervalPerVSwitch = 1ms;
-constexpr int kMaxPromptVSwitchCount = 400;
+constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRefreshTimeout = 250ms;
-
-Duration compute_poll_interval(const proto::SliceList& list) {
-  int vswitch_count = 0;
-  for (const proto::SliceView& slice : list.slices()) {
-    vswitch_count += slice.vswitches_size();
-  }
-  return vswitch_count <= kMaxPromptVSwitchCount ? kMinPollInterval
-                                                 : vswitch_count * kPollIntervalPerVSwitch;
-}
 
 }  // namespace
 
@@ -106,7 +94,7 @@ void SliceMonitor::poll_controller(ApiClient& api, const std::stop_token& stop) 
       slices_time_ = request_time;
       state_changed_.notify_all();
     }
-    state_changed_.wait_for(lock, stop, compute_poll_interval(slices_),
+    state_changed_.wait_for(lock, stop, kPollInterval,
                             [&] { return refresh_time_ > request_time; });
   }
 }

@@ -93,13 +93,6 @@ TEST_P(EarlyReleaseTest, FailsTheScenario) {
       break;
     }
   }
-  const double commit_ms = scenario.file.topology().switch_rtt_ms();
-  if (report.packets().released_before_commit() == 0 &&
-      report.packets().median_delay_ms() > commit_ms) {
-    GTEST_SKIP() << "the machine is too busy: the median delay of "
-                 << report.packets().median_delay_ms() << " ms hides a commit of " << commit_ms
-                 << " ms";
-  }
   EXPECT_FALSE(report.violations().empty());
   EXPECT_GT(report.packets().released_before_commit(), 0) << format_report(report);
 }
