@@ -319,11 +319,24 @@ TEST_P(RollbackTest, FinishesWhenADisconnectedSourceReturns) {
   if (GetParam()) {
     send_request(CancelRequest{move_id});
   }
+  run_for(15s);
   EXPECT_THAT(wait_for_operation(move_id).detail(), HasSubstr("v0 could not move back"));
   switches["s2"].appends_handoff = true;
   connect_switch("s1");
   EXPECT_TRUE(run_until([&] { return read_members(0)[0] == "s1"; }, 100s));
   EXPECT_THAT(read_members(0), ElementsAre("s1", "s2", "s3"));
+}
+
+TEST_P(RollbackTest, YieldsToARepairWhileItsSourceIsDisconnected) {
+  disconnect_switch("s1");
+  if (GetParam()) {
+    run_for(4s);
+    send_request(CancelRequest{move_id});
+  }
+  ASSERT_TRUE(run_until([&] { return get_core().get_operation(move_id)->moves_size() == 3; }));
+  lose_switch("s3");
+  run_for(2s);
+  EXPECT_THAT(read_members(0), Not(Contains("s3")));
 }
 
 TEST_P(RollbackTest, FollowsADrainOfTheTarget) {

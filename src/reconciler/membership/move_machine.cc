@@ -19,6 +19,9 @@ using proto::MoveView;
 using proto::Placement;
 
 constexpr uint32_t kMaxMoveAttempts = 3;
+// A failed rollback leaves its slice split, so it outlasts a brief fault of its target.
+constexpr uint32_t kMaxRollbackAttempts = 10;
+constexpr Duration kRollbackStartTimeout = 10s;
 
 struct StopRequest {
   MoveView::State state;
@@ -214,7 +217,11 @@ void advance_queued(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
     }
     return;
   }
-  ReplicaSelector selector(vswitch.state, list_failed_switches(vswitch));
+  std::set<std::string> failed_switches = list_failed_switches(vswitch);
+  if (move.rollback()) {
+    failed_switches.erase(target);
+  }
+  ReplicaSelector selector(vswitch.state, std::move(failed_switches));
   if (move.rollback()) {
     // No drain has reported the source as safe to stop: see add_blockers().
     selector.exempt_from_cordon(target);
@@ -225,7 +232,8 @@ void advance_queued(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
   if (names.ok()) {
     start_move(vswitch, vswitch.step.edit_move(move.view().id()), *names);
   } else if (!vswitch.state.has_partial_view &&
-             vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kStartTimeout)) {
+             vswitch.step.has_elapsed(vswitch.timers.phase_started_at,
+                                      move.rollback() ? kRollbackStartTimeout : kStartTimeout)) {
     finish_move(vswitch, move, MoveView::STATE_ABORTED, std::string(names.status().message()));
   } else {
     vswitch.step.schedule_retry(kStartTimeout / 10);
@@ -336,7 +344,7 @@ bool may_delay_protection(const VSwitchStep& vswitch, const proto::MoveRecord& m
     return !is_in_site_of(state, name, get_primary(placement.current()));
   };
   return is_waiting && move.view().operation_id() != 0 &&
-         (move.copy_bytes_per_s() != 0 || is_remote(move.view().target()) ||
+         (move.rollback() || move.copy_bytes_per_s() != 0 || is_remote(move.view().target()) ||
           std::ranges::any_of(move.backups(), is_remote) ||
           !list_siblings(state.store, move).empty() || may_roll_back(state.store, vswitch.record));
 }
@@ -477,11 +485,13 @@ void interrupt_move(const VSwitchStep& vswitch, const std::string& reason) {
     return;
   }
   const proto::MoveRecord& move = *started_move;
+  const bool may_restart = move.rollback()
+                               ? move.attempt_count() < kMaxRollbackAttempts
+                               : move.attempt_count() < kMaxMoveAttempts &&
+                                     !vswitch.list_failed_learners().contains(move.view().target());
   if (const auto stop = find_stop_request(vswitch.state.store, move)) {
     finish_move(vswitch, move, stop->state, stop->detail);
-  } else if (move.view().operation_id() == 0 || !move.view().reason().empty() ||
-             move.attempt_count() >= kMaxMoveAttempts ||
-             vswitch.list_failed_learners().contains(move.view().target())) {
+  } else if (move.view().operation_id() == 0 || !move.view().reason().empty() || !may_restart) {
     finish_move(vswitch, move, MoveView::STATE_ABORTED, reason);
   } else {
     MoveView& view = *vswitch.step.edit_move(move.view().id()).mutable_view();

@@ -1,4 +1,4 @@
-// Moves of adjacent vswitches, of which one has lost its controllers.
+// Moves of adjacent vswitches.
 
 #include "simulation/scenarios/scenario.h"
 
@@ -25,6 +25,25 @@ TEST(AdjacentMoves, TargetMustReachTheTargetOfADisconnectedNeighbor) {
     EXPECT_EQ(scenario.wait_for_move(), !is_cut);
     scenario.expect_no_loss(1s);
   }
+}
+
+TEST(AdjacentMoves, RollbackOutlastsABriefCutBetweenSourceAndTarget) {
+  Scenario scenario({.chain = {.vswitch_count = 4}, .host_sites = std::vector<size_t>(16)});
+  scenario.request_move({0, 1, 2}, std::nullopt);
+  scenario.run_for(2s);
+  scenario.start_traffic(5ms);
+  const auto count_primaries = [&](size_t host_index) {
+    return std::ranges::count(scenario.get_slice_view().vswitches(),
+                              scenario.get_host(host_index).name, &proto::VSwitchView::primary);
+  };
+  ASSERT_EQ(count_primaries(0), 4);
+  scenario.request_move({3, 1, 2}, std::nullopt);
+  ASSERT_TRUE(scenario.run_until([&] { return count_primaries(3) >= 2; }, 5s));
+  scenario.cut_paths(scenario.list_hosts({0}), scenario.list_hosts({3}), 3s);
+  scenario.cancel_move();
+  scenario.run_for(12s);
+  EXPECT_EQ(count_primaries(0), 4);
+  scenario.expect_no_loss(4s);
 }
 
 }  // namespace
