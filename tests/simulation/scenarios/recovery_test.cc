@@ -119,8 +119,9 @@ TEST(Recovery, LaggingBackupGetsTheCopyWhileTheOtherIsLost) {
 
 // The literal logs of the other slices saturate the path to all backups and spares, so each barrier
 // of the handoff gate takes many round trips.
-TEST(Recovery, RepairHandsOffOverASaturatedPath) {
-  Scenario scenario({.slice_count = 3,
+void repair_over_saturated_path(uint64_t seed) {
+  Scenario scenario({.seed = seed,
+                     .slice_count = 3,
                      .host_sites = {0, 1, 1, 1},
                      .is_first_host_on_gateway_machine = true,
                      .profile = {.wan_delay = 4ms, .wan_bytes_per_s = 1'000'000}});
@@ -133,6 +134,13 @@ TEST(Recovery, RepairHandsOffOverASaturatedPath) {
   scenario.crash_processes(scenario.list_hosts({1}), 20ms);
   EXPECT_TRUE(scenario.run_until([&] { return scenario.get_vswitch_view().epoch() > epoch; }, 3s));
   scenario.expect_no_violation();
+}
+
+TEST(Recovery, RepairHandsOffOverASaturatedPath) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    repair_over_saturated_path(seed);
+  }
 }
 
 // In these tests a copy takes longer than the fault, and traffic must not wait for it.
