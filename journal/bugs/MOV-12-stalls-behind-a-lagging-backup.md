@@ -1,9 +1,28 @@
-# MOV-12: stalls in the simulator (open)
+# MOV-12: stalls in the simulator (partly fixed)
 
 **Found by** the simulator; see [its findings](../simulator-findings-v2.md).
 
-When a backup is lost while the other lags behind a narrow link, traffic waits until that one has caught up. `KnownBug.LossOfTheNearBackupStallsTraffic` shows it. No fix was tried.
-Limiting the lag would slow a slice to its narrowest backup path.
+## Fixed: copies starved under random loss
 
-The copies of repairs [no longer use the background window](MOV-9-repair-yields-to-packets.md). Seeds 1096, 654, 9743 and 415 replay only on their own commits, so it is unknown whether that ends their stalls.
-Planned copies at 10% of loss are unchanged.
+**Cause.** Loss above 10% counted as congestion. 10 MB took 17.6 s at 15% of loss, and over 20 s at 19%.
+
+**Fix.** The tolerance is 20%, above which a path is degraded. `CopiesCauseLittleLossAtAPolicer` keeps its limits.
+
+**Test.** `SharedPathTest.RandomLossAboveTenPercentDoesNotStarveACopy` fails without the fix.
+
+## Fixed: a survivor's repair waited for a dead member
+
+**Symptom.** With the new resumption sets, about one in 40 seeds with routers never converged.
+
+**Cause.** Literals follow the slowest learner that answers. A fenced member that had never answered got no probes, and so counted as answering.
+
+**Fix.** It is ignored once another learner has answered. A survivor also times no barrier, since it forwards nothing; that had taken 0.6 s on a saturated link.
+
+**Test.** `HandoffState.DeadFencedMemberDoesNotPaceTheLiterals`, with `pace_literals_by_absent_learner.mutation`.
+
+## Open
+
+When a backup is lost while the other lags behind a narrow link, traffic waits until that one has caught up. `KnownBug.LossOfTheNearBackupStallsTraffic` shows it. No fix was built.
+Its 2.8 MB need 5.6 s of that link, before or after the crash. A limit on the lag would move this wait to the ingress, also without a fault.
+
+Seeds 1096, 654, 9743 and 415 were not replayed on their commits, so it is unknown whether these fixes and [MOV-9](MOV-9-repair-yields-to-packets.md) end their stalls.

@@ -1,6 +1,6 @@
 # MOV-17: primaries on a slow machine, proofs after a fallen MTU, and replayed first contacts
 
-**Found by** the audit and a model's design review. One of the three parts is fixed.
+**Found by** the audit and a model's design review. All three parts are fixed.
 
 ## Fixed: adjacent primaries stayed on a slow machine
 
@@ -13,7 +13,22 @@ A first attempt made a primary share the bad paths of its neighbor on the same s
 
 **Cost.** A loss that ends by itself within that delay now causes a transfer.
 
-## Open
+## Fixed: a proof missed a fallen MTU
 
-- For 10 s after a full-size proof, small datagrams renew it, so a move misses an MTU that has fallen below 1,024 bytes. `KnownBug.PathProofMissesAFallenMtu` shows it. No fix was tried.
-- A replayed first-contact frame may reset a session. It has not been reproduced, and has no test.
+**Cause.** For 10 s after a full-size proof, unpadded datagrams renewed it.
+
+**Fix.** Renewals have 1,024 bytes, above which the MTU search adapts. A path that answers but drops its proofs for 0.8 s is reported as missing, so the move aborts.
+
+**Cost.** About 1 KB more per path and direction in each survey.
+
+**Test.** `PathProof.FindsAnMtuThatHasJustFallen` was the expected-failure test.
+
+## Fixed: a replayed first contact replaced a session
+
+**Symptom.** The offer of a peer's former process replaced the working session, and another slice's next message was dropped.
+
+**Fix.** The offer of another process replaces a session only in a datagram with a new acknowledgement. Until then, messages leave under their slices' keys, which either process can read.
+
+**Cost.** The session with a restarted peer starts one round trip later.
+
+**Test.** `SessionTest.ReplayedOfferOfAFormerProcessKeepsTheSession` fails without the fix.

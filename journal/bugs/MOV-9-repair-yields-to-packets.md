@@ -13,3 +13,14 @@
 **Test.** `RepairProgress.CopyDoesNotYieldToTheTrafficOfOtherSlices` fails without the fix.
 
 This fix caused MOV-21, whose fix limits it to the first 2 MiB.
+
+## Two further causes
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A repair's copy ran at 115 kB/s for about 13 s on an idle link of 2.5 MB/s. | The first 2 MiB left in one window, which the link mostly dropped. The background window then had to repair them. | The priority ends when 2 MiB have arrived. | `RepairProgress.LargeCopyCostsAnotherSliceNoPacket` did not converge. |
+| Other slices on the saturated path stalled for 2 s. | A primary appended 1.6 MB for an untested window, in records of 256 KiB that commit only as a whole. | The measured delivery rate limits the uncommitted log and each record's literals. | `Recovery.RepairHandsOffOverASaturatedPath`, now with eight seeds. With only the first limit, 29 of 40 seeds had a violation, and with both none. |
+
+**Cost.** A burst of literals on a new long path needs a few round trips to reach its full rate. Not measured.
+
+**Open.** A repair that must send megabytes over a saturated link still takes over 5 s. In `--routers --site-diversity` seed 251 of a build without these two fixes, a second crash 5.2 s after the first lost state.

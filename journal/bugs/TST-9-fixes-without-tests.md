@@ -6,4 +6,5 @@
 |---|---|
 | `find_transmitted_end` | `TransmittedEndTest` has a trimmed queue and a hole. Each case crashes without its condition. A hole of 5,000 bytes did not show the fault; one of four pages does. |
 | 14b6f71 | `RecoveryTest.LogWithInputThatANeighborsRecoveryDiscardedIsNoSurvivor` fails without `holds_discarded_input`. The commit's condition on unchanged neighbors was not checked. |
-| `HoleState::kAbandoned` in a draining primary, the relay deadline, b7ec637 | **Still without a test.** No script produces these races. |
+| `HoleState::kAbandoned` in a draining primary | `HandoffState.DrainingSourceAbandonsNoHole` sets that state and reads it after a handoff. It fails with `abandon_holes_while_draining.mutation`, but shows no lost packet. |
+| The relay deadline, b7ec637 | **Still without a test.** No script produces these races. |

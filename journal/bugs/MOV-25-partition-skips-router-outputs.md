@@ -1,0 +1,15 @@
+# MOV-25: a router skipped committed packets after a partition
+
+**Found by** `zinnia-simulator --routers --site-diversity --seed 155`, with the product of a5a48f8.
+
+**Symptom.** Two packets were lost in a run whose only faults were site partitions.
+
+**Cause.** A router's new primary needed input from a neighboring vswitch, from which it was cut off for 10 s. The timer of [MOV-4](MOV-4-dead-gateway-blocks-vswitch.md), meant for dead gateways, abandoned the holes.
+
+**Fix.** That timer runs only while the input is at a gateway. A neighbor that waits for a gateway itself says so in its answers. One of 0.2.0 does not, and the router then waits.
+
+**Cost.** A router's port waits for an unavailable neighboring vswitch until its queue is nearly full.
+
+**Test.** `RouterBehindAVSwitch.LosesNoPacketOfAPartitionedVSwitch` fails without the fix.
+
+**Remainder.** A router cannot tell a dead gateway from one that is cut off together with the former primary for 10 s, and still skips its packets.
