@@ -15,4 +15,4 @@ and so has MOV-3, until its next change.
 
 **Test.** `Router.TransitRouterOutsideARingSendsNoPacketsToItsBackups` delivers 1,644 of 2,673 packets without the fix.
 
-MOV-23 narrows the marks further.
+MOV-23 narrows the marks further, and MOV-27 marks stored rings.

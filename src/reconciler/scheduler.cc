@@ -13,6 +13,7 @@
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/membership/vswitch_rules.h"
 #include "reconciler/requests/operations.h"
+#include "reconciler/slices/cycle_ports.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/slices.h"
@@ -260,6 +261,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     confirm_gateways(step, record->attachment());
   } else if (record && record->has_slice()) {
     reconcile_keys(step, record->slice(), options_, task.key_timers);
+    reconcile_cycle_ports(step, record->slice());
   } else if (record && record->has_operation()) {
     reconcile_operation(step, record->operation());
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "function/router/router_settings.h"
+#include "reconciler/slices/cycle_ports.h"
 #include "spec/link_end.h"
 
 namespace zinnia::reconciler {
@@ -78,38 +79,6 @@ std::map<ResolvedEnd, proto::Port> compile_links(Step& step, proto::SliceRecord&
   return ports;
 }
 
-// Marks the ports of `id` that lie on a cycle which passes none of `excluded_ids`, and then
-// excludes `id`. Each cycle is thereby marked at its first vswitch.
-void mark_cycle_ports(EndpointId id, std::set<EndpointId>& excluded_ids,
-                      std::map<ResolvedEnd, proto::Port>& ports) {
-  excluded_ids.insert(id);
-  // A disjoint-set forest of the remaining endpoints.
-  std::map<EndpointId, EndpointId> parents;
-  const auto find_root = [&](EndpointId root) {
-    while (const EndpointId* parent = find_value(parents, root)) {
-      root = *parent;
-    }
-    return root;
-  };
-  std::vector<proto::Port*> own_ports;
-  for (auto& [end, port] : ports) {
-    const bool has_remaining_peer = !excluded_ids.contains(port.peer_id());
-    if (end.first == id && (has_remaining_peer || port.peer_id() == id)) {
-      own_ports.push_back(&port);
-    } else if (has_remaining_peer && !excluded_ids.contains(end.first) &&
-               find_root(end.first) != find_root(port.peer_id())) {
-      parents.emplace(find_root(port.peer_id()), find_root(end.first));
-    }
-  }
-  std::map<EndpointId, int> port_counts;
-  for (const proto::Port* port : own_ports) {
-    ++port_counts[find_root(port->peer_id())];
-  }
-  for (proto::Port* port : own_ports) {
-    port->set_closes_cycle(port_counts[find_root(port->peer_id())] > 1);
-  }
-}
-
 void compile_functions(const StoreCache& store, const proto::VSwitchSpec& spec,
                        const VSwitchEntry& previous, VSwitchEntry& entry) {
   entry.set_last_function_id(previous.last_function_id());
@@ -151,10 +120,6 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
     slice.add_attachment_ids(keep_or_allocate(find_attachment_id(previous, attachment.name())));
   }
   std::map<ResolvedEnd, proto::Port> ports = compile_links(step, slice, previous);
-  std::set<EndpointId> excluded_ids;
-  for (const VSwitchEntry& entry : slice.vswitches()) {
-    mark_cycle_ports(entry.id(), excluded_ids, ports);
-  }
   for (const EndpointId id : slice.attachment_ids()) {
     compiled.attachment_ports.push_back(ports[{id, ""}]);
   }
@@ -171,8 +136,15 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
       }
     }
     compile_routes(config);
-    config.set_version(previous_entry.config().version());
-    if (!google::protobuf::util::MessageDifferencer::Equals(config, previous_entry.config())) {
+  }
+  const CyclePorts cycle_ports = find_cycle_ports(slice);
+  for (VSwitchEntry& entry : *slice.mutable_vswitches()) {
+    mark_cycle_ports(cycle_ports, entry);
+    proto::VSwitchConfig& config = *entry.mutable_config();
+    const proto::VSwitchConfig& previous_config =
+        find_vswitch_entry(previous, config.name()).config();
+    config.set_version(previous_config.version());
+    if (!google::protobuf::util::MessageDifferencer::Equals(config, previous_config)) {
       config.set_version(step.store.get_successor(config.version()));
     }
   }
