@@ -12,3 +12,7 @@ timeout. That added 3% to the log of `RepairProgress.FollowerOverItsCapacityKeep
 within 1 ms of the liveness limit without the patch. The test failed, so the patch is not applied.
 
 **Test.** `FunctionKnownBug.NatAndLoadBalancerEntriesExpireLate`, an expected failure.
+
+That stall is the transfer of the test's own log: the WAN carried 6.73 MB at 2.5 MB/s, and so was busy for 2.69 of 2.75 s.
+The patch also fails `RepairProgress.LargeCopyCostsAnotherSliceNoPacket`, where a packet waits for 36 s. The repair takes about 30 s with
+or without it. Probably the longer log leaves packets of the set-up uncommitted at the crash, and they wait for that repair (inferred).
