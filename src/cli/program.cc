@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/arguments.h"
 #include "base/suggestion.h"
 #include "cli/commands.h"
 #include "cli/endpoints.h"
@@ -58,20 +59,6 @@ absl::Status describe_usage_error(const CLI::App& app, const std::string& cause)
                                                   suggest_name(extra_arguments.front(), names)));
   }
   return absl::InvalidArgumentError(fmt::format("{}; see `{} --help`", cause, path));
-}
-
-// An unset shell variable must not turn `--site "$SITE"` into every site.
-absl::Status check_arguments(const std::vector<std::string>& arguments) {
-  for (size_t index = 0; index < arguments.size(); ++index) {
-    const std::string& text = arguments[index];
-    if (text.empty() || (text.starts_with("--") && text.find('=') == text.size() - 1)) {
-      return absl::InvalidArgumentError(
-          fmt::format("the value after \"{}\" is empty", !text.empty() ? text
-                                                         : index == 0  ? "zinnia"
-                                                                       : arguments[index - 1]));
-    }
-  }
-  return absl::OkStatus();
 }
 
 void add_commands(CommandTable& commands) {
@@ -160,7 +147,7 @@ absl::Status run_command(std::vector<std::string> arguments, const std::string& 
 
 ExitCode run_program(std::vector<std::string> arguments, const std::string& version,
                      Console& console) {
-  absl::Status status = check_arguments(arguments);
+  absl::Status status = check_arguments("zinnia", arguments);
   try {
     if (status.ok()) {
       status = run_command(std::move(arguments), version, console);

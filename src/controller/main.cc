@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/arguments.h"
 #include "controller/daemon.h"
 #include "transport/daemon.h"
 
@@ -37,8 +38,7 @@ void add_flags(CLI::App& app, zinnia::ControllerFlags& flags) {
                "Rebuild the store without its unreachable members, which may lose writes; a "
                "waiting replica logs the token"),
       add_flag("--store-restore", "FILE", flags.store_restore,
-               "Backup to load if every replica's store is empty")
-          ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; })};
+               "Backup to load if every replica's store is empty")};
   CLI::Option* external = add_flag("--store-endpoints", "HOST:PORT,...", flags.store_endpoints,
                                    "Use an external etcd cluster instead of starting a member");
   for (CLI::Option* flag : member_flags) {
@@ -58,6 +58,10 @@ int main(int argc, char** argv) try {
   app.add_option("--log-format", log_format, "Format of the log on standard error")
       ->check(CLI::IsMember({"text", "json"}))
       ->capture_default_str();
+  if (const absl::Status status = zinnia::check_arguments(app.get_name(), {argv + 1, argv + argc});
+      !status.ok()) {
+    return app.exit(CLI::ValidationError(std::string(status.message())));
+  }
   CLI11_PARSE(app, argc, argv);
 
   zinnia::initialize_daemon(flags.name, log_format);

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/arguments.h"
 #include "link/wire.h"
 #include "switch/restart_request.h"
 #include "switch/switch_daemon.h"
@@ -118,6 +119,11 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::IsMember({"text", "json"}))
       ->capture_default_str();
   try {
+    if (const absl::Status status =
+            check_arguments(app.get_name(), {arguments + 1, arguments + argument_count});
+        !status.ok()) {
+      throw CLI::ValidationError(std::string(status.message()));
+    }
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& outcome) {
     return outcome.get_exit_code();
