@@ -1,6 +1,7 @@
 #include "config/yaml_tree.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <google/protobuf/stubs/common.h>
@@ -89,9 +90,42 @@ std::string encode_latin1_escapes(const std::string& value) {
   return encoded;
 }
 
+// Returns text whose ASCII characters have the offsets that yaml-cpp's marks give them. Those count
+// bytes of UTF-8 after the byte order mark.
+std::string convert_to_mark_offsets(std::string_view text) {
+  if (!is_utf16(text)) {
+    return std::string(text.substr(text.starts_with("\xef\xbb\xbf") ? 3 : 0));
+  }
+  const size_t high_offset = text[0] == '\xff' ? 1 : 0;
+  std::string converted;
+  for (size_t offset = 2; offset + 1 < text.size(); offset += 2) {
+    const int unit = static_cast<uint8_t>(text[offset + high_offset]) << 8 |
+                     static_cast<uint8_t>(text[offset + 1 - high_offset]);
+    if (unit < 0x80) {
+      converted += static_cast<char>(unit);
+    } else {
+      const bool is_surrogate = (unit & 0xf800) == 0xd800;
+      converted.append(unit < 0x800 || is_surrogate ? 2 : 3, '?');
+    }
+  }
+  return converted;
+}
+
+// Whether the node at the start of `text` has the tag `!`. yaml-cpp also reports that tag for every
+// quoted scalar.
+bool has_nonspecific_tag(absl::string_view text) {
+  if (absl::StartsWith(text, "&")) {
+    text =
+        absl::StripLeadingAsciiWhitespace(absl::ClippedSubstr(text, text.find_first_of(" \t\n")));
+  }
+  return absl::StartsWith(text, "!");
+}
+
 class TreeBuilder : public YAML::EventHandler {
  public:
-  explicit TreeBuilder(bool is_utf8) : is_utf8_(is_utf8) {}
+  // `text` is the parser's input.
+  TreeBuilder(std::string_view text, bool is_utf8)
+      : text_(convert_to_mark_offsets(text)), is_utf8_(is_utf8) {}
 
   std::vector<NodePointer> take_roots() { return std::move(roots_); }
 
@@ -181,6 +215,10 @@ class TreeBuilder : public YAML::EventHandler {
       throw_error(mark.line + 1,
                   fmt::format("unsupported tag \"{}\"; quote it if it is text", tag));
     }
+    // `! tcp` is a negation in iptables, and the same as `tcp` in YAML.
+    if (tag == "!" && has_nonspecific_tag(absl::ClippedSubstr(text_, mark.pos))) {
+      throw_error(mark.line + 1, "unsupported tag \"!\"; it does not negate a value");
+    }
     check_depth(1, mark);
     stack_.push_back({{.kind = kind, .line = mark.line + 1}, anchor, size_});
     add_size({1, 0}, mark);
@@ -207,6 +245,7 @@ class TreeBuilder : public YAML::EventHandler {
     }
   }
 
+  std::string text_;
   std::vector<OpenNode> stack_;
   // The parser's input is valid UTF-8, so an invalid byte comes from an escape.
   bool is_utf8_;
@@ -302,10 +341,12 @@ absl::StatusOr<std::vector<std::shared_ptr<const YamlNode>>> parse_yaml_trees(
         fmt::format("{}: the file exceeds the limit of {} bytes", file_name, kMaxYamlBytes));
   }
   try {
-    std::istringstream stream(prepare_text(text));
+    const std::string prepared = prepare_text(text);
+    std::istringstream stream(prepared);
     YAML::Parser parser(stream);
-    TreeBuilder builder(is_utf16(text) ||
-                        google::protobuf::internal::IsStructurallyValidUTF8(std::string(text)));
+    TreeBuilder builder(
+        prepared,
+        is_utf16(text) || google::protobuf::internal::IsStructurallyValidUTF8(std::string(text)));
     while (parser.HandleNextDocument(builder)) {
     }
     return builder.take_roots();

@@ -1,0 +1,36 @@
+#include <gmock/gmock.h>
+
+#include "config/yaml_message.h"
+#include "zinnia/slice.pb.h"
+
+namespace zinnia {
+namespace {
+
+std::string get_parse_error(const std::string& text) {
+  proto::SliceSpec slice;
+  return std::string(parse_yaml_message(text, "f", slice).status().message());
+}
+
+std::string encode_utf16(std::u16string_view text) {
+  return {reinterpret_cast<const char*>(text.data()), 2 * text.size()};
+}
+
+TEST(YamlTags, AnExclamationMarkIsNotSilentlyDropped) {
+  for (const std::string& text : std::vector<std::string>{
+           "name: ! tcp", "name: ! 'tcp'", "{name: &a ! tcp}", "name: ! &a tcp",
+           "\ufeffdescription: \u00e0\r\nname: ! tcp",
+           encode_utf16(u"\ufeffdescription: \u00e0\u2005\U0001f600\nname: ! tcp")}) {
+    EXPECT_THAT(get_parse_error(text), testing::HasSubstr("does not negate")) << text;
+  }
+}
+
+TEST(YamlTags, QuotedAndBlockScalarsMayStartWithAnExclamationMark) {
+  for (const std::string& text : std::vector<std::string>{
+           "name: '! tcp'", "name: &a \"!\"", "name: |\n  ! tcp", "\ufeff{'name': '!!!!'}",
+           encode_utf16(u"\ufeff{description: '\u00e0\u2005\U0001f600!!!!!!','name':'!!!!'}")}) {
+    EXPECT_EQ(get_parse_error(text), "") << text;
+  }
+}
+
+}  // namespace
+}  // namespace zinnia
