@@ -21,6 +21,9 @@ using google::protobuf::Value;
 using nlohmann::ordered_json;
 
 constexpr int kMaxJsonDepth = 32;
+// Of lists, objects and commas. A parser's memory grows with it. The densest valid slice has three
+// for each four encoded bytes, in firewall rules with only an action.
+constexpr size_t kMaxJsonElementCount = size_t{1} << 21;
 
 bool contains_nonempty_field(const Descriptor* type, std::set<const Descriptor*>& visited_types) {
   if (type == nullptr || !visited_types.insert(type).second) {
@@ -130,8 +133,9 @@ std::string format_json_message(const google::protobuf::Message& message, JsonLa
   return options.add_whitespace ? text + "\n" : text;
 }
 
-absl::Status check_json_depth(std::string_view text) {
+absl::Status check_json_depth(std::string_view text, size_t max_element_count) {
   int depth = 0;
+  size_t element_count = 0;
   // The delimiter of the current string, or zero. Protobuf also accepts single quotes.
   char quote = 0;
   for (size_t offset = 0; offset < text.size(); ++offset) {
@@ -146,6 +150,14 @@ absl::Status check_json_depth(std::string_view text) {
       --depth;
     } else if (character == '[' || character == '{') {
       ++depth;
+      ++element_count;
+    } else if (character == ',') {
+      ++element_count;
+    }
+    if (element_count > max_element_count) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("JSON lists, objects and commas exceed the limit of ", max_element_count,
+                       " at byte ", offset));
     }
     if (depth > kMaxJsonDepth) {
       return absl::InvalidArgumentError(absl::StrCat(
@@ -160,7 +172,9 @@ absl::Status parse_json_message(std::string_view text, google::protobuf::Message
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = unknown_fields == UnknownFields::kIgnore;
   message.Clear();
-  if (absl::Status status = check_json_depth(text); !status.ok()) {
+  if (absl::Status status = check_json_depth(
+          text, unknown_fields == UnknownFields::kReject ? kMaxJsonElementCount : SIZE_MAX);
+      !status.ok()) {
     return status;
   }
   auto status =

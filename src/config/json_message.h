@@ -21,9 +21,10 @@ enum class UnknownFields { kReject, kIgnore };
 std::string format_json_message(const google::protobuf::Message& message,
                                 JsonLayout layout = JsonLayout::kCompact);
 
-// Fails if `text` nests lists and objects more deeply than any message does. It takes linear time,
-// unlike a parser, and does not check the syntax.
-absl::Status check_json_depth(std::string_view text);
+// Fails if `text` nests lists and objects more deeply than any message does, or has more than
+// `max_element_count` lists, objects and commas. It takes linear time, unlike a parser, and does
+// not check the syntax.
+absl::Status check_json_depth(std::string_view text, size_t max_element_count = SIZE_MAX);
 
 absl::Status parse_json_message(std::string_view text, google::protobuf::Message& message,
                                 UnknownFields unknown_fields = UnknownFields::kReject);

@@ -29,6 +29,8 @@ constexpr Duration kReadTimeout = 3s;
 constexpr Duration kStatusTimeout = 1500ms;
 constexpr Duration kMinReadTimeout = 100ms;
 constexpr size_t kMaxIdempotencyKeyLength = 128;
+// JSON takes up to 10 bytes for each of a slice's kMaxSliceBytes.
+constexpr size_t kMaxSliceBodySize = size_t{32} << 20;
 
 // Takes the key from the body or the header, or else generates one.
 absl::Status set_idempotency_key(const std::string& header, proto::OperationRequest& operation) {
@@ -156,14 +158,18 @@ std::vector<HttpRoute> Api::create_slice_routes() {
        [this](auto& request) { return apply_slice(request, false); },
        {"Create or update a slice", proto::SliceSpec::descriptor(),
         proto::ApplyReply::descriptor()},
-       Scheduling::kSerialPerClient},
+       Scheduling::kSerialPerClient,
+       /*is_static_asset=*/false,
+       kMaxSliceBodySize},
       {"POST",
        "/v1/slices/*/check",
        {},
        [this](auto& request) { return apply_slice(request, true); },
        {"Check a slice without applying it", proto::SliceSpec::descriptor(),
         proto::ApplyReply::descriptor()},
-       Scheduling::kSerialPerClient},
+       Scheduling::kSerialPerClient,
+       /*is_static_asset=*/false,
+       kMaxSliceBodySize},
       {"DELETE", "/v1/slices/*", {}, std::bind_front(&Api::delete_slice, this), {"Delete a slice"}},
       {"POST",
        "/v1/slices/*/recover",

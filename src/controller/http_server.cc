@@ -174,8 +174,9 @@ struct HttpServer::State {
       return;
     }
     serve_http_connection(
-        std::move(stream), [this, principal, peer, admission = *std::move(admission)](
-                               HttpMessage message, HttpReplyCallback callback) {
+        std::move(stream),
+        [this, principal, peer, admission = *std::move(admission)](HttpMessage message,
+                                                                   HttpReplyCallback callback) {
           const auto executor = select_executor(principal, message);
           boost::asio::post(executor, [this, principal, peer, arrival_time = read_clock(),
                                        message = std::move(message),
@@ -188,17 +189,31 @@ struct HttpServer::State {
                         absl::CHexEscape(principal.name), peer.host, reply.status);
             callback(std::move(reply));
           });
-        });
+        },
+        std::bind_front(&State::select_body_limit, this, principal));
+  }
+
+  // Returns null if there is none, and otherwise stores the segment that matched `*`.
+  const HttpRoute* find_route(const HttpMessage& message, std::string& parameter) const {
+    const auto route = std::ranges::find_if(routes, [&](const HttpRoute& candidate) {
+      return candidate.method == get_route_method(message) &&
+             match_path(candidate.path, message.path, parameter);
+    });
+    return route != routes.end() ? &*route : nullptr;
+  }
+
+  size_t select_body_limit(const Principal& principal, const HttpMessage& message) const {
+    HttpRequest request{.principal = principal};
+    const HttpRoute* route = find_route(message, request.path_parameter);
+    return route != nullptr && check_access(*route, request).ok() ? route->max_body_size
+                                                                  : kMaxRequestBodySize;
   }
 
   boost::asio::any_io_executor select_executor(const Principal& principal,
                                                const HttpMessage& message) {
     std::string parameter;
-    const auto route = std::ranges::find_if(routes, [&](const HttpRoute& candidate) {
-      return candidate.method == get_route_method(message) &&
-             match_path(candidate.path, message.path, parameter);
-    });
-    const Scheduling scheduling = route != routes.end() ? route->scheduling : Scheduling::kShared;
+    const HttpRoute* route = find_route(message, parameter);
+    const Scheduling scheduling = route != nullptr ? route->scheduling : Scheduling::kShared;
     if (scheduling == Scheduling::kSerialPerClient && principal.role != Role::kOperator) {
       return strands
           .try_emplace({principal, is_stale_read(message)}, handler_threads.get_executor())

@@ -69,6 +69,8 @@ struct HttpRoute {
   Scheduling scheduling = Scheduling::kShared;
   // A file of the dashboard. access_policy.cc lists who may call the other routes.
   bool is_static_asset = false;
+  // Applies to the clients that may call the route.
+  size_t max_body_size = kMaxRequestBodySize;
 };
 
 // Routes HTTP requests to handlers, and turns every failure into a JSON error.

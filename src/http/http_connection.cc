@@ -31,10 +31,10 @@ constexpr Duration kTransferTimeout = 60s;
 constexpr Duration kMaxConnectionAge = 60s;
 constexpr Duration kLingerTimeout = 5s;
 
-HttpReply describe_parse_error(error_code error) {
+HttpReply describe_parse_error(error_code error, size_t body_limit) {
   if (error == http::error::body_limit) {
     return create_error_reply(
-        413, fmt::format("the request body exceeds the limit of {} bytes", kMaxRequestBodySize));
+        413, fmt::format("the request body exceeds the limit of {} bytes", body_limit));
   }
   if (error == http::error::header_limit || error == http::error::buffer_overflow) {
     return create_error_reply(
@@ -52,15 +52,19 @@ bool has_peer_closed(int socket) {
 
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
-  HttpConnection(std::unique_ptr<Stream> stream, HttpMessageHandler handler)
-      : stream_(std::move(stream)), handler_(std::move(handler)), timer_(stream_->get_executor()) {}
+  HttpConnection(std::unique_ptr<Stream> stream, HttpMessageHandler handler,
+                 HttpBodyLimitSelector select_body_limit)
+      : stream_(std::move(stream)),
+        handler_(std::move(handler)),
+        select_body_limit_(std::move(select_body_limit)),
+        timer_(stream_->get_executor()) {}
 
   void read_request() {
     keeps_alive_ = false;
     is_head_request_ = false;
     parser_.emplace();
     parser_->header_limit(kMaxHeaderSize);
-    parser_->body_limit(kMaxRequestBodySize);
+    parser_->body_limit(UINT64_MAX);  // handle_header() lowers it.
     set_timeout(kTransferTimeout);
     http::async_read_header(*stream_, buffer_, *parser_,
                             continue_with(&HttpConnection::handle_header));
@@ -96,7 +100,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
         std::invoke(step, *self);
       } else if (error.category() == make_error_code(http::error::bad_method).category() &&
                  error != http::error::end_of_stream) {
-        self->send_reply(describe_parse_error(error));
+        self->send_reply(describe_parse_error(error, self->body_limit_));
       }
     };
   }
@@ -113,8 +117,14 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void handle_header() {
     const auto& request = parser_->get();
     is_head_request_ = request.method() == http::verb::head;
-    if (request[http::field::content_type].starts_with("multipart/") ||
-        request.count(http::field::content_encoding) != 0) {
+    const auto target = boost::urls::parse_origin_form(request.target());
+    body_limit_ = select_body_limit_(
+        {.method = std::string(request.method_string()), .path = target ? target->path() : ""});
+    parser_->body_limit(body_limit_);
+    if (parser_->content_length().value_or(0) > body_limit_) {
+      send_reply(describe_parse_error(http::error::body_limit, body_limit_));
+    } else if (request[http::field::content_type].starts_with("multipart/") ||
+               request.count(http::field::content_encoding) != 0) {
       send_reply(create_error_reply(
           415, "the request body must be JSON, without multipart framing or a Content-Encoding"));
     } else if (boost::beast::iequals(request[http::field::expect], "100-continue")) {
@@ -180,6 +190,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   std::unique_ptr<Stream> stream_;
   HttpMessageHandler handler_;
+  HttpBodyLimitSelector select_body_limit_;
+  size_t body_limit_ = 0;
   asio::steady_timer timer_;
   boost::beast::flat_buffer buffer_{kMaxHeaderSize};
   std::optional<http::request_parser<http::string_body>> parser_;
@@ -203,12 +215,16 @@ HttpReply create_error_reply(int status, std::string_view message) {
   return {.status = status, .body = format_json_message(error)};
 }
 
-void serve_http_connection(std::unique_ptr<Stream> stream, HttpMessageHandler handler) {
-  std::make_shared<HttpConnection>(std::move(stream), std::move(handler))->read_request();
+void serve_http_connection(std::unique_ptr<Stream> stream, HttpMessageHandler handler,
+                           HttpBodyLimitSelector select_body_limit) {
+  std::make_shared<HttpConnection>(std::move(stream), std::move(handler),
+                                   std::move(select_body_limit))
+      ->read_request();
 }
 
 void refuse_http_connection(std::unique_ptr<Stream> stream, HttpReply reply) {
-  std::make_shared<HttpConnection>(std::move(stream), nullptr)->send_reply(std::move(reply));
+  std::make_shared<HttpConnection>(std::move(stream), nullptr, nullptr)
+      ->send_reply(std::move(reply));
 }
 
 }  // namespace zinnia

@@ -11,6 +11,7 @@ namespace zinnia {
 
 class Stream;
 
+// Unless a route has its own limit.
 inline constexpr size_t kMaxRequestBodySize = size_t{4} << 20;
 
 // A complete request, with its target percent-decoded.
@@ -40,10 +41,16 @@ HttpReply create_error_reply(int status, std::string_view message);
 // May be called on any thread, once.
 using HttpReplyCallback = std::function<void(HttpReply)>;
 using HttpMessageHandler = std::function<void(HttpMessage, HttpReplyCallback)>;
+// Returns the maximum body size of a request, of which only the method and the path are set.
+using HttpBodyLimitSelector = std::function<size_t(const HttpMessage&)>;
 
 // Passes the requests of an HTTP/1.1 connection to `handler`, one at a time, on the stream's loop.
 // Answers malformed and oversized requests itself. `handler` is destroyed with the connection.
-void serve_http_connection(std::unique_ptr<Stream> stream, HttpMessageHandler handler);
+void serve_http_connection(
+    std::unique_ptr<Stream> stream, HttpMessageHandler handler,
+    HttpBodyLimitSelector select_body_limit = [](const HttpMessage&) {
+      return kMaxRequestBodySize;
+    });
 
 // Sends `reply` without reading a request, and closes the connection.
 void refuse_http_connection(std::unique_ptr<Stream> stream, HttpReply reply);

@@ -84,7 +84,10 @@ class SliceValidator {
     check_maximum("limits.fragment_bytes", slice_.limits().fragment_bytes(), kMaxFragmentBytes);
     check_maximum("attachments", slice_.attachments_size(), kMaxAttachmentsPerSlice, " items");
     check_maximum("vswitches", slice_.vswitches_size(), kMaxVSwitchesPerSlice, " items");
-    check_maximum("slice", slice_.ByteSizeLong(), kMaxSliceBytes, " encoded bytes");
+    // The API returns the slice with its defaults, and must accept that again.
+    proto::SliceSpec stored = slice_;
+    apply_defaults(stored);
+    check_maximum("slice", stored.ByteSizeLong(), kMaxSliceBytes, " encoded bytes");
     if (slice_.vswitches().empty()) {
       add_error("vswitches", "a slice needs at least one vswitch");
     }

@@ -1,10 +1,10 @@
 """A specification from GET can be sent back, whatever its size."""
 
+import pytest
+
 from harness import wait_until
-from known_bugs import check_promise, mark_known_bug
 
 
-@mark_known_bug("OPS-21")
 def test_specification_with_many_routes_can_be_sent_back(cluster, create_slice):
     router = {"ports": [{"name": "inside"}, {"name": "outside"}]}
     tenant = create_slice({"router": router})
@@ -22,5 +22,11 @@ def test_specification_with_many_routes_can_be_sent_back(cluster, create_slice):
 
     returned_spec = wait_until(lambda: check_spec(tenant.spec), "the first check")
     assert returned_spec != 413
-    check_promise(wait_until(lambda: check_spec(returned_spec), "the second check") != 413,
-                  "the returned specification exceeds the limit of a request body")
+    assert wait_until(lambda: check_spec(returned_spec), "the second check") == returned_spec
+
+
+def test_a_body_with_too_many_elements_is_refused_before_it_is_parsed(cluster):
+    with pytest.raises(RuntimeError, match="400 .*commas exceed the limit"):
+        cluster.call_api("PUT", "slices/large", {"links": [{}] * 1_100_000})
+    with pytest.raises(RuntimeError, match=": 413 "):
+        cluster.call_api("POST", "slices/large/trace", {"frame": "A" * (4 << 20)})
