@@ -145,6 +145,15 @@ absl::StatusOr<std::string> format_alternative_names(const std::vector<std::stri
   return names;
 }
 
+// Whether `certificate` is not in `revoked`, but has the key of one that is.
+bool shares_revoked_key(const Certificates& revoked, const X509* certificate) {
+  return std::ranges::none_of(
+             revoked, [&](const auto& other) { return X509_cmp(other.get(), certificate) == 0; }) &&
+         std::ranges::any_of(revoked, [&](const auto& other) {
+           return EVP_PKEY_eq(X509_get0_pubkey(other.get()), X509_get0_pubkey(certificate)) == 1;
+         });
+}
+
 }  // namespace
 
 absl::StatusOr<CertificateAuthority> CertificateAuthority::create_authority(
@@ -312,6 +321,17 @@ absl::Status CertificateAuthority::write_trust(std::span<const CertificateAuthor
       issuers.push_back(authority.get_issuer(role).certificate.get());
       status.Update(
           find_certificates(authority.directory_ / kRevokedDirectory, is_selected, revoked));
+    }
+    // A renewal by another authority keeps the key. Its record outlasts the first authority's use.
+    for (const CertificateAuthority& authority : authorities) {
+      Certificates renewals;
+      status.Update(find_certificates(authority.directory_ / kIssuedDirectory,
+                                      std::bind_front(shares_revoked_key, std::cref(revoked)),
+                                      renewals));
+      for (auto& renewal : renewals) {
+        status.Update(record_certificate(renewal.get(), authority.directory_ / kRevokedDirectory));
+        revoked.push_back(std::move(renewal));
+      }
     }
     // An existing list is emptied, not deleted: a running etcd refuses all peers without its file.
     if (std::error_code ignored;

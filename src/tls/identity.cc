@@ -48,6 +48,13 @@ absl::Status check_validity_period(const X509* certificate, const std::filesyste
   return absl::OkStatus();
 }
 
+// A daemon's new certificate replaces its former one. A client's copies are renewed separately, so
+// each expiry time has its own record.
+std::pair<Principal, int64_t> make_peer_key(const Principal& peer, const X509* certificate) {
+  const bool is_daemon = peer.role == Role::kController || peer.role == Role::kSwitch;
+  return {peer, is_daemon ? 0 : get_expiry_unix_time_s(certificate)};
+}
+
 }  // namespace
 
 absl::StatusOr<TlsIdentityPointer> TlsIdentity::load_directory(
@@ -167,7 +174,8 @@ int TlsIdentity::verify_peer(X509_STORE_CTX* context, void* self) {
   const X509* certificate = X509_STORE_CTX_get0_cert(context);
   if (const std::optional<Principal> peer = zinnia::get_principal(certificate)) {
     const std::scoped_lock lock(identity.mutex_);
-    identity.peers_[*peer] = {get_expiry_unix_time_s(certificate), read_clock()};
+    identity.peers_[make_peer_key(*peer, certificate)] = {get_expiry_unix_time_s(certificate),
+                                                          read_clock()};
   }
   return 1;
 }
@@ -178,7 +186,8 @@ bool TlsIdentity::check_session(const SSL* session, uint64_t& checked_version) {
   if (const std::optional<Principal> peer = zinnia::get_principal(certificate)) {
     const std::scoped_lock lock(mutex_);
     const PeerRecord record{get_expiry_unix_time_s(certificate)};
-    peers_.try_emplace(*peer, record).first->second.last_seen_time = read_clock();
+    peers_.try_emplace(make_peer_key(*peer, certificate), record).first->second.last_seen_time =
+        read_clock();
   }
   if (std::exchange(checked_version, contents->version) == contents->version) {
     return true;
@@ -206,11 +215,16 @@ std::vector<CertificateExpiry> TlsIdentity::list_expiries() {
   }
   const Time now = read_clock();
   const std::scoped_lock lock(mutex_);
-  peers_[principal_] = {get_expiry_unix_time_s(contents->key_pair.certificate.get()), now};
+  const X509* certificate = contents->key_pair.certificate.get();
+  peers_[make_peer_key(principal_, certificate)] = {get_expiry_unix_time_s(certificate), now};
   std::erase_if(peers_,
                 [&](auto& item) { return item.second.last_seen_time + kPeerRetention < now; });
-  for (const auto& [peer, record] : peers_) {
-    expiries.push_back({get_role_name(peer.role), peer.name, record.expiry_unix_time_s});
+  for (const auto& [key, record] : peers_) {
+    const Principal& peer = key.first;
+    // A peer's first record has its earliest expiry time.
+    if (expiries.back().role != get_role_name(peer.role) || expiries.back().name != peer.name) {
+      expiries.push_back({get_role_name(peer.role), peer.name, record.expiry_unix_time_s});
+    }
   }
   return expiries;
 }

@@ -94,7 +94,8 @@ class TlsIdentity {
   std::string file_bytes_;  // of all files, before the last load
   Time examination_time_{};
   absl::Status reload_status_;
-  std::map<Principal, PeerRecord> peers_;
+  // By the result of make_peer_key().
+  std::map<std::pair<Principal, int64_t>, PeerRecord> peers_;
   // By TlsPurpose.
   std::array<OpenSslPointer<SSL_CTX>, 4> contexts_;
 };
