@@ -54,10 +54,17 @@ NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t add
   };
   const PortRange ports = settings_.ports;
   const uint32_t address_count = settings_.pool.get_address_count();
-  const uint32_t address =
-      request.address ? *request.address
-                      : settings_.pool.get_address(
-                            (draw_for_request(0, address_count) + address_offset) % address_count);
+  // The first address depends on the subscriber alone, so that a trace predicts it. The others are
+  // random, so that repeated requests reach the whole pool.
+  const auto select_address = [&] {
+    const uint64_t subscriber = request.inside.get_address();
+    uint32_t index = draw_below(address_count, view_object(subscriber));
+    if (address_offset != 0) {
+      index += 1 + (draw_for_request(0, address_count - 1) + address_offset) % (address_count - 1);
+    }
+    return settings_.pool.get_address(index % address_count);
+  };
+  const uint32_t address = request.address ? *request.address : select_address();
   return {address,
           static_cast<uint16_t>(ports.first + draw_for_request(1, ports.last - ports.first + 1)),
           request.inside.get_protocol()};
