@@ -43,6 +43,9 @@ class ApiClient {
  public:
   explicit ApiClient(ApiClientOptions options) : options_(std::move(options)) {}
 
+  // Sends the following requests to the endpoint after the one that answered last.
+  void select_next_endpoint() { ++endpoint_index_; }
+
   // From an endpoint with a quorum, or else from the first that answers.
   absl::StatusOr<proto::ClusterStatus> get_status();
 

@@ -35,9 +35,9 @@ absl::Status run_events(const EventsOptions& options, ApiClient& client, Console
     }
     if (page->incomplete()) {
       console.print_note(
-          fmt::format("Events after cursor {} may be missing: the controller has "
+          fmt::format("{} may be missing: the controller has "
                       "restarted, or has discarded them.",
-                      cursor));
+                      cursor.empty() ? "Earlier events" : "Events after cursor " + cursor));
     }
     for (const proto::ClusterEvent& event : page->events()) {
       if (options.slice.empty() || event.slice() == options.slice) {

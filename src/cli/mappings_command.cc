@@ -16,11 +16,16 @@ struct MappingsOptions {
   std::string function;
   // Zero selects the oldest record.
   uint64_t first_sequence = 0;
+  // Zero accepts any log.
+  uint64_t log_id = 0;
   bool follow = false;
 };
 
 // Lines have no header and no alignment, so that the output of several runs can be concatenated.
 void print_records(const proto::MappingLogPage& page, Console& console) {
+  if (!page.records().empty() && console.get_format() == OutputFormat::kYaml) {
+    console.print_line("---");
+  }
   if (page.records().empty() || console.print_if_structured(page)) {
     return;
   }
@@ -32,10 +37,20 @@ void print_records(const proto::MappingLogPage& page, Console& console) {
   }
 }
 
+// Every log numbers its records from 1, so only both numbers identify a record.
+std::string describe_log(uint64_t log_id, const MappingsOptions& options) {
+  return fmt::format("This is log {0}; continue it with --log-id {0} and --from.{1}", log_id,
+                     options.first_sequence > 1
+                         ? fmt::format(" If --from {} refers to an earlier log, this log's "
+                                       "records below that number are skipped.",
+                                       options.first_sequence)
+                         : "");
+}
+
 absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Console& console) {
   uint64_t next_sequence = options.first_sequence;
   uint64_t missed_count = 0;
-  uint32_t log_id = 0;
+  uint64_t log_id = options.log_id;
   // Prints up to the end that the log had at the first request, so that a busy NAT cannot prolong
   // it.
   const auto print_new_records = [&]() -> absl::Status {
@@ -45,8 +60,7 @@ absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Con
       if (!page.ok()) {
         return page.status();
       }
-      log_id = log_id == 0 ? page->log_id() : log_id;
-      if (page->log_id() != 0 && page->log_id() != log_id) {
+      if (log_id != 0 && page->log_id() != 0 && page->log_id() != log_id) {
         return absl::DataLossError(
             fmt::format("the NAT was created again or lost state, and has a new log; the former "
                         "log's records from {} on were not read",
@@ -63,6 +77,10 @@ absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Con
                                        next_sequence, page->oldest_sequence() - 1));
       }
       print_records(*page, console);
+      if (log_id == 0 && page->log_id() != 0) {
+        log_id = page->log_id();
+        console.print_note(describe_log(log_id, options));
+      }
       next_sequence = std::max(next_sequence, page->oldest_sequence()) + page->records_size();
       end_sequence = end_sequence.value_or(page->end_sequence());
     }
@@ -91,6 +109,8 @@ void add_mappings_command(CommandTable& commands) {
                       "The NAT's name, if the vswitch has several");
   add_integer_option(mappings, "--from", options->first_sequence, 1, UINT64_MAX,
                      "The first sequence number to print");
+  add_integer_option(mappings, "--log-id", options->log_id, 1, UINT32_MAX,
+                     "Fail if the log has been replaced since the command that printed this ID");
   mappings.add_flag("--follow", options->follow, "Keep printing new records");
 }
 

@@ -55,6 +55,13 @@ absl::Status run_cancel(const CancelOptions& options, ApiClient& client, Console
                         ? ""
                         : "; `zinnia move` reverses it")));
   }
+  for (const proto::MoveView& move : operation->moves()) {
+    if (operation->state() != proto::OperationView::STATE_RUNNING && move.reason() == "rollback" &&
+        move.state() != proto::MoveView::STATE_COMMITTED) {
+      status.Update(absl::AbortedError(
+          fmt::format("operation {} was not reversed: {}", operation->id(), operation->detail())));
+    }
+  }
   return status;
 }
 

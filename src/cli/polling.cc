@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kFirstPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 100ms;
+constexpr Duration kEndpointRotationInterval = 3s;
 
 }  // namespace
 
@@ -31,6 +32,22 @@ absl::Status poll_until(const std::function<absl::StatusOr<bool>()>& check_done,
     }
     std::this_thread::sleep_for(interval);
   }
+}
+
+absl::Status poll_controllers_until(const std::function<absl::StatusOr<bool>()>& check_done,
+                                    Duration timeout, ApiClient& client, Console& console) {
+  Time rotation_time = kNever;
+  const auto check_and_rotate = [&] {
+    absl::StatusOr<bool> is_done = check_done();
+    // The interval starts at an endpoint's first reply, which may follow another's timeout.
+    rotation_time = std::min(rotation_time, read_clock() + kEndpointRotationInterval);
+    if (read_clock() >= rotation_time) {
+      client.select_next_endpoint();
+      rotation_time = kNever;
+    }
+    return is_done;
+  };
+  return poll_until(check_and_rotate, timeout, console);
 }
 
 }  // namespace zinnia::cli

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "api_client/api_client.h"
 #include "base/time.h"
 #include "cli/console.h"
 
@@ -16,5 +17,10 @@ inline constexpr Duration kDefaultWaitTimeout = 10min;
 // the awaited change continues while controllers are down.
 absl::Status poll_until(const std::function<absl::StatusOr<bool>()>& check_done, Duration timeout,
                         Console& console);
+
+// Like poll_until(), for a condition that a controller derives from the switches' reports. One that
+// is cut off from a switch never observes it, so `client` changes its endpoint periodically.
+absl::Status poll_controllers_until(const std::function<absl::StatusOr<bool>()>& check_done,
+                                    Duration timeout, ApiClient& client, Console& console);
 
 }  // namespace zinnia::cli

@@ -146,7 +146,7 @@ absl::Status run_rotation(const RotationOptions& options, ApiClient& client, Con
   if (!keys.ok()) {
     return keys.status();
   }
-  absl::Status status = poll_until(
+  absl::Status status = poll_controllers_until(
       [&]() -> absl::StatusOr<bool> {
         keys = client.get_key_status(options.slice);
         if (!keys.ok()) {
@@ -154,7 +154,7 @@ absl::Status run_rotation(const RotationOptions& options, ApiClient& client, Con
         }
         return keys->accepted_key_ids_size() == 1 && keys->pending_switches().empty();
       },
-      options.timeout, console);
+      options.timeout, client, console);
   if (absl::IsDeadlineExceeded(status) && keys.ok()) {
     return absl::DeadlineExceededError(
         fmt::format("the rotation continues after --timeout; unconfirmed switches: [{}]",

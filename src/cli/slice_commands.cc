@@ -92,7 +92,7 @@ absl::Status wait_for_slices(proto::ApplyOutput& output, Duration timeout, ApiCl
     }
     return true;
   };
-  absl::Status status = poll_until(check_done, timeout, console);
+  absl::Status status = poll_controllers_until(check_done, timeout, client, console);
   if (absl::IsDeadlineExceeded(status)) {
     return absl::DeadlineExceededError(fmt::format("{}: {}", std::string(status.message()),
                                                    describe_health(output.results(index).slice())));
