@@ -145,6 +145,7 @@ void Controller::handle_store_reload(kv::Snapshot snapshot) {
   store_generation_ = snapshot.generation;
   generation_monitor_.handle_reload(snapshot.generation, rebuild_count);
   event_log_.handle_reload(snapshot);
+  get_switch_server().get_load_registry().handle_reload(snapshot);
   reconciler_.handle_store_snapshot(convert_to_events(std::move(snapshot.entries)),
                                     snapshot.revision, static_cast<uint32_t>(snapshot.generation),
                                     read_clock(), rebuild_count);

@@ -63,8 +63,11 @@ void add_vswitch_events(const proto::VSwitchRecord& vswitch, const std::string& 
               fmt::format("{} has no majority and is fenced; its primary was {}", path,
                           has_new_primary ? vswitch.last_failover().source() : primary));
   }
+  auto failovers = vswitch.unobserved_failovers();
   if (vswitch.has_last_failover()) {
-    const proto::VSwitchRecord::Failover& failover = vswitch.last_failover();
+    *failovers.Add() = vswitch.last_failover();
+  }
+  for (const proto::VSwitchRecord::Failover& failover : failovers) {
     add_event(events, failover.is_failback() ? "Failback" : "Failover",
               fmt::format("{} {}", failover.epoch(), failover.term()),
               fmt::format("the primary of {} changed from {} to {}", path, failover.source(),
@@ -228,7 +231,9 @@ proto::EventList EventLog::read_events(std::optional<EventCursor> cursor, size_t
                                                  [](const auto& pair) { return pair.first; })
                       : events_.end() - static_cast<ptrdiff_t>(std::min(limit, events_.size()));
   proto::EventList list;
-  list.set_incomplete(cursor && *cursor < horizon_);
+  list.set_incomplete(cursor ? *cursor < horizon_
+                             : has_unseen_events_ &&
+                                   (events_.size() < limit || entry->first < horizon_));
   EventCursor last;
   for (;
        entry != events_.end() && (std::cmp_less(list.events_size(), limit) || entry->first == last);
@@ -276,6 +281,7 @@ std::vector<proto::ClusterEvent> EventLog::update_record(std::string_view key,
     if (!is_reload && std::ranges::count(former_identities, implied.identity) == 0) {
       events.push_back(std::move(implied.event));
     }
+    has_unseen_events_ |= is_reload;
     identities.push_back(std::move(implied.identity));
   }
   if (record.has_move() && !events.empty()) {

@@ -66,6 +66,8 @@ class EventLog {
   // `events_` has every event after `horizon_`, up to `position_`.
   EventCursor horizon_;
   EventCursor position_;
+  // A snapshot has implied events, which therefore preceded `horizon_`.
+  bool has_unseen_events_ = false;
 };
 
 }  // namespace zinnia

@@ -88,6 +88,26 @@ absl::Status check_attachment(const Locations& locations, const std::string& sli
                                                name, suggest_name(name, names)));
 }
 
+// An attachment that is not ready may still pass frames, as while its gateway reconnects or applies
+// an update. `name` must be an attachment of `slice`.
+absl::Status check_port_state_known(PrimaryReader& reader, const proto::SliceView& slice,
+                                    const Locations& locations, const std::string& name) {
+  const auto& view = *std::ranges::find(slice.attachments(), name, &proto::AttachmentView::name);
+  const auto& location = *std::ranges::find(locations, view.id(), &EndpointLocation::endpoint_id);
+  if (view.ready() || (view.health() == proto::HEALTH_UNAVAILABLE && location.is_reachable)) {
+    return absl::OkStatus();
+  }
+  if (location.suspecting_vswitch_id == 0) {
+    return absl::UnavailableError(
+        fmt::format("this controller cannot tell whether {}/{} passes frames: {}", slice.name(),
+                    name, view.detail()));
+  }
+  // The suspicion of a deposed primary proves nothing.
+  proto::Query query;
+  query.mutable_mapping_log()->set_vswitch_id(location.suspecting_vswitch_id);
+  return reader.query_primary(location.suspecting_vswitch_id, query).status();
+}
+
 // Each packet on a link, and the link end that sent it.
 using PacketQueue = std::deque<std::pair<proto::TracedPacket, std::string>>;
 
@@ -113,13 +133,12 @@ void add_attachment_outputs(const proto::SliceSpec& spec, const std::string& nam
 }
 
 // Appends `input` to `query`, which holds the trace's earlier inputs to the vswitch.
-absl::StatusOr<proto::TraceHop> trace_hop(EventLoop& loop, Controller& controller,
-                                          const proto::SliceSpec& spec,
+absl::StatusOr<proto::TraceHop> trace_hop(PrimaryReader& reader, const proto::SliceSpec& spec,
                                           const EndpointLocation& location,
                                           const proto::TracedPacket& input, proto::Query& query) {
   query.mutable_trace()->set_vswitch_id(location.endpoint_id);
   *query.mutable_trace()->add_inputs() = input;
-  auto reply = query_endpoint(loop, controller, spec.name(), location.endpoint_id, query);
+  auto reply = reader.query_primary(location.endpoint_id, query);
   if (!reply.ok()) {
     return reply.status();
   }
@@ -160,6 +179,12 @@ absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller
       !status.ok()) {
     return status;
   }
+  PrimaryReader reader(loop, controller, slice_name);
+  if (absl::Status status =
+          check_port_state_known(reader, *slice, *locations, request.attachment());
+      !status.ok()) {
+    return status;
+  }
   PacketQueue queue;
   proto::Trace trace;
   TraceDrops& drops = *trace.mutable_drops();
@@ -176,6 +201,10 @@ absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller
       return absl::UnavailableError("the slice's links changed during the trace");
     }
     if (end.is_attachment()) {
+      if (absl::Status status = check_port_state_known(reader, *slice, *locations, end.endpoint);
+          !status.ok()) {
+        return status;
+      }
       add_attachment_outputs(
           slice->spec(), end.endpoint,
           trace_attachment(*slice, end.endpoint, TraceDirection::kEgress, packet.frame(), drops),
@@ -188,8 +217,7 @@ absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller
     }
     packet.set_port(end.port);
     packet.set_peer(sender);
-    auto hop = trace_hop(loop, controller, slice->spec(), *location, packet,
-                         queries[location->endpoint_id]);
+    auto hop = trace_hop(reader, slice->spec(), *location, packet, queries[location->endpoint_id]);
     if (!hop.ok()) {
       return hop.status();
     }
@@ -235,7 +263,7 @@ absl::StatusOr<proto::CaptureReply> read_capture(EventLoop& loop, Controller& co
     }
     capture.set_attachment_id(location.endpoint_id);
     capture.set_cursor(cursor != request.cursors().end() ? cursor->second : 0);
-    auto reply = query_endpoint(loop, controller, slice_name, location.endpoint_id, query);
+    auto reply = query_capture(loop, controller, slice_name, location, query);
     if (!reply.ok()) {
       return reply.status();
     }

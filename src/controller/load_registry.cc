@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "reconciler/interface.h"
+#include "reconciler/state/records.h"
+
 namespace zinnia {
 namespace {
 
@@ -41,8 +44,25 @@ void add_increases(const Statistics& former, const Statistics& current, Statisti
 
 }  // namespace
 
+void LoadRegistry::handle_reload(const kv::Snapshot& snapshot) {
+  if (std::exchange(has_snapshot_, true)) {
+    return;
+  }
+  const std::string prefix = std::string(kStateKeyPrefix).append(reconciler::kSwitchPrefix);
+  for (const kv::Entry& entry : snapshot.entries) {
+    if (proto::StoreRecord record;
+        entry.key.starts_with(prefix) && record.ParseFromString(entry.value)) {
+      known_incarnations_.insert(record.switch_record().identity().incarnation());
+    }
+  }
+}
+
 void LoadRegistry::record_report(const SwitchProcess& sender, const proto::LoadReport& report) {
   LastReport& last = reports_by_switch_[sender.name];
+  if (known_incarnations_.insert(sender.incarnation).second &&
+      (has_snapshot_ || last.report != nullptr)) {
+    last = {sender.incarnation, std::make_shared<proto::LoadReport>()};
+  }
   if (last.report != nullptr && last.incarnation == sender.incarnation) {
     if (report.time_ns() < last.report->time_ns()) {
       return;  // It was delayed on an earlier connection.

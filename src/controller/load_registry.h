@@ -1,10 +1,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 
 #include "controller/drop_registry.h"
+#include "store/store.h"
 
 namespace zinnia {
 
@@ -13,7 +15,10 @@ namespace zinnia {
 // when a vswitch moves or a switch restarts.
 class LoadRegistry {
  public:
-  // A process's first report only sets the base of later increases.
+  // The first snapshot names the switch processes that are older than this process.
+  void handle_reload(const kv::Snapshot& snapshot);
+  // An older process's first report only sets the base of later increases. Any other process is
+  // counted from zero.
   void record_report(const SwitchProcess& sender, const proto::LoadReport& report);
   void remove_slices_if(const std::function<bool(SliceId)>& predicate);
 
@@ -30,6 +35,9 @@ class LoadRegistry {
     std::shared_ptr<const proto::LoadReport> report;
   };
 
+  bool has_snapshot_ = false;
+  // Those in the first snapshot, and those that have reported.
+  absl::flat_hash_set<std::string> known_incarnations_;
   absl::flat_hash_map<std::string, LastReport> reports_by_switch_;
   absl::flat_hash_map<EndpointId, proto::EndpointStatistics> totals_;
 };

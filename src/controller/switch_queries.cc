@@ -52,51 +52,6 @@ absl::StatusOr<std::pair<size_t, size_t>> select_vswitches(const Locations& loca
       fmt::format("slice '{}' has no vswitch '{}'", request.slice_name, request.vswitch_name));
 }
 
-// Reads one page, and returns it once the primary that it came from has committed it. The error is
-// UNAVAILABLE if another attempt may succeed.
-absl::StatusOr<proto::MappingLogPage> read_committed_page(EventLoop& loop, Controller& controller,
-                                                          const std::string& slice_name,
-                                                          proto::Query query, Time deadline) {
-  const EndpointId vswitch_id = query.mapping_log().vswitch_id();
-  QueryResult first = query_endpoint(loop, controller, slice_name, vswitch_id, query);
-  const double unix_time_s = read_unix_time() / 1.0s;
-  query.mutable_mapping_log()->set_limit(0);
-  QueryResult latest = first;
-  // A later term may have other records at the same positions.
-  const auto is_same_term = [&] {
-    return latest->epoch() == first->epoch() && latest->term() == first->term();
-  };
-  while (latest.ok() && latest->commit_position() < first->log_position() && is_same_term() &&
-         read_clock() < deadline) {
-    std::this_thread::sleep_for(kCommitPollInterval);
-    latest = query_endpoint(loop, controller, slice_name, vswitch_id, query);
-  }
-  if (!latest.ok()) {
-    return latest.status();
-  }
-  if (!is_same_term() || latest->commit_position() < first->log_position()) {
-    return absl::UnavailableError("the primary has not committed its newest mappings");
-  }
-  if (!first->has_mapping_log()) {
-    const std::string& name = query.mapping_log().function();
-    return absl::NotFoundError(name.empty()
-                                   ? "the vswitch has no NAT, or several: name the function"
-                                   : fmt::format("the vswitch has no NAT named '{}'", name));
-  }
-  for (proto::MappingRecord& record : *first->mutable_mapping_log()->mutable_records()) {
-    record.set_time_s(unix_time_s - record.age_s());
-  }
-  return std::move(*first->mutable_mapping_log());
-}
-
-}  // namespace
-
-absl::StatusOr<Locations> locate_endpoints(EventLoop& loop, const Controller& controller,
-                                           const std::string& slice_name) {
-  return run_on_loop(loop,
-                     [&] { return controller.get_reconciler().locate_endpoints(slice_name); });
-}
-
 QueryResult query_endpoint(EventLoop& loop, Controller& controller, const std::string& slice_name,
                            EndpointId endpoint_id, const proto::Query& query) {
   const auto send_query = [&](const auto& callback) {
@@ -120,6 +75,108 @@ QueryResult query_endpoint(EventLoop& loop, Controller& controller, const std::s
   return start_on_loop<QueryResult>(loop, send_query).get();
 }
 
+View get_view(const proto::QueryReply& reply) { return {reply.epoch(), reply.term()}; }
+
+enum class HolderKind { kAny, kGateway };
+
+// Returns the processes that have reported the slice, except replaced ones and those of deleted
+// switches.
+std::vector<SwitchProcess> list_holders(EventLoop& loop, Controller& controller, SliceId slice_id,
+                                        HolderKind kind) {
+  return run_on_loop(loop, [&] {
+    SwitchServer& server = controller.get_switch_server();
+    std::vector<SwitchProcess> processes = server.get_drop_registry().get_holders(slice_id);
+    std::erase_if(processes, [&](const SwitchProcess& process) {
+      const auto view = controller.get_reconciler().get_switch(process.name);
+      return !view.ok() || server.is_replaced(process) ||
+             (kind == HolderKind::kGateway && !view->gateway());
+    });
+    return processes;
+  });
+}
+
+// `process` and `query` must outlive the result's completion.
+std::future<QueryResult> start_query(EventLoop& loop, Controller& controller,
+                                     const SwitchProcess& process, const proto::Query& query) {
+  return start_on_loop<QueryResult>(loop, [&](const auto& callback) {
+    SwitchServer& server = controller.get_switch_server();
+    server.send_query(server.find_connection(process).value_or(0), query, callback);
+  });
+}
+
+}  // namespace
+
+absl::StatusOr<Locations> locate_endpoints(EventLoop& loop, const Controller& controller,
+                                           const std::string& slice_name) {
+  return run_on_loop(loop,
+                     [&] { return controller.get_reconciler().locate_endpoints(slice_name); });
+}
+
+QueryResult PrimaryReader::query_primary(EndpointId vswitch_id, const proto::Query& query) {
+  // Between a handoff and its record in the store, the location is out of date.
+  for (const Time deadline = read_clock() + kPageTimeout;;
+       std::this_thread::sleep_for(kRetryInterval)) {
+    QueryResult reply = attempt_query(vswitch_id, query, deadline);
+    if (!absl::IsUnavailable(reply.status()) || read_clock() >= deadline) {
+      return reply;
+    }
+    confirmed_views_.erase(vswitch_id);
+  }
+}
+
+QueryResult PrimaryReader::attempt_query(EndpointId vswitch_id, proto::Query query, Time deadline) {
+  const auto confirmed = confirmed_views_.find(vswitch_id);
+  query.set_needs_barrier(confirmed == confirmed_views_.end());
+  QueryResult reply = query_endpoint(loop_, controller_, slice_name_, vswitch_id, query);
+  if (!reply.ok()) {
+    return reply;
+  }
+  if (!query.needs_barrier()) {
+    return get_view(*reply) == confirmed->second
+               ? reply
+               : absl::UnavailableError("the primary changed during the request");
+  }
+  // An empty page of the mapping log carries the positions, with or without a NAT.
+  proto::Query position_query;
+  position_query.mutable_mapping_log()->set_vswitch_id(vswitch_id);
+  for (uint64_t commit_position = reply->commit_position();
+       commit_position < reply->log_position();) {
+    std::this_thread::sleep_for(kCommitPollInterval);
+    const QueryResult latest =
+        query_endpoint(loop_, controller_, slice_name_, vswitch_id, position_query);
+    if (!latest.ok()) {
+      return latest.status();
+    }
+    // A later term may have other records at the same positions.
+    if (get_view(*latest) != get_view(*reply) || read_clock() >= deadline) {
+      return absl::UnavailableError("no backup has confirmed the primary's state");
+    }
+    commit_position = latest->commit_position();
+  }
+  confirmed_views_[vswitch_id] = get_view(*reply);
+  return reply;
+}
+
+QueryResult query_capture(EventLoop& loop, Controller& controller, const std::string& slice_name,
+                          const EndpointLocation& attachment, const proto::Query& query) {
+  QueryResult result = query_endpoint(loop, controller, slice_name, attachment.endpoint_id, query);
+  if (result.ok() || query.capture().request().action() == proto::CaptureRequest::ACTION_START) {
+    return result;
+  }
+  for (const SwitchProcess& holder :
+       list_holders(loop, controller, attachment.slice_id, HolderKind::kGateway)) {
+    QueryResult reply = start_query(loop, controller, holder, query).get();
+    if (reply.ok()) {
+      return reply;
+    }
+    // The capture is absent only if every gateway says so.
+    if (absl::IsNotFound(result.status())) {
+      result = std::move(reply);
+    }
+  }
+  return result;
+}
+
 absl::StatusOr<proto::MappingLogPage> query_mapping_log(EventLoop& loop, Controller& controller,
                                                         const FlowPageRequest& request,
                                                         const std::string& function_name) {
@@ -138,13 +195,17 @@ absl::StatusOr<proto::MappingLogPage> query_mapping_log(EventLoop& loop, Control
   query.mutable_mapping_log()->set_function(function_name);
   query.mutable_mapping_log()->set_first_sequence(request.cursor);
   query.mutable_mapping_log()->set_limit(request.limit);
-  for (const Time deadline = read_clock() + kPageTimeout;;
-       std::this_thread::sleep_for(kRetryInterval)) {
-    auto page = read_committed_page(loop, controller, request.slice_name, query, deadline);
-    if (!absl::IsUnavailable(page.status()) || read_clock() >= deadline) {
-      return page;
-    }
+  QueryResult reply = PrimaryReader(loop, controller, request.slice_name)
+                          .query_primary(query.mapping_log().vswitch_id(), query);
+  if (!reply.ok()) {
+    return reply.status();
   }
+  if (!reply->has_mapping_log()) {
+    return absl::NotFoundError(
+        function_name.empty() ? "the vswitch has no NAT, or several: name the function"
+                              : fmt::format("the vswitch has no NAT named '{}'", function_name));
+  }
+  return std::move(*reply->mutable_mapping_log());
 }
 
 absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Controller& controller,
@@ -159,20 +220,15 @@ absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Control
   }
   const SliceId slice_id = locations->front().slice_id;
   SwitchServer& server = controller.get_switch_server();
-  const std::vector<SwitchProcess> holders = run_on_loop(loop, [&] {
-    std::vector<SwitchProcess> processes = server.get_drop_registry().get_holders(slice_id);
-    std::erase_if(processes, [&](const auto& process) { return server.is_replaced(process); });
-    return processes;
-  });
+  const std::vector<SwitchProcess> holders =
+      list_holders(loop, controller, slice_id, HolderKind::kAny);
 
   proto::Query query;
   query.mutable_statistics()->set_slice_id(slice_id);
   std::vector<std::future<QueryResult>> replies;
   replies.reserve(holders.size());
   for (const SwitchProcess& holder : holders) {
-    replies.push_back(start_on_loop<QueryResult>(loop, [&](const auto& callback) {
-      server.send_query(server.find_connection(holder).value_or(0), query, callback);
-    }));
+    replies.push_back(start_query(loop, controller, holder, query));
   }
   std::map<std::string, proto::LoadReport> reports;
   std::set<std::string> unreachable_names;
@@ -221,6 +277,7 @@ absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& control
   }
 
   proto::FlowList page;
+  PrimaryReader reader(loop, controller, request.slice_name);
   const Time deadline = read_clock() + kPageTimeout;
   while (index < end_index && static_cast<uint32_t>(page.flows_size()) < request.limit) {
     const EndpointLocation& location = (*locations)[index];
@@ -229,16 +286,9 @@ absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& control
     query.mutable_flows()->set_cursor(switch_cursor);
     query.mutable_flows()->set_limit(
         std::min(kMaxFlowsPerQuery, request.limit - page.flows_size()));
-    QueryResult reply =
-        query_endpoint(loop, controller, request.slice_name, location.endpoint_id, query);
-    const bool has_timed_out = read_clock() >= deadline;
+    QueryResult reply = reader.query_primary(location.endpoint_id, query);
     if (!reply.ok()) {
-      if (has_timed_out || !absl::IsUnavailable(reply.status())) {
-        return reply.status();
-      }
-      // Between a handoff and its record in the store, the location is out of date.
-      std::this_thread::sleep_for(kRetryInterval);
-      continue;
+      return reply.status();
     }
     for (proto::Flow& flow : *reply->mutable_flows()) {
       flow.set_vswitch(location.name);
@@ -250,7 +300,7 @@ absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& control
                                              switch_cursor, location.name, kSwitchCursorBits));
     }
     index += switch_cursor == 0 ? 1 : 0;
-    if (has_timed_out) {
+    if (read_clock() >= deadline) {
       break;
     }
   }

@@ -4,8 +4,10 @@
 
 #include <absl/status/statusor.h>
 
+#include <map>
 #include <string>
 
+#include "base/view.h"
 #include "controller/controller.h"
 #include "zinnia/api.pb.h"
 
@@ -15,10 +17,32 @@ absl::StatusOr<std::vector<EndpointLocation>> locate_endpoints(EventLoop& loop,
                                                                const Controller& controller,
                                                                const std::string& slice_name);
 
-// Asks a vswitch's present primary, or an attachment's gateway.
-absl::StatusOr<proto::QueryReply> query_endpoint(EventLoop& loop, Controller& controller,
-                                                 const std::string& slice_name,
-                                                 EndpointId endpoint_id, const proto::Query& query);
+// Queries the primaries of a slice for one API request. A deposed primary may not know of its
+// successor, so the first reply of each term counts only once that term has committed a later
+// record.
+class PrimaryReader {
+ public:
+  PrimaryReader(EventLoop& loop, Controller& controller, std::string slice_name)
+      : loop_(loop), controller_(controller), slice_name_(std::move(slice_name)) {}
+
+  // Retries for 2 s while the primary is unavailable or changing.
+  absl::StatusOr<proto::QueryReply> query_primary(EndpointId vswitch_id, const proto::Query& query);
+
+ private:
+  absl::StatusOr<proto::QueryReply> attempt_query(EndpointId vswitch_id, proto::Query query,
+                                                  Time deadline);
+
+  EventLoop& loop_;
+  Controller& controller_;
+  const std::string slice_name_;
+  std::map<EndpointId, View> confirmed_views_;
+};
+
+// Asks the gateway on which the capture started, which may no longer be that of `attachment`.
+absl::StatusOr<proto::QueryReply> query_capture(EventLoop& loop, Controller& controller,
+                                                const std::string& slice_name,
+                                                const EndpointLocation& attachment,
+                                                const proto::Query& query);
 
 // Queries every switch process that has reported the slice, former primaries included.
 absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Controller& controller,

@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/clock.h"
+
 namespace zinnia {
 namespace {
 
@@ -20,9 +22,10 @@ std::string format_name(const std::optional<SwitchProcess>& process) {
 }
 
 absl::Status create_query_error(const std::optional<SwitchProcess>& process,
-                                const std::string& cause) {
-  return absl::UnavailableError(
-      fmt::format("query to switch {} failed: {}", format_name(process), cause));
+                                const std::string& cause,
+                                absl::StatusCode code = absl::StatusCode::kUnavailable) {
+  return absl::Status(code,
+                      fmt::format("query to switch {} failed: {}", format_name(process), cause));
 }
 
 // Keys are sent, and reports are attributed, by name and by incarnation.
@@ -36,6 +39,16 @@ absl::Status check_identity(const Connection& connection, const proto::Hello& he
     return absl::PermissionDeniedError("the incarnation is not one of the switch in the Hello");
   }
   return absl::OkStatus();
+}
+
+void set_record_times(ClockOffset& clock_offset, proto::QueryReply& reply) {
+  const Time now = read_clock();
+  const Time reply_time =
+      reply.time_ns() == 0 ? now : clock_offset.convert_time(Time(reply.time_ns()), now);
+  const double unix_time_s = (read_unix_time() - (now - reply_time)) / 1.0s;
+  for (proto::MappingRecord& record : *reply.mutable_mapping_log()->mutable_records()) {
+    record.set_time_s(unix_time_s - record.age_s());
+  }
 }
 
 }  // namespace
@@ -153,6 +166,7 @@ void SwitchServer::handle_report(ConnectionId id, Session& session,
   }
   drop_registry_.record_message(*session.process, report);
   if (report.has_load()) {
+    session.clock_offset.convert_time(Time(report.load().time_ns()), read_clock());
     load_registry_.record_report(*session.process, report.load());
   }
   handlers_.on_report(id, report);
@@ -177,8 +191,14 @@ void SwitchServer::handle_reply(Session& session, proto::QueryReply reply) {
     return;  // The query has timed out.
   }
   if (!reply.error().empty()) {
-    query.mapped().callback(create_query_error(session.process, reply.error()));
+    query.mapped().callback(create_query_error(
+        session.process, reply.error(),
+        reply.error_code() == 0 ? absl::StatusCode::kUnavailable
+                                : static_cast<absl::StatusCode>(reply.error_code())));
     return;
+  }
+  if (reply.has_mapping_log()) {
+    set_record_times(session.clock_offset, reply);
   }
   drop_registry_.record_counters(*session.process, reply.statistics());
   query.mapped().callback(std::move(reply));

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/address.h"
+#include "controller/clock_offset.h"
 #include "controller/drop_registry.h"
 #include "controller/load_registry.h"
 #include "reconciler/interface.h"
@@ -69,6 +70,7 @@ class SwitchServer {
     bool is_blocked = false;
     // By query ID, which is the order of sending.
     std::map<uint64_t, PendingQuery> queries;
+    ClockOffset clock_offset;
   };
 
   void accept_connection(std::unique_ptr<Connection> connection);

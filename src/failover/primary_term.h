@@ -31,6 +31,12 @@ class PrimaryTerm {
   // The member that is to take over and holds the whole log, or zero.
   ReplicaId get_ready_successor_id() const;
 
+  // False for a survivor, and while a handoff or a transfer awaits the end of the log.
+  bool may_append_barrier() const {
+    return !is_alone_ && log_.get_undecided_handoff() == nullptr &&
+           transfer_.get_successor_id() == 0;
+  }
+
   const View& get_view() const { return header_.view; }
   Primary& get_primary() const { return *primary_; }
   LogShipper& get_shipper() const { return *shipper_; }

@@ -72,6 +72,7 @@ void Replica::follow_log(Time now) {
   }
   election_.follow_log(now);
   publish_location();
+  record_term_primary();
   if (log_.get_view().term == 0 && log_.get_view() > followed_view_) {
     finish_handoff(now);
   }
@@ -191,6 +192,16 @@ void Replica::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   }
   context_.task.wake();
   context_.control_task.wake();
+}
+
+bool Replica::append_barrier(Time now) const {
+  if (term_ == nullptr || log_.get_view() != term_->get_view() || !term_->may_append_barrier() ||
+      lacks_majority()) {
+    return false;
+  }
+  term_->get_primary().append_barrier(now);
+  context_.task.wake();
+  return true;
 }
 
 void Replica::step_down() {

@@ -29,6 +29,10 @@ class Replica {
   // A neighbor has no answer from the primary, so this replica probes it too.
   void check_primary(Time now);
 
+  // Appends a record that commits only if this replica is still the primary. Returns false if it
+  // cannot expect one to commit.
+  bool append_barrier(Time now) const;
+
   // Both return the next deadline. run() handles packets and the log, and run_control() the
   // controller's instructions, elections and surveys.
   Time run(Time now);
@@ -65,6 +69,7 @@ class Replica {
 
   // Acts on whatever has changed the log.
   void follow_log(Time now);
+  void record_term_primary();
   void finish_handoff(Time now);
   Time ship_handoff(Time now);
   void enter_view(const View& view, Time now);
@@ -95,6 +100,8 @@ class Replica {
   Election election_;
   // The members of `followed_view_`.
   Members followed_members_;
+  // The latest terms of the log's epoch.
+  std::vector<proto::ReplicaStatus::TermPrimary> term_primaries_;
   // The last view in which this replica was the primary.
   View authored_view_;
   Time drain_deadline_{};

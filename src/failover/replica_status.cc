@@ -2,6 +2,11 @@
 #include "failover/replica.h"
 
 namespace zinnia {
+namespace {
+
+constexpr size_t kMaxReportedTermCount = 32;
+
+}  // namespace
 
 bool Replica::lacks_majority() const {
   const Members& members = log_.get_state().get_replica_set().members();
@@ -12,6 +17,21 @@ bool Replica::lacks_majority() const {
                   (term_ != nullptr && std::ranges::count(term_->get_shipper().get_lagging_ids(),
                                                           member.replica_id()) > 0);
          });
+}
+
+void Replica::record_term_primary() {
+  const View view = log_.get_view();
+  std::erase_if(term_primaries_, [&](const auto& entry) {
+    return view.epoch != followed_view_.epoch || entry.term() >= view.term;
+  });
+  if (term_primaries_.size() == kMaxReportedTermCount) {
+    term_primaries_.erase(term_primaries_.begin());
+  }
+  if (view.term > 1) {
+    proto::ReplicaStatus::TermPrimary& entry = term_primaries_.emplace_back();
+    entry.set_term(view.term);
+    entry.set_replica_id(log_.get_state().get_replica_set().members(0).replica_id());
+  }
 }
 
 proto::ReplicaStatus Replica::build_status() const {
@@ -35,6 +55,7 @@ proto::ReplicaStatus Replica::build_status() const {
   status.set_lacks_majority(lacks_majority());
   if (term_ != nullptr) {
     term_->add_status(status);
+    status.mutable_term_primaries()->Add(term_primaries_.begin(), term_primaries_.end());
   } else if (role_ == proto::ReplicaStatus::ROLE_FENCED) {
     for (ReplicaState::Link link : log_.get_state().get_links()) {
       // A deposed primary may have met a neighbor's new generation, which knows nothing of its

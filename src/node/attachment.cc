@@ -33,7 +33,8 @@ std::string serialize_port(proto::AttachmentSpec spec) {
 }  // namespace
 
 Attachment::Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
-                       EndpointCounters& counters, Host& host, proto::SwitchMessage& report)
+                       EndpointCounters& counters, PacketCaptures& captures, Host& host,
+                       proto::SwitchMessage& report)
     : slice_(slice),
       transfers_(transfers),
       id_(id),
@@ -41,7 +42,7 @@ Attachment::Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointI
       host_(host),
       report_(report),
       end_{.id = id},
-      captures_(slice.local.scheduler),
+      captures_(captures),
       task_(
           slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); },
           &slice.tasks) {}

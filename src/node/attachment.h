@@ -19,7 +19,8 @@ class Attachment {
  public:
   // Changes of status are appended to `report`. The caller then calls apply_update().
   Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
-             EndpointCounters& counters, Host& host, proto::SwitchMessage& report);
+             EndpointCounters& counters, PacketCaptures& captures, Host& host,
+             proto::SwitchMessage& report);
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
   ~Attachment();
@@ -37,7 +38,6 @@ class Attachment {
   void resume_egress();
   void reopen_port();
 
-  PacketCaptures& get_captures() { return captures_; }
   proto::AttachmentStatus build_status() const;
   // The bytes that count against the limit of the ingress queue.
   uint64_t get_queue_size() const {
@@ -124,7 +124,7 @@ class Attachment {
   Time next_open_time_ = Time::min();
   uint64_t reported_keys_version_ = 0;
   bool is_report_due_ = false;
-  PacketCaptures captures_;
+  PacketCaptures& captures_;
   Task task_;
 };
 

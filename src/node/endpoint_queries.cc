@@ -48,10 +48,6 @@ void read_mapping_log(const EndpointRegistry& endpoints, const proto::Query::Map
     return;
   }
   const ReplicaState& state = replica->get_log().get_state();
-  reply.set_epoch(replica->get_log().get_view().epoch);
-  reply.set_term(replica->get_log().get_view().term);
-  reply.set_log_position(replica->get_log().get_position());
-  reply.set_commit_position(replica->get_term()->get_shipper().get_commit_position());
   if (const NatLog* log = state.get_pipeline().find_mapping_log(query.function())) {
     log->read_records(query.first_sequence(), std::min(query.limit(), kMaxFlowsPerQuery),
                       state.get_clock(now), *reply.mutable_mapping_log());
@@ -80,12 +76,51 @@ absl::Status trace_frame(const EndpointRegistry& endpoints, const proto::TraceQu
 
 absl::Status read_capture(const EndpointRegistry& endpoints, const proto::CaptureQuery& query,
                           Time now, proto::CapturePage& page) {
-  Attachment* attachment = endpoints.find_attachment(query.attachment_id());
-  if (attachment == nullptr) {
-    return absl::UnavailableError(
-        fmt::format("the switch does not hold attachment {}", query.attachment_id()));
+  const auto record = endpoints.get_counter_records().find(query.attachment_id());
+  const bool is_start = query.request().action() == proto::CaptureRequest::ACTION_START;
+  if (is_start
+          ? endpoints.find_attachment(query.attachment_id()) == nullptr
+          : record == endpoints.get_counter_records().end() || record->second.captures == nullptr) {
+    return {is_start ? absl::StatusCode::kUnavailable : absl::StatusCode::kNotFound,
+            fmt::format("the switch does not hold attachment {}", query.attachment_id())};
   }
-  return attachment->get_captures().answer_query(query, now, page);
+  return record->second.captures->answer_query(query, now, page);
+}
+
+// Appends the barrier that `query` asks for, and adds a primary's view and positions to `reply`.
+absl::Status add_log_positions(const EndpointRegistry& endpoints, const proto::Query& query,
+                               Time now, proto::QueryReply& reply) {
+  const EndpointId id = query.has_trace()   ? query.trace().vswitch_id()
+                        : query.has_flows() ? query.flows().vswitch_id()
+                                            : query.mapping_log().vswitch_id();
+  const Replica* replica = find_replica(endpoints, id);
+  if (query.needs_barrier() && (replica == nullptr || !replica->append_barrier(now))) {
+    return absl::UnavailableError(
+        fmt::format("the switch is not the primary of vswitch {}, or reaches no backup", id));
+  }
+  if (replica != nullptr && replica->get_term() != nullptr) {
+    reply.set_epoch(replica->get_log().get_view().epoch);
+    reply.set_term(replica->get_log().get_view().term);
+    reply.set_log_position(replica->get_log().get_position());
+    reply.set_commit_position(replica->get_term()->get_shipper().get_commit_position());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status read_vswitch(const EndpointRegistry& endpoints, const proto::Query& query, Time now,
+                          proto::QueryReply& reply) {
+  if (absl::Status status = add_log_positions(endpoints, query, now, reply); !status.ok()) {
+    return status;
+  }
+  if (query.has_trace()) {
+    return trace_frame(endpoints, query.trace(), now, *reply.mutable_trace());
+  }
+  if (query.has_mapping_log()) {
+    read_mapping_log(endpoints, query.mapping_log(), now, reply);
+  } else {
+    read_flows(endpoints, query.flows(), now, reply);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -93,15 +128,13 @@ absl::Status read_capture(const EndpointRegistry& endpoints, const proto::Captur
 proto::QueryReply answer_endpoint_query(const EndpointRegistry& endpoints,
                                         const proto::Query& query, Time now) {
   proto::QueryReply reply;
-  if (query.has_mapping_log()) {
-    read_mapping_log(endpoints, query.mapping_log(), now, reply);
-  } else if (query.has_trace() || query.has_capture()) {
-    const absl::Status status =
-        query.has_trace() ? trace_frame(endpoints, query.trace(), now, *reply.mutable_trace())
-                          : read_capture(endpoints, query.capture(), now, *reply.mutable_capture());
+  reply.set_time_ns(now.count());
+  const absl::Status status =
+      query.has_capture() ? read_capture(endpoints, query.capture(), now, *reply.mutable_capture())
+                          : read_vswitch(endpoints, query, now, reply);
+  if (!status.ok()) {
     reply.set_error(std::string(status.message()));
-  } else {
-    read_flows(endpoints, query.flows(), now, reply);
+    reply.set_error_code(status.raw_code());
   }
   return reply;
 }

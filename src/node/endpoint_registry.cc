@@ -139,9 +139,13 @@ void EndpointRegistry::apply_update(const proto::AttachmentUpdate& update) {
     status.set_removed(true);
   } else if (HostedSlice* slice = open_slice(slice_id, update)) {
     if (slice->find_attachment(id) == nullptr) {
-      slice->get_attachments()[id] =
-          std::make_unique<Attachment>(slice->get_context(), slice->get_transfers(), id,
-                                       register_endpoint(id, slice_id), host_, report_);
+      EndpointCounters& counters = register_endpoint(id, slice_id);
+      std::unique_ptr<PacketCaptures>& captures = records_.at(id).captures;
+      if (captures == nullptr) {
+        captures = std::make_unique<PacketCaptures>(context_.scheduler);
+      }
+      slice->get_attachments()[id] = std::make_unique<Attachment>(
+          slice->get_context(), slice->get_transfers(), id, counters, *captures, host_, report_);
     }
     slice->find_attachment(id)->apply_update(update);
   }

@@ -14,6 +14,8 @@ class EndpointRegistry {
   struct CounterRecord {
     SliceId slice_id = 0;
     EndpointCounters counters;
+    // Of an attachment. They remain readable after it has left this gateway.
+    std::unique_ptr<PacketCaptures> captures;
   };
 
   // A switch is not told when a former endpoint is deleted, so it keeps the counters of at most

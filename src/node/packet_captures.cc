@@ -11,7 +11,10 @@ constexpr size_t kMaxCaptureCount = 4;
 constexpr size_t kMaxBufferedBytes = size_t{4} << 20;
 // Bounds the work of one query on the packet thread.
 constexpr size_t kMaxPageBytes = size_t{256} << 10;
-constexpr Duration kIdleTimeout = 10s;
+// Outlasts a client's timeouts at several silent controllers.
+constexpr Duration kIdleTimeout = 120s;
+// After this time without a request, a capture may be evicted by a new one.
+constexpr Duration kEvictionTimeout = 10s;
 
 // Includes an allowance for the message and its heap blocks.
 size_t get_charged_bytes(size_t frame_size) { return frame_size + 128; }
@@ -34,15 +37,20 @@ absl::Status PacketCaptures::answer_query(const proto::CaptureQuery& query, Time
       });
     }
     if (captures_.size() >= kMaxCaptureCount) {
-      return absl::ResourceExhaustedError(
-          fmt::format("the attachment has {} captures already", kMaxCaptureCount));
+      const auto oldest = std::ranges::min_element(
+          captures_, {}, [](const auto& entry) { return entry.second.request_time; });
+      if (now < oldest->second.request_time + kEvictionTimeout) {
+        return absl::ResourceExhaustedError(
+            fmt::format("the attachment has {} captures already", kMaxCaptureCount));
+      }
+      captures_.erase(oldest);
     }
     captures_[request.id()].snap_length =
         request.snap_length() == 0 ? kMaxPacketSize : request.snap_length();
     task_.wake();
   }
   Capture& capture = captures_.at(request.id());
-  capture.expiry = now + kIdleTimeout;
+  capture.request_time = now;
   capture.is_stopped |= request.action() == proto::CaptureRequest::ACTION_STOP;
   for (; capture.cursor < query.cursor() && !capture.packets.empty(); ++capture.cursor) {
     capture.buffered_bytes -= get_charged_bytes(capture.packets.front().frame().size());
@@ -77,10 +85,12 @@ void PacketCaptures::copy_frames(Bytes records, bool is_egress, Time now) {
 }
 
 Time PacketCaptures::expire_captures(Time now) {
-  std::erase_if(captures_, [now](const auto& entry) { return entry.second.expiry <= now; });
+  std::erase_if(captures_, [now](const auto& entry) {
+    return entry.second.request_time + kIdleTimeout <= now;
+  });
   Time deadline = kNever;
   for (const auto& [id, capture] : captures_) {
-    deadline = std::min(deadline, capture.expiry);
+    deadline = std::min(deadline, capture.request_time + kIdleTimeout);
   }
   return deadline;
 }

@@ -31,7 +31,7 @@ class PacketCaptures {
   struct Capture {
     size_t snap_length = 0;
     bool is_stopped = false;
-    Time expiry{};
+    Time request_time{};
     std::deque<proto::CapturedPacket> packets;
     // The number of packets before the first of `packets`.
     uint64_t cursor = 0;

@@ -118,6 +118,10 @@ struct EndpointLocation {
   std::string switch_name;
   // Absent if that switch is not connected to this replica.
   std::optional<ConnectionId> connection;
+  // The rest is set for an attachment only. Its gateway has reported to this replica recently.
+  bool is_reachable = false;
+  // The linked vswitch, if its primary suspects the gateway and no other replica reaches that.
+  uint64_t suspecting_vswitch_id = 0;
 };
 
 struct ReconcilerOptions {

@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
@@ -68,11 +69,15 @@ TEST(TraceTest, UsesOneVersionOfASliceWhoseAttachmentIsBeingReplaced) {
   std::map<bool, int> result_counts;
   while (result_counts[true] < 200 || result_counts[false] < 200) {
     const absl::Status status = trace_frame(loop, controller, "acme", request).status();
-    if (!status.ok() && !absl::IsNotFound(status)) {
+    // No gateway is connected.
+    const bool has_attachment =
+        absl::IsUnavailable(status) &&
+        absl::StrContains(status.message(), "acme/wan passes frames: gateway");
+    if (!has_attachment && !absl::IsNotFound(status)) {
       ADD_FAILURE() << status;
       break;
     }
-    ++result_counts[status.ok()];
+    ++result_counts[has_attachment];
   }
   loop.post_task([&] { loop.stop(); });
   loop_thread.join();

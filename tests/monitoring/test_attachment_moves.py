@@ -7,7 +7,6 @@ import urllib.request
 import pytest
 
 from harness import TIMEOUT_S, Attachment, wait_until
-from known_bugs import check_promise, mark_known_bug
 from monitoring_support import make_request, run_zinnia
 
 
@@ -62,15 +61,24 @@ def test_a_drained_gateway_s_deliveries_count_once(cluster):
     assert count_delivered_packets(cluster) == len(packets)
 
 
-@mark_known_bug("OPS-20")
 def test_a_capture_continues_after_a_move(cluster):
+    def count_captured_packets():
+        reply = cluster.call_api("POST", "slices/mobile/capture",
+                                 {"id": 1, "cursors": {"lan": 0, "wan": 0}})
+        return [len(page["packets"]) for page in reply["pages"]]
+
     cluster.call_api("POST", "slices/mobile/capture", {"id": 1, "action": "ACTION_START"})
+    lan, wan = (Attachment(cluster.directory / name) for name in ("lan-gw1", "wan"))
+    lan.receive_frame()  # The start record.
+    wan.send_packets(make_request(1000))
+    lan.expect_packets(make_request(1000))
+    lan.close_socket()
+    wan.close_socket()
     run_zinnia(cluster, "move", "mobile/lan", "--to", "gw2")
     wait_until(lambda: cluster.call_api("GET", "slices/mobile")["attachments"][0]["gateway"]
                == "gw2", "lan on gw2")
-    try:
-        cluster.call_api("POST", "slices/mobile/capture",
-                         {"id": 1, "cursors": {"lan": 0, "wan": 0}})
-    except RuntimeError as error:
-        check_promise("has restarted" not in str(error), str(error))
-        raise
+    assert count_captured_packets() == [1, 1]
+    # The drain removes the standby from gw1.
+    run_zinnia(cluster, "drain", "gw1")
+    assert count_captured_packets() == [1, 1]
+    run_zinnia(cluster, "uncordon", "gw1")

@@ -15,6 +15,36 @@
 namespace zinnia::reconciler {
 namespace {
 
+// Replaces the one change that set_primary() infers, or none, if the replicas made several.
+void record_unobserved_failovers(const VSwitchStep& vswitch, const proto::ReplicaStatus& status) {
+  using Failover = proto::VSwitchRecord::Failover;
+  const proto::ReplicaSet& current = vswitch.placement.current();
+  std::vector<Failover> failovers;
+  const proto::Member* source = &get_primary(current);
+  for (const proto::ReplicaStatus::TermPrimary& entry : status.term_primaries()) {
+    const auto target =
+        std::ranges::find(current.members(), entry.replica_id(), &proto::Member::replica_id);
+    if (entry.term() <= current.term() || target == current.members().end() || &*target == source) {
+      continue;
+    }
+    Failover& failover = failovers.emplace_back();
+    failover.set_source(source->switch_name());
+    failover.set_target(target->switch_name());
+    failover.set_epoch(current.epoch());
+    failover.set_term(entry.term());
+    // The source's present health says nothing about the time of the change.
+    failover.set_is_failback(target->replica_id() == current.planned_primary_id());
+    source = &*target;
+  }
+  if (failovers.size() > 1) {
+    proto::VSwitchRecord& edited = vswitch.edit_record();
+    edited.set_failover_count(vswitch.record.failover_count() +
+                              std::ranges::count(failovers, false, &Failover::is_failback));
+    edited.mutable_unobserved_failovers()->Assign(failovers.begin(), failovers.end() - 1);
+    *edited.mutable_last_failover() = failovers.back();
+  }
+}
+
 void record_election(const VSwitchStep& vswitch) {
   const proto::ReplicaSet& current = vswitch.placement.current();
   const proto::Member& primary = vswitch.state.get_acting_primary(vswitch.placement);
@@ -23,6 +53,7 @@ void record_election(const VSwitchStep& vswitch) {
       status.log_epoch() == current.epoch() && status.log_term() > current.term()) {
     vswitch.edit_placement().mutable_current()->set_term(status.log_term());
     vswitch.set_primary(primary, get_log_view(status));
+    record_unobserved_failovers(vswitch, status);
   }
 }
 

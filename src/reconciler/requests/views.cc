@@ -138,6 +138,22 @@ void update_safe_to_stop(const ClusterState& state, proto::OperationView& view) 
   }
 }
 
+// See EndpointLocation.
+EndpointId find_suspecting_vswitch(const ClusterState& state,
+                                   const proto::AttachmentRecord& attachment) {
+  const proto::Member gateway = make_gateway_member(attachment);
+  const EndpointId id = attachment.update().port().peer_id();
+  const proto::VSwitchRecord* vswitch = state.store.find_vswitch(id);
+  if (vswitch == nullptr || state.is_reachable_only_elsewhere({&gateway})) {
+    return 0;
+  }
+  const proto::Member& primary = state.get_acting_primary(vswitch->placement());
+  return state.observations.get_suspecting_switches(gateway.address())
+                 .contains(primary.incarnation())
+             ? id
+             : 0;
+}
+
 // Returns an endpoint of `statuses` whose record the store has lost, or zero.
 EndpointId find_unknown_endpoint(const StoreCache& store, const auto& statuses) {
   for (const auto& [id, status] : statuses) {
@@ -418,6 +434,8 @@ std::vector<EndpointLocation> list_endpoint_locations(const ClusterState& state,
   for (const EndpointId id : slice.attachment_ids()) {
     const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
     add_location(attachment.update().spec().name(), id, false, make_gateway_member(attachment));
+    locations.back().is_reachable = state.is_reachable(make_gateway_member(attachment));
+    locations.back().suspecting_vswitch_id = find_suspecting_vswitch(state, attachment);
   }
   return locations;
 }

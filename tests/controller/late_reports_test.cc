@@ -1,0 +1,57 @@
+// What a controller derives from reports that reach it late.
+
+#include "base/clock.h"
+#include "controller/clock_offset.h"
+#include "controller/daemon_fixture.h"
+#include "controller/load_registry.h"
+#include "reconciler/interface.h"
+#include "zinnia/store.pb.h"
+
+namespace zinnia {
+namespace {
+
+TEST(LoadRegistryTest, CountsTheFirstReportOfAProcessThatStartedAfterTheController) {
+  proto::StoreRecord record;
+  record.mutable_switch_record()->mutable_identity()->set_incarnation("old");
+  LoadRegistry registry;
+  registry.handle_reload(
+      {.revision = 1,
+       .entries = {{std::string(kStateKeyPrefix) + "switches/s1", record.SerializeAsString(), 1}}});
+  const auto report_packets = [&](const SwitchProcess& sender, uint64_t packet_count) {
+    proto::LoadReport report;
+    report.add_endpoints()->set_packets_in(packet_count);
+    registry.record_report(sender, report);
+  };
+  report_packets({"s1", "old"}, 5000);
+  report_packets({"s1", "old"}, 5001);
+  report_packets({"s1", "restarted"}, 20);
+  report_packets({"s2", "added"}, 300);
+  // It was delayed on the former process's connection.
+  report_packets({"s1", "old"}, 5001);
+  report_packets({"s1", "restarted"}, 20);
+  EXPECT_EQ(registry.find_totals(0)->packets_in(), 321);
+}
+
+TEST(ClockOffsetTest, FollowsDriftButNotADelay) {
+  ClockOffset offset;
+  EXPECT_EQ(offset.convert_time(100s, 5s), 5s);
+  EXPECT_EQ(offset.convert_time(101s, 6s + 500us), 6s + 500us);
+  EXPECT_LT(offset.convert_time(102s, 9s), 7s + 5ms);
+}
+
+// The fake switch's load reports have the clock of this machine.
+TEST_F(DaemonTest, TheDelayOfAReplyDoesNotShiftTheTimesOfMappings) {
+  start_cluster(1);
+  deploy_slice("acme");
+  proto::QueryReply reply;
+  reply.mutable_mapping_log()->add_records()->set_age_s(10);
+  reply.set_time_ns((read_clock() - 1000s).count());
+  const double expected_time_s = read_unix_time() / 1.0s - 1010;
+  access_switch("s1", [&](FakeSwitch& primary) { primary.add_mapping_reply(reply); });
+  const proto::MappingLogPage page = get_value(get_client().read_mapping_log("acme", "a", "", 0));
+  ASSERT_EQ(page.records_size(), 1);
+  EXPECT_NEAR(page.records(0).time_s(), expected_time_s, 100);
+}
+
+}  // namespace
+}  // namespace zinnia
