@@ -1,4 +1,4 @@
-# OPS-21: large slices get 413, and two YAML escapes were refused (partly open)
+# OPS-21: large slices got 413, and two YAML escapes were refused
 
 ## Found by
 
@@ -18,15 +18,17 @@ yaml-cpp decodes both escapes to one Latin-1 byte.
 
 The reader encodes those bytes as UTF-8 if the file itself is valid.
 
-Still open: the 413. A higher body limit was rejected, because 4 MB of empty objects already take the
-controller to 538 MiB in protobuf's parser. A limit on the number of JSON values instead of bytes was not
-tried. Routes that share a port can list their prefixes together.
+The two routes that take a slice accept 32 MiB from the clients that may call them. A higher limit alone was
+rejected, because 4 MB of empty objects already take the controller to 538 MiB in protobuf's parser. A request
+therefore has at most 2,097,152 lists, objects and commas. The slice's own limit now includes the defaults that
+`GET` adds.
 
 ## Cost
 
-None.
+A tenant's 16 connections can buffer 512 MiB instead of 64 MiB. Four worst-case bodies in a row took 1.4 to 5.9
+s each, and raised one controller's peak resident memory to 1,008 MiB.
 
 ## Test
 
-tests/config/yaml_escapes_test.cc fails without the fix. tests/packets/test_large_slice_round_trip.py is the
-expected failure.
+tests/config/yaml_escapes_test.cc fails without the fix. tests/packets/test_large_slice_round_trip.py and
+tests/spec/slice_size_test.cc cover the sizes.

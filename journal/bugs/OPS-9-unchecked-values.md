@@ -17,8 +17,8 @@ one.
 ## Fix
 
 The API refuses unknown enum numbers, and null for a message. Files refuse `from_inside`, `from_outside` and
-`limits` without a value. `--store-restore` refuses an empty path. `--insecure=` is unchanged: it still means
-`--insecure`.
+`limits` without a value. Both daemons refuse an empty argument and `--name=`, as `zinnia` does. CLI11 reads
+`--insecure=` as `--insecure`, so the check precedes it.
 
 ## Cost
 
@@ -26,4 +26,5 @@ A request or file with such a value must now omit the key or give `{}`.
 
 ## Test
 
-tests/config/ambiguous_values_test.cc. All three cases fail without the fix. The flag has no test.
+tests/config/ambiguous_values_test.cc. All three cases fail without the fix. The options:
+tests/security/test_empty_options.py.
