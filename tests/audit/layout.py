@@ -62,6 +62,8 @@ class Layout:
     switch_arguments: list[str]
     # The site that a client consolidates, spreads and rebalances in turn.
     consolidations: dict[str, str] = field(default_factory=dict)
+    # From the end of one drain to the next.
+    drain_interval_s: float = 3
 
     def select_machines(self, role: str) -> list[Machine]:
         return [machine for machine in self.machines.values() if machine.role == role]

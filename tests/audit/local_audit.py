@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from typing import Collection
 
 from api_client import ApiClient
 from check_audit import check_records
@@ -30,33 +31,45 @@ def find_unused_address() -> str:
                 return address
 
 
+def build_machines(address: str, gateways: list[str], hosts: list[str]) -> dict[str, Machine]:
+    """Adds the client and the controllers. Each machine has its own ports on `address`."""
+    roles = {"client": "client", **dict.fromkeys(gateways, "gateway"),
+             **dict.fromkeys(CONTROLLERS, "controller"), **dict.fromkeys(hosts, "host")}
+    return {name: Machine(name, address, "local", role,
+                          {port_name: 7100 + 10 * index + offset
+                           for offset, port_name in enumerate(PORT_NAMES)})
+            for index, (name, role) in enumerate(roles.items())}
+
+
+def build_loopback_layout(hosts: list[str], targets: list[str],
+                          switch_arguments: list[str]) -> Layout:
+    """The client moves vswitches to `targets` at random, and drains them."""
+    gateways = ["gateway0", "gateway1"]
+    return Layout(
+        build_machines(find_unused_address(), gateways, hosts),
+        [Tenant(f"tenant{number}", number, "client", gateways, [7000 + number, 7010 + number],
+                targets) for number in range(2)],
+        packets_per_s=1000, drains={"client": targets},
+        switch_arguments=["--poll-us", "0", *switch_arguments])
+
+
 class LocalAudit:
-    def __init__(self, directory: Path, hosts: list[str], targets: list[str],
-                 switch_arguments: list[str]):
-        """The client moves vswitches to `targets` at random, and drains them."""
+    def __init__(self, directory: Path, layout: Layout, namespaces: Collection[str] = ()):
+        """Each machine in `namespaces` runs in the network namespace of its name."""
         self.directory = directory
+        self.layout = layout
+        self._namespaces = namespaces
         self._pause_times: dict[str, float] = {}
         self._processes: dict[str, subprocess.Popen] = {}
-        roles = {"client": "client", "gateway0": "gateway", "gateway1": "gateway",
-                 **dict.fromkeys(CONTROLLERS, "controller"), **dict.fromkeys(hosts, "host")}
-        address = find_unused_address()
-        self.layout = Layout(
-            {name: Machine(name, address, "local", role,
-                           {port_name: 7100 + 10 * index + offset
-                            for offset, port_name in enumerate(PORT_NAMES)})
-             for index, (name, role) in enumerate(roles.items())},
-            [Tenant(f"tenant{number}", number, "client", ["gateway0", "gateway1"],
-                    [7000 + number, 7010 + number], targets) for number in range(2)],
-            packets_per_s=1000, drains={"client": targets},
-            switch_arguments=["--poll-us", "0", *switch_arguments])
         write_layout(self.layout, directory, Path(os.environ["ZINNIA_BINARY_DIRECTORY"]) / "zinnia")
         self.injections: list[Injection] = []
         self.api = ApiClient(self.layout, None, directory / "tls" / "client")
 
     def start_script(self, key: str, script: str, *arguments: str | Path) -> subprocess.Popen:
         search_path = os.environ["ZINNIA_BINARY_DIRECTORY"] + os.pathsep + os.environ["PATH"]
+        prefix = ["ip", "netns", "exec", key] if key in self._namespaces else []
         self._processes[key] = subprocess.Popen(
-            [sys.executable, "-B", Path(__file__).with_name(script),
+            [*prefix, sys.executable, "-B", Path(__file__).with_name(script),
              self.directory / "layout.json", *arguments],
             env={**os.environ, "PATH": search_path}, start_new_session=True)
         return self._processes[key]
@@ -109,7 +122,7 @@ class LocalAudit:
         os.killpg(self._processes[name].pid, signal.SIGCONT)
         self.injections.append(Injection("pause", [name], self._pause_times.pop(name), time.time()))
 
-    def finish(self) -> Verdict:
+    def finish(self, checks_delays: bool = False) -> Verdict:
         client = self._processes["run_client"]
         client.terminate()
         assert client.wait(TIMEOUT_S) == 0
@@ -118,5 +131,6 @@ class LocalAudit:
                                 self.injections, ["client"])
         print(verdict.counts, verdict.violations)
         # A delay is a matter of speed, which a shared machine cannot promise.
-        del verdict.violations["delayed"]
+        if not checks_delays:
+            del verdict.violations["delayed"]
         return verdict

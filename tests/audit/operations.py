@@ -47,9 +47,10 @@ def run_moves(api: ApiClient, tenant: Tenant, stop: threading.Event) -> None:
             api.call_any("GET", paths.pop(0))
 
 
-def run_drains(api: ApiClient, machines: list[str], stop: threading.Event) -> None:
+def run_drains(api: ApiClient, machines: list[str], interval_s: float,
+               stop: threading.Event) -> None:
     generator = random.Random(0)
-    while machines and not stop.wait(3):
+    while machines and not stop.wait(interval_s):
         selector = {"machine": generator.choice(machines)}
         run_operation(api, {"drain": {"of": selector}})
         run_operation(api, {"uncordon": selector})

@@ -79,8 +79,8 @@ def main() -> None:
                   for tenant in tenants]
         tasks.append(pool.submit(run_consolidations, api, layout.consolidations.get(arguments.name),
                                  stop_operations))
-        tasks.append(
-            pool.submit(run_drains, api, layout.drains.get(arguments.name, []), stop_operations))
+        tasks.append(pool.submit(run_drains, api, layout.drains.get(arguments.name, []),
+                                 layout.drain_interval_s, stop_operations))
         signal.sigwait({signal.SIGTERM})
         stop_operations.set()
     # The checker reports a slice that the last answer shows as unprotected.

@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from local_audit import CONTROLLERS, TIMEOUT_S, LocalAudit
+from local_audit import CONTROLLERS, TIMEOUT_S, LocalAudit, build_loopback_layout
 
 HOSTS = [f"host{index}" for index in range(5)]
 # Exceeds the controller's timeout for a handoff.
@@ -16,7 +16,7 @@ COPY_WAIT_S = 8
 @pytest.fixture
 def start_audit(tmp_path, request):
     def start(hosts: list[str], targets: list[str], *switch_arguments: str) -> LocalAudit:
-        audit = LocalAudit(tmp_path, hosts, targets, list(switch_arguments))
+        audit = LocalAudit(tmp_path, build_loopback_layout(hosts, targets, list(switch_arguments)))
         request.addfinalizer(audit.kill_all)
         audit.start()
         return audit
