@@ -21,12 +21,23 @@ The product passed the stricter rules outside moves. It still fed a suspected ga
 | Input continues | 64,829 | 121 ms | 48 ms |
 | Input waits | 45,008 | 115 ms | 76 ms |
 
-Moving the unsent outputs to the new link was not built. It needs a literal record of any size at the reset, and would help mainly
-routers, whose ports have queues of their own.
+The unsent outputs were moved to the new link [later](bugs/GW-15-takeover-discards-unsent-outputs.md).
 
 A test with both attachments on one gateway showed no takeover within 500 ms. The tenant's packets never reached the vswitch, which
 probed an idle path every 2 s. It now probes an active gateway every 100 ms. The 400 ms that an idle path adds to the failure
 timeout stay, because a wrong takeover costs packets.
+
+## What no takeover can keep
+
+**Egress.** Take two runs in which the vswitch has sent a packet to the gateway. In one the gateway stops just before it writes the packet to the tenant, and in the other just after.
+The write and a message to another switch are two actions, so whichever comes first, the gateway can stop between them. Every other process has then received the same messages in both runs,
+and acts alike. Sending the packet again duplicates it in the second run, and not sending it loses it in the first. A commit for each packet would narrow this to one packet, but not to none.
+
+Only the tenant could tell the runs apart. VXLAN and TAP have no acknowledgement, and a stream's TCP acknowledgements go to the lost machine. Zinnia chooses the loss, which the promises allow for a crash.
+
+**Ingress.** A frame that only the stopped gateway has received exists nowhere else. If that gateway was only paused, it could forward the frame later, but behind newer frames of the same flow.
+
+**Pauses.** Until it ends, a pause or a partition looks like a crash. A rule that never takes over from a paused gateway therefore never takes over from a crashed one. An attachment with one `gateway` has that rule.
 
 ## A deposed gateway and a new connection
 

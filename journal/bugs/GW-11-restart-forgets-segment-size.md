@@ -9,6 +9,9 @@
 **Fix.** It is part of `Attachment::save_tenant_state`, which both use. That alone passed a first test, but the original case still dropped 27
 packets in a move: the target splits the segments that it holds before the handoff. Until then it therefore uses the least learned size, which comes with the source's queries.
 
-**Remaining.** A takeover, and a restart in place from 7ed4113, still start without it.
+**Takeovers** at first still started without it. The active gateway now sends its least learned size to the standbys, at each change and every second.
+The successor applies that to every peer, which costs throughput for peers with a larger MSS. `GatewayFaultTest.ATakeoverKeepsTheLeastLearnedPathMtu` covers it.
+
+**Remaining.** A gateway of 7ed4113 neither saves nor sends the size, so its successor cannot have it.
 
 **Test.** `test_a_move_and_a_restart_in_place_keep_the_learned_segment_size` in `namespaces.tenant_path`.

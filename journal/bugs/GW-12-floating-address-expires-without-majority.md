@@ -16,8 +16,12 @@
 and grants none for 500 ms after a primary's query. These leases permit renewals and no egress, because the list of standbys may be outdated.
 The script then lost 0 of 18,034 packets.
 
-**What remains.** The address still expires if, during the vswitch's outage, there is no standby, or one is unreachable or runs version 0.2.0.
-The gateway cannot tell that from a partition in which a standby has taken over. The same holds after a restart in place during the outage.
+**Without a standby**, the address at first still expired. The gateway then asks the vswitch's replicas instead. One that lists no other gateway grants the lease if its set has at most
+two members, where one pause ends the majority. If that replica and the gateway are cut off together, and a standby is added and takes over meanwhile, both gateways have the address until the
+partition ends; the former sends nothing. `AFloatingAddressWithoutAStandbyIsRenewedWhileOneOfTwoReplicasAnswers` counted no renewal before the change.
+
+**What remains.** The address still expires after a second fault: a standby is unreachable too, or there is none and two replicas are lost. A standby of version 0.2.0 counts as unreachable.
+The gateway receives the same messages as in a partition in which a standby has taken over, where it must give the address up, so no rule serves both cases. The same holds after a restart in place during the outage.
 
 **Cost.** Two new kinds of message, sent only without a lease from the primary.
 

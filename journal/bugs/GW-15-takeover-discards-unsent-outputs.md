@@ -1,13 +1,18 @@
-# GW-15: a takeover discards outputs that the lost gateway was never sent (open)
+# GW-15: a takeover discarded outputs that the lost gateway was never sent
 
 **Found by** a comparison of the documented limits with the promises. See [takeover-windows.md](../takeover-windows.md).
 
-**Symptom.** In the test, a takeover loses all 2,000 packets of a burst. All datagrams to the lost gateway, retransmissions included, had the size of 1,793.
+**Symptom.** A takeover lost all 2,000 packets of a burst, although all datagrams to the lost gateway had the size of 1,793. A router lost 1,312 packets that it had queued after the suspicion.
 
-**Cause.** A takeover starts a new generation of the link, which begins empty. A router port loses its queue in the same way.
+**Cause.** A takeover starts a new generation of the link, which began empty.
 
-**Not fixed, and no fix was built.** The reset would have to carry the outputs above the highest offset that any primary has transmitted into
-the new generation. Only a primary that has led since those outputs were committed knows that offset. Followers must also be able to rebuild the
-carried outputs, which takes a literal record of any size or a new kind of reset. Followers of version 0.2.0 would presumably apply that as a plain reset, and diverge.
+**Fix.** The sender tracks the highest offset that it has transmitted, and sends no new byte to a suspected gateway. The reset's checkpoint starts the new link with a hole of the size of the
+later outputs, and `OutputCarryover` fills it by 256 KiB per turn. Like any inherited output, they are logged literally unless the successor frees them soon.
 
-**Test.** `GatewayKnownBugTest.ATakeoverKeepsTheOutputsThatWereNeverSentToTheLostGateway` expects the failure.
+An earlier guess was that this needs a new kind of record, which followers of 0.2.0 could not apply. A checkpoint could always describe such a hole.
+
+**Cost.** One copy of the queue. If the primary is lost too before those outputs are delivered or logged, they are skipped.
+
+**What remains.** A primary counts the outputs that it inherited as transmitted. [GW-41](GW-41-vswitch-moves-postpone-takeover.md) keeps planned moves out of the time after the suspicion.
+
+**Tests.** `GatewayFaultTest.ATakeoverKeepsTheOutputsThatWereNeverSentToTheLostGateway` and `ATakeoverKeepsTheQueueOfARoutersPort` fail without the fix.

@@ -21,7 +21,7 @@ confirmation survives restarts of the controllers. An `apply` waits for it, and 
 **Cost.** A dead gateway blocks the reuse of its addresses until it restarts or `zinnia delete switch` removes it. Each release
 takes one more store write for each gateway. During a rolling upgrade, an earlier controller neither records nor respects releases.
 
-**Not changed.** A disconnected standby can still take over with its former port. Nobody else can have that port meanwhile.
+A disconnected standby could still take over with its former port, until the fix of [GW-40](GW-40-outdated-standby-takes-over.md).
 
 **Tests.** `ClaimsTest.ADeletedSliceKeepsItsVniUntilTheGatewayReconnects`, `ADisconnectedStandbyKeepsAFormerSocketUntilItRestarts`,
 `AGatewayThatNeverReportedTheAttachmentMustStillConfirm` and `TheDeletionOfAGatewayEndsItsPendingReleases`. On the first run against

@@ -13,7 +13,10 @@ The first version took the minimum of the uncommitted bytes, and still lost 160 
 The reserve now follows the retained bytes, by their peak in each second.
 
 **Cost.** A slice that is overloaded across a move or failover queues up to 2 s of traffic instead of 0.5 s, until the overload ends. Notices add ten small messages per second and neighbor around a move.
-Switches of the former release ignore them and do not pass them on. Moves of attachments get the reserve but are not postponed, so enough of them under one backlog can still exhaust it.
+Switches of the former release ignore them and do not pass them on.
+
+**Attachments.** Their moves at first got the reserve but were not postponed. The source now waits for the same condition before it stops the tenant,
+and aborts the move after 5 s. Without that, `QueueReserve.PostponesTheMovesOfAnAttachmentWhenItIsFull` lost 137 packets in its 77th move.
 
 **Tests.** `QueueReserve.CoversTheMovesOfAChainsMiddleVSwitch`, `LastingBacklog.KeepsItsReserveUntilItHasDrained` and `LastingBacklog.PostponesMovesWhenItsReserveIsFull` lose packets without the fix.
 A simulation of the single move to a nearer site was dropped, because the queue's swings decided its outcome. Two tests of `PlannedMove` stated the former sizes of the reserve, and now state the new ones.
