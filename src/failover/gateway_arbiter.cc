@@ -195,9 +195,12 @@ Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, bo
         std::max(search.start_time, answer.first_time) + get_lease_time(location.address);
     const bool is_disputed =
         !search.is_vacant && (may_be_congested || answer.state.reaches_active_gateway());
+    // The tenant still uses a gateway that has not heard of an unclaimed takeover.
+    const bool has_tenant = !answer.state.lacks_tenant_path() ||
+                            (address == location.address && !answer.state.is_standby());
     // A vacancy is no stall, but a better standby may need the time for its first answer.
     const Duration undisputed_delay =
-        search.is_vacant && !answer.state.lacks_tenant_path() ? Duration{} : kMaxGatewayStall;
+        search.is_vacant && has_tenant ? Duration{} : kMaxGatewayStall;
     const bool is_due =
         now >= lease_end + (is_disputed ? kDisputedTakeoverDelay : undisputed_delay);
     // The hash spreads the attachments of one gateway over its standbys.
@@ -235,7 +238,9 @@ Time GatewayArbiter::send_takeover(EndpointId id, Search& search, Time now) {
   }
   const Duration rtt = context_.slice.estimate_rtt(search.successor);
   search.takeover_deadline = std::min(search.takeover_deadline, now + kDisputedTakeoverDelay + rtt);
-  if (now >= search.takeover_deadline) {
+  // A standby that has been removed drops the attachment, and would not answer.
+  if (now >= search.takeover_deadline ||
+      std::ranges::count(context_.slice.forwarding.list_members(id), search.successor) == 0) {
     searches_.erase(id);
     return now;
   }
@@ -323,6 +328,13 @@ Time GatewayArbiter::run(Primary& primary, Time now) {
   std::erase_if(suspicions_, [&](const auto& entry) {
     return now - entry.second.report_time >= kSuccessorTimeout;
   });
+  for (size_t index = 0; index < primary.get_ports().size(); ++index) {
+    LinkPort& port = *primary.get_ports()[index];
+    if (suspicions_.contains(port.get_end().peer_id) &&
+        port.get_receiver().unprotect_former_input()) {
+      primary.unsettle_input(index, now);
+    }
+  }
   Time deadline = std::min(send_confirmations(primary, now),
                            suspicions_.empty() ? kNever : now + kSuccessorTimeout);
   for (const LinkEnd& end : ends) {

@@ -27,7 +27,10 @@ void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segme
   if (header.from_view > sender_.from_view) {
     former_sender_view_ = std::exchange(sender_, header).from_view;
     ++sender_count_;
-    unprotected_end_ = is_from_gateway ? queue_.get_end() : 0;
+    is_former_input_protected_ = is_from_gateway && header.from_view.term != 0;
+    if (!is_former_input_protected_) {
+      unprotected_end_ = is_from_gateway ? queue_.get_end() : 0;
+    }
     skip_limit_ = 0;
   }
   if (header.from_view != sender_.from_view && header.from_view != former_sender_view_) {
@@ -37,11 +40,16 @@ void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segme
     former_sender_view_ = header.from_view;
   }
   if (is_from_gateway && (header.origin_machine_id == slice_.local.machine_id ||
-                          header.from_view != sender_.from_view)) {
+                          (header.from_view != sender_.from_view && !is_former_input_protected_))) {
     unprotected_end_ = std::max(unprotected_end_, segment.get_end());
   }
   const uint64_t key = sender_count_ - (header.from_view == sender_.from_view ? 0 : 1);
   stream_.handle_segment(stream_.get_sender(key, header.origin), segment, kAckDelay, now);
+}
+
+bool LinkReceiver::unprotect_former_input() {
+  unprotected_end_ = is_former_input_protected_ ? queue_.get_end() : unprotected_end_;
+  return std::exchange(is_former_input_protected_, false);
 }
 
 void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip) {

@@ -30,8 +30,11 @@ class LinkReceiver {
   uint64_t count_unread_bytes() const { return stream_.get_received() - get_cursor(); }
 
   // Whether a successor might not get the unread packets again: their sender is a gateway that has
-  // been replaced, or is on this machine.
+  // been replaced and has not passed them on, or is on this machine.
   bool is_input_unprotected() const { return get_cursor() < unprotected_end_; }
+  // The target of a gateway's handoff may not get the packets that its source has sent. Returns
+  // whether they had counted as protected.
+  bool unprotect_former_input();
 
   // The sender must retain the committed packets from `offset` on. There is no limit at first.
   void set_free_limit(uint64_t offset) { free_limit_ = offset; }
@@ -67,6 +70,8 @@ class LinkReceiver {
   View former_sender_view_;
   uint64_t sender_count_ = 1;
   uint64_t unprotected_end_ = 0;
+  // The latest sender is the target of a gateway's handoff, and retains what its source has sent.
+  bool is_former_input_protected_ = false;
   uint64_t free_limit_ = UINT64_MAX;
   uint64_t acked_freed_ = 0;
   // Gaps below this offset are abandoned.

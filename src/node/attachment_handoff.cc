@@ -278,11 +278,26 @@ void AttachmentRole::finish_fetch() {
   attachment_.is_report_due_ = true;
 }
 
+Time AttachmentRole::report_lost_ingress(Time now) {
+  if (attachment_.link_ == nullptr ||
+      attachment_.link_->get_sender().get_queue().get_holes().empty()) {
+    return kNever;
+  }
+  if (now >= next_loss_report_time_) {
+    next_loss_report_time_ = now + kMaxRetryInterval;
+    GatewayMessage message;
+    message.mutable_suspicion()->set_suspect(predecessor_.value);
+    send_gateway_message(slice_, id_, {attachment_.end_.peer_id, get_primary()}, message);
+  }
+  return next_loss_report_time_;
+}
+
 // The source also sends its ingress to the vswitch, so the holes are freed even without a path to
 // it. It has nothing more only after a crash.
 Time AttachmentRole::run_fetcher(Time now) {
   if (!is_fetching()) {
-    return kNever;
+    // That report would restart the delay of a verdict on the next partner.
+    return get_partner() == Address{} ? report_lost_ingress(now) : kNever;
   }
   const Time deadline = fetcher_->run(fetched_stream_, predecessor_, now);
   if (fetcher_->is_exhausted() || attachment_.link_->get_sender().get_queue().get_holes().empty()) {

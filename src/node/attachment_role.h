@@ -121,6 +121,8 @@ class AttachmentRole {
   bool receive_neighbors(const proto::GatewayMessage::Handoff& handoff);
   Time run_move(Time now);
   void finish_fetch();
+  // Makes the vswitch log the ingress that it has not freed and this gateway could not fetch.
+  Time report_lost_ingress(Time now);
   Time run_fetcher(Time now);
   void run_attraction(Time now);
   Time run_confirmation(Time now);
@@ -167,6 +169,7 @@ class AttachmentRole {
   std::unique_ptr<RangeClient> fetcher_;
   LinkStreamId fetched_stream_{};
   Address predecessor_;
+  Time next_loss_report_time_{};
 
   // After a handoff. The link still transmits its ingress, and supplies it to the target.
   std::unique_ptr<LinkPort> former_link_;

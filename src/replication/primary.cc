@@ -122,7 +122,7 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
   const bool has_new_gateway = !std::ranges::equal(
       ports_, state.get_links(), [](const auto& port, const ReplicaState::Link& link) {
         return !port->is_peer_gateway() ||
-               port->get_admission().accepted_view == link.admission.accepted_view;
+               port->get_admission().accepted_view.epoch == link.admission.accepted_view.epoch;
       });
   if (log_.append_checkpoint(std::move(checkpoint), now)) {
     update_ports(now);
@@ -256,6 +256,10 @@ void Primary::handle_message(const LinkMessage& message, Time now) {
     if (port->get_end().link_id == message.header.link_id) {
       has_peer_change_ |= message.header.from_view > port->get_admission().accepted_view;
       port->handle_message(message, now);
+      if (message.header.origin_machine_id == context_.slice.local.machine_id &&
+          port->get_receiver().unprotect_former_input()) {
+        retention_.unsettle_outputs(now);
+      }
     }
   }
 }

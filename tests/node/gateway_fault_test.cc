@@ -209,6 +209,70 @@ TEST_F(GatewayFaultTest, MovesOfTheVSwitchDoNotPostponeATakeover) {
   }
 }
 
+TEST_F(GatewayFaultTest, AGatewayThatResumesTakesOverAtOnceIfItsSuccessorWasRemoved) {
+  fabric.blocked_attachments = {kStreamId};
+  send_packets(10ms);
+  fabric.is_paused[0] = true;
+  ASSERT_TRUE(fabric.run_until(
+      [&] { return (*fabric.get_statistics(1).mutable_drops())["link_reset"] != 0; }));
+  fabric.is_paused = {};
+  fabric.is_paused[kStandby] = fabric.is_paused[kOtherStandby] = true;
+  fabric.standby_nodes = {};
+  fabric.publish_movable_attachments();
+  bool has_started = false;
+  fabric.port_mode_observer = [&](size_t node, EndpointId id, PortMode mode) {
+    has_started |= node == 0 && id == kStreamId && mode == PortMode::kActive;
+  };
+  EXPECT_TRUE(fabric.run_until([&] { return has_started; }, 3 * kGatewayLeaseTime));
+}
+
+// The ingress moves while the vswitch holds a backlog of it.
+class IngressBacklogTest : public GatewayFaultTest {
+ protected:
+  static constexpr size_t kBacklogSize = 1'400'000;
+
+  IngressBacklogTest() {
+    fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
+      update.mutable_spec()->clear_addresses();
+      if (update.attachment_id() == kStreamId) {
+        update.clear_move();
+      }
+    };
+    fabric.packet_size = kBacklogSize / 1000;
+    fabric.blocked_attachments = {kStreamId};
+    send_packets(1s);
+    fabric.filter = [this](size_t from, size_t to, Bytes datagram) {
+      log_size += from == 1 && to == 2 ? datagram.size() : 0;
+      return !is_source_cut || from + to != kStandby || std::min(from, to) != 0;
+    };
+    fabric.port_mode_observer = [this](size_t node, EndpointId /*id*/, PortMode mode) {
+      has_source_stopped |= node == 0 && mode == PortMode::kStandby;
+    };
+    fabric.publish_movable_attachments(kStandby);
+    EXPECT_TRUE(fabric.run_until([&] { return has_source_stopped; }));
+  }
+
+  size_t log_size = 0;
+  bool is_source_cut = false;
+  bool has_source_stopped = false;
+};
+
+TEST_F(IngressBacklogTest, IsNotCopiedIntoTheLogAndSurvivesThePrimary) {
+  fabric.run_for(500ms);
+  EXPECT_LT(log_size, kBacklogSize / 20);
+  fabric.is_paused[1] = true;
+  fabric.resume_egress();
+  fabric.run_for(3s);
+  EXPECT_EQ(fabric.delivered.size(), fabric.sent_count);
+  expect_ascending_deliveries();
+}
+
+TEST_F(IngressBacklogTest, IsCopiedIntoTheLogIfTheTargetCannotFetchIt) {
+  is_source_cut = true;
+  fabric.run_for(500ms);
+  EXPECT_GT(log_size, kBacklogSize / 4);
+}
+
 TEST_F(GatewayFaultTest, ATakeoverKeepsTheQueueOfARoutersPort) {
   fabric.set_config(R"(
       ports { name: "third" link_id: 23 peer_id: 13 }

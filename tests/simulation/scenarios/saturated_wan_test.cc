@@ -1,0 +1,14 @@
+#include <gmock/gmock.h>
+
+#include "simulation/random_run.h"
+
+namespace zinnia::simulation {
+namespace {
+
+TEST(SaturatedWan, MovesOfAttachmentsStallNoDirectionOfASlice) {
+  EXPECT_THAT(run_with_faults({.seed = 88}, 100, RunVariant::kStandbys).violations,
+              ::testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
