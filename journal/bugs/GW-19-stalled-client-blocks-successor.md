@@ -7,7 +7,12 @@
 **Cause.** The gateway waits for three unanswered probes. For a closed window Linux sends window probes instead of keepalives, and doubles
 their interval up to 120 s.
 
-**Not fixed.** Two attempts were undone:
+**Fix.** While output waits, the gateway switches `TCP_REPAIR` on and off once a second, which sends a window probe. Three unanswered
+ones let a successor in. The kernel does not count these probes, so they shorten none of its timeouts.
+
+**Remaining.** That needs `CAP_NET_ADMIN`, which the packaged unit has. Without it the bug remains.
+
+Two earlier attempts were undone:
 
 1. A peer could replace any client that had been silent for 4 s. That included a live one between two window probes, and so weakened the promise.
 2. The gateway wrote no more than the client's window, so that the kernel kept sending keepalives, and polled for a reopened window. The successor
@@ -17,5 +22,5 @@ their interval up to 120 s.
 Not tried: `TCP_RTO_MAX_MS`, which needs Linux 6.15 and would also shorten the partition that a connection survives; and the second attempt
 with an acknowledgement elicited every 200 ms.
 
-**Tests.** `test_the_tenant_replaces_a_connection_that_died_with_a_closed_window` is an expected failure.
+**Tests.** `test_the_tenant_replaces_a_connection_that_died_with_a_closed_window` is an expected failure only without that capability.
 `test_a_live_client_with_a_closed_window_is_not_replaced` fails with the first attempt, and `test_the_gateway_probes_a_closed_window` with the second.

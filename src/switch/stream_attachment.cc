@@ -1,6 +1,7 @@
 #include "switch/stream_attachment.h"
 
 #include <sys/socket.h>
+#include <sys/timerfd.h>
 
 #include "switch/stream_listener.h"
 
@@ -29,6 +30,16 @@ class StreamAttachment final : public AttachmentPort {
   ~StreamAttachment() override {
     poller_.unwatch_descriptor(listener_->get_descriptor());
     poller_.unwatch_descriptor(client_);
+    poller_.unwatch_descriptor(probe_timer_);
+  }
+
+  absl::Status start_probe_timer() {
+    if (!listener_->is_tcp()) {
+      return absl::OkStatus();
+    }
+    probe_timer_ = FileDescriptor(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC));
+    schedule_probe();
+    return poller_.watch_descriptor(probe_timer_, EPOLLIN, probe_handler_);
   }
 
   absl::Status watch_listener(uint32_t events) {
@@ -123,6 +134,12 @@ class StreamAttachment final : public AttachmentPort {
   }
 
  private:
+  // It also clears the timer's event.
+  void schedule_probe() {
+    const itimerspec setting{.it_value = {.tv_sec = StreamListener::kKeepaliveIntervalS}};
+    timerfd_settime(probe_timer_.get_value(), 0, &setting, nullptr);
+  }
+
   // Queues a start record, which holds the view, or else an empty stop record.
   void send_control_record() {
     if (!client_.is_open()) {
@@ -296,6 +313,11 @@ class StreamAttachment final : public AttachmentPort {
   Poller::Handler listener_handler_;
   Poller::Handler client_handler_;
   std::unique_ptr<StreamListener> listener_;
+  FileDescriptor probe_timer_;
+  Poller::Handler probe_handler_{[this](uint32_t /*events*/) {
+    listener_->probe_client(client_);
+    schedule_probe();
+  }};
   uint32_t listener_events_ = 0;
   // Egress is blocked for a connection in the listener's queue.
   bool is_awaiting_accept_ = false;
@@ -326,6 +348,7 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_stream_attachment(
   auto attachment =
       std::make_unique<StreamAttachment>(*std::move(listener), context, std::move(handlers));
   absl::Status status = attachment->watch_listener(EPOLLIN);
+  status.Update(attachment->start_probe_timer());
   if (inherited != nullptr) {
     status.Update(attachment->restore_state(*inherited));
   }

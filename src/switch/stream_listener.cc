@@ -21,10 +21,10 @@ constexpr int kSocketBufferSize = 8 << 20;
 constexpr int kBacklog = 16;
 // The umask may restrict it further.
 constexpr mode_t kSocketFileMode = 0660;
-constexpr int kKeepaliveIntervalS = 1;
 // The kernel's maximum: keepalives only show whether a client is responsive.
 constexpr int kKeepaliveCount = 127;
-constexpr int kMaxUnansweredCount = 2;
+// The resolution of the times in tcp_info.
+constexpr Duration kMaxKernelTick = 10ms;
 
 bool is_stale_socket(const sockaddr_un& address) {
   struct stat file{};
@@ -144,7 +144,22 @@ std::optional<Time> StreamListener::read_proof_time(const FileDescriptor& client
       std::max(state.tcpi_retransmits, state.tcpi_probes) > kMaxUnansweredCount) {
     return std::nullopt;
   }
-  return now - std::min(state.tcpi_last_ack_recv, state.tcpi_last_data_recv) * 1ms;
+  const Time answer_time =
+      now - std::min(state.tcpi_last_ack_recv, state.tcpi_last_data_recv) * 1ms;
+  return answer_time + kMaxKernelTick < probe_times_.front() ? std::nullopt
+                                                             : std::optional(answer_time);
+}
+
+void StreamListener::probe_client(const FileDescriptor& client) {
+  // Leaving repair mode sends a window probe, and changes none of the connection's timeouts.
+  if (read_backlog_size(client) > 0 &&
+      set_socket_option(client, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_ON)) {
+    set_socket_option(client, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF);
+    // It also clears this option, which the next listener's bind() needs.
+    set_socket_option(client, SOL_SOCKET, SO_REUSEADDR, 1);
+    std::shift_left(probe_times_.begin(), probe_times_.end(), 1);
+    probe_times_.back() = read_clock();
+  }
 }
 
 size_t StreamListener::read_backlog_size(const FileDescriptor& client) const {

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 #include <sys/types.h>
 
+#include <array>
 #include <memory>
 #include <string>
 
@@ -15,6 +16,8 @@ namespace zinnia {
 // destroyed.
 class StreamListener {
  public:
+  static constexpr int kKeepaliveIntervalS = 1;
+
   // An existing file is replaced only if it is a socket that nobody holds.
   static absl::StatusOr<std::unique_ptr<StreamListener>> open_listener(
       const proto::StreamAttachment& spec, const InheritedPort* inherited = nullptr);
@@ -31,12 +34,18 @@ class StreamListener {
 
   // See PortState::path_proof_time. A TCP client acknowledges a keepalive every second.
   std::optional<Time> read_proof_time(const FileDescriptor& client) const;
+  bool is_tcp() const { return path_.empty(); }
+  // For a TCP client, once per keepalive interval. While output waits, the kernel sends no
+  // keepalive, and its window probes are up to 120 s apart. Needs CAP_NET_ADMIN.
+  void probe_client(const FileDescriptor& client);
   // See PortState::backlog_size.
   size_t read_backlog_size(const FileDescriptor& client) const;
 
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const;
 
  private:
+  static constexpr int kMaxUnansweredCount = 2;
+
   absl::Status bind_unix_socket(const std::string& path);
   absl::Status bind_tcp_socket(Address address);
   bool admit_peer(uint32_t ip_address);
@@ -48,6 +57,8 @@ class StreamListener {
   std::vector<IpPrefix> peers_;
   // The only peer if the specification has none.
   std::optional<uint32_t> first_client_address_;
+  // Of the latest probes of probe_client(), ascending.
+  std::array<Time, kMaxUnansweredCount + 1> probe_times_{};
 };
 
 }  // namespace zinnia

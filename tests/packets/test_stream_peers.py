@@ -14,8 +14,17 @@ from harness import TIMEOUT_S, serialize_frame, wait_until
 from known_bugs import check_promise, mark_known_bug
 
 IP_MINTTL = 21
+TCP_REPAIR = 19
 PACKET = IP(src="10.0.0.1", dst="192.0.2.1") / UDP(sport=1000, dport=2000)
 RECORD = len(serialize_frame(PACKET)).to_bytes(4, "big") + serialize_frame(PACKET)
+
+
+def can_repair_connections():
+    """Returns whether this process, and so the gateway, has CAP_NET_ADMIN."""
+    with socket.socket() as probe, contextlib.suppress(PermissionError):
+        probe.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+        return True
+    return False
 
 
 def has_window_probe_timer(local_port, remote_port):
@@ -104,8 +113,9 @@ def test_the_tenant_replaces_its_own_unresponsive_connection(create_slice):
         wait_until(tenant.is_client_admitted, "the replacement of the first client")
 
 
-@mark_known_bug("GW-19")
-def test_the_tenant_replaces_a_connection_that_died_with_a_closed_window(create_slice):
+def test_the_tenant_replaces_a_connection_that_died_with_a_closed_window(create_slice, request):
+    if not can_repair_connections():
+        request.applymarker(mark_known_bug("GW-19"))
     tenant = TcpSlice(create_slice)
     with tenant.connect_stalled_client() as first_client:
         # The interval of the window probes doubles, so three more take over a minute.
