@@ -1,4 +1,4 @@
-# GW-20: a killed gateway's floating addresses last up to 3 s (open)
+# GW-20: a killed gateway's floating addresses last up to 3 s
 
 **Found by** a model tester of gateways.
 
@@ -6,9 +6,10 @@
 
 **Cause (inferred).** Linux checks lifetimes at most once a second, so the first expiry delays the others.
 
-**Not fixed, and no fix was built.** Lifetimes are whole seconds. One of 1 s would keep the promise, but a stall of 0.75 s without a takeover
-would then remove the address and lose packets, which is worse. Renewing all addresses together fails as soon as the machine has any other
-address with a lifetime.
+**Fix.** The preferred lifetime is 1 s, and the valid one still 2 s. The kernel then checks 1 s and 2 s after the last renewal, and removes
+all addresses together. A valid lifetime of 1 s was rejected: a stall of 0.75 s would remove the address.
 
-**Test.** `TenantPathTest.test_known_bug_gw_20_an_address_of_a_killed_gateway_outlives_its_two_seconds` passes if the bug shows, and is
-skipped if the addresses happen to expire together.
+**Remaining (inferred).** Another program's address change in those 2 s restarts the kernel's timer.
+
+**Test.** `TenantPathTest.test_a_floating_address_is_deprecated_a_second_before_it_expires`. It checks the lifetimes, because a test of the
+expiry itself would depend on the machine's load.

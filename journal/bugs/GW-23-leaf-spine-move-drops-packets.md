@@ -15,4 +15,16 @@ No fix was found for the former route-map. FRR exports the metric as MED, which 
 
 **Test.** `namespaces.floating_leaf_spine`. With the new route-map and without the metric, it lost 5 or 6 echo replies in each of its four moves.
 `namespaces.floating_without_prepend` is the expected failure for the former route-map.
-With either route-map, [a transient loop between the routers](../review-of-changed-tests.md#a-loop-in-the-underlay) can drop a few packets.
+
+**The transient loop.** [Rare TTL expiries](../review-of-changed-tests.md#a-loop-in-the-underlay) became repeatable by pausing one router's zebra for 0.6 s
+during a move. One run of six moves each, four of them with a pause:
+
+| Routers | Lost in loops | Other losses |
+|---|---|---|
+| Default | 452 | 0 |
+| `bgp suppress-fib-pending` | 0 | 30 |
+
+The loop is between two routers that both have a route, so no gateway can prevent it. A fix was built and undone: that setting on every router, with a source
+that waits 3 s instead of 1 s before it withdraws, on the guess that the withdrawal overtook the slower announcement. Without the subtraction of TTL expiries, the
+test then lost 29 to 200 packets in 7 of 9 runs (FRR 8.4.4), far more than the loops do. The cause of those losses is unknown.
+`namespaces.floating_loop` is the expected failure.

@@ -10,9 +10,12 @@
 
 **Cost.** A move also aborts if the tenant happens to stop sending in that second.
 
-**Remaining.** The tenant's frames of those 2 s are lost, and the move of a silent tenant still commits. A router that keeps the older route
-looks the same to both gateways as one that never got the new route, so the source can tell them apart only by withdrawing. Avoiding that needs
-the routing daemon's state, which a gateway does not have.
+**Second fix.** The kernel shows whether a BGP connection is established in the gateway's namespace. A move is refused, before any announcement, if the
+source has one and the target none. That covers a silent tenant too. A takeover prefers a standby with a session. The first script lost 0 of 18,289 packets, instead of 2,032.
+Its tests are `namespaces.floating_leaf_spine` and `MovableAttachmentTest.ATakeoverPrefersAMoreDistantStandbyThatHasABgpSession`.
+
+**Remaining.** If the session is up but a policy filters the route, or the underlay uses another protocol, the frames of those 2 s are lost, and a silent tenant's move commits.
+A router that keeps the older route looks the same to both gateways as one that never got the new route, so only a withdrawal tells them apart.
 
 **Test.** `MovableAttachmentTest.AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal`. `KnownBugASilentTenantMovesToAGatewayWithoutARoute` shows what remains.
 So does `KnownBugAMoveToAGatewayWithoutARouteLosesFramesBeforeItAborts`.

@@ -12,6 +12,7 @@
 #include <fstream>
 
 #include "base/gateway_timeouts.h"
+#include "switch/bgp_session.h"
 #include "switch/netlink.h"
 #include "switch/next_hop.h"
 
@@ -53,7 +54,9 @@ int set_address(nl_sock* netlink, int interface_index, uint32_t ip_address, Port
     return error == -NLE_NOADDR ? 0 : error;
   }
   rtnl_addr_set_valid_lifetime(address.get(), kAddressLifetime / 1s);
-  rtnl_addr_set_preferred_lifetime(address.get(), kAddressLifetime / 1s);
+  // The kernel checks lifetimes at most once a second. This makes it check 1 s and 2 s after the
+  // last renewal, instead of at the first expiry and a second later.
+  rtnl_addr_set_preferred_lifetime(address.get(), kAddressLifetime / 1s - 1);
   nl_msg* request = nullptr;
   if (const int error = rtnl_addr_build_add_request(address.get(), NLM_F_REPLACE, &request);
       error < 0) {
@@ -198,6 +201,23 @@ absl::Status apply_mode(const VxlanConfig& config, PortMode mode, bool should_an
   return status;
 }
 
+// Blocks. The kernel looks up no route from an address that the machine lacks, so a standby has it
+// on the loopback interface meanwhile, where it attracts no traffic.
+std::optional<Time> probe_remote_endpoint(const VxlanConfig& config, bool is_standby,
+                                          Time min_proof_time) {
+  const uint32_t local_ip = has_source_rule(config.local.get_ip()) ? config.local.get_ip() : 0;
+  const auto set_loopback_mode = [&](PortMode mode) {
+    if (is_standby && local_ip != 0) {
+      set_address(open_netlink().get(), kLoopbackIndex, local_ip, mode);
+    }
+  };
+  set_loopback_mode(PortMode::kDraining);
+  const std::optional<Time> proof_time =
+      probe_next_hop(config.remote.get_ip(), local_ip, min_proof_time);
+  set_loopback_mode(PortMode::kStandby);
+  return proof_time;
+}
+
 }  // namespace
 
 FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& context,
@@ -237,6 +257,7 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
   }
   run_task([config = config_, slot = request_slot_] {
     const Request request = *slot->exchange_request(std::nullopt);
+    slot->is_standby = request.mode == PortMode::kStandby;
     const absl::Status status = apply_mode(
         config, request.mode, request.should_announce,
         attracts_traffic(request.mode) ? request.decision_time + kMaxGatewayStall : kNever);
@@ -245,16 +266,24 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
 }
 
 void FloatingAddress::probe_path(Time min_proof_time) {
+  lacks_bgp_session_ &= probe_end_time_ >= min_proof_time;
   if (std::exchange(is_probing_, true)) {
     return;
   }
-  run_task([config = config_, min_proof_time] {
-    const std::optional<Time> proof_time = probe_next_hop(config.remote.get_ip(), min_proof_time);
+  run_task([config = config_, slot = request_slot_, min_proof_time] {
+    const std::optional<Time> proof_time =
+        probe_remote_endpoint(config, slot->is_standby, min_proof_time);
     const absl::StatusOr<Interface> interface = read_interface(config.floating_interface);
     const absl::Status status = interface.ok() ? check_link_state(*interface) : interface.status();
-    return [proof_time, status](FloatingAddress& address) {
+    const bool lacks_session = interface.ok() && !interface->uses_arp() && !has_bgp_session();
+    return [proof_time, status, lacks_session](FloatingAddress& address) {
+      address.probe_end_time_ = read_clock();
+      address.lacks_bgp_session_ = lacks_session;
       address.is_probing_ = false;
-      address.proof_time_ = status.ok() ? proof_time : std::nullopt;
+      // A slow probe dates the same answer earlier, which must not revoke a move's proof.
+      address.proof_time_ = status.ok() && proof_time.has_value()
+                                ? std::max(address.proof_time_, proof_time)
+                                : std::nullopt;
       if (!status.ok() &&
           (address.mode_ == PortMode::kStandby || address.mode_ == PortMode::kAttracting)) {
         address.set_status(status);

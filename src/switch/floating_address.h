@@ -32,6 +32,7 @@ class FloatingAddress {
   bool is_settled() const { return applied_serial_ == request_serial_; }
   // See PortState::path_proof_time.
   std::optional<Time> get_proof_time() const { return proof_time_; }
+  bool lacks_bgp_session() const { return lacks_bgp_session_; }
   // Whether the machine can send from the address.
   bool is_local() const;
 
@@ -51,6 +52,8 @@ class FloatingAddress {
 
     std::mutex mutex;
     std::optional<Request> request;
+    // Of the last request that the address thread took. Only that thread uses it.
+    bool is_standby = false;
   };
   using Completion = std::function<void(FloatingAddress&)>;
 
@@ -71,6 +74,8 @@ class FloatingAddress {
   std::shared_ptr<RequestSlot> request_slot_ = std::make_shared<RequestSlot>();
   bool is_probing_ = false;
   std::optional<Time> proof_time_;
+  Time probe_end_time_{};
+  bool lacks_bgp_session_ = false;
   // Expires with this object.
   std::shared_ptr<FloatingAddress*> handle_ = std::make_shared<FloatingAddress*>(this);
 };

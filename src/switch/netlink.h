@@ -3,6 +3,7 @@
 // Single rtnetlink lookups, which libnl offers for neither routes nor neighbors.
 
 #include <netlink/attr.h>
+#include <netlink/cache.h>
 #include <netlink/msg.h>
 
 #include <map>
@@ -62,6 +63,21 @@ std::optional<NetlinkMessage<Header>> query_kernel(nl_sock* netlink, int type,
   }
   const Bytes body(static_cast<uint8_t*>(nlmsg_data(reply)), nlmsg_datalen(reply));
   return {{load<Header>(body.data()), parse_attributes(body.subspan(sizeof(Header)))}};
+}
+
+// Visits nothing if the dump fails.
+template <typename Object>
+void visit_objects(nl_sock* netlink, int (*allocate_cache)(nl_sock*, nl_cache**),
+                   const auto& visit_object) {
+  nl_cache* cache = nullptr;
+  if (allocate_cache(netlink, &cache) < 0) {
+    return;
+  }
+  const NetlinkPointer<nl_cache> owner(cache, nl_cache_free);
+  for (nl_object* object = nl_cache_get_first(cache); object != nullptr;
+       object = nl_cache_get_next(object)) {
+    visit_object(reinterpret_cast<Object*>(object));
+  }
 }
 
 // `flags` are those of rtmsg. `local_ip` is the source: zero or an address of the machine.

@@ -1,6 +1,7 @@
 #include "switch/next_hop.h"
 
 #include <net/if.h>
+#include <netlink/route/rule.h>
 #include <unistd.h>
 
 #include "switch/netlink.h"
@@ -10,8 +11,9 @@ namespace zinnia {
 namespace {
 
 // Returns the key of the neighbor entry that packets to `ip_address` use.
-std::optional<NetlinkMessage<ndmsg>> find_next_hop(nl_sock* netlink, uint32_t ip_address) {
-  auto route = find_route(netlink, ip_address, 0);
+std::optional<NetlinkMessage<ndmsg>> find_next_hop(nl_sock* netlink, uint32_t ip_address,
+                                                   uint32_t local_ip) {
+  auto route = find_route(netlink, ip_address, 0, local_ip);
   if (!route.has_value() || !route->attributes.contains(RTA_OIF)) {
     return std::nullopt;
   }
@@ -28,10 +30,10 @@ std::optional<NetlinkMessage<ndmsg>> find_next_hop(nl_sock* netlink, uint32_t ip
 
 }  // namespace
 
-std::optional<Time> probe_next_hop(uint32_t ip_address, Time min_proof_time) {
+std::optional<Time> probe_next_hop(uint32_t ip_address, uint32_t local_ip, Time min_proof_time) {
   const Time now = read_clock();
   const NetlinkPointer<nl_sock> netlink = open_netlink();
-  std::optional<NetlinkMessage<ndmsg>> request = find_next_hop(netlink.get(), ip_address);
+  std::optional<NetlinkMessage<ndmsg>> request = find_next_hop(netlink.get(), ip_address, local_ip);
   if (!request.has_value()) {
     return std::nullopt;
   }
@@ -62,6 +64,23 @@ std::optional<Time> probe_next_hop(uint32_t ip_address, Time min_proof_time) {
     send_netlink_request(netlink.get(), RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_REPLACE, *request);
   }
   return proof_time;
+}
+
+bool has_source_rule(uint32_t local_ip) {
+  bool has_rule = false;
+  visit_objects<rtnl_rule>(
+      open_netlink().get(),
+      [](nl_sock* netlink, nl_cache** cache) {
+        return rtnl_rule_alloc_cache(netlink, AF_INET, cache);
+      },
+      [&](rtnl_rule* rule) {
+        if (const nl_addr* source = rtnl_rule_get_src(rule)) {
+          const uint64_t difference =
+              load_be32(static_cast<uint8_t*>(nl_addr_get_binary_addr(source))) ^ local_ip;
+          has_rule |= difference >> (32 - nl_addr_get_prefixlen(source)) == 0;
+        }
+      });
+  return has_rule;
 }
 
 }  // namespace zinnia

@@ -6,23 +6,6 @@
 #include <utility>
 
 namespace zinnia {
-namespace {
-
-template <typename Object>
-void visit_objects(nl_sock* netlink, int (*allocate_cache)(nl_sock*, nl_cache**),
-                   const auto& visit_object) {
-  nl_cache* cache = nullptr;
-  if (allocate_cache(netlink, &cache) < 0) {
-    return;
-  }
-  const NetlinkPointer<nl_cache> owner(cache, nl_cache_free);
-  for (nl_object* object = nl_cache_get_first(cache); object != nullptr;
-       object = nl_cache_get_next(object)) {
-    visit_object(reinterpret_cast<Object*>(object));
-  }
-}
-
-}  // namespace
 
 OrphanedOutput::OrphanedOutput() {
   visit_objects<rtnl_neigh>(netlink_.get(), rtnl_neigh_alloc_cache, [&](rtnl_neigh* neighbor) {

@@ -142,6 +142,7 @@ class VxlanAttachment final : public AttachmentPort {
           floating_address_->is_settled() &&
           (floating_address_->get_mode() != PortMode::kDraining || sender_.read_queue_size() == 0);
       state.path_proof_time = floating_address_->get_proof_time();
+      state.lacks_bgp_session = floating_address_->lacks_bgp_session();
     }
     return state;
   }

@@ -1,7 +1,7 @@
 # Real Linux hosts on TAP and VXLAN attachments. Each program runs in namespaces of its own.
 foreach(name real_traffic gateway_restart systemd_unit attachment
                 firewall_window linux_behavior floating_address floating_route
-                floating_leaf_spine floating_without_prepend
+                floating_leaf_spine floating_loop floating_without_prepend
                 tenant_path vni_release vxlan_backlog vxlan_isolation)
   add_test(NAME namespaces.${name}
            COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py ${PROJECT_BINARY_DIR}/bin)

@@ -1,6 +1,8 @@
 """A floating address moves between gateways that are behind different leaf routers."""
 
+import os
 import re
+import signal
 
 import floating_route_test
 import namespace_lab as lab
@@ -45,6 +47,9 @@ class LeafSpineBase(floating_route_test.BgpTest):
             self.start_process(client, name, "ping -n -i 0.002 -w 900 192.0.2.11")
         self.wait_for_replies()
 
+    def signal_frr(self, host, daemon, signal_number):
+        os.kill(int((self.directory / f"{host.name}-frr/{daemon}.pid").read_text()), signal_number)
+
     def list_replies(self, name):
         log = (self.directory / f"{name}.log").read_text()
         return list(map(int, re.findall(r"icmp_seq=(\d+) ttl", log)))
@@ -81,6 +86,18 @@ class LeafSpineTest(LeafSpineBase):
     def test_moves_lose_nothing(self):
         self.start_traffic(GATEWAY_CONFIG)
         self.move_attachment(("gw2", "gw1") * 2)
+        self.assertEqual(self.count_losses_outside_loops(), 0)
+
+        # gw2 then has both attachments.
+        self.move_attachment(["gw2"])
+        self.signal_frr(self.gateways["gw1"], "bgpd", signal.SIGKILL)
+        lab.wait_until(lambda: ":179 " not in self.gateways["gw1"].run_command(
+            "ss -Htn state established"), "end of the BGP session")
+        # A gateway caches the state of its sessions for 0.1 s.
+        self.wait_for_replies()
+        with self.assertRaisesRegex(RuntimeError, "gw1 has no BGP session"):
+            self.move_attachment(["gw1"])
+        self.wait_for_replies()
         self.assertEqual(self.count_losses_outside_loops(), 0)
 
 

@@ -102,9 +102,7 @@ class FloatingTest(CaptureTest):
         self.start_daemon("zinnia-controller", "c1",
                           f"--data-directory {self.directory}/c1 --cluster c1=127.0.0.1:7483 "
                           f"--switch-listen {FABRIC_ADDRESS}:7481")
-        # The active gateway must stay fixed, and a wrong suspicion would replace it.
-        options = f"--site core --controllers {FABRIC_ADDRESS}:7481 --poll-us 0 " \
-                  "--failure-timeout-ms 1000"
+        options = f"--site core --controllers {FABRIC_ADDRESS}:7481 --poll-us 0"
         for number in (1, 2, 3):
             self.start_daemon("zinnia-switch", f"s{number}", f"{options} --machine host{number} "
                               f"--listen {FABRIC_ADDRESS}:740{number}")

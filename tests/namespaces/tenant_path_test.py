@@ -5,7 +5,6 @@ import pathlib
 import subprocess
 import sys
 import tempfile
-import time
 
 import floating_address_test
 import floating_test_base
@@ -23,6 +22,13 @@ def serve_connection(address):
             connection.sendall(header)
 for address in sys.argv[1:]:
     threading.Thread(target=serve_connection, args=[address]).start()
+"""
+# Sends a frame without IP, with VNI 1.
+VXLAN_SENDER = """
+import socket
+socket.socket(socket.AF_INET, socket.SOCK_DGRAM).sendto(
+    bytes.fromhex("0800000000000100 020000000001 020000000002 88b5") + bytes(50),
+    ("172.16.0.100", 4789))
 """
 # Answers each 7,000 bytes with tcpi_data_segs_in, the number of segments so far.
 TCP_SINK = """
@@ -166,18 +172,27 @@ class TenantPathTest(TenantPathBase):
         self.tenant.run_command(f"{program} --restart {self.processes['gw1'].pid}")
         self.assertIn("restarted in place", (self.directory / "gw1.log").read_text())
 
-    def test_known_bug_gw_20_an_address_of_a_killed_gateway_outlives_its_two_seconds(self):
-        addresses = [f"172.16.0.{host}" for host in range(100, 104)]
-        for index, name in enumerate(["acme", "blue", "green", "red"]):
-            self.floating_port["vxlan"].update(vni=index + 1, listen=addresses[index])
-            self.create_slice(self.floating_port, name)
-        lab.wait_until(lambda: any(self.has_address("gw1", address) for address in addresses),
-                       "floating address")
-        self.processes["gw1"].kill()
-        self.processes["gw1"].wait()
-        time.sleep(2.4)
-        if not any(self.has_address("gw1", address) for address in addresses):
-            self.skipTest("GW-20 did not show: the addresses expired together")
+    def test_a_floating_address_is_deprecated_a_second_before_it_expires(self):
+        """That aligns the kernel's checks, which are a second apart, with the last renewal."""
+        self.create_slice(self.floating_port)
+        lab.wait_until(lambda: "valid_lft 2sec preferred_lft 1sec" in self.gateways["gw1"]
+                       .run_command("ip address show underlay"), "renewed address")
+
+    def test_known_bug_iso_18_a_slice_gets_a_frame_from_the_remote_arp_queue(self):
+        self.tenant.run_command("sysctl net.ipv4.neigh.underlay.mcast_solicit=600")
+        self.tenant.run_command(sys.executable, "-c", VXLAN_SENDER)
+        self.create_slice(self.floating_port)
+        lab.wait_until(lambda: "not_ip" in self.cluster.run_cli(
+            "describe", "slice", "acme")["statistics"]["drops"], "ISO-18")
+
+    def test_a_move_verifies_the_next_hop_of_a_rule_for_the_floating_address(self):
+        self.standby.configure_network("""
+            rule add from 172.16.0.96/28 table 100
+            route add default via 172.16.0.250 table 100""")
+        self.create_slice(self.floating_port)
+        self.check_move_fails("gw2 does not reach the next hop")
+        self.tenant.configure_network("address add 172.16.0.250/24 dev underlay")
+        self.move_lan()
 
     def test_a_stream_moves_only_to_a_tcp_connection_that_answers(self):
         self.create_slice({"stream": {"listen": "0.0.0.0:7000", "peers": [self.tenant_address]}})
