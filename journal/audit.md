@@ -451,3 +451,17 @@ included their machine. Which step of a handoff or an election each one hit was 
 One local audit flagged 84 lost packets of one tenant, from side 0. Its records were not kept, and a repetition timed out, so the cause is unconfirmed. The probable one is that the client
 reconnected while the gateway was being killed, which ended the fault window at once. In a separate experiment, 85 of 150 connections to a process under SIGKILL succeeded after its
 first connection had closed. A connection to a tenant's only gateway now counts from that gateway's restart.
+
+## The gateway stress on one machine
+
+`tests/audit/gateway_stress.py` repeats the 70 faults with one client, five tenants and two gateways in network namespaces. The checker is unchanged.
+The machine was shared, with load averages of up to 100 on 32 cores.
+
+| Build | Seed | Packets | Committed moves of attachments | Lost, before exemptions | Findings |
+|---|---|---|---|---|---|
+| a5a48f8 | 1 | 673,329 | 248 | 52,030 | None |
+| With the fixes of GW-14 and GW-15 | 1 | 646,719 | 286 | 45,244 | 760 `lost`: [GW-42](bugs/GW-42-takeover-waits-for-removed-standby.md) |
+| With that of GW-42 too | 1 | 675,214 | 278 | 40,696 | None |
+| The same, at a later commit | 2 | 682,013 | 306 | 47,453 | None |
+
+It is weaker than the original: the first run missed GW-14. The kernel had no netem, so the gateways have no added delay and a fault rarely hits a handoff.
