@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "traffic/delay_analysis.h"
+#include "traffic/delay_recorder.h"
 
 namespace zinnia::lab {
 namespace {
@@ -22,8 +23,16 @@ constexpr double kWidth = 900;
 constexpr double kHeight = 300;
 constexpr int kMaxPointCount = 1200;
 
-constexpr char kMoveColor[] = "#f3c4dc";
-constexpr char kFaultColor[] = "#f7d9a0";
+// Each kind of band has its own row of the plot area, so that none hides another.
+struct BandKind {
+  const char* label;
+  const char* color;
+  int row_index;
+};
+constexpr BandKind kOperationBand{"operation", "#f3c4dc", 0};
+constexpr BandKind kFaultBand{"fault", "#f7d9a0", 1};
+constexpr BandKind kOutageBand{"no delivery", "#c4c8d0", 2};
+constexpr double kBandHeight = kHeight / 3;
 
 struct Curve {
   const char* label;
@@ -53,10 +62,27 @@ std::string escape_html(const std::string& text) {
   return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}});
 }
 
-std::string format_band(const Axes& axes, Time begin, Time end, const char* color) {
+std::string format_band(const Axes& axes, Time begin, Time end, const BandKind& kind) {
   return fmt::format(R"(<rect x="{:.1f}" y="{}" width="{:.1f}" height="{}" fill="{}"/>)",
-                     axes.get_x(begin), kTop, std::max(1.0, axes.get_x(end) - axes.get_x(begin)),
-                     kHeight, color);
+                     axes.get_x(begin), kTop + kind.row_index * kBandHeight,
+                     std::max(1.0, axes.get_x(end) - axes.get_x(begin)), kBandHeight, kind.color);
+}
+
+// Marks the times between `points`, each of which covers `step`.
+std::string format_outages(const Axes& axes, const std::vector<DelayPoint>& points, Duration step) {
+  std::string svg;
+  Time begin = axes.span.begin;
+  const auto add_band = [&](Time end) {
+    if (end - begin >= step) {
+      svg += format_band(axes, begin, end, kOutageBand);
+    }
+  };
+  for (const DelayPoint& point : points) {
+    add_band(point.time);
+    begin = point.time + step;
+  }
+  add_band(axes.span.end);
+  return svg;
 }
 
 std::string format_grid(const Axes& axes) {
@@ -89,9 +115,11 @@ std::string format_legend_entry(int index, const char* color, const char* label)
 
 std::string format_delay_plot(const Observations& observations) {
   const Window& span = observations.measurement;
+  const Duration step =
+      traffic::kHistogramInterval *
+      (1 + (span.end - span.begin) / kMaxPointCount / traffic::kHistogramInterval);
   const std::vector<DelayPoint> points =
-      compute_delay_series(observations.workload.traffic, span,
-                           std::max<Duration>(100ms, (span.end - span.begin) / kMaxPointCount));
+      compute_delay_series(observations.workload.traffic, span, step);
   if (points.empty()) {
     return "";
   }
@@ -106,12 +134,12 @@ std::string format_delay_plot(const Observations& observations) {
                   R"(<rect width="100%" height="100%" fill="#fff"/>)",
                   kLeft + kWidth + 24, kTop + kHeight + 28);
   for (const OperationRecord& operation : observations.events.operations) {
-    svg += format_band(axes, operation.window.begin, operation.window.end, kMoveColor);
+    svg += format_band(axes, operation.window.begin, operation.window.end, kOperationBand);
   }
   for (const FaultRecord& fault : observations.events.faults) {
-    svg += format_band(axes, fault.injection.begin, fault.repair_time, kFaultColor);
+    svg += format_band(axes, fault.injection.begin, fault.get_end_time(), kFaultBand);
   }
-  svg += format_grid(axes);
+  svg += format_outages(axes, points, step) + format_grid(axes);
   int index = 0;
   for (const Curve& curve : kCurves) {
     svg += fmt::format(R"(<polyline fill="none" stroke="{}" points=")", curve.color);
@@ -121,8 +149,10 @@ std::string format_delay_plot(const Observations& observations) {
     }
     svg += "\"/>" + format_legend_entry(index++, curve.color, curve.label);
   }
-  return svg + format_legend_entry(index, kMoveColor, "operation") +
-         format_legend_entry(index + 1, kFaultColor, "fault") + "</svg>";
+  for (const BandKind& kind : {kOperationBand, kFaultBand, kOutageBand}) {
+    svg += format_legend_entry(index++, kind.color, kind.label);
+  }
+  return svg + "</svg>";
 }
 
 std::string format_html_report(const proto::Report& report, const std::string& delay_plot) {

@@ -130,6 +130,8 @@ void add_tenant_losses(const Observations& observations, const TenantResult& ten
 // Adds the counters that judge the packets that arrived, and so also hold for an incomplete run.
 void add_arrivals(const Observations& observations, const traffic::Verdict& verdict,
                   proto::Report::Packets& packets) {
+  packets.set_sent(verdict.sent);
+  packets.set_delivered(verdict.delivered);
   packets.set_duplicated(verdict.duplicated);
   packets.set_reordered(verdict.reordered);
   packets.set_corrupted(verdict.corrupted);
@@ -149,8 +151,6 @@ void add_traffic(const Observations& observations, proto::Report& report) {
   report.set_invalid_reason(verdict.invalid_reason);
 
   proto::Report::Packets& packets = *report.mutable_packets();
-  packets.set_sent(verdict.sent);
-  packets.set_delivered(verdict.delivered);
   add_arrivals(observations, verdict, packets);
   if (const auto delay = traffic::summarize_delay(results, {observations.measurement});
       delay.packet_count > 0) {
