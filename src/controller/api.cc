@@ -474,6 +474,11 @@ absl::Status Api::synchronize_cache(const HttpRequest& request) {
   if (!text.empty() && !absl::SimpleAtob(text, &is_stale_allowed)) {
     return absl::InvalidArgumentError(fmt::format("stale must be true or false, not '{}'", text));
   }
+  if (is_stale_allowed &&
+      !run_on_loop(loop_, [this] { return controller_.get_reconciler().is_store_loaded(); })) {
+    return absl::UnavailableError(
+        add_store_description("this controller has not loaded the store yet"));
+  }
   // A barrier covers every request that arrived before its start.
   if (is_stale_allowed || request.arrival_time < successful_barrier_start_time_.load()) {
     return absl::OkStatus();

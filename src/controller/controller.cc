@@ -132,7 +132,8 @@ SwitchServerHandlers Controller::create_switch_handlers() {
               [this](ConnectionId id) {
                 reconciler_.handle_disconnect(id, read_clock());
                 schedule_poll();
-              }};
+              },
+          .check_hello = std::bind_front(&Reconciler::check_hello, &reconciler_)};
 }
 
 void Controller::handle_store_reload(kv::Snapshot snapshot) {

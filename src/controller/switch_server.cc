@@ -153,9 +153,11 @@ void SwitchServer::handle_report(ConnectionId id, Session& session,
     }
     // Registering the newcomer would declare every replica of the running process lost.
     if (const std::optional<Address> address = find_name_conflict(hello)) {
-      refuse_connection(
-          id, fmt::format("switch {} is already running at {}; stop it or use another --name",
-                          hello.name(), format_address(*address)));
+      absl::Status status = handlers_.check_hello(hello);
+      status.Update(absl::FailedPreconditionError(
+          fmt::format("switch {} is already running at {}; stop it or use another --name",
+                      hello.name(), format_address(*address))));
+      refuse_connection(id, std::string(status.message()));
       return;
     }
     session.process = {hello.name(), hello.incarnation()};

@@ -31,6 +31,10 @@ struct SwitchServerHandlers {
   std::function<void(ConnectionId, bool is_blocked)> on_blocked;
   // The last call for a connection that has reported.
   std::function<void(ConnectionId)> on_disconnect;
+  // Why the store refuses the process in any case. A replaced one must learn that it is.
+  std::function<absl::Status(const proto::Hello&)> check_hello = [](const proto::Hello&) {
+    return absl::OkStatus();
+  };
 };
 
 // The switches' connections to this replica. Used on the event loop's thread only.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/refusals.h"
 #include "reconciler/distributor.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
@@ -101,9 +102,9 @@ struct Reconciler::Components {
     if (session != nullptr && former != identity.incarnation()) {
       if (session->connection) {
         refuse_connection(*session->connection,
-                          change.after
-                              ? "a later process has registered as switch " + identity.name()
-                              : "the switch was deleted");
+                          change.after ? fmt::format("{} has registered as switch {}",
+                                                     kReplacedRefusalPrefix, identity.name())
+                                       : "the switch was deleted");
       }
       state.observations.erase_session(former);
     }
@@ -147,7 +148,7 @@ struct Reconciler::Components {
   }
 
   bool accept_hello(ConnectionId connection, const proto::Hello& hello) {
-    if (const absl::Status status = check_hello(state.store, hello); !status.ok()) {
+    if (const absl::Status status = reconciler::check_hello(state.store, hello); !status.ok()) {
       refuse_connection(connection, std::string(status.message()));
       return false;
     }
@@ -196,12 +197,16 @@ void Reconciler::handle_store_snapshot(std::span<const StateEvent> entries, int6
   core.state.store.set_watch_revision(revision);
   core.committer.abandon_transactions(core.time);
   core.handle_changes(changes);
-  std::vector<ConnectionId> outdated_connections;
+  std::map<ConnectionId, std::string> refusals;
   for (const auto& [incarnation, session] : core.state.observations.get_sessions()) {
     if (session.connection) {
+      // The process may have connected before the store was loaded.
+      if (const absl::Status status = check_hello(session.identity); !status.ok()) {
+        refusals.emplace(*session.connection, std::string(status.message()));
+      }
       for (const auto& [id, status] : session.vswitches) {
         if (is_hello_outdated(core.state.store, session, status)) {
-          outdated_connections.push_back(*session.connection);
+          refusals.emplace(*session.connection, kOutdatedHelloRefusal);
           break;
         }
       }
@@ -209,8 +214,8 @@ void Reconciler::handle_store_snapshot(std::span<const StateEvent> entries, int6
       core.scheduler.mark_dirty(make_key(kSwitchPrefix, session.identity.name()));
     }
   }
-  for (const ConnectionId connection : outdated_connections) {
-    core.refuse_connection(connection, kOutdatedHelloRefusal);
+  for (const auto& [connection, reason] : refusals) {
+    core.refuse_connection(connection, reason);
   }
 }
 
@@ -232,6 +237,10 @@ void Reconciler::handle_transaction_result(uint64_t transaction_id, TransactionO
 
 void Reconciler::set_live_replicas(std::vector<std::string> names) {
   components_->connection_exchange.set_live_replicas(std::move(names));
+}
+
+absl::Status Reconciler::check_hello(const proto::Hello& hello) const {
+  return reconciler::check_hello(components_->state.store, hello);
 }
 
 void Reconciler::handle_switch_message(ConnectionId connection, const proto::SwitchMessage& message,
@@ -319,6 +328,8 @@ ReconcilerOutput Reconciler::poll(Time now) {
   return output;
 }
 
+bool Reconciler::is_store_loaded() const { return components_->has_snapshot; }
+
 proto::ClusterStatus Reconciler::get_cluster_status() const {
   proto::ClusterStatus status = build_cluster_status(components_->state);
   status.set_controller(components_->options.replica_name);
@@ -330,6 +341,14 @@ proto::ClusterStatus Reconciler::get_cluster_status() const {
         "the store is not loaded yet; connected switches: {}",
         std::ranges::count_if(components_->state.observations.get_sessions(),
                               [](const auto& entry) { return entry.second.reachable; })));
+  }
+  if (components_->state.has_partial_view) {
+    status.set_has_partial_view(true);
+    status.add_problems(
+        fmt::format("controller {} reaches fewer switches than another controller, so the problems "
+                    "below may not be real",
+                    status.controller()));
+    std::ranges::rotate(*status.mutable_problems(), status.mutable_problems()->end() - 1);
   }
   if (!components_->store_error.empty()) {
     status.add_problems(components_->store_error);

@@ -34,6 +34,8 @@ class Reconciler {
   // The replicas that share the work. This replica always counts, whether listed or not.
   void set_live_replicas(std::vector<std::string> names);
 
+  // Why a connection with `hello` would be refused.
+  absl::Status check_hello(const proto::Hello& hello) const;
   // The first message of a connection must carry a Hello.
   void handle_switch_message(ConnectionId connection, const proto::SwitchMessage& message,
                              Time now);
@@ -50,6 +52,8 @@ class Reconciler {
   void set_unix_time_offset(Duration offset);
   ReconcilerOutput poll(Time now);
 
+  // Until the first snapshot, the views below are those of an empty store.
+  bool is_store_loaded() const;
   // Views of the cache, which may be behind the store.
   // get_cluster_status() leaves `quorum` and `controllers` to the caller.
   proto::ClusterStatus get_cluster_status() const;

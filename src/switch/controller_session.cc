@@ -3,6 +3,8 @@
 #include <absl/random/random.h>
 #include <spdlog/spdlog.h>
 
+#include "base/refusals.h"
+
 namespace zinnia {
 namespace {
 
@@ -48,6 +50,9 @@ void ControllerSession::handle_message(Bytes bytes) {
   if (!parse_message(bytes, message)) {
     schedule_reconnect("it sent a malformed message");
   } else if (!message.refusal().empty()) {
+    if (message.refusal().starts_with(kReplacedRefusalPrefix)) {
+      handlers_.on_replaced();
+    }
     schedule_reconnect(fmt::format("it refused this switch: {:?}", message.refusal()));
   } else {
     handlers_.on_message(connection_id_, std::move(message));

@@ -20,6 +20,8 @@ class ControllerSession {
     // Must arrange for send_hello() to be called.
     std::function<void(ConnectionId)> on_connected;
     std::function<void(ConnectionId, proto::ControllerMessage)> on_message;
+    // Another process has taken the name of the switch.
+    std::function<void()> on_replaced = [] {};
   };
 
   ControllerSession(EventLoop& loop, HostPort address, Handlers handlers,
@@ -31,13 +33,15 @@ class ControllerSession {
   void send_report(const proto::SwitchEnvelope& report);
   void send_reply(ConnectionId id, const proto::SwitchEnvelope& reply);
 
+  // Closes the connection, and opens another after a backoff.
+  void schedule_reconnect(const std::string& cause);
+
   // Whether earlier output is still waiting for the controller.
   bool is_backlogged() const { return connection_ && connection_->get_queued_bytes() > 0; }
 
  private:
   void start_connection();
   void handle_message(Bytes bytes);
-  void schedule_reconnect(const std::string& cause);
 
   EventLoop& loop_;
   HostPort address_;

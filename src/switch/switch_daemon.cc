@@ -112,10 +112,18 @@ class SwitchDaemon {
                   },
               .on_message =
                   [this, index](ConnectionId id, proto::ControllerMessage message) {
+                    // A restored store may not know that this process is the earlier one. Its
+                    // answer would displace its replacement, and its connection would exclude it.
+                    if (is_replaced_ && !message.predecessor().empty()) {
+                      sessions_[index]->schedule_reconnect(
+                          "another process has replaced this one; restart it to register again");
+                      return;
+                    }
                     for (proto::ControllerMessage& part : split_message(std::move(message))) {
                       post_message(index, id, std::move(part));
                     }
                   },
+              .on_replaced = [this] { is_replaced_ = true; },
           },
           tls));
     }
@@ -341,6 +349,7 @@ class SwitchDaemon {
   std::vector<std::unique_ptr<ControllerSession>> sessions_;
   uint64_t logged_send_failure_count_ = 0;
   bool has_logged_contention_ = false;
+  bool is_replaced_ = false;
   // State of the packet thread.
   PagePool pool_;
   // Empty once it has huge pages, which cost too much memory for thousands of idle switches.

@@ -608,5 +608,84 @@ TEST_F(OutdatedStoreTest, HomeSwitchesOfTheBackupDoNotUndoALaterMove) {
   EXPECT_EQ(read_members().front(), "s5");
 }
 
+TEST_F(OutdatedStoreTest, ForcedRecoveryOfTheBackupIsNotRepeated) {
+  lose_switch("s1");
+  lose_switch("s2");
+  run_for(2s);
+  ASSERT_EQ(recover_slice(), absl::OkStatus());
+  backup = store;
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  restart_switch("s1");
+  restart_switch("s2");
+  const std::vector<std::string> members = read_members();
+  const uint64_t replica_id = get_status(members[0]).replica_id();
+  set_connected(members, false);
+  restore_store(backup);
+  run_for(10s);
+  set_connected(members, true);
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  ASSERT_EQ(read_members(), members);
+  EXPECT_EQ(get_status(members[0]).replica_id(), replica_id);
+  EXPECT_LT(read_placement().fence_epoch() >> 32, kRestoredGeneration);
+}
+
+TEST_F(OutdatedStoreTest, RecoverDoesNotStartThePredecessorOfARecreatedSlice) {
+  delete_slice();
+  create_slice();
+  restore_store(backup);
+  EXPECT_THAT(recover_slice().ToString(), HasSubstr("`zinnia apply` adopts"));
+}
+
+TEST_F(OutdatedStoreTest, DisconnectedSwitchIsSafeToStopOnlyAfterItHasReported) {
+  wait_for_operation(start_operation(make_move("s4")));
+  set_connected({"s4"}, false);
+  restore_store(backup);
+  proto::OperationRequest request;
+  request.mutable_drain()->mutable_of()->set_name("s4");
+  const uint64_t id = start_operation(request);
+  run_for(10s);
+  EXPECT_THAT(get_core().get_operation(id)->DebugString(), HasSubstr("that the store has lost"));
+  set_connected({"s4"}, true);
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
+  set_connected({"s4"}, false);
+  rebuild_store();
+  EXPECT_THAT(get_core().get_operation(id)->safe_to_stop(), ElementsAre("s4"));
+}
+
+TEST_F(OutdatedStoreTest, DisconnectedGatewayWithAnUnrecordedAttachmentIsNotSafeToStop) {
+  restart_switch("gw3");
+  backup = store;
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(0)->set_gateway("gw3");
+  create_slice(spec);
+  set_connected({"gw3"}, false);
+  restore_store(backup);
+  proto::OperationRequest request;
+  request.mutable_drain()->mutable_of()->set_name("gw3");
+  const uint64_t id = start_operation(request);
+  run_for(10s);
+  EXPECT_THAT(get_core().get_operation(id)->safe_to_stop(), IsEmpty());
+  set_connected({"gw3"}, true);
+  set_connected({"gw3"}, false);
+  restart_controllers();
+  EXPECT_THAT(get_core().get_operation(id)->safe_to_stop(), IsEmpty());
+  request.set_dry_run(true);
+  EXPECT_THAT(std::get<OperationView>(send_request(request).body).safe_to_stop(), IsEmpty());
+}
+
+TEST_F(OutdatedStoreTest, DeletionOfASwitchFollowsTheReportedPlacement) {
+  proto::OperationRequest request = make_move("s3");
+  request.mutable_move()->add_backups("s4");
+  request.mutable_move()->add_backups("s5");
+  wait_for_operation(start_operation(request));
+  ASSERT_EQ(apply_spec(make_spec_with_socket("acme", "/run/other")), absl::OkStatus());
+  set_connected({"s1", "s5"}, false);
+  restore_store(backup);
+  request.set_delete_switch("s5");
+  EXPECT_THAT(send_request(request).status.ToString(), HasSubstr("in use"));
+  request.set_delete_switch("s1");
+  EXPECT_EQ(send_request(request).status, absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace zinnia::testing

@@ -6,7 +6,9 @@
 
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/fleet/registration.h"
 #include "reconciler/slices/slice_adoption.h"
+#include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/retirement.h"
 
 namespace zinnia::reconciler {
@@ -99,15 +101,19 @@ void add_unrecorded_attachment_blockers(const ClusterState& state, const proto::
 
 }  // namespace
 
-void add_blockers(const ClusterState& state, const std::string& name,
-                  std::vector<std::string>& blockers) {
+void add_known_blockers(const ClusterState& state, const std::string& name,
+                        std::vector<std::string>& blockers) {
   const StoreIndexes& indexes = state.store.get_indexes();
   const proto::Member process = state.make_member(name);
   const std::set<EndpointId>& ids =
       indexes.vswitches_by_incarnation.get_values(process.incarnation());
   for (const EndpointId id : ids) {
-    blockers.push_back(fmt::format("switch {} {}", name,
-                                   describe_use(state, *state.store.find_vswitch(id), process)));
+    const proto::VSwitchRecord& vswitch = *state.store.find_vswitch(id);
+    if (is_confirmed(state.store, vswitch.placement()) || state.is_reachable(process) ||
+        find_named_member(find_newest_placement(state, vswitch.placement()),
+                          process.incarnation()) != nullptr) {
+      blockers.push_back(fmt::format("switch {} {}", name, describe_use(state, vswitch, process)));
+    }
   }
   add_rollback_blockers(state.store, name, blockers);
   for (const EndpointId id : indexes.attachments_by_gateway.get_values(name)) {
@@ -127,6 +133,23 @@ void add_blockers(const ClusterState& state, const std::string& name,
                                            : describe_unknown_endpoint(session, id)));
       }
     }
+  }
+}
+
+void add_blockers(const ClusterState& state, const std::string& name,
+                  std::vector<std::string>& blockers) {
+  add_known_blockers(state, name, blockers);
+  add_unreported_blocker(state, name, blockers);
+}
+
+void add_unreported_blocker(const ClusterState& state, const std::string& name,
+                            std::vector<std::string>& blockers) {
+  const proto::SwitchRecord* record = state.store.find_switch(name);
+  if (record != nullptr && !is_switch_confirmed(state.store, *record) &&
+      !state.is_reachable(state.make_member(name))) {
+    blockers.push_back(fmt::format(
+        "switch {} is not connected, and may run replicas or attachments that the store has lost",
+        name));
   }
 }
 

@@ -4,8 +4,17 @@
 
 namespace zinnia::reconciler {
 
-// Appends what stopping switch `name` now would harm: each replica, unacknowledged output, relay
-// and attachment.
+// Appends what stopping switch `name` now is known to harm: each replica, unacknowledged output,
+// relay and attachment.
+void add_known_blockers(const ClusterState& state, const std::string& name,
+                        std::vector<std::string>& blockers);
+
+// Appends a blocker if switch `name` is not connected, and a lost write may have given it an
+// endpoint.
+void add_unreported_blocker(const ClusterState& state, const std::string& name,
+                            std::vector<std::string>& blockers);
+
+// Both of the above. A switch without blockers is safe to stop.
 void add_blockers(const ClusterState& state, const std::string& name,
                   std::vector<std::string>& blockers);
 

@@ -27,6 +27,8 @@ constexpr Duration kUnplaceableTimeout = 5s;
 // A drain fails if a switch keeps a retiring replica for this long.
 constexpr Duration kVacateTimeout = 90s;
 constexpr uint32_t kMaxReplanCount = 10;
+// Of MoveView.reason, for a vswitch or an attachment that goes back to its home.
+constexpr std::string_view kReturnReasonPrefix = "returns ";
 
 // A lower value gets the free slots first.
 int get_priority(const proto::OperationRequest& request) {
@@ -116,6 +118,22 @@ class OperationStep {
     return true;
   }
 
+  // A new plan avoids the targets of an aborted return, so it has neither a move nor a blocker.
+  void add_return_blockers(std::vector<std::string>& blockers) const {
+    std::map<std::string, const proto::MoveView*> last_moves;
+    for (const uint64_t id : step_.store.list_move_ids(operation_)) {
+      const proto::MoveView& view = step_.store.find_move(id)->view();
+      if (view.reason().starts_with(kReturnReasonPrefix)) {
+        last_moves[fmt::format("{}/{}", view.slice(), view.vswitch())] = &view;
+      }
+    }
+    for (const auto& [name, view] : last_moves) {
+      if (view->state() == proto::MoveView::STATE_ABORTED) {
+        blockers.push_back(fmt::format("the return of {} aborted: {}", name, view->detail()));
+      }
+    }
+  }
+
   // Also for a spread. A rebalanced vswitch has a cooldown, so a new plan chooses other vswitches.
   void conclude_rebalance() {
     const bool is_complete =
@@ -139,6 +157,10 @@ class OperationStep {
     const char* success = request_.has_spread() ? "the load is spread" : "no hotspot is left";
     const char* failure =
         request_.has_spread() ? "some moves failed" : "some hotspots cannot be relieved";
+    if (blockers.empty()) {
+      failure = "some displaced replicas or attachments have not returned";
+    }
+    add_return_blockers(blockers);
     set_blockers(blockers.empty() ? finish_operation(OperationView::STATE_SUCCEEDED, success)
                                   : finish_operation(OperationView::STATE_FAILED, failure),
                  blockers);
@@ -210,7 +232,8 @@ class OperationStep {
     bool has_attachments = false;
     for (const std::string& name : names) {
       const size_t blocker_count = blockers.size();
-      add_blockers(step_.state, name, blockers);
+      // A consolidation does not wait for a stopped switch. Its view omits an unreported one.
+      (request_.has_drain() ? add_blockers : add_known_blockers)(step_.state, name, blockers);
       // A consolidation has lost its hold on a switch that restarted.
       const bool is_empty = blockers.size() == blocker_count &&
                             !is_in_service(step_.store, step_.state.get_identity(name));

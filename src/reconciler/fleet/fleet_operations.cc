@@ -105,6 +105,9 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
     }
     operation.mutable_vacated_switches()->Assign(names->begin(), names->end());
     blockers = plan_attachment_moves(step.state, operation).blockers;
+    for (const std::string& name : *names) {
+      add_unreported_blocker(step.state, name, blockers);
+    }
   } else if (absl::Status status = claim_sites(step, request); !status.ok()) {
     return status;
   }

@@ -5,8 +5,11 @@
 #include <algorithm>
 
 #include "base/address.h"
+#include "base/refusals.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/slices/slice_reports.h"
+#include "reconciler/timeouts.h"
 #include "spec/slice_validation.h"
 
 namespace zinnia::reconciler {
@@ -14,6 +17,44 @@ namespace {
 
 constexpr int kFormerIncarnationLimit = 16;
 constexpr int kDeletedIncarnationLimit = 4096;
+
+void trim_incarnations(google::protobuf::RepeatedPtrField<std::string>& incarnations, int limit) {
+  incarnations.DeleteSubrange(0, std::max(0, incarnations.size() - limit));
+}
+
+// Whether `incarnation` had the name of `record` before the registered process.
+bool is_replaced(const StoreCache& store, const proto::SwitchRecord& record,
+                 const IncarnationId& incarnation) {
+  const proto::MetaRecord& meta = store.get_meta();
+  return incarnation != record.identity().incarnation() &&
+         (std::ranges::count(record.former_incarnations(), incarnation) != 0 ||
+          std::ranges::count(meta.deleted_incarnations(), incarnation) != 0 ||
+          std::ranges::count(meta.deleted_former_incarnations(), incarnation) != 0);
+}
+
+void confirm_switch(Step& step, const std::string& name) {
+  const StoreCache& store = step.store;
+  const proto::SwitchRecord* record = store.find_switch(name);
+  if (record == nullptr || is_switch_confirmed(store, *record) ||
+      !step.state.is_reachable(step.state.make_member(name))) {
+    return;
+  }
+  const Session& session = *step.state.observations.find_session(record->identity().incarnation());
+  // A write of `step` may register another process.
+  if (!step.has_writes() &&
+      std::ranges::all_of(
+          session.vswitches,
+          [&](const auto& entry) { return store.is_current(entry.second.placement_version()); }) &&
+      std::ranges::all_of(session.attachments, [&](const auto& entry) {
+        return store.is_current(entry.second.version());
+      })) {
+    step.edit_record(make_key(kSwitchPrefix, name))
+        .mutable_switch_record()
+        ->set_confirmed_generation(store.get_generation());
+  } else {
+    step.schedule_retry(kMemberFailureTimeout);
+  }
+}
 
 }  // namespace
 
@@ -30,10 +71,9 @@ absl::Status check_hello(const StoreCache& store, const proto::Hello& hello) {
     return absl::InvalidArgumentError("a Hello needs a 16-byte incarnation and an address");
   }
   const proto::SwitchRecord* record = store.find_switch(hello.name());
-  if (record != nullptr &&
-      std::ranges::count(record->former_incarnations(), hello.incarnation()) != 0) {
+  if (record != nullptr && is_replaced(store, *record, hello.incarnation())) {
     return absl::FailedPreconditionError(
-        fmt::format("a later process at {} has registered as switch {}",
+        fmt::format("{} at {} has registered as switch {}", kReplacedRefusalPrefix,
                     format_address({record->identity().address()}), hello.name()));
   }
   return absl::OkStatus();
@@ -89,13 +129,19 @@ void register_switch(Step& step, const std::string& name) {
     if (!registered.empty()) {
       *former.Add() = registered;
     }
-    former.DeleteSubrange(0, std::max(0, former.size() - kFormerIncarnationLimit));
+    trim_incarnations(former, kFormerIncarnationLimit);
+    record.clear_confirmed_generation();
     *record.mutable_identity() = session.identity;
     step.events.push_back(fmt::format("switch {} {} at {}", name,
                                       registered.empty() ? "registered" : "restarted",
                                       format_address({session.identity.address()})));
-    return;
+    break;
   }
+  confirm_switch(step, name);
+}
+
+bool is_switch_confirmed(const StoreCache& store, const proto::SwitchRecord& record) {
+  return store.is_lossless_since(uint64_t{record.confirmed_generation()} << 32);
 }
 
 absl::Status delete_switch(Step& step, const std::string& name) {
@@ -108,10 +154,11 @@ absl::Status delete_switch(Step& step, const std::string& name) {
   }
   // A member without a switch record would count as restarted, although it may have its memory.
   std::vector<std::string> blockers;
-  add_blockers(step.state, name, blockers);
+  add_known_blockers(step.state, name, blockers);
   for (const proto::StoreRecord* record : step.store.list_records(kVSwitchPrefix)) {
-    if (std::ranges::count(list_named_members(record->vswitch().placement()), name,
-                           &proto::Member::switch_name) != 0) {
+    if (std::ranges::count(
+            list_named_members(find_newest_placement(step.state, record->vswitch().placement())),
+            name, &proto::Member::switch_name) != 0) {
       blockers.push_back(fmt::format("vswitch {} has not replaced switch {}",
                                      step.store.get_full_name(record->vswitch()), name));
     }
@@ -130,8 +177,10 @@ absl::Status delete_switch(Step& step, const std::string& name) {
   proto::MetaRecord& meta = *step.edit_record(kMetaKey).mutable_meta();
   meta.set_switch_deleted_at_s(step.unix_time_s);
   meta.add_deleted_incarnations(step.state.get_identity(name).incarnation());
-  meta.mutable_deleted_incarnations()->DeleteSubrange(
-      0, std::max(0, meta.deleted_incarnations_size() - kDeletedIncarnationLimit));
+  trim_incarnations(*meta.mutable_deleted_incarnations(), kDeletedIncarnationLimit);
+  meta.mutable_deleted_former_incarnations()->MergeFrom(
+      step.store.find_switch(name)->former_incarnations());
+  trim_incarnations(*meta.mutable_deleted_former_incarnations(), kDeletedIncarnationLimit);
   erase_switch_policy(step, name);
   step.erase_record(make_key(kSwitchPrefix, name));
   step.events.push_back(fmt::format("switch {} is deleted", name));

@@ -16,7 +16,11 @@ bool is_hello_outdated(const StoreCache& store, const Session& session,
                        const proto::VSwitchStatus& status);
 
 // Records a newly connected process under switch `name`. Its predecessor then counts as gone.
+// Confirms the registered process once it runs nothing of an earlier store generation.
 void register_switch(Step& step, const std::string& name);
+
+// Whether the store knows every endpoint that the registered process may run.
+bool is_switch_confirmed(const StoreCache& store, const proto::SwitchRecord& record);
 
 // Forgets a stopped switch that no slice uses. It registers again if it is started.
 absl::Status delete_switch(Step& step, const std::string& name);

@@ -89,6 +89,19 @@ bool is_reported_by_majority(const ClusterState& state, const Placement& placeme
           is_set_unchanged(state, placement, placement.pending()));
 }
 
+bool is_state_loss_accepted(const StoreCache& store, const proto::VSwitchRecord& vswitch) {
+  return vswitch.state_loss_accepted() &&
+         store.is_lossless_since(
+             std::max(vswitch.placement().version(),
+                      uint64_t{vswitch.state_loss_accepted_generation()} << 32));
+}
+
+bool is_of_replaced_slice(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
+  return !is_confirmed(state.store, vswitch.placement()) &&
+         state.observations.get_reporting_switches(vswitch.placement().vswitch_id()).empty() &&
+         is_slice_recreated(state, state.store.get_slice_of(vswitch));
+}
+
 bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch) {
   const ClusterState& state = step.state;
   const Placement& newest = find_newest_placement(state, vswitch.placement());
@@ -101,7 +114,7 @@ bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch) 
     return false;
   }
   const bool has_timed_out = step.now >= state.generation_loaded_at + kReconnectTimeout;
-  if (has_timed_out && vswitch.state_loss_accepted()) {
+  if (has_timed_out && is_state_loss_accepted(state.store, vswitch)) {
     return true;
   }
   if (find_latest_link(state, state.store.get_slice_of(vswitch), newest.vswitch_id()).peer_epoch() >
@@ -179,6 +192,8 @@ void adopt_placement(const VSwitchStep& vswitch) {
   // An update of the slice does not edit an unconfirmed record.
   vswitch.step.require_unchanged(make_key(kSlicePrefix, vswitch.record.slice_name()));
   Placement& edited = vswitch.edit_placement();
+  vswitch.edit_record().set_state_loss_accepted(
+      is_state_loss_accepted(vswitch.state.store, vswitch.record));
   // A record without an allocated epoch is itself a copy of a report.
   if (&newest == &vswitch.placement && vswitch.record.last_epoch() != 0) {
     return;
@@ -212,8 +227,7 @@ void adopt_placement(const VSwitchStep& vswitch) {
 
 std::string describe_adoption(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   constexpr size_t kMaxListedSwitches = 8;
-  if (state.observations.get_reporting_switches(vswitch.placement().vswitch_id()).empty() &&
-      is_slice_recreated(state, state.store.get_slice_of(vswitch))) {
+  if (is_of_replaced_slice(state, vswitch)) {
     return "the store was rebuilt or restored, and the switches run a later slice of this name; "
            "`zinnia apply` adopts it";
   }

@@ -11,6 +11,13 @@ namespace zinnia::reconciler {
 // Whether two members of each set that may commit in `placement` report it, and no later epoch.
 bool is_reported_by_majority(const ClusterState& state, const proto::Placement& placement);
 
+// Whether an operator's request for a forced recovery is pending. One from before a loss of writes
+// does not count, because its recovery may have ended.
+bool is_state_loss_accepted(const StoreCache& store, const proto::VSwitchRecord& vswitch);
+
+// Whether the unconfirmed `vswitch` runs nowhere, and the switches run a later slice of its name.
+bool is_of_replaced_slice(const ClusterState& state, const proto::VSwitchRecord& vswitch);
+
 // Whether no later placement of an unconfirmed vswitch can exist than the newest reported one.
 bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch);
 

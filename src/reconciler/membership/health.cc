@@ -160,11 +160,11 @@ Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord
     if (!is_reported_by_majority(state, newest) &&
         (std::ranges::any_of(members, may_be_stopped) ||
          std::ranges::all_of(members, std::bind_front(&ClusterState::is_gone, &state)))) {
-      return {proto::HEALTH_UNAVAILABLE,
-              fmt::format("{}; {}",
-                          vswitch.state_loss_accepted() ? "the forced recovery is pending"
-                                                        : describe_adoption(state, vswitch),
-                          kOutdatedSliceMessage)};
+      return {proto::HEALTH_UNAVAILABLE, fmt::format("{}; {}",
+                                                     is_state_loss_accepted(state.store, vswitch)
+                                                         ? "the forced recovery is pending"
+                                                         : describe_adoption(state, vswitch),
+                                                     kOutdatedSliceMessage)};
     }
     return {proto::HEALTH_DEGRADED, kOutdatedSliceMessage};
   }

@@ -4,6 +4,8 @@
 
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/copy_failures.h"
+#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/membership/adoption.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/survivor_rules.h"
 #include "reconciler/timeouts.h"
@@ -309,7 +311,7 @@ bool create_empty_set(const VSwitchStep& vswitch) {
   if (!names.ok()) {
     return false;
   }
-  vswitch.step.require_unchanged(kFleetKey);
+  claim_switches(vswitch.step, *names);
   interrupt_move(vswitch, kMajorityLost);
   vswitch.install_replica_set(
       allocate_replica_set(vswitch.state, vswitch.edit_record(), *names, {}),
@@ -433,11 +435,17 @@ absl::Status force_recovery(Step& step, std::span<const proto::VSwitchRecord* co
     if (absl::Status status = check_connection(step.state, primary.switch_name()); !status.ok()) {
       return status;
     }
+    if (is_of_replaced_slice(step.state, *vswitch)) {
+      return absl::FailedPreconditionError(
+          fmt::format("slice {}: {}", request.slice(), describe_adoption(step.state, *vswitch)));
+    }
     if (is_waiting_for_replica(step.state, vswitch->placement())) {
       // The placement keeps its version, which an unconfirmed one must.
-      step.edit_record(make_key(kVSwitchPrefix, vswitch->placement().vswitch_id()))
-          .mutable_vswitch()
-          ->set_state_loss_accepted(request.accept_state_loss());
+      proto::VSwitchRecord& edited =
+          *step.edit_record(make_key(kVSwitchPrefix, vswitch->placement().vswitch_id()))
+               .mutable_vswitch();
+      edited.set_state_loss_accepted(request.accept_state_loss());
+      edited.set_state_loss_accepted_generation(step.store.get_generation());
     }
   }
   if (step.has_writes() && !request.accept_state_loss()) {

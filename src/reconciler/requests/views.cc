@@ -154,6 +154,19 @@ EndpointId find_suspecting_vswitch(const ClusterState& state,
              : 0;
 }
 
+// The rate at which the connected gateways read packets of `slice`.
+double sum_ingress_rates(const ClusterState& state, const proto::SliceRecord& slice) {
+  uint64_t packets_per_s = 0;
+  for (const EndpointId id : slice.attachment_ids()) {
+    for (const IncarnationId& incarnation : state.observations.get_reporting_switches(id)) {
+      const Session& session = *state.observations.find_session(incarnation);
+      const EndpointLoad* load = find_value(session.loads, id);
+      packets_per_s += session.reachable && load != nullptr ? load->resources.packets_per_s : 0;
+    }
+  }
+  return static_cast<double>(packets_per_s);
+}
+
 // Returns an endpoint of `statuses` whose record the store has lost, or zero.
 EndpointId find_unknown_endpoint(const StoreCache& store, const auto& statuses) {
   for (const auto& [id, status] : statuses) {
@@ -246,6 +259,7 @@ proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceR
   view.set_id(slice.id());
   view.set_generation(slice.generation());
   view.set_health(proto::HEALTH_PROTECTED);
+  view.set_packets_per_s(sum_ingress_rates(state, slice));
   const auto include_health = [&](Health health) {
     view.set_health(std::ranges::max(view.health(), health, {}, get_severity));
   };
@@ -258,6 +272,8 @@ proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceR
     }
     vswitch_view.set_name(entry.config().name());
     include_health(vswitch_view.health());
+    // A vswitch also counts the packets of gateways that are not connected.
+    view.set_packets_per_s(std::max(view.packets_per_s(), vswitch_view.packets_per_s()));
   }
   for (int index = 0; index < slice.attachment_ids_size(); ++index) {
     *view.add_attachments() = build_attachment_view(state, slice.attachment_ids(index), view.name(),
@@ -289,6 +305,10 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
   view.set_cordoned(is_cordoned(state.store, identity));
   view.set_standby(is_on_standby(state.store, identity));
   const Session* session = state.observations.find_session(identity.incarnation());
+  // A restart in place changes the version without a new registration.
+  if (session != nullptr && !session->identity.version().empty()) {
+    view.set_version(session->identity.version());
+  }
   if (session != nullptr && session->reachable) {
     Resources total;
     for (const auto& [id, load] : session->loads) {

@@ -4,6 +4,7 @@
 
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/slices/slices.h"
+#include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kRetirementDelay = 2s;
 struct KeyHolder {
   proto::Member member;
   uint64_t reported_version;
+  // The primary of its vswitch works without it, or waits for its replacement.
+  bool is_abandoned = false;
 };
 
 // Returns the switches that need the keys of `slice`, once for each of their endpoints.
@@ -24,9 +27,14 @@ std::vector<KeyHolder> list_key_holders(const ClusterState& state,
   std::vector<KeyHolder> holders;
   for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
     const proto::Placement& placement = state.store.find_vswitch(entry.id())->placement();
+    const proto::ReplicaStatus& primary = state.get_primary_status(placement);
     for (const proto::Member* member : list_named_members(placement)) {
+      const bool is_abandoned =
+          std::ranges::count(primary.unreachable_replica_ids(), member->replica_id()) != 0 ||
+          (placement.survivor_id() != 0 && placement.survivor_id() != member->replica_id());
       if (!state.is_gone(*member)) {
-        holders.push_back({*member, state.get_switch_status(placement, *member).keys_version()});
+        holders.push_back(
+            {*member, state.get_switch_status(placement, *member).keys_version(), is_abandoned});
       }
     }
   }
@@ -127,7 +135,8 @@ LostKeys find_lost_keys(const ClusterState& state, const proto::SliceRecord& sli
 }
 
 // No rotation can start from unknown secrets, so one new key replaces them in a single step. A
-// switch that missed it would be cut off, so all must be connected.
+// switch that missed it would be cut off, so all must be connected, except those that have
+// failed: their replacements need the key.
 void replace_lost_keys(Step& step, const proto::SliceRecord& slice,
                        const ReconcilerOptions& options) {
   const auto is_published = [&](EndpointId id) {
@@ -136,7 +145,10 @@ void replace_lost_keys(Step& step, const proto::SliceRecord& slice,
   if (!check_slice_confirmed(step.state, slice).ok() ||
       !std::ranges::all_of(slice.attachment_ids(), is_published) ||
       !std::ranges::all_of(list_key_holders(step.state, slice), [&](const KeyHolder& holder) {
-        return step.state.is_reachable(holder.member);
+        return step.state.is_reachable(holder.member) ||
+               (step.now >= step.state.generation_loaded_at + kReconnectTimeout &&
+                (holder.is_abandoned ||
+                 step.state.get_liveness(holder.member) >= Liveness::kUnresponsive));
       })) {
     return;
   }
@@ -213,9 +225,9 @@ proto::KeyStatus build_key_status(const ClusterState& state, const proto::SliceR
     status.add_accepted_key_ids(key.id());
   }
   std::set<std::string> pending_names;
-  for (const auto& [member, reported_version] : list_key_holders(state, slice)) {
-    if (reported_version != slice.keys().version()) {
-      pending_names.insert(member.switch_name());
+  for (const KeyHolder& holder : list_key_holders(state, slice)) {
+    if (holder.reported_version != slice.keys().version()) {
+      pending_names.insert(holder.member.switch_name());
     }
   }
   status.mutable_pending_switches()->Assign(pending_names.begin(), pending_names.end());
