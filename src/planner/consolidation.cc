@@ -92,6 +92,10 @@ class Consolidation {
             return fleet_.switches[other].site == fleet_.switches[host].site &&
                    fleet_.switches[other].accepts_replicas();
           }));
+      // A replica on a cordoned switch needs a replacement too, if its machine is lost.
+      if (!assignment_.get_hosts(fleet_.switches[host].site).empty()) {
+        site.machine_count = std::max<size_t>(site.machine_count, 1);
+      }
       // After a failover to the backups' site, the primary's site has to hold the backups.
       if (vswitch.site_diversity && fleet_.switches[host].accepts_replicas()) {
         site.machine_count = std::max(site.machine_count, vswitch.replicas.size() - 1);

@@ -40,5 +40,19 @@ TEST_F(OperationResultsTest, EmptyReplicaSetTakesItsSwitchesOffStandby) {
   EXPECT_FALSE(get_core().get_switch(standby)->standby());
 }
 
+TEST_F(OperationResultsTest, ConsolidationKeepsAReserveForReplicasOnCordonedSwitches) {
+  create_slice();
+  for (const std::string& name : read_members()) {
+    run_operation(fmt::format("cordon {{ name: '{}' }}", name));
+  }
+  const OperationView view = run_operation("consolidate {}");
+  for (const std::string& name : view.safe_to_stop()) {
+    lose_switch(name);
+  }
+  lose_switch("s3");
+  run_for(5s);
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+}
+
 }  // namespace
 }  // namespace zinnia::testing
