@@ -4,7 +4,7 @@ interface ClusterStatus {
   controller: string; quorum: boolean; controllers: { reachable: boolean }[];
   switch_count: number; connected_switch_count: number; slice_count: number;
   vswitch_count: number; protected_vswitch_count: number; active_move_count: number;
-  problems: string[];
+  problems: string[]; has_partial_view: boolean;
 }
 
 interface SwitchView {
@@ -21,7 +21,7 @@ interface VSwitchView {
 }
 
 interface SliceView {
-  name: string; health: string; vswitches: VSwitchView[];
+  name: string; health: string; packets_per_s: number; vswitches: VSwitchView[];
   attachments: { name: string; gateway: string; health: string; detail: string }[];
   spec?: { description: string; links: { from: string; to: string }[] };
 }
@@ -29,12 +29,12 @@ interface SliceView {
 interface MoveView {
   id: string; slice: string; vswitch: string; source: string; target: string;
   state: string; detail: string; entries_copied: string; entries_total: string;
-  started_at_s: number; finished_at_s: number; pause_s: number;
+  started_at_s: number; finished_at_s: number; pause_s: number; is_attachment: boolean;
   operation_id: string; reason: string; backups: string[]; former_backups: string[];
 }
 
 interface OperationView {
-  id: string; state: string; detail: string; blockers: string[];
+  id: string; state: string; detail: string; blockers: string[]; request: { drain?: object };
   summary: string; created_at_s: number; safe_to_stop: string[];
   started_move_count: number; committed_move_count: number; pending_move_count: number;
 }

@@ -7,6 +7,7 @@ import * as tables from "./tables.js";
 
 const REFRESH_INTERVAL_MS = 1500;
 const HISTORY_LENGTH = 100;
+const EVENT_PAGE_SIZE = 1000;
 // Exceeds the time in which a controller without a quorum answers the status request.
 const REQUEST_TIMEOUT_MS = 4000;
 
@@ -15,6 +16,7 @@ const filter = /** @type {HTMLInputElement} */ (document.getElementById("filter"
 /** The latest replies. A failed request leaves the previous one and adds to `errors`. */
 const state = {
   /** @type {ClusterStatus | undefined} */ status: undefined,
+  /** @type {ClusterStatus | undefined} The last status that came with a list of slices. */ summary: undefined,
   /** @type {SwitchView[]} */ switches: [],
   /** @type {SliceView[]} */ slices: [],
   /** @type {SliceView | undefined} */ slice: undefined,
@@ -22,7 +24,7 @@ const state = {
   /** @type {MoveView[]} */ moves: [],
   /** @type {ClusterEvent[]} */ events: [],
   /** @type {Map<string, string>} */ errors: new Map(),
-  eventCursor: "",
+  eventCursor: "0-0",
   /** Unix time of the last refresh without an error. */
   refreshedAtS: 0,
   sortColumn: "Load",
@@ -70,12 +72,27 @@ async function loadSelectedSlice() {
 
 /**
  * Moves and operations have tables of their own.
- * @param {{events: ClusterEvent[], next_cursor: string}} reply
+ * @param {{events: ClusterEvent[], next_cursor: string, incomplete: boolean}} reply
  */
 function storeEvents(reply) {
   const events = reply.events.filter((event) => !/^(Move|Operation)/.test(event.type));
+  if (reply.incomplete) {
+    events.unshift({ time_s: 0, type: "", message: "Events may be missing here: this controller does not hold them." });
+  }
   state.events = [...events.reverse(), ...state.events].slice(0, HISTORY_LENGTH);
   state.eventCursor = reply.next_cursor;
+}
+
+// Most events are those of moves, so the newest page alone may have none to show.
+async function loadEvents() {
+  let isPageFull;
+  do {
+    isPageFull = false;
+    await loadReply("events", `events?stale=true&limit=${EVENT_PAGE_SIZE}&cursor=${state.eventCursor}`, (reply) => {
+      storeEvents(reply);
+      isPageFull = reply.events.length >= EVENT_PAGE_SIZE;
+    });
+  } while (isPageFull);
 }
 
 function recordRefreshTime() {
@@ -89,6 +106,10 @@ function renderBanner() {
     const age = state.refreshedAtS > 0 ? [" The last update was at ", createTime(state.refreshedAtS), "."] : [];
     return [createElement("p", {},
       `This page is out of date: ${[...new Set(state.errors.values())].join("; ")}.`, ...age)];
+  }
+  if (state.status?.quorum && state.status.has_partial_view) {
+    return [createElement("p", {}, `Controller ${state.status.controller} reaches fewer switches than another ` +
+      "controller, so this page may show failures that are not real. Open another controller's page.")];
   }
   return state.status?.quorum === false ? [createElement("p", {},
     `Controller ${state.status.controller} has no quorum: it refuses changes, and this page may be out of date.`,
@@ -132,7 +153,7 @@ function renderPage() {
   const banner = renderBanner();
   document.body.classList.toggle("outdated", banner.length > 0);
   updateSection("banner", banner);
-  updateSection("summary", state.status ? tables.renderSummary(state.status) : []);
+  updateSection("summary", state.summary ? tables.renderSummary(state.summary) : []);
   updateSection("problems", renderProblems());
   updateSection("slices", [
     tables.renderSlices(state.slices.filter((view) => matchesFilter(view.name)), getSelectedName())]);
@@ -157,8 +178,12 @@ async function refreshPage() {
         state.operations = reply.operations.reverse();
       }),
       loadReply("moves", `moves?${history}`, (reply) => { state.moves = reply.moves.reverse(); }),
-      loadReply("events", `events?stale=true&cursor=${state.eventCursor}`, storeEvents),
+      loadEvents(),
     ]);
+    // The counts of a controller that has not loaded the store are zero.
+    if (!state.errors.has("slices")) {
+      state.summary = state.status;
+    }
     recordRefreshTime();
     renderPage();
   }

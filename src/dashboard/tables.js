@@ -27,7 +27,7 @@ export function renderSlices(slices, selectedName) {
     createState(slice.health),
     `${slice.vswitches.length}`,
     formatCount(slice.vswitches.reduce((sum, view) => sum + Number(view.flow_count), 0)),
-    formatCount(Math.max(0, ...slice.vswitches.map((view) => view.packets_per_s))),
+    formatCount(slice.packets_per_s),
   ]));
 }
 
@@ -53,6 +53,16 @@ function createOperationProgress(view) {
     `${view.committed_move_count}/${moveCount}`);
 }
 
+/**
+ * Of the finished operations, only a successful drain has its blockers evaluated at each request.
+ * @param {OperationView} view
+ */
+function formatBlockers(view) {
+  const text = formatList(view.blockers, MAX_LISTED_BLOCKER_COUNT);
+  const isCurrent = view.state === "STATE_RUNNING" || (view.state === "STATE_SUCCEEDED" && view.request.drain);
+  return text === "" || isCurrent ? text : `when it ended: ${text}`;
+}
+
 /** @param {OperationView[]} operations */
 export function renderOperations(operations) {
   return createTable(["ID", "Started", "Request", "State", "Moves", "Detail"], operations.map((view) => [
@@ -63,7 +73,7 @@ export function renderOperations(operations) {
     createOperationProgress(view),
     [
       view.detail,
-      formatList(view.blockers, MAX_LISTED_BLOCKER_COUNT),
+      formatBlockers(view),
       view.safe_to_stop.length > 0 && `empty: ${formatList(view.safe_to_stop, MAX_LISTED_SWITCH_COUNT)}`,
     ].filter(Boolean).join("; "),
   ]));
@@ -71,14 +81,19 @@ export function renderOperations(operations) {
 
 /** @param {MoveView} view */
 function formatChange(view) {
-  if (view.source !== view.target) {
-    return `primary ${view.source} \u2192 ${view.target}`;
+  if (view.is_attachment) {
+    return `gateway ${view.source} \u2192 ${view.target}`;
   }
+  // An earlier move may change the source and the backups before this one starts.
+  if (view.started_at_s === 0) {
+    return `primary \u2192 ${view.target}`;
+  }
+  const primary = view.source !== view.target && `primary ${view.source} \u2192 ${view.target}`;
   /** @param {string[]} names @param {string[]} excluded */
   const subtractNames = (names, excluded) => names.filter((name) => !excluded.includes(name)).join(", ");
   const removed = subtractNames(view.former_backups, view.backups);
   const added = subtractNames(view.backups, view.former_backups);
-  return [added && `add backup ${added}`, removed && `remove backup ${removed}`]
+  return [primary, added && `add backup ${added}`, removed && `remove backup ${removed}`]
     .filter(Boolean).join("; ") || `renew the backups of ${view.source}`;
 }
 

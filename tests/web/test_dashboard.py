@@ -1,5 +1,6 @@
 """The dashboard, in headless Chromium, against a running cluster."""
 
+import concurrent.futures
 import contextlib
 import json
 import os
@@ -15,8 +16,9 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
+from controller_group import NAMES
 from harness import wait_until
-from known_bugs import check_promise, mark_known_bug
+from switch_group import SWITCH_NAMES, SwitchGroup, build_spec
 
 TIME = r"\d\d:\d\d:\d\d"
 MARKUP = '<img src=x onerror="document.title=1"><script>document.title=2</script> &amp; <b>x</b>'
@@ -90,6 +92,26 @@ def run_operation(cluster, request):
     operation = cluster.call_api("POST", "operations", request)
     operation = cluster.call_api("GET", f"operations/{operation['id']}?wait_s=50")
     assert operation["state"] == "STATE_SUCCEEDED", operation
+
+
+def find_idle_switch(cluster):
+    return next(view for view in cluster.get_switches()
+                if not view["gateway"] and not view["primaries"] + view["backups"])
+
+
+@contextlib.contextmanager
+def change_switch_option(cluster, name, option, change_value):
+    """Restarts switch `name` with another value of `option`, and afterwards with the original."""
+    arguments = cluster.kill_switch(name)
+    changed = list(arguments)
+    index = changed.index(option) + 1
+    changed[index] = change_value(changed[index])
+    cluster.launch_switch(name, changed)
+    try:
+        yield
+    finally:
+        cluster.kill_switch(name)
+        cluster.launch_switch(name, arguments)
 
 
 @contextlib.contextmanager
@@ -244,17 +266,15 @@ def test_a_banner_marks_an_outdated_page(browser, cluster, pauses_own_controller
     assert count_elements(browser, "body.outdated") == 0
 
 
-@mark_known_bug("OPS-16")
 def test_a_gap_in_the_events_is_shown(browser, cluster):
     replace_reply(browser, "events", {
         "events": [{"type": "Failover", "message": "after the gap", "time_s": 1}],
         "next_cursor": "0-1", "incomplete": True})
     open_dashboard(browser, cluster)
     wait_for_text(browser, "events", "after the gap")
-    check_promise(re.search("missing|incomplete", get_text(browser, "events")), "no note of a gap")
+    assert re.search("missing|incomplete", get_text(browser, "events"))
 
 
-@mark_known_bug("OPS-23")
 def test_a_move_of_the_primary_shows_its_changed_backups(browser, cluster, create_slice):
     tenant = create_slice({"meter": {}})
     tenant.move_vswitch()
@@ -263,4 +283,125 @@ def test_a_move_of_the_primary_shows_its_changed_backups(browser, cluster, creat
     replace_reply(browser, "moves", {"moves": [move]})
     open_dashboard(browser, cluster)
     wait_for_text(browser, "moves", "primary s1")
-    check_promise("new-backup" in get_text(browser, "moves"), "the new backup is omitted")
+    assert "new-backup" in get_text(browser, "moves")
+
+
+def test_a_failover_is_listed_behind_1000_events_of_operations(browser, cluster, create_slice):
+    tenant = create_slice({"meter": {}})
+    tenant.kill_primary()
+    while any(event["type"] == "Failover"
+              for event in cluster.call_api("GET", "events?limit=1000")["events"]):
+        with concurrent.futures.ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda request: cluster.call_api("POST", "operations", request),
+                          [{"uncordon": {"name": "s1"}}] * 100))
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "events", rf"Failover\s+the primary of {tenant.spec['name']}/edge")
+
+
+def test_the_rate_of_a_slice_sums_its_parallel_vswitches(browser, cluster, create_slice):
+    names = ("left", "right")
+    tenant = create_slice(
+        attachments=[{"name": f"{name}-{side}"} for name in names for side in ("lan", "wan")],
+        vswitches=[{"name": name} for name in names],
+        links=[link for name in names for link in (
+            {"from": f"{name}-lan", "to": f"{name}.inside"},
+            {"from": f"{name}.outside", "to": f"{name}-wan"})])
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "slice", "right")
+
+    def exceeds_each_vswitch():
+        for name in names:
+            tenant.attachments[f"{name}-lan"].send_packets(
+                IP(dst="192.0.2.1", src="10.0.0.1") / UDP())
+            tenant.attachments[f"{name}-wan"].receive_packet()
+        total, *rates = browser.execute_script("""return [...document.querySelectorAll(
+            "#slices td:nth-child(5), #slice td:nth-child(6)")].map((cell) => +cell.innerText)""")
+        return min(rates) >= 2 and total >= 1.5 * max(rates)
+
+    wait_until(exceeds_each_vswitch, "a rate of the slice above that of each vswitch")
+
+
+def test_a_queued_move_back_is_a_move_of_the_primary(browser, cluster, create_slice):
+    tenant = create_slice({"meter": {}})
+    tenant.lan.send_packets(*(IP(dst="192.0.2.1", src="10.0.0.1") / UDP(sport=port, dport=7)
+                              for port in range(1, 3001)))
+    wait_until(lambda: int(tenant.get_vswitch()["flow_count"]) == 3000, "3,000 flows")
+    primary = tenant.get_vswitch()["primary"]
+    operations = [
+        cluster.call_api("POST", "operations", {
+            "move": {"slice": tenant.spec["name"], "vswitch": "edge", "to": target},
+            "copy_bytes_per_s": 2000})
+        for target in (find_idle_switch(cluster)["name"], primary)]
+    try:
+        open_dashboard(browser, cluster)
+        wait_for_text(browser, "moves", rf"primary → {primary}\s+queued")
+    finally:
+        for operation in reversed(operations):
+            cluster.call_api("POST", f"operations/{operation['id']}/cancel")
+            cluster.call_api("GET", f"operations/{operation['id']}?wait_s=50")
+
+
+def test_the_blockers_of_a_failed_drain_are_marked_as_past(browser, cluster, create_slice):
+    name = create_slice({"meter": {}}).spec["name"]
+    cluster.call_api("POST", "operations", {"drain": {"of": {"name": "gw1"}}})
+    try:
+        open_dashboard(browser, cluster)
+        wait_for_text(browser, "operations", rf"failed.*when it ended: .*{name}/lan")
+    finally:
+        run_operation(cluster, {"uncordon": {"name": "gw1"}})
+
+
+def test_a_drain_follows_the_switches_of_its_machine(browser, cluster):
+    view = find_idle_switch(cluster)
+    name, machine = view["name"], view["machine"]
+    run_operation(cluster, {"drain": {"of": {"machine": machine}}})
+    open_dashboard(browser, cluster)
+    run_operation(cluster, {"uncordon": {"machine": machine}})
+    arguments = cluster.kill_switch(name)
+    wait_until(lambda: subprocess.run(
+        [f"{os.environ['ZINNIA_BINARY_DIRECTORY']}/zinnia", "delete", "switch", name],
+        env=cluster.environment, check=False).returncode == 0, f"the deletion of {name}")
+    try:
+        wait_for_text(browser, "operations", f"machine {machine} is no longer registered")
+        with change_switch_option(cluster, "gw2", "--machine", lambda _: machine):
+            wait_for_text(browser, "operations",
+                          f"do not stop machine {machine}: switch gw2 is in service")
+    finally:
+        cluster.start_switch(name, arguments)
+
+
+def test_a_controller_that_is_cut_off_from_the_switches_says_so(browser, cluster):
+    name = cluster.call_api("GET", "status")["controller"]
+    arguments = cluster.find_process(name)[1]
+    address = arguments[arguments.index("--switch-listen") + 1]
+    open_dashboard(browser, cluster)
+    with contextlib.ExitStack() as stack:
+        for view in cluster.get_switches():
+            stack.enter_context(change_switch_option(
+                cluster, view["name"], "--controllers",
+                lambda text: ",".join(other for other in text.split(",") if other != address)))
+        wait_for_text(browser, "summary", "0/8 switches")
+        wait_for_text(browser, "banner", f"Controller {name} reaches fewer switches")
+        assert count_elements(browser, "body.outdated") == 1
+    wait_for_text(browser, "summary", "8/8 switches")
+    wait_until(lambda: get_text(browser, "banner") == "", "an empty banner")
+
+
+def test_a_restarted_controller_shows_the_last_state_and_then_the_gap(browser, tmp_path):
+    with SwitchGroup(tmp_path) as group:
+        group.start_controllers(*NAMES)
+        group.start_switches(*SWITCH_NAMES)
+        group.wait_for_voters()
+        group.wait_for_switches()
+        group.apply_slice(build_spec("acme", "acme-lan"))
+        browser.get(f"http://{group.addresses['c1', 'api']}/#acme")
+        wait_for_text(browser, "events", "SliceCreated")
+        wait_for_text(browser, "slice", "protected")
+        group.stop_controllers(*NAMES)
+        group.start_controllers("c1")
+        wait_for_text(browser, "problems", "the store is not loaded yet")
+        assert count_elements(browser, "body.outdated") == 1
+        assert "1 slices" in get_text(browser, "summary")
+        assert "protected" in get_text(browser, "slice")
+        group.start_controllers("c2", "c3")
+        wait_for_text(browser, "events", r"may be missing[\s\S]*SliceCreated")
