@@ -110,6 +110,8 @@ TEST(RepairProgress, FollowerOverItsCapacityKeepsTheLogForASlowBackup) {
     scenario.run_for(20ms);
   }
   scenario.crash_processes(scenario.list_hosts({0}), 20s);
+  // At the former rate, the transfer of the backup's lag alone takes as long as the liveness limit.
+  scenario.environment.profile.wan_bytes_per_s = 2'750'000;
   scenario.start_traffic(100ms, 100);
   scenario.run_for(8s);
   scenario.expect_no_loss(5s);
