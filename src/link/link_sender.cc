@@ -228,8 +228,11 @@ void LinkSender::resolve_foreign_flight(Time now) {
 
 Time LinkSender::transmit(Time now) {
   reserve_.update_backlog(get_cursor() - queue_->get_begin(), now);
-  // The pause of a move adds nothing to a queue that does not drain.
-  if (reserve_.update_queue_size(get_cursor() - peer_committed_, allowed_size_) && !is_stalled_) {
+  const bool is_full = reserve_.update_queue_size(get_cursor() - peer_committed_, allowed_size_);
+  full_since_ = is_full ? std::min(full_since_, now) : kNever;
+  // The pause of a move adds nothing to a queue that does not drain. Consecutive moves can cause
+  // such a stall, so it counts only once they have been postponed for kLinkStallTimeout.
+  if (is_full && (!is_stalled_ || now - full_since_ < kLinkStallTimeout)) {
     slice_.moves.report_full_queue(now);
   }
   if (foreign_flight_.end != 0 && is_end_committed_) {

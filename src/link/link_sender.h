@@ -215,6 +215,8 @@ class LinkSender {
   bool has_peer_answered_ = false;
   HoleState hole_state_ = HoleState::kOpen;
   bool is_suspended_ = false;
+  // Since when `reserve_` has had no room for a further move.
+  Time full_since_ = kNever;
   bool is_stalled_ = false;
   bool was_stalled_ = false;
   uint32_t unanswered_probe_count_ = 0;

@@ -63,6 +63,29 @@ TEST_F(LinkSenderTest, RetainsCommittedPacketsUntilTheReceiverFreesThem) {
   EXPECT_EQ(sender.get_queue().get_begin(), 50'000);
 }
 
+TEST_F(LinkSenderTest, QueueThatFillsDuringAStallPostponesMovesForTheStallTimeout) {
+  allocator.capacity_bytes = 8 * kMinRetention;
+  sender.set_retention_limit(kMinRetention);
+  slice.moves.report_move();
+  Time now{};
+  const auto transmit_until = [&](Time end) {
+    for (; now <= end; now += 100ms) {
+      sender.transmit(now);
+    }
+  };
+  queue_batches(1);
+  sender.commit(1);
+  transmit_until(3s);
+  ASSERT_TRUE(sender.is_stalled());
+  ASSERT_FALSE(slice.moves.has_full_queue(3s));
+
+  queue_batches(1100);
+  transmit_until(3s + kLinkStallTimeout);
+  EXPECT_TRUE(slice.moves.has_full_queue(3s + kLinkStallTimeout));
+  transmit_until(7s);
+  EXPECT_FALSE(slice.moves.has_full_queue(7s));
+}
+
 class TransmittedEndTest : public LinkSenderTest {
  protected:
   // Transmits 10 packets, of which the receiver acknowledges none.

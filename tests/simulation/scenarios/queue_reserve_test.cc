@@ -25,12 +25,13 @@ void keep_packets_outstanding(Scenario& scenario, size_t packet_count, Duration 
 }
 
 // Fills 80% of the ingress queue. Returns the time in which the narrow link carries one packet.
-Duration build_backlog(Scenario& scenario) {
-  keep_packets_outstanding(scenario, 2400, 6s);
+// A retransmission at either end of `measurement_duration` shifts the count by hundreds of packets.
+Duration build_backlog(Scenario& scenario, Duration measurement_duration = 15s) {
+  keep_packets_outstanding(scenario, 2400, 3s + measurement_duration);
   scenario.run_for(3s);
   const uint64_t former_count = scenario.get_counter("packets.delivered");
-  scenario.run_for(3s);
-  return Duration(3s) / (scenario.get_counter("packets.delivered") - former_count);
+  scenario.run_for(measurement_duration);
+  return measurement_duration / (scenario.get_counter("packets.delivered") - former_count);
 }
 
 // The saturated link leads to that vswitch, which is no neighbor of a gateway.
@@ -89,10 +90,11 @@ TEST_F(LastingBacklog, PostponesMovesWhenItsReserveIsFull) {
   scenario.expect_no_loss(8s);
 }
 
-TEST(QueueReserve, PostponesTheMovesOfAnAttachmentWhenItIsFull) {
+void expect_postponed_attachment_move(uint64_t seed) {
   // The saturated link leads to `wan`, so each of its moves lengthens the backlog of `lan`.
   Scenario scenario(
-      {.chain = {.mobility = Mobility::kStream},
+      {.seed = seed,
+       .chain = {.mobility = Mobility::kStream},
        .gateway_sites = {1, 1},
        .profile = {.wan_delay = 40ms, .wan_bytes_per_s = 2'500'000, .max_flow_count = 10}});
   const auto move_attachment = [&] {
@@ -103,7 +105,7 @@ TEST(QueueReserve, PostponesTheMovesOfAnAttachmentWhenItIsFull) {
     scenario.submit_move(request);
     return scenario.wait_for_move();
   };
-  scenario.start_traffic(build_backlog(scenario), kFrameSize);
+  scenario.start_traffic(build_backlog(scenario, 3s), kFrameSize);
   for (size_t move_count = 0; move_attachment(); ++move_count) {
     ASSERT_EQ(scenario.count_lost_packets(), 0) << "after " << move_count << " moves";
     ASSERT_LT(move_count, 2000);
@@ -113,6 +115,13 @@ TEST(QueueReserve, PostponesTheMovesOfAnAttachmentWhenItIsFull) {
   scenario.run_for(6s);
   EXPECT_TRUE(move_attachment());
   scenario.expect_no_loss(8s);
+}
+
+TEST(QueueReserve, PostponesTheMovesOfAnAttachmentWhenItIsFull) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    expect_postponed_attachment_move(seed);
+  }
 }
 
 TEST_F(LastingBacklog, DoesNotPostponeMovesIfItOverflowsAnyway) {
