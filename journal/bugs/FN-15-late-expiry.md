@@ -20,3 +20,7 @@ The fix added 3% to the log of `RepairProgress.FollowerOverItsCapacityKeepsTheLo
 0.6 ms and then missed it by 23 ms. That test measured its own log: from its first burst to the commit, the WAN carried 6.73 MB at
 2.5 MB/s, so it was busy for 2.69 of 2.75 s. The WAN is now 10% faster after the crash. The lag and the limits are unchanged, and
 the test still fails without the fix of MOV-22.
+
+`RepairProgress.LargeCopyCostsAnotherSliceNoPacket` failed in one build with the fix. Its 200,000 flows are now created faster than the WAN carries their log.
+In a build that passed, the last packet waited 3.8 s, and the backup crashes 4.5 s after it is sent. With one backup, a packet that is uncommitted then waits for
+the whole copy, as documented. The test now delivers those packets first, and `unlimited_repair_priority.mutation` shows that it still detects MOV-21.

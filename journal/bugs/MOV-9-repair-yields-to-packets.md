@@ -24,3 +24,7 @@ This fix caused MOV-21, whose fix limits it to the first 2 MiB.
 **Cost.** A burst of literals on a new long path needs a few round trips to reach its full rate. Not measured.
 
 **Open.** A repair that must send megabytes over a saturated link still takes over 5 s. In `--routers --site-diversity` seed 251 of a build without these two fixes, a second crash 5.2 s after the first lost state.
+`KnownBug.LargeRepairYieldsToTheTrafficOfOtherSlices` shows it with 20,000 flows, whose repair took 18 s.
+
+Renewing the priority for half of each second brought back MOV-21: a slice that fitted the link lost 2,055 packets. On a full link, each byte of the copy adds one to other slices' queues,
+so any share beyond their room drops packets. The copy's source cannot see those queues, which may be on other switches.

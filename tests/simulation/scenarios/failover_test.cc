@@ -268,9 +268,10 @@ TEST(Partition, MemberWithoutTheHandoffCausesNoSeriesOfElections) {
 }
 
 // The old members and the new primary all offer the missing log to host 5, over a narrow link.
-TEST(Partition, MemberThatMissesTheHandoffCatchesUpFromOneSender) {
-  Scenario scenario({.host_sites = {0, 0, 0, 0, 0, 1},
-                     .profile = {.wan_delay = 10ms, .wan_bytes_per_s = 500'000}});
+void expect_catch_up_after_handoff(uint64_t seed, Duration wan_delay) {
+  Scenario scenario({.seed = seed,
+                     .host_sites = {0, 0, 0, 0, 0, 1},
+                     .profile = {.wan_delay = wan_delay, .wan_bytes_per_s = 500'000}});
   // The move stays armed until the target reaches the gateway.
   scenario.cut_paths(scenario.list_hosts({3}), {&scenario.get_gateway(1)}, 900ms);
   scenario.request_move({3, 4, 5});
@@ -282,6 +283,15 @@ TEST(Partition, MemberThatMissesTheHandoffCatchesUpFromOneSender) {
   const ReplicaLog& log = scenario.get_host(5).find_replica(view.id())->get_log();
   EXPECT_TRUE(scenario.run_until([&] { return log.get_view().epoch == view.epoch(); }, 3s));
   scenario.expect_no_loss(kMaxOutage);
+}
+
+TEST(Partition, MemberThatMissesTheHandoffCatchesUpFromOneSender) {
+  for (const Duration wan_delay : {10ms, 40ms}) {
+    for (uint64_t seed = 1; seed <= 5; ++seed) {
+      SCOPED_TRACE(fmt::format("seed {}, WAN delay {} ms", seed, wan_delay / 1ms));
+      expect_catch_up_after_handoff(seed, wan_delay);
+    }
+  }
 }
 
 TEST(WrongSuspicion, ShortPauseLosesAndCopiesNothing) {

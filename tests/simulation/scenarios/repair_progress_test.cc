@@ -1,5 +1,7 @@
 // Repairs and copies finish, and a set that waits for one does not exhaust its switches.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -88,12 +90,35 @@ TEST(RepairProgress, CopyDoesNotYieldToTheTrafficOfOtherSlices) {
   scenario.expect_no_violation();
 }
 
+bool wait_for_delivery(Scenario& scenario, Duration timeout) {
+  size_t sent_count = 0;
+  for (const CheckedTenant& checked : scenario.tenants) {
+    sent_count += checked.tenant.get_packets(0).size() + checked.tenant.get_packets(1).size();
+  }
+  return scenario.run_until([&] { return scenario.get_counter("packets.delivered") == sent_count; },
+                            timeout);
+}
+
+TEST(KnownBug, LargeRepairYieldsToTheTrafficOfOtherSlices) {
+  Scenario scenario(create_narrow_link_options(200'000));
+  for (int index = 0; index < 4; ++index) {
+    scenario.tenants[0].tenant.send_packets(0, 5000, kMinFrameSize);
+    ASSERT_TRUE(wait_for_delivery(scenario, 5s));
+  }
+  crash_backup_beside_traffic(scenario, 1400, 8s);
+  const bool is_repaired = wait_for_new_backup(scenario, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired) << "MOV-9", "MOV-9");
+  scenario.expect_no_violation();
+}
+
 TEST(RepairProgress, LargeCopyCostsAnotherSliceNoPacket) {
   Scenario scenario(create_narrow_link_options(200'000));
   for (int index = 0; index < 40; ++index) {
     scenario.tenants[0].tenant.send_packets(0, 5000, kMinFrameSize);
     scenario.run_for(500ms);
   }
+  // With one backup, a packet that is uncommitted at the crash waits for the whole copy.
+  ASSERT_TRUE(wait_for_delivery(scenario, 5s));
   crash_backup_beside_traffic(scenario, 1050, 14s);
   scenario.run_for(13s);
   scenario.expect_no_loss(5s);
