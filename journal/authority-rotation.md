@@ -45,4 +45,4 @@ needs no field in the control protocol.
 
 In one test run, c2 found that c1 did not need a restart yet and began its own. 23 ms later c1 noticed the new file, found c2 still reporting a
 quorum, and took precedence by name. The store lost its majority and was rebuilt, which took 6 s and lost nothing. A member now
-announces its need for one maintenance interval before it acts. The race did not recur in 14 runs before that change, so no test shows the fix.
+announces its need for one maintenance interval before it acts. The race did not recur in 14 runs before that change, so only a unit test of the decision shows the fix.

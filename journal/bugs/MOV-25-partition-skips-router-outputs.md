@@ -13,3 +13,8 @@
 **Test.** `RouterBehindAVSwitch.LosesNoPacketOfAPartitionedVSwitch` fails without the fix.
 
 **Remainder.** A router cannot tell a dead gateway from one that is cut off together with the former primary for 10 s, and still skips its packets.
+`KnownBug.RouterSkipsThePacketsOfAGatewayThatIsCutOffWithItsPrimary` shows it.
+
+A build without the timer lost nothing there, but brought back MOV-4: a dead gateway held back the packets of the other ports, and three tests failed.
+While a link delivers in order, one of the two must happen. A fix has to skip the holes and append their packets again when the gateway returns. For that, the receiver must report
+which bytes it skipped, the log must keep their recipes, and the gateway's later packets must wait for them. It was not built.

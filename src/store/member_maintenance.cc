@@ -51,6 +51,12 @@ bool add_missing_checksums(MemberContext& context, std::vector<Entry> entries) {
 
 }  // namespace
 
+bool is_restart_due(const ClusterView& view, Duration wait_duration) {
+  // A peer may have begun its restart just before `needs_restart` reached it. That shows in its
+  // report by the next run.
+  return wait_duration >= kRunInterval && can_restart_voter(view, wait_duration);
+}
+
 absl::Status MemberMaintenance::run_due_tasks() {
   // A joining member needs the entries that follow the snapshot that it is receiving.
   if (std::ranges::count(peers_, MemberPhase::kJoining, &MemberReport::phase) == 0) {
@@ -76,11 +82,8 @@ absl::Status MemberMaintenance::run_due_tasks() {
       context_.has_trust_narrowed() ? exclusion_.exclude_unreachable_members(view) : view;
   exclusion_.restart_other_voter(view);
   const bool is_restarted_by_peer = view.peers.size() == 1;
-  // A peer may have begun its restart just before `needs_restart` reached it. That shows in its
-  // report by the next run.
-  const Duration wait_duration = poll_time - trust_change_time_;
-  if (report.needs_restart && wait_duration >= kRunInterval && !is_restarted_by_peer &&
-      can_restart_voter(remaining, wait_duration)) {
+  if (report.needs_restart && !is_restarted_by_peer &&
+      is_restart_due(remaining, poll_time - trust_change_time_)) {
     return absl::AbortedError("the trusted authorities or the revoked controllers have changed");
   }
   // A failed comparison is repeated soon in any case.

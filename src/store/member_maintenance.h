@@ -8,6 +8,9 @@
 
 namespace zinnia::kv {
 
+// Whether a voter that has reported `needs_restart` for `wait_duration` stops now.
+bool is_restart_due(const ClusterView& view, Duration wait_duration);
+
 // The periodic work of a voter: it compares its keys with the other voters', frees space after a
 // NOSPACE alarm, and notices changed certificate authorities, which etcd reads only at its start.
 class MemberMaintenance {
