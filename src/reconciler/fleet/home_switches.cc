@@ -33,10 +33,11 @@ bool is_outside_site(const StoreCache& store, const std::string& name, const std
 }  // namespace
 
 void update_home_switches(const StoreCache& store, const proto::MoveRecord& move,
-                          const proto::Placement& placement, proto::VSwitchRecord& record) {
+                          const proto::Placement& placement, const proto::ReplicaSet& next_set,
+                          proto::VSwitchRecord& record) {
   const std::vector<std::string> before = list_switch_names(
       record.superseded_set().members().empty() ? placement.current() : record.superseded_set());
-  const std::vector<std::string> after = list_switch_names(placement.pending());
+  const std::vector<std::string> after = list_switch_names(next_set);
   auto& home = *record.mutable_home_switches();
   const auto is_at_home = [&](const std::vector<std::string>& names, const std::string& name) {
     return &name == &home[0] ? names.front() == name : std::ranges::count(names, name) != 0;

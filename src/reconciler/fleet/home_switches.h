@@ -5,12 +5,13 @@
 namespace zinnia::reconciler {
 
 // Updates record.home_switches for the handoff of `move` from placement.current to
-// placement.pending. A drain or a repair displaces replicas, a requested move sets a new home, and
+// `next_set`. A drain or a repair displaces replicas, a requested move sets a new home, and
 // the planner's other moves give up the home of the replicas that they move. Only a requested move
 // gives the primary a home outside the vswitch's `site`. That home stays recorded while it is
 // reached.
 void update_home_switches(const StoreCache& store, const proto::MoveRecord& move,
-                          const proto::Placement& placement, proto::VSwitchRecord& record);
+                          const proto::Placement& placement, const proto::ReplicaSet& next_set,
+                          proto::VSwitchRecord& record);
 
 // Sets the home for a requested move to `backups` and the present primary, which moves nothing.
 void confirm_home_switches(Step& step, const proto::VSwitchRecord& record,

@@ -511,12 +511,14 @@ void record_handoff(const VSwitchStep& vswitch) {
   const proto::ReplicaSet& pending = vswitch.placement.pending();
   if (set != &pending) {
     interrupt_move(vswitch, "the missing member has returned");
+    update_home_switches(vswitch.state.store, {}, vswitch.placement, *set, vswitch.edit_record());
     vswitch.install_replica_set(*set, Placement::ORIGIN_HANDOFF);
     return;
   }
   const proto::MoveRecord* move = find_started_move(vswitch);
   if (move != nullptr) {
-    update_home_switches(vswitch.state.store, *move, vswitch.placement, vswitch.edit_record());
+    update_home_switches(vswitch.state.store, *move, vswitch.placement, pending,
+                         vswitch.edit_record());
   }
   vswitch.install_replica_set(pending, Placement::ORIGIN_HANDOFF);
   if (move != nullptr) {

@@ -5,6 +5,7 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/copy_failures.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/planning.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/survivor_rules.h"
@@ -264,12 +265,15 @@ void fence_if_needed(const VSwitchStep& vswitch) {
   }
 }
 
-bool is_being_drained(const StoreCache& store, const std::string& switch_name) {
-  return std::ranges::any_of(store.get_indexes().running_planned_operation_ids, [&](uint64_t id) {
-    const proto::OperationRecord& operation = *store.find_operation(id);
-    return operation.view().request().has_drain() && !operation.cancel_requested() &&
-           std::ranges::count(operation.vacated_switches(), switch_name) != 0;
-  });
+const proto::OperationRecord* find_drain(const StoreCache& store, const std::string& switch_name) {
+  for (const uint64_t id : store.get_indexes().running_planned_operation_ids) {
+    const proto::OperationRecord* operation = store.find_operation(id);
+    if (operation->view().request().has_drain() && !operation->cancel_requested() &&
+        std::ranges::count(operation->vacated_switches(), switch_name) != 0) {
+      return operation;
+    }
+  }
+  return nullptr;
 }
 
 // A primary that no controller reaches, such as a revoked one, learns of no move. Its backups still
@@ -282,13 +286,20 @@ void depose_disconnected_primary(const VSwitchStep& vswitch) {
     // The start of a drain triggers no evaluation.
     vswitch.step.schedule_retry(kMemberFailureTimeout);
   }
-  const bool is_needed = is_disconnected && is_being_drained(state.store, primary.switch_name()) &&
-                         can_depose_primary(state, vswitch.record);
-  if (vswitch.step.has_elapsed(
-          track_condition(vswitch.timers.deposition_needed_since, is_needed, vswitch.step.now),
-          kSilenceTimeout)) {
+  const proto::OperationRecord* drain =
+      is_disconnected ? find_drain(state.store, primary.switch_name()) : nullptr;
+  const bool is_needed = drain != nullptr && can_depose_primary(state, vswitch.record);
+  Time& since = vswitch.timers.deposition_needed_since;
+  if (!vswitch.step.has_elapsed(track_condition(since, is_needed, vswitch.step.now),
+                                kSilenceTimeout)) {
+    return;
+  }
+  // A drain that cannot place every replica changes nothing.
+  if (plan_operation(vswitch.step, *drain).blockers.empty()) {
     start_recovery(vswitch, decide_recovery(state, vswitch.record, Evidence::kPredicted),
                    "the drained primary is not connected to a controller");
+  } else {
+    since = kNever;
   }
 }
 
@@ -411,9 +422,12 @@ bool can_depose_primary(const ClusterState& state, const proto::VSwitchRecord& v
     return false;
   }
   const RecoveryDecision prediction = decide_recovery(state, vswitch, Evidence::kPredicted);
+  std::vector<proto::Member> peers = state.list_senders(vswitch);
+  std::ranges::copy_if(vswitch.placement().current().members(), std::back_inserter(peers),
+                       std::bind_front(&ClusterState::is_responsive, &state));
   return prediction.action == Action::kContinue && hears_any_gateway(state, vswitch) &&
-         std::ranges::none_of(state.list_senders(vswitch), [&](const proto::Member& sender) {
-           return state.is_path_broken(sender, *prediction.survivor);
+         std::ranges::none_of(peers, [&](const proto::Member& peer) {
+           return state.is_path_broken(peer, *prediction.survivor);
          });
 }
 

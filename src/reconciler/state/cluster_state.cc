@@ -235,8 +235,12 @@ bool ClusterState::is_lagging(const proto::Placement& placement,
 
 const proto::ReplicaSet* ClusterState::find_observed_set(const proto::Placement& placement) const {
   const proto::ReplicaSet& resumption_set = placement.resumption_set();
+  // A controller of release 0.2.0 keeps the field beyond a later set or survivor.
+  const bool is_current =
+      resumption_set.epoch() >
+      (placement.survivor_id() != 0 ? placement.fence_epoch() : placement.current().epoch());
   for (const proto::Member& member : resumption_set.members()) {
-    if (get_replica_status(placement, member).log_epoch() == resumption_set.epoch()) {
+    if (is_current && get_replica_status(placement, member).log_epoch() == resumption_set.epoch()) {
       return &resumption_set;
     }
   }

@@ -40,6 +40,12 @@ void apply_spec(Scenario& scenario, proto::SliceSpec spec) {
       [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
 }
 
+void start_operation(Scenario& scenario, proto::OperationRequest request) {
+  request.set_idempotency_key(std::to_string(scenario.cluster.allocate_id()));
+  scenario.cluster.controllers[0]->submit_request(
+      request, [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
+}
+
 TEST(Survivor, ChainLeavesTheIsolatedSwitchOfAllItsPrimaries) {
   Scenario scenario(
       {.chain = {.backup_count = 1, .vswitch_count = 3}, .host_sites = std::vector<size_t>(10)});
@@ -141,6 +147,40 @@ TEST(Survivor, FencedSetResumesWithoutControllers) {
   scenario.expect_no_loss(7s);
 }
 
+TEST(Survivor, ResumedSetReturnsItsPrimaryHome) {
+  Scenario scenario({.chain = {.backup_count = 1}, .host_sites = {0, 0}});
+  scenario.start_traffic(50ms);
+  scenario.start_fault(create_pause(scenario.get_host(0)), 2s);
+  scenario.run_for(1900ms);
+  scenario.isolate_controllers(1s);
+  scenario.run_for(8s);
+  ASSERT_EQ(scenario.get_vswitch_view().primary(), scenario.get_host(1).name);
+  proto::OperationRequest request;
+  request.mutable_rebalance();
+  start_operation(scenario, request);
+  scenario.run_for(2s);
+  EXPECT_EQ(scenario.get_vswitch_view().primary(), scenario.get_host(0).name);
+}
+
+TEST(Survivor, DrainKeepsADisconnectedPrimaryWithoutASpareOrAPathBetweenTheBackups) {
+  for (const bool has_spare : {false, true}) {
+    SCOPED_TRACE(has_spare ? "no path" : "no spare");
+    Scenario scenario({.host_sites = std::vector<size_t>(has_spare ? 4 : 3)});
+    scenario.start_traffic(5ms);
+    scenario.cut_paths(scenario.list_hosts({0}), scenario.cluster.list_controllers(), 25s);
+    if (has_spare) {
+      scenario.cut_paths(scenario.list_hosts({1}), scenario.list_hosts({2}), 25s);
+    }
+    scenario.run_for(12s);
+    proto::OperationRequest request;
+    request.mutable_drain()->mutable_of()->set_name(scenario.get_host(0).name);
+    start_operation(scenario, request);
+    scenario.run_for(10s);
+    EXPECT_EQ(scenario.get_vswitch_view().primary(), scenario.get_host(0).name);
+    scenario.expect_no_loss(200ms);
+  }
+}
+
 TEST(Survivor, DrainDeposesAPrimaryThatNoControllerReaches) {
   for (const uint32_t backup_count : {1, 2}) {
     SCOPED_TRACE(fmt::format("{} backups", backup_count));
@@ -151,10 +191,8 @@ TEST(Survivor, DrainDeposesAPrimaryThatNoControllerReaches) {
     scenario.run_for(12s);
     EXPECT_EQ(scenario.get_vswitch_view().primary(), name);
     proto::OperationRequest request;
-    request.set_idempotency_key("drain");
     request.mutable_drain()->mutable_of()->set_name(name);
-    scenario.cluster.controllers[0]->submit_request(
-        request, [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
+    start_operation(scenario, request);
     scenario.run_for(10s);
     EXPECT_NE(scenario.get_vswitch_view().primary(), name);
     EXPECT_THAT(scenario.get_vswitch_view().backups(), ::testing::Not(::testing::Contains(name)));
