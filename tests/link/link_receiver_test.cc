@@ -18,7 +18,7 @@ class LinkReceiverTest : public testing::Test {
   // Delivers one record of 10 bytes at `offset`. A `machine_id` of zero stands for a vswitch.
   void receive_record(uint64_t offset, Term term, uint64_t machine_id = 1) {
     const std::array<uint8_t, 10> record{0, 0, 0, 6};
-    receiver.handle_segment({.from_view = {1, term}, .origin_machine_id = machine_id},
+    receiver.handle_segment({.from_view = {sender_epoch, term}, .origin_machine_id = machine_id},
                             {{offset, 1, 0}, record}, 0s);
   }
 
@@ -29,6 +29,7 @@ class LinkReceiverTest : public testing::Test {
     }
   }
 
+  Epoch sender_epoch = 1;
   size_t packet_count = 0;
   HeapPageAllocator allocator;
   Scheduler scheduler;
@@ -64,13 +65,22 @@ TEST_F(LinkReceiverTest, IgnoresTheSkipOfAFormerSender) {
 TEST_F(LinkReceiverTest, InputIsUnprotectedIfItsSenderIsReplacedOrOnThisMachine) {
   receive_record(0, 1);
   EXPECT_FALSE(receiver.is_input_unprotected());
-  receive_record(10, 2);
+  sender_epoch = 2;
+  receive_record(10, 0);
   EXPECT_TRUE(receiver.is_input_unprotected());
   consume_packets();
-  receive_record(20, 2);
+  receive_record(20, 0);
   EXPECT_FALSE(receiver.is_input_unprotected());
   slice.local.machine_id = 2;
-  receive_record(30, 2, 2);
+  receive_record(30, 0, 2);
+  EXPECT_TRUE(receiver.is_input_unprotected());
+}
+
+TEST_F(LinkReceiverTest, InputStaysProtectedThroughAHandoffUnlessTheTargetCannotFetchIt) {
+  receive_record(0, 1);
+  receive_record(10, 2);
+  EXPECT_FALSE(receiver.is_input_unprotected());
+  EXPECT_TRUE(receiver.unprotect_former_input());
   EXPECT_TRUE(receiver.is_input_unprotected());
 }
 
