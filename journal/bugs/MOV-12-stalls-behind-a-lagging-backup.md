@@ -22,7 +22,8 @@
 
 ## Open
 
-When a backup is lost while the other lags behind a narrow link, traffic waits until that one has caught up. `KnownBug.LossOfTheNearBackupStallsTraffic` shows it. No fix was built.
-Its 2.8 MB need 5.6 s of that link, before or after the crash. A limit on the lag would move this wait to the ingress, also without a fault.
+When a backup is lost while the other lags behind a narrow link, traffic waits until that one has caught up. `KnownBug.LossOfTheNearBackupStallsTraffic` shows it.
+Its 2.8 MB need 5.6 s of that link, before or after the crash. A build whose primary took no input while a follower lagged by over 256 KiB still exceeded the
+test's 2 s. It also delayed packets by up to 311 ms in `MemberThatMissesTheHandoffCatchesUpFromOneSender`, whose limit is 50 ms, and was dropped.
 
 Seeds 1096, 654, 9743 and 415 were not replayed on their commits, so it is unknown whether these fixes and [MOV-9](MOV-9-repair-yields-to-packets.md) end their stalls.
