@@ -276,6 +276,21 @@ const proto::OperationRecord* find_drain(const StoreCache& store, const std::str
   return nullptr;
 }
 
+// A drain keeps a primary in its site, which the survivor of a recovery may be outside.
+void enqueue_return_to_site(const VSwitchStep& vswitch, const proto::OperationRecord& drain,
+                            const proto::Member& former_primary) {
+  const std::string& name = former_primary.switch_name();
+  const auto names =
+      ReplicaSelector(vswitch.state)
+          .select_replicas(vswitch.record,
+                           {.site = vswitch.state.get_identity(name).site(), .backup_count = 1});
+  if (names.ok()) {
+    enqueue_move(vswitch.step, vswitch.record, drain.view().id(), names->front())
+        .mutable_view()
+        ->set_reason("drains switch " + name);
+  }
+}
+
 // A primary that no controller reaches, such as a revoked one, learns of no move. Its backups still
 // follow it, so a drain takes its role by a recovery.
 void depose_disconnected_primary(const VSwitchStep& vswitch) {
@@ -295,11 +310,14 @@ void depose_disconnected_primary(const VSwitchStep& vswitch) {
     return;
   }
   // A drain that cannot place every replica changes nothing.
-  if (plan_operation(vswitch.step, *drain).blockers.empty()) {
-    start_recovery(vswitch, decide_recovery(state, vswitch.record, Evidence::kPredicted),
-                   "the drained primary is not connected to a controller");
-  } else {
+  if (!plan_operation(vswitch.step, *drain).blockers.empty()) {
     since = kNever;
+    return;
+  }
+  const RecoveryDecision prediction = decide_recovery(state, vswitch.record, Evidence::kPredicted);
+  start_recovery(vswitch, prediction, "the drained primary is not connected to a controller");
+  if (!is_in_site_of(state, prediction.survivor->switch_name(), primary)) {
+    enqueue_return_to_site(vswitch, *drain, primary);
   }
 }
 

@@ -181,6 +181,20 @@ TEST(Survivor, DrainKeepsADisconnectedPrimaryWithoutASpareOrAPathBetweenTheBacku
   }
 }
 
+TEST(Survivor, DrainOfADisconnectedPrimaryKeepsItsSite) {
+  Scenario scenario({.edit_spec = [](proto::SliceSpec& spec) { spec.set_site_diversity(true); },
+                     .host_sites = {0, 1, 1, 0}});
+  scenario.start_traffic(5ms);
+  scenario.cut_paths(scenario.list_hosts({0}), scenario.cluster.list_controllers(), 25s);
+  scenario.run_for(12s);
+  proto::OperationRequest request;
+  request.mutable_drain()->mutable_of()->set_name(scenario.get_host(0).name);
+  start_operation(scenario, request);
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.get_vswitch_view().primary(), scenario.get_host(3).name);
+  scenario.expect_no_loss(1s);
+}
+
 TEST(Survivor, DrainDeposesAPrimaryThatNoControllerReaches) {
   for (const uint32_t backup_count : {1, 2}) {
     SCOPED_TRACE(fmt::format("{} backups", backup_count));
