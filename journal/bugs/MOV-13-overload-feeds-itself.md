@@ -9,7 +9,7 @@
 **Fix.** A change that soon follows another starts a hold-down of 1 to 64 s, in which only an unreachable path moves the primary. [MOV-24](MOV-24-routers-seed-95-stalls.md) removes most of the loss.
 Eight seeds with a queue of 5 ms have 43 changes instead of 352, and 68 without the window limit of MOV-24. A failure timeout that was 400 ms longer under overload gained nothing, and was removed.
 
-**Cost.** After repeated changes, a primary with real loss stays for the hold-down. That stalled a slice for 2 s in seed 228 of a development build.
+**Cost.** After repeated changes, a primary with real loss stays for the hold-down. That stalled a slice for 2 s in seed 228 of a development build. [MOV-29](MOV-29-random-loss-throttles-a-slice.md) ends the hold-down at over 35% of loss without a queue.
 
 **Test.** `SaturatedLink.ChangesFewPrimariesAndDropsFewDatagrams` has 25 and 51 changes without the fixes.
 

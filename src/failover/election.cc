@@ -76,19 +76,19 @@ bool Election::has_usable_primary(Time now) const {
   if (primary == nullptr || primary->replica_id() == id_) {
     return primary != nullptr;
   }
-  if (get_ballot().primary_id == 0 && now >= get_ballot().started_at + kSuccessorTimeout) {
+  if (get_ballot().primary_id == 0 &&
+      now >= get_ballot().started_at +
+                 compute_successor_timeout(context_.slice, Address{primary->address()})) {
     return false;
   }
   const PathState state = get_path_state(context_.slice, *primary);
   if (state == PathState::kDegraded) {
     // If every path is bad, the cause is here or common to all members.
-    return now < get_hold_down_end() ||
-           std::ranges::none_of(
-               get_members(),
-               [&](const proto::Member& member) {
-                 return get_path_state(context_.slice, member) == PathState::kReachable &&
-                        context_.slice.local.monitor.has_low_loss(Address{member.address()});
-               });
+    return is_held_down(context_.slice, Address{primary->address()}, get_hold_down_end(), now) ||
+           std::ranges::none_of(get_members(), [&](const proto::Member& member) {
+             return get_path_state(context_.slice, member) == PathState::kReachable &&
+                    context_.slice.local.monitor.has_low_loss(Address{member.address()});
+           });
   }
   return state != PathState::kUnreachable ||
          context_.slice.local.monitor.may_be_congested(Address{primary->address()});
@@ -100,7 +100,8 @@ bool Election::has_usable_primary(Time now) const {
 bool Election::grants_early_pre_vote(const ReplicaHeader& header, Time now) {
   const Ballot& ballot = ballots_[header.view.epoch];
   return ballot.voted_id == 0 || ballot.voted_id == header.from_replica ||
-         now >= ballot.started_at + kSuccessorTimeout ||
+         now >= ballot.started_at +
+                    compute_successor_timeout(context_.slice, ballot.candidate_address) ||
          !probe_switch(context_.slice, ballot.candidate_address);
 }
 
@@ -187,7 +188,7 @@ Time Election::measure_other_paths(Time now) {
   if (primary == nullptr || get_path_state(context_.slice, *primary) != PathState::kDegraded) {
     return kNever;
   }
-  if (now < get_hold_down_end()) {
+  if (is_held_down(context_.slice, Address{primary->address()}, get_hold_down_end(), now)) {
     return get_hold_down_end();
   }
   for (const proto::Member& member : get_members()) {
@@ -203,7 +204,10 @@ Time Election::request_votes(Time now) {
   const bool is_candidate = !has_usable_primary(now);
   if (!is_candidate && (ballot.primary_id != 0 || ballot.voted_id == 0)) {
     retry_ = {};
-    return ballot.primary_id != 0 ? kNever : ballot.started_at + kSuccessorTimeout;
+    return ballot.primary_id != 0
+               ? kNever
+               : ballot.started_at +
+                     compute_successor_timeout(context_.slice, Address{find_primary()->address()});
   }
   const auto is_addressee = [&](const proto::Member& member) {
     return is_candidate ? member.replica_id() != id_ : member.replica_id() == ballot.voted_id;

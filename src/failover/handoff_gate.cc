@@ -91,8 +91,12 @@ bool HandoffGate::is_postponed(Time now) const {
 
 Duration HandoffGate::compute_repair_margin(Time now) const {
   const Members& members = log_.get_state().get_replica_set().members();
+  // Such a backup delays every commit, the barrier's too.
+  const bool replaces_lossy_backup =
+      members.size() == 2 && find_member(pending_.members(), members[1].replica_id()) == nullptr &&
+      context_.slice.local.monitor.get_random_loss_start(Address{members[1].address()}) != kNever;
   // No repair starts during a move, so a set that has just lost a member accepts any pause.
-  if (has_unreachable_member()) {
+  if (has_unreachable_member() || replaces_lossy_backup) {
     return now - barrier_time_;
   }
   const bool restores_backup = pending_.members_size() > members.size();

@@ -12,6 +12,9 @@ constexpr Duration kMaxCommitLateness = 2ms;
 constexpr Duration kConfigTimeout = 500ms;
 // A longer path may be narrow, and the commit of a handoff must not queue behind relayed input.
 constexpr Duration kMaxEarlyRelayRtt = 1ms;
+// Loss that is detected this soon after a handoff began before it.
+constexpr Duration kLossDetectionTime = 2s;
+constexpr int kLossDetectionRttCount = 64;
 // Each change of the status causes a report.
 constexpr uint64_t kUnsettledBytesUnit = uint64_t{256} << 10;
 
@@ -28,7 +31,8 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
       is_alone_(replica_set.members_size() == 1),
       primary_(std::move(primary)),
       shipper_(std::make_unique<LogShipper>(context, header_.from_replica, log, header_.view)),
-      transfer_(context, header_, log, last_series_) {
+      transfer_(context, header_, log, last_series_),
+      start_time_(now) {
   if (primary_ == nullptr) {
     primary_ = std::make_unique<Primary>(context, log);
     if (replica_set.term() == 1 && log.get_position() != 0 && !is_alone_) {
@@ -294,6 +298,23 @@ ReplicaId PrimaryTerm::get_ready_successor_id() const {
   return id != 0 && shipper_->get_progress(id).position == log_.get_position() ? id : 0;
 }
 
+// Every commit of a set of two waits for its backup.
+bool PrimaryTerm::is_lossy_backup(const proto::Member& member) const {
+  const Members& members = log_.get_state().get_replica_set().members();
+  const Address address{member.address()};
+  const Time loss_start = context_.slice.local.monitor.get_random_loss_start(address);
+  if (loss_start == kNever || members.size() != 2 ||
+      find_member(members, member.replica_id()) == nullptr ||
+      find_member(desired_.placement.pending().members(), member.replica_id()) != nullptr) {
+    return false;
+  }
+  // If a new backup is lossy too, the cause is elsewhere, and further copies would only add load.
+  return header_.view.term > 1 ||
+         loss_start >
+             start_time_ + std::max(kLossDetectionTime,
+                                    kLossDetectionRttCount * context_.slice.estimate_rtt(address));
+}
+
 void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
   status.set_committed(shipper_->get_commit_position() != 0);
   status.set_is_settled(has_settled_);
@@ -304,7 +325,8 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
     const ReplicaId id = member->replica_id();
     if (shipper_->has_follower(id) &&
         std::ranges::count(status.unreachable_replica_ids(), id) == 0 &&
-        get_path_state(context_.slice, *member) == PathState::kUnreachable) {
+        (get_path_state(context_.slice, *member) == PathState::kUnreachable ||
+         is_lossy_backup(*member))) {
       status.add_unreachable_replica_ids(id);
     }
   }

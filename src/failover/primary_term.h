@@ -57,6 +57,7 @@ class PrimaryTerm {
   // The switches that may have outputs which this replica lacks.
   std::vector<Address> list_holders() const;
   void secure_gateway_inputs(Time now);
+  bool is_lossy_backup(const proto::Member& member) const;
   bool takes_input(Time now) const;
   void run_handoff_gate(HandoffGate* gate, Time now);
   void relay_input(const proto::ReplicaSet& next_set);
@@ -82,6 +83,7 @@ class PrimaryTerm {
   // When the handoff that started this term was appended, until the first commit.
   Time handoff_time_ = kNever;
   Duration handoff_pause_{};
+  Time start_time_;
 };
 
 }  // namespace zinnia

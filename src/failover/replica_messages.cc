@@ -48,8 +48,10 @@ bool Replica::admit_message(const ReplicaHeader& header, Address sender) {
 }
 
 bool Replica::is_following_primary_of(Epoch epoch, Time now) const {
-  const std::optional<Address> primary = follower_.find_recent_sender(now - kSuccessorTimeout);
+  const std::optional<Address> primary = follower_.find_last_sender();
   return follower_.get_view() > View{epoch, 0} && primary.has_value() &&
+         follower_.get_last_message_time() >=
+             now - compute_successor_timeout(context_.slice, *primary) &&
          probe_switch(context_.slice, *primary);
 }
 

@@ -88,11 +88,14 @@ Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time hold_
                             planned->replica_id() != header_.from_replica &&
                             get_path_state(context_.slice, *planned) == PathState::kReachable;
   successor_id_ = 0;
-  const bool is_held_down = is_degraded && !is_cut_off && now < hold_down_end;
-  if (is_held_down || (own_cost == 0 && !is_restoring)) {
+  const bool must_wait =
+      is_degraded && !is_cut_off && std::ranges::all_of(degraded_neighbors_, [&](Address neighbor) {
+        return is_held_down(context_.slice, neighbor, hold_down_end, now);
+      });
+  if (must_wait || (own_cost == 0 && !is_restoring)) {
     survey_.reset();
     candidate_ = {};
-    return is_held_down ? hold_down_end : kNever;
+    return must_wait ? hold_down_end : kNever;
   }
   // Answers from before a path failed here may be outdated too.
   if ((std::exchange(surveyed_cost_, own_cost) == 0 && own_cost > 0) || !survey_.has_value() ||
@@ -105,16 +108,23 @@ Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time hold_
   const Time survey_deadline = survey_->ask_members(replica_set.members(), neighbors, now);
   const auto candidate =
       choose_candidate(shipper, neighbors, own_cost, is_restoring ? planned->replica_id() : 0);
-  const Time transfer_time = candidate_since_ + candidate.second;
   if (std::exchange(candidate_, candidate).second != candidate.second) {
     candidate_since_ = now;
     return now;
   }
-  if (candidate.first == 0 || now < transfer_time) {
-    return candidate.first == 0 ? survey_deadline : std::min(survey_deadline, transfer_time);
+  if (candidate.first == 0) {
+    return survey_deadline;
   }
-  if (now >= transfer_time + kSuccessorTimeout) {
-    candidate_since_ = now + kSuccessorTimeout;
+  const Duration timeout = compute_successor_timeout(
+      context_.slice, Address{find_member(replica_set.members(), candidate.first)->address()});
+  // A neighbor to which this replica defers has backups at about the same distance.
+  const Time transfer_time =
+      candidate_since_ + (candidate.second == kSuccessorTimeout ? timeout : candidate.second);
+  if (now < transfer_time) {
+    return std::min(survey_deadline, transfer_time);
+  }
+  if (now >= transfer_time + timeout) {
+    candidate_since_ = now + timeout;
   } else {
     successor_id_ = candidate.first;
   }

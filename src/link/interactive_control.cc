@@ -40,6 +40,12 @@ constexpr Duration kPacingCredit = 1ms;
 }  // namespace
 
 void InteractiveControl::handle_delivery(const Delivery& delivery, Time now) {
+  // The rate of a probe says nothing about the path's capacity.
+  if (random_loss_.get_probe_bytes_per_s().has_value()) {
+    round_ = {.start_time = now};
+    loss_horizon_ = now;
+    return;
+  }
   const auto byte_count =
       static_cast<uint64_t>(static_cast<double>(delivery.byte_count) * delivery.arrived_share);
   loss_floor_ =
@@ -75,18 +81,27 @@ void InteractiveControl::handle_delivery(const Delivery& delivery, Time now) {
 }
 
 void InteractiveControl::add_datagrams(int64_t total_count, int64_t lost_count, Time now) {
+  const double former_ratio = random_loss_.get_tolerated_ratio();
+  random_loss_.add_datagrams(total_count, lost_count, now);
+  if (random_loss_.get_tolerated_ratio() > former_ratio) {
+    loss_ratio_ = 0;
+  }
+  round_.total_count += total_count;
+  round_.lost_count += std::max<int64_t>(lost_count - late_count_, 0);
+  round_.has_reordering |= lost_count < 0;
+  late_count_ = std::max<int64_t>(late_count_ - lost_count, 0);
   loss_interval_.total_count += total_count;
   loss_interval_.lost_count += lost_count;
   if (loss_interval_.total_count < kDatagramsPerLossInterval || now < loss_interval_.end) {
     return;
   }
   // Loss without a queue may be random.
-  const Duration min_rtt = get_rtt().get_minimum();
-  const bool has_queue = get_rtt().get_smoothed() > min_rtt + std::max(kTargetDelay, min_rtt) / 4;
-  const double loss_ratio = has_queue ? static_cast<double>(loss_interval_.lost_count) /
-                                            static_cast<double>(loss_interval_.total_count)
-                                      : 0;
-  const double excess = loss_ratio - kMinLossTolerance - kLossTolerancePerOverload * overload_;
+  const double loss_ratio = get_rtt().has_queue()
+                                ? static_cast<double>(loss_interval_.lost_count) /
+                                      static_cast<double>(loss_interval_.total_count)
+                                : 0;
+  const double excess = loss_ratio - random_loss_.get_tolerated_ratio() - kMinLossTolerance -
+                        kLossTolerancePerOverload * overload_;
   overload_ = std::clamp(overload_ + std::min(kOverloadGain * excess, 1.0), 0.0, kMaxOverload);
   loss_interval_ = {.end = now + kRttsPerLossInterval *
                                      std::min(get_rtt().get_smoothed(), kMaxUsableRtt)};
@@ -105,18 +120,32 @@ void InteractiveControl::finish_round(Time now) {
   const bool is_light =
       round.lost_bytes < kMinWindow &&
       round.delivered_bytes + round.lost_bytes < std::min(window_, kMinWindowWithoutQueue) / 2;
-  const double loss_ratio = is_light ? 0 : lost_bytes / (delivered_bytes + lost_bytes);
+  double loss_ratio = is_light ? 0 : lost_bytes / (delivered_bytes + lost_bytes);
+  // A stream also retransmits datagrams that are only late.
+  if (round.has_reordering) {
+    loss_ratio = std::min(
+        loss_ratio, static_cast<double>(round.lost_count) / static_cast<double>(round.total_count));
+  } else {
+    late_count_ /= 2;
+  }
+  loss_ratio = std::max(0.0, loss_ratio - random_loss_.get_tolerated_ratio());
+  const bool is_loss_recurring = loss_ratio_ > kMaxLossRatio / 4;
   loss_ratio_ += (std::min(loss_ratio, 4 * kMaxLossRatio) - loss_ratio_) / 4;
   // So little traffic causes no queue, so its delay is that of the path or of others.
   if (!round.was_limited && round.delivered_bytes < kMinWindow / 2) {
     raised_base_rtt_ = round.min_rtt;
   }
   const Duration target_rtt = get_base_rtt() + get_target_delay();
-  const double target_window = delivered_bytes * (1.0 * target_rtt / (now - round.start_time)) +
+  const double target_window = delivered_bytes / (1 - random_loss_.get_ratio()) *
+                                   (1.0 * target_rtt / (now - round.start_time)) +
                                static_cast<double>(round.max_batch_bytes);
   const auto window = static_cast<double>(window_);
+  is_wide_ |= round.delivered_bytes >= kMinWindowWithoutQueue * 3 / 4;
   if (loss_ratio > kMaxLossRatio) {
     reduce_for_loss(round, target_window);
+    if (is_wide_ && round.was_blocked && round.lost_count > 0 && is_loss_recurring) {
+      random_loss_.handle_lossy_round(delivered_bytes * (1.0s / (now - round.start_time)), now);
+    }
     loss_horizon_ = now;
   } else if (round.was_limited && round.min_rtt > target_rtt && target_window < window) {
     if (window_ <= kMinWindow) {
@@ -203,12 +232,16 @@ void InteractiveControl::handle_outage_end(Time now) {
   window_ = std::min(window_, std::max(validated_window_, kWindowAfterOutage));
   loss_horizon_ = now;
   loss_ratio_ = 0;
+  random_loss_.cancel_probe();
   round_ = {.start_time = now};
 }
 
 void InteractiveControl::handle_transmission(uint64_t byte_count, Time now) {
+  const std::optional<double> probe_rate = random_loss_.get_probe_bytes_per_s();
   delay_next_send(
-      get_pacing_period() * static_cast<int64_t>(byte_count) / static_cast<int64_t>(window_),
+      probe_rate.has_value()
+          ? std::chrono::duration_cast<Duration>(1.0s * byte_count / *probe_rate)
+          : get_pacing_period() * static_cast<int64_t>(byte_count) / static_cast<int64_t>(window_),
       kPacingCredit, now);
 }
 

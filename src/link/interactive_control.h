@@ -1,6 +1,7 @@
 #pragma once
 
 #include "link/congestion_control.h"
+#include "link/random_loss_estimator.h"
 
 namespace zinnia {
 
@@ -71,6 +72,10 @@ class InteractiveControl final : public CongestionControl {
     uint64_t max_batch_bytes = 0;
     bool was_limited = false;
     bool was_blocked = false;
+    // Of all the path's datagrams.
+    int64_t total_count = 0;
+    int64_t lost_count = 0;
+    bool has_reordering = false;
   };
 
   struct LossInterval {
@@ -104,7 +109,13 @@ class InteractiveControl final : public CongestionControl {
   double loss_ratio_ = 0;
   // The loss of an earlier transmission is ignored.
   Time loss_horizon_ = Time::min();
+  // The recent datagrams that arrived late. As many further gaps are taken for reordering.
+  int64_t late_count_ = 0;
+  // The path has delivered nearly kMinWindowWithoutQueue in a round. No other is probed for random
+  // loss, because the loss of a narrow, shared link does not depend on any one sender either.
+  bool is_wide_ = false;
   Round round_;
+  RandomLossEstimator random_loss_{get_rtt()};
 };
 
 }  // namespace zinnia

@@ -12,7 +12,8 @@ namespace zinnia {
 class LossMeter {
  public:
   // `lost_count` is negative for datagrams that were counted as lost and have arrived late.
-  void add_datagrams(int64_t total_count, int64_t lost_count, Duration rtt, Time now) {
+  void add_datagrams(int64_t total_count, int64_t lost_count, Duration rtt, Time now,
+                     bool has_queue = false) {
     total_count_ += total_count;
     lost_count_ += lost_count;
     if (total_count_ < kMinSampleCount || now < interval_end_) {
@@ -23,6 +24,13 @@ class LossMeter {
     score_ = std::clamp(score_ + ratio - kMaxLossRatio, 0.0, 2 * kLossyScore);
     low_loss_score_ = std::clamp(low_loss_score_ + ratio - kMaxLowLossRatio, 0.0, kLossyScore);
     is_lossy_ = is_lossy_ ? score_ > 0 : score_ >= kLossyScore;
+    random_loss_score_ = std::clamp(
+        random_loss_score_ + (has_queue ? 0 : ratio) - kMaxCongestionLossRatio, 0.0, kLossyScore);
+    if (!is_lossy_) {
+      random_loss_start_ = kNever;
+    } else if (random_loss_score_ >= kLossyScore) {
+      random_loss_start_ = std::min(random_loss_start_, now);
+    }
     interval_count_ = std::min(interval_count_ + 1, kMinIntervalCount);
     total_count_ = lost_count_ = 0;
     // After pauses, `rtt` can be seconds, and the verdict must not last for several of those.
@@ -30,6 +38,8 @@ class LossMeter {
   }
 
   bool is_lossy() const { return is_lossy_; }
+  // Since when the path has more loss than congestion could explain, or kNever.
+  Time get_random_loss_start() const { return random_loss_start_; }
   // True while further samples may change is_lossy().
   bool needs_samples() const { return score_ > 0 || lost_count_ > 0; }
 
@@ -46,6 +56,8 @@ class LossMeter {
   static constexpr int kRttsPerInterval = 4;
   static constexpr Duration kMaxInterval = kRttsPerInterval * kMaxUsableRtt;
   static constexpr double kMaxLossRatio = 0.2;
+  // Senders that share a policer or a very short queue cause up to this much loss themselves.
+  static constexpr double kMaxCongestionLossRatio = 0.35;
   static constexpr double kLossyScore = 1.5;
   static constexpr double kMaxLowLossRatio = kMaxLossRatio / 2;
   static constexpr double kMaxLowLossScore = 0.15;
@@ -57,6 +69,9 @@ class LossMeter {
   // The sums of the excess over kMaxLossRatio and kMaxLowLossRatio.
   double score_ = 0;
   double low_loss_score_ = 0;
+  // The sum of the excess over kMaxCongestionLossRatio, of the loss without a queue.
+  double random_loss_score_ = 0;
+  Time random_loss_start_ = kNever;
   int interval_count_ = 0;
   bool is_lossy_ = false;
 };

@@ -101,6 +101,10 @@ class Path {
   const RttEstimator& get_rtt() const { return rtt_; }
   MtuSearch& get_mtu_search() { return mtu_search_; }
   bool is_degraded() const { return send_loss_.is_lossy() || receive_loss_.is_lossy(); }
+  // See LossMeter.
+  Time get_random_loss_start() const {
+    return std::min(send_loss_.get_random_loss_start(), receive_loss_.get_random_loss_start());
+  }
   bool needs_loss_samples() const {
     return send_loss_.needs_samples() || receive_loss_.needs_samples();
   }

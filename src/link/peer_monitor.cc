@@ -12,6 +12,7 @@ struct PeerMonitor::Peer {
     Time proof_time = Time::min();
     bool has_low_loss = false;
     bool may_be_congested = false;
+    Time random_loss_start = kNever;
 
     bool operator==(const Status&) const = default;
   };
@@ -135,6 +136,11 @@ bool PeerMonitor::has_low_loss(Address address) const {
   return peer != nullptr && peer->status.has_low_loss;
 }
 
+Time PeerMonitor::get_random_loss_start(Address address) const {
+  const Peer* peer = find_peer(address);
+  return peer != nullptr ? peer->status.random_loss_start : kNever;
+}
+
 std::optional<Duration> PeerMonitor::get_rtt(Address address) const {
   const Peer* peer = find_peer(address);
   if (peer == nullptr || !peer->tunnel.path.get_rtt().has_sample()) {
@@ -174,9 +180,10 @@ Time PeerMonitor::run_prober(Peer& peer, Time now) {
 }
 
 void PeerMonitor::publish_state(Peer& peer) {
-  const Peer::Status status{peer.prober.get_state(), peer.tunnel.path.get_incarnation(),
-                            peer.prober.get_proof_time(), peer.prober.has_low_loss(),
-                            peer.prober.may_be_congested()};
+  const Peer::Status status{
+      peer.prober.get_state(),        peer.tunnel.path.get_incarnation(),
+      peer.prober.get_proof_time(),   peer.prober.has_low_loss(),
+      peer.prober.may_be_congested(), peer.tunnel.path.get_random_loss_start()};
   if (status == peer.status) {
     return;
   }

@@ -56,6 +56,8 @@ class PeerMonitor {
   // Whether a running measurement shows a kReachable path with under half the loss of a kDegraded
   // one. Loss shows only on a path with traffic, so kReachable alone does not make it the better.
   bool has_low_loss(Address address) const;
+  // Since when the path is kDegraded by loss that no congestion explains, or kNever.
+  Time get_random_loss_start(Address address) const;
 
   std::optional<Duration> get_rtt(Address address) const;
   // The watched peers that have answered, in no particular order.

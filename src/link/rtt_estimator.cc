@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kMinimumWindow = 10s;
 // More than congestion control keeps in a queue.
 constexpr Duration kMaxStandingQueue = 16ms;
+constexpr Duration kMinQueueingDelay = 2ms;
 constexpr Duration kRouteChangeDuration = 500ms;
 constexpr int kRouteChangeSampleCount = 8;
 // Covers a delayed acknowledgement and ordinary scheduling jitter.
@@ -55,6 +56,10 @@ void RttEstimator::inherit_estimates(Duration minimum, Duration smoothed, Durati
 }
 
 Duration RttEstimator::get_ack_margin() const { return std::max(4 * variation_, kMinAckMargin); }
+
+bool RttEstimator::has_queue() const {
+  return smoothed_ > get_minimum() + std::max(kMinQueueingDelay, get_minimum() / 4);
+}
 
 Duration RttEstimator::get_loss_delay() const {
   const Duration rtt = std::max(smoothed_, limit_sample(latest_, smoothed_));

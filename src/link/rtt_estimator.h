@@ -28,6 +28,8 @@ class RttEstimator {
 
   // How much later than the round-trip time an acknowledgement may normally arrive.
   Duration get_ack_margin() const;
+  // Whether the round trip is long enough for an overflowing queue to explain a loss.
+  bool has_queue() const;
   // How long after its transmission an overtaken datagram counts as lost.
   Duration get_loss_delay() const;
 

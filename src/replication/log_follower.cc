@@ -7,8 +7,8 @@ namespace zinnia {
 LogFollower::LogFollower(const VSwitchContext& context, ReplicaId replica_id, ReplicaLog& log)
     : context_(context), replica_id_(replica_id), log_(log) {}
 
-std::optional<Address> LogFollower::find_recent_sender(Time min_time) const {
-  if (!stream_.has_value() || stream_->get_senders().empty() || last_message_time_ < min_time) {
+std::optional<Address> LogFollower::find_last_sender() const {
+  if (!stream_.has_value() || stream_->get_senders().empty()) {
     return std::nullopt;
   }
   return stream_->get_senders().back().address;

@@ -13,8 +13,9 @@ class LogFollower {
   // The view whose log is being received. Its epoch is zero if there is none.
   const View& get_view() const { return view_; }
 
-  // The switch that last sent a message of get_view(), unless that was before `min_time`.
-  std::optional<Address> find_recent_sender(Time min_time) const;
+  // The switch that last sent a message of get_view().
+  std::optional<Address> find_last_sender() const;
+  Time get_last_message_time() const { return last_message_time_; }
 
   // Takes a kLogStart. Unless it is of get_view(), the caller has run apply_committed_records(),
   // and conflicting records are undone. Returns false if this replica cannot follow that log.

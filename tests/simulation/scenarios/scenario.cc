@@ -58,7 +58,8 @@ Scenario::Scenario(const ScenarioOptions& options)
                   .trace = std::getenv("ZINNIA_TRACE") != nullptr ? &std::cerr : nullptr,
                   .continues_after_violation = true},
                  build_profile(options)) {
-  run_for(100ms);
+  // The switches must have registered.
+  run_for(std::max<Duration>(100ms, 2 * options.profile.wan_delay));
   for (const Slice& slice : cluster.slices) {
     cluster.controllers[0]->submit_request(
         ApplySliceRequest{slice.spec},

@@ -1,0 +1,42 @@
+# MOV-29: a lossy member throttled its slice and was never replaced (partly fixed)
+
+**Found by** a model tester of the clients' record.
+
+**Symptom.** A primary that lost 3 to 15% of its datagrams, 40 ms from its gateway, dropped up to 73% of 58 Mbit/s. A sole backup with 60% of loss cost 24%. The slice stayed `protected`.
+
+**Cause.** Congestion control took over 3% of loss for congestion, but a primary is replaced only above 20%, and a backup only when it is unreachable.
+
+**Fix.** A sender whose window is limited by loss without a queue halves its rate for a few round trips, and discounts the loss that persists (`RandomLossEstimator`).
+The primary then stays, and needs no replacement. A lower threshold for failovers was not built, because congestion would move leadership, and a lossy gateway would gain nothing.
+
+Over 35% of loss without a queue ends the hold-down of MOV-13, which had kept such a primary for up to 64 s. It also makes a primary report its only backup as unreachable,
+so the slice is `degraded` and a repair starts. A backup that is lossy from its start is not reported, so loss between two sites causes one copy and not a series.
+
+**What failed.**
+
+- On real processes, losses come in bursts of about seven datagrams. The first estimator had a narrow margin and a long backoff, and still lost up to 56,472 packets.
+- Probing at any window. Senders that share a very short queue took each other's loss for random: 85 packets crossed a saturated link instead of 599. A path must now have carried 96 KiB in some round trip.
+- Requiring that of the current round. On an overloaded host the window fell below it first, and 70,882 packets were lost.
+- Taking a fixed 2 ms above the least round trip for a queue. One of six runs at a load average of 118 still lost 65,950 packets. That cause is inferred from earlier traces, whose minimum was 1 ms too low.
+- Ending the hold-down at 20% of loss caused up to 20 changes of primary on such a link instead of 2.
+
+**Cost.** Three routers saturated a link with a round trip of 20 ms for 8 s, in one simulated run each. The later figures include MOV-28.
+
+| Link, queue | Changes of primary | Dropped datagrams | Delivered packets |
+|---|---|---|---|
+| 20 Mbit/s, 0.5 ms | 2, now 7 | 8,307, now 23,213 | 599, now 291 |
+| 20 Mbit/s, 1.5 ms | 2, now 5 | 14,083, now 17,708 | 1,264, now 1,351 |
+| 96 Mbit/s, 0.5 ms | 1, now 1 | 14,958, now 16,900 | 2,435, now 3,154 |
+| 96 Mbit/s, 1.5 ms | 0, now 0 | 13,911, now 23,834 | 4,025, now 3,517 |
+
+The cause of the first two rows' difference was not traced.
+
+**Open.**
+
+- The repair's copy waits for commits, which need the lossy backup. At 60% of loss and with a busy log it did not end in 12 s (`HeavyLoss.KnownBugRepairWaitsForTheLossyBackup`).
+  On real processes that backup was replaced after 4 to 6 s, and 2,643 and 5,334 packets were lost instead of 20,437, on an overloaded host.
+- By reasoning, no probe starts on a path that has never carried 96 KiB per round trip, or with jitter above 2 ms and an eighth of the round trip. Loss of 12 to 20% can then still throttle a slice, and with such jitter loss from 3% on.
+
+**Tests.** `LossyPrimary.DropsNoPacket` loses 10,245 to 20,184 packets without the fix. `HeavyLoss.MovesThePrimaryAlsoDuringAHoldDown` and `HeavyLoss.ReplacesTheOnlyBackup` fail without it.
+
+On real processes, at a load average near 100 on 32 cores, five of six runs with 5 or 15% of loss lost no packet, and one lost 2,123.

@@ -1,0 +1,67 @@
+#include "link/random_loss_estimator.h"
+
+#include <algorithm>
+
+namespace zinnia {
+namespace {
+
+constexpr Duration kMaxQueueingDelay = 2ms;
+// A probe ends at the first of these limits.
+constexpr int64_t kMaxProbeCount = 384;
+constexpr int64_t kMaxProbeLostCount = 32;
+constexpr Duration kMaxProbeDuration = 500ms;
+// Less loss does not reduce a window, and more makes a path PathState::kDegraded.
+constexpr double kMinRatio = 0.01;
+constexpr double kMaxRatio = 0.3;
+// After probes that find no random loss, the next waits for up to this multiple of their duration.
+constexpr int kMaxBackoffFactor = 32;
+// Outside probes, a sample of this size with under half of the estimated loss lowers the estimate.
+constexpr int64_t kVerificationCount = 4096;
+
+}  // namespace
+
+bool RandomLossEstimator::is_undelayed() const {
+  return rtt_.get_latest() <=
+         rtt_.get_minimum() + std::max(kMaxQueueingDelay, rtt_.get_minimum() / 8);
+}
+
+void RandomLossEstimator::handle_lossy_round(double delivered_bytes_per_s, Time now) {
+  if (!probe_bytes_per_s_.has_value() && now >= next_probe_time_ && delivered_bytes_per_s > 0 &&
+      is_undelayed()) {
+    probe_bytes_per_s_ = delivered_bytes_per_s / 2;
+    // Earlier acknowledgements are for datagrams at the former rate.
+    sample_ = {.start_time = now + rtt_.get_smoothed() + rtt_.get_ack_margin()};
+  }
+}
+
+void RandomLossEstimator::add_datagrams(int64_t total_count, int64_t lost_count, Time now) {
+  if (now < sample_.start_time) {
+    return;
+  }
+  sample_.total_count += total_count;
+  sample_.lost_count += lost_count;
+  sample_.undelayed_count += is_undelayed() ? total_count : 0;
+  const double ratio =
+      static_cast<double>(sample_.lost_count) / static_cast<double>(sample_.total_count);
+  if (!probe_bytes_per_s_.has_value()) {
+    if (sample_.total_count >= kVerificationCount) {
+      ratio_ = ratio < ratio_ / 2 ? std::max(ratio, 0.0) : ratio_;
+      sample_ = {};
+    }
+  } else if (sample_.total_count >= kMaxProbeCount || sample_.lost_count >= kMaxProbeLostCount ||
+             now >= sample_.start_time + kMaxProbeDuration) {
+    // Other senders keep the queue of an overloaded link full, whatever this one does.
+    const bool is_random = ratio >= kMinRatio && ratio <= kMaxRatio &&
+                           2 * sample_.undelayed_count > sample_.total_count;
+    // One probe may miss the bursts of loss by chance.
+    ratio_ = std::max(is_random ? ratio : 0, ratio_ / 2);
+    backoff_factor_ = is_random ? 0 : std::clamp(2 * backoff_factor_, 1, kMaxBackoffFactor);
+    next_probe_time_ =
+        now + backoff_factor_ *
+                  std::min(now - sample_.start_time + rtt_.get_minimum(), kMaxProbeDuration);
+    probe_bytes_per_s_.reset();
+    sample_ = {};
+  }
+}
+
+}  // namespace zinnia

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+#include "link/rtt_estimator.h"
+
+namespace zinnia {
+
+// Measures the share of datagrams that a path loses at any rate. A policer or a short queue also
+// drops datagrams without a delay, but not at half of the rate that it has just delivered. A
+// *probe* therefore sends at that rate for a few round trips.
+class RandomLossEstimator {
+ public:
+  explicit RandomLossEstimator(const RttEstimator& rtt) : rtt_(rtt) {}
+
+  // Notes persistent loss at this delivery rate, which may start a probe.
+  void handle_lossy_round(double delivered_bytes_per_s, Time now);
+  // See LossMeter.
+  void add_datagrams(int64_t total_count, int64_t lost_count, Time now);
+  void cancel_probe() { probe_bytes_per_s_.reset(); }
+
+  // The rate that the sender must not exceed, during a probe.
+  std::optional<double> get_probe_bytes_per_s() const { return probe_bytes_per_s_; }
+  double get_ratio() const { return ratio_; }
+  // The loss ratio that shows no congestion. It includes a margin, because losses come in bursts.
+  double get_tolerated_ratio() const { return ratio_ + std::min(2 * ratio_, kMaxMargin); }
+
+ private:
+  static constexpr double kMaxMargin = 0.1;
+
+  struct Sample {
+    Time start_time{};
+    int64_t total_count = 0;
+    int64_t lost_count = 0;
+    // The datagrams whose acknowledgement showed no queueing delay.
+    int64_t undelayed_count = 0;
+  };
+
+  bool is_undelayed() const;
+
+  const RttEstimator& rtt_;
+  double ratio_ = 0;
+  std::optional<double> probe_bytes_per_s_;
+  Time next_probe_time_ = Time::min();
+  int backoff_factor_ = 0;
+  Sample sample_;
+};
+
+}  // namespace zinnia

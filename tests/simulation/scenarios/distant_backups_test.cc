@@ -1,0 +1,57 @@
+// Changes of the primary must work at every round trip up to kMaxUsableRtt.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+// The round trip between sites in milliseconds, and the site of the second backup. The primary and
+// the gateways are in site 0, and the first backup is in site 1.
+class DistantBackups : public ::testing::TestWithParam<std::tuple<int, size_t>> {
+ protected:
+  DistantBackups() {
+    scenario.start_traffic(5ms);
+    scenario.run_for(3s);
+  }
+
+  bool is_first_host_primary() {
+    return scenario.get_vswitch_view().primary() == scenario.get_host(0).name;
+  }
+
+  Scenario scenario{{.host_sites = {0, 1, std::get<1>(GetParam())},
+                     .profile = {.wan_delay = std::get<0>(GetParam()) * 500us}}};
+};
+
+TEST_P(DistantBackups, ReplaceAPrimaryThatIsCutOffFromAGateway) {
+  scenario.cut_paths(scenario.list_hosts({0}), {&scenario.get_gateway(1)}, 10s);
+  scenario.run_for(9s);
+  EXPECT_FALSE(is_first_host_primary());
+  EXPECT_EQ(scenario.get_vswitch_view().term(), 2);
+  scenario.expect_no_loss(5s);
+}
+
+TEST_P(DistantBackups, ElectOnceAndReturnTheRoleAfterAPause) {
+  scenario.start_fault(create_pause(scenario.get_host(0)), 5s);
+  scenario.run_for(5s);
+  EXPECT_FALSE(is_first_host_primary());
+  EXPECT_EQ(scenario.get_vswitch_view().term(), 2);
+  scenario.run_for(15s);
+  EXPECT_TRUE(is_first_host_primary());
+  EXPECT_EQ(scenario.get_vswitch_view().term(), 3);
+  scenario.expect_no_loss(5s);
+}
+
+TEST_P(DistantBackups, TakeAHandoffWithoutAnElection) {
+  scenario.request_move({1, 0, 2});
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.run_for(5s);
+  EXPECT_EQ(scenario.get_vswitch_view().term(), 1);
+  scenario.expect_no_loss(5s);
+}
+
+INSTANTIATE_TEST_SUITE_P(RoundTrips, DistantBackups,
+                         ::testing::Values(std::tuple{220, 1}, std::tuple{300, 2},
+                                           std::tuple{380, 1}));
+
+}  // namespace
+}  // namespace zinnia::simulation

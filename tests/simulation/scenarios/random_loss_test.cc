@@ -1,0 +1,104 @@
+// Loss and jitter that no sender causes must not throttle a slice below its contracted rate.
+
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+void start_loss(Scenario& scenario, size_t host_index, Duration duration,
+                PathDirection direction = PathDirection::kOutbound) {
+  const Processes all = scenario.cluster.list_processes([](const Process&) { return true; });
+  scenario.start_fault(create_path_fault(scenario.cluster, kLossBurst,
+                                         scenario.list_hosts({host_index}), all, direction),
+                       duration);
+}
+
+// The one-way delay to the output gateway in milliseconds, and the loss in percent.
+class LossyPrimary : public ::testing::TestWithParam<std::tuple<int, int>> {};
+
+TEST_P(LossyPrimary, DropsNoPacket) {
+  const auto [delay_ms, loss_percent] = GetParam();
+  Scenario scenario(
+      {.chain = {.bits_per_s = 100'000'000},
+       .gateway_sites = {0, 1},
+       .profile = {.wan_delay = delay_ms * 1ms, .burst_loss_probability = loss_percent / 100.0}});
+  scenario.start_traffic(200us, 1400);
+  scenario.run_for(500ms);
+  start_loss(scenario, 0, 6s);
+  scenario.run_for(6s);
+  scenario.expect_no_loss(1500ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Paths, LossyPrimary,
+                         ::testing::Values(std::tuple{20, 3}, std::tuple{20, 19},
+                                           std::tuple{50, 5}));
+
+TEST(HeavyLoss, MovesThePrimaryAlsoDuringAHoldDown) {
+  Scenario scenario({.host_sites = {0, 0, 0}, .profile = {.burst_loss_probability = 0.7}});
+  scenario.start_traffic(2ms);
+  for (int burst_index = 0; burst_index < 5; ++burst_index) {
+    ASSERT_TRUE(scenario.run_until(
+        [&] { return scenario.get_vswitch_view().primary() == scenario.get_host(0).name; }, 10s));
+    start_loss(scenario, 0, 1s);
+    scenario.run_for(1s);
+    ASSERT_NE(scenario.get_vswitch_view().primary(), scenario.get_host(0).name)
+        << "burst " << burst_index;
+  }
+  scenario.expect_no_loss(500ms);
+}
+
+ScenarioOptions create_remote_backup_options(double loss_probability) {
+  return {.chain = {.backup_count = 1},
+          .edit_spec = [](proto::SliceSpec& spec) { spec.set_site_diversity(true); },
+          .host_sites = {0, 1, 1, 1},
+          .profile = {.wan_delay = 20ms, .burst_loss_probability = loss_probability}};
+}
+
+bool is_lossy_backup_replaced(double loss_probability, Duration packet_interval) {
+  Scenario scenario(create_remote_backup_options(loss_probability));
+  scenario.start_traffic(packet_interval);
+  scenario.run_for(2s);
+  start_loss(scenario, 1, 12s, PathDirection::kInbound);
+  scenario.run_for(12s);
+  const bool is_replaced = scenario.get_vswitch_view().backups(0) != scenario.get_host(1).name;
+  scenario.expect_no_loss(10s);
+  return is_replaced;
+}
+
+TEST(HeavyLoss, ReplacesTheOnlyBackup) { EXPECT_TRUE(is_lossy_backup_replaced(0.6, 10ms)); }
+
+// The copy waits for commits, which need the lossy backup.
+TEST(HeavyLoss, KnownBugRepairWaitsForTheLossyBackup) {
+  const bool is_replaced = is_lossy_backup_replaced(0.6, 1ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replaced), "is_replaced");
+}
+
+TEST(HeavyLoss, BetweenSitesReplacesTheBackupOnlyOnce) {
+  Scenario scenario(create_remote_backup_options(0.45));
+  scenario.start_traffic(1ms);
+  scenario.run_for(2s);
+  scenario.start_fault(
+      create_path_fault(scenario.cluster, kLossBurst,
+                        {&scenario.get_host(0), &scenario.get_gateway(0), &scenario.get_gateway(1)},
+                        scenario.list_hosts({1, 2, 3}), PathDirection::kOutbound),
+      15s);
+  scenario.run_for(15s);
+  EXPECT_LE(scenario.get_vswitch_view().epoch(), 2);
+  scenario.expect_no_loss(10s);
+}
+
+TEST(Jitter, DropsNoPacket) {
+  Scenario scenario({.chain = {.bits_per_s = 100'000'000},
+                     .gateway_sites = {0, 1},
+                     .profile = {.wan_delay = 5ms}});
+  scenario.start_traffic(200us, 1400);
+  scenario.run_for(500ms);
+  scenario.environment.profile.jitter = 10ms;
+  scenario.run_for(6s);
+  scenario.expect_no_loss(300ms);
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
