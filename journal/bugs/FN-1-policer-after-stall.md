@@ -50,7 +50,7 @@ credit in the bucket's spare field, which either lets old idleness pay for a lat
 
 **Cost.** Behind a router or another vswitch, each admitted packet writes three entries instead of one, and
 `limits.memory_bytes` holds a third as many buckets. Throughput was not measured. Sites with different delays each get a
-burst, as in 0.2.0.
+burst, as in 0.2.0. This fix caused [FN-39](FN-39-history-displaces-buckets.md).
 
 **Test.** Five new tests of `MergedInputTest` failed without the fix; with random stalls, 31,795 packets were dropped instead of none.
 `SitesAboveTheRateShareIt` expected 810 packets, which counted 48 such drops as right. It now expects 858.

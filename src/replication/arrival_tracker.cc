@@ -94,6 +94,7 @@ BatchTime ArrivalTracker::build_batch_time(std::span<const BatchTime::Run> runs,
                                            Time oldest_arrival, Time now) const {
   const ReplicaState& state = log_.get_state();
   BatchTime time(state.get_clock(now), state.get_clock(oldest_arrival), runs);
+  // The same for all ports, because a policer's limit assumes one entry count for every bucket.
   time.may_be_merged =
       ports_.size() > 2 || !std::ranges::all_of(ports_, &LinkPort::is_peer_gateway);
   time.expiry_clock = state.get_clock(std::max(oldest_arrival, min_expiry_time_));
@@ -113,9 +114,7 @@ BatchTime ArrivalTracker::compute_batch_time(uint32_t port, const RecordBatch& b
     body = std::ranges::lower_bound(body + 1, batch.bodies.end(), end, {}, get_offset);
     runs_.push_back({static_cast<size_t>(body - batch.bodies.begin()), arrival + clock_offset});
   }
-  BatchTime time = build_batch_time(runs_, oldest_arrival_, now);
-  time.may_be_merged &= ports_.size() > 2 || !ports_[port]->is_peer_gateway();
-  return time;
+  return build_batch_time(runs_, oldest_arrival_, now);
 }
 
 BatchTime ArrivalTracker::compute_timer_time(Time now) {

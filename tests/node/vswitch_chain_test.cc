@@ -83,6 +83,29 @@ class VSwitchChainTest : public testing::Test {
   proto::ControllerMessage message;
 };
 
+TEST_F(VSwitchChainTest, BothDirectionsTogetherHaveOneBucketPerFlowOfTheLimit) {
+  proto::VSwitchUpdate& update = *message.mutable_vswitches(1);
+  update.mutable_placement()->set_version(2);
+  update.mutable_config()->set_version(2);
+  update.mutable_config()->mutable_limits()->set_flows(100);
+  *update.mutable_config()->mutable_functions(0) = parse_message<proto::FunctionSpec>(
+      "id: 2 policer {per_subscriber: true from_inside {packets_per_s: 1} "
+      "from_outside {packets_per_s: 1}}");
+  for (size_t node = 0; node < TestFabric::kNodeCount; ++node) {
+    fabric.inject_control_message(node, message);
+  }
+  fabric.run_for(1s);
+  for (int subscriber = 1; subscriber <= 60; ++subscriber) {
+    const FrameSpec request{.source = fmt::format("10.0.0.{}", subscriber)};
+    fabric.inject_frame(build_frame(request), kIngressId);
+    fabric.inject_frame(build_frame(request.make_reply()), kIngressId + 3);
+    fabric.run_for(5ms);
+  }
+  fabric.run_for(1s);
+  // The last 10 subscribers share one bucket in each direction.
+  EXPECT_EQ(fabric.delivered.size(), 100 + 2);
+}
+
 TEST_F(VSwitchChainTest, AStallBeforeThePolicerCausesNoDropAndGrantsNoBurst) {
   send_packets(1);
   ASSERT_EQ(fabric.delivered.size(), 1);
