@@ -26,3 +26,5 @@ flow for each check, within `limits.flows`.
 
 **Test.** `SettingsMemoryTest`, `MappingLogBoundTest`, `ConfigMemoryTest`, `RuleNameBoundTest` and `HealthCheckBoundTest`.
 Each of their tests failed without the fix.
+
+This fix caused [ISO-19](ISO-19-stored-log-records-block-apply.md) and [ISO-20](ISO-20-long-log-blocks-tenant-updates.md).

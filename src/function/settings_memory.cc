@@ -50,19 +50,27 @@ uint32_t compute_max_log_records(const proto::SliceLimits& limits, const Functio
                               UINT32_MAX);
 }
 
-uint64_t compute_excess_settings_bytes(const proto::SliceLimits& limits,
-                                       const FunctionSpecs& functions) {
+uint64_t sum_compiled_bytes(const FunctionSpecs& functions) {
+  uint64_t bytes = 0;
+  for (const proto::FunctionSpec& function : functions) {
+    bytes += estimate_compiled_bytes(function);
+  }
+  return bytes;
+}
+
+uint64_t sum_extra_log_bytes(const FunctionSpecs& functions) {
   uint64_t bytes = 0;
   for (const proto::FunctionSpec& function : functions) {
     const uint32_t record_count = std::max(function.nat().log_records(), kDefaultLogRecordCount);
-    bytes += estimate_compiled_bytes(function) +
-             (record_count - kDefaultLogRecordCount) * NatLog::kBytesPerRecord;
+    bytes += (record_count - kDefaultLogRecordCount) * NatLog::kBytesPerRecord;
   }
-  bytes -= std::min(bytes, functions.size() * kFreeBytesPerFunction);
-  const uint64_t allowed_bytes = limits.memory_bytes() != 0
-                                     ? limits.memory_bytes()
-                                     : functions.size() * limits.flows() * kAllowedBytesPerFlow;
-  return bytes - std::min(bytes, allowed_bytes);
+  return bytes;
+}
+
+uint64_t compute_allowed_settings_bytes(const proto::SliceLimits& limits, uint64_t function_count) {
+  return function_count * kFreeBytesPerFunction +
+         (limits.memory_bytes() != 0 ? limits.memory_bytes()
+                                     : function_count * limits.flows() * kAllowedBytesPerFlow);
 }
 
 }  // namespace zinnia

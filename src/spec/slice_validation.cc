@@ -10,7 +10,6 @@
 #include "base/protocol.h"
 #include "base/suggestion.h"
 #include "function/router/router_settings.h"
-#include "function/settings_memory.h"
 #include "function/validation.h"
 #include "spec/attachment_spec.h"
 #include "spec/link_end.h"
@@ -196,13 +195,6 @@ class SliceValidator {
         check_optional_name(
             fmt::format("{}.load_balancer.services[{}].name", function_path, service),
             function.load_balancer().services(service).name());
-      }
-      if (const uint32_t max_count = compute_max_log_records(slice_.limits(), vswitch.functions());
-          function.nat().log_records() > max_count) {
-        add_error(function_path + ".nat.log_records",
-                  fmt::format("limits.memory_bytes has room for {} records in each NAT of this "
-                              "vswitch, not for {}",
-                              max_count, function.nat().log_records()));
       }
       if (function.has_router()) {
         check_router(function_path + ".router", vswitch, index);

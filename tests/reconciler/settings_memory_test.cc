@@ -73,5 +73,51 @@ TEST_F(SettingsMemoryTest, RuleNamesCount) {
   expect_operator_required();
 }
 
+TEST_F(SettingsMemoryTest, AnOperatorsLongLogLeavesRoomForRules) {
+  function->mutable_nat()->add_pool("203.0.113.1");
+  function->mutable_nat()->set_log_records(1'000'000);
+  auto& firewall = *spec.mutable_vswitches(0)->add_functions()->mutable_firewall();
+  ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  firewall.add_rules()->set_action(proto::FirewallRule::ACTION_DROP);
+  EXPECT_EQ(apply_as_tenant(), "OK");
+  spec.mutable_vswitches(0)->mutable_functions()->RemoveLast();
+  EXPECT_EQ(apply_as_tenant(), "OK");
+  function->mutable_nat()->set_log_records(1'000'001);
+  expect_operator_required();
+}
+
+// Release 0.2.0 stored any log_records, whatever the limits.
+TEST_F(SettingsMemoryTest, StoredLogRecordsAboveTheMemoryLimitMayStay) {
+  spec.mutable_limits()->set_memory_bytes(16 << 20);
+  function->mutable_nat()->add_pool("203.0.113.1");
+  auto& firewall = *spec.mutable_vswitches(0)->add_functions()->mutable_firewall();
+  ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  proto::StoreRecord record;
+  const std::string key = fmt::format("{}slices/acme", kStateKeyPrefix);
+  ASSERT_TRUE(record.ParseFromString(store.entries.at(key).value.value_or("")));
+  for (proto::SliceSpec* version : {&spec, record.mutable_slice()->mutable_spec()}) {
+    version->mutable_vswitches(0)->mutable_functions(0)->mutable_nat()->set_log_records(1'000'000);
+  }
+  store.commit_transaction({.writes = {{key, record.SerializeAsString()}}});
+  EXPECT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  firewall.add_rules()->set_action(proto::FirewallRule::ACTION_DROP);
+  EXPECT_EQ(apply_as_tenant(), "OK");
+  function->mutable_nat()->set_log_records(1'000'001);
+  EXPECT_THAT(send_request(ApplySliceRequest{spec}).status.ToString(),
+              HasSubstr("has room for 524288 records"));
+}
+
+TEST_F(SettingsMemoryTest, AMovedFunctionCannotLeaveItsAllowanceInUse) {
+  spec = make_spec(2);
+  spec.mutable_limits()->set_flows(1000);
+  proto::NatSpec& nat = *spec.mutable_vswitches(0)->add_functions()->mutable_nat();
+  nat.add_pool("203.0.113.1");
+  nat.set_log_records(320'000);
+  ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  spec.mutable_vswitches(0)->mutable_functions()->DeleteSubrange(0, 1);
+  spec.mutable_vswitches(1)->add_functions()->mutable_firewall();
+  expect_operator_required();
+}
+
 }  // namespace
 }  // namespace zinnia::testing

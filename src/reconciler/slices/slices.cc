@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "function/settings_memory.h"
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
@@ -17,6 +18,7 @@
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_compiler.h"
 #include "reconciler/slices/slice_reports.h"
+#include "spec/slice_defaults.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -142,6 +144,39 @@ void erase_obsolete_endpoints(Step& step, const proto::SliceRecord* stored,
   }
 }
 
+// True if `stored` has the NAT `function` of `vswitch` with at least its log_records, and with room
+// for at most `max_count` of them.
+bool is_log_excess_stored(const proto::SliceSpec& stored, const proto::VSwitchSpec& vswitch,
+                          const proto::FunctionSpec& function, uint32_t max_count) {
+  const auto stored_vswitch =
+      std::ranges::find(stored.vswitches(), vswitch.name(), &proto::VSwitchSpec::name);
+  return stored_vswitch != stored.vswitches().end() &&
+         compute_max_log_records(stored.limits(), stored_vswitch->functions()) <= max_count &&
+         std::ranges::any_of(stored_vswitch->functions(), [&](const proto::FunctionSpec& other) {
+           return get_function_name(other) == get_function_name(function) &&
+                  other.nat().log_records() >= function.nat().log_records();
+         });
+}
+
+// Release 0.2.0 stored log_records above limits.memory_bytes, and such a value may stay.
+absl::Status check_log_records(const proto::SliceSpec& spec, const proto::SliceSpec& stored) {
+  for (int vswitch_index = 0; vswitch_index < spec.vswitches_size(); ++vswitch_index) {
+    const proto::VSwitchSpec& vswitch = spec.vswitches(vswitch_index);
+    const uint32_t max_count = compute_max_log_records(spec.limits(), vswitch.functions());
+    for (int index = 0; index < vswitch.functions_size(); ++index) {
+      const proto::FunctionSpec& function = vswitch.functions(index);
+      if (function.nat().log_records() > max_count &&
+          !is_log_excess_stored(stored, vswitch, function, max_count)) {
+        return absl::InvalidArgumentError(
+            fmt::format("vswitches[{}].functions[{}].nat.log_records: limits.memory_bytes has room "
+                        "for {} records in each NAT of this vswitch, not for {}",
+                        vswitch_index, index, max_count, function.nat().log_records()));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<const proto::SliceRecord*> get_slice_record(const StoreCache& store,
@@ -166,6 +201,11 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   if (running->placements.empty() && MessageDifferencer::Equals(previous.spec(), spec) &&
       !is_slice_outdated(step.state, *existing) && !needs_address_grant(step.state, *existing)) {
     return proto::ApplyReply::OUTCOME_UNCHANGED;
+  }
+  // An adopted slice already runs with its log_records.
+  if (absl::Status status = check_log_records(spec, previous.spec());
+      !status.ok() && running->placements.empty()) {
+    return status;
   }
   CompiledSlice compiled = compile_slice(step, spec, previous);
   proto::SliceRecord& slice = compiled.record;

@@ -36,6 +36,38 @@ int count_functions(const proto::SliceSpec& spec) {
   return count;
 }
 
+// `spec` has the limits and the vswitches of `stored`.
+absl::Status check_settings_memory(const proto::SliceSpec& spec, const proto::SliceSpec& stored) {
+  bool moves_function = false;
+  for (int index = 0; index < spec.vswitches_size(); ++index) {
+    moves_function |=
+        spec.vswitches(index).functions_size() > stored.vswitches(index).functions_size();
+  }
+  for (int index = 0; index < spec.vswitches_size(); ++index) {
+    const FunctionSpecs& functions = spec.vswitches(index).functions();
+    const FunctionSpecs& stored_functions = stored.vswitches(index).functions();
+    for (const auto sum_bytes : {sum_compiled_bytes, sum_extra_log_bytes}) {
+      const auto compute_excess_bytes = [&](const FunctionSpecs& version) {
+        const uint64_t allowed_bytes =
+            compute_allowed_settings_bytes(spec.limits(), version.size());
+        return std::max(sum_bytes(version), allowed_bytes) - allowed_bytes;
+      };
+      // What is stored may stay above the limits, also after the removal of a function, unless
+      // another vswitch gets that function's allowance.
+      if (compute_excess_bytes(functions) > compute_excess_bytes(stored_functions) &&
+          (moves_function || sum_bytes(functions) > sum_bytes(stored_functions))) {
+        return absl::PermissionDeniedError(fmt::format(
+            "vswitches[{}].functions: the {} need {} bytes more than limits.{} allows; only an "
+            "operator may make this change",
+            index, sum_bytes == sum_compiled_bytes ? "rules, routes and services" : "log_records",
+            compute_excess_bytes(functions),
+            spec.limits().memory_bytes() != 0 ? "memory_bytes" : "flows"));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSpec& spec) {
@@ -72,20 +104,7 @@ absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSp
         fmt::format("vswitches: only an operator may raise the number of functions above {}",
                     count_functions(slice->spec())));
   }
-  for (int index = 0; index < spec.vswitches_size(); ++index) {
-    const auto compute_excess_bytes = [&](const proto::SliceSpec& version) {
-      return compute_excess_settings_bytes(spec.limits(), version.vswitches(index).functions());
-    };
-    // What is stored may stay above the limits.
-    if (compute_excess_bytes(spec) > compute_excess_bytes(slice->spec())) {
-      return absl::PermissionDeniedError(fmt::format(
-          "vswitches[{}].functions: the rules, routes, services and log_records need {} bytes more "
-          "than limits.{} allows; only an operator may make this change",
-          index, compute_excess_bytes(spec),
-          spec.limits().memory_bytes() != 0 ? "memory_bytes" : "flows"));
-    }
-  }
-  return absl::OkStatus();
+  return check_settings_memory(spec, slice->spec());
 }
 
 }  // namespace zinnia::reconciler
