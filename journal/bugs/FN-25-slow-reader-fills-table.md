@@ -12,6 +12,6 @@ present, because the backlog of an outage also blocks the output briefly. Health
 
 **Cost.** This undoes a part of the fix of FN-3: a flow whose packets wait for a blocked output for longer than its idle
 timeout expires, as in 0.2.0. Keeping only those flows would need the keys of packets that are still at the gateway.
-A [later fix](FN-3-flows-expire-in-outage.md#behind-a-blocked-output) confined that to vswitches near a limit.
+An [attempt](FN-3-flows-expire-in-outage.md#behind-a-blocked-output) to confine that to vswitches near a limit was undone.
 
 **Test.** `BlockedEgressTest.FlowsOfTheOppositeDirectionExpire` kept 100 idle flows without the fix.

@@ -20,17 +20,15 @@ latter, entries expire behind a blocked output again.
 
 ## Behind a blocked output
 
-**Fix.** Backpressure advances the expiry clock only while a function uses more than half of a limit: flows, memory,
-a NAT's pool or a subscriber's quota. Below that, the clock waits for the oldest packet, as in an outage.
+**Open.** A flow whose packets wait for a blocked output for longer than its idle timeout expires, as in 0.2.0.
 
-**What remains.** Above half of a limit, a flow of the backlog can still expire. The waiting packets are at the gateway, so
-the vswitch cannot tell which entries they refresh. With bounded tables and an unbounded wait it must either expire some
-or refuse new flows (FN-25). Keeping only the flows of the blocked direction was rejected on paper: the reply to any
-flow can be in the backlog.
+**Failed attempt.** Backpressure advanced the expiry clock only while a function used more than half of a limit. Flows of
+the backlog survived, but idle entries did too. A firewall admitted packets long after their flow's timeout
+([FN-37](FN-37-slow-reader-keeps-firewall-open.md)), and a NAT ran out of ports
+([FN-38](FN-38-slow-reader-exhausts-nat-address.md)). Those are worse, so the attempt was undone.
 
-**Cost.** While an output is blocked, an idle entry also matches packets of the other direction. A burst of new flows that
-is larger than half of a limit can be refused before the sweep has made room (inferred).
+The waiting packets are at the gateway, so the vswitch cannot tell which entries they refresh. With bounded tables and an
+unbounded wait it must either expire some or refuse new flows (FN-25). Keeping only the flows of the blocked direction was
+rejected on paper: the reply to any flow can be in the backlog.
 
-**Test.** `BlockedEgressTest.FlowsOfTheBacklogSurvive` and `FlowsOfTheBacklogSurviveAMove` failed without the fix.
-`BlockedOutputTest.RetainedEntriesMakeNoLimitRefuseAFlow` covers each limit. The tests of FN-25 and FN-26 required expiry far
-below any limit; their fixture now sets `limits.flows` to 150, and their assertions are unchanged.
+**Test.** `BlockedEgressTest.KnownBugFlowsOfTheBacklogExpire`, an expected failure.

@@ -47,8 +47,7 @@ struct BatchTime {
   // The arrival of the oldest packet that waits for the vswitch.
   Time oldest_arrival;
   // An entry whose deadline is later has not expired, because a waiting packet may refresh it. It
-  // equals `oldest_arrival`, except that it keeps running while an output has no room. Pipeline
-  // passes that excess to its functions only while one of them is near a limit.
+  // equals `oldest_arrival`, except that it keeps running while an output has no room.
   Time expiry_clock;
   std::span<const Run> runs;
   // The input may come from several gateways, and so out of the order of arrival.

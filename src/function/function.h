@@ -28,10 +28,6 @@ class Function {
   // packet. That shrinks the log, and saves comparing every frame with a copy.
   virtual bool reports_edits() const { return !edits_frames(); }
 
-  // True if the function's entries may soon make it refuse a new flow. While all functions return
-  // false, no entry expires that a packet behind a blocked output could refresh.
-  virtual bool is_near_limit() const { return true; }
-
   // Forwards every packet that it does not drop or consume.
   virtual void process_batch(PacketBatch& batch) = 0;
 

@@ -114,32 +114,15 @@ void Pipeline::recreate_functions(DropCounters& drops) {
   install_config(config_);
 }
 
-BatchTime Pipeline::limit_expiry_clock(BatchTime time) const {
-  const Time limit = std::max(time.oldest_arrival, forced_expiry_clock_);
-  const auto is_near_limit = [](const Stage& stage) { return stage.function->is_near_limit(); };
-  if (time.expiry_clock > limit && std::ranges::none_of(stages_, is_near_limit)) {
-    time.expiry_clock = limit;
-  }
-  return time;
-}
-
-BatchTime Pipeline::advance_expiry_clock(const BatchTime& time) {
-  const BatchTime limited = limit_expiry_clock(time);
-  if (limited.expiry_clock > time.oldest_arrival) {
-    forced_expiry_clock_ = limited.expiry_clock;
-  }
-  return limited;
-}
-
 std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,
                                                            std::span<const MutableBytes> frames,
                                                            const BatchTime& time) {
-  return chain_->process_frames(port, frames, advance_expiry_clock(time));
+  return chain_->process_frames(port, frames, time);
 }
 
 std::optional<uint32_t> Pipeline::run_functions(uint32_t port, std::span<const MutableBytes> frames,
                                                 const BatchTime& time) {
-  return chain_->run_functions(port, frames, advance_expiry_clock(time));
+  return chain_->run_functions(port, frames, time);
 }
 
 std::span<const Pipeline::Output> Pipeline::collect_outputs() { return chain_->collect_outputs(); }
@@ -161,17 +144,15 @@ std::span<const Pipeline::Output> Pipeline::run_timers(const BatchTime& time) {
   for (const Stage& stage : stages_) {
     stage.function->prepare_expiry(time.clock);
   }
-  const BatchTime limited = advance_expiry_clock(time);
-  store_.expire_entries(limited.expiry_clock);
-  return chain_->run_timers(limited);
+  store_.expire_entries(time.expiry_clock);
+  return chain_->run_timers(time);
 }
 
 Time Pipeline::get_next_timer(const BatchTime& time) const {
   Time next = std::min(store_.get_next_expiry(), chain_->get_reassembler().get_next_expiry());
-  const Time expiry_clock = limit_expiry_clock(time).expiry_clock;
-  if (next != kNever && next > expiry_clock) {
+  if (next != kNever && next > time.expiry_clock) {
     // The expiry clock may stand still while input waits.
-    const Duration lag = time.clock - expiry_clock;
+    const Duration lag = time.clock - time.expiry_clock;
     next = std::max(next, time.clock + std::min(lag, kExpiryPollInterval));
   }
   for (const Stage& stage : stages_) {

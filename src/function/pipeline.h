@@ -101,11 +101,6 @@ class Pipeline {
     std::unique_ptr<Function> function;
   };
 
-  // Returns `time` with the expiry clock that the functions use.
-  BatchTime limit_expiry_clock(BatchTime time) const;
-  // The same for a call of the functions, after which that clock does not go back.
-  BatchTime advance_expiry_clock(const BatchTime& time);
-
   StateStore& store_;
   // The functions refer to its parts.
   ConfigPointer config_ = std::make_shared<CompiledConfig>();
@@ -113,8 +108,6 @@ class Pipeline {
   std::unique_ptr<FunctionChain> chain_;
   // By how much a router's smallest MTU can multiply the fragments of a batch.
   size_t fragment_factor_ = 1;
-  // How far a function near its limit has let the expiry clock pass waiting input.
-  Time forced_expiry_clock_ = Time::min();
 };
 
 }  // namespace zinnia

@@ -149,31 +149,6 @@ TEST_F(MergedInputTest, BacklogsShareTheRateOfNewFlows) {
   }
 }
 
-// Input has waited for a blocked output since the start, while the inside opens 10 flows/s.
-TEST(BlockedOutputTest, RetainedEntriesMakeNoLimitRefuseAFlow) {
-  const std::string nat =
-      "functions {id: 1 nat {pool: '203.0.113.1' timeouts {udp_s: 1 port_hold_s: 0} ";
-  for (const std::string& config :
-       {nat + "ports: '2001-2100'}}", nat + "ports_per_subscriber: 100}}",
-        nat + "sessions_per_subscriber: 100}}", nat + "}} limits {flows: 100}",
-        nat + "}} limits {memory_bytes: 20000}"}) {
-    TestVSwitch vswitch;
-    ASSERT_EQ(vswitch.configure(config), absl::OkStatus());
-    for (uint16_t port = 1; port <= 1000; ++port) {
-      BatchTime time(port * 100ms);
-      time.oldest_arrival = 0s;
-      vswitch.pipeline.run_timers(time);
-      ByteVector frame = build_frame({.source_port = port});
-      const MutableBytes view = frame;
-      ASSERT_EQ(vswitch.pipeline.process_frames(kInside, {&view, 1}, time)[0].port, kOutside)
-          << config;
-      if (port == 40) {
-        EXPECT_EQ(vswitch.read_flows().size(), 40) << config;
-      }
-    }
-  }
-}
-
 // The parameter is true if the sweep finds the expired session, and false if a lookup does.
 class DelayedReleaseTest : public ArrivalTimeTest, public testing::WithParamInterface<bool> {};
 

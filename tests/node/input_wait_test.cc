@@ -125,6 +125,22 @@ class IdleTimeoutTest : public PolicedFabricTest {
     fabric.publish_placement();
   }
 
+  void block_egress() {
+    fabric.packet_size = 1400;
+    fabric.packet_interval = 50us;
+    fabric.blocked_attachments = {TestFabric::kEgressId};
+    fabric.run_for(500ms);
+    fabric.packet_interval = 20ms;
+  }
+
+  // Returns true if the frame is delivered. The egress must be blocked.
+  bool send_opposite_frame(const FrameSpec& spec) {
+    fabric.delivered.clear();
+    fabric.inject_frame(build_frame(spec), TestFabric::kEgressId);
+    fabric.run_for(100ms);
+    return !fabric.delivered.empty();
+  }
+
   uint64_t count_created_flows(size_t node) const {
     return fabric.get_statistics(node).functions(0).counters().at("flows_created");
   }
@@ -148,16 +164,8 @@ TEST_F(IdleTimeoutTest, ActiveFlowsSurviveALongFailover) {
 // The egress does not read, and a backlog of the 10 flows waits for it.
 class BlockedEgressTest : public IdleTimeoutTest {
  protected:
-  BlockedEgressTest() {
-    fabric.set_flow_limit(150);
-    fabric.packet_size = 1400;
-    fabric.packet_interval = 50us;
-    fabric.blocked_attachments = {TestFabric::kEgressId};
-    fabric.run_for(500ms);
-    fabric.packet_interval = 20ms;
-  }
+  BlockedEgressTest() { block_egress(); }
 
-  // These use more than half of the flow limit.
   void open_opposite_flows() {
     for (uint16_t port = 1; port <= 100; ++port) {
       fabric.inject_frame(build_frame({.source_port = port}), TestFabric::kEgressId);
@@ -194,35 +202,51 @@ TEST_F(BlockedEgressTest, FlowsOfTheOppositeDirectionExpireAfterAFailover) {
   EXPECT_LE(fabric.get_statistics(primary).functions(0).flow_count(), 10);
 }
 
-TEST_F(BlockedEgressTest, FlowsOfTheBacklogSurvive) {
+TEST_F(BlockedEgressTest, KnownBugFlowsOfTheBacklogExpire) {
   fabric.run_for(5s);
   fabric.resume_egress();
   fabric.run_for(1s);
-  EXPECT_EQ(count_created_flows(1), 10);
-  fabric.packet_interval = kNever;
-  fabric.run_for(5s);
-  EXPECT_EQ(fabric.get_statistics(1).functions(0).flow_count(), 0);
+  ASSERT_GE(count_created_flows(1), 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_created_flows(1), 10) << "FN-3", "FN-3");
 }
 
-TEST_F(BlockedEgressTest, KnownBugFlowsOfTheBacklogExpireNearALimit) {
-  open_opposite_flows();
-  fabric.run_for(2s);
-  open_opposite_flows();
+TEST_F(IdleTimeoutTest, AFirewallDropsLateRepliesWhileTheEgressIsBlocked) {
+  fabric.set_config(R"(functions {id: 4 firewall {
+      rules {action: ACTION_ALLOW from: "inside"} timeouts {udp_s: 3}}})");
+  fabric.publish_placement();
+  fabric.run_for(1s);
+  const FrameSpec requests[] = {{.source_port = 1}, {.source_port = 2}};
+  for (const FrameSpec& request : requests) {
+    fabric.inject_frame(build_frame(request), TestFabric::kIngressId);
+  }
+  block_egress();
+  EXPECT_TRUE(send_opposite_frame(requests[0].make_reply()));
   fabric.run_for(3s);
-  fabric.resume_egress();
-  fabric.run_for(1s);
-  ASSERT_GE(count_created_flows(1), 110);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_created_flows(1), 110) << "FN-3", "FN-3");
+  EXPECT_FALSE(send_opposite_frame(requests[1].make_reply()));
 }
 
-TEST_F(BlockedEgressTest, FlowsOfTheBacklogSurviveAMove) {
-  fabric.run_for(5s);
-  ASSERT_TRUE(fabric.move_vswitch({4, 5, 6}));
-  fabric.run_for(5s);
-  fabric.resume_egress();
+TEST_F(IdleTimeoutTest, IdleMappingsFreeTheirAddressWhileAnOutputIsBlocked) {
+  fabric.packet_interval = kNever;
+  fabric.set_config(R"(functions {id: 4 nat {
+      pool: "203.0.113.0/30" ports: "2000-2039" timeouts {udp_s: 1 port_hold_s: 1}
+      static_mappings {protocol: "udp" inside: "10.0.0.9:9" outside: "203.0.113.1:9"}}})");
+  fabric.publish_placement();
   fabric.run_for(1s);
-  EXPECT_EQ(fabric.get_statistics(4).functions(0).flow_count(), 10);
-  EXPECT_EQ(count_created_flows(4), 0);
+  fabric.delivered.clear();
+  fabric.blocked_attachments = {TestFabric::kIngressId};
+  const ByteVector inbound_frame = build_frame({.source = "192.0.2.1",
+                                                .destination = "203.0.113.1",
+                                                .destination_port = 9,
+                                                .payload_size = 1400});
+  for (int index = 0; index < 10'000; ++index) {
+    fabric.inject_frame(inbound_frame, TestFabric::kEgressId);
+    fabric.run_for(50us);
+  }
+  for (uint16_t port = 2001; port <= 2100; ++port) {
+    fabric.inject_frame(build_frame({.source_port = port}), TestFabric::kIngressId);
+    fabric.run_for(200ms);
+  }
+  EXPECT_EQ(fabric.delivered.size(), 100);
 }
 
 TEST_F(IdleTimeoutTest, ABackupThatAppliedRecordsLateExpiresFlowsOnTime) {

@@ -41,9 +41,6 @@ class ConnectionFilter {
   void set_settings(const Settings& settings) { settings_ = settings; }
   FlowLimiter& get_limiter() { return flows_.get_limiter(); }
   size_t get_flow_count() const { return flows_.get_flow_count(); }
-  bool is_near_limit(size_t other_flow_count) const {
-    return flows_.is_near_limit(other_flow_count);
-  }
   uint64_t get_created_flow_count() const { return created_flow_count_; }
 
   // Filters the packets of `kVersions` and the frames that are not IP. `other_flow_count` further

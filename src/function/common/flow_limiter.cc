@@ -28,11 +28,6 @@ proto::DropReason FlowLimiter::check_capacity(size_t flow_count) const {
   return proto::DROP_REASON_UNSPECIFIED;
 }
 
-bool FlowLimiter::is_near_limit(size_t flow_count) const {
-  return (limits_.flows() != 0 && flow_count > limits_.flows() / 2) ||
-         (limits_.memory_bytes() != 0 && store_.get_charged_bytes() > limits_.memory_bytes() / 2);
-}
-
 void FlowLimiter::refill_tokens(Time time) {
   if (refill_time_ != Time::min()) {
     history_.append_segment(time - refill_time_, time - new_flow_tokens_->get_full_time());

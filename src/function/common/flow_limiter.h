@@ -27,9 +27,6 @@ class FlowLimiter {
                                  : admit_flow(flow_count, batch.get_time());
   }
 
-  // See Function::is_near_limit().
-  bool is_near_limit(size_t flow_count) const;
-
  private:
   proto::DropReason check_capacity(size_t flow_count) const;
   void refill_tokens(Time time);

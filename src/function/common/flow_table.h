@@ -65,9 +65,6 @@ class FlowTable {
   FlowLimiter& get_limiter() { return limiter_; }
   // The function's flows in other tables, which count against the same limit.
   void set_other_flow_count(size_t count) { other_flow_count_ = count; }
-  bool is_near_limit(size_t other_flow_count) const {
-    return limiter_.is_near_limit(get_flow_count() + other_flow_count);
-  }
   // Why the last write_entry() that returned false did so.
   proto::DropReason get_refusal_reason() const { return refusal_reason_; }
   size_t get_flow_count() const {

@@ -17,7 +17,6 @@ class Firewall final : public Function {
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void use_compiled(const std::any& compiled) override;
   bool edits_frames() const override { return false; }
-  bool is_near_limit() const override { return filter_.is_near_limit(0); }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
   Time get_next_timer() const override {

@@ -23,10 +23,6 @@ class LoadBalancer final : public Function {
     context_.pool.set_services(std::any_cast<const BackendPool::CompiledServices&>(compiled));
   }
   bool reports_edits() const override { return true; }
-  bool is_near_limit() const override {
-    return context_.limiter.is_near_limit(ipv4_flows_.get_flow_count() +
-                                          ipv6_flows_.get_flow_count());
-  }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
   Time get_next_timer() const override;

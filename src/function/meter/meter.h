@@ -12,7 +12,6 @@ class Meter final : public Function {
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool edits_frames() const override { return false; }
-  bool is_near_limit() const override { return flows_.is_near_limit(0); }
   void process_batch(PacketBatch& batch) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;

@@ -24,9 +24,6 @@ class Nat final : public Function {
   }
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool reports_edits() const override { return true; }
-  bool is_near_limit() const override {
-    return ipv6_filter_.is_near_limit(sessions_.get_session_count()) || mappings_.is_near_limit();
-  }
   void process_batch(PacketBatch& batch) override;
   void prepare_expiry(Time clock) override { clock_ = clock; }
   void run_timer(PacketBatch& batch) override;

@@ -34,7 +34,8 @@ void Nat::read_statistics(proto::FunctionStatistics& statistics) const {
   auto& counters = *statistics.mutable_counters();
   counters["flows_created"] = created_session_count_ + ipv6_filter_.get_created_flow_count();
   counters["icmp_errors_suppressed"] = icmp_sender_.get_suppressed_count();
-  counters["pool_ports"] = settings_.count_pool_ports();
+  counters["pool_ports"] = uint64_t{settings_.pool.get_address_count()} *
+                           (settings_.ports.last - settings_.ports.first + 1);
   mappings_.read_counters(counters);
 }
 

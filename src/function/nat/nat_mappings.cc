@@ -79,30 +79,10 @@ NatPortAllocator::Request NatMappings::make_request(NatEndpoint inside,
   return {inside, is_paired ? std::optional(subscriber.outside_address) : std::nullopt};
 }
 
-void NatMappings::record_limited_subscriber(uint32_t address, uint32_t session_count) {
-  auto& [recorded_address, recorded_count] =
-      limited_subscribers_[address % limited_subscribers_.size()];
-  recorded_count = std::exchange(recorded_address, address) == address && recorded_count != 0
-                       ? std::min(recorded_count, session_count)
-                       : session_count;
-}
-
-bool NatMappings::is_near_limit() const {
-  return ports_.get_entry_count() > settings_.count_pool_ports() / 2 ||
-         std::ranges::any_of(limited_subscribers_, [&](const auto& limited) {
-           const auto entry = subscribers_.find_stored_entry(limited.first);
-           return entry && entry->value.session_count >= limited.second;
-         });
-}
-
 proto::DropReason NatMappings::acquire_mapping(NatEndpoint inside, Time clock,
                                                bool replaces_session, NatMapping& mapping) {
   const auto entry = subscribers_.find_stored_entry(inside.get_address());
   Subscriber subscriber = entry ? entry->value : Subscriber{};
-  if (subscriber.session_count >= settings_.sessions_per_subscriber / 2 ||
-      get_port_count(subscriber, inside.get_protocol()) >= settings_.ports_per_subscriber / 2) {
-    record_limited_subscriber(inside.get_address(), subscriber.session_count);
-  }
   if (!replaces_session && subscriber.session_count >= settings_.sessions_per_subscriber) {
     return proto::DROP_REASON_NAT_QUOTA;
   }
@@ -130,7 +110,6 @@ proto::DropReason NatMappings::create_mapping(NatEndpoint inside, Subscriber& su
   const std::optional<NatEndpoint> outside =
       allocator_.allocate_port(make_request(inside, subscriber));
   if (!outside) {
-    record_limited_subscriber(inside.get_address(), subscriber.session_count);
     return proto::DROP_REASON_NAT_PORTS_EXHAUSTED;
   }
   if (!ports_.write_entry({}, *outside, {std::bit_cast<uint64_t>(inside), 1}, kNoDeadline)) {

@@ -48,9 +48,6 @@ class NatMappings {
   // Reverts acquire_mapping(). The last session starts the port's hold.
   void release_mapping(const NatMapping& mapping, Time clock);
 
-  // True if half of the pool is used, or if a subscriber is known to be short of ports or sessions.
-  bool is_near_limit() const;
-
   NatLog& get_log() { return log_; }
   const NatLog& get_log() const { return log_; }
   void read_counters(google::protobuf::Map<std::string, uint64_t>& counters) const;
@@ -78,7 +75,6 @@ class NatMappings {
   size_t get_held_port_count() const {
     return ports_.get_entry_count() - outside_endpoints_.get_entry_count();
   }
-  void record_limited_subscriber(uint32_t address, uint32_t session_count);
   NatPortAllocator::Request make_request(NatEndpoint inside, const Subscriber& subscriber) const;
   proto::DropReason create_mapping(NatEndpoint inside, Subscriber& subscriber, Time clock,
                                    NatMapping& mapping);
@@ -90,10 +86,6 @@ class NatMappings {
   Table<uint64_t, Subscriber> subscribers_;
   NatPortAllocator allocator_;
   NatLog log_;
-  // Inside addresses that have used half of a quota or found their outside address full, each with
-  // the session count that it had. It is a sample: a later address replaces one with the same
-  // index.
-  std::array<std::pair<uint32_t, uint32_t>, 16> limited_subscribers_{};
 };
 
 }  // namespace zinnia

@@ -85,10 +85,6 @@ struct NatSettings {
     std::optional<PortRange> ports;
   };
 
-  // For each protocol.
-  uint64_t count_pool_ports() const {
-    return uint64_t{pool.get_address_count()} * (ports.last - ports.first + 1);
-  }
   bool is_exempt(NatEndpoint remote) const;
   // For the filter of IPv6 flows.
   ConnectionFilter::Settings make_filter_settings() const;

@@ -24,9 +24,6 @@ class Policer final : public Function {
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool edits_frames() const override { return false; }
-  bool is_near_limit() const override {
-    return buckets_.get_entry_count() > max_bucket_counts_[0] / 2;
-  }
   void process_batch(PacketBatch& batch) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;

@@ -22,7 +22,6 @@ class Router final : public Function {
     routes_ = std::any_cast<Routes>(&compiled);
   }
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
-  bool is_near_limit() const override { return false; }
   void process_batch(PacketBatch& batch) override;
   bool describe_entry(uint8_t /*table_index*/, const uint8_t* /*entry*/,
                       proto::Flow& /*flow*/) const override {
