@@ -16,3 +16,5 @@ It waits until every primary reports the stored version, because after a restore
 **Cost.** After an upgrade, a stored ring gets one configuration change, and the literals that MOV-23 describes.
 
 **Tests.** Without the fix, `Router.JoinedRingsWithDistantBackupsDropNothing` delivers 2,216 of one flow's 2,668 packets, and `CyclePortsTest` finds the cycle. `RestoredRingTest` covers restores.
+
+On real processes, at load averages of 40 to 130 on 32 cores, the case still lost 2 to 50,469 packets in five runs. Its control lost 27,074 in one run, and 0 and 2,463 before the fix, so the overloaded host is the inferred cause. It has not been run on an idle host.
