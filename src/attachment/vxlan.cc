@@ -95,7 +95,6 @@ std::optional<VxlanPacket> take_vxlan_packet(MutableBytes& aggregate, size_t seg
 VxlanCodec::VxlanCodec(uint32_t vni, uint16_t mtu) : vni_(vni), mtu_(mtu) { path_mtus_.fill(mtu); }
 
 void VxlanCodec::save_state(proto::SavedAttachment& saved) const {
-  saved.set_min_path_mtu(path_mtu_limit_ < mtu_ ? path_mtu_limit_ : 0);
   for (uint32_t index = 0; index < path_mtus_.size(); ++index) {
     if (path_mtus_[index] < mtu_) {
       (*saved.mutable_path_mtus())[index] = path_mtus_[index];
@@ -107,9 +106,15 @@ void VxlanCodec::restore_state(const proto::SavedAttachment& saved) {
   path_mtu_limit_ = mtu_;
   lower_path_mtu(path_mtu_limit_, saved.min_path_mtu() != 0 ? saved.min_path_mtu() : mtu_);
   for (const auto& [index, mtu] : saved.path_mtus()) {
-    lower_path_mtu(path_mtus_[index % path_mtus_.size()], mtu);
-    lower_path_mtu(min_learned_mtu_, mtu);
+    lower_entry(path_mtus_[index % path_mtus_.size()], mtu);
   }
+}
+
+void VxlanCodec::lower_entry(uint16_t& entry, size_t mtu) {
+  const uint16_t former_mtu = entry;
+  lower_path_mtu(entry, mtu);
+  lower_path_mtu(min_learned_mtu_, mtu);
+  state_version_ += entry != former_mtu ? 1 : 0;
 }
 
 uint32_t VxlanCodec::get_min_path_mtu() const {
@@ -162,8 +167,7 @@ void VxlanCodec::learn_path_mtu(Bytes frame) {
   const size_t ip_header_size = is_ipv4 ? 20 : 40;
   const Bytes transport = view.get_transport_bytes();
   const auto lower_mtu = [&](Bytes address, size_t mtu) {
-    lower_path_mtu(find_path_mtu(address), mtu);
-    lower_path_mtu(min_learned_mtu_, mtu);
+    lower_entry(find_path_mtu(address), mtu);
   };
   if (view.has_ports() && view.get_protocol() == kProtocolTcp &&
       (view.get_tcp_flags() & kTcpSyn) != 0) {

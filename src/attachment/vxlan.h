@@ -46,15 +46,18 @@ class VxlanCodec {
   // Replaces the content of `datagram`.
   void encapsulate_frame(Bytes frame, ByteVector& datagram);
 
-  // For a restart in place or a move.
+  // For a restart in place, a move or a takeover.
   void save_state(proto::SavedAttachment& saved) const;
   void restore_state(const proto::SavedAttachment& saved);
   // The least size that applies to any peer, or zero if that is the configured MTU.
   uint32_t get_min_path_mtu() const;
+  // Counts the changes of what save_state() writes.
+  uint32_t get_state_version() const { return state_version_; }
 
  private:
   uint16_t& find_path_mtu(Bytes address);
   void learn_path_mtu(Bytes frame);
+  void lower_entry(uint16_t& entry, size_t mtu);
 
   uint32_t vni_;
   uint16_t mtu_;
@@ -64,6 +67,7 @@ class VxlanCodec {
   // allowed. Entries only fall, since segments that are too small merely cost throughput.
   std::array<uint16_t, 1024> path_mtus_{};
   uint16_t min_learned_mtu_ = mtu_;
+  uint32_t state_version_ = 0;
 };
 
 }  // namespace zinnia

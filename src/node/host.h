@@ -93,6 +93,8 @@ class Host : public FunctionGuard {
   virtual void restore_learned_state(EndpointId /*id*/, const proto::SavedAttachment& /*saved*/) {}
   // The least path MTU in that state, or zero if it has none.
   virtual uint32_t get_min_path_mtu(EndpointId /*id*/) const { return 0; }
+  // The number of changes of that state.
+  virtual uint32_t get_learned_state_version(EndpointId /*id*/) const { return 0; }
 
   // `records` holds one or more whole records, each an Ethernet frame.
   virtual EgressResult write_egress(EndpointId id, Bytes records) = 0;

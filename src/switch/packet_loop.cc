@@ -464,6 +464,11 @@ uint32_t PacketLoop::get_min_path_mtu(EndpointId id) const {
   return codec != nullptr ? codec->get_min_path_mtu() : 0;
 }
 
+uint32_t PacketLoop::get_learned_state_version(EndpointId id) const {
+  const VxlanCodec* codec = find_codec(id);
+  return codec != nullptr ? codec->get_state_version() : 0;
+}
+
 EgressResult PacketLoop::write_egress(EndpointId id, Bytes records) {
   const auto entry = attachments_.find(id);
   return entry == attachments_.end() ? EgressResult::kDown : entry->second->write_egress(records);

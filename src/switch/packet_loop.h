@@ -93,6 +93,7 @@ class PacketLoop final : private Host {
   void save_learned_state(EndpointId id, proto::SavedAttachment& saved) const override;
   void restore_learned_state(EndpointId id, const proto::SavedAttachment& saved) override;
   uint32_t get_min_path_mtu(EndpointId id) const override;
+  uint32_t get_learned_state_version(EndpointId id) const override;
   EgressResult write_egress(EndpointId id, Bytes records) override;
   void send_report(proto::SwitchMessage message) override;
   Outcome run_guarded(EndpointId vswitch_id, absl::FunctionRef<void()> call) override;
