@@ -5,7 +5,6 @@
 #include "base/clock.h"
 #include "reconciler/interface.h"
 #include "reconciler/state/record_format.h"
-#include "reconciler/state/records.h"
 #include "store/rebuild_history.h"
 
 namespace zinnia {
@@ -22,11 +21,14 @@ void GenerationMonitor::handle_reload(kv::Generation generation, uint32_t lossle
   generation_ = generation;
   first_generation_ = generation - std::min<kv::Generation>(generation, lossless_rebuild_count);
   is_repetition_possible_ = generation != 0 && lossless_rebuild_count != 0;
+  has_confirmed_attachment_ = false;
 }
 
 bool GenerationMonitor::may_repeat_generation() const {
   return is_repetition_possible_ && reported_generation_ >= generation_ &&
-         (reported_generation_ == generation_ || reported_generation_ < kMinClockGeneration);
+         (reported_generation_ == generation_
+              ? is_reported_by_vswitch_ || !has_confirmed_attachment_
+              : reported_generation_ < kMinClockGeneration);
 }
 
 bool GenerationMonitor::is_behind_earlier_restore() const {
@@ -34,46 +36,66 @@ bool GenerationMonitor::is_behind_earlier_restore() const {
 }
 
 void GenerationMonitor::handle_report(const proto::SwitchMessage& report) {
-  const auto record_version = [&](uint64_t version) {
+  const auto record_version = [&](uint64_t endpoint_id, uint64_t version) {
     if (const kv::Generation generation = version >> 32;
         generation > reported_generation_ &&
         std::cmp_less(generation, (read_unix_time() + kMaxClockOffset) / 1s)) {
       reported_generation_ = generation;
+      reported_endpoint_id_ = endpoint_id;
+      is_reported_by_vswitch_ = false;
     }
   };
   for (const proto::VSwitchStatus& status : report.vswitches()) {
-    record_version(status.placement_version());
+    record_version(status.vswitch_id(), status.placement_version());
+    is_reported_by_vswitch_ |=
+        !status.removed() && status.placement_version() >> 32 == reported_generation_;
   }
   for (const proto::AttachmentStatus& status : report.attachments()) {
-    record_version(status.version());
+    record_version(status.attachment_id(), status.version());
   }
+  read_records();
+}
+
+void GenerationMonitor::read_records() {
   if (generation_ == 0 || !(may_repeat_generation() || is_behind_earlier_restore()) ||
       std::exchange(is_transaction_pending_, true)) {
     return;
   }
-  store_.read_prefix(fmt::format("{}{}", kStateKeyPrefix, reconciler::kVSwitchPrefix),
-                     [this](const absl::StatusOr<kv::Snapshot>& snapshot) {
+  store_.read_prefix(std::string(kStateKeyPrefix),
+                     [this, evidence = std::pair(reported_generation_, is_reported_by_vswitch_)](
+                         const absl::StatusOr<kv::Snapshot>& snapshot) {
                        is_transaction_pending_ = false;
-                       if (snapshot.ok()) {
-                         handle_vswitch_records(*snapshot);
+                       // A report that arrived during the read may show a write that `snapshot`
+                       // lacks.
+                       if (evidence != std::pair(reported_generation_, is_reported_by_vswitch_)) {
+                         read_records();
+                       } else if (snapshot.ok()) {
+                         handle_records(*snapshot);
                        }
                      });
 }
 
-void GenerationMonitor::handle_vswitch_records(const kv::Snapshot& snapshot) {
+void GenerationMonitor::handle_records(const kv::Snapshot& snapshot) {
   // This replica may merely not have loaded the reported generation before the read.
   if (generation_ == 0 || snapshot.generation != generation_) {
     return;
   }
   kv::Generation confirmed_generation = 0;
+  bool has_vswitch = false;
+  bool is_endpoint_deleted = false;
   for (const kv::Entry& entry : snapshot.entries) {
     if (const std::optional<proto::StoreRecord> record = reconciler::parse_record(entry.value)) {
       confirmed_generation =
           std::max(confirmed_generation, record->vswitch().placement().version() >> 32);
+      has_vswitch |= record->has_vswitch();
+      has_confirmed_attachment_ |= record->attachment().update().version() >> 32 >= generation_;
+      is_endpoint_deleted |=
+          std::ranges::count(record->deletion().endpoint_ids(), reported_endpoint_id_) != 0;
     }
   }
-  is_repetition_possible_ =
-      is_repetition_possible_ && !snapshot.entries.empty() && confirmed_generation < generation_;
+  // A lost successor issued no version for an endpoint that this store has deleted.
+  is_repetition_possible_ = is_repetition_possible_ && has_vswitch && !is_endpoint_deleted &&
+                            confirmed_generation < generation_;
   if (!may_repeat_generation() && !is_behind_earlier_restore()) {
     return;
   }

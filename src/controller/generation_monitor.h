@@ -11,7 +11,8 @@ namespace zinnia {
 // belongs to its successor.
 //
 // A rebuild from disks that are all old repeats a generation. That shows if a switch reports it
-// although the store has confirmed none of its vswitches, and is corrected in the same way.
+// although the store has confirmed none of its vswitches, and is corrected in the same way. Reports
+// of attachments count only while the store has confirmed no attachment either.
 class GenerationMonitor {
  public:
   explicit GenerationMonitor(kv::Store& store) : store_(store) {}
@@ -24,7 +25,9 @@ class GenerationMonitor {
   // Whether the switches report a generation that a lossless rebuild of this store could have had.
   bool may_repeat_generation() const;
   bool is_behind_earlier_restore() const;
-  void handle_vswitch_records(const kv::Snapshot& snapshot);
+  // Does nothing unless the reports call for a comparison with the records.
+  void read_records();
+  void handle_records(const kv::Snapshot& snapshot);
 
   kv::Store& store_;
   // Zero unless the store's generation may still be raised.
@@ -33,7 +36,11 @@ class GenerationMonitor {
   kv::Generation first_generation_ = 0;
   // True until a read has shown that this store may have issued what the switches report.
   bool is_repetition_possible_ = false;
+  bool has_confirmed_attachment_ = false;
   kv::Generation reported_generation_ = 0;
+  // The first endpoint that was reported with `reported_generation_`.
+  uint64_t reported_endpoint_id_ = 0;
+  bool is_reported_by_vswitch_ = false;
   bool is_transaction_pending_ = false;
 };
 
