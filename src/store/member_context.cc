@@ -54,7 +54,7 @@ absl::Status MemberContext::start_server() {
   acceptor_ = *std::move(acceptor);
   std::vector<HostPort> peers;
   std::ranges::transform(options_.cluster, std::back_inserter(peers), &ClusterMember::peer_address);
-  return peer_proxy_.start_proxy(std::move(peers));
+  return peer_proxy_.start_proxy(peers);
 }
 
 const ClusterMember& MemberContext::get_member(const std::string& name) const {

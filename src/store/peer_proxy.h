@@ -17,14 +17,14 @@ class PeerProxy {
   PeerProxy& operator=(const PeerProxy&) = delete;
   ~PeerProxy();
 
-  // Serves only connections to `peers`, and does nothing if all their hosts are numeric.
-  absl::Status start_proxy(std::vector<HostPort> peers);
+  // Does nothing if all hosts of `peers` are numeric. etcd's member list can have other names, so
+  // the proxy connects to any host, but only for a client with the password in get_environment().
+  absl::Status start_proxy(const std::vector<HostPort>& peers);
 
   // The environment variables with which etcd uses the proxy for host names.
   const std::vector<std::string>& get_environment() const { return environment_; }
 
  private:
-  std::vector<HostPort> peers_;
   std::vector<std::string> environment_;
   EventLoop loop_;
   std::unique_ptr<Acceptor> acceptor_;

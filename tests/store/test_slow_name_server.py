@@ -1,6 +1,6 @@
-"""A controller rejoins while each lookup of a name in --cluster takes 5 s.
+"""A controller rejoins while each lookup of a name in --cluster takes 5 s, or with new names.
 
-The test runs this file as a program, in network and mount namespaces of its own.
+Each test runs this file as a program, in network and mount namespaces of its own.
 """
 
 import os
@@ -11,6 +11,8 @@ import struct
 import subprocess
 import sys
 import threading
+
+import pytest
 
 from controller_group import NAMES, ControllerGroup
 from harness import wait_until
@@ -29,17 +31,40 @@ def answer_queries(server, is_slow):
         threading.Timer(LOOKUP_DELAY_S * is_slow.is_set(), server.sendto, (reply, client)).start()
 
 
-def restart_with_slow_lookups(directory):
+def start_name_server(directory):
+    """Returns an event that delays the answers once it is set."""
     (directory / "resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30\n")
     subprocess.run(["mount", "--bind", directory / "resolv.conf", "/etc/resolv.conf"], check=True)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     server, is_slow = socket.socket(type=socket.SOCK_DGRAM), threading.Event()
     server.bind(("127.0.0.1", 53))
     threading.Thread(target=answer_queries, args=(server, is_slow), daemon=True).start()
+    return is_slow
+
+
+def set_peer_domain(group, domain):
+    for name in NAMES:
+        port = group.addresses[name, "peer"].split(":")[1]
+        group.addresses[name, "peer"] = f"{name}.{domain}:{port}"
+
+
+def restart_with_new_names(directory):
+    start_name_server(directory)
     with ControllerGroup(directory) as group:
-        for name in NAMES:
-            group.addresses[name, "peer"] = group.addresses[name, "peer"].replace(
-                "127.0.0.1", f"{name}.zinnia.test")
+        set_peer_domain(group, "old.test")
+        group.start_controllers(*NAMES)
+        group.wait_for_voters()
+        group.stop_controllers("c3")
+        set_peer_domain(group, "new.test")
+        group.start_controllers("c3")
+        wait_until(lambda: "voting in generation" in group.read_log("c3"), "the vote of c3")
+        (directory / "outcome").write_text("joined")
+
+
+def restart_with_slow_lookups(directory):
+    is_slow = start_name_server(directory)
+    with ControllerGroup(directory) as group:
+        set_peer_domain(group, "zinnia.test")
         group.start_controllers(*NAMES)
         group.wait_for_voters()
         group.stop_controllers("c3")
@@ -59,14 +84,15 @@ def restart_with_slow_lookups(directory):
         (directory / "outcome").write_text(wait_until(get_outcome, "a join or a lookup timeout"))
 
 
-def test_controller_rejoins_while_lookups_are_slow(tmp_path):
+@pytest.mark.parametrize("scenario", [restart_with_slow_lookups, restart_with_new_names])
+def test_controller_rejoins(tmp_path, scenario):
     user_options = [] if os.geteuid() == 0 else ["--map-root-user"]
     subprocess.run(["unshare", *user_options, "--net", "--mount", sys.executable, "-B",
-                    __file__, tmp_path], check=True)
+                    __file__, tmp_path, scenario.__name__], check=True)
     outcome = (tmp_path / "outcome").read_text()
     shutil.rmtree(tmp_path)
     assert outcome == "joined"
 
 
 if __name__ == "__main__":
-    restart_with_slow_lookups(pathlib.Path(sys.argv[1]))
+    globals()[sys.argv[2]](pathlib.Path(sys.argv[1]))
