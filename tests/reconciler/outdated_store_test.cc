@@ -230,6 +230,33 @@ TEST_F(OutdatedStoreTest, LateGatewayThatHoldsItsAddressNeedsNoApply) {
   EXPECT_EQ(list_sockets(), sockets);
 }
 
+TEST_F(OutdatedStoreTest, GatewayThatRegistersAfterARestoreOpensNoUnconfirmedAddress) {
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(0)->clear_gateway();
+  spec.mutable_attachments(0)->set_site("east");
+  ASSERT_EQ(apply_spec(spec), absl::OkStatus());
+  backup = store;
+  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {
+    start_switch(name);
+  }
+  restore_store(backup);
+  restart_switch("gw3");
+  run_for(10s);
+  // A fake standby keeps only the keys of its update.
+  EXPECT_EQ(switches["gw3"].keys.size(), 0);
+  ASSERT_EQ(apply_spec(spec), absl::OkStatus());
+  EXPECT_EQ(switches["gw3"].keys.size(), 1);
+}
+
+TEST_F(OutdatedStoreTest, FormerPrimaryDoesNotRelayForAnUnconfirmedGateway) {
+  start_switch("gw2");
+  restore_store(backup);
+  move_to_west();
+  run_for(10s);
+  ASSERT_THAT(list_sockets("gw2"), IsEmpty());
+  EXPECT_EQ(switches["w1"].placements.at(read_slice().vswitches(0).id()).retiring_size(), 0);
+}
+
 TEST_F(OutdatedStoreTest, OnlyAnOperatorReopensAddressesAfterEverySwitchHasRestarted) {
   const auto sockets = list_sockets();
   for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {

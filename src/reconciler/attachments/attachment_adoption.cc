@@ -52,6 +52,13 @@ std::vector<std::string> list_unconfirmed_gateways(const ClusterState& state,
   if (names.empty()) {
     return names;
   }
+  // A gateway that registers after the confirmation may have got the address in a lost write too.
+  for (const std::string& name : list_allowed_gateways(state.store, update.spec())) {
+    if (name != update.spec().gateway() && std::ranges::count(names, name) == 0 &&
+        std::ranges::count(update.members(), name, &proto::Member::switch_name) == 0) {
+      names.push_back(name);
+    }
+  }
   for (const auto& [gateway, status] :
        list_attachment_reports(state, update.slice_id(), update.attachment_id())) {
     if (state.is_reachable(gateway) && !state.is_gone(gateway) &&

@@ -15,7 +15,13 @@ bool is_sender_updated(const ClusterState& state, const proto::Placement& placem
                        EndpointId sender_id) {
   const Epoch epoch = placement.current().epoch();
   if (const proto::AttachmentRecord* attachment = state.store.find_attachment(sender_id)) {
-    return state.get_attachment_status(*attachment).link().peer_epoch() >= epoch ||
+    const proto::AttachmentStatus& status = state.get_attachment_status(*attachment);
+    // Such a gateway gets the location with its first update of the attachment.
+    const bool is_withheld = status.version() == 0 &&
+                             state.is_reachable(make_gateway_member(*attachment)) &&
+                             std::ranges::count(attachment->unconfirmed_gateways(),
+                                                attachment->update().spec().gateway()) != 0;
+    return status.link().peer_epoch() >= epoch || is_withheld ||
            is_sender_down(state, make_gateway_member(*attachment));
   }
   const proto::VSwitchRecord* neighbor = state.store.find_vswitch(sender_id);
