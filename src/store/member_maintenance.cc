@@ -49,6 +49,26 @@ bool add_missing_checksums(MemberContext& context, std::vector<Entry> entries) {
   return is_complete;
 }
 
+// A member that has copied a corrupted database fails its first comparison.
+bool has_failed_verification(const MemberReport& report) {
+  return !report.is_verified && !report.problems.empty();
+}
+
+// Selects the one of the equally corrupted voters `names` that joins again next. The leader comes
+// first, because a joining member copies its database. Empty if the leader is unknown.
+std::string select_corrupted_voter(MemberContext& context, const ClusterView& view,
+                                   const std::vector<std::string>& names) {
+  const auto status = context.call_etcd(kStatusPath, Json::object());
+  std::vector<MemberReport> reports = view.peers;
+  reports.push_back(view.self);
+  const auto leader = std::ranges::find(reports, status.ok() ? get_unsigned(*status, "leader") : 0,
+                                        &MemberReport::member_id);
+  if (leader == reports.end()) {
+    return "";
+  }
+  return std::ranges::count(names, leader->name) != 0 ? leader->name : std::ranges::min(names);
+}
+
 }  // namespace
 
 bool is_restart_due(const ClusterView& view, Duration wait_duration) {
@@ -76,6 +96,10 @@ absl::Status MemberMaintenance::run_due_tasks() {
   }
   const Time poll_time = read_clock();
   const ClusterView view = context_.poll_peers();
+  if (std::ranges::count_if(view.peers, has_failed_verification) >
+      std::ranges::count_if(peers_, has_failed_verification)) {
+    next_comparison_time_ = {};
+  }
   peers_ = view.peers;
   exclusion_.record_reachability(view);
   const ClusterView remaining =
@@ -161,8 +185,9 @@ absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
     }
   }
   const size_t majority = view.self.member_names.size() / 2 + 1;
-  if (names_by_digest.extract(own_digest).mapped().size() >= majority && names_by_digest.empty() &&
-      has_all_digests && checksum_status.ok()) {
+  const std::vector<std::string> equal_names = names_by_digest.extract(own_digest).mapped();
+  if (equal_names.size() >= majority && names_by_digest.empty() && has_all_digests &&
+      checksum_status.ok()) {
     context_.get_report().is_verified = true;
     context_.get_storage().mark_verified(directory_);
     failed_comparison_count_ = 0;
@@ -180,6 +205,18 @@ absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
   }
   if (!checksum_status.ok()) {
     comparison_problem_ = "has a corrupted database: " + std::string(checksum_status.message());
+    // Without an intact majority, one voter joins again at a time, and the others keep the quorum.
+    if (has_all_digests && view.peers.size() >= majority &&
+        std::ranges::all_of(view.peers, &MemberReport::has_quorum) &&
+        std::ranges::any_of(view.peers,
+                            [&](const MemberReport& peer) {
+                              return peer.is_verified &&
+                                     std::ranges::count(equal_names, peer.name) == 0;
+                            }) &&
+        equal_names.size() >= majority &&
+        select_corrupted_voter(context_, view, equal_names) == view.self.name) {
+      return absl::DataLossError("this member " + comparison_problem_);
+    }
   }
   return absl::OkStatus();
 }

@@ -2,6 +2,8 @@
 
 import base64
 import concurrent.futures
+import contextlib
+import http.client
 import json
 import mmap
 import os
@@ -44,6 +46,12 @@ def write_record(group):
     group.start_controllers("c3")
     group.wait_for_voters()
     wait_until(lambda: all(map(has_checksum, NAMES)), "the record's checksum")
+
+
+def fill_log(group):
+    """After more entries than --snapshot-count, members join through a snapshot."""
+    with concurrent.futures.ThreadPoolExecutor(32) as pool:
+        list(pool.map(lambda _: group.write_value("c1", "test/filler", ""), range(10100)))
 
 
 def corrupt_running_member(group, name):
@@ -100,9 +108,7 @@ def create_aged_store(tmp_path_factory):
         group.wait_for_voters()
         group.write_value("c1", KEY, VALUE)
         write_record(group)
-        # After more entries than --snapshot-count, members join through a snapshot.
-        with concurrent.futures.ThreadPoolExecutor(32) as pool:
-            list(pool.map(lambda _: group.write_value("c1", "test/filler", ""), range(10100)))
+        fill_log(group)
         for name in NAMES:
             group.stop_controllers(name)
             group.start_controllers(name)
@@ -161,6 +167,29 @@ def test_member_with_a_corrupted_record_joins_again_before_it_writes_a_backup(gr
     write_record(group)
     corrupt_running_member(group, "c3")
     assert_backup_has_record(group)
+
+
+def test_record_that_a_joining_member_copies_from_a_corrupted_leader_is_repaired(group):
+    def is_leader(name):
+        status = group.call_etcd(name, "maintenance/status")
+        return status.get("leader") == status["header"]["member_id"]
+
+    def is_intact(name):
+        reply = None
+        with contextlib.suppress(ConnectionError, http.client.HTTPException):
+            reply = group.send_request(name, "client", "/v3/kv/range",
+                                       {"key": encode_bytes(RECORD_KEY)})
+        return any(RECORD_TEXT.encode() in base64.b64decode(entry["value"])
+                   for entry in json.loads(reply or "{}").get("kvs", []))
+
+    write_record(group)
+    fill_log(group)
+    leader = wait_until(lambda: next(filter(is_leader, NAMES), None), "a leader")
+    corrupt_running_member(group, leader)
+    follower = NAMES[NAMES.index(leader) - 1]
+    group.stop_controllers(follower)
+    group.start_controllers(follower)
+    wait_until(lambda: all(map(is_intact, NAMES)), "three intact records")
 
 
 def keep_one_current_disk(group):

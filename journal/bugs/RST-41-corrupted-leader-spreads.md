@@ -1,0 +1,18 @@
+# RST-41: restarts spread the leader's corrupted record
+
+**Found by.** A model tester of the fixes to the store.
+
+**Symptom.** A follower that restarted before the next comparison copied the leader's database, with a corrupted record. After
+a rolling restart all three controllers answered 503, and only a restore helped.
+
+**Cause.** The joiner's failed checksum started no comparison on the leader. A corrupted member also left only for an intact
+majority, and one intact voter is none.
+
+**Fix.** A voter compares its keys when an unverified peer reports a problem. If a majority has the same wrong checksum, a verified
+voter differs, and every member votes, the corrupted ones join again one at a time. The leader goes first, because joiners copy it.
+
+**Cost.** The record is repaired after it has spread once. In the tester's script that took between 8 and 17 s. From the source, a
+restart of the last intact replica in that time still needs a restore, so the runbook now also waits for a status without
+problems of the store.
+
+**Test.** `test_record_that_a_joining_member_copies_from_a_corrupted_leader_is_repaired`.
