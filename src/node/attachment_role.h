@@ -48,7 +48,7 @@ class AttachmentRole {
   // Outside a move, the token is all that a restart in place must keep.
   bool is_moving() const {
     return move_id_ != 0 || is_fetching() || unconfirmed_handoff_.has_value() ||
-           attraction_.has_value() || !is_handoff_confirmed();
+           (attraction_.has_value() && !attraction_->is_expired) || !is_handoff_confirmed();
   }
   uint64_t get_token() const { return token_; }
   void set_token(uint64_t token) { token_ = token; }
@@ -66,6 +66,9 @@ class AttachmentRole {
     Time lease_end = Time::min();
     ByteVector held_records;
     bool is_ingress_notice_due = false;
+    // The kernel has removed the address, and no frame is held. Without a controller, as during a
+    // restart in place, this is the only evidence of an aborted move.
+    bool is_expired = false;
   };
 
   // A handoff that the target is not known to have started.

@@ -98,7 +98,6 @@ absl::Status EndpointRegistry::save_state(proto::SavedGateway& saved) const {
 }
 
 void EndpointRegistry::restore_state(const proto::SavedGateway& saved, Time now) {
-  versions_.insert(saved.versions().begin(), saved.versions().end());
   for (const proto::SavedGateway::Counters& counters : saved.counters()) {
     CounterRecord& record = records_[counters.endpoint_id()];
     record.slice_id = counters.slice_id();
@@ -116,6 +115,10 @@ void EndpointRegistry::restore_state(const proto::SavedGateway& saved, Time now)
   for (const proto::SavedAttachment& attachment : saved.attachments()) {
     apply_update(attachment.update());
     find_attachment(attachment.update().attachment_id())->restore_state(attachment, now);
+  }
+  // After the updates, because an ignored removal has a higher version than the saved update.
+  for (const auto& [id, version] : saved.versions()) {
+    versions_[id] = version;
   }
 }
 

@@ -201,6 +201,54 @@ TEST_F(MovableAttachmentTest, AStandbyThatHasNotHeardOfItsRemovalDoesNotTakeOver
   EXPECT_EQ(wait_for_successor(kStreamId), kStandby);
 }
 
+TEST_F(MovableAttachmentTest, AGatewayThatIgnoredItsRemovalRestartsInPlace) {
+  proto::ControllerMessage removal;
+  fabric.edit_attachment = [&](const proto::AttachmentUpdate& update) {
+    proto::AttachmentUpdate& removed = *removal.add_attachments();
+    removed.set_attachment_id(update.attachment_id());
+    removed.set_slice_id(update.slice_id());
+    removed.set_version(update.version() + 1);
+  };
+  start_attachments();
+  fabric.inject_control_message(0, removal);
+  fabric.restart_gateway();
+  fabric.run_for(200ms);
+  start_traffic();
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+// The temporary process of a restart in place has no controller.
+TEST_F(MovableAttachmentTest, ATargetThatMissedTheAbortOfAMoveRestartsInPlace) {
+  start_attachments();
+  fabric.publish_movable_attachments(kStandby);
+  ASSERT_EQ(wait_for_successor(kFloatingId), kStandby);
+  fabric.run_for(5s);
+  proto::ControllerMessage source_message;
+  fabric.edit_attachment = [&](proto::AttachmentUpdate& update) {
+    if (update.attachment_id() == kFloatingId) {
+      (*source_message.add_attachments() = update).set_version(update.version() + 1);
+    }
+    update.clear_move();
+  };
+  bool is_attracting = false;
+  fabric.port_mode_observer = [&](size_t node, EndpointId /*id*/, PortMode mode) {
+    is_attracting |= node == 0 && mode == PortMode::kAttracting;
+  };
+  fabric.follows_attraction = false;
+  fabric.publish_movable_attachments(0, 1);
+  fabric.inject_control_message(kStandby, source_message);
+  ASSERT_TRUE(fabric.run_until([&] { return is_attracting; }));
+  proto::AttachmentUpdate& cancellation = *source_message.mutable_attachments(0);
+  cancellation.clear_move();
+  cancellation.set_version(cancellation.version() + 1);
+  fabric.inject_control_message(kStandby, source_message);
+  fabric.run_for(15s);
+  ASSERT_EQ(fabric.get_gateway(kFloatingId), kStandby);
+  fabric.restart_gateway();
+  start_traffic();
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
 TEST_F(MovableAttachmentTest, TheBacklogOfATakeoverWaitsForItsNeighbor) {
   fabric.packet_size = 1400;
   // The floating address stays on a gateway that does not fail.
