@@ -183,9 +183,12 @@ int TlsIdentity::verify_peer(X509_STORE_CTX* context, void* self) {
 bool TlsIdentity::check_session(const SSL* session, uint64_t& checked_version) {
   const auto contents = get_contents(kMaxContentsAge);
   X509* certificate = SSL_get0_peer_certificate(session);
+  const PeerRecord record{get_expiry_unix_time_s(certificate)};
+  if (record.expiry_unix_time_s <= read_unix_time() / 1s) {
+    return false;
+  }
   if (const std::optional<Principal> peer = zinnia::get_principal(certificate)) {
     const std::scoped_lock lock(mutex_);
-    const PeerRecord record{get_expiry_unix_time_s(certificate)};
     peers_.try_emplace(make_peer_key(*peer, certificate), record).first->second.last_seen_time =
         read_clock();
   }

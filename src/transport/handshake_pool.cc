@@ -17,6 +17,8 @@ using asio::posix::stream_descriptor;
 using boost::system::error_code;
 
 constexpr Duration kHandshakeTimeout = 10s;
+// Allows two connections of each of 2,000 switches.
+constexpr size_t kMaxHandshakeCount = 4096;
 
 }  // namespace
 
@@ -87,7 +89,15 @@ HandshakePool::~HandshakePool() {
 
 void HandshakePool::start_handshake(Stream::Socket socket, std::string peer_name,
                                     Callback callback) {
+  if (handshakes_.size() == kMaxHandshakeCount &&
+      std::erase_if(handshakes_, [](const auto& entry) { return entry.expired(); }) == 0) {
+    if (const auto oldest = handshakes_.front().lock()) {
+      asio::post(oldest->timer.get_executor(), [oldest] { oldest->descriptor.close(); });
+    }
+    handshakes_.pop_front();
+  }
   const auto handshake = std::make_shared<Handshake>(threads_, std::move(socket), identity_);
+  handshakes_.push_back(handshake);
   handshake->peer_name = std::move(peer_name);
   handshake->callback = std::move(callback);
   asio::post(handshake->descriptor.get_executor(),

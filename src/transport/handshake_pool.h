@@ -3,6 +3,7 @@
 // Private to src/transport.
 
 #include <boost/asio/thread_pool.hpp>
+#include <deque>
 
 #include "transport/stream.h"
 
@@ -21,7 +22,8 @@ class HandshakePool {
   ~HandshakePool();
 
   // Runs `callback` on the executor of `socket` if the handshake succeeds, possibly after this
-  // object's destruction. Logs a failure.
+  // object's destruction. Logs a failure. Closes the oldest unfinished handshake if
+  // kMaxHandshakeCount are running.
   void start_handshake(Stream::Socket socket, std::string peer_name, Callback callback);
 
  private:
@@ -29,6 +31,8 @@ class HandshakePool {
 
   TlsIdentityPointer identity_;
   TlsPurpose purpose_;
+  // Oldest first. A finished handshake leaves an expired pointer.
+  std::deque<std::weak_ptr<Handshake>> handshakes_;
   boost::asio::thread_pool threads_{4};
 };
 

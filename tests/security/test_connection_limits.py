@@ -1,0 +1,51 @@
+"""The lifetime of a TLS connection, and the number of unfinished handshakes."""
+
+import contextlib
+import glob
+import resource
+import ssl
+import time
+
+from harness import wait_until
+from security_support import is_served, open_connection
+
+MAX_HANDSHAKE_COUNT = 4096
+
+
+def test_connection_closes_when_the_certificate_expires(cluster):
+    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+
+    def is_answered(connection):
+        try:
+            connection.sendall(b"HEAD /version HTTP/1.1\r\nHost: a\r\n\r\n")
+            return connection.recv(4096) != b""
+        except (ssl.SSLError, ConnectionError):
+            return False
+
+    def connect_before_expiry():
+        directory = cluster.issue_certificate("operator", "x", "--days", "1", environment={
+            "LD_PRELOAD": library, "FAKETIME": str(5 - 86400),
+            "ASAN_OPTIONS": "verify_asan_link_order=0"})
+        connection = open_connection(cluster, "--api-listen", cluster.create_ssl_context(directory))
+        return is_answered(connection) and connection
+
+    # The older connection shows that the age limit is not the cause.
+    with (open_connection(cluster, "--api-listen", cluster.ssl_context) as valid,
+          wait_until(connect_before_expiry, "a connection") as expiring):
+        while is_answered(expiring):
+            assert is_answered(valid)
+            time.sleep(0.2)
+        assert is_answered(valid)
+
+
+def test_idle_sockets_are_evicted_and_lock_out_no_client(cluster):
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(open_connection(cluster, "--api-listen", None))
+                   for _ in range(MAX_HANDSHAKE_COUNT + 100)]
+        assert is_served(cluster, "--api-listen", cluster.ssl_context)
+        # An open socket would get an alert for this empty ClientHello.
+        with contextlib.suppress(ConnectionError):
+            sockets[0].sendall(bytes.fromhex("160301000401000000"))
+            assert sockets[0].recv(1) == b""
