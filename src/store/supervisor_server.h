@@ -15,7 +15,7 @@ using SupervisorHandler =
 // long as `loop` runs, also after the acceptor's destruction.
 absl::StatusOr<std::unique_ptr<Acceptor>> start_supervisor_server(EventLoop& loop,
                                                                   const HostPort& address,
-                                                                  TlsIdentityPointer tls,
-                                                                  SupervisorHandler handler);
+                                                                  const TlsIdentityPointer& tls,
+                                                                  const SupervisorHandler& handler);
 
 }  // namespace zinnia::kv
