@@ -10,7 +10,7 @@ write for one of a lost generation.
 
 **Fix.** Reports of attachments show a repetition only while the store has confirmed no attachment, and the report of a deleted
 endpoint never does. With only that, the tester's script still failed in 1 of 8 runs. The inferred cause was a vswitch's
-report that arrived during the read, and was compared with the older snapshot. The monitor now reads again in that case.
+report that arrived during the read, and was compared with the older snapshot. The monitor now reads again in that case, and 18 of 18 runs passed.
 
 **Cost.** After a rebuild, the monitor reads all records instead of those of the vswitches.
 
