@@ -9,6 +9,10 @@ NetlinkPointer<nl_sock> open_netlink() {
   return netlink;
 }
 
+Bytes view_address(const nl_addr* address) {
+  return {static_cast<uint8_t*>(nl_addr_get_binary_addr(address)), nl_addr_get_len(address)};
+}
+
 NetlinkAttributes parse_attributes(Bytes bytes) {
   NetlinkAttributes attributes;
   auto size = static_cast<int>(bytes.size());

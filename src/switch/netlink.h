@@ -34,6 +34,8 @@ struct NetlinkMessage {
 // After an error, every request on the socket fails.
 NetlinkPointer<nl_sock> open_netlink();
 
+Bytes view_address(const nl_addr* address);
+
 // `bytes` is aligned to four bytes.
 NetlinkAttributes parse_attributes(Bytes bytes);
 
@@ -65,10 +67,21 @@ std::optional<NetlinkMessage<Header>> query_kernel(nl_sock* netlink, int type,
   return {{load<Header>(body.data()), parse_attributes(body.subspan(sizeof(Header)))}};
 }
 
-// Visits nothing if the dump fails.
+// Returns an `allocate_cache` for visit_objects() whose dump has the attributes of `request`.
+template <typename Header>
+auto make_cache_allocator(const char* cache_name, int type, const NetlinkMessage<Header>& request) {
+  return [=](nl_sock* netlink, nl_cache** cache) {
+    const int error = nl_cache_alloc_name(cache_name, cache);
+    if (error == 0 && send_netlink_request(netlink, type, NLM_F_DUMP, request)) {
+      nl_cache_pickup(netlink, *cache);
+    }
+    return error;
+  };
+}
+
+// Visits nothing if the dump fails. `allocate_cache` is like rtnl_neigh_alloc_cache().
 template <typename Object>
-void visit_objects(nl_sock* netlink, int (*allocate_cache)(nl_sock*, nl_cache**),
-                   const auto& visit_object) {
+void visit_objects(nl_sock* netlink, const auto& allocate_cache, const auto& visit_object) {
   nl_cache* cache = nullptr;
   if (allocate_cache(netlink, &cache) < 0) {
     return;

@@ -5,7 +5,15 @@
 
 #include <utility>
 
+#include "transport/event_loop.h"
+
 namespace zinnia {
+namespace {
+
+// A qdisc that is no FIFO gets this long to serve each of its flows.
+constexpr Duration kMinBusyQdiscWait = 5s;
+
+}  // namespace
 
 OrphanedOutput::OrphanedOutput() {
   visit_objects<rtnl_neigh>(netlink_.get(), rtnl_neigh_alloc_cache, [&](rtnl_neigh* neighbor) {
@@ -14,9 +22,7 @@ OrphanedOutput::OrphanedOutput() {
       NetlinkMessage<ndmsg>& key = resolutions_.emplace_back().neighbor;
       key.header.ndm_family = rtnl_neigh_get_family(neighbor);
       key.header.ndm_ifindex = rtnl_neigh_get_ifindex(neighbor);
-      append_bytes(
-          key.attributes[NDA_DST],
-          Bytes(static_cast<uint8_t*>(nl_addr_get_binary_addr(address)), nl_addr_get_len(address)));
+      append_bytes(key.attributes[NDA_DST], view_address(address));
     }
   });
 }
@@ -30,20 +36,39 @@ bool OrphanedOutput::has_ended(Resolution& resolution) const {
   return std::exchange(resolution.age_ticks, times.ndm_updated) > times.ndm_updated;
 }
 
+OrphanedOutput::Backlogs OrphanedOutput::read_backlogs() const {
+  // The invisible ones are the default queues of classes, which other classes can starve.
+  const NetlinkMessage<tcmsg> request{{}, {{TCA_DUMP_INVISIBLE, {}}}};
+  Backlogs backlogs;
+  visit_objects<rtnl_tc>(netlink_.get(), make_cache_allocator("route/qdisc", RTM_GETQDISC, request),
+                         [&](rtnl_tc* qdisc) {
+                           if (rtnl_tc_get_stat(qdisc, RTNL_TC_QLEN) > 0) {
+                             backlogs[{rtnl_tc_get_ifindex(qdisc), rtnl_tc_get_parent(qdisc),
+                                       rtnl_tc_get_handle(qdisc)}] = {
+                                 rtnl_tc_get_stat(qdisc, RTNL_TC_BYTES),
+                                 rtnl_tc_get_stat(qdisc, RTNL_TC_BACKLOG)};
+                           }
+                         });
+  return backlogs;
+}
+
 bool OrphanedOutput::poll_queues() {
   std::erase_if(resolutions_, [this](Resolution& resolution) { return has_ended(resolution); });
   if (!resolutions_.empty()) {
     return false;
   }
-  std::set<int> remaining;
-  visit_objects<rtnl_tc>(netlink_.get(), rtnl_qdisc_alloc_cache, [&](rtnl_tc* qdisc) {
-    const int index = rtnl_tc_get_ifindex(qdisc);
-    if (rtnl_tc_get_stat(qdisc, RTNL_TC_QLEN) > 0 &&
-        (!interface_indexes_.has_value() || interface_indexes_->contains(index))) {
-      remaining.insert(index);
-    }
+  const Backlogs backlogs = read_backlogs();
+  if (!initial_backlogs_.has_value()) {
+    initial_backlogs_ = backlogs;
+    backlog_time_ = read_clock();
+  }
+  std::erase_if(*initial_backlogs_, [&](const auto& entry) {
+    const auto& [key, initial] = entry;
+    return !backlogs.contains(key) ||
+           (read_clock() >= backlog_time_ + kMinBusyQdiscWait &&
+            backlogs.at(key).sent_byte_count - initial.sent_byte_count > initial.queued_byte_count);
   });
-  return interface_indexes_.emplace(std::move(remaining)).empty();
+  return initial_backlogs_->empty();
 }
 
 }  // namespace zinnia

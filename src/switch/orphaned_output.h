@@ -1,8 +1,9 @@
 #pragma once
 
-#include <set>
+#include <tuple>
 #include <vector>
 
+#include "base/time.h"
 #include "switch/netlink.h"
 
 namespace zinnia {
@@ -14,7 +15,7 @@ class OrphanedOutput {
  public:
   OrphanedOutput();
 
-  // Returns whether each of those queues has been empty since.
+  // Returns whether each of those queues has sent or dropped what it held.
   bool poll_queues();
 
  private:
@@ -25,12 +26,21 @@ class OrphanedOutput {
     uint32_t age_ticks = 0;
   };
 
+  struct Backlog {
+    uint64_t sent_byte_count = 0;
+    uint64_t queued_byte_count = 0;
+  };
+  // By the interface index, parent and handle of the qdisc.
+  using Backlogs = std::map<std::tuple<int, uint32_t, uint32_t>, Backlog>;
+
+  Backlogs read_backlogs() const;
   bool has_ended(Resolution& resolution) const;
 
   NetlinkPointer<nl_sock> netlink_ = open_netlink();
   std::vector<Resolution> resolutions_;
-  // Those whose qdisc has a backlog. Absent until the neighbors have passed their queues on.
-  std::optional<std::set<int>> interface_indexes_;
+  // Absent until the neighbors have passed their queues on.
+  std::optional<Backlogs> initial_backlogs_;
+  Time backlog_time_{};
 };
 
 }  // namespace zinnia

@@ -16,6 +16,13 @@ receiver.bind(("", 4789))
 while True:
     print(receiver.recv(2000)[22:].decode(), flush=True)
 """
+# Blocks on its send buffer, so a slow qdisc is never empty.
+BULK_SENDER = """
+import socket, sys
+sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+for _ in range(20000):
+    sender.sendto(bytes(1000), (sys.argv[1], 9))
+"""
 
 
 class VniReleaseTest(tenant_path_test.TenantPathBase):
@@ -46,6 +53,10 @@ class VniReleaseTest(tenant_path_test.TenantPathBase):
 
     def list_received_names(self):
         return (self.directory / "receiver.log").read_text().split()
+
+    def read_backlog(self):
+        return json.loads(self.gateway.run_command(
+            "tc -json -statistics qdisc show dev underlay"))[0]["backlog"]
 
     def fill_neighbor_queue(self):
         self.tenant.configure_network("link set underlay arp off")
@@ -86,11 +97,19 @@ class VniReleaseTest(tenant_path_test.TenantPathBase):
 
     def test_the_release_waits_for_the_qdisc_backlog_of_a_crashed_process(self):
         self.gateway.run_command("tc qdisc add dev underlay root tbf rate 64bit burst 2k limit 9k")
-        self.send_frames_until("red", lambda: json.loads(self.gateway.run_command(
-            "tc -json -statistics qdisc show dev underlay"))[0]["backlog"] > 4000)
+        self.send_frames_until("red", lambda: self.read_backlog() > 4000)
         self.restart_daemon("gw1")
         self.cluster.run_cli("delete", "slice", "red")
         self.check_release_waits_for(self.gateway, "tc qdisc del dev underlay root")
+
+    def test_the_release_does_not_wait_for_a_qdisc_that_is_never_empty(self):
+        self.gateway.run_command("tc qdisc add dev underlay root tbf rate 80kbit burst 2k limit 1m")
+        self.start_process(self.gateway, "bulk", sys.executable, "-c", BULK_SENDER,
+                           self.tenant_address)
+        lab.wait_until(lambda: self.read_backlog() > 20000, "backlog")
+        self.restart_daemon("gw1")
+        self.cluster.run_cli("delete", "slice", "red")
+        lab.wait_until(self.is_successor_accepted, "release")
 
 
 if __name__ == "__main__":
