@@ -20,8 +20,29 @@ EventLoop& WorkerThread::get_loop() {
       set_thread_cpus(cpus_);
       loop_->run();
     });
+    pthread_setname_np(thread_.native_handle(), name_);
   }
   return *loop_;
+}
+
+void AttachmentContext::post_address_task(std::function<void()> task) {
+  {
+    const std::lock_guard lock(address_queue_mutex_);
+    address_tasks_.push_back(std::move(task));
+  }
+  for (WorkerThread* thread : {&address_thread_, &probe_thread_}) {
+    thread->get_loop().post_task([this] { run_address_tasks(); });
+  }
+}
+
+void AttachmentContext::run_address_tasks() {
+  const std::lock_guard execution_lock(address_execution_mutex_);
+  std::unique_lock queue_lock(address_queue_mutex_);
+  const std::vector<std::function<void()>> batch = std::exchange(address_tasks_, {});
+  queue_lock.unlock();
+  for (const std::function<void()>& task : batch) {
+    task();
+  }
 }
 
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(const proto::AttachmentSpec& spec,

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -87,12 +88,14 @@ class VxlanSocket;
 // A thread for calls that block. It starts at the first use, and runs its tasks in order.
 class WorkerThread {
  public:
+  explicit WorkerThread(const char* name) : name_(name) {}
   // Waits for the tasks.
   ~WorkerThread();
 
   EventLoop& get_loop();
 
  private:
+  const char* name_;
   // Those of the constructing thread. The worker would inherit the packet thread's.
   std::vector<int> cpus_ = get_allowed_cpus();
   std::optional<EventLoop> loop_;
@@ -106,8 +109,11 @@ class AttachmentContext {
 
   // Opens and closes TAP devices, which takes tens of milliseconds each.
   EventLoop& get_setup_thread() { return setup_thread_.get_loop(); }
-  // Renews floating addresses, which expire behind slow tasks.
-  EventLoop& get_address_thread() { return address_thread_.get_loop(); }
+  // Reads the kernel's routes and TCP connections, which can take seconds.
+  EventLoop& get_probe_thread() { return probe_thread_.get_loop(); }
+  // For changes of floating addresses, which expire behind slow tasks or a stalled thread. The
+  // tasks run in order, on the address thread or the probe thread, whichever is scheduled first.
+  void post_address_task(std::function<void()> task);
 
   Poller& poller;
   TaskQueue& tasks;
@@ -122,8 +128,15 @@ class AttachmentContext {
   std::map<std::string_view, uint64_t> drop_counts;
 
  private:
-  WorkerThread setup_thread_;
-  WorkerThread address_thread_;
+  void run_address_tasks();
+
+  std::mutex address_queue_mutex_;
+  std::vector<std::function<void()>> address_tasks_;
+  // Held by the thread that runs them.
+  std::mutex address_execution_mutex_;
+  WorkerThread setup_thread_{"setup"};
+  WorkerThread address_thread_{"address"};
+  WorkerThread probe_thread_{"probe"};
 };
 
 // Opens the kind of attachment that `spec` names. `was_open` is whether this or an earlier process

@@ -201,23 +201,6 @@ absl::Status apply_mode(const VxlanConfig& config, PortMode mode, bool should_an
   return status;
 }
 
-// Blocks. The kernel looks up no route from an address that the machine lacks, so a standby has it
-// on the loopback interface meanwhile, where it attracts no traffic.
-std::optional<Time> probe_remote_endpoint(const VxlanConfig& config, bool is_standby,
-                                          Time min_proof_time) {
-  const uint32_t local_ip = has_source_rule(config.local.get_ip()) ? config.local.get_ip() : 0;
-  const auto set_loopback_mode = [&](PortMode mode) {
-    if (is_standby && local_ip != 0) {
-      set_address(open_netlink().get(), kLoopbackIndex, local_ip, mode);
-    }
-  };
-  set_loopback_mode(PortMode::kDraining);
-  const std::optional<Time> proof_time =
-      probe_next_hop(config.remote.get_ip(), local_ip, min_proof_time);
-  set_loopback_mode(PortMode::kStandby);
-  return proof_time;
-}
-
 }  // namespace
 
 FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& context,
@@ -233,15 +216,14 @@ FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& c
 
 bool FloatingAddress::is_local() const { return read_clock() < expiry_; }
 
-void FloatingAddress::run_task(std::function<Completion()> task) {
-  context_.get_address_thread().post_task(
-      [task = std::move(task), &tasks = context_.tasks, handle = std::weak_ptr(handle_)] {
-        tasks.post_task([handle, complete_task = task()] {
-          if (const auto address = handle.lock()) {
-            complete_task(**address);
-          }
-        });
-      });
+std::function<void()> FloatingAddress::wrap_task(std::function<Completion()> task) const {
+  return [task = std::move(task), &tasks = context_.tasks, handle = std::weak_ptr(handle_)] {
+    tasks.post_task([handle, complete_task = task()] {
+      if (const auto address = handle.lock()) {
+        complete_task(**address);
+      }
+    });
+  };
 }
 
 void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
@@ -255,14 +237,13 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
           .has_value()) {
     return;
   }
-  run_task([config = config_, slot = request_slot_] {
+  context_.post_address_task(wrap_task([config = config_, slot = request_slot_] {
     const Request request = *slot->exchange_request(std::nullopt);
-    slot->is_standby = request.mode == PortMode::kStandby;
     const absl::Status status = apply_mode(
         config, request.mode, request.should_announce,
         attracts_traffic(request.mode) ? request.decision_time + kMaxGatewayStall : kNever);
     return [request, status](FloatingAddress& address) { address.handle_result(request, status); };
-  });
+  }));
 }
 
 void FloatingAddress::probe_path(Time min_proof_time) {
@@ -270,9 +251,9 @@ void FloatingAddress::probe_path(Time min_proof_time) {
   if (std::exchange(is_probing_, true)) {
     return;
   }
-  run_task([config = config_, slot = request_slot_, min_proof_time] {
+  context_.get_probe_thread().post_task(wrap_task([config = config_, min_proof_time] {
     const std::optional<Time> proof_time =
-        probe_remote_endpoint(config, slot->is_standby, min_proof_time);
+        probe_next_hop(config.remote.get_ip(), config.local.get_ip(), min_proof_time);
     const absl::StatusOr<Interface> interface = read_interface(config.floating_interface);
     const absl::Status status = interface.ok() ? check_link_state(*interface) : interface.status();
     const bool lacks_session = interface.ok() && !interface->uses_arp() && !has_bgp_session();
@@ -289,7 +270,7 @@ void FloatingAddress::probe_path(Time min_proof_time) {
         address.set_status(status);
       }
     };
-  });
+  }));
 }
 
 void FloatingAddress::set_status(const absl::Status& status) {

@@ -21,7 +21,7 @@ class FloatingAddress {
   FloatingAddress& operator=(const FloatingAddress&) = delete;
   ~FloatingAddress() { set_mode(PortMode::kStandby, read_clock()); }
 
-  // The address thread applies it, and renews the lifetime. A mode that attracts traffic is skipped
+  // A worker thread applies it, and renews the lifetime. A mode that attracts traffic is skipped
   // once a takeover may have followed `decision_time`.
   void set_mode(PortMode mode, Time decision_time);
   // Updates get_proof_time(). Unless the gateway is active, the status also follows the interface.
@@ -43,7 +43,7 @@ class FloatingAddress {
     Time decision_time{};
     bool should_announce = false;
   };
-  // Holds the latest request until the address thread takes it, so an address has one task at most.
+  // Holds the latest request until a worker thread takes it, so an address has one task at most.
   struct RequestSlot {
     std::optional<Request> exchange_request(std::optional<Request> replacement) {
       const std::lock_guard lock(mutex);
@@ -52,13 +52,11 @@ class FloatingAddress {
 
     std::mutex mutex;
     std::optional<Request> request;
-    // Of the last request that the address thread took. Only that thread uses it.
-    bool is_standby = false;
   };
   using Completion = std::function<void(FloatingAddress&)>;
 
-  // Runs `task` on the address thread, and then its result on the packet thread if this exists.
-  void run_task(std::function<Completion()> task);
+  // The function runs `task`, and then its result on the packet thread if this object exists.
+  std::function<void()> wrap_task(std::function<Completion()> task) const;
   void set_status(const absl::Status& status);
   void handle_result(const Request& request, const absl::Status& status);
 
