@@ -248,7 +248,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
   } else if (key.starts_with(kSwitchPrefix)) {
     const std::string name = key.substr(kSwitchPrefix.size());
     register_switch(step, name);
-    finish_claim_releases(step, name);
+    finish_claim_releases(step, name, task.release_times);
   } else if (record && record->has_vswitch()) {
     evaluate_vswitch(VSwitchStep(step, record->vswitch(), task.vswitch_timers));
   } else if (record && record->has_attachment() &&

@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "reconciler/attachments/claims.h"
 #include "reconciler/fleet/executor.h"
 #include "reconciler/membership/vswitch_step.h"
 #include "reconciler/periodic_tasks.h"
@@ -37,6 +38,7 @@ class Scheduler {
     bool is_waiting = false;
     VSwitchTimers vswitch_timers;
     KeyTimers key_timers;
+    ReleaseTimes release_times;
   };
 
   void mark_vswitches_dirty(const std::set<EndpointId>& ids);

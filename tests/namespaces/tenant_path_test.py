@@ -178,7 +178,24 @@ class TenantPathTest(TenantPathBase):
         lab.wait_until(lambda: "valid_lft 2sec preferred_lft 1sec" in self.gateways["gw1"]
                        .run_command("ip address show underlay"), "renewed address")
 
-    def test_known_bug_iso_18_a_slice_gets_a_frame_from_the_remote_arp_queue(self):
+    def test_the_next_tenant_gets_no_frame_from_the_remote_arp_queue(self):
+        self.create_slice(self.floating_port)
+        lab.run_command(f"ip link set veth{self.tenant.index} nomaster".split())
+        self.tenant.configure_network("neighbor flush all")
+        self.tenant.run_command(sys.executable, "-c", VXLAN_SENDER)
+        self.cluster.run_cli("delete", "slice", "acme")
+        lab.wait_until(lambda: not self.has_address("gw1", "172.16.0.100"), "withdrawal")
+        lab.run_command(f"ip link set veth{self.tenant.index} master segment".split())
+        self.create_slice(self.floating_port)
+
+        def read_drops_after_malformed_frame():
+            self.tenant.run_command(sys.executable, "-c", VXLAN_SENDER.replace("88b5", "0800"))
+            return self.cluster.run_cli("describe", "slice", "acme")["statistics"]["drops"]
+
+        lab.wait_until(read_drops_after_malformed_frame, "the next tenant's frame")
+        self.assertNotIn("not_ip", read_drops_after_malformed_frame())
+
+    def test_known_bug_iso_18_a_remote_arp_queue_can_outlast_the_quarantine(self):
         self.tenant.run_command("sysctl net.ipv4.neigh.underlay.mcast_solicit=600")
         self.tenant.run_command(sys.executable, "-c", VXLAN_SENDER)
         self.create_slice(self.floating_port)
@@ -193,6 +210,17 @@ class TenantPathTest(TenantPathBase):
         self.check_move_fails("gw2 does not reach the next hop")
         self.tenant.configure_network("address add 172.16.0.250/24 dev underlay")
         self.move_lan()
+
+    def test_a_standby_never_has_the_floating_address_while_it_probes(self):
+        """Its machine would take the packets that it routes to the active gateway."""
+        self.standby.configure_network("""
+            rule add from 172.16.0.96/28 table 100
+            route add 172.16.0.0/24 via 172.16.0.250 table 100
+            route add default dev underlay table 100""")
+        self.start_process(self.standby, "monitor", "ip", "monitor", "address")
+        self.create_slice(self.floating_port)
+        lab.wait_until(lambda: self.standby.run_command("ip neighbor show 172.16.0.250"), "probe")
+        self.assertNotIn("172.16.0.100", (self.directory / "monitor.log").read_text())
 
     def test_a_stream_moves_only_to_a_tcp_connection_that_answers(self):
         self.create_slice({"stream": {"listen": "0.0.0.0:7000", "peers": [self.tenant_address]}})

@@ -71,6 +71,16 @@ TEST_F(ClaimsTest, ADeletedSliceKeepsItsVniUntilTheGatewayReconnects) {
   expect_accepted("beta", "gateway: 'gw1'", kVni);
 }
 
+TEST_F(ClaimsTest, AnApplyWaitsUntilTheRemoteEndpointHasDroppedTheFormerTenantsPackets) {
+  expect_accepted("acme", "gateway: 'gw1'", kVni);
+  run_for(1s);
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  start_switch("gw1");
+  const Time release_time = now;
+  expect_accepted("beta", "gateway: 'gw3'", kVni);
+  EXPECT_GE(now - release_time, 4s);
+}
+
 TEST_F(ClaimsTest, ADisconnectedStandbyKeepsAFormerSocketUntilItRestarts) {
   expect_accepted("acme", "gateways: ['gw1', 'gw3']", kSocket);
   run_for(1s);

@@ -1,5 +1,6 @@
 #include "reconciler/attachments/claims.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "reconciler/attachments/attachment_adoption.h"
@@ -14,6 +15,10 @@ namespace {
 using PendingRelease = proto::SwitchRecord::PendingRelease;
 
 constexpr Duration kReleasePollInterval = 20ms;
+// By default, Linux holds packets for 3 s while their destination does not answer ARP.
+constexpr Duration kVniQuarantineTime = 4s;
+constexpr const char* kQuarantineSuffix =
+    "; that attachment has released it, but the remote endpoint may still hold its packets";
 
 struct HeldClaim {
   AttachmentClaim claim;
@@ -22,6 +27,8 @@ struct HeldClaim {
   // "attachment SLICE/NAME".
   std::string owner;
   bool is_release_pending = false;
+  // The pending release is confirmed.
+  bool is_quarantined = false;
 };
 
 // Returns the fields of `spec` that determine its claim at `gateway`.
@@ -53,6 +60,20 @@ bool awaits_orphaned_output(const proto::Hello& gateway, const PendingRelease& r
 
 bool is_released_by_restart(const proto::Hello& gateway, const PendingRelease& release) {
   return release.incarnation() != gateway.incarnation() &&
+         !awaits_orphaned_output(gateway, release);
+}
+
+// A missing status proves nothing, because an earlier update may still be on its way.
+bool is_released(const ClusterState& state, const proto::Hello& gateway,
+                 const PendingRelease& release) {
+  if (is_released_by_restart(gateway, release)) {
+    return true;
+  }
+  const Session* session = state.observations.find_session(gateway.incarnation());
+  const uint64_t* version = session != nullptr
+                                ? find_value(session->attachment_versions, release.attachment_id())
+                                : nullptr;
+  return version != nullptr && *version >= release.version() &&
          !awaits_orphaned_output(gateway, release);
 }
 
@@ -97,7 +118,9 @@ std::optional<std::string> describe_conflict(const HeldClaim& requested, const H
         fmt::format(", which shares its {} with gateway {}",
                     scope == ClaimScope::kSite ? "site" : "machine", requested.gateway->name());
   }
-  if (held.is_release_pending) {
+  if (held.is_quarantined) {
+    description += kQuarantineSuffix;
+  } else if (held.is_release_pending) {
     description += fmt::format(
         "; that attachment has given it up, but gateway {0} has not confirmed the release: "
         "reconnect or restart it, or stop it and run `zinnia delete switch {0}`",
@@ -166,11 +189,14 @@ std::vector<HeldClaim> list_held_claims(const ClusterState& state, Predicate is_
   for (const std::string& name : list_gateways(state.store)) {
     const proto::Hello& gateway = get_latest_identity(state, name);
     for (const PendingRelease& release : state.store.find_switch(name)->pending_releases()) {
-      if (is_released_by_restart(gateway, release) || !is_relevant(release.spec(), gateway)) {
+      const bool needs_quarantine = release.spec().has_vxlan();
+      if ((!needs_quarantine && is_released_by_restart(gateway, release)) ||
+          !is_relevant(release.spec(), gateway)) {
         continue;
       }
       if (auto claim =
               build_claim(release.spec(), gateway, release.slice_id(), release.full_name())) {
+        claim->is_quarantined = needs_quarantine && is_released(state, gateway, release);
         claims.emplace_back(*std::move(claim)).is_release_pending = true;
       }
     }
@@ -200,20 +226,6 @@ absl::Status check_own_claims(const StoreCache& store, const proto::SliceSpec& s
   }
   return error ? absl::FailedPreconditionError(fmt::format("{} at gateway {}", *error, gateway))
                : absl::OkStatus();
-}
-
-// A missing status proves nothing, because an earlier update may still be on its way.
-bool is_released(const ClusterState& state, const proto::Hello& gateway,
-                 const PendingRelease& release) {
-  if (is_released_by_restart(gateway, release)) {
-    return true;
-  }
-  const Session* session = state.observations.find_session(gateway.incarnation());
-  const uint64_t* version = session != nullptr
-                                ? find_value(session->attachment_versions, release.attachment_id())
-                                : nullptr;
-  return version != nullptr && *version >= release.version() &&
-         !awaits_orphaned_output(gateway, release);
 }
 
 // Two claims that can carry one tenant's packets to another have one of these in common.
@@ -316,15 +328,23 @@ void begin_claim_releases(Step& step, const proto::AttachmentRecord& attachment,
   }
 }
 
-void finish_claim_releases(Step& step, const std::string& gateway) {
+void finish_claim_releases(Step& step, const std::string& gateway, ReleaseTimes& release_times) {
   const proto::SwitchRecord* record = step.store.find_switch(gateway);
   if (record == nullptr) {
     return;
   }
   std::vector<PendingRelease> remaining;
-  std::ranges::remove_copy_if(record->pending_releases(), std::back_inserter(remaining),
-                              std::bind_front(is_released, std::cref(step.state),
-                                              std::cref(get_latest_identity(step.state, gateway))));
+  ReleaseTimes previous_times = std::exchange(release_times, {});
+  for (const PendingRelease& release : record->pending_releases()) {
+    if (is_released(step.state, get_latest_identity(step.state, gateway), release)) {
+      const std::pair key(release.attachment_id(), release.version());
+      release_times[key] = previous_times.try_emplace(key, step.now).first->second;
+      if (!release.spec().has_vxlan() || step.has_elapsed(release_times[key], kVniQuarantineTime)) {
+        continue;
+      }
+    }
+    remaining.push_back(release);
+  }
   if (std::cmp_less(remaining.size(), record->pending_releases_size())) {
     step.edit_record(make_key(kSwitchPrefix, gateway))
         .mutable_switch_record()
@@ -334,6 +354,10 @@ void finish_claim_releases(Step& step, const std::string& gateway) {
   if (!remaining.empty() && step.state.is_reachable(step.state.make_member(gateway))) {
     step.schedule_retry(kReleasePollInterval);
   }
+}
+
+bool names_quarantine(std::string_view message) {
+  return absl::EndsWith(std::string(message), kQuarantineSuffix);
 }
 
 std::vector<std::string> list_claim_conflicts(const ClusterState& state) {

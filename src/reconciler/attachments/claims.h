@@ -3,7 +3,8 @@
 // Who owns each VNI, socket, TAP name and floating address. An attachment claims its own at every
 // gateway that its specification permits, in service or not. When it gives one up, the gateway's
 // record keeps the claim until that process has confirmed the release, restarted or been deleted.
-// The release of a VNI also waits for the output that the gateway's kernel still holds.
+// The release of a VNI also waits for the output that the gateway's kernel still holds, and then
+// for a quarantine, in which the remote endpoint sends or drops the packets that it has queued.
 
 #include "reconciler/state/step.h"
 #include "spec/attachment_spec.h"
@@ -30,8 +31,14 @@ void guard_claims(Step& step, const std::string& gateway);
 void begin_claim_releases(Step& step, const proto::AttachmentRecord& attachment,
                           const proto::AttachmentUpdate* successor);
 
+// When this replica first saw each release confirmed, by attachment and version.
+using ReleaseTimes = std::map<std::pair<EndpointId, uint64_t>, Time>;
+
 // Frees the claims that `gateway` is known to have released.
-void finish_claim_releases(Step& step, const std::string& gateway);
+void finish_claim_releases(Step& step, const std::string& gateway, ReleaseTimes& release_times);
+
+// Whether an error message of check_claims() names a quarantine, which ends by itself.
+bool names_quarantine(std::string_view message);
 
 // Describes each stored attachment that shares an address with one of another slice.
 std::vector<std::string> list_claim_conflicts(const ClusterState& state);

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include "reconciler/attachments/claims.h"
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/recovery.h"
@@ -279,7 +280,7 @@ void RequestQueue::run_requests(Time now, double unix_time_s) {
 void RequestQueue::flush_output(Time now, ReconcilerOutput& output) {
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     auto& [id, request] = *entry++;
-    if (has_store_decided_ && request.obstacle.empty()) {
+    if ((has_store_decided_ && request.obstacle.empty()) || names_quarantine(request.obstacle)) {
       request.deadline = std::min(now + options_.request_timeout, request.final_deadline);
     }
     if (request.deadline > now) {
