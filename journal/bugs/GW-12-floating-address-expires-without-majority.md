@@ -21,7 +21,11 @@ two members, where one pause ends the majority. If that replica and the gateway 
 partition ends; the former sends nothing. `AFloatingAddressWithoutAStandbyIsRenewedWhileOneOfTwoReplicasAnswers` counted no renewal before the change.
 
 **What remains.** The address still expires after a second fault: a standby is unreachable too, or there is none and two replicas are lost. A standby of version 0.2.0 counts as unreachable.
-The gateway receives the same messages as in a partition in which a standby has taken over, where it must give the address up, so no rule serves both cases. The same holds after a restart in place during the outage.
+The gateway receives the same messages as in a partition in which a standby has taken over, where it must give the address up, so no rule serves both cases.
+
+**A restart in place** during the outage was wrongly listed among those cases, until a model tester of takeovers lost 2,627 of 8,017 packets with a standby that answered.
+The new program had set no port mode, and so never asked the standbys. It now does if it has inherited the link and the port.
+`AFloatingAddressIsRenewedAfterARestartInPlaceWithoutAMajority` counted no renewal before the change.
 
 **Cost.** Two new kinds of message, sent only without a lease from the primary.
 

@@ -104,6 +104,10 @@ Address AttachmentRole::get_partner() const {
 void AttachmentRole::handle_state(const GatewayMessage& message, Time now) {
   if (Address{message.origin()} == get_partner()) {
     partner_monitor_.handle_answer();
+    if (is_fetching() && message.state().move_id() == received_move_id_ &&
+        message.state().lacks_link()) {
+      replace_partner();
+    }
   }
   if (move_.has_value() && message.state().move_id() == move_->get_request().id()) {
     move_->handle_state(message);
@@ -294,6 +298,21 @@ Time AttachmentRole::report_lost_ingress(Time now) {
   return next_loss_report_time_;
 }
 
+Time AttachmentRole::query_predecessor(Time now) {
+  if (slice_.local.monitor.get_state(predecessor_) != PathState::kUnreachable) {
+    return kNever;
+  }
+  if (now >= next_predecessor_query_time_) {
+    next_predecessor_query_time_ = now + kMaxRetryInterval;
+    GatewayMessage message;
+    message.mutable_query()->set_move_id(received_move_id_);
+    // No proof of the tenant's path is needed.
+    message.mutable_query()->set_source_lacks_client(true);
+    send_gateway_message(slice_, id_, {id_, predecessor_, get_primary()}, message);
+  }
+  return next_predecessor_query_time_;
+}
+
 // The source also sends its ingress to the vswitch, so the holes are freed even without a path to
 // it. It has nothing more only after a crash.
 Time AttachmentRole::run_fetcher(Time now) {
@@ -304,8 +323,9 @@ Time AttachmentRole::run_fetcher(Time now) {
   const Time deadline = fetcher_->run(fetched_stream_, predecessor_, now);
   if (fetcher_->is_exhausted() || attachment_.link_->get_sender().get_queue().get_holes().empty()) {
     finish_fetch();
+    return deadline;
   }
-  return deadline;
+  return std::min(deadline, query_predecessor(now));
 }
 
 }  // namespace zinnia

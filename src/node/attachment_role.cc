@@ -12,7 +12,8 @@ AttachmentRole::AttachmentRole(Attachment& attachment, RangeTransfers& transfers
       slice_(attachment.slice_),
       transfers_(transfers),
       id_(attachment.id_),
-      token_(load<uint64_t>(slice_.local.incarnation.data()) + version) {}
+      token_(load<uint64_t>(slice_.local.incarnation.data()) + version),
+      standby_updates_(slice_, attachment.host_, id_) {}
 
 bool AttachmentRole::is_floating() const { return attachment_.spec_.has_vxlan(); }
 
@@ -67,6 +68,7 @@ void AttachmentRole::handle_port_opened() {
 }
 
 void AttachmentRole::apply_update(const proto::AttachmentUpdate& update) {
+  standby_updates_.set_spec_digest(update.spec_digest());
   const proto::AttachmentMove& request = update.move();
   if (move_.has_value() && move_->get_request().id() != request.id()) {
     move_.reset();
@@ -163,8 +165,8 @@ void AttachmentRole::handle_message(const GatewayMessage& message, Time now) {
       confirmation_.handle_reply(message.confirmation_reply());
       handoff_confirmation_.handle_reply(message.confirmation_reply());
       break;
-    case GatewayMessage::kMinPathMtu:
-      shared_min_path_mtu_ = message.min_path_mtu();
+    case GatewayMessage::kStandbyUpdate:
+      standby_updates_.handle_update(message.standby_update());
       break;
     case GatewayMessage::kVerdict:
       if (partner_monitor_.accepts_verdict(message.verdict())) {
@@ -187,6 +189,7 @@ GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
   state.set_is_open(attachment_.is_open_);
   state.set_is_outdated(is_outdated());
   state.set_confirms_handoff(true);
+  state.set_lacks_link(attachment_.link_ == nullptr && former_link_ == nullptr);
   if (abandoned_handoff_.has_value() && abandoned_handoff_->report.has_value()) {
     *state.mutable_abandoned_handoff() = *abandoned_handoff_->report;
   }
@@ -220,7 +223,7 @@ void AttachmentRole::accept_takeover(const GatewayMessage::Takeover& takeover, T
   const View view{takeover.epoch(), 0};
   if (takeover.token() == token_ && attachment_.may_start_view(view) &&
       standby_leases_.allows_takeover(now) && !is_outdated()) {
-    apply_min_path_mtu(shared_min_path_mtu_);
+    standby_updates_.restore_path_mtus();
     const std::optional<PendingHandoff> handoff = std::exchange(abandoned_handoff_, std::nullopt);
     attachment_.start_view(view, takeover.generation());
     if (proto::SavedAttachment saved; handoff.has_value() && takeover.reverts_handoff() &&
@@ -273,18 +276,6 @@ Time AttachmentRole::run_standby(Time now) {
   return std::min(deadline, retry_.get_deadline());
 }
 
-void AttachmentRole::share_min_path_mtu(Time now) {
-  const uint32_t mtu = attachment_.host_.get_min_path_mtu(id_);
-  if (std::exchange(shared_min_path_mtu_, mtu) != mtu || (mtu != 0 && now >= next_share_time_)) {
-    next_share_time_ = now + kLocationCheckInterval;
-    GatewayMessage message;
-    message.set_min_path_mtu(mtu);
-    for (const Address gateway : slice_.forwarding.list_members(id_)) {
-      send_gateway_message(slice_, id_, {id_, gateway}, message);
-    }
-  }
-}
-
 void AttachmentRole::apply_min_path_mtu(uint32_t mtu) {
   proto::SavedAttachment learned;
   learned.set_min_path_mtu(mtu);
@@ -293,6 +284,7 @@ void AttachmentRole::apply_min_path_mtu(uint32_t mtu) {
 
 void AttachmentRole::set_port_mode(PortMode mode, Time now) {
   port_mode_ = {mode, attachment_.end_.view};
+  has_inherited_address_ = false;
   next_refresh_time_ = now + kAddressRefreshInterval;
   attachment_.host_.set_port_mode(id_, mode, attachment_.end_.view);
   attachment_.is_egress_blocked_ = false;
@@ -319,8 +311,9 @@ Time AttachmentRole::update_port_mode(Time now) {
   const bool is_authorized = is_active ? may_serve_tenant(now) : has_attraction_lease(now);
   const std::pair setting(mode, attachment_.end_.view);
   if (!is_authorized && mode != PortMode::kStandby && mode != PortMode::kDraining) {
-    const bool has_address = is_floating() && attachment_.is_open_ && port_mode_.has_value() &&
-                             port_mode_->first != PortMode::kStandby;
+    const bool has_address =
+        is_floating() && attachment_.is_open_ &&
+        (port_mode_.has_value() ? port_mode_->first != PortMode::kStandby : has_inherited_address_);
     return is_active && has_address ? retain_address(mode, now) : kNever;
   }
   const bool needs_refresh = is_floating() && is_authorized;
@@ -345,8 +338,8 @@ Time AttachmentRole::run_confirmation(Time now) {
 
 Time AttachmentRole::run(Time now) {
   run_attraction(now);
-  if (is_floating() && attachment_.link_ != nullptr) {
-    share_min_path_mtu(now);
+  if (attachment_.link_ != nullptr) {
+    standby_updates_.send_updates(now);
   }
   Time deadline = run_fetcher(now);
   deadline = std::min(deadline, run_move(now));

@@ -6,6 +6,7 @@
 #include "node/client_confirmation.h"
 #include "node/partner_monitor.h"
 #include "node/standby_leases.h"
+#include "node/standby_updates.h"
 
 namespace zinnia {
 
@@ -52,6 +53,8 @@ class AttachmentRole {
   }
   uint64_t get_token() const { return token_; }
   void set_token(uint64_t token) { token_ = token; }
+  // A restart in place has passed on the port of an active gateway.
+  void inherit_address() { has_inherited_address_ = true; }
 
  private:
   // The part of a move's target while it attracts a floating address. It lasts until the outcome of
@@ -126,12 +129,12 @@ class AttachmentRole {
   void finish_fetch();
   // Makes the vswitch log the ingress that it has not freed and this gateway could not fetch.
   Time report_lost_ingress(Time now);
+  // Asks an unreachable source, through the primary, whether it still has its ingress.
+  Time query_predecessor(Time now);
   Time run_fetcher(Time now);
   void run_attraction(Time now);
   Time run_confirmation(Time now);
   Time run_standby(Time now);
-  // The renewals of the lease make the active gateway call this often enough.
-  void share_min_path_mtu(Time now);
   void apply_min_path_mtu(uint32_t mtu);
   Time update_port_mode(Time now);
   // For an active gateway without a lease from the primary.
@@ -146,6 +149,8 @@ class AttachmentRole {
   // In the latest update.
   uint64_t move_id_ = 0;
   std::optional<std::pair<PortMode, View>> port_mode_;
+  // From inherit_address() until the first set_port_mode().
+  bool has_inherited_address_ = false;
   Time next_refresh_time_{};
   Time location_check_time_ = Time::min();
   // Of all links that this gateway has given up.
@@ -161,9 +166,7 @@ class AttachmentRole {
   // The latest move in request_path_proof(), and the time of its first request.
   uint64_t proof_move_id_ = 0;
   Time proof_request_time_{};
-  // As the active gateway has last sent it to the standbys, or zero.
-  uint32_t shared_min_path_mtu_ = 0;
-  Time next_share_time_{};
+  StandbyUpdates standby_updates_;
 
   // While active.
   AttachmentLease lease_;
@@ -173,6 +176,7 @@ class AttachmentRole {
   LinkStreamId fetched_stream_{};
   Address predecessor_;
   Time next_loss_report_time_{};
+  Time next_predecessor_query_time_{};
 
   // After a handoff. The link still transmits its ingress, and supplies it to the target.
   std::unique_ptr<LinkPort> former_link_;

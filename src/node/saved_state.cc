@@ -72,6 +72,9 @@ void Attachment::restore_state(const proto::SavedAttachment& saved, Time now) {
   }
   if (role_ != nullptr) {
     role_->set_token(saved.token());
+    if (saved.has_link() && saved.has_port()) {
+      role_->inherit_address();
+    }
   }
   restore_tenant_state(saved, now);
   needs_close_ = saved.has_port();

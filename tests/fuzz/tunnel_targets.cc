@@ -295,7 +295,7 @@ std::vector<ByteVector> make_failover_seeds() {
 }
 
 constexpr int kFirstGatewayKind = proto::GatewayMessage::kQuery;
-constexpr int kGatewayKindCount = proto::GatewayMessage::kMinPathMtu - kFirstGatewayKind + 1;
+constexpr int kGatewayKindCount = proto::GatewayMessage::kStandbyUpdate - kFirstGatewayKind + 1;
 
 // Runs a move of both attachments, one whose target is lost, a takeover, and an outage of the
 // vswitch. A step's control byte selects a message as in MessageEditor, by its kind. Its bytes are
@@ -333,7 +333,7 @@ void run_gateway_input(Bytes input) {
     fabric.run_for(20ms);
   };
   fabric.packet_interval = 1ms;
-  fabric.min_path_mtus[0] = 940;
+  fabric.path_mtus[0] = {{1, 940}};
   fabric.publish_movable_attachments();
   fabric.run_for(5ms);
   fabric.publish_movable_attachments(kStandby);

@@ -1,4 +1,5 @@
 // Movable attachments while a gateway or their vswitch is unavailable.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/gateway_timeouts.h"
@@ -67,6 +68,24 @@ class GatewayFaultTest : public testing::Test {
     fabric.is_paused[kStandby] = true;
   }
 
+  // Returns an update that changes the stream's specification.
+  proto::ControllerMessage build_spec_change() {
+    proto::ControllerMessage message;
+    auto former_edit =
+        std::exchange(fabric.edit_attachment, [&](const proto::AttachmentUpdate& current) {
+          proto::AttachmentUpdate& update = *message.add_attachments() = current;
+          update.set_version(UINT32_MAX);
+          update.set_spec_digest(update.attachment_id() == kStreamId ? 1 : 0);
+          proto::ForwardingEntry& entry = *update.add_neighbors();
+          entry.set_endpoint_id(update.attachment_id());
+          entry.set_spec_version(update.version());
+          entry.set_spec_digest(update.spec_digest());
+        });
+    fabric.publish_movable_attachments();
+    fabric.edit_attachment = std::move(former_edit);
+    return message;
+  }
+
   void expect_ascending_deliveries() const {
     EXPECT_EQ(std::ranges::adjacent_find(fabric.delivered, std::greater_equal()),
               fabric.delivered.end());
@@ -129,26 +148,46 @@ TEST_F(GatewayFaultTest, AStandbyTakesOverFromAReachableSwitchThatLacksTheAttach
   EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
 }
 
-TEST_F(GatewayFaultTest, ATakeoverKeepsTheLeastLearnedPathMtu) {
-  fabric.min_path_mtus[0] = 940;
+TEST_F(GatewayFaultTest, AFloatingAddressIsRenewedAfterARestartInPlaceWithoutAMajority) {
+  fabric.is_paused[2] = fabric.is_paused[3] = true;
+  fabric.run_for(5s);
+  fabric.restart_gateway();
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_GT(count_renewals(kAddressLifetime / 2), 0);
+  }
+  isolate_nodes({0});
+  fabric.restart_gateway();
+  EXPECT_EQ(count_renewals(kAddressLifetime), 0);
+}
+
+TEST_F(GatewayFaultTest, ATakeoverKeepsThePathMtuOfEachPeerAndLimitsNoOther) {
+  for (uint32_t index = 0; index < 1024; ++index) {
+    fabric.path_mtus[0][index] = 20000 + index;
+    fabric.run_for(50us);
+  }
   fabric.run_for(2 * kLeaseRenewalInterval);
   fabric.is_paused[0] = true;
   ASSERT_TRUE(fabric.run_until([&] { return fabric.get_gateway(kFloatingId) != 0; }));
-  EXPECT_EQ(fabric.min_path_mtus[fabric.get_gateway(kFloatingId)], 940);
+  EXPECT_EQ(fabric.path_mtus[fabric.get_gateway(kFloatingId)], fabric.path_mtus[0]);
+  EXPECT_EQ(fabric.min_path_mtus[fabric.get_gateway(kFloatingId)], 0);
+}
+
+TEST_F(GatewayFaultTest, TheActiveGatewayReportsAChangeOfTheSpecificationToItsStandbys) {
+  const proto::ControllerMessage message = build_spec_change();
+  // The primary does not hear of the change, and so cannot pass it on.
+  fabric.filter = [](size_t from, size_t to, Bytes /*datagram*/) {
+    return from != 0 || to >= kOtherStandby;
+  };
+  fabric.inject_control_message(0, message);
+  fabric.run_for(2 * kLeaseRenewalInterval);
+  fabric.is_paused[0] = true;
+  fabric.run_for(3s);
+  EXPECT_NE(fabric.get_gateway(kFloatingId), 0);
+  EXPECT_EQ(fabric.get_gateway(kStreamId), 0);
 }
 
 TEST_F(GatewayFaultTest, AStandbyThatMissedAChangeOfTheSpecificationDoesNotTakeOver) {
-  proto::ControllerMessage message;
-  fabric.edit_attachment = [&](const proto::AttachmentUpdate& current) {
-    proto::AttachmentUpdate& update = *message.add_attachments() = current;
-    update.set_version(UINT32_MAX);
-    update.set_spec_digest(update.attachment_id() == kStreamId ? 1 : 0);
-    proto::ForwardingEntry& entry = *update.add_neighbors();
-    entry.set_endpoint_id(update.attachment_id());
-    entry.set_spec_version(update.version());
-    entry.set_spec_digest(update.spec_digest());
-  };
-  fabric.publish_movable_attachments();
+  const proto::ControllerMessage message = build_spec_change();
   // Only the active gateway has a controller.
   fabric.inject_control_message(0, message);
   fabric.run_for(2 * kLocationCheckInterval);
@@ -271,6 +310,36 @@ TEST_F(IngressBacklogTest, IsCopiedIntoTheLogIfTheTargetCannotFetchIt) {
   is_source_cut = true;
   fabric.run_for(500ms);
   EXPECT_GT(log_size, kBacklogSize / 4);
+}
+
+TEST_F(IngressBacklogTest, IsNotFetchedFromAnUnreachableSourceThatHasLostIt) {
+  is_source_cut = true;
+  ASSERT_TRUE(fabric.run_until([&] { return fabric.get_gateway(kFloatingId) == kStandby; }));
+  fabric.run_for(2s);
+  ASSERT_TRUE(fabric.attachment_statuses[kStandby][kFloatingId].is_fetching());
+  // An update without the move makes the source discard its former link, as a restart does.
+  fabric.publish_movable_attachments();
+  EXPECT_TRUE(fabric.run_until(
+      [&] { return !fabric.attachment_statuses[kStandby][kFloatingId].is_fetching(); }));
+}
+
+TEST_F(GatewayFaultTest, KnownBugAFullQueueBehindANarrowUplinkPreventsAMove) {
+  fabric.bottleneck_bytes_per_s = 2e5;
+  fabric.queue_limit = 20ms;
+  fabric.packet_size = 1400;
+  // Each restart grants the reserve, as a move does.
+  fabric.packets_per_interval = 5;
+  for (int index = 0; index < 4; ++index) {
+    fabric.restart_gateway();
+    fabric.run_for(500ms);
+  }
+  fabric.packets_per_interval = 0;
+  fabric.run_for(1s);
+  fabric.publish_movable_attachments(kStandby);
+  fabric.run_for(kTargetReadyTimeout + 1s);
+  ASSERT_TRUE(fabric.get_statistics(0).drops().empty());
+  const std::string& reason = fabric.attachment_statuses[0][kStreamId].refusal_reason();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reason, ""), "has no room");
 }
 
 TEST_F(GatewayFaultTest, ATakeoverKeepsTheQueueOfARoutersPort) {

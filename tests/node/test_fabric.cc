@@ -103,9 +103,19 @@ class TestFabric::Machine : public Host {
   uint32_t get_min_path_mtu(EndpointId id) const override {
     return id == kIngressId ? fabric_.min_path_mtus[index_] : 0;
   }
+  uint32_t get_learned_state_version(EndpointId id) const override {
+    return id == kIngressId ? fabric_.path_mtus[index_].size() : 0;
+  }
+  void save_learned_state(EndpointId id, proto::SavedAttachment& saved) const override {
+    if (id == kIngressId) {
+      const auto& path_mtus = fabric_.path_mtus[index_];
+      saved.mutable_path_mtus()->insert(path_mtus.begin(), path_mtus.end());
+    }
+  }
   void restore_learned_state(EndpointId id, const proto::SavedAttachment& saved) override {
     if (id == kIngressId) {
       fabric_.min_path_mtus[index_] = saved.min_path_mtu();
+      fabric_.path_mtus[index_].insert(saved.path_mtus().begin(), saved.path_mtus().end());
     }
   }
 
@@ -137,6 +147,9 @@ class TestFabric::Machine : public Host {
   void send_report(proto::SwitchMessage message) override {
     for (const proto::VSwitchStatus& reported : message.vswitches()) {
       status = reported.replicas().empty() ? ReplicaStatus() : *reported.replicas().rbegin();
+    }
+    for (const proto::AttachmentStatus& reported : message.attachments()) {
+      fabric_.attachment_statuses[index_][reported.attachment_id()] = reported;
     }
     if (message.has_suspicions()) {
       suspicions = message.suspicions();
@@ -574,6 +587,9 @@ void TestFabric::restart_gateway() {
   machines_[0]->node.poll(now_);
   proto::SavedGateway saved;
   ZINNIA_CHECK(machines_[0]->node.save_state(saved).ok());
+  for (proto::SavedAttachment& attachment : *saved.mutable_attachments()) {
+    attachment.mutable_port();
+  }
   auto successor = std::make_unique<Machine>(*this, 0, derive_secret(Secret{}, view_object(now_)));
   successor->node.restore_state(saved, now_);
   successor->inbox = std::move(machines_[0]->inbox);

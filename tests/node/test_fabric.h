@@ -101,6 +101,8 @@ class TestFabric {
   std::function<void(EndpointId id, Bytes frame)> egress_observer;
   std::vector<size_t> standby_nodes{kNodeCount - 1};
   // What the ingress's port has learned on each node.
+  std::array<std::map<uint32_t, uint32_t>, kNodeCount> path_mtus;
+  // The size that it applies to every peer, or zero.
   std::array<uint32_t, kNodeCount> min_path_mtus{};
   // Whether the underlay routes a floating address to the target of a move.
   bool follows_attraction = true;
@@ -125,6 +127,8 @@ class TestFabric {
   ConfigPointer published_config;
   // Returns false to drop a datagram.
   std::function<bool(size_t from, size_t to, Bytes datagram)> filter;
+  // As each node has last reported them.
+  std::array<std::map<EndpointId, proto::AttachmentStatus>, kNodeCount> attachment_statuses;
   uint32_t sent_count = 0;
   // The numbers of the packets that left an attachment.
   std::vector<uint32_t> delivered;
