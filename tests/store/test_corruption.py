@@ -11,6 +11,7 @@ import pathlib
 import re
 import shutil
 import subprocess
+import uuid
 
 import pytest
 
@@ -54,19 +55,24 @@ def fill_log(group):
         list(pool.map(lambda _: group.write_value("c1", "test/filler", ""), range(10100)))
 
 
-def corrupt_running_member(group, name):
-    def serves_corrupted_record():
-        """etcd serves a write from memory until a later commit, which may also rewrite the page."""
-        group.write_value(name, "test/later", "")
-        database = group.find_file(name, DATABASE)
-        if RECORD_TEXT.encode() in database.read_bytes():
-            flip_bit(database, RECORD_TEXT)
+def corrupt_running_member(group, name, key=RECORD_KEY, text=RECORD_TEXT):
+    def is_text_committed():
+        """A commit that is under way can write a page again without the flipped bit."""
+        marker = uuid.uuid4().hex
+        group.write_value(name, "test/later", marker)
+        wait_until(lambda: marker.encode() in database.read_bytes(), "a commit of the database")
+        return text.encode() in database.read_bytes()
+
+    def serves_corrupted_value():
+        if is_text_committed():
+            flip_bit(database, text)
             return False
-        (entry,) = group.call_etcd(name, "kv/range", key=encode_bytes(RECORD_KEY))["kvs"]
-        return RECORD_TEXT.encode() not in base64.b64decode(entry["value"])
+        (entry,) = group.call_etcd(name, "kv/range", key=encode_bytes(key))["kvs"]
+        return text.encode() not in base64.b64decode(entry["value"])
 
     group.wait_for_verification()
-    wait_until(serves_corrupted_record, f"a corrupted record in {name}")
+    database = group.find_file(name, DATABASE)
+    wait_until(serves_corrupted_value, f"a corrupted value in {name}")
 
 
 def assert_rebuild_waits(group, cause):
@@ -235,18 +241,8 @@ def test_member_with_a_corrupted_log_joins_a_quorum(group):
 
 def test_joining_member_keeps_its_directory_while_a_voter_differs(group):
     group.write_value("c1", KEY, VALUE)
-    database = group.find_file("c1", DATABASE)
-    wait_until(lambda: VALUE.encode() in database.read_bytes(), "the commit of the database")
     group.stop_controllers("c2")
-
-    def corrupt_database():
-        """A concurrent commit of etcd can write the page again without the flipped bit."""
-        if VALUE.encode() in database.read_bytes():
-            flip_bit(database, VALUE)
-            return False
-        return group.read_values(KEY)[0] != VALUE
-
-    wait_until(corrupt_database, "a corrupted value in c1")
+    corrupt_running_member(group, "c1", KEY, VALUE)
     (directory,) = group.list_member_directories("c2")
     group.start_controllers("c2")
     group.wait_for_voters()
