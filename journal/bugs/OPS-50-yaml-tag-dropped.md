@@ -14,7 +14,8 @@ A negation as in iptables validated as its opposite.
 
 ## Fix
 
-The reader looks for it in the text at the node's position, and refuses it.
+The reader looks for it in the text at the node's position, and refuses it. A model tester found that the first
+version missed a tag after an anchor and a comment.
 
 ## Cost
 

@@ -114,9 +114,10 @@ std::string convert_to_mark_offsets(std::string_view text) {
 // Whether the node at the start of `text` has the tag `!`. yaml-cpp also reports that tag for every
 // quoted scalar.
 bool has_nonspecific_tag(absl::string_view text) {
-  if (absl::StartsWith(text, "&")) {
-    text =
-        absl::StripLeadingAsciiWhitespace(absl::ClippedSubstr(text, text.find_first_of(" \t\n")));
+  // An anchor, and comments after it, may precede the tag.
+  while (absl::StartsWith(text, "&") || absl::StartsWith(text, "#")) {
+    const size_t end = text.find_first_of(text.front() == '&' ? " \t\n" : "\n");
+    text = absl::StripLeadingAsciiWhitespace(absl::ClippedSubstr(text, end));
   }
   return absl::StartsWith(text, "!");
 }

@@ -18,7 +18,7 @@ std::string encode_utf16(std::u16string_view text) {
 TEST(YamlTags, AnExclamationMarkIsNotSilentlyDropped) {
   for (const std::string& text : std::vector<std::string>{
            "name: ! tcp", "name: ! 'tcp'", "{name: &a ! tcp}", "name: ! &a tcp",
-           "\ufeffdescription: \u00e0\r\nname: ! tcp",
+           "name: &a # b\n  # c\n  ! tcp", "\ufeffdescription: \u00e0\r\nname: ! tcp",
            encode_utf16(u"\ufeffdescription: \u00e0\u2005\U0001f600\nname: ! tcp")}) {
     EXPECT_THAT(get_parse_error(text), testing::HasSubstr("does not negate")) << text;
   }
@@ -26,7 +26,8 @@ TEST(YamlTags, AnExclamationMarkIsNotSilentlyDropped) {
 
 TEST(YamlTags, QuotedAndBlockScalarsMayStartWithAnExclamationMark) {
   for (const std::string& text : std::vector<std::string>{
-           "name: '! tcp'", "name: &a \"!\"", "name: |\n  ! tcp", "\ufeff{'name': '!!!!'}",
+           "name: '! tcp'", "name: &a # !\n  'tcp'", "name: &a \"!\"", "name: |\n  ! tcp",
+           "\ufeff{'name': '!!!!'}",
            encode_utf16(u"\ufeff{description: '\u00e0\u2005\U0001f600!!!!!!','name':'!!!!'}")}) {
     EXPECT_EQ(get_parse_error(text), "") << text;
   }
