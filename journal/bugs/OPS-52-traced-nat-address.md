@@ -15,7 +15,8 @@ The choice depended on the port and the batch count.
 ## Fix
 
 The first address tried is a keyed hash of the subscriber's address. The others stay random, so that a
-subscriber whose address is full can reach the whole pool.
+subscriber whose address is full can reach the whole pool. A model tester found that a move still changed the
+address, because each replica had its own key. The key is now the function's ID; that of ports stays secret.
 
 ## Cost
 

@@ -40,7 +40,8 @@ NatPortAllocator::NatPortAllocator(StateStore& store, uint64_t function_id,
       blocks_(store, {function_id, kNatPortBlocks}),
       // No block has protocol 0, so the index never exposes the hashes of these keys.
       random_hasher_(function_id ^ uint64_t{blocks_.compute_hash({0, 0, 0})} << 32 ^
-                     blocks_.compute_hash({1, 0, 0})) {}
+                     blocks_.compute_hash({1, 0, 0})),
+      address_hasher_(function_id) {}
 
 uint32_t NatPortAllocator::draw_below(uint32_t bound, Bytes nonce) const {
   return uint64_t{random_hasher_.compute_hash(nonce.data(), nonce.size())} * bound >> 32;
@@ -58,7 +59,9 @@ NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t add
   // random, so that repeated requests reach the whole pool.
   const auto select_address = [&] {
     const uint64_t subscriber = request.inside.get_address();
-    uint32_t index = draw_below(address_count, view_object(subscriber));
+    uint32_t index =
+        address_hasher_.compute_hash(view_object(subscriber).data(), sizeof(subscriber)) %
+        address_count;
     if (address_offset != 0) {
       index += 1 + (draw_for_request(0, address_count - 1) + address_offset) % (address_count - 1);
     }

@@ -51,6 +51,8 @@ class NatPortAllocator {
   Table<NatEndpoint, Block> blocks_;
   // Each replica has its own secret, since only the chosen port affects later packets.
   KeyHasher random_hasher_;
+  // The same on every replica, so that a traced address still applies after a move.
+  KeyHasher address_hasher_;
   uint64_t draw_count_ = 0;
   uint64_t batch_count_ = 0;
 };
