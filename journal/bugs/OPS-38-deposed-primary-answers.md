@@ -22,6 +22,7 @@ have left the time until the failure is detected.
 
 One commit per request and vswitch, polled every 1 ms. A vswitch without a majority, a lone survivor included,
 gives 503 after 2 s. The fix needs both the controller and the switch to be upgraded.
+It caused [OPS-57](OPS-57-no-query-without-a-majority.md).
 
 ## Test
 

@@ -258,20 +258,23 @@ absl::StatusOr<proto::SliceStatistics> ApiClient::get_slice_statistics(std::stri
 
 absl::StatusOr<proto::FlowList> ApiClient::list_flows(std::string_view slice,
                                                       std::string_view vswitch, uint64_t limit,
-                                                      uint64_t cursor) {
-  return parse_reply<proto::FlowList>(send_request(
-      "GET", fmt::format("{}/flows?vswitch={}&limit={}&cursor={}", get_slice_target(slice),
-                         encode_component(vswitch), limit, cursor)));
+                                                      uint64_t cursor, bool is_stale_allowed) {
+  return parse_reply<proto::FlowList>(
+      send_request("GET", fmt::format("{}/flows?vswitch={}&limit={}&cursor={}{}",
+                                      get_slice_target(slice), encode_component(vswitch), limit,
+                                      cursor, is_stale_allowed ? "&stale=true" : "")));
 }
 
 absl::StatusOr<proto::MappingLogPage> ApiClient::read_mapping_log(std::string_view slice,
                                                                   std::string_view vswitch,
                                                                   std::string_view function,
-                                                                  uint64_t first_sequence) {
-  return parse_reply<proto::MappingLogPage>(
-      send_request("GET", fmt::format("{}/mappings?vswitch={}&function={}&limit=1000&cursor={}",
-                                      get_slice_target(slice), encode_component(vswitch),
-                                      encode_component(function), first_sequence)));
+                                                                  uint64_t first_sequence,
+                                                                  bool is_stale_allowed) {
+  return parse_reply<proto::MappingLogPage>(send_request(
+      "GET",
+      fmt::format("{}/mappings?vswitch={}&function={}&limit=1000&cursor={}{}",
+                  get_slice_target(slice), encode_component(vswitch), encode_component(function),
+                  first_sequence, is_stale_allowed ? "&stale=true" : "")));
 }
 
 absl::StatusOr<proto::OperationView> ApiClient::start_operation(proto::OperationRequest request) {

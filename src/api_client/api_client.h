@@ -61,12 +61,14 @@ class ApiClient {
   absl::StatusOr<proto::SliceStatistics> get_slice_statistics(std::string_view name);
   // Reads one page. `cursor` is 0 or the previous page's next_cursor.
   absl::StatusOr<proto::FlowList> list_flows(std::string_view slice, std::string_view vswitch,
-                                             uint64_t limit, uint64_t cursor = 0);
+                                             uint64_t limit, uint64_t cursor = 0,
+                                             bool is_stale_allowed = false);
   // One page of a NAT's mapping log. Empty names select the only vswitch and the only NAT.
   absl::StatusOr<proto::MappingLogPage> read_mapping_log(std::string_view slice,
                                                          std::string_view vswitch,
                                                          std::string_view function,
-                                                         uint64_t first_sequence);
+                                                         uint64_t first_sequence,
+                                                         bool is_stale_allowed = false);
 
   // Generates a random idempotency_key if `request` has none. Does not wait for the operation.
   absl::StatusOr<proto::OperationView> start_operation(proto::OperationRequest request);

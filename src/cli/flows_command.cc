@@ -15,6 +15,7 @@ struct FlowsOptions {
   std::string vswitch;
   uint64_t limit = 100;
   uint64_t cursor = 0;
+  bool is_stale_allowed = false;
 };
 
 std::string format_socket(const std::string& address, uint32_t port) {
@@ -55,7 +56,8 @@ absl::StatusOr<proto::FlowList> read_flows(const FlowsOptions& options, ApiClien
   // A switch bounds its work per request, so a page can be short or empty before the end.
   do {
     const uint64_t page_size = std::min(kPageSize, options.limit - list.flows_size());
-    auto page = client.list_flows(options.slice, options.vswitch, page_size, list.next_cursor());
+    auto page = client.list_flows(options.slice, options.vswitch, page_size, list.next_cursor(),
+                                  options.is_stale_allowed);
     if (!page.ok()) {
       return page;
     }
@@ -78,6 +80,8 @@ void add_flows_command(CommandTable& commands) {
       ->default_str(std::to_string(options->limit));
   add_integer_option(flows, "--cursor", options->cursor, 0, UINT64_MAX,
                      "Continue from the cursor that an earlier listing ended with");
+  flows.add_flag("--stale", options->is_stale_allowed,
+                 "Accept outdated entries, as from a vswitch without a majority");
 }
 
 }  // namespace zinnia::cli

@@ -19,6 +19,7 @@ struct MappingsOptions {
   // Zero accepts any log.
   uint64_t log_id = 0;
   bool follow = false;
+  bool is_stale_allowed = false;
 };
 
 // Lines have no header and no alignment, so that the output of several runs can be concatenated.
@@ -55,8 +56,8 @@ absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Con
   // it.
   const auto print_new_records = [&]() -> absl::Status {
     for (std::optional<uint64_t> end_sequence; !end_sequence || next_sequence < *end_sequence;) {
-      const auto page =
-          client.read_mapping_log(options.slice, options.vswitch, options.function, next_sequence);
+      const auto page = client.read_mapping_log(options.slice, options.vswitch, options.function,
+                                                next_sequence, options.is_stale_allowed);
       if (!page.ok()) {
         return page.status();
       }
@@ -112,6 +113,8 @@ void add_mappings_command(CommandTable& commands) {
   add_integer_option(mappings, "--log-id", options->log_id, 1, UINT32_MAX,
                      "Fail if the log has been replaced since the command that printed this ID");
   mappings.add_flag("--follow", options->follow, "Keep printing new records");
+  mappings.add_flag("--stale", options->is_stale_allowed,
+                    "Accept an outdated log, as from a vswitch without a majority");
 }
 
 }  // namespace zinnia::cli

@@ -60,6 +60,15 @@ proto::SliceList list_visible_slices(const Reconciler& reconciler, const HttpReq
   return list;
 }
 
+absl::StatusOr<bool> parse_stale_parameter(const HttpRequest& request) {
+  const std::string text = get_parameter(request, "stale");
+  bool is_stale_allowed = false;
+  if (!text.empty() && !absl::SimpleAtob(text, &is_stale_allowed)) {
+    return absl::InvalidArgumentError(fmt::format("stale must be true or false, not '{}'", text));
+  }
+  return is_stale_allowed;
+}
+
 }  // namespace
 
 Api::Api(EventLoop& loop, Controller& controller, ApiOptions options)
@@ -332,7 +341,8 @@ absl::StatusOr<FlowPageRequest> Api::prepare_page_request(const HttpRequest& req
   return FlowPageRequest{.slice_name = request.path_parameter,
                          .vswitch_name = get_parameter(request, "vswitch"),
                          .cursor = *cursor,
-                         .limit = static_cast<uint32_t>(*limit == 0 ? kDefaultFlowLimit : *limit)};
+                         .limit = static_cast<uint32_t>(*limit == 0 ? kDefaultFlowLimit : *limit),
+                         .is_stale_allowed = parse_stale_parameter(request).value_or(false)};
 }
 
 Api::Reply Api::get_flows(const HttpRequest& request) {
@@ -469,18 +479,17 @@ absl::Status Api::synchronize_cache(Duration timeout) {
 }
 
 absl::Status Api::synchronize_cache(const HttpRequest& request) {
-  const std::string text = get_parameter(request, "stale");
-  bool is_stale_allowed = false;
-  if (!text.empty() && !absl::SimpleAtob(text, &is_stale_allowed)) {
-    return absl::InvalidArgumentError(fmt::format("stale must be true or false, not '{}'", text));
+  const absl::StatusOr<bool> is_stale_allowed = parse_stale_parameter(request);
+  if (!is_stale_allowed.ok()) {
+    return is_stale_allowed.status();
   }
-  if (is_stale_allowed &&
+  if (*is_stale_allowed &&
       !run_on_loop(loop_, [this] { return controller_.get_reconciler().is_store_loaded(); })) {
     return absl::UnavailableError(
         add_store_description("this controller has not loaded the store yet"));
   }
   // A barrier covers every request that arrived before its start.
-  if (is_stale_allowed || request.arrival_time < successful_barrier_start_time_.load()) {
+  if (*is_stale_allowed || request.arrival_time < successful_barrier_start_time_.load()) {
     return absl::OkStatus();
   }
   if (!has_read_failed_) {

@@ -126,12 +126,12 @@ QueryResult PrimaryReader::query_primary(EndpointId vswitch_id, const proto::Que
 
 QueryResult PrimaryReader::attempt_query(EndpointId vswitch_id, proto::Query query, Time deadline) {
   const auto confirmed = confirmed_views_.find(vswitch_id);
-  query.set_needs_barrier(confirmed == confirmed_views_.end());
+  query.set_needs_barrier(!is_stale_allowed_ && confirmed == confirmed_views_.end());
   QueryResult reply = query_endpoint(loop_, controller_, slice_name_, vswitch_id, query);
-  if (!reply.ok()) {
+  if (!reply.ok() || (is_stale_allowed_ && !query.has_mapping_log())) {
     return reply;
   }
-  if (!query.needs_barrier()) {
+  if (confirmed != confirmed_views_.end()) {
     return get_view(*reply) == confirmed->second
                ? reply
                : absl::UnavailableError("the primary changed during the request");
@@ -195,7 +195,7 @@ absl::StatusOr<proto::MappingLogPage> query_mapping_log(EventLoop& loop, Control
   query.mutable_mapping_log()->set_function(function_name);
   query.mutable_mapping_log()->set_first_sequence(request.cursor);
   query.mutable_mapping_log()->set_limit(request.limit);
-  QueryResult reply = PrimaryReader(loop, controller, request.slice_name)
+  QueryResult reply = PrimaryReader(loop, controller, request.slice_name, request.is_stale_allowed)
                           .query_primary(query.mapping_log().vswitch_id(), query);
   if (!reply.ok()) {
     return reply.status();
@@ -277,7 +277,7 @@ absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& control
   }
 
   proto::FlowList page;
-  PrimaryReader reader(loop, controller, request.slice_name);
+  PrimaryReader reader(loop, controller, request.slice_name, request.is_stale_allowed);
   const Time deadline = read_clock() + kPageTimeout;
   while (index < end_index && static_cast<uint32_t>(page.flows_size()) < request.limit) {
     const EndpointLocation& location = (*locations)[index];

@@ -19,11 +19,15 @@ absl::StatusOr<std::vector<EndpointLocation>> locate_endpoints(EventLoop& loop,
 
 // Queries the primaries of a slice for one API request. A deposed primary may not know of its
 // successor, so the first reply of each term counts only once that term has committed a later
-// record.
+// record. With `is_stale_allowed`, only a mapping log waits, for the commit of its own records.
 class PrimaryReader {
  public:
-  PrimaryReader(EventLoop& loop, Controller& controller, std::string slice_name)
-      : loop_(loop), controller_(controller), slice_name_(std::move(slice_name)) {}
+  PrimaryReader(EventLoop& loop, Controller& controller, std::string slice_name,
+                bool is_stale_allowed = false)
+      : loop_(loop),
+        controller_(controller),
+        slice_name_(std::move(slice_name)),
+        is_stale_allowed_(is_stale_allowed) {}
 
   // Retries for 2 s while the primary is unavailable or changing.
   absl::StatusOr<proto::QueryReply> query_primary(EndpointId vswitch_id, const proto::Query& query);
@@ -35,6 +39,7 @@ class PrimaryReader {
   EventLoop& loop_;
   Controller& controller_;
   const std::string slice_name_;
+  const bool is_stale_allowed_;
   std::map<EndpointId, View> confirmed_views_;
 };
 
@@ -55,6 +60,7 @@ struct FlowPageRequest {
   // Zero, or the previous page's next_cursor.
   uint64_t cursor = 0;
   uint32_t limit = 0;
+  bool is_stale_allowed = false;
 };
 
 // A page is shorter than `limit` at the end of the scan, and when a sparse table takes long to

@@ -72,6 +72,16 @@ def test_a_primary_that_no_backup_confirms_answers_no_query(cluster, create_slic
     run_zinnia(cluster, *commands[0], "--retry-timeout", "50s")
 
 
+def test_a_primary_without_backups_answers_stale_queries(cluster, create_slice):
+    tenant = create_slice(NAT)
+    # Its barrier commits the whole log.
+    confirmed_page = cluster.call_api("GET", f"{tenant.path}/mappings")
+    with pause_daemons(cluster, tenant.get_vswitch()["backups"]):
+        assert cluster.call_api("GET", f"{tenant.path}/mappings?stale=true") == confirmed_page
+        for verb in ("flows", "mappings"):
+            run_zinnia(cluster, verb, tenant.spec["name"], "--stale")
+
+
 def test_commands_leave_a_controller_that_is_cut_off_from_a_gateway(cluster, create_slice,
                                                                     tmp_path):
     tenant = create_slice(FIREWALL)
