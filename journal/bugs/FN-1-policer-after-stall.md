@@ -54,3 +54,19 @@ burst, as in 0.2.0. This fix caused [FN-39](FN-39-history-displaces-buckets.md).
 
 **Test.** Five new tests of `MergedInputTest` failed without the fix; with random stalls, 31,795 packets were dropped instead of none.
 `SitesAboveTheRateShareIt` expected 810 packets, which counted 48 such drops as right. It now expects 858.
+
+## Overlapping cuts of several gateways
+
+**How it showed.** A model tester sent about 75% of the rate from three gateways through a router, and cut their tunnels at random for up
+to 2 s. The policer dropped 51, 0 and 86 of about 5,500 packets; 0.2.0 dropped 1,308.
+
+**Cause.** A sender wrote a notice only if its next packet was old. A router's output is not in order of arrival, so a backlog
+that followed another site's new packet left without one.
+
+The seven segments were a wrong guess: such a schedule, run for 100 s on the pipeline alone, lost nothing.
+
+**Fix.** The sender checks every range that the transmission may send. Five runs of the tester's script then dropped nothing.
+
+**Cost.** Up to 32 lookups per transmission instead of one. Throughput was not measured.
+
+**Test.** `OutputArrivalsTest.ABacklogBehindANewPacketIsAnnounced` failed without the fix.

@@ -9,6 +9,17 @@ constexpr Duration kMinAnnouncedWait = 2ms;
 constexpr Duration kMaxRelayDuration = 500ms;
 constexpr Duration kTransitTimeLifetime = 10ms;
 
+// The output of a router is not in order of arrival, so any range may be the earliest.
+Time find_earliest_arrival(const ArrivalTimeline& timeline, uint64_t begin, uint64_t end) {
+  Time earliest = kNever;
+  while (begin < end) {
+    const ArrivalTimeline::Mark range = timeline.find_range(begin);
+    earliest = std::min(earliest, range.arrival.earliest);
+    begin = range.end;
+  }
+  return earliest;
+}
+
 }  // namespace
 
 void InputArrivals::expect_relayed_input(Time earliest, Time now) {
@@ -60,7 +71,7 @@ std::optional<uint64_t> OutputArrivals::select_notice(const Progress& progress, 
   if (!progress.is_receiver_unconfirmed && !is_first_answer) {
     begin = std::max({begin, progress.transmitted, announced_end_});
     if (begin >= progress.send_limit ||
-        timeline_.find_range(begin).arrival.earliest > now - kMinAnnouncedWait) {
+        find_earliest_arrival(timeline_, begin, progress.send_limit) > now - kMinAnnouncedWait) {
       return std::nullopt;
     }
   }
