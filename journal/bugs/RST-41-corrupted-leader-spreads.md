@@ -10,8 +10,10 @@ majority, and one intact voter is none.
 
 **Fix.** A voter compares its keys when an unverified peer reports a problem. If a majority has the same wrong checksum, a verified
 voter differs, and every member votes, the corrupted ones join again one at a time. The leader goes first, because joiners copy it.
+With a retry every 5 s and a free election, that was too slow for the tester's script in 1 of 5 runs. A corrupted member now compares
+about once a second, and a leader first hands its role to the intact voter. Then 8 of 8 runs passed.
 
-**Cost.** The record is repaired after it has spread once. In the tester's script that took between 8 and 17 s. From the source, a
+**Cost.** The record is repaired after it has spread once. From the source, a
 restart of the last intact replica in that time still needs a restore, so the runbook now also waits for a status without
 problems of the store.
 

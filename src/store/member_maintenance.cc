@@ -205,16 +205,18 @@ absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
   }
   if (!checksum_status.ok()) {
     comparison_problem_ = "has a corrupted database: " + std::string(checksum_status.message());
+    next_comparison_time_ = read_clock() + digest_duration;
+    const auto intact_peer = std::ranges::find_if(view.peers, [&](const MemberReport& peer) {
+      return peer.is_verified && std::ranges::count(equal_names, peer.name) == 0;
+    });
     // Without an intact majority, one voter joins again at a time, and the others keep the quorum.
     if (has_all_digests && view.peers.size() >= majority &&
         std::ranges::all_of(view.peers, &MemberReport::has_quorum) &&
-        std::ranges::any_of(view.peers,
-                            [&](const MemberReport& peer) {
-                              return peer.is_verified &&
-                                     std::ranges::count(equal_names, peer.name) == 0;
-                            }) &&
-        equal_names.size() >= majority &&
+        intact_peer != view.peers.end() && equal_names.size() >= majority &&
         select_corrupted_voter(context_, view, equal_names) == view.self.name) {
+      // Only a leader can do this. If a corrupted voter is elected instead, it leaves next.
+      std::ignore = context_.call_etcd("/v3/maintenance/transfer-leadership",
+                                       {{"targetID", std::to_string(intact_peer->member_id)}});
       return absl::DataLossError("this member " + comparison_problem_);
     }
   }
