@@ -266,6 +266,10 @@ Time PrimaryTerm::run(Time now) {
   }
   const Time log_deadline = shipper_->transmit(now);
   const Time link_deadline = primary_->transmit(now);
+  if (had_unprotected_outputs_ != primary_->has_unprotected_outputs()) {
+    had_unprotected_outputs_ = !had_unprotected_outputs_;
+    context_.control_task.wake();
+  }
   if (const proto::Handoff* handoff = log_.get_undecided_handoff()) {
     relay_input(handoff->replica_set());
   }
@@ -318,6 +322,7 @@ bool PrimaryTerm::is_lossy_backup(const proto::Member& member) const {
 void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
   status.set_committed(shipper_->get_commit_position() != 0);
   status.set_is_settled(has_settled_);
+  status.set_has_unprotected_outputs(primary_->has_unprotected_outputs());
   status.set_handoff_pause_ns(handoff_pause_.count());
   status.mutable_lagging_replica_ids()->Add(shipper_->get_lagging_ids().begin(),
                                             shipper_->get_lagging_ids().end());

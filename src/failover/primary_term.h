@@ -70,6 +70,7 @@ class PrimaryTerm {
   // The survivor of a recovery without a majority.
   bool is_alone_;
   bool has_settled_ = false;
+  bool had_unprotected_outputs_ = false;
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<LogShipper> shipper_;
   // For Placement.resumption_set.

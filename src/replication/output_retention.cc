@@ -155,6 +155,7 @@ void OutputRetention::release_pins(Time now) {
     }
   }
   unsettled_since_ = kNever;
+  has_unprotected_outputs_ = false;
   literal_bytes_ = max_literal_bytes_ = 0;
 }
 

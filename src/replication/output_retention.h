@@ -28,6 +28,11 @@ class OutputRetention {
   void unsettle_outputs(Time now);
   // The same, also for those that are logged literally, which a new learner lacks.
   void forget_literals(Time now);
+  // The same, because some of their input may be gone.
+  void handle_input_loss(Time now) {
+    unsettle_outputs(now);
+    has_unprotected_outputs_ = true;
+  }
   // Unsettles the outputs that pin input of `input_port`.
   void unsettle_input(size_t input_port, Time now);
 
@@ -44,6 +49,7 @@ class OutputRetention {
   }
 
   bool is_settled() const { return unsettled_since_ == kNever; }
+  bool has_unprotected_outputs() const { return has_unprotected_outputs_; }
   uint64_t count_unsettled_bytes() const;
   uint64_t get_recipe_floor() const;
 
@@ -98,6 +104,7 @@ class OutputRetention {
   std::unique_ptr<DeferredRecipes> deferred_;
   // By port, while `deferred_` exists.
   std::vector<uint64_t> deferred_input_offsets_;
+  bool has_unprotected_outputs_ = false;
   Time unsettled_since_ = kNever;
   // The bytes of literals since the outputs were settled, and their limit in this round.
   uint64_t literal_bytes_ = 0;

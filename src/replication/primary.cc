@@ -127,7 +127,7 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
   if (log_.append_checkpoint(std::move(checkpoint), now)) {
     update_ports(now);
     if (has_new_gateway) {
-      retention_.unsettle_outputs(now);
+      retention_.handle_input_loss(now);
     }
     stage_record();
     input_deadline_ = Time::min();
@@ -152,13 +152,18 @@ void Primary::update_ports(Time now) {
     port.set_limits(log_.get_state().get_config().limits());
     port.follow_fence();
   }
+  bool has_removed_port = false;
   for (const auto& removed : former_ports) {
     if (removed != nullptr) {
+      has_removed_port = true;
       removed->get_sender().count_reset_drops();
     }
   }
   if (serials_ != former_serials) {
     retention_.reset_ports(now);
+  }
+  if (has_removed_port) {
+    retention_.handle_input_loss(now);
   }
 }
 
@@ -258,7 +263,7 @@ void Primary::handle_message(const LinkMessage& message, Time now) {
       port->handle_message(message, now);
       if (message.header.origin_machine_id == context_.slice.local.machine_id &&
           port->get_receiver().unprotect_former_input()) {
-        retention_.unsettle_outputs(now);
+        retention_.handle_input_loss(now);
       }
     }
   }

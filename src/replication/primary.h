@@ -73,6 +73,7 @@ class Primary {
   const LinkPorts& get_ports() const { return ports_; }
   // Every follower could supply every retained output that this replica has or can rebuild.
   bool is_settled() const { return retention_.is_settled(); }
+  bool has_unprotected_outputs() const { return retention_.has_unprotected_outputs(); }
   uint64_t count_unsettled_bytes() const { return retention_.count_unsettled_bytes(); }
   // Null unless this replica lacks outputs of a predecessor.
   OutputRecovery* get_recovery() const { return recovery_.get(); }

@@ -140,6 +140,9 @@ Diagnosis diagnose_serving_set(const ClusterState& state, const proto::VSwitchRe
   if (primary.config_version() < version) {
     return {proto::HEALTH_STARTING, fmt::format("waiting for configuration version {}", version)};
   }
+  if (primary.has_unprotected_outputs()) {
+    return {proto::HEALTH_DEGRADED, "copying queued packets to the backups"};
+  }
   return {proto::HEALTH_PROTECTED, ""};
 }
 
