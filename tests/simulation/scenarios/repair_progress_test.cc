@@ -40,6 +40,25 @@ TEST(RepairProgress, OutlastsTheArmedTimeoutWhileAQueueIsLogged) {
   scenario.expect_no_violation();
 }
 
+TEST(RepairProgress, IsProtectedOnlyOnceTheOutputsOfARestartedGatewayAreLogged) {
+  ScenarioOptions options = create_router_options();
+  options.host_sites = {0, 1, 1, 0};
+  options.profile.wan_delay = 10ms;
+  options.profile.wan_bytes_per_s = 4'000'000;
+  Scenario scenario(options);
+  scenario.start_fault(create_slow_reader(scenario.get_gateway(1)), 30s);
+  scenario.mesh_tenants[0].start_flow(0, 1, 9000, 100us, 150ms);
+  scenario.run_for(650ms);
+  scenario.crash_processes({&scenario.get_gateway(0)}, 200ms);
+  scenario.run_for(1s);
+  ASSERT_TRUE(scenario.run_until(
+      [&] { return scenario.get_vswitch_view().health() == proto::HEALTH_PROTECTED; }, 20s))
+      << scenario.get_vswitch_view().detail();
+  scenario.crash_processes(scenario.list_hosts({0}));
+  scenario.run_for(40s);
+  EXPECT_EQ(scenario.mesh_tenants[0].get_flow(0, 1).delivered_count, 1500);
+}
+
 // The queue is longer than the log that a primary keeps for a follower.
 TEST(RepairProgress, RouterWithALongQueueFailsOverAfterAMove) {
   Scenario scenario(create_router_options());

@@ -215,11 +215,11 @@ TEST(Survivor, DrainDeposesAPrimaryThatNoControllerReaches) {
   }
 }
 
-// Pauses some members for 1 s, and cuts the controllers off at intervals of 3 ms around the steps of
+// Pauses some members for 1 s, and cuts the controllers off at each millisecond around the steps of
 // the recovery. Returns the number of runs in which the traffic stays stopped after the pause.
 int count_stopped_runs(uint32_t backup_count, const std::vector<size_t>& paused_indexes) {
   int stopped_count = 0;
-  for (Duration delay = 310ms; delay < 370ms; delay += 3ms) {
+  for (Duration delay = 310ms; delay < 370ms; delay += 1ms) {
     SCOPED_TRACE(fmt::format("after {} ms", delay / 1ms));
     Scenario scenario({.chain = {.backup_count = backup_count},
                        .host_sites = std::vector<size_t>(backup_count + 2)});
