@@ -46,6 +46,16 @@ void start_operation(Scenario& scenario, proto::OperationRequest request) {
       request, [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
 }
 
+// Host 0 has just lost its controllers, which first have to notice that.
+void drain_disconnected_host(Scenario& scenario) {
+  scenario.run_for(12s);
+  EXPECT_EQ(scenario.get_vswitch_view().primary(), scenario.get_host(0).name);
+  proto::OperationRequest drain;
+  drain.mutable_drain()->mutable_of()->set_name(scenario.get_host(0).name);
+  start_operation(scenario, drain);
+  scenario.run_for(10s);
+}
+
 TEST(Survivor, ChainLeavesTheIsolatedSwitchOfAllItsPrimaries) {
   Scenario scenario(
       {.chain = {.backup_count = 1, .vswitch_count = 3}, .host_sites = std::vector<size_t>(10)});
@@ -186,11 +196,7 @@ TEST(Survivor, DrainOfADisconnectedPrimaryKeepsItsSite) {
                      .host_sites = {0, 1, 1, 0}});
   scenario.start_traffic(5ms);
   scenario.cut_paths(scenario.list_hosts({0}), scenario.cluster.list_controllers(), 25s);
-  scenario.run_for(12s);
-  proto::OperationRequest request;
-  request.mutable_drain()->mutable_of()->set_name(scenario.get_host(0).name);
-  start_operation(scenario, request);
-  scenario.run_for(10s);
+  drain_disconnected_host(scenario);
   EXPECT_EQ(scenario.get_vswitch_view().primary(), scenario.get_host(3).name);
   scenario.expect_no_loss(1s);
 }
