@@ -15,6 +15,10 @@ already conflict, and their other fields can still change.
 The controller cannot see other symbolic links, so the gateway refuses a path that has one, and names the real path. An owner file beside
 the socket was rejected without a trial: a cordoned standby has a claim but no open port, so it would have no file.
 
+**Second fix.** A model tester gave another slice the real path, and 3,507 packets of clients that used the link passed through that slice. A gateway now reports
+the real path, and the controller counts it as the first slice's claim. The refusal stays, although a path with a link worked in 0.2.0: without it, a new slice could take
+another's socket. The claim is not stored, so a controller that has no report from that gateway lacks it.
+
 **Limit.** Two bind mounts of one directory still look distinct. They cannot be refused, since the packaged unit's `/run/zinnia` is a bind mount.
 A gateway of 0.2.0 reports no working directory.
 

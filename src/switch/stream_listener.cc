@@ -39,21 +39,32 @@ bool is_stale_socket(const sockaddr_un& address) {
          errno == ECONNREFUSED;
 }
 
-// The controller cannot see that a path with a symbolic link is another slice's socket.
-absl::Status check_real_path(const std::string& path) {
+// Absent if `path` contains no symbolic link that the controller does not know of.
+std::optional<std::string> find_real_path(const std::string& path) {
   std::error_code error;
   const std::filesystem::path working_directory = std::filesystem::current_path(error);
-  const std::string real_path = std::filesystem::weakly_canonical(working_directory / path, error);
+  std::string real_path = std::filesystem::weakly_canonical(working_directory / path, error);
   // bind() reports an inaccessible directory.
   if (error || normalize_socket_path(real_path, working_directory) ==
                    normalize_socket_path(path, working_directory)) {
-    return absl::OkStatus();
+    return std::nullopt;
   }
-  return absl::FailedPreconditionError(
-      fmt::format("the path contains a symbolic link; use its real path {:?}", real_path));
+  return real_path;
 }
 
 }  // namespace
+
+void add_real_socket_path(proto::AttachmentStatus& status) {
+  const auto address = parse_listen_address(status.spec().stream().listen());
+  if (!address.ok() || address->unix_path.empty()) {
+    return;
+  }
+  // Neither a report nor a specification can hold a path that is not UTF-8.
+  if (const std::optional<std::string> real_path = find_real_path(address->unix_path);
+      real_path.has_value() && google::protobuf::internal::IsStructurallyValidUTF8(*real_path)) {
+    status.set_real_socket_path(*real_path);
+  }
+}
 
 absl::StatusOr<std::unique_ptr<StreamListener>> StreamListener::open_listener(
     const proto::StreamAttachment& spec, const InheritedPort* inherited) {
@@ -93,8 +104,10 @@ StreamListener::~StreamListener() {
 }
 
 absl::Status StreamListener::bind_unix_socket(const std::string& path) {
-  if (absl::Status status = check_real_path(path); !status.ok()) {
-    return status;
+  // The controller has not checked whether the real path is another slice's socket.
+  if (const std::optional<std::string> real_path = find_real_path(path)) {
+    return absl::FailedPreconditionError(
+        fmt::format("the path contains a symbolic link; use its real path {:?}", *real_path));
   }
   sockaddr_un address{.sun_family = AF_UNIX};
   // parse_listen_address() has checked the length.

@@ -12,6 +12,9 @@
 
 namespace zinnia {
 
+// Sets `real_socket_path` from the status's specification.
+void add_real_socket_path(proto::AttachmentStatus& status);
+
 // A non-blocking listening socket, TCP or unix. It removes its own socket file when it is
 // destroyed.
 class StreamListener {

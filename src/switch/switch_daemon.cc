@@ -21,6 +21,7 @@
 #include "switch/packet_loop.h"
 #include "switch/page_arena.h"
 #include "switch/query_queue.h"
+#include "switch/stream_listener.h"
 #include "transport/cpu_affinity.h"
 
 namespace zinnia {
@@ -74,6 +75,7 @@ absl::Status reserve_cpus(const SwitchOptions& options) {
 }
 
 proto::SwitchEnvelope wrap_report(proto::SwitchMessage report) {
+  std::ranges::for_each(*report.mutable_attachments(), add_real_socket_path);
   proto::SwitchEnvelope envelope;
   *envelope.mutable_report() = std::move(report);
   return envelope;

@@ -41,3 +41,18 @@ def test_a_gateway_refuses_a_socket_path_with_a_symbolic_link(cluster):
     path = cluster.directory / "aliased"
     wait_until(lambda: path.exists() or is_refused(), "the gateway's decision")
     assert not path.exists()
+
+
+def test_a_socket_path_with_a_symbolic_link_claims_its_real_path(cluster):
+    """The clients of the first slice would connect to the second one."""
+    directory = cluster.directory
+    (directory / "link").symlink_to(".")
+    cluster.call_api("PUT", "slices/first",
+                     build_spec("first", directory / "link" / "real", directory / "first"))
+    wait_until(lambda: "symbolic link" in str(cluster.call_api("GET", "slices/first")),
+               "the gateway's report")
+    second = build_spec("second", directory / "real", directory / "second")
+    with pytest.raises(RuntimeError, match="409 .*attachment first/lan already listens"):
+        cluster.call_api("PUT", "slices/second", second)
+    cluster.call_api("DELETE", "slices/first")
+    assert cluster.call_api("PUT", "slices/second", second)["outcome"] == "OUTCOME_CREATED"

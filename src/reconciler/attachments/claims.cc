@@ -144,7 +144,8 @@ bool is_superseded(const ClusterState& state, const proto::AttachmentRecord& att
              });
 }
 
-// Adds the addresses that `gateway` serves under updates of earlier store generations.
+// Adds the addresses that `gateway` serves under updates of earlier store generations, and the real
+// paths of its sockets.
 void add_reported_claims(const ClusterState& state, const proto::Hello& gateway,
                          const auto& is_relevant, std::vector<HeldClaim>& claims) {
   const Session* session = state.observations.find_session(gateway.incarnation());
@@ -152,6 +153,16 @@ void add_reported_claims(const ClusterState& state, const proto::Hello& gateway,
     return;
   }
   for (const auto& [id, status] : session->attachments) {
+    if (!status.real_socket_path().empty() && is_relevant(status.spec(), gateway)) {
+      proto::AttachmentSpec spec;
+      spec.mutable_stream()->set_listen("unix:" + status.real_socket_path());
+      if (auto claim = build_claim(spec, gateway, status.slice_id(),
+                                   status.slice_name() + "/" + status.spec().name())) {
+        const proto::AttachmentRecord* stored = state.store.find_attachment(id);
+        claims.emplace_back(*std::move(claim)).is_release_pending =
+            stored == nullptr || stored->update().version() > status.version();
+      }
+    }
     if (state.store.is_current(status.version()) || status.slice_name().empty() ||
         !is_relevant(status.spec(), gateway)) {
       continue;
