@@ -5,7 +5,7 @@
 | One reassignment crossed 128 frames. | [ISO-18](bugs/ISO-18-remote-arp-queue-reaches-next-tenant.md) |
 | VXLAN output is reordered behind a shaped veth. | The link does that by itself. A plain UDP socket without a gateway, beside four TCP transfers behind tbf on a veth, had 9,839 of 300,000 datagrams reordered (one run). With the veth's input on one CPU, the gateway's output was in order. Why 0.2.0 did not show it was not examined. |
 | A SIGSTOP of the temporary process of a restart in place leaves the gateway dead. | After pauses of 5 s and 40 s the restart completed. After about 60 s the main process exits with 1, for its supervisor to replace it. That is the documented crash after the handover. |
-| A floating move's check of the next hop ignores source-based routing. | Reproduced and fixed, as the remainder of GW-33. If a rule matches the floating address, a standby adds it to `lo` for the lookup. Test: `test_a_move_verifies_the_next_hop_of_a_rule_for_the_floating_address`. |
+| A floating move's check of the next hop ignores source-based routing. | Reproduced and fixed, as the remainder of GW-33. The probe reads the tables of the rules that match the floating address (GW-48). Test: `test_a_move_verifies_the_next_hop_of_a_rule_for_the_floating_address`. |
 | That test once saw a move commit to an unreachable next hop, under load. | Inferred: a slow probe dated the source's own proof before the move, so the remote endpoint counted as down. A proof's time no longer falls. No test forces it. |
 | A standby without a BGP session takes over. | One with a session now has precedence (GW-24). |
 | `shutdown(SHUT_RD)` makes the gateway spin; VXLAN output overflows the qdisc; two slices share a floating address. | Fixed earlier. |

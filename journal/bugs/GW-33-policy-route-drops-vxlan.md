@@ -8,9 +8,7 @@
 
 **Fix.** It uses `vxlan.listen`, as the attachment's output does.
 
-**Remaining.** `probe_next_hop()` still uses no source, because Linux refuses a lookup from an address that the machine lacks, as a standby does.
-With a source at the active gateway alone, only that one would prove its path, and every move would be refused (inferred from the code).
-A floating move therefore checks the next hop of the route without such rules.
+**Second fix.** `probe_next_hop()` follows such rules too (GW-48).
 
 **Cost.** None measured.
 

@@ -18,7 +18,7 @@ Deleting the neighbor entry was rejected without a trial: it needs `CAP_NET_ADMI
 |---|---|
 | The wait ended after 10 s, so that a stalled device could not hide a status. | It has no timeout. The status is sent, with `has_orphaned_output`, and confirms no release. |
 | The full report of a new connection bypassed `ClosedPorts`. | It passes through it. So does a port that closes after an error (from the source). |
-| A restart counted as a release. | No socket counts a dead process's datagrams, so `OrphanedOutput` follows the namespace's unresolved neighbors, and then its qdiscs. Until each has been empty, the controller keeps that gateway's VXLAN releases pending. |
+| A restart counted as a release. | No socket counts a dead process's datagrams, so `OrphanedOutput` follows the namespace's unresolved neighbors, and then its qdiscs. Until each has drained (GW-49), the controller keeps that gateway's VXLAN releases pending. |
 
 A device that never drains now blocks the VNI's reassignment, and a restart in place, until the operator repairs it.
 `zinnia delete switch` still frees the claim, because no process is left to ask.

@@ -195,7 +195,7 @@ class TenantPathTest(TenantPathBase):
         lab.wait_until(read_drops_after_malformed_frame, "the next tenant's frame")
         self.assertNotIn("not_ip", read_drops_after_malformed_frame())
 
-    def test_known_bug_iso_18_a_remote_arp_queue_can_outlast_the_quarantine(self):
+    def test_known_bug_iso_18_a_slice_gets_a_frame_from_the_remote_arp_queue(self):
         self.tenant.run_command("sysctl net.ipv4.neigh.underlay.mcast_solicit=600")
         self.tenant.run_command(sys.executable, "-c", VXLAN_SENDER)
         self.create_slice(self.floating_port)

@@ -40,6 +40,21 @@ TEST_F(FloatingAddressTest, DoesNotWaitForTheSetupOfTapDevices) {
   setup_end.set_value();
 }
 
+TEST_F(FloatingAddressTest, DoesNotWaitForAProbe) {
+  std::promise<void> stall_end;
+  context_.get_probe_thread().post_task(
+      [future = stall_end.get_future().share()] { future.wait(); });
+  VxlanConfig config = config_;
+  config.remote = Address::from_parts(0x7f000001, 4789);
+  FloatingAddress address(config, context_, handlers_, true);
+  address.probe_path(Time::min());
+  EXPECT_TRUE(wait_for_attempt(FloatingAddress(config_, context_, handlers_, false)));
+  // A finished probe has a proof or an error.
+  EXPECT_FALSE(address.get_proof_time().has_value());
+  EXPECT_EQ(address.get_status(), absl::OkStatus());
+  stall_end.set_value();
+}
+
 TEST_F(FloatingAddressTest, SkipsARequestThatATakeoverMayHaveFollowed) {
   FloatingAddress address(config_, context_, handlers_, true);
   address.set_mode(PortMode::kActive, read_clock() - kMaxGatewayStall);

@@ -1,0 +1,13 @@
+# GW-49: a busy qdisc blocked all VNI releases of a gateway
+
+**Found by** a model tester of the gateway fixes. It was a regression from the second fix of GW-35, and never released.
+
+**Symptom.** A gateway started while an unrelated, shaped interface carried TCP transfers. A deleted slice's VNI was still refused after 25 s.
+
+**Cause.** `OrphanedOutput` waited until it saw each qdisc empty.
+
+**Fix.** A qdisc also counts as drained once it has sent more bytes than it held at the start, and 5 s have passed. Each class's queue is followed separately.
+
+**Cost.** The byte count is a proof only for a FIFO. A qdisc that starves one of its own bands or flows for 5 s, while it sends others, could still hold a dead process's frame (inferred).
+
+**Test.** `test_the_release_does_not_wait_for_a_qdisc_that_is_never_empty` in `namespaces.vni_release`.
