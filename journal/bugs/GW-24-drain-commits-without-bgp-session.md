@@ -14,6 +14,9 @@
 source has one and the target none. That covers a silent tenant too. A takeover prefers a standby with a session. The first script lost 0 of 18,289 packets, instead of 2,032.
 Its tests are `namespaces.floating_leaf_spine` and `MovableAttachmentTest.ATakeoverPrefersAMoreDistantStandbyThatHasABgpSession`.
 
+**Third fix.** A model tester ended the target's session 0.3 s into a move, which lost 2 s of packets. The source now checks the session until it withdraws its route.
+Its test is `MovableAttachmentTest.TheSourceKeepsItsRouteIfTheTargetsBgpSessionEndsInTheMove`.
+
 **Remaining.** If the session is up but a policy filters the route, or the underlay uses another protocol, the frames of those 2 s are lost, and a silent tenant's move commits.
 A router that keeps the older route looks the same to both gateways as one that never got the new route, so only a withdrawal tells them apart.
 

@@ -70,6 +70,13 @@ std::string AttachmentMove::describe_obstacle(const Source& source) const {
              : "";
 }
 
+// If neither gateway has a session, the underlay may use another routing protocol.
+std::string AttachmentMove::describe_bgp_obstacle(const Source& source) const {
+  return target_.lacks_bgp_session() && !source.port.lacks_bgp_session
+             ? fmt::format("gateway {} has no BGP session", request_.target().switch_name())
+             : "";
+}
+
 void AttachmentMove::wait_for_target(const Source& source, Time now) {
   std::string obstacle = describe_obstacle(source);
   if (obstacle.empty() && is_floating_ && target_.lacks_tenant_path() &&
@@ -77,9 +84,8 @@ void AttachmentMove::wait_for_target(const Source& source, Time now) {
     obstacle = fmt::format("gateway {} does not reach the next hop to vxlan.remote",
                            request_.target().switch_name());
   }
-  // If neither has one, the underlay may use another routing protocol.
-  if (obstacle.empty() && target_.lacks_bgp_session() && !source.port.lacks_bgp_session) {
-    obstacle = fmt::format("gateway {} has no BGP session", request_.target().switch_name());
+  if (obstacle.empty()) {
+    obstacle = describe_bgp_obstacle(source);
   }
   if (obstacle.empty() && target_.is_outdated()) {
     obstacle =
@@ -97,6 +103,11 @@ void AttachmentMove::wait_for_target(const Source& source, Time now) {
 }
 
 void AttachmentMove::wait_for_route(const Source& source, Time now) {
+  if (std::string obstacle = describe_bgp_obstacle(source);
+      !obstacle.empty() && !target_.has_held_ingress()) {
+    refuse_move(std::move(obstacle));
+    return;
+  }
   if (!should_attract_ && source.port.is_settled) {
     should_attract_ = true;
     retry_ = {};

@@ -67,6 +67,7 @@ class AttachmentMove {
   void enter_stage(Stage stage, Time now);
   void refuse_move(std::string error);
   std::string describe_obstacle(const Source& source) const;
+  std::string describe_bgp_obstacle(const Source& source) const;
   void wait_for_target(const Source& source, Time now);
   void wait_for_route(const Source& source, Time now);
   Time wait_for_drain(const Source& source, Time now);

@@ -294,6 +294,26 @@ TEST_F(MovableAttachmentTest, AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal)
   EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
 }
 
+TEST_F(MovableAttachmentTest, TheSourceKeepsItsRouteIfTheTargetsBgpSessionEndsInTheMove) {
+  bool has_attracted = false;
+  bool has_withdrawn = false;
+  fabric.port_mode_observer = [&](size_t /*node*/, EndpointId id, PortMode mode) {
+    has_attracted |= id == kFloatingId && mode == PortMode::kAttracting;
+    has_withdrawn |= id == kFloatingId && mode == PortMode::kDraining;
+  };
+  fabric.edit_port_state = [&](size_t node, EndpointId /*id*/, PortMode /*mode*/,
+                               PortState& state) {
+    state.lacks_bgp_session = node == kStandby && has_attracted;
+  };
+  fabric.follows_attraction = false;
+  start_attachments();
+  fabric.publish_movable_attachments(kStandby);
+  ASSERT_TRUE(fabric.run_until([&] { return has_attracted; }));
+  fabric.run_for(2 * kRouteConvergenceTime + kPortDrainTimeout);
+  EXPECT_FALSE(has_withdrawn);
+  EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
+}
+
 TEST_F(MovableAttachmentTest, AFloatingMoveCommitsAfterOneFrameDuringRouteConvergence) {
   bool is_attracting = false;
   fabric.port_mode_observer = [&](size_t /*node*/, EndpointId id, PortMode mode) {
