@@ -1,25 +1,37 @@
-# MOV-24: a simulated slice stalled in one direction for 2 s (one of two causes fixed)
+# MOV-24: a simulated slice stalled in one direction for 2 s (open, fix undone)
 
 **Found by** `zinnia-simulator --routers --seed 95`, and by seed 111 without options. Both replay on a5a48f8.
 
-## Fixed: congestion collapse (seed 95)
+## Open: congestion collapse (seed 95)
 
 **Symptom.** With no fault of a switch or path, the paths offered 5.8 MB/s to a link of 2.5 MB/s, which dropped 58%. By inference, the stalled slice lost its retransmissions for 2 s.
 
 **Cause.** A small window's losses are repaired by probes, which congestion control does not count. One jumbo datagram per round trip and path also exceeded the link.
 
-**Fix.** Each path measures the loss of all its datagrams. While that stays high and the RTT shows a queue, the window halves, and pacing continues below one datagram. Probes no longer build a pacing debt of over 100 ms.
+**Attempts.** Each path measured the loss of all its datagrams. While that stayed high and the RTT showed a queue, the window halved, and pacing continued below one datagram.
+Only one part remains: probes no longer build a pacing debt of over 100 ms.
 
 | Attempt | Result |
 |---|---|
 | Only a longer pacing period | The windows grew instead. |
 | A limit that followed each acknowledgement | It reacted to a path's first burst, and failed the tests of backlogs. |
 | Loss weighted by stream bytes | A test with reordering and 2% of loss measured up to 43%. |
-| Datagrams counted over four round trips (chosen) | With MOV-13's fix, eight seeds of `SaturatedLink` with a queue of 5 ms dropped 62,361 datagrams instead of 309,950, and delivered 10,969 packets instead of 4,337. |
+| Datagrams counted over four round trips (chosen, then undone) | With MOV-13's fix, eight seeds of `SaturatedLink` with a queue of 5 ms dropped 62,361 datagrams instead of 309,950, and delivered 10,969 packets instead of 4,337. |
 
-**Cost.** Heavy random loss on a path with a queue or over 2 ms of jitter lowers its rate further than before.
+**Why it was undone.** Random loss with jitter or on a longer route looks like a queue that other senders keep full: the RTT is above its minimum, and a lower rate changes nothing.
+A model tester of links showed on real processes that such a path fell to 0.4 Mbit/s. Tolerating more loss only moved the collapse. Seed 95 stalls again without the limit.
 
-**Test.** `SaturatedLink.ChangesFewPrimariesAndDropsFewDatagrams` exceeds both limits without the fixes.
+Lost packets in 15 s on a link with an RTT of 20 ms and no rate limit, in one run each:
+
+| Traffic and fault | Limit from 4% of loss | Limit from 20% of loss | No limit |
+|---|---|---|---|
+| 10 Mbit/s, 10% of loss, RTT 8 ms longer | 5,947 | 0 | 0 |
+| 10 Mbit/s, 10% of loss, 15 ms of jitter | 8,185 | 0 | 0 |
+| 4 Mbit/s, 30% of loss, RTT 8 ms longer | Not run | 1,731 | 0 |
+
+Without the limit, the second row still builds a backlog of 1.3 s. That is the open part of [MOV-29](MOV-29-random-loss-throttles-a-slice.md).
+
+**Tests.** `SaturatedLink.KnownBugChangesManyPrimariesAndDropsManyDatagrams` is the expected failure. `LossOnALongerRoute.DropsNoPacket` loses 8,037 packets with the limit.
 
 ## Open: a needless fence (seed 111)
 

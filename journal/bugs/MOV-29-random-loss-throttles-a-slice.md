@@ -9,7 +9,7 @@
 **Fix.** A sender whose window is limited by loss without a queue halves its rate for a few round trips, and discounts the loss that persists (`RandomLossEstimator`).
 The primary then stays, and needs no replacement. A lower threshold for failovers was not built, because congestion would move leadership, and a lossy gateway would gain nothing.
 
-Over 35% of loss without a queue ends the hold-down of MOV-13, which had kept such a primary for up to 64 s. It also makes a primary report its only backup as unreachable,
+Over 35% of loss without a queue makes a primary report its only backup as unreachable,
 so the slice is `degraded` and a repair starts. A backup that is lossy from its start is not reported, so loss between two sites causes one copy and not a series.
 
 **What failed.**
@@ -18,9 +18,9 @@ so the slice is `degraded` and a repair starts. A backup that is lossy from its 
 - Probing at any window. Senders that share a very short queue took each other's loss for random: 85 packets crossed a saturated link instead of 599. A path must now have carried 96 KiB in some round trip.
 - Requiring that of the current round. On an overloaded host the window fell below it first, and 70,882 packets were lost.
 - Taking a fixed 2 ms above the least round trip for a queue. One of six runs at a load average of 118 still lost 65,950 packets. That cause is inferred from earlier traces, whose minimum was 1 ms too low.
-- Ending the hold-down at 20% of loss caused up to 20 changes of primary on such a link instead of 2.
+- Ending the hold-down of MOV-13, since removed, at 20% of loss caused up to 20 changes of primary on such a link instead of 2.
 
-**Cost.** Three routers saturated a link with a round trip of 20 ms for 8 s, in one simulated run each. The later figures include MOV-28.
+**Cost.** Three routers saturated a link with a round trip of 20 ms for 8 s, in one simulated run each. The later figures include MOV-28. All predate the removal of the fixes of MOV-13 and MOV-24.
 
 | Link, queue | Changes of primary | Dropped datagrams | Delivered packets |
 |---|---|---|---|
@@ -36,7 +36,8 @@ The cause of the first two rows' difference was not traced.
 - The repair's copy waits for commits, which need the lossy backup. At 60% of loss and with a busy log it did not end in 12 s (`HeavyLoss.KnownBugRepairWaitsForTheLossyBackup`).
   On real processes that backup was replaced after 4 to 6 s, and 2,643 and 5,334 packets were lost instead of 20,437, on an overloaded host.
 - By reasoning, no probe starts on a path that has never carried 96 KiB per round trip, or with jitter above 2 ms and an eighth of the round trip. Loss of 12 to 20% can then still throttle a slice, and with such jitter loss from 3% on.
+  In the simulator, 10% of loss with 10 ms of jitter on every path cost 2,168 packets in 15 s at 10 Mbit/s.
 
-**Tests.** `LossyPrimary.DropsNoPacket` loses 10,245 to 20,184 packets without the fix. `HeavyLoss.MovesThePrimaryAlsoDuringAHoldDown` and `HeavyLoss.ReplacesTheOnlyBackup` fail without it.
+**Tests.** `LossyPrimary.DropsNoPacket` loses 10,245 to 20,184 packets without the fix. `HeavyLoss.ReplacesTheOnlyBackup` fails without it.
 
 On real processes, at a load average near 100 on 32 cores, five of six runs with 5 or 15% of loss lost no packet, and one lost 2,123.

@@ -5,10 +5,6 @@ namespace {
 
 using enum Vote::Kind;
 
-constexpr Duration kMinHoldDown = 1s;
-constexpr Duration kMaxHoldDown = 64s;
-constexpr int kHoldDownFactor = 4;
-
 }  // namespace
 
 View Election::get_view(Epoch epoch) const {
@@ -34,13 +30,6 @@ bool Election::enter_view(const View& view, Time now) {
   Ballot& ballot = ballots_.try_emplace(view.epoch, fresh).first->second;
   if (view.term <= ballot.term) {
     return false;
-  }
-  if (view.term > 1) {
-    const Duration next_hold_down =
-        std::clamp(kHoldDownFactor * hold_down_, kMinHoldDown, kMaxHoldDown);
-    hold_down_ =
-        now < get_hold_down_end() + kHoldDownFactor * next_hold_down ? next_hold_down : Duration{};
-    last_change_time_ = now;
   }
   ballot = fresh;
   retry_ = {};
@@ -84,11 +73,10 @@ bool Election::has_usable_primary(Time now) const {
   const PathState state = get_path_state(context_.slice, *primary);
   if (state == PathState::kDegraded) {
     // If every path is bad, the cause is here or common to all members.
-    return is_held_down(context_.slice, Address{primary->address()}, get_hold_down_end(), now) ||
-           std::ranges::none_of(get_members(), [&](const proto::Member& member) {
-             return get_path_state(context_.slice, member) == PathState::kReachable &&
-                    context_.slice.local.monitor.has_low_loss(Address{member.address()});
-           });
+    return std::ranges::none_of(get_members(), [&](const proto::Member& member) {
+      return get_path_state(context_.slice, member) == PathState::kReachable &&
+             context_.slice.local.monitor.has_low_loss(Address{member.address()});
+    });
   }
   return state != PathState::kUnreachable ||
          context_.slice.local.monitor.may_be_congested(Address{primary->address()});
@@ -187,9 +175,6 @@ Time Election::measure_other_paths(Time now) {
   const proto::Member* primary = find_primary();
   if (primary == nullptr || get_path_state(context_.slice, *primary) != PathState::kDegraded) {
     return kNever;
-  }
-  if (is_held_down(context_.slice, Address{primary->address()}, get_hold_down_end(), now)) {
-    return get_hold_down_end();
   }
   for (const proto::Member& member : get_members()) {
     context_.slice.local.monitor.measure_loss(Address{member.address()}, now);

@@ -56,9 +56,6 @@ class Election {
   // The primary that this replica follows or expects, or null.
   const proto::Member* find_primary() const;
   bool has_usable_primary(Time now) const;
-  // Until then, a degraded path causes no change of primary. Each change loads other paths, so on a
-  // saturated link the next member would always look better.
-  Time get_hold_down_end() const { return last_change_time_ + hold_down_; }
 
   // Asks for votes while there is no usable primary. Returns the next deadline.
   Time run(Time now);
@@ -94,9 +91,6 @@ class Election {
   const ReplicaLog& log_;
   absl::btree_map<Epoch, Ballot> ballots_;
   RetryTimer retry_;
-  // Of the latest election or transfer. Each one that soon follows another lengthens `hold_down_`.
-  Time last_change_time_ = Time::min();
-  Duration hold_down_{};
 };
 
 }  // namespace zinnia

@@ -42,10 +42,6 @@ PathState get_path_state(const SliceContext& slice, const proto::Member& member)
   return slice.local.get_path_state(member);
 }
 
-bool is_held_down(const SliceContext& slice, Address address, Time hold_down_end, Time now) {
-  return now < hold_down_end && slice.local.monitor.get_random_loss_start(address) == kNever;
-}
-
 Duration compute_successor_timeout(const SliceContext& slice, Address address) {
   return kSuccessorTimeout + 2 * std::min(slice.estimate_rtt(address), kMaxUsableRtt);
 }

@@ -28,9 +28,6 @@ PathState get_path_state(const SliceContext& slice, const proto::Member& member)
 // Probes a watched switch, and returns whether it has answered so far.
 bool probe_switch(const SliceContext& slice, Address address);
 
-// Whether the degraded path to `address` must not change the primary yet. See Election.
-bool is_held_down(const SliceContext& slice, Address address, Time hold_down_end, Time now);
-
 // kSuccessorTimeout plus two round trips to `address`, which allow for one retransmission.
 Duration compute_successor_timeout(const SliceContext& slice, Address address);
 

@@ -277,7 +277,7 @@ Time PrimaryTerm::run(Time now) {
       {log_deadline, link_deadline, takes_input(now) ? primary_->get_input_deadline() : kNever});
 }
 
-Time PrimaryTerm::run_control(Time hold_down_end, Time now) {
+Time PrimaryTerm::run_control(Time now) {
   apply_instructions(now);
   context_.task.wake();
   secure_gateway_inputs(now);
@@ -293,7 +293,7 @@ Time PrimaryTerm::run_control(Time hold_down_end, Time now) {
       {config_deadline_, gate_ != nullptr ? gate_->survey_paths(desired_.placement, now) : kNever,
        resumption_gate_ != nullptr ? resumption_gate_->survey_paths(desired_.placement, now)
                                    : kNever,
-       transfer_.run(*shipper_, gate_ == nullptr, hold_down_end, now),
+       transfer_.run(*shipper_, gate_ == nullptr, now),
        transfer_.get_successor_id() == 0 ? arbiter_.run(*primary_, now) : kNever});
 }
 

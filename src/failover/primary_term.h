@@ -26,7 +26,7 @@ class PrimaryTerm {
 
   // Both return the next deadline. run() handles packets and the log.
   Time run(Time now);
-  Time run_control(Time hold_down_end, Time now);
+  Time run_control(Time now);
 
   // The member that is to take over and holds the whole log, or zero.
   ReplicaId get_ready_successor_id() const;

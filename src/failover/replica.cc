@@ -283,7 +283,7 @@ Time Replica::run_control(Time now) {
   follower_.set_status_awaited(is_status_awaited());
   const Time deadline = responder_.run(now);
   if (term_ != nullptr) {
-    return std::min(deadline, term_->run_control(election_.get_hold_down_end(), now));
+    return std::min(deadline, term_->run_control(now));
   }
   return std::min(deadline, may_campaign() ? election_.run(now) : kNever);
 }

@@ -59,14 +59,12 @@ std::pair<ReplicaId, Duration> TransferPolicy::choose_candidate(const LogShipper
   return best;
 }
 
-Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time hold_down_end,
-                         Time now) {
+Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time now) {
   const proto::ReplicaSet& replica_set = log_.get_state().get_replica_set();
   const std::vector<Address> neighbors =
       list_neighbor_addresses(context_.slice, log_.get_state().get_config());
   int own_cost = 0;
   bool is_degraded = false;
-  bool is_cut_off = false;
   if (candidate_.first == 0) {
     degraded_neighbors_.clear();
   }
@@ -80,7 +78,6 @@ Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time hold_
     }
     own_cost += state == PathState::kUnknown ? 0 : get_path_cost(state);
     is_degraded |= state == PathState::kDegraded;
-    is_cut_off |= state == PathState::kUnreachable;
   }
   const proto::Member* planned =
       find_member(replica_set.members(), replica_set.planned_primary_id());
@@ -88,14 +85,10 @@ Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time hold_
                             planned->replica_id() != header_.from_replica &&
                             get_path_state(context_.slice, *planned) == PathState::kReachable;
   successor_id_ = 0;
-  const bool must_wait =
-      is_degraded && !is_cut_off && std::ranges::all_of(degraded_neighbors_, [&](Address neighbor) {
-        return is_held_down(context_.slice, neighbor, hold_down_end, now);
-      });
-  if (must_wait || (own_cost == 0 && !is_restoring)) {
+  if (own_cost == 0 && !is_restoring) {
     survey_.reset();
     candidate_ = {};
-    return must_wait ? hold_down_end : kNever;
+    return kNever;
   }
   // Answers from before a path failed here may be outdated too.
   if ((std::exchange(surveyed_cost_, own_cost) == 0 && own_cost > 0) || !survey_.has_value() ||

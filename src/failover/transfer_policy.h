@@ -14,9 +14,8 @@ class TransferPolicy {
                  uint64_t& last_series)
       : context_(context), header_(header), log_(log), last_series_(last_series) {}
 
-  // Returns the next deadline. `may_restore` is false during a move. See Election for
-  // `hold_down_end`.
-  Time run(const LogShipper& shipper, bool may_restore, Time hold_down_end, Time now);
+  // Returns the next deadline. `may_restore` is false during a move.
+  Time run(const LogShipper& shipper, bool may_restore, Time now);
 
   void handle_survey_reply(ReplicaId replica_id, ByteReader reader);
 

@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "link/path_timeouts.h"
-
 namespace zinnia {
 namespace {
 
@@ -15,18 +13,6 @@ constexpr Duration kTargetDelay = 8ms;
 constexpr double kMaxLossRatio = 0.03;
 // More loss is not random: the minimum windows of the paths on one link exceed its capacity.
 constexpr double kHeavyLossRatio = 0.12;
-// Above this, `overload_` limits the window. One interval changes it by at most 1, so neither an
-// outage nor the first burst on a path does that.
-constexpr double kMinOverload = 2;
-constexpr double kMaxOverload = kMinOverload + 7;
-// An interval adds kOverloadGain times its loss ratio beyond a tolerance. The tolerance rises with
-// `overload_`, so that the paths on one link converge to equal windows.
-constexpr double kOverloadGain = 8;
-constexpr double kMinLossTolerance = 0.04;
-constexpr double kLossTolerancePerOverload = 0.01;
-// An interval has at least this many round trips and datagrams.
-constexpr int kRttsPerLossInterval = 4;
-constexpr int kDatagramsPerLossInterval = 16;
 constexpr double kLossReductionFactor = 0.75;
 // Even a small excess of delay reduces the window by this factor.
 constexpr double kDelayReductionFactor = 0.94;
@@ -90,26 +76,6 @@ void InteractiveControl::add_datagrams(int64_t total_count, int64_t lost_count, 
   round_.lost_count += std::max<int64_t>(lost_count - late_count_, 0);
   round_.has_reordering |= lost_count < 0;
   late_count_ = std::max<int64_t>(late_count_ - lost_count, 0);
-  loss_interval_.total_count += total_count;
-  loss_interval_.lost_count += lost_count;
-  if (loss_interval_.total_count < kDatagramsPerLossInterval || now < loss_interval_.end) {
-    return;
-  }
-  // Loss without a queue may be random.
-  const double loss_ratio = get_rtt().has_queue()
-                                ? static_cast<double>(loss_interval_.lost_count) /
-                                      static_cast<double>(loss_interval_.total_count)
-                                : 0;
-  const double excess = loss_ratio - random_loss_.get_tolerated_ratio() - kMinLossTolerance -
-                        kLossTolerancePerOverload * overload_;
-  overload_ = std::clamp(overload_ + std::min(kOverloadGain * excess, 1.0), 0.0, kMaxOverload);
-  loss_interval_ = {.end = now + kRttsPerLossInterval *
-                                     std::min(get_rtt().get_smoothed(), kMaxUsableRtt)};
-  set_window(static_cast<double>(window_));
-}
-
-double InteractiveControl::compute_window_limit() const {
-  return overload_ > kMinOverload ? kMinWindow * std::exp2(kMinOverload - overload_) : kMaxWindow;
 }
 
 void InteractiveControl::finish_round(Time now) {
@@ -181,11 +147,6 @@ Duration InteractiveControl::get_target_delay() const {
 
 // The time over which one window is sent.
 Duration InteractiveControl::get_pacing_period() const {
-  if (overload_ > kMinOverload) {
-    return std::chrono::duration_cast<Duration>(
-        get_rtt().get_smoothed() *
-        std::max(1.0, static_cast<double>(window_) / compute_window_limit()));
-  }
   // Slightly faster than the window's own rate. On a short path most of the window is a reserve
   // for stalls, which must not limit the rate.
   return std::min((get_base_rtt() + get_target_delay()) * 9 / 10, 3 * get_base_rtt());
@@ -193,8 +154,7 @@ Duration InteractiveControl::get_pacing_period() const {
 
 void InteractiveControl::set_window(double byte_count) {
   window_ = static_cast<uint64_t>(
-      std::min(std::max(byte_count, std::min<double>(kMinWindow, loss_floor_)),
-               std::max<double>(compute_window_limit(), kMinWindowUnderHeavyLoss)));
+      std::clamp<double>(byte_count, std::min<double>(kMinWindow, loss_floor_), kMaxWindow));
 }
 
 Bottleneck InteractiveControl::describe_bottleneck() const {

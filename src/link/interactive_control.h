@@ -78,14 +78,6 @@ class InteractiveControl final : public CongestionControl {
     bool has_reordering = false;
   };
 
-  struct LossInterval {
-    Time end{};
-    int64_t total_count = 0;
-    int64_t lost_count = 0;
-  };
-
-  // Pacing enforces a limit below kMinWindowUnderHeavyLoss.
-  double compute_window_limit() const;
   void finish_round(Time now);
   Duration get_base_rtt() const { return std::max(get_rtt().get_minimum(), raised_base_rtt_); }
   Duration get_target_delay() const;
@@ -96,11 +88,6 @@ class InteractiveControl final : public CongestionControl {
   uint64_t window_ = kInitialWindow;
   // Loss reduces the window only this far. It falls while the loss exceeds kHeavyLossRatio.
   double loss_floor_ = kMinWindowWithoutQueue;
-  // Rises while a queue overflows, and each unit halves compute_window_limit(). It counts the
-  // datagrams of the path, because a small window's losses are repaired by probes and reach no
-  // handle_loss().
-  double overload_ = 0;
-  LossInterval loss_interval_;
   // The largest window that a measured delivery rate has justified since the last reduction.
   uint64_t validated_window_ = 0;
   // The least RTT since a queue outlasted the reduction to kMinWindow.

@@ -35,7 +35,7 @@ INSTANTIATE_TEST_SUITE_P(Paths, LossyPrimary,
                          ::testing::Values(std::tuple{20, 3}, std::tuple{20, 19},
                                            std::tuple{50, 5}));
 
-TEST(HeavyLoss, MovesThePrimaryAlsoDuringAHoldDown) {
+TEST(HeavyLoss, MovesThePrimaryInEachOfSeveralBursts) {
   Scenario scenario({.host_sites = {0, 0, 0}, .profile = {.burst_loss_probability = 0.7}});
   scenario.start_traffic(2ms);
   for (int burst_index = 0; burst_index < 5; ++burst_index) {
@@ -47,6 +47,23 @@ TEST(HeavyLoss, MovesThePrimaryAlsoDuringAHoldDown) {
         << "burst " << burst_index;
   }
   scenario.expect_no_loss(500ms);
+}
+
+TEST(HeavyLoss, WithJitterMovesThePrimaryAfterPauses) {
+  Scenario scenario({.host_sites = {0, 0, 0}, .profile = {.burst_loss_probability = 0.5}});
+  const auto is_planned_primary = [&] {
+    return scenario.get_vswitch_view().primary() == scenario.get_host(0).name;
+  };
+  scenario.start_traffic(2ms);
+  for (int pause_index = 0; pause_index < 3; ++pause_index) {
+    scenario.start_fault(create_pause(scenario.get_host(0)), 500ms);
+    ASSERT_TRUE(scenario.run_until(std::not_fn(is_planned_primary), 2s));
+    ASSERT_TRUE(scenario.run_until(is_planned_primary, 10s));
+  }
+  scenario.environment.profile.jitter = 8ms;
+  start_loss(scenario, 0, 4s);
+  EXPECT_TRUE(scenario.run_until(std::not_fn(is_planned_primary), 2s));
+  scenario.expect_no_loss(2s);
 }
 
 ScenarioOptions create_remote_backup_options(double loss_probability) {
@@ -87,6 +104,19 @@ TEST(HeavyLoss, BetweenSitesReplacesTheBackupOnlyOnce) {
   scenario.run_for(15s);
   EXPECT_LE(scenario.get_vswitch_view().epoch(), 2);
   scenario.expect_no_loss(10s);
+}
+
+// A longer route raises the RTT above its minimum, as a queue does.
+TEST(LossOnALongerRoute, DropsNoPacket) {
+  Scenario scenario({.chain = {.bits_per_s = 50'000'000},
+                     .gateway_sites = {0, 1},
+                     .profile = {.wan_delay = 10ms, .burst_loss_probability = 0.1}});
+  scenario.start_traffic(1ms, 1200);
+  scenario.run_for(1s);
+  scenario.environment.profile.wan_delay += 4ms;
+  start_loss(scenario, 0, 15s);
+  scenario.run_for(15s);
+  scenario.expect_no_loss(1500ms);
 }
 
 TEST(Jitter, DropsNoPacket) {
