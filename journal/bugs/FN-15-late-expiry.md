@@ -1,20 +1,21 @@
-# FN-15: NAT and load balancer entries outlast the documented bound
+# FN-15: NAT and load balancer entries outlast the documented bound (open, fix undone)
 
 **Found by** a model tester of tenant functions.
 
 **How it showed.** Entries matched 0.8 s after a timeout of 48 s.
 
-**Cause.** Like the firewall, they rounded deadlines up by 1/32 of the timeout, which the manual allows only there. So did
+**Cause.** Like the firewall, they round deadlines up by 1/32 of the timeout, which the manual allows only there. So does
 the NAT's IPv6 filter.
 
-**Fix.** Their deadlines are at most two ticks (134 ms) late.
+**Attempt.** Their deadlines were at most two ticks (134 ms) late.
 
-**Cost.** An active flow replicates its two entries up to every 134 ms, instead of 32 times per timeout. A flow of fewer than
-7 packets/s writes on each packet: 72 bytes of log at a NAT, and 136 at an IPv4 load balancer, before compression. Each such packet
-also has its checksum verified. With many slow flows that lowers the throughput, which was not measured.
+**Why it was undone.** An active flow replicated its two entries up to every 134 ms, instead of 32 times per timeout. A flow of fewer than
+7 packets/s wrote on each packet: 72 bytes of log at a NAT, and 136 at an IPv4 load balancer, before compression.
+A model tester of links sent 30,000 packets/s in 20,000 flows through a real NAT with 16 Mbit/s to its backups. It lost 82,502 and 82,125 of
+360,000 packets, and none without the fix. That is worse than the late expiry. Rounding down instead would expire live entries early.
 
-**Test.** `IdleTimeoutBoundTest.NatAndLoadBalancerEntriesExpireOnTime` failed without the fix. Two tests relied on the late
-deadline: `EstablishedPacketsWriteNothing` now covers one tick instead of 5 s, and `APortIsHeldAfterItsLastSession` expects the port 8 s earlier.
+**Test.** `FunctionKnownBug.NatAndLoadBalancerEntriesExpireLate` is the expected failure. `NatTest.EstablishedPacketsWriteNothing` covers 5 s again;
+the attempt had to shorten it to one tick.
 
 The fix added 3% to the log of `RepairProgress.FollowerOverItsCapacityKeepsTheLogForASlowBackup`, which had met the liveness limit by
 0.6 ms and then missed it by 23 ms. That test measured its own log: from its first burst to the commit, the WAN carried 6.73 MB at

@@ -251,12 +251,12 @@ TEST_F(NatTest, OnlyAResetNearTheSequenceNumberChangesTheState) {
   EXPECT_EQ(get_state(), "established");
 }
 
-TEST_F(NatTest, EstablishedPacketsWriteNothingWithinATick) {
+TEST_F(NatTest, EstablishedPacketsWriteNothing) {
   configure("");
   const FrameSpec tcp_reply = open_connection();
   const FrameSpec udp_reply = send_outbound({}).packet.make_reply();
   vswitch.take_changes();
-  vswitch.advance_clock(67ms);
+  vswitch.advance_clock(5s);
   for (const Result& result : {send_outbound({}), send_outbound(tcp.set_flags(kTcpAck)),
                                send_inbound(tcp_reply), send_inbound(udp_reply)}) {
     EXPECT_EQ(result.verdict, "forwarded");
@@ -272,7 +272,7 @@ TEST_F(NatTest, APortIsHeldAfterItsLastSession) {
   const FrameSpec other{.protocol = kProtocolTcp, .source = "10.0.0.2", .flags = kTcpSyn};
   vswitch.advance_clock(240s + 120s);
   EXPECT_EQ(send_outbound(other).verdict, "nat_ports_exhausted");
-  vswitch.advance_clock(2s);
+  vswitch.advance_clock(10s);
   EXPECT_EQ(send_outbound(other).verdict, "forwarded");
   const proto::MappingLogPage log = read_log();
   ASSERT_EQ(log.records_size(), 3);

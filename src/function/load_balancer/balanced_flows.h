@@ -30,7 +30,7 @@ struct BalancerContext {
     now = get_tick(time.clock);
     expiry_tick = get_tick(time.expiry_clock);
     for (size_t kind = 0; kind < kTimeoutKindCount; ++kind) {
-      deadlines[kind] = DeadlineRange::make_exact(time.clock, timeouts[kind]);
+      deadlines[kind] = DeadlineRange(time.clock, timeouts[kind]);
     }
   }
 

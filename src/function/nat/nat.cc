@@ -129,12 +129,12 @@ void Nat::process_batch(PacketBatch& batch) {
   batch_ = &batch;
   clock_ = batch.get_clock();
   mappings_.start_batch();
-  tcp_deadlines_ = {DeadlineRange::make_exact(clock_, settings_.tcp_opening_timeout),
-                    DeadlineRange::make_exact(clock_, settings_.tcp_established_timeout),
-                    DeadlineRange::make_exact(clock_, settings_.tcp_closing_timeout)};
-  steady_deadlines_ = {DeadlineRange::make_exact(clock_, settings_.udp_timeout),
+  tcp_deadlines_ = {DeadlineRange(clock_, settings_.tcp_opening_timeout),
+                    DeadlineRange(clock_, settings_.tcp_established_timeout),
+                    DeadlineRange(clock_, settings_.tcp_closing_timeout)};
+  steady_deadlines_ = {DeadlineRange(clock_, settings_.udp_timeout),
                        tcp_deadlines_[static_cast<size_t>(NatTcpState::Phase::kEstablished)]};
-  icmp_deadlines_ = DeadlineRange::make_exact(clock_, settings_.icmp_timeout);
+  icmp_deadlines_ = DeadlineRange(clock_, settings_.icmp_timeout);
   size_t ipv4_count = 0;
   batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
     ipv4_count += batch.get_side() == Side::kInside
@@ -347,7 +347,10 @@ proto::DropReason Nat::track_packet(const PacketView& view, Side side, Reference
     return proto::DROP_REASON_BAD_CHECKSUM;
   }
   const DeadlineRange& deadlines = get_deadlines(view.get_protocol(), connection.state);
-  sessions_.update_session(side, session, connection, deadlines.get_latest());
+  sessions_.update_session(side, session, connection,
+                           connection.state == session->value.tcp_state
+                               ? deadlines.get_staggered(session.slot)
+                               : deadlines.get_latest());
   return kForward;
 }
 
