@@ -1,26 +1,30 @@
 # Leads that nobody has settled
 
-Model testers and engineers noted these while they worked on [the bugs](bugs/). None has a test.
+Model testers and engineers noted these while they worked on [the bugs](bugs/). None has a test. Other leads have their verdicts, or what is known so far, by area:
+[clients](leads-of-clients.md), [crashes](leads-of-crashes.md), [functions](leads-of-functions.md), [operations](leads-of-operations.md),
+[sockets and addresses](leads-of-sockets-and-addresses.md), [takeovers](leads-of-takeovers.md) and [the store](leads-of-the-store.md).
 
 | Seen on real processes | Note |
 |---|---|
-| Router fragmentation at an MTU of 68 delays another slice by up to 0.6 s. | Also in 0.2.0; no loss |
-| A pause of both backups in a chain causes policer drops, and a slow reader hides a dead backend. | Also in 0.2.0 |
-| Behind a shaped veth, VXLAN output reordered 128 and 163 frames. | Not in 0.2.0, nor with the veth's input on one CPU |
-| One random reassignment of VNIs crossed 128 frames. | Probably the test endpoint's own ARP queue; unproven |
-| A SIGSTOP of the temporary process after the handover of a restart in place left the gateway dead. | Not examined |
 | RST-14's scripts failed once and timed out once, at load averages near 280. | They pass otherwise |
-| A slice behind a slow reader was reported as unavailable in 2 of 4 runs. | No loss |
 | With a 0.2.0 controller still running, `rotate-key` joins a running rotation. | SEC-11 during an upgrade |
-| A rebalance exits with 0 although all its return moves aborted. | In 0.2.0 |
+| While one controller's links lost 25%, another that restarted accepted no write for 60 s. | One run |
+| 1% of loss at 60 ms lengthened the outage of a `backups: 1` repair from 4 to 16 s. | One run, before the fixes of MOV-12 and MOV-29 |
+| At 340 ms and 5% of loss, every move between sites aborts. | Also in 0.2.0; no loss |
+| On saturated links, a build with MOV-24's window limit delivered up to 16% fewer packets than a5a48f8. | One run each; not repeated without that limit |
+| With `backups: 1`, a drain that starts just after a backup lost its controllers copies for about 30 s. | That backup is presumably the snapshot's source |
+| A disconnected primary cannot be drained once one of its backups has restarted. | One run |
+| A set of two does not resume by itself if the returning member cannot reach one gateway. | One run |
+| Over its memory capacity, a set with a paused backup cannot fail over without a controller. | A cost of MOV-15; 0.2.0 can |
+| A takeover behind a blocked client lost about 12,200 buffered packets, of which `link_reset` counted about 225. | |
+| A relayed move of an attachment waits while the far gateway is paused. | Also in 0.2.0; no loss |
+| Each rollback and renewed upgrade in place leaks one socket per VXLAN port. | |
+| One packet was reordered with 850 VNIs on one address. | It did not repeat |
+| Across a move between 0.2.0 and 0.2.1, a flow scan silently omits or repeats flows. | A cost of FN-12 |
 
 From the source only:
 
-- A disconnected standby can take over with its former `peers` list or without a BGP session.
-- A floating move's check of the next hop ignores source-based routing.
-- A move that waits for a neighbor's handoff may delay a repair, and a postponed handoff may fail a drain behind a narrow link.
+- A move that waits for a neighbor's handoff may delay a repair.
 - A 0.2.0 successor may skip packets after a partly logged copy of deferred recipes.
-- `get switches` keeps the former version after a restart in place.
-- A restored store that is deposed before it confirms a vswitch can still raise its generation.
-
-`Recovery.RepairHandsOffOverASaturatedPath` failed for 15 of 40 other seeds before the fixes of MOV-7 to 9, and was not measured afterwards.
+- Adding the missing checksums may change the order of finished moves, and so which failure an operation names.
+- RST-15's detection may miss switches that connect over 3 s late.
