@@ -5,6 +5,7 @@ import pathlib
 import subprocess
 import sys
 import tempfile
+import time
 
 import floating_address_test
 import floating_test_base
@@ -177,6 +178,34 @@ class TenantPathTest(TenantPathBase):
         self.create_slice(self.floating_port)
         lab.wait_until(lambda: "valid_lft 2sec preferred_lft 1sec" in self.gateways["gw1"]
                        .run_command("ip address show underlay"), "renewed address")
+
+    def measure_expiry_spread_s(self):
+        """Kills gw1. Returns a lower bound of the time between its four addresses' expiries."""
+        addresses = [f"172.16.0.{100 + index}" for index in range(4)]
+        for vni, (name, address) in enumerate(zip(("acme", "red", "green", "blue"), addresses), 1):
+            self.create_slice(
+                {"vxlan": {**self.floating_port["vxlan"], "vni": vni, "listen": address}}, name)
+
+        def count_addresses():
+            output = self.gateways["gw1"].run_command("ip address show underlay")
+            return sum(f"{address}/32" in output for address in addresses)
+
+        lab.wait_until(lambda: count_addresses() == len(addresses), "floating addresses")
+        self.processes["gw1"].kill()
+        lab.wait_until(lambda: count_addresses() < len(addresses), "first expiry")
+        poll_times = [time.monotonic()]
+        lab.wait_until(lambda: poll_times.append(time.monotonic()) or count_addresses() == 0,
+                       "last expiry")
+        return poll_times[-2] - poll_times[0]
+
+    def test_the_floating_addresses_of_a_killed_gateway_expire_together(self):
+        """The kernel's checks are 1 s apart. Load can delay one, so the test has four attempts."""
+        for _ in range(4):
+            if (spread_s := self.measure_expiry_spread_s()) < 0.5:
+                return
+            self.doCleanups()
+            self.setUp()
+        self.fail(f"the addresses expired {spread_s:.2f} s apart")
 
     def test_the_next_tenant_gets_no_frame_from_the_remote_arp_queue(self):
         self.create_slice(self.floating_port)

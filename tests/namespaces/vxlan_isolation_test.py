@@ -6,6 +6,7 @@ import resource
 import socket
 import struct
 import sys
+import time
 
 import namespace_lab as lab
 from attachment_test import UDP_SENDER
@@ -100,8 +101,11 @@ class VxlanIsolationTest(NamespaceTest):
         lab.run_command("ip rule add from 172.31.0.1 table 100".split())
         self.check_bridged_underlay("policy", 100)
 
-    def reassign_vni_during_resolution(self, name, request_count):
-        """Returns the payloads that reach the server after a second slice has got its VNI."""
+    def reassign_vni_during_resolution(self, name, request_count, refusal_delay_s=None):
+        """Gives the VNI to a second slice, and returns all payloads that reach the server.
+
+        With `refusal_delay_s`, the VNI must still be refused then, and the resolution succeeds.
+        """
         client, server, spec = self.create_path(name, "vxlan", [FIREWALL])
         self.start_process(server, name, sys.executable, "-c", UDP_RECEIVER)
         server.wait_for_listener(9000)
@@ -126,6 +130,10 @@ class VxlanIsolationTest(NamespaceTest):
 
         lab.wait_until(queue_datagram, "queued datagram")
         self.cluster.run_cli("delete", "slice", name)
+        if refusal_delay_s:
+            time.sleep(refusal_delay_s)
+            self.assertFalse(apply_successor(), "the VNI was released with a datagram queued")
+            server.configure_network("link set underlay arp on")
         lab.wait_until(apply_successor, "release")
         server.configure_network("link set underlay arp on\nneighbor flush dev eth0")
         client.configure_network("neighbor flush dev eth0")
@@ -139,7 +147,8 @@ class VxlanIsolationTest(NamespaceTest):
         self.assertEqual(self.reassign_vni_during_resolution("cyan", 3), ["abcd"])
 
     def test_the_release_waits_for_a_resolution_of_over_ten_seconds(self):
-        self.assertEqual(self.reassign_vni_during_resolution("pink", 15), ["abcd"])
+        payloads = self.reassign_vni_during_resolution("pink", 600, refusal_delay_s=12)
+        self.assertRegex(" ".join(payloads), "^(dead )*abcd$")
 
     def test_new_ports_do_not_grow_the_descriptor_table(self):
         """Each growth would block the packet thread for an RCU grace period."""

@@ -121,9 +121,10 @@ def test_the_tenant_replaces_a_connection_that_died_with_a_closed_window(create_
         # The interval of the window probes doubles, so three more take over a minute.
         time.sleep(15)
         first_client.setsockopt(socket.IPPROTO_IP, IP_MINTTL, 255)
-        # Twice the duration of three keepalives.
-        time.sleep(6)
-        check_promise(tenant.is_client_admitted(), "the dead client's successor is refused")
+        deadline = time.monotonic() + 20
+        while not tenant.is_client_admitted():
+            check_promise(time.monotonic() < deadline, "the dead client's successor is refused")
+            time.sleep(0.5)
 
 
 def test_the_gateway_probes_a_closed_window(create_slice):

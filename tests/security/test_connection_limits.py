@@ -41,11 +41,22 @@ def test_connection_closes_when_the_certificate_expires(cluster):
 def test_idle_sockets_are_evicted_and_lock_out_no_client(cluster):
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    with contextlib.ExitStack() as stack:
-        sockets = [stack.enter_context(open_connection(cluster, "--api-listen", None))
-                   for _ in range(MAX_HANDSHAKE_COUNT + 100)]
-        assert is_served(cluster, "--api-listen", cluster.ssl_context)
-        # An open socket would get an alert for this empty ClientHello.
+
+    def is_open(connection):
+        """An open socket gets an alert for an empty ClientHello."""
         with contextlib.suppress(ConnectionError):
-            sockets[0].sendall(bytes.fromhex("160301000401000000"))
-            assert sockets[0].recv(1) == b""
+            connection.sendall(bytes.fromhex("160301000401000000"))
+            return connection.recv(1) != b""
+        return False
+
+    def check_eviction():
+        """Returns False if the handshake timeout may have closed the oldest socket instead."""
+        with contextlib.ExitStack() as stack:
+            sockets = [stack.enter_context(open_connection(cluster, "--api-listen", None))
+                       for _ in range(MAX_HANDSHAKE_COUNT + 100)]
+            assert is_served(cluster, "--api-listen", cluster.ssl_context)
+            assert not is_open(sockets[0])
+            # The served client also counted toward MAX_HANDSHAKE_COUNT.
+            return is_open(sockets[-(MAX_HANDSHAKE_COUNT - 1)])
+
+    wait_until(check_eviction, "an eviction that leaves the oldest socket within the limit open")

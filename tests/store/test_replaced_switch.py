@@ -1,7 +1,6 @@
 """A process that was replaced does not take its name back from a restored store."""
 
 import signal
-import time
 
 from controller_group import NAMES
 from harness import start_child, wait_until
@@ -38,7 +37,9 @@ def test_replaced_process_stays_replaced_after_a_restore(tmp_path):
         wait_until(lambda: "a later process" in group.read_log("former"), "the refusal")
         # The former process then wins the race for the restored controllers.
         group.stop_switches("replacement")
+        refusal = "another process has replaced this one"
+        former_count = group.read_log("former").count(refusal)
         group.restart_with_empty_disks("--store-restore", backup)
-        # Four reconnection intervals of the former process.
-        time.sleep(4)
+        wait_until(lambda: group.read_log("former").count(refusal) > former_count
+                   or get_machine() != "s1", "the second refusal")
         assert get_machine() == "s1"

@@ -21,13 +21,13 @@ class CommitTest : public ClusterTest {
     return absl::UnavailableError(statistics.ShortDebugString());
   }
 
-  // Waits until the primary has logged packets beyond `former_lag_bytes`.
-  absl::Status wait_for_processing(uint64_t former_lag_bytes) {
+  // Waits until the replication lag is nonzero if `is_lag_expected`, and zero otherwise.
+  absl::Status wait_for_lag(bool is_lag_expected) {
     return lab->wait_until([&]() -> absl::Status {
       ZINNIA_ASSIGN_OR_RETURN(const uint64_t lag_bytes, get_replication_lag());
-      return lag_bytes > former_lag_bytes
+      return (lag_bytes > 0) == is_lag_expected
                  ? absl::OkStatus()
-                 : absl::UnavailableError("the primary has logged no packet");
+                 : absl::UnavailableError("replication_lag_bytes is " + std::to_string(lag_bytes));
     });
   }
 
@@ -46,14 +46,13 @@ class CommitTest : public ClusterTest {
     ASSERT_OK(start_cluster(vswitch));
     const auto delivered_before = wait_for_quiescence();
     ASSERT_OK(delivered_before);
-    const auto lag_before = get_replication_lag();
-    ASSERT_OK(lag_before);
+    ASSERT_OK(wait_for_lag(/*is_lag_expected=*/false));
     lab->get_cluster().pause_node("s2");
     lab->get_cluster().pause_node("s3");
 
     workload->start_traffic();
     // The primary then holds outputs that it has not committed, and further packets queue up.
-    ASSERT_OK(wait_for_processing(*lag_before));
+    ASSERT_OK(wait_for_lag(/*is_lag_expected=*/true));
     const uint64_t expected_sent = workload->get_progress().sent + 2000;
     ASSERT_OK(lab->wait_until([&] {
       return workload->get_progress().sent >= expected_sent

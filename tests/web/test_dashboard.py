@@ -309,11 +309,13 @@ def test_the_rate_of_a_slice_sums_its_parallel_vswitches(browser, cluster, creat
     open_dashboard(browser, cluster)
     wait_for_text(browser, "slice", "right")
 
+    batch = [IP(dst="192.0.2.1", src="10.0.0.1") / UDP()] * 20
+
     def exceeds_each_vswitch():
         for name in names:
-            tenant.attachments[f"{name}-lan"].send_packets(
-                IP(dst="192.0.2.1", src="10.0.0.1") / UDP())
-            tenant.attachments[f"{name}-wan"].receive_packet()
+            tenant.attachments[f"{name}-lan"].send_packets(*batch)
+            for _ in batch:
+                tenant.attachments[f"{name}-wan"].receive_frame()
         total, *rates = browser.execute_script("""return [...document.querySelectorAll(
             "#slices td:nth-child(5), #slice td:nth-child(6)")].map((cell) => +cell.innerText)""")
         return min(rates) >= 2 and total >= 1.5 * max(rates)
