@@ -78,3 +78,18 @@ These are costs of fixes, and belong in the changelog:
 | C2, C8, M10 | `stale=true` gives 503 until the store is loaded. Flows, mappings and traces need a majority of the vswitch. |
 | O15, S6 | After a restore, a restarted or drained gateway opens no port, and the tenant cannot apply, until an operator does. A tenant's settings have a memory limit. |
 | O21, W25 | A rolling restart also waits for the store's problems to clear. A socket path may contain no symbolic link. |
+
+## Repairs
+
+"Fails before" means that the test failed with the programs of a5a48f8. Runs used a loaded machine.
+
+| Test | Repair | Runs |
+|---|---|---|
+| `test_the_rate_of_a_slice_sums...` | It sends 20 packets per vswitch and browser call. | 5 of 5 passed; fails before |
+| `...died_with_a_closed_window` | It polls for 20 s. The kernel's own probes take over a minute. | 5 of 5 passed; fails before |
+| `CommitTest` | It waits for a lag of zero before the pause, and for a nonzero one after it. | 5 of 5 passed |
+| `test_replaced_process...` | It waits until the former process logs that it closed its connection to a restored controller. | 4 of 4 passed; fails before |
+| `test_idle_sockets...` | The oldest socket within the limit must be open. If the handshake timeout has closed it, the attempt is repeated, for up to 60 s. | 5 of 5 passed; fails before |
+| `test_the_release_waits_for_a_resolution...` | `mcast_solicit` is 600. It asserts the refusal after 12 s, and then enables ARP, so the queued frame may arrive before the release. | 5 of 5 passed; fails before |
+| `test_the_floating_addresses_of_a_killed_gateway_expire_together` | New, for GW-20: four addresses expire within 0.5 s of each other, in one of four attempts. Each attempt has a new cluster, because a first version that killed the successor next passed without the fix. | 8 of 8 passed; fails before (16 of 16 attempts) |
+| `FollowerOverItsCapacity...` | `KnownBugFailoverWaitsForASlowBackup` runs 2.5 MB/s with no loss, and `liveness` as its only, expected, failure (MOV-12). The mutation `trim_log_over_capacity` restores MOV-22. | Both pass. The mutant fails, with a delay of 20 s. |

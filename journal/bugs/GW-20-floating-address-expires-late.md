@@ -11,5 +11,5 @@ all addresses together. A valid lifetime of 1 s was rejected: a stall of 0.75 s 
 
 **Remaining (inferred).** Another program's address change in those 2 s restarts the kernel's timer.
 
-**Test.** `TenantPathTest.test_a_floating_address_is_deprecated_a_second_before_it_expires`. It checks the lifetimes, because a test of the
-expiry itself would depend on the machine's load.
+**Tests.** In `TenantPathTest`: `test_a_floating_address_is_deprecated_a_second_before_it_expires` and
+`test_the_floating_addresses_of_a_killed_gateway_expire_together`.
