@@ -92,4 +92,4 @@ These are costs of fixes, and belong in the changelog:
 | `test_idle_sockets...` | The oldest socket within the limit must be open. If the handshake timeout has closed it, the attempt is repeated, for up to 60 s. | 5 of 5 passed; fails before |
 | `test_the_release_waits_for_a_resolution...` | `mcast_solicit` is 600. It asserts the refusal after 12 s, and then enables ARP, so the queued frame may arrive before the release. | 5 of 5 passed; fails before |
 | `test_the_floating_addresses_of_a_killed_gateway_expire_together` | New, for GW-20: four addresses expire within 0.5 s of each other, in one of four attempts. Each attempt has a new cluster, because a first version that killed the successor next passed without the fix. | 8 of 8 passed; fails before (16 of 16 attempts) |
-| `FollowerOverItsCapacity...` | `KnownBugFailoverWaitsForASlowBackup` runs 2.5 MB/s with no loss, and `liveness` as its only, expected, failure (MOV-12). The mutation `trim_log_over_capacity` restores MOV-22. | Both pass. The mutant fails, with a delay of 20 s. |
+| `FollowerOverItsCapacity...` | It runs the original 2.5 MB/s again. That rate failed `liveness` when the repair began, and passes now, presumably because d81add7 shrank the log. It still has little margin. The mutation `trim_log_over_capacity` restores MOV-22. | Passes (deterministic); the mutant fails |

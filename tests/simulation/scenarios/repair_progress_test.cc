@@ -1,6 +1,5 @@
 // Repairs and copies finish, and a set that waits for one does not exhaust its switches.
 
-#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "simulation/mesh_specs.h"
@@ -144,13 +143,10 @@ TEST(RepairProgress, LargeCopyCostsAnotherSliceNoPacket) {
   scenario.expect_no_loss(5s);
 }
 
-ScenarioOptions create_slow_backup_options() {
-  return {.host_sites = {0, 0, 1},
-          .is_first_host_on_gateway_machine = true,
-          .profile = {.wan_delay = 1ms, .wan_bytes_per_s = 2'500'000}};
-}
-
-void crash_primary_over_capacity(Scenario& scenario) {
+TEST(RepairProgress, FollowerOverItsCapacityKeepsTheLogForASlowBackup) {
+  Scenario scenario({.host_sites = {0, 0, 1},
+                     .is_first_host_on_gateway_machine = true,
+                     .profile = {.wan_delay = 1ms, .wan_bytes_per_s = 2'500'000}});
   scenario.cluster.allocator.capacity_bytes = uint64_t{1} << 20;
   scenario.isolate_controllers(20s);
   for (int index = 0; index < 36; ++index) {
@@ -158,24 +154,6 @@ void crash_primary_over_capacity(Scenario& scenario) {
     scenario.run_for(20ms);
   }
   scenario.crash_processes(scenario.list_hosts({0}), 20s);
-}
-
-TEST(RepairProgress, KnownBugFailoverWaitsForASlowBackup) {
-  Scenario scenario(create_slow_backup_options());
-  crash_primary_over_capacity(scenario);
-  scenario.start_traffic(100ms, 100);
-  scenario.run_for(8s);
-  EXPECT_NONFATAL_FAILURE(scenario.expect_no_loss(5s), "liveness");
-  EXPECT_THAT(scenario.environment.get_violations(),
-              ::testing::ElementsAre(::testing::Key("liveness")))
-      << "MOV-12";
-}
-
-TEST(RepairProgress, FollowerOverItsCapacityKeepsTheLogForASlowBackup) {
-  Scenario scenario(create_slow_backup_options());
-  crash_primary_over_capacity(scenario);
-  // At the former rate, the transfer of the backup's lag alone takes as long as the liveness limit.
-  scenario.environment.profile.wan_bytes_per_s = 2'750'000;
   scenario.start_traffic(100ms, 100);
   scenario.run_for(8s);
   scenario.expect_no_loss(5s);
