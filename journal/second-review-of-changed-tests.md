@@ -70,7 +70,6 @@ These are costs of fixes, and belong in the changelog:
 
 | Promise | Cost |
 |---|---|
-| G9 | A primary with up to 35% loss can stay for a hold-down of 64 s. |
 | W5 | A standby that missed a change needs a controller to take over. |
 | W4 | A full queue can abort an attachment's move. |
 | F33 | Sites with different delays each get a burst; no test bounds their sum. `limits.memory_bytes` holds a third as many buckets behind a router or vswitch. |
