@@ -19,7 +19,7 @@ Only one part remains: probes no longer build a pacing debt of over 100 ms.
 | Datagrams counted over four round trips (chosen, then undone) | With MOV-13's fix, eight seeds of `SaturatedLink` with a queue of 5 ms dropped 62,361 datagrams instead of 309,950, and delivered 10,969 packets instead of 4,337. |
 
 **Why it was undone.** Random loss with jitter or on a longer route looks like a queue that other senders keep full: the RTT is above its minimum, and a lower rate changes nothing.
-A model tester of links showed on real processes that such a path fell to 0.4 Mbit/s. Tolerating more loss only moved the collapse. Seed 95 stalls again without the limit.
+A model tester of links showed on real processes that such a path fell to 0.4 Mbit/s. Tolerating more loss only moved the collapse. Seed 95 stalled again in a build without the limit and the hold-down. It passes on d81add7, which has no fix for it.
 
 Lost packets in 15 s on a link with an RTT of 20 ms and no rate limit, in one run each:
 
