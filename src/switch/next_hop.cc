@@ -33,6 +33,17 @@ std::vector<uint32_t> list_source_tables(nl_sock* netlink, uint32_t ip_address, 
   return tables;
 }
 
+// Null if the route has none.
+rtnl_nexthop* find_live_next_hop(rtnl_route* route) {
+  for (int index = 0; index < rtnl_route_get_nnexthops(route); ++index) {
+    rtnl_nexthop* next_hop = rtnl_route_nexthop_n(route, index);
+    if ((rtnl_route_nh_get_flags(next_hop) & RTNH_F_DEAD) == 0) {
+      return next_hop;
+    }
+  }
+  return nullptr;
+}
+
 // Returns the neighbor key of the route in `table` with the longest prefix and the lowest metric.
 std::optional<NetlinkMessage<ndmsg>> find_next_hop_in_table(uint32_t table, uint32_t ip_address) {
   const NetlinkPointer<nl_sock> netlink = open_netlink();
@@ -49,7 +60,7 @@ std::optional<NetlinkMessage<ndmsg>> find_next_hop_in_table(uint32_t table, uint
       netlink.get(), make_cache_allocator("route/route", RTM_GETROUTE, request),
       [&](rtnl_route* route) {
         const nl_addr* prefix = rtnl_route_get_dst(route);
-        rtnl_nexthop* next_hop = rtnl_route_nexthop_n(route, 0);
+        rtnl_nexthop* next_hop = find_live_next_hop(route);
         if (nl_addr_get_prefixlen(prefix) < min_length || !contains_address(prefix, ip_address)) {
           return;
         }

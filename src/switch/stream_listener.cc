@@ -54,14 +54,16 @@ std::optional<std::string> find_real_path(const std::string& path) {
 
 }  // namespace
 
-void add_real_socket_path(proto::AttachmentStatus& status) {
+void add_real_socket_path(proto::AttachmentStatus& status, std::set<std::string>& checked_paths) {
   const auto address = parse_listen_address(status.spec().stream().listen());
-  if (!address.ok() || address->unix_path.empty()) {
+  if (!address.ok() || address->unix_path.empty() || checked_paths.contains(address->unix_path)) {
     return;
   }
-  // Neither a report nor a specification can hold a path that is not UTF-8.
-  if (const std::optional<std::string> real_path = find_real_path(address->unix_path);
-      real_path.has_value() && google::protobuf::internal::IsStructurallyValidUTF8(*real_path)) {
+  const std::optional<std::string> real_path = find_real_path(address->unix_path);
+  if (!real_path.has_value()) {
+    checked_paths.insert(address->unix_path);
+  } else if (google::protobuf::internal::IsStructurallyValidUTF8(*real_path)) {
+    // Neither a report nor a specification can hold a path that is not UTF-8.
     status.set_real_socket_path(*real_path);
   }
 }

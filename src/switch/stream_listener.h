@@ -5,6 +5,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "spec/attachment_spec.h"
@@ -12,8 +13,9 @@
 
 namespace zinnia {
 
-// Sets `real_socket_path` from the status's specification.
-void add_real_socket_path(proto::AttachmentStatus& status);
+// Sets `real_socket_path` from the status's specification. A file system can stall the caller, so
+// paths without a symbolic link are added to `checked_paths` and not resolved again.
+void add_real_socket_path(proto::AttachmentStatus& status, std::set<std::string>& checked_paths);
 
 // A non-blocking listening socket, TCP or unix. It removes its own socket file when it is
 // destroyed.

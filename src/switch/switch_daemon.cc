@@ -74,8 +74,11 @@ absl::Status reserve_cpus(const SwitchOptions& options) {
   return absl::OkStatus();
 }
 
-proto::SwitchEnvelope wrap_report(proto::SwitchMessage report) {
-  std::ranges::for_each(*report.mutable_attachments(), add_real_socket_path);
+proto::SwitchEnvelope wrap_report(proto::SwitchMessage report,
+                                  std::set<std::string>& checked_socket_paths) {
+  for (proto::AttachmentStatus& status : *report.mutable_attachments()) {
+    add_real_socket_path(status, checked_socket_paths);
+  }
   proto::SwitchEnvelope envelope;
   *envelope.mutable_report() = std::move(report);
   return envelope;
@@ -186,20 +189,22 @@ class SwitchDaemon {
     // The older counters of a partial report must not follow these.
     partial_load_.Clear();
     next_load_id_ = 0;
-    control_loop_.post_task([this, session_index, id, hello = wrap_report(std::move(report))] {
-      sessions_[session_index]->send_hello(id, hello);
-    });
+    control_loop_.post_task(
+        [this, session_index, id, hello = wrap_report(std::move(report), checked_socket_paths_)] {
+          sessions_[session_index]->send_hello(id, hello);
+        });
   }
 
   void post_report(proto::SwitchMessage report) {
-    control_loop_.post_task([this, envelope = wrap_report(std::move(report))] {
-      for (const auto& session : sessions_) {
-        // The next load report supersedes this one, so a slow controller does without it.
-        if (!envelope.report().has_load() || !session->is_backlogged()) {
-          session->send_report(envelope);
-        }
-      }
-    });
+    control_loop_.post_task(
+        [this, envelope = wrap_report(std::move(report), checked_socket_paths_)] {
+          for (const auto& session : sessions_) {
+            // The next load report supersedes this one, so a slow controller does without it.
+            if (!envelope.report().has_load() || !session->is_backlogged()) {
+              session->send_report(envelope);
+            }
+          }
+        });
   }
 
   void handle_message(const proto::ControllerMessage& message,
@@ -356,6 +361,7 @@ class SwitchDaemon {
   PagePool pool_;
   // Empty once it has huge pages, which cost too much memory for thousands of idle switches.
   std::optional<PacketHeap> heap_;
+  std::set<std::string> checked_socket_paths_;
   // The periodic load report so far, and the endpoint at which it continues.
   proto::LoadReport partial_load_;
   EndpointId next_load_id_ = 0;

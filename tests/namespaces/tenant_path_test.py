@@ -240,6 +240,27 @@ class TenantPathTest(TenantPathBase):
         self.tenant.configure_network("address add 172.16.0.250/24 dev underlay")
         self.move_lan()
 
+    def test_a_move_ignores_a_dead_next_hop_of_a_multipath_route(self):
+        self.standby.configure_network(f"""
+            link add spare up type bridge
+            address add 172.17.0.1/24 dev spare
+            rule add from 172.16.0.96/28 table 100
+            route add default table 100 nexthop via 172.17.0.2 nexthop via {self.tenant_address}
+            link set spare down""")
+        self.create_slice(self.floating_port)
+        self.move_lan()
+        self.assertIn("172.16.0.100", self.standby.run_command("ip address"))
+
+    def test_known_bug_gw_50_a_move_commits_although_an_earlier_rule_has_no_next_hop(self):
+        self.standby.configure_network(f"""
+            rule add priority 1 to {self.tenant_address} table 101
+            route add default via 172.16.0.250 table 101
+            rule add priority 2 from 172.16.0.96/28 table 100
+            route add default dev underlay table 100""")
+        self.create_slice(self.floating_port)
+        self.move_lan()
+        self.assertIn("172.16.0.100", self.standby.run_command("ip address"))
+
     def test_a_standby_never_has_the_floating_address_while_it_probes(self):
         """Its machine would take the packets that it routes to the active gateway."""
         self.standby.configure_network("""
