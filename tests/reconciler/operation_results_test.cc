@@ -22,6 +22,17 @@ TEST_F(OperationResultsTest, RebalanceFailsIfAReturnMoveAborts) {
   EXPECT_EQ(read_members().front(), "s1");
 }
 
+TEST_F(OperationResultsTest, RebalanceSucceedsIfAReturningSliceIsDeleted) {
+  create_slice();
+  run_operation("drain { of { name: 's1' } }");
+  run_operation("uncordon { name: 's1' }");
+  set_copies_finish(false);
+  const uint64_t id = start_operation(parse_request("rebalance {}"));
+  ASSERT_TRUE(wait_for_phase(proto::Placement::PHASE_COPYING));
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
+}
+
 TEST_F(OperationResultsTest, EmptyReplicaSetTakesItsSwitchesOffStandby) {
   create_slice();
   const OperationView view = run_operation("consolidate {}");

@@ -122,8 +122,11 @@ class OperationStep {
   void add_return_blockers(std::vector<std::string>& blockers) const {
     std::map<std::string, const proto::MoveView*> last_moves;
     for (const uint64_t id : step_.store.list_move_ids(operation_)) {
-      const proto::MoveView& view = step_.store.find_move(id)->view();
-      if (view.reason().starts_with(kReturnReasonPrefix)) {
+      const proto::MoveRecord& move = *step_.store.find_move(id);
+      const proto::MoveView& view = move.view();
+      const bool is_deleted = step_.store.find_vswitch(move.vswitch_id()) == nullptr &&
+                              step_.store.find_attachment(move.attachment_id()) == nullptr;
+      if (!is_deleted && view.reason().starts_with(kReturnReasonPrefix)) {
         last_moves[fmt::format("{}/{}", view.slice(), view.vswitch())] = &view;
       }
     }

@@ -373,8 +373,11 @@ bool awaits_responsive_member(const VSwitchStep& vswitch) {
            vswitch.state.get_replica_status(placement, member).fence_epoch() !=
                placement.fence_epoch();
   };
+  // Without the others' answers, the fence would name the primary that it is to replace.
+  const Duration timeout =
+      has_primary_failed_copies(vswitch.record) ? kSilenceTimeout : kMemberFailureTimeout;
   return std::ranges::any_of(placement.current().members(), is_awaited) &&
-         !vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kMemberFailureTimeout);
+         !vswitch.step.has_elapsed(vswitch.timers.phase_started_at, timeout);
 }
 
 // Whether another controller replica may know of a replica with more state than this one does.

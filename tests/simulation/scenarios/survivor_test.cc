@@ -65,6 +65,19 @@ TEST(Survivor, ChainLeavesTheIsolatedSwitchOfAllItsPrimaries) {
   scenario.expect_no_loss(2s);
 }
 
+TEST(Survivor, LateAnswersStillReplaceAnIsolatedPrimary) {
+  Scenario scenario({.edit_spec = [](proto::SliceSpec& spec) { spec.set_site_diversity(true); },
+                     .host_sites = {0, 1, 1, 0, 0, 1},
+                     .profile = {.wan_delay = 160ms}});
+  scenario.start_traffic(20ms);
+  cut_tunnels(scenario, scenario.list_hosts({0}), scenario.list_hosts({1, 2, 3, 4, 5}));
+  cut_tunnels(scenario, scenario.list_hosts({1}), scenario.list_hosts({2}));
+  scenario.run_for(2s);
+  const uint64_t delivered_count = scenario.get_counter("packets.delivered");
+  scenario.run_for(17s);
+  EXPECT_GT(scenario.get_counter("packets.delivered"), delivered_count);
+}
+
 TEST(Survivor, IsolatedBackupDoesNotDeposeItsPrimary) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
