@@ -17,4 +17,4 @@ It waits until every primary reports the stored version, because after a restore
 
 **Tests.** Without the fix, `Router.JoinedRingsWithDistantBackupsDropNothing` delivers 2,216 of one flow's 2,668 packets, and `CyclePortsTest` finds the cycle. `RestoredRingTest` covers restores.
 
-On real processes, at load averages of 40 to 130 on 32 cores, the case still lost 2 to 50,469 packets in five runs. Its control lost 27,074 in one run, and 0 and 2,463 before the fix, so the overloaded host is the inferred cause. It has not been run on an idle host.
+On real processes, at load averages of 40 to 130 on 32 cores, the case still lost 2 to 50,469 packets in five runs. Its control lost 27,074 in one run, and 0 and 2,463 before the fix, so the overloaded host is the inferred cause. On an idle host the case lost nothing in five runs, but its control did: [MOV-34](MOV-34-joined-rings-still-drop.md).
