@@ -317,7 +317,8 @@ def test_the_rate_of_a_slice_sums_its_parallel_vswitches(browser, cluster, creat
             for _ in batch:
                 tenant.attachments[f"{name}-wan"].receive_frame()
         total, *rates = browser.execute_script("""return [...document.querySelectorAll(
-            "#slices td:nth-child(5), #slice td:nth-child(6)")].map((cell) => +cell.innerText)""")
+            "#slices td:nth-child(5), #slice td:nth-child(6)")]
+            .map((cell) => +cell.innerText.replace("K", "e3"))""")
         return min(rates) >= 2 and total >= 1.5 * max(rates)
 
     wait_until(exceeds_each_vswitch, "a rate of the slice above that of each vswitch")
