@@ -25,9 +25,11 @@ bool ProtectionTracker::may_hold_replica(const SimulatedSwitch& host, int vswitc
   if (!slice_.is_created() || !cluster_.views.is_current()) {
     return true;
   }
-  const Switches participants =
-      cluster_.views.list_participants(slice_.view.vswitches(vswitch_index));
+  const proto::VSwitchView& vswitch = slice_.view.vswitches(vswitch_index);
+  const Switches participants = cluster_.views.list_participants(vswitch);
+  // Until a move commits, the last records may be on only one member of the new set.
   return participants.empty() || std::ranges::count(participants, &host) > 0 ||
+         std::ranges::count(cluster_.views.list_former_members(vswitch), &host) > 0 ||
          std::ranges::count(recent_members_[vswitch_index], &host) > 0;
 }
 

@@ -101,6 +101,25 @@ TEST(Checkers, CountASecondLossOnlyBeforeProtectionReturns) {
   }
 }
 
+TEST(Checkers, CountTheLossOfAMovesSourceOnlyUntilTheMoveCommits) {
+  for (const bool is_target_cut_off : {false, true}) {
+    Scenario scenario({.chain = {.backup_count = 1}, .host_sites = {0, 0, 1, 0}});
+    scenario.environment.profile.wan_delay = 30ms;
+    const uint64_t epoch = scenario.get_vswitch_view().epoch();
+    scenario.request_move({2, 1});
+    while (scenario.get_vswitch_view().epoch() == epoch && scenario.environment.get_time() < 60s) {
+      scenario.run_for(100us);
+    }
+    if (is_target_cut_off) {
+      scenario.start_fault(create_pause(scenario.get_host(2)), 1s);
+    }
+    scenario.run_for(250ms);
+    scenario.crash_processes(scenario.list_hosts({1}));
+    scenario.crash_processes(scenario.list_hosts({0}));
+    EXPECT_EQ(scenario.tenants[0].protection.has_double_fault(0), is_target_cut_off);
+  }
+}
+
 TEST(Checkers, ReportAStallThatNoInjectedFaultExplains) {
   Scenario scenario;
   scenario.start_traffic(10ms);
