@@ -94,6 +94,7 @@ class LinkSender {
   bool set_suspended(bool is_suspended) {
     return std::exchange(is_suspended_, is_suspended) != is_suspended;
   }
+  bool is_suspended() const { return is_suspended_; }
   // More released packets wait than one send takes.
   bool has_backlog() const;
 
