@@ -2,6 +2,7 @@
 
 #include "attachment/records.h"
 #include "node/attachment_role.h"
+#include "spec/attachment_spec.h"
 
 namespace zinnia {
 namespace {
@@ -248,9 +249,12 @@ Time Attachment::open_port(Time now) {
     if (is_open_ && interface_.has_value()) {
       interface_->announce_addresses();
     }
-    is_report_due_ |= open_error_ != status.message();
-    open_error_ = std::string(status.message());
+    const std::string error(get_port_state().is_flushing ? kPortOpeningMessage : status.message());
+    is_report_due_ |= std::exchange(open_error_, error) != error;
     next_open_time_ = now + kOpenRetryInterval;
+  } else if (is_open_ && !open_error_.empty() && !get_port_state().is_flushing) {
+    open_error_.clear();
+    is_report_due_ = true;
   }
   return is_open_ ? kNever : next_open_time_;
 }

@@ -80,7 +80,8 @@ std::string AttachmentMove::describe_bgp_obstacle(const Source& source) const {
 void AttachmentMove::wait_for_target(const Source& source, Time now) {
   std::string obstacle = describe_obstacle(source);
   if (obstacle.empty() && is_floating_ && target_.lacks_tenant_path() &&
-      (source.has_path_proof || now < stage_start_ + kTenantPathTimeout)) {
+      (source.has_path_proof ||
+       std::min(now, source.port.path_probe_time) < stage_start_ + kTenantPathTimeout)) {
     obstacle = fmt::format("gateway {} does not reach the next hop to vxlan.remote",
                            request_.target().switch_name());
   }
@@ -112,7 +113,7 @@ void AttachmentMove::wait_for_route(const Source& source, Time now) {
     should_attract_ = true;
     retry_ = {};
   }
-  if (!target_.is_attracting()) {
+  if (!target_.is_attracting() || source.port.is_metric_pending) {
     stage_start_ = now;
   }
   // A frame that arrives while the route converges proves nothing, but the tenant's next one does.
@@ -125,14 +126,19 @@ void AttachmentMove::wait_for_route(const Source& source, Time now) {
   }
 }
 
+bool AttachmentMove::lacks_route_proof(const Source& source) const {
+  return target_ingress_time_ == kNever &&
+         (needs_target_ingress_ ||
+          (source.port.has_echo_reply.value_or(false) && target_.lacks_echo_reply()));
+}
+
 Time AttachmentMove::wait_for_drain(const Source& source, Time now) {
   if (is_floating_ && source.last_ingress_time >= stage_start_ + kPortDrainTimeout) {
     refuse_move("the underlay still sends to the source");
     return now;
   }
   // Only a current answer shows that the target holds no frame.
-  if (needs_target_ingress_ && target_ingress_time_ == kNever &&
-      now >= stage_start_ + kPortDrainTimeout && has_new_answer_) {
+  if (lacks_route_proof(source) && now >= stage_start_ + kPortDrainTimeout && has_new_answer_) {
     refuse_move("the underlay does not send to gateway " + request_.target().switch_name());
     return now;
   }
@@ -167,7 +173,8 @@ Time AttachmentMove::check_floating_drain(const Source& source, Time now) {
           : std::max(stage_start_, source.last_ingress_time) + kRouteConvergenceTime;
   const bool is_quiet = std::min(now, source.port.unread_since) >= ingress_end_time;
   quiet_time_ = is_quiet ? std::min(quiet_time_, now) : kNever;
-  is_route_silent_ = is_quiet && !needs_target_ingress_ && unanswered_count_ <= kMaxUnansweredCount;
+  is_route_silent_ =
+      is_quiet && !lacks_route_proof(source) && unanswered_count_ <= kMaxUnansweredCount;
   const bool is_sent =
       has_stopped_egress() && source.port.is_settled && !source.has_unwritten_frames;
   egress_end_time_ = is_sent ? std::min(egress_end_time_, now) : kNever;

@@ -70,6 +70,8 @@ class AttachmentMove {
   std::string describe_bgp_obstacle(const Source& source) const;
   void wait_for_target(const Source& source, Time now);
   void wait_for_route(const Source& source, Time now);
+  // Whether the remote endpoint's packets are known to have reached the source, and not the target.
+  bool lacks_route_proof(const Source& source) const;
   Time wait_for_drain(const Source& source, Time now);
   // Returns when a floating address has no frame on its way in either direction. Before that is
   // known, the result is the time of the next check.

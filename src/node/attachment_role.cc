@@ -200,6 +200,7 @@ GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
   state.set_has_client(port.has_client() && is_stopped && port.is_settled && has_proof);
   state.set_lacks_tenant_path(is_floating() ? !has_proof : !state.has_client());
   state.set_lacks_bgp_session(port.lacks_bgp_session);
+  state.set_lacks_echo_reply(!port.has_echo_reply.value_or(true));
   if (attraction_.has_value() && (move_id == 0 || move_id == attraction_->move_id)) {
     state.set_is_attracting(has_attraction_lease(now) && port_mode_.has_value() &&
                             port_mode_->first == PortMode::kAttracting && port.is_settled);

@@ -56,6 +56,16 @@ struct PortState {
   // A routing daemon must announce the floating address, and the last probe found no established
   // BGP connection in the gateway's network namespace.
   bool lacks_bgp_session = false;
+  // When the last finished probe of a floating address's next hop began.
+  Time path_probe_time = kNever;
+  // Whether the remote endpoint's reply to a ping from the floating address has arrived in this
+  // move. Absent if the port sends none.
+  std::optional<bool> has_echo_reply;
+  // In kYielding, the route is still as preferred as in kActive.
+  bool is_metric_pending = false;
+  // A new floating address drops its input, which the remote endpoint may have queued for a former
+  // tenant. Only Host::set_port_mode() leads to the end of that.
+  bool is_flushing = false;
 };
 
 // Everything that a Node does to the outside. The daemon implements it with sockets and the

@@ -329,6 +329,33 @@ TEST_F(MovableAttachmentTest, AFloatingMoveCommitsAfterOneFrameDuringRouteConver
   EXPECT_EQ(fabric.get_gateway(kFloatingId), kStandby);
 }
 
+TEST_F(MovableAttachmentTest, ASilentTenantThatAnswersPingsStaysIfTheTargetGetsNoReply) {
+  fabric.edit_port_state = [](size_t node, EndpointId /*id*/, PortMode /*mode*/, PortState& state) {
+    state.has_echo_reply = node != kStandby;
+  };
+  PortMode source_mode = PortMode::kStandby;
+  fabric.port_mode_observer = [&](size_t node, EndpointId id, PortMode mode) {
+    source_mode = node == 0 && id == kFloatingId ? mode : source_mode;
+  };
+  start_attachments();
+  fabric.publish_movable_attachments(kStandby);
+  fabric.run_for(kTargetReadyTimeout);
+  EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
+  EXPECT_EQ(source_mode, PortMode::kActive);
+}
+
+TEST_F(MovableAttachmentTest, AnUnfinishedProbeDoesNotShowThatTheRemoteEndpointIsDown) {
+  fabric.edit_port_state = [](size_t /*node*/, EndpointId /*id*/, PortMode /*mode*/,
+                              PortState& state) {
+    state.path_proof_time.reset();
+    state.path_probe_time = Time::min();
+  };
+  start_attachments();
+  fabric.publish_movable_attachments(kStandby);
+  fabric.run_for(2 * kTargetReadyTimeout);
+  EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
+}
+
 TEST_F(MovableAttachmentTest, KnownBugAMoveToAGatewayWithoutARouteLosesFramesBeforeItAborts) {
   // Only the source has a route, so the underlay drops frames while it withdraws the address.
   bool is_withdrawn = false;
