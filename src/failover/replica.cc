@@ -9,6 +9,7 @@ using proto::ReplicaStatus;
 // A learner takes shorter turns, because each changed entry may need a new page.
 constexpr uint64_t kApplyBytesPerTurn = 64 * 1024;
 constexpr uint64_t kLearnBytesPerTurn = 8 * 1024;
+constexpr Duration kAnnouncementInterval = 1s;
 
 }  // namespace
 
@@ -156,6 +157,22 @@ void Replica::become_survivor(const proto::Member& member, Time now) {
   start_term(replica_set, desired_.placement.generation(), nullptr, now);
 }
 
+// It is repeated, because a neighbor without controllers may know no member that it could ask.
+void Replica::announce_location(Time now) {
+  // Every replica of a neighbor hears of it, because that neighbor may be failing over too.
+  const proto::VSwitchConfig& config = log_.get_state().get_config();
+  std::vector<Address> addresses = list_neighbor_addresses(context_.slice, config);
+  for (const proto::Port& port : config.ports()) {
+    std::ranges::copy(context_.slice.forwarding.list_members(port.peer_id()),
+                      std::back_inserter(addresses));
+  }
+  remove_duplicates(addresses);
+  for (const Address address : addresses) {
+    context_.slice.send_redirect(address, context_.id);
+  }
+  announcement_deadline_ = now + kAnnouncementInterval;
+}
+
 void Replica::start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
                          std::unique_ptr<Primary> primary, Time now) {
   follower_.send_acks(true, now);
@@ -168,18 +185,7 @@ void Replica::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   term_ = std::make_unique<PrimaryTerm>(context_, desired_, log_, replica_set, generation,
                                         std::move(primary), now);
   follow_log(now);
-
-  // Every replica of a neighbor hears of it, because that neighbor may be failing over too.
-  const proto::VSwitchConfig& config = log_.get_state().get_config();
-  std::vector<Address> addresses = list_neighbor_addresses(context_.slice, config);
-  for (const proto::Port& port : config.ports()) {
-    std::ranges::copy(context_.slice.forwarding.list_members(port.peer_id()),
-                      std::back_inserter(addresses));
-  }
-  remove_duplicates(addresses);
-  for (const Address address : addresses) {
-    context_.slice.send_redirect(address, context_.id);
-  }
+  announce_location(now);
 
   for (ByteVector body; early_messages_.get_size() > 0;) {
     const uint64_t offset = early_messages_.get_begin();
@@ -283,7 +289,10 @@ Time Replica::run_control(Time now) {
   follower_.set_status_awaited(is_status_awaited());
   const Time deadline = responder_.run(now);
   if (term_ != nullptr) {
-    return std::min(deadline, term_->run_control(now));
+    if (now >= announcement_deadline_) {
+      announce_location(now);
+    }
+    return std::min({deadline, announcement_deadline_, term_->run_control(now)});
   }
   return std::min(deadline, may_campaign() ? election_.run(now) : kNever);
 }

@@ -75,6 +75,7 @@ class Replica {
   void enter_view(const View& view, Time now);
   void become_primary(std::unique_ptr<Primary> primary, Time now);
   void become_survivor(const proto::Member& member, Time now);
+  void announce_location(Time now);
   void start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
                   std::unique_ptr<Primary> primary, Time now);
   void step_down();
@@ -105,6 +106,7 @@ class Replica {
   // The last view in which this replica was the primary.
   View authored_view_;
   Time drain_deadline_{};
+  Time announcement_deadline_{};
   PeerWatches watches_;
   SurveyResponder responder_;
   // Link data for a later view, one message per record.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "failover/replica.h"
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -49,8 +50,15 @@ TEST(RepairProgress, IsProtectedOnlyOnceTheOutputsOfARestartedGatewayAreLogged) 
   scenario.start_fault(create_slow_reader(scenario.get_gateway(1)), 30s);
   scenario.mesh_tenants[0].start_flow(0, 1, 9000, 100us, 150ms);
   scenario.run_for(650ms);
+  // The gateway's crash would lose the packets that the router has not committed.
+  const ReplicaLog& log =
+      scenario.get_host(0).find_replica(scenario.get_vswitch_view().id())->get_log();
+  ASSERT_TRUE(scenario.run_until(
+      [&] { return log.get_committed_metadata().links[0].cursors.input >= uint64_t{1500} * 9000; },
+      2s));
   scenario.crash_processes({&scenario.get_gateway(0)}, 200ms);
   scenario.run_for(1s);
+  EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_DEGRADED);
   ASSERT_TRUE(scenario.run_until(
       [&] { return scenario.get_vswitch_view().health() == proto::HEALTH_PROTECTED; }, 20s))
       << scenario.get_vswitch_view().detail();
