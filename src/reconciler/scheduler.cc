@@ -239,6 +239,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     trim_deletions(step);
   } else if (key == kMetaKey) {
     record_empty_fabric(step);
+    finish_gateway_quarantines(step, task.deletion_times);
   } else if (key == kRepairsKey) {
     start_repairs(step);
   } else if (key == kExecutorKey) {
@@ -249,6 +250,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     const std::string name = key.substr(kSwitchPrefix.size());
     register_switch(step, name);
     finish_claim_releases(step, name, task.release_times);
+    record_mount_table(step, name);
   } else if (record && record->has_vswitch()) {
     evaluate_vswitch(VSwitchStep(step, record->vswitch(), task.vswitch_timers));
   } else if (record && record->has_attachment() &&

@@ -39,6 +39,7 @@ class Scheduler {
     VSwitchTimers vswitch_timers;
     KeyTimers key_timers;
     ReleaseTimes release_times;
+    DeletionTimes deletion_times;
   };
 
   void mark_vswitches_dirty(const std::set<EndpointId>& ids);

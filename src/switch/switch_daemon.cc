@@ -16,6 +16,7 @@
 #include "switch/controller_session.h"
 #include "switch/gateway_restart.h"
 #include "switch/message_parts.h"
+#include "switch/mount_monitor.h"
 #include "switch/orphaned_output.h"
 #include "switch/packet_heap.h"
 #include "switch/packet_loop.h"
@@ -96,6 +97,9 @@ class SwitchDaemon {
         }) {
     control_loop_.handle_stop_signals([this] { control_loop_.stop(); });
     pool_.set_capacity(options.capacity_memory_bytes);
+    if (options.is_gateway) {
+      mount_monitor_.emplace(control_loop_, [this] { report_mount_table(); });
+    }
     packet_loop_.emplace(
         options, node_options, std::move(tunnel), pool_,
         PacketLoop::Handlers{
@@ -190,7 +194,12 @@ class SwitchDaemon {
     partial_load_.Clear();
     next_load_id_ = 0;
     control_loop_.post_task(
-        [this, session_index, id, hello = wrap_report(std::move(report), checked_socket_paths_)] {
+        [this, session_index, id,
+         hello = wrap_report(std::move(report), checked_socket_paths_)]() mutable {
+          if (mount_monitor_.has_value()) {
+            *hello.mutable_report()->mutable_hello()->mutable_mount_table() =
+                mount_monitor_->get_table();
+          }
           sessions_[session_index]->send_hello(id, hello);
         });
   }
@@ -258,6 +267,14 @@ class SwitchDaemon {
   }
 
   // These run on the control thread.
+
+  void report_mount_table() {
+    proto::SwitchEnvelope envelope;
+    *envelope.mutable_report()->mutable_mount_table() = mount_monitor_->get_table();
+    for (const auto& session : sessions_) {
+      session->send_report(envelope);
+    }
+  }
 
   void post_message(size_t session_index, ConnectionId id, proto::ControllerMessage message) {
     auto configs = compiler_.take_configs(message);
@@ -351,6 +368,7 @@ class SwitchDaemon {
   std::thread packet_thread_;
   // Empty unless the switch is a gateway.
   std::optional<GatewayRestart> restart_;
+  std::optional<MountMonitor> mount_monitor_;
   PageArena arena_;
   ConfigCompiler compiler_;
   std::vector<std::unique_ptr<ControllerSession>> sessions_;

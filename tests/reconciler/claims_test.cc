@@ -101,6 +101,18 @@ TEST_F(ClaimsTest, TheDeletionOfAGatewayEndsItsPendingReleases) {
   expect_accepted("beta", "gateway: 'gw1'", kVni);
 }
 
+TEST_F(ClaimsTest, TheVniOfADeletedGatewayStaysInQuarantine) {
+  expect_accepted("acme", "gateway: 'gw3'", kVni);
+  run_for(1s);
+  disconnect_switch("gw3");
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  expect_refused_for_acme("gateway: 'gw1'", kVni);
+  const Time deletion_time = now;
+  start_operation(parse_request("delete_switch: 'gw3'"));
+  expect_accepted("beta", "gateway: 'gw1'", kVni);
+  EXPECT_GE(now - deletion_time, 4s);
+}
+
 TEST_F(ClaimsTest, AGatewayThatNeverReportedTheAttachmentMustStillConfirm) {
   switches["gw1"].is_running = false;
   expect_accepted("acme", "gateway: 'gw1'", kSocket);

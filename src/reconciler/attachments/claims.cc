@@ -29,6 +29,8 @@ struct HeldClaim {
   bool is_release_pending = false;
   // The pending release is confirmed.
   bool is_quarantined = false;
+  // See list_socket_files().
+  std::vector<std::string> socket_files;
 };
 
 // Returns the fields of `spec` that determine its claim at `gateway`.
@@ -77,16 +79,33 @@ bool is_released(const ClusterState& state, const proto::Hello& gateway,
          !awaits_orphaned_output(gateway, release);
 }
 
+// Returns the file that the normalized `path` names in each mount above it, as MAJOR:MINOR/PATH.
+// That includes the mounts that others hide.
+std::vector<std::string> list_socket_files(const std::string& path, const proto::Hello& gateway) {
+  const auto append_slash = [](const std::string& directory) {
+    return directory.ends_with('/') ? directory : directory + '/';
+  };
+  std::vector<std::string> files;
+  for (const proto::MountTable::Mount& mount : gateway.mount_table().mounts()) {
+    if (const std::string prefix = append_slash(mount.mount_point()); path.starts_with(prefix)) {
+      files.push_back(append_slash(mount.source()) + path.substr(prefix.size()));
+    }
+  }
+  return files;
+}
+
 std::optional<HeldClaim> build_claim(const proto::AttachmentSpec& spec, const proto::Hello& gateway,
                                      SliceId slice_id, const std::string& full_name) {
   auto claim = parse_claim(extract_claimed_fields(spec, gateway.name()));
   if (!claim.ok()) {
     return std::nullopt;
   }
-  if (auto& stream = claim->stream; stream && !stream->unix_path.empty()) {
+  HeldClaim held{*std::move(claim), &gateway, slice_id, "attachment " + full_name};
+  if (auto& stream = held.claim.stream; stream && !stream->unix_path.empty()) {
     stream->unix_path = normalize_socket_path(stream->unix_path, gateway.working_directory());
+    held.socket_files = list_socket_files(stream->unix_path, gateway);
   }
-  return HeldClaim{*std::move(claim), &gateway, slice_id, "attachment " + full_name};
+  return held;
 }
 
 std::optional<ClaimScope> find_common_scope(const proto::Hello& first, const proto::Hello& second) {
@@ -107,8 +126,11 @@ std::optional<ClaimScope> find_common_scope(const proto::Hello& first, const pro
 
 std::optional<std::string> describe_conflict(const HeldClaim& requested, const HeldClaim& held) {
   const std::optional<ClaimScope> scope = find_common_scope(*requested.gateway, *held.gateway);
+  const bool is_same_file = std::ranges::find_first_of(requested.socket_files, held.socket_files) !=
+                            requested.socket_files.end();
   const std::optional<std::string> conflict =
-      scope ? find_conflict(requested.claim, held.claim, held.owner, *scope) : std::nullopt;
+      scope ? find_conflict((is_same_file ? held : requested).claim, held.claim, held.owner, *scope)
+            : std::nullopt;
   if (!conflict) {
     return std::nullopt;
   }
@@ -117,6 +139,9 @@ std::optional<std::string> describe_conflict(const HeldClaim& requested, const H
     description +=
         fmt::format(", which shares its {} with gateway {}",
                     scope == ClaimScope::kSite ? "site" : "machine", requested.gateway->name());
+  }
+  if (is_same_file && requested.claim.stream != held.claim.stream) {
+    description += "; a bind mount makes both paths name one file";
   }
   if (held.is_quarantined) {
     description += kQuarantineSuffix;
@@ -177,6 +202,20 @@ void add_reported_claims(const ClusterState& state, const proto::Hello& gateway,
   }
 }
 
+void add_deleted_gateways_claims(const StoreCache& store, const auto& is_relevant,
+                                 std::vector<HeldClaim>& claims) {
+  for (const proto::SwitchRecord& record : store.get_meta().quarantined_gateways()) {
+    for (const PendingRelease& release : record.pending_releases()) {
+      auto claim =
+          build_claim(release.spec(), record.identity(), release.slice_id(), release.full_name());
+      if (claim && is_relevant(release.spec(), record.identity())) {
+        claim->is_release_pending = claim->is_quarantined = true;
+        claims.push_back(*std::move(claim));
+      }
+    }
+  }
+}
+
 // `is_relevant` takes an attachment's specification and the identity of a gateway.
 template <typename Predicate>
 std::vector<HeldClaim> list_held_claims(const ClusterState& state, Predicate is_relevant) {
@@ -213,6 +252,7 @@ std::vector<HeldClaim> list_held_claims(const ClusterState& state, Predicate is_
     }
     add_reported_claims(state, gateway, is_relevant, claims);
   }
+  add_deleted_gateways_claims(state.store, is_relevant, claims);
   return claims;
 }
 
@@ -240,14 +280,17 @@ absl::Status check_own_claims(const StoreCache& store, const proto::SliceSpec& s
 }
 
 // Two claims that can carry one tenant's packets to another have one of these in common.
-std::vector<std::string> list_claim_keys(const AttachmentClaim& claim) {
+std::vector<std::string> list_claim_keys(const HeldClaim& held) {
+  const AttachmentClaim& claim = held.claim;
   if (claim.vxlan) {
     return {fmt::format("vni {} {}", claim.vxlan->vni, claim.vxlan->remote.get_ip()),
             fmt::format("address {}", claim.vxlan->local.get_ip())};
   }
-  return {claim.stream ? fmt::format("stream {} {}", claim.stream->tcp_address.get_port(),
-                                     claim.stream->unix_path)
-                       : "tap " + claim.tap_name};
+  std::vector<std::string> keys = held.socket_files;
+  keys.push_back(claim.stream ? fmt::format("stream {} {}", claim.stream->tcp_address.get_port(),
+                                            claim.stream->unix_path)
+                              : "tap " + claim.tap_name);
+  return keys;
 }
 
 }  // namespace
@@ -367,6 +410,50 @@ void finish_claim_releases(Step& step, const std::string& gateway, ReleaseTimes&
   }
 }
 
+void begin_gateway_quarantine(Step& step, const proto::SwitchRecord& record) {
+  proto::SwitchRecord remainder;
+  for (const PendingRelease& release : record.pending_releases()) {
+    if (release.spec().has_vxlan()) {
+      *remainder.add_pending_releases() = release;
+    }
+  }
+  if (!remainder.pending_releases().empty()) {
+    *remainder.mutable_identity() = record.identity();
+    *step.edit_record(kMetaKey).mutable_meta()->add_quarantined_gateways() = std::move(remainder);
+  }
+}
+
+void finish_gateway_quarantines(Step& step, DeletionTimes& deletion_times) {
+  const auto& records = step.store.get_meta().quarantined_gateways();
+  google::protobuf::RepeatedPtrField<proto::SwitchRecord> remaining;
+  DeletionTimes previous_times = std::exchange(deletion_times, {});
+  for (const proto::SwitchRecord& record : records) {
+    const IncarnationId& key = record.identity().incarnation();
+    deletion_times[key] = previous_times.try_emplace(key, step.now).first->second;
+    if (!step.has_elapsed(deletion_times[key], kVniQuarantineTime)) {
+      *remaining.Add() = record;
+    }
+  }
+  if (remaining.size() < records.size()) {
+    *step.edit_record(kMetaKey).mutable_meta()->mutable_quarantined_gateways() =
+        std::move(remaining);
+  }
+}
+
+void record_mount_table(Step& step, const std::string& gateway) {
+  const proto::Hello& latest = get_latest_identity(step.state, gateway);
+  // A write of `step` may register another process.
+  if (latest.has_mount_table() && !step.has_writes() &&
+      step.state.is_reachable(step.state.make_member(gateway)) &&
+      latest.mount_table().SerializeAsString() !=
+          step.state.get_identity(gateway).mount_table().SerializeAsString()) {
+    *step.edit_record(make_key(kSwitchPrefix, gateway))
+         .mutable_switch_record()
+         ->mutable_identity()
+         ->mutable_mount_table() = latest.mount_table();
+  }
+}
+
 bool names_quarantine(std::string_view message) {
   return absl::EndsWith(std::string(message), kQuarantineSuffix);
 }
@@ -377,7 +464,7 @@ std::vector<std::string> list_claim_conflicts(const ClusterState& state) {
   std::map<std::pair<std::string, std::string>, std::vector<const HeldClaim*>> groups;
   std::map<std::string, std::string> conflicts_by_owner;
   for (const HeldClaim& claim : claims) {
-    for (const std::string& key : list_claim_keys(claim.claim)) {
+    for (const std::string& key : list_claim_keys(claim)) {
       std::vector<const HeldClaim*>& group = groups[{claim.gateway->site(), key}];
       for (const HeldClaim* other : group) {
         if (auto conflict = other->slice_id != claim.slice_id && !other->is_release_pending

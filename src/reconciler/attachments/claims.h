@@ -37,6 +37,17 @@ using ReleaseTimes = std::map<std::pair<EndpointId, uint64_t>, Time>;
 // Frees the claims that `gateway` is known to have released.
 void finish_claim_releases(Step& step, const std::string& gateway, ReleaseTimes& release_times);
 
+// Keeps the pending VXLAN releases of a gateway that `step` deletes, for one quarantine.
+void begin_gateway_quarantine(Step& step, const proto::SwitchRecord& record);
+
+// When this replica first saw each quarantined gateway deleted.
+using DeletionTimes = std::map<IncarnationId, Time>;
+
+void finish_gateway_quarantines(Step& step, DeletionTimes& deletion_times);
+
+// Stores the mounts that `gateway` has reported since its registration, for while it is down.
+void record_mount_table(Step& step, const std::string& gateway);
+
 // Whether an error message of check_claims() names a quarantine, which ends by itself.
 bool names_quarantine(std::string_view message);
 

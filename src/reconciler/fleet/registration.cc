@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "base/refusals.h"
+#include "reconciler/attachments/claims.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/slices/slice_reports.h"
@@ -181,6 +182,7 @@ absl::Status delete_switch(Step& step, const std::string& name) {
   meta.mutable_deleted_former_incarnations()->MergeFrom(
       step.store.find_switch(name)->former_incarnations());
   trim_incarnations(*meta.mutable_deleted_former_incarnations(), kDeletedIncarnationLimit);
+  begin_gateway_quarantine(step, *step.store.find_switch(name));
   erase_switch_policy(step, name);
   step.erase_record(make_key(kSwitchPrefix, name));
   step.events.push_back(fmt::format("switch {} is deleted", name));

@@ -133,6 +133,10 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     session.reported_suspicions = message.suspicions();
   }
   set_reachable(session, true, now);
+  if (message.has_mount_table()) {
+    *session.identity.mutable_mount_table() = message.mount_table();
+    changes_.incarnations.insert(session.identity.incarnation());
+  }
   if (message.is_orphaned_output_drained()) {
     session.identity.clear_has_orphaned_output();
   }

@@ -1,0 +1,45 @@
+"""Two socket paths that name one file through a bind mount are one address."""
+
+import json
+
+import namespace_lab as lab
+import tenant_path_test
+from namespace_test_base import run_tests
+
+
+class BindMountTest(tenant_path_test.TenantPathBase):
+    def apply_slice(self, name, path, *options):
+        self.cluster.run_cli("apply", *options, "-f", "-", input_text=json.dumps({
+            "name": name,
+            "attachments": [
+                {"name": "lan", "gateway": "gw1", "stream": {"listen": f"unix:{path}"}},
+                {"name": "wan", "gateway": "gw2", "stream": {"listen": f"unix:/run/{name}"}}],
+            "vswitches": [{"name": "edge", "functions": [{"meter": {}}]}],
+            "links": [{"from": "lan", "to": "edge.inside"},
+                      {"from": "edge.outside", "to": "wan"}]}))
+
+    def is_path_refused(self, path):
+        try:
+            self.apply_slice("blue", path, "--dry-run")
+        except RuntimeError as error:
+            self.assertRegex(str(error), "attachment red/lan already listens .* bind mount")
+            return True
+        return False
+
+    def test_a_bind_mount_of_a_socket_directory_gives_no_second_address(self):
+        lab.run_command(["mkdir", "/run/sockets", "/run/an alias"])
+        # The mount is private to the namespace of the running gateway.
+        lab.run_command(["nsenter", "--mount", "--target", str(self.processes["gw1"].pid),
+                         "mount", "-n", "--bind", "/run/sockets", "/run/an alias"])
+        self.apply_slice("red", "/run/sockets/lan", "--wait")
+        self.assertTrue(self.is_path_refused("/run/an alias/lan"))
+        self.assertFalse(self.is_path_refused("/run/an alias/other"))
+
+        self.processes["gw1"].kill()
+        self.restart_daemon("c1")
+        lab.wait_until(lambda: self.cluster.count_connected_switches() == 4, "connected switches")
+        self.assertTrue(self.is_path_refused("/run/an alias/lan"))
+
+
+if __name__ == "__main__":
+    run_tests()
