@@ -227,8 +227,9 @@ void LinkSender::resolve_foreign_flight(Time now) {
 }
 
 Time LinkSender::transmit(Time now) {
-  reserve_.update_backlog(get_cursor() - queue_->get_begin(), now);
-  const bool is_full = reserve_.update_queue_size(get_cursor() - peer_committed_, allowed_size_);
+  reserve_.update_backlog({queue_->get_begin(), get_cursor()}, now);
+  const bool is_full =
+      reserve_.update_queue_size(get_cursor() - peer_committed_, allowed_size_, now);
   full_since_ = is_full ? std::min(full_since_, now) : kNever;
   // The pause of a move adds nothing to a queue that does not drain. Consecutive moves can cause
   // such a stall, so it counts only once they have been postponed for kLinkStallTimeout.

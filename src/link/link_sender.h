@@ -69,7 +69,8 @@ class LinkSender {
     const uint64_t end = get_cursor() + byte_count;
     const uint64_t limit = std::max(peer_committed_, unconfirmed_end_) + allowed_size_;
     return (end <= limit || end <= limit + reserve_.get_size(allowed_size_)) &&
-           end - queue_->get_begin() <= kMaxUnfreedFactor * allowed_size_;
+           end - queue_->get_begin() <=
+               kMaxUnfreedFactor * allowed_size_ + reserve_.get_extension(allowed_size_);
   }
   bool is_nearly_full() const { return !can_retain(allowed_size_ / 2); }
 
@@ -108,6 +109,7 @@ class LinkSender {
     peer_committed_ = std::clamp(offset, peer_committed_, get_cursor());
     unconfirmed_end_ = 0;
   }
+  QueueReserve& get_reserve() { return reserve_; }
   const SparseQueue& get_queue() const { return *queue_; }
   RangeSource get_range_source() const { return {queue_, released_.get_committed()}; }
   bool is_stalled() const { return is_stalled_; }
@@ -160,7 +162,8 @@ class LinkSender {
 
   static constexpr uint64_t kMaxUnsentBytes = uint64_t{256} << 10;
   static constexpr uint64_t kMaxUnfreedFactor = 4 + QueueReserve::kMaxFactor;
-  static_assert(kMaxUnfreedFactor * kMaxRetention < kMaxRetainedBytes);
+  static_assert(kMaxUnfreedFactor * kMaxRetention + QueueReserve::kMaxExtension <
+                kMaxRetainedBytes);
 
   bool has_unsent_bytes(uint64_t byte_count) const {
     return released_.get_committed() > stream_.get_next_offset() + byte_count;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/move_cost_meter.h"
 #include "link/move_notifier.h"
 
 namespace zinnia {
@@ -10,60 +11,49 @@ namespace zinnia {
 // smallest backlog since then bounds them. That backlog is the reserve, and the queue therefore
 // keeps whatever it would have kept without the moves. A backlog shifts between the queue and the
 // later hops, so it is measured as the peak of the retained bytes in an interval.
+//
+// A burst during one move can fill the reserve as well as many moves can. Moves that start at a
+// full queue therefore get an *extension*, against which only their measured cost counts.
 class QueueReserve {
  public:
-  // The maximum, as a multiple of the queue's limit.
+  // The maximum without the extension, as a multiple of the queue's limit.
   static constexpr uint64_t kMaxFactor = 3;
+  static constexpr uint64_t kMaxExtension = uint64_t{512} << 20;
 
   explicit QueueReserve(const MoveNotifier& notifier) : notifier_(notifier) {}
 
-  uint64_t get_size(uint64_t limit) const {
-    return notifier_.get_period_count() != ended_period_count_
-               ? kMaxFactor * limit
-               : std::min(kMaxFactor * limit, min_backlog_);
+  // Includes the extension.
+  uint64_t get_size(uint64_t limit) const;
+  uint64_t get_extension(uint64_t limit) const {
+    return is_extended_ ? std::min(limit, kMaxExtension) : 0;
   }
 
-  void update_backlog(uint64_t retained_size, Time now) {
-    if (notifier_.get_period_count() != ended_period_count_) {
-      min_backlog_ = UINT64_MAX;
-      peak_size_ = 0;
-      interval_end_ = now + kInterval;
-      ended_period_count_ = notifier_.get_period_count() - (notifier_.is_move_recent() ? 1 : 0);
-    }
-    if (now >= last_time_ + kInterval) {
-      min_backlog_ = std::min(min_backlog_, last_size_);
-    }
-    if (now >= interval_end_) {
-      min_backlog_ = std::min(min_backlog_, std::exchange(peak_size_, 0));
-      interval_end_ = now + kInterval;
-    }
-    peak_size_ = std::max(peak_size_, retained_size);
-    last_size_ = retained_size;
-    last_time_ = now;
-  }
-
-  // Returns true if moves must wait for the queue to drain. They do not wait for one that has
-  // overflowed, because it would have done so without them, and a move may end its overload.
-  bool update_queue_size(uint64_t queue_size, uint64_t limit) {
-    const bool is_full = std::min(queue_size, get_size(limit)) > kMaxFactor * limit - limit / 2;
-    has_overflowed_ &= is_full;
-    return is_full && !has_overflowed_;
-  }
-
+  // `retained` is the part of the stream that the receiver has not freed.
+  void update_backlog(ByteRange retained, Time now);
+  // Returns true if moves must wait. They do not wait for a queue that has overflowed, because it
+  // would have done so without them, and a move may end its overload.
+  bool update_queue_size(uint64_t queue_size, uint64_t limit, Time now);
   void record_overflow() { has_overflowed_ = true; }
 
- private:
-  static constexpr Duration kInterval = 1s;
+  // The used part of the extension after a move of the queue itself, or zero if it needs none.
+  uint64_t estimate_extension_use() const;
+  void inherit_extension_use(uint64_t byte_count);
 
+ private:
   const MoveNotifier& notifier_;
   uint32_t ended_period_count_ = 0;
+  bool is_full_ = false;
+  bool is_extended_ = false;
   bool has_overflowed_ = false;
   uint64_t min_backlog_ = 0;
   uint64_t peak_size_ = 0;
   Time interval_end_ = Time::min();
   // Of the last update_backlog().
-  uint64_t last_size_ = 0;
+  ByteRange last_retained_;
   Time last_time_ = Time::min();
+  // The queue's size when `meter_` was last calibrated, or zero while that is stopped.
+  uint64_t calibration_size_ = 0;
+  MoveCostMeter meter_;
 };
 
 }  // namespace zinnia

@@ -19,6 +19,9 @@ constexpr std::array kSavedTotals{
 
 void Attachment::save_tenant_state(proto::SavedAttachment& saved) {
   host_.save_learned_state(id_, saved);
+  if (link_ != nullptr) {
+    saved.set_reserve_extension_use(link_->get_sender().get_reserve().estimate_extension_use());
+  }
   if (interface_.has_value()) {
     interface_->get_neighbors().save_state(saved);
     saved.mutable_routed_output()->assign(interface_->get_output().begin(),
@@ -28,6 +31,9 @@ void Attachment::save_tenant_state(proto::SavedAttachment& saved) {
 
 void Attachment::restore_tenant_state(const proto::SavedAttachment& saved, Time now) {
   host_.restore_learned_state(id_, saved);
+  if (link_ != nullptr) {
+    link_->get_sender().get_reserve().inherit_extension_use(saved.reserve_extension_use());
+  }
   if (interface_.has_value()) {
     append_bytes(interface_->get_output(), get_whole_frames(view_string(saved.routed_output())));
     interface_->get_neighbors().restore_state(saved, now);

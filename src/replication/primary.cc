@@ -61,6 +61,10 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
           ByteReader(view_string(handoff->bottlenecks(static_cast<int>(port))))
               .read_object<Bottleneck>());
     }
+    if (handoff != nullptr && std::cmp_less(port, handoff->reserve_extension_uses_size())) {
+      sender.get_reserve().inherit_extension_use(
+          handoff->reserve_extension_uses(static_cast<int>(port)));
+    }
     if (handoff != nullptr && std::cmp_less(port, handoff->transmitted_ends_size())) {
       sender.assume_in_flight(handoff->transmitted_ends(static_cast<int>(port)));
     } else if (handoff != nullptr) {
@@ -231,6 +235,7 @@ void Primary::append_handoff(const proto::ReplicaSet& replica_set, Time now) {
   for (const auto& port : ports_) {
     const Bottleneck bottleneck = port->get_sender().find_bottleneck();
     handoff.add_bottlenecks(&bottleneck, sizeof(bottleneck));
+    handoff.add_reserve_extension_uses(port->get_sender().get_reserve().estimate_extension_use());
   }
   if (has_backlog()) {
     for (const auto& port : ports_) {

@@ -1,8 +1,8 @@
 // Movable attachments while a gateway or their vswitch is unavailable.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/gateway_timeouts.h"
+#include "link/link_end.h"
 #include "node/test_fabric.h"
 
 namespace zinnia {
@@ -323,23 +323,52 @@ TEST_F(IngressBacklogTest, IsNotFetchedFromAnUnreachableSourceThatHasLostIt) {
       [&] { return !fabric.attachment_statuses[kStandby][kFloatingId].is_fetching(); }));
 }
 
-TEST_F(GatewayFaultTest, KnownBugAFullQueueBehindANarrowUplinkPreventsAMove) {
-  fabric.bottleneck_bytes_per_s = 2e5;
-  fabric.queue_limit = 20ms;
-  fabric.packet_size = 1400;
-  // Each restart grants the reserve, as a move does.
-  fabric.packets_per_interval = 5;
-  for (int index = 0; index < 4; ++index) {
-    fabric.restart_gateway();
-    fabric.run_for(500ms);
+// A burst has filled the reserve of the ingress queue behind a narrow uplink.
+class FullQueueTest : public GatewayFaultTest {
+ protected:
+  FullQueueTest() {
+    fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
+      update.mutable_spec()->clear_addresses();
+    };
+    fabric.bottleneck_bytes_per_s = 2e5;
+    fabric.queue_limit = 20ms;
+    fabric.packet_size = 1400;
+    // Each restart grants the reserve, as a move does.
+    fabric.packets_per_interval = 5;
+    for (int index = 0; index < 4; ++index) {
+      fabric.restart_gateway();
+      fabric.run_for(500ms);
+    }
+    fabric.packets_per_interval = 0;
+    fabric.run_for(1s);
   }
-  fabric.packets_per_interval = 0;
-  fabric.run_for(1s);
+
+  void expect_no_loss() {
+    fabric.bottleneck_bytes_per_s = 0;
+    fabric.run_until([&] { return fabric.delivered.size() == fabric.sent_count; }, 20s);
+    EXPECT_EQ(fabric.delivered.size(), fabric.sent_count);
+    expect_ascending_deliveries();
+  }
+};
+
+TEST_F(FullQueueTest, PreventsNoMoveOfItsGateway) {
   fabric.publish_movable_attachments(kStandby);
   fabric.run_for(kTargetReadyTimeout + 1s);
-  ASSERT_TRUE(fabric.get_statistics(0).drops().empty());
-  const std::string& reason = fabric.attachment_statuses[0][kStreamId].refusal_reason();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reason, ""), "has no room");
+  for (const EndpointId id : {kFloatingId, kStreamId}) {
+    EXPECT_EQ(fabric.attachment_statuses[0][id].refusal_reason(), "");
+    EXPECT_EQ(fabric.get_gateway(id), kStandby);
+  }
+  expect_no_loss();
+}
+
+TEST_F(FullQueueTest, HasMoreRoomAtTheTargetOfItsMove) {
+  fabric.publish_movable_attachments(kStandby);
+  ASSERT_TRUE(fabric.run_until(
+      [&] { return fabric.attachment_statuses[kStandby][kFloatingId].is_fetching(); }, 10s));
+  fabric.packet_interval = 200us;
+  send_packets(600ms);
+  ASSERT_GT((fabric.sent_count - fabric.delivered.size()) * fabric.packet_size, 4 * kMinRetention);
+  expect_no_loss();
 }
 
 TEST_F(GatewayFaultTest, ATakeoverKeepsTheQueueOfARoutersPort) {

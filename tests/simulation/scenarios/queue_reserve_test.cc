@@ -90,6 +90,24 @@ TEST_F(LastingBacklog, PostponesMovesWhenItsReserveIsFull) {
   scenario.expect_no_loss(8s);
 }
 
+// The moves add more packets than the burst has left room for.
+TEST_F(LastingBacklog, PermitsMovesAfterABurstHasFilledItsReserve) {
+  ASSERT_TRUE(move_vswitch());
+  for (int index = 0; index < 4; ++index) {
+    keep_packets_outstanding(scenario, 4 * kQueueLimit / (kFrameSize + 4) - 600, 6s);
+  }
+  scenario.run_for(6s);
+  ASSERT_EQ(scenario.count_lost_packets(), 0);
+  scenario.start_traffic(link_interval, kFrameSize);
+  while (get_peak_queue_size(scenario) <= 4 * kQueueLimit + 10 * kFrameSize) {
+    ASSERT_TRUE(move_vswitch()) << "move " << move_count;
+    ASSERT_EQ(scenario.count_lost_packets(), 0);
+    ASSERT_LT(move_count, 100);
+  }
+  scenario.run_for(4s);
+  scenario.expect_no_loss(10s);
+}
+
 void expect_postponed_attachment_move(uint64_t seed) {
   // The saturated link leads to `wan`, so each of its moves lengthens the backlog of `lan`.
   Scenario scenario(
