@@ -79,8 +79,7 @@ void AttachmentRole::run_attraction(Time now) {
   if (!attraction_.has_value()) {
     return;
   }
-  attraction_->is_expired =
-      attraction_->held_records.empty() && now > attraction_->lease_end + 2 * kAddressLifetime;
+  attraction_->is_expired = now > attraction_->lease_end + 2 * kAddressLifetime;
   if (slice_.forwarding.get_location(id_).view != attraction_->source_view ||
       (attachment_.version_ >= attraction_->version && move_id_ != attraction_->move_id)) {
     end_attraction(now);

@@ -46,15 +46,13 @@ class AttachmentRole {
   // Returns the next deadline.
   Time run(Time now);
 
-  // Outside a move, the token is all that a restart in place must keep.
+  // A restart in place must wait while this holds.
   bool is_moving() const {
     return move_id_ != 0 || is_fetching() || unconfirmed_handoff_.has_value() ||
            (attraction_.has_value() && !attraction_->is_expired) || !is_handoff_confirmed();
   }
-  uint64_t get_token() const { return token_; }
-  void set_token(uint64_t token) { token_ = token; }
-  // A restart in place has passed on the port of an active gateway.
-  void inherit_address() { has_inherited_address_ = true; }
+  void save_state(proto::SavedAttachment& saved) const;
+  void restore_state(const proto::SavedAttachment& saved);
 
  private:
   // The part of a move's target while it attracts a floating address. It lasts until the outcome of
@@ -69,8 +67,8 @@ class AttachmentRole {
     Time lease_end = Time::min();
     ByteVector held_records;
     bool is_ingress_notice_due = false;
-    // The kernel has removed the address, and no frame is held. Without a controller, as during a
-    // restart in place, this is the only evidence of an aborted move.
+    // The kernel has removed the address. Without a controller, as during a restart in place,
+    // this is the only evidence of an aborted move.
     bool is_expired = false;
   };
 
@@ -149,7 +147,7 @@ class AttachmentRole {
   // In the latest update.
   uint64_t move_id_ = 0;
   std::optional<std::pair<PortMode, View>> port_mode_;
-  // From inherit_address() until the first set_port_mode().
+  // From an active gateway's restart in place until the first set_port_mode().
   bool has_inherited_address_ = false;
   Time next_refresh_time_{};
   Time location_check_time_ = Time::min();

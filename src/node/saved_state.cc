@@ -17,6 +17,32 @@ constexpr std::array kSavedTotals{
 
 }  // namespace
 
+void AttachmentRole::save_state(proto::SavedAttachment& saved) const {
+  saved.set_token(token_);
+  if (attraction_.has_value() && !attraction_->held_records.empty()) {
+    proto::SavedAttachment::Attraction& attraction = *saved.mutable_attraction();
+    attraction.set_move_id(attraction_->move_id);
+    attraction.set_version(attraction_->version);
+    attraction.set_source_epoch(attraction_->source_view.epoch);
+    attraction.set_source_term(attraction_->source_view.term);
+    attraction.set_held_records(attraction_->held_records.data(), attraction_->held_records.size());
+  }
+}
+
+void AttachmentRole::restore_state(const proto::SavedAttachment& saved) {
+  token_ = saved.token();
+  has_inherited_address_ = saved.has_link() && saved.has_port();
+  if (saved.has_attraction()) {
+    const proto::SavedAttachment::Attraction& attraction = saved.attraction();
+    attraction_ = {.move_id = attraction.move_id(),
+                   .version = attraction.version(),
+                   .source_view = {attraction.source_epoch(), attraction.source_term()},
+                   .is_expired = true};
+    append_bytes(attraction_->held_records,
+                 get_whole_frames(view_string(attraction.held_records())));
+  }
+}
+
 void Attachment::save_tenant_state(proto::SavedAttachment& saved) {
   host_.save_learned_state(id_, saved);
   if (link_ != nullptr) {
@@ -58,7 +84,9 @@ bool Attachment::save_state(proto::SavedAttachment& saved) {
   saved.set_epoch(end_.view.epoch);
   saved.set_term(end_.view.term);
   saved.set_generation(end_.generation);
-  saved.set_token(role_ != nullptr ? role_->get_token() : 0);
+  if (role_ != nullptr) {
+    role_->save_state(saved);
+  }
   if (link_ != nullptr) {
     link_->save_state(*saved.mutable_link());
   }
@@ -77,10 +105,7 @@ void Attachment::restore_state(const proto::SavedAttachment& saved, Time now) {
     start_view(end_.view, end_.generation);
   }
   if (role_ != nullptr) {
-    role_->set_token(saved.token());
-    if (saved.has_link() && saved.has_port()) {
-      role_->inherit_address();
-    }
+    role_->restore_state(saved);
   }
   restore_tenant_state(saved, now);
   needs_close_ = saved.has_port();

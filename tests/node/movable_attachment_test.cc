@@ -218,35 +218,60 @@ TEST_F(MovableAttachmentTest, AGatewayThatIgnoredItsRemovalRestartsInPlace) {
 }
 
 // The temporary process of a restart in place has no controller.
-TEST_F(MovableAttachmentTest, ATargetThatMissedTheAbortOfAMoveRestartsInPlace) {
-  start_attachments();
-  fabric.publish_movable_attachments(kStandby);
-  ASSERT_EQ(wait_for_successor(kFloatingId), kStandby);
-  fabric.run_for(5s);
-  proto::ControllerMessage source_message;
-  fabric.edit_attachment = [&](proto::AttachmentUpdate& update) {
-    if (update.attachment_id() == kFloatingId) {
-      (*source_message.add_attachments() = update).set_version(update.version() + 1);
+class MissedAbortTest : public MovableAttachmentTest {
+ protected:
+  // Node 0 is the move's target, and hears of it only from the source.
+  void abort_move(size_t held_frame_count) {
+    start_attachments();
+    fabric.publish_movable_attachments(kStandby);
+    ASSERT_EQ(wait_for_successor(kFloatingId), kStandby);
+    fabric.run_for(5s);
+    proto::ControllerMessage source_message;
+    fabric.edit_attachment = [&](proto::AttachmentUpdate& update) {
+      if (update.attachment_id() == kFloatingId) {
+        (*source_message.add_attachments() = update).set_version(update.version() + 1);
+      }
+      update.clear_move();
+    };
+    bool is_attracting = false;
+    fabric.port_mode_observer = [&](size_t node, EndpointId /*id*/, PortMode mode) {
+      is_attracting |= node == 0 && mode == PortMode::kAttracting;
+    };
+    fabric.follows_attraction = held_frame_count != 0;
+    fabric.publish_movable_attachments(0, 1);
+    fabric.inject_control_message(kStandby, source_message);
+    ASSERT_TRUE(fabric.run_until([&] { return is_attracting; }));
+    for (size_t index = 0; index < held_frame_count; ++index) {
+      fabric.inject_frame(ByteVector(kMinPacketSize), kFloatingId);
     }
-    update.clear_move();
-  };
-  bool is_attracting = false;
-  fabric.port_mode_observer = [&](size_t node, EndpointId /*id*/, PortMode mode) {
-    is_attracting |= node == 0 && mode == PortMode::kAttracting;
-  };
-  fabric.follows_attraction = false;
-  fabric.publish_movable_attachments(0, 1);
-  fabric.inject_control_message(kStandby, source_message);
-  ASSERT_TRUE(fabric.run_until([&] { return is_attracting; }));
-  proto::AttachmentUpdate& cancellation = *source_message.mutable_attachments(0);
-  cancellation.clear_move();
-  cancellation.set_version(cancellation.version() + 1);
-  fabric.inject_control_message(kStandby, source_message);
-  fabric.run_for(15s);
-  ASSERT_EQ(fabric.get_gateway(kFloatingId), kStandby);
+    proto::AttachmentUpdate& cancellation = *source_message.mutable_attachments(0);
+    cancellation.clear_move();
+    cancellation.set_version(cancellation.version() + 1);
+    fabric.inject_control_message(kStandby, source_message);
+    fabric.run_for(15s);
+    ASSERT_EQ(fabric.get_gateway(kFloatingId), kStandby);
+    fabric.edit_attachment = [](proto::AttachmentUpdate&) {};
+    fabric.port_mode_observer = [](size_t, EndpointId, PortMode) {};
+  }
+};
+
+TEST_F(MissedAbortTest, TheTargetRestartsInPlace) {
+  abort_move(0);
   fabric.restart_gateway();
   start_traffic();
   EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(MissedAbortTest, ARestartInPlaceKeepsTheHeldFramesUntilTheOutcomeIsKnown) {
+  abort_move(3);
+  fabric.restart_gateway();
+  fabric.restart_gateway();
+  fabric.run_for(1s);
+  EXPECT_TRUE(fabric.get_statistics(0).drops().empty());
+  fabric.edit_attachment = [](proto::AttachmentUpdate& update) { update.set_version(UINT32_MAX); };
+  fabric.publish_movable_attachments();
+  fabric.run_for(1s);
+  EXPECT_EQ((*fabric.get_statistics(0).mutable_drops())["attachment_down"], 3);
 }
 
 TEST_F(MovableAttachmentTest, TheBacklogOfATakeoverWaitsForItsNeighbor) {
