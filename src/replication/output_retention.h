@@ -49,6 +49,7 @@ class OutputRetention {
   }
 
   bool is_settled() const { return unsettled_since_ == kNever; }
+  bool is_input_pinned(size_t input_port) const { return !inputs_[input_port].empty(); }
   bool has_unprotected_outputs() const { return has_unprotected_outputs_; }
   uint64_t count_unsettled_bytes() const;
   uint64_t get_recipe_floor() const;
