@@ -1,6 +1,6 @@
 #include "replication/output_recovery.h"
 
-#include "replication/record_end.h"
+#include "replication/logged_recipes.h"
 
 namespace zinnia {
 namespace {
@@ -103,26 +103,13 @@ bool OutputRecovery::is_urgent(const Recipe& recipe) const {
   });
 }
 
-void OutputRecovery::add_recipes(Bytes recipes) {
-  ByteReader reader(recipes);
-  while (std::optional<Recipe> recipe = read_recipe(reader)) {
-    if (fills_hole(*recipe, 0)) {
-      inputs_[uint32_t{recipe->header.link_serial}].recipes.push_back(std::move(*recipe));
-    }
-  }
-}
-
 void OutputRecovery::collect_recipes() {
-  const ByteQueue& bytes = log_.get_bytes();
-  ByteVector& record = context_.slice.local.record;
-  for (uint64_t position = log_.get_recipe_floor(); position < prefix_.position;
-       position += record.size()) {
-    record.resize(find_record_end(bytes, position, prefix_.position) - position);
-    bytes.read(position, record);
-    ByteReader reader(record);
-    reader.read_bytes(kRecordHeaderSize);
-    if (reader.read_object<RecordHeader>().type == RecordType::kBatch) {
-      add_recipes(parse_batch(reader).value_or(BatchRecord{}).recipes);
+  for (uint64_t position = log_.get_recipe_floor(); position < prefix_.position;) {
+    for (Recipe& recipe :
+         read_logged_recipes(log_, position, prefix_.position, context_.slice.local.record)) {
+      if (fills_hole(recipe, 0)) {
+        inputs_[uint32_t{recipe.header.link_serial}].recipes.push_back(std::move(recipe));
+      }
     }
   }
   for (auto& [serial, input] : inputs_) {

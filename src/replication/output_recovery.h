@@ -84,7 +84,6 @@ class OutputRecovery {
   // Whether a receiver lacks one of the outputs of `recipe`.
   bool is_urgent(const Recipe& recipe) const;
   void collect_recipes();
-  void add_recipes(Bytes recipes);
   void apply_recipe(const Recipe& recipe, const SparseQueue& input);
   Time query_sender_location(Input& input, LinkId link_id, Address sender, Time now);
   Time rebuild_outputs(Time now);

@@ -1,6 +1,8 @@
 #include "replication/output_retention.h"
 
-#include "replication/record_end.h"
+#include <ranges>
+
+#include "replication/logged_recipes.h"
 
 namespace zinnia {
 namespace {
@@ -16,6 +18,7 @@ constexpr uint64_t kMaxUnrelatedInput = uint64_t{1} << 20;
 constexpr uint64_t kMaxPinnedLog = uint64_t{32} << 20;
 // A thin link is freed about once per kLazyAckDelay, so the records of that time share one pin.
 constexpr uint64_t kMaxMergedPinBytes = uint64_t{32} << 10;
+constexpr uint64_t kScanBytesPerTurn = uint64_t{256} << 10;
 
 }  // namespace
 
@@ -23,11 +26,14 @@ void OutputRetention::reset_ports(Time now) {
   inputs_ = std::vector<Pins>(ports_.size());
   outputs_ = std::vector<Output>(ports_.size());
   deferred_.reset();
+  scan_ = std::make_unique<RecipeScan>(RecipeScan{log_.get_recipe_floor(), log_.get_position(),
+                                                  now + kFreeingTimeout,
+                                                  std::vector<std::vector<Pin>>(ports_.size())});
   for (uint32_t port = 0; port < ports_.size(); ++port) {
     SparseQueue& queue = *log_.get_state().get_links()[port].outputs;
     queue.raise_recipe_end(queue.get_holes().empty() ? 0 : queue.get_holes().back().end);
     outputs_[port].unsettled_end = queue.get_recipe_end();
-    const Pin pin{0, log_.get_recipe_floor(), queue.get_recipe_end(), now, port};
+    const Pin pin{0, log_.get_recipe_floor(), queue.get_recipe_end(), now, port, true};
     for (size_t input_port = 0; input_port < ports_.size() && !is_secured(pin); ++input_port) {
       // No recipe returns a packet by its input port. With such a pin, two adjacent new primaries
       // would each wait for the other to free their link.
@@ -44,11 +50,73 @@ void OutputRetention::reset_ports(Time now) {
   release_pins(now);
 }
 
+Time OutputRetention::scan_recipes(Time now) {
+  if (scan_ != nullptr && std::ranges::none_of(inputs_, [](const Pins& pins) {
+        return !pins.empty() && pins.front().is_provisional;
+      })) {
+    scan_.reset();
+  }
+  if (scan_ == nullptr || now < scan_->start_time) {
+    return scan_ == nullptr ? kNever : scan_->start_time;
+  }
+  ByteVector record;
+  // Records from before reset_ports() may have raised the floor since.
+  scan_->position = std::max(scan_->position, log_.get_recipe_floor());
+  const uint64_t turn_end = std::min(scan_->end, scan_->position + kScanBytesPerTurn);
+  while (scan_->position < turn_end) {
+    const uint64_t position = scan_->position;
+    for (const Recipe& recipe : read_logged_recipes(log_, scan_->position, scan_->end, record)) {
+      add_scanned_pins(recipe, position, now);
+    }
+  }
+  if (scan_->position < scan_->end) {
+    return now;
+  }
+  replace_provisional_pins();
+  return kNever;
+}
+
+void OutputRetention::add_scanned_pins(const Recipe& recipe, uint64_t log_position, Time now) {
+  const ReplicaState& state = log_.get_state();
+  const ReplicaState::Link* first_link = state.get_links().data();
+  const ReplicaState::Link* input = state.find_link(recipe.header.link_serial);
+  for (const RecipeRun& run : recipe.runs) {
+    const ReplicaState::Link* output = state.find_link(run.link_serial);
+    if (input != nullptr && output != nullptr &&
+        run.output_offset < output->outputs->get_recipe_end()) {
+      scan_->pins[input - first_link].push_back({recipe.header.input_offset, log_position,
+                                                 run.output_offset + run.size, now,
+                                                 static_cast<uint32_t>(output - first_link)});
+    }
+  }
+}
+
+void OutputRetention::replace_provisional_pins() {
+  for (size_t port = 0; port < inputs_.size(); ++port) {
+    // DeferredRecipes logs recipes again after later ones.
+    uint64_t input_offset = UINT64_MAX;
+    for (Pin& pin : std::views::reverse(scan_->pins[port])) {
+      pin.input_offset = input_offset = std::min(input_offset, pin.input_offset);
+    }
+    Pins pins;
+    for (const Pin& pin : scan_->pins[port]) {
+      pins.push_back(pin);
+    }
+    for (const Pin& pin : inputs_[port]) {
+      if (!pin.is_provisional) {
+        pins.push_back(pin);
+      }
+    }
+    inputs_[port] = std::move(pins);
+  }
+  scan_.reset();
+}
+
 void OutputRetention::add_pin(uint32_t input_port, uint64_t input_offset, uint32_t output_port,
                               uint64_t output_end, Time now) {
   log_.get_state().get_links()[output_port].outputs->raise_recipe_end(output_end);
   Pins& pins = inputs_[input_port];
-  if (!pins.empty() && pins.back().output_port == output_port &&
+  if (!pins.empty() && !pins.back().is_provisional && pins.back().output_port == output_port &&
       (pins.back().log_position == log_.get_position() ||
        (input_offset < pins.back().input_offset + kMaxMergedPinBytes &&
         now < pins.back().created_at + kLazyAckDelay))) {
@@ -166,7 +234,7 @@ void OutputRetention::pace_literals(uint64_t slowest_position) {
 }
 
 Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time now) {
-  Time deadline = kNever;
+  Time deadline = scan_recipes(now);
   for (uint32_t port = 0; !is_settled() && port < ports_.size(); ++port) {
     Output& output = outputs_[port];
     const LinkSender& sender = ports_[port]->get_sender();

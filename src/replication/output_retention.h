@@ -18,7 +18,8 @@ class OutputRetention {
  public:
   OutputRetention(const ReplicaLog& log, const LinkPorts& ports) : log_(log), ports_(ports) {}
 
-  // Starts again for a new term or new ports, as if every recipe needed all input.
+  // Starts again for a new term or new ports, as if every recipe needed all input. The routers of a
+  // ring would then wait for each other, so pins that last are replaced by those of the recipes.
   void reset_ports(Time now);
 
   // The next record describes outputs up to `output_end` as edits of the input from `input_offset`.
@@ -83,6 +84,8 @@ class OutputRetention {
     uint64_t output_end;
     Time created_at;
     uint32_t output_port;
+    // It stands for all recipes of `output_port` before reset_ports().
+    bool is_provisional = false;
   };
   using Pins = InlineQueue<Pin, 4>;
 
@@ -93,6 +96,19 @@ class OutputRetention {
     CommitCursor committed_literal_end{0};
   };
 
+  // The search of the log for the pins that replace the provisional ones.
+  struct RecipeScan {
+    uint64_t position;
+    uint64_t end;
+    Time start_time;
+    // By input port.
+    std::vector<std::vector<Pin>> pins;
+  };
+
+  // Reads a bounded part of the log. Returns when it should be called again.
+  Time scan_recipes(Time now);
+  void add_scanned_pins(const Recipe& recipe, uint64_t log_position, Time now);
+  void replace_provisional_pins();
   bool is_secured(const Pin& pin) const;
   bool is_excessive(const Pin& pin, uint32_t input_port) const;
   bool is_port_settled(size_t port) const;
@@ -103,6 +119,7 @@ class OutputRetention {
   std::vector<Pins> inputs_;
   std::vector<Output> outputs_;
   std::unique_ptr<DeferredRecipes> deferred_;
+  std::unique_ptr<RecipeScan> scan_;
   // By port, while `deferred_` exists.
   std::vector<uint64_t> deferred_input_offsets_;
   bool has_unprotected_outputs_ = false;

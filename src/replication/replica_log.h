@@ -23,6 +23,7 @@ class ReplicaLog {
   const ReplicaState& get_state() const { return state_; }
   // A follower receives records above get_position().
   ByteQueue& get_bytes() { return bytes_; }
+  const ByteQueue& get_bytes() const { return bytes_; }
   const ViewHistory& get_history() const { return history_; }
   View get_view() const { return history_.get_last_view(); }
   // The ends of the last applied record, and of the last that is known to be committed.

@@ -1,0 +1,51 @@
+// After a change of its term or ports, a primary pins only the input that its recipes need.
+
+#include "simulation/mesh_specs.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+// Attachment 3 of the first router is idle, and the only one on gateway 1. Backups are remote.
+ScenarioOptions create_options(size_t router_count) {
+  return {
+      .chain = {.bits_per_s = 400'000'000},
+      .edit_spec =
+          [=](proto::SliceSpec& spec) { set_mesh_topology(spec, {router_count, {0, 0, 0, 1}}); },
+      .host_sites = {0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1}};
+}
+
+void reset_idle_port(Scenario& scenario) {
+  scenario.crash_processes({scenario.cluster.switches[1].get()}, 10ms);
+  scenario.run_for(300ms);
+  EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_DEGRADED);
+}
+
+TEST(InheritedPins, RingIsProtectedOnceItsBacklogIsDelivered) {
+  Scenario scenario(create_options(3));
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(0)), 1s);
+  scenario.mesh_tenants[0].start_flow(0, 2, 9000, 1ms, 500ms);
+  scenario.mesh_tenants[0].start_flow(1, 0, 9000, 1ms, 500ms);
+  scenario.run_for(600ms);
+  scenario.environment.profile.wan_bytes_per_s = 1'000'000;
+  reset_idle_port(scenario);
+  scenario.run_for(1s);
+  ASSERT_EQ(scenario.mesh_tenants[0].get_pending_byte_count(), 0);
+  EXPECT_EQ(scenario.get_vswitch_view().detail(), "");
+  scenario.expect_no_violation();
+}
+
+TEST(InheritedPins, KeepTheInputForASuccessor) {
+  Scenario scenario(create_options(1));
+  scenario.environment.profile.wan_bytes_per_s = 1'000'000;
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(0)), 2s);
+  scenario.mesh_tenants[0].start_flow(0, 2, 9000, 200us, 40ms);
+  scenario.run_for(100ms);
+  reset_idle_port(scenario);
+  scenario.crash_processes(scenario.list_hosts({0}));
+  scenario.expect_no_violation();
+  EXPECT_EQ(scenario.count_lost_packets(), 0);
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
