@@ -104,6 +104,13 @@ absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSp
         fmt::format("vswitches: only an operator may raise the number of functions above {}",
                     count_functions(slice->spec())));
   }
+  // Each link has its own queues. One per endpoint suffices for any tree or ring.
+  const int max_link_count =
+      std::max(slice->spec().links_size(), spec.attachments_size() + spec.vswitches_size());
+  if (spec.links_size() > max_link_count) {
+    return absl::PermissionDeniedError(fmt::format(
+        "links: only an operator may raise the number of links above {}", max_link_count));
+  }
   return check_settings_memory(spec, slice->spec());
 }
 
