@@ -24,7 +24,7 @@ std::vector<proto::ClusterEvent> AttachmentMonitor::add_sample(
       add_event("AttachmentReady", "ready again");
     } else if (is_reported) {
       is_reported_by_id_[view.id()] = true;
-    } else if (view.health() == proto::HEALTH_UNAVAILABLE) {
+    } else if (!view.ready() && view.health() == proto::HEALTH_UNAVAILABLE) {
       is_reported_by_id_[view.id()] = was_unavailable;
       if (was_unavailable) {
         add_event("AttachmentDown", "down: " + view.detail());

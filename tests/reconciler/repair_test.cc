@@ -150,6 +150,17 @@ TEST_F(RepairTest, MoveToAnElectedPrimaryMakesItThePlannedOne) {
   EXPECT_EQ(read_placement().current().planned_primary_id(), get_status("s2").replica_id());
 }
 
+TEST_F(RepairTest, StalledLinkLeavesItsAttachmentReadyUnlessItsPathIsCut) {
+  switches["gw1"].has_stalled_links = true;
+  run_for(10ms);
+  const proto::AttachmentView view = get_core().get_slice("acme")->attachments(0);
+  EXPECT_THAT(view.detail(), HasSubstr("from gw1 to s1"));
+  EXPECT_TRUE(view.ready());
+  switches["gw1"].suspects = {"s1", "s2", "s3"};
+  run_for(10ms);
+  EXPECT_FALSE(get_core().get_slice("acme")->attachments(0).ready());
+}
+
 TEST_F(RepairTest, StalledLinkMakesTheSliceUnhealthyAndNamesThePath) {
   for (const auto& [name, path] : {std::pair{"s1", "from s1 to gw2"}, {"gw1", "from gw1 to s1"}}) {
     switches[name].has_stalled_links = true;

@@ -56,9 +56,6 @@ Diagnosis diagnose_attachment(const ClusterState& state,
   if (!state.is_reachable(make_gateway_member(*attachment))) {
     return {proto::HEALTH_UNAVAILABLE, fmt::format("gateway {} is not connected", gateway)};
   }
-  if (const auto paths = list_stalled_paths(state, *attachment); !paths.empty()) {
-    return {proto::HEALTH_UNAVAILABLE, paths.front()};
-  }
   const proto::AttachmentStatus& status = state.get_attachment_status(*attachment);
   if (status.version() < attachment->update().version() || status.error() == kPortOpeningMessage) {
     return {proto::HEALTH_STARTING, fmt::format("waiting for gateway {}", gateway)};
@@ -68,6 +65,16 @@ Diagnosis diagnose_attachment(const ClusterState& state,
   }
   return {status.error().empty() ? proto::HEALTH_PROTECTED : proto::HEALTH_UNAVAILABLE,
           status.error()};
+}
+
+bool is_cut_from_peer(const ClusterState& state, const proto::AttachmentRecord& attachment) {
+  const EndpointId id = attachment.update().port().peer_id();
+  const proto::Member gateway = make_gateway_member(attachment);
+  if (const proto::VSwitchRecord* vswitch = state.store.find_vswitch(id)) {
+    return state.is_path_broken(gateway, state.get_acting_primary(vswitch->placement()));
+  }
+  const proto::AttachmentRecord* peer = state.store.find_attachment(id);
+  return peer != nullptr && state.is_path_broken(gateway, make_gateway_member(*peer));
 }
 
 RecordPointer find_planned_record(const ClusterState& state, const Step* planned,
@@ -88,8 +95,15 @@ proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointI
   view.set_slice(slice_name);
   view.set_name(spec.name());
   view.set_gateway(spec.gateway());
-  view.set_health(diagnosis.health);
   view.set_ready(diagnosis.health == proto::HEALTH_PROTECTED);
+  // On a working path, another attachment's client can cause the stall, and egress continues.
+  if (view.ready()) {
+    if (const auto paths = list_stalled_paths(state, *attachment); !paths.empty()) {
+      diagnosis = {proto::HEALTH_UNAVAILABLE, paths.front()};
+      view.set_ready(!is_cut_from_peer(state, *attachment));
+    }
+  }
+  view.set_health(diagnosis.health);
   view.set_detail(std::move(diagnosis.detail));
   if (attachment != nullptr) {
     view.set_gateway(attachment->update().spec().gateway());
