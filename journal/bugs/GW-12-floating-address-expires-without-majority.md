@@ -1,5 +1,7 @@
 # GW-12: a floating address expired while its vswitch had no majority
 
+**Fixed for one fault. No fix is possible for the second faults under "What remains".**
+
 **Found by** a model tester of gateways.
 
 **Symptom.** With `backups: 1`, a 5 s pause of the backup lost 5,872 of 18,028 packets, uncounted. A fixed attachment lost none.
@@ -22,6 +24,7 @@ partition ends; the former sends nothing. `AFloatingAddressWithoutAStandbyIsRene
 
 **What remains.** The address still expires after a second fault: a standby is unreachable too, or there is none and two replicas are lost. A standby of version 0.2.0 counts as unreachable.
 The gateway receives the same messages as in a partition in which a standby has taken over, where it must give the address up, so no rule serves both cases.
+Without a standby, an operator can have added one in that partition. Keeping the address would draw the tenant's frames from the successor for as long as the partition lasts.
 
 **A restart in place** during the outage was wrongly listed among those cases, until a model tester of takeovers lost 2,627 of 8,017 packets with a standby that answered.
 The new program had set no port mode, and so never asked the standbys. It now does if it has inherited the link and the port.
@@ -30,4 +33,4 @@ The new program had set no port mode, and so never asked the standbys. It now do
 **Cost.** Two new kinds of message, sent only without a lease from the primary.
 
 **Tests.** `GatewayFaultTest.AFloatingAddressIsRenewedWhileItsVSwitchHasNoMajorityOrNoPrimary`. The two tests after it check that a
-cut-off gateway still renews nothing.
+cut-off gateway still renews nothing. `KnownBugAFloatingAddressExpiresWithoutAMajorityAndOneStandby` is an expected failure.

@@ -1,5 +1,7 @@
 # GW-14: a long pause of a move's target lost packets
 
+**Fixed until the target serves the tenant. No fix is possible after that: see "What remains".**
+
 **Found by** a model tester that checked recorded histories.
 
 **Symptom.** The target paused for 1 s as the client answered the stop record. 893 packets were lost, and none without the move.
@@ -26,6 +28,9 @@ A target of 0.2.0 writes at once, so its source reports no cursor. A primary of 
 
 **What remains.** A target that pauses after the vswitch has heard of the handoff is the active gateway. A floating address's target has the tenant's frames from its announcement on.
 A takeover from either loses what it holds, which [no design avoids](../takeover-windows.md#what-no-takeover-can-keep).
+Mirroring each frame to the source would not help, because the underlay delivers frames to a paused process too. The source would have to hold all later frames
+until the target returns, which after a crash is never, or else let them overtake.
 
 **Tests.** `GatewayFaultTest.APauseOfTheTargetBeforeItReceivesTheHandoffLosesNothing` and `ATargetThatResumesAfterTheTakeoverDoesNotStartItsClient` fail without the fix.
 `ANewPrimaryRepeatsNothingThatALostTargetHasDelivered` guards against duplicates.
+`KnownBugAPausedFloatingTargetLosesTheFramesThatItHolds` is an expected failure. It also checks that the target counts those frames when it resumes.

@@ -1,4 +1,5 @@
 // Movable attachments while a gateway or their vswitch is unavailable.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/gateway_timeouts.h"
@@ -126,6 +127,17 @@ TEST_F(GatewayFaultTest, AFloatingAddressIsNotRenewedWhileOneStandbyIsWithTheMaj
   EXPECT_EQ(count_renewals(5s), 0);
 }
 
+// The gateway receives the same messages as in the previous test, where a standby takes over.
+TEST_F(GatewayFaultTest, KnownBugAFloatingAddressExpiresWithoutAMajorityAndOneStandby) {
+  fabric.is_paused[2] = fabric.is_paused[3] = true;
+  fabric.run_for(kLocationCheckInterval);
+  ASSERT_GT(count_renewals(kAddressLifetime), 0);
+  fabric.is_paused[kStandby] = true;
+  fabric.run_for(kLocationCheckInterval);
+  const size_t count = count_renewals(kAddressLifetime);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count, 0) << "GW-12", "GW-12");
+}
+
 TEST_F(GatewayFaultTest, AGatewayThatReachesOnlyItsStandbysIsReplacedAndRenewsNothing) {
   fabric.filter = [](size_t from, size_t to, Bytes /*datagram*/) {
     return std::min(from, to) != 0 || std::max(from, to) >= kOtherStandby;
@@ -208,6 +220,28 @@ TEST_F(GatewayFaultTest, APauseOfTheTargetBeforeItReceivesTheHandoffLosesNothing
   ASSERT_EQ(std::ranges::count(fabric.delivered, fabric.sent_count - 1), 1);
   EXPECT_EQ(fabric.delivered.size(), fabric.sent_count);
   expect_ascending_deliveries();
+}
+
+TEST_F(GatewayFaultTest, KnownBugAPausedFloatingTargetLosesTheFramesThatItHolds) {
+  fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
+    update.mutable_spec()->clear_addresses();
+    if (update.attachment_id() == kStreamId) {
+      update.clear_move();
+    }
+  };
+  fabric.publish_movable_attachments(kStandby);
+  ASSERT_TRUE(fabric.run_until([&] { return fabric.get_gateway(kFloatingId) == kStandby; }));
+  send_packets(3ms);
+  fabric.is_paused[kStandby] = true;
+  fabric.run_for(2s);
+  ASSERT_EQ(fabric.get_gateway(kFloatingId), 0);
+  send_packets(10ms);
+  fabric.is_paused[kStandby] = false;
+  fabric.publish_movable_attachments();
+  fabric.run_for(1s);
+  const size_t lost_count = fabric.sent_count - fabric.delivered.size();
+  ASSERT_EQ((*fabric.get_statistics(kStandby).mutable_drops())["link_reset"], lost_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0) << "GW-14", "GW-14");
 }
 
 TEST_F(GatewayFaultTest, ATargetThatResumesAfterTheTakeoverDoesNotStartItsClient) {
