@@ -90,21 +90,19 @@ TEST_F(LastingBacklog, PostponesMovesWhenItsReserveIsFull) {
   scenario.expect_no_loss(8s);
 }
 
-// The moves add more packets than the burst has left room for.
 TEST_F(LastingBacklog, PermitsMovesAfterABurstHasFilledItsReserve) {
+  constexpr size_t kMaxPacketCount = 4 * kQueueLimit / (kRecordHeaderSize + kFrameSize);
   ASSERT_TRUE(move_vswitch());
   for (int index = 0; index < 4; ++index) {
-    keep_packets_outstanding(scenario, 4 * kQueueLimit / (kFrameSize + 4) - 600, 6s);
+    keep_packets_outstanding(scenario, kMaxPacketCount - 1000, 6s);
   }
   scenario.run_for(6s);
-  ASSERT_EQ(scenario.count_lost_packets(), 0);
   scenario.start_traffic(link_interval, kFrameSize);
-  while (get_peak_queue_size(scenario) <= 4 * kQueueLimit + 10 * kFrameSize) {
-    ASSERT_TRUE(move_vswitch()) << "move " << move_count;
-    ASSERT_EQ(scenario.count_lost_packets(), 0);
-    ASSERT_LT(move_count, 100);
-  }
+  ASSERT_TRUE(move_vswitch());
+  ASSERT_TRUE(move_vswitch());
+  keep_packets_outstanding(scenario, kMaxPacketCount + 500, 1s);
   scenario.run_for(4s);
+  EXPECT_GT(get_peak_queue_size(scenario), 4 * kQueueLimit + kMaxFrameSize);
   scenario.expect_no_loss(10s);
 }
 
