@@ -424,8 +424,17 @@ Majority assess_majority(const ClusterState& state, const proto::VSwitchRecord& 
   const proto::Member* latest_member = replicas.find_latest_log();
   const ReplicaStatus& latest = latest_member != nullptr ? replicas.get_status(*latest_member)
                                                          : ReplicaStatus::default_instance();
+  const ReplicaStatus& primary = state.get_primary_status(placement);
+  // Both ends report a broken path, so the member's report is outdated or the primary's will
+  // follow.
+  const auto is_reached_by_primary = [&](const proto::Member& member) {
+    return primary.committed() && !primary.lacks_majority() &&
+           state.is_responsive(state.get_acting_primary(placement)) &&
+           std::ranges::count(primary.unreachable_replica_ids(), member.replica_id()) == 0;
+  };
   const auto is_isolated = [&](const proto::Member& member) {
-    return state.is_reachable(member) && replicas.get_status(member).lacks_majority();
+    return state.is_reachable(member) && replicas.get_status(member).lacks_majority() &&
+           !is_reached_by_primary(member);
   };
   const auto cannot_commit = [&](const proto::Member& member) {
     const ReplicaStatus& status = replicas.get_status(member);
@@ -440,7 +449,6 @@ Majority assess_majority(const ClusterState& state, const proto::VSwitchRecord& 
   if (intersects_every_majority(current, std::ranges::count_if(current.members(), cannot_commit))) {
     return Majority::kLost;
   }
-  const ReplicaStatus& primary = state.get_primary_status(placement);
   if ((primary.replica_id() != 0 && !primary.lacks_majority()) ||
       (latest_member != nullptr && find_accepted_view(state, vswitch) > get_log_view(latest))) {
     return Majority::kPresent;
