@@ -10,6 +10,8 @@ constexpr size_t kMaxConfigCount = 8;
 // encoded and the control thread is woken. One report follows after about these durations instead.
 constexpr Duration kStatusDelay = 3ms;
 constexpr Duration kCandidateStatusDelay = 25ms;
+// Covers the commit and the distribution of the update.
+constexpr Duration kLinkClosureLifetime = 5s;
 
 // Returns the IDs under which `placement` names this process, ascending.
 std::set<ReplicaId> list_replica_ids(const proto::Placement& placement,
@@ -120,6 +122,11 @@ void HostedVSwitch::handle_forwarding_change(EndpointId endpoint_id) {
   }
 }
 
+void HostedVSwitch::handle_link_closure(LinkId link_id, Time now) {
+  context_.link_closures[link_id] = now + kLinkClosureLifetime;
+  control_task_.wake();
+}
+
 void HostedVSwitch::handle_link_message(const LinkMessage& message, Time now) {
   task_.wake();
   const auto* segment = std::get_if<Segment>(&message.content);
@@ -225,6 +232,10 @@ Time HostedVSwitch::run(Time now) {
 Time HostedVSwitch::run_control(Time now) {
   remove_obsolete_configs();
   Time deadline = kNever;
+  std::erase_if(context_.link_closures, [&](const auto& entry) { return entry.second <= now; });
+  for (const auto& [link_id, expiry] : context_.link_closures) {
+    deadline = std::min(deadline, expiry);
+  }
   for (const auto& replica : replicas_) {
     deadline = std::min(deadline, replica->run_control(now));
   }

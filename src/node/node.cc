@@ -70,6 +70,12 @@ class Node::Implementation {
     for (const proto::AttachmentUpdate& update : message.attachments()) {
       endpoints_.apply_update(update);
     }
+    for (const proto::LinkClosure& closure : message.link_closures()) {
+      const HostedSlice* slice = endpoints_.find_slice_of(closure.vswitch_id());
+      if (auto* vswitch = slice != nullptr ? slice->find_vswitch(closure.vswitch_id()) : nullptr) {
+        vswitch->handle_link_closure(closure.link_id(), now);
+      }
+    }
     for (const proto::RttProbe& probe : message.rtt_probes()) {
       rtt_prober_.start_probe(probe, now);
     }

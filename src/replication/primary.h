@@ -49,6 +49,7 @@ class Primary {
     retention_.unsettle_input(port, now);
     input_deadline_ = Time::min();
   }
+  bool is_input_pinned(size_t port) const { return retention_.is_input_pinned(port); }
   void pace_literals(uint64_t slowest_position) { retention_.pace_literals(slowest_position); }
   void limit_literals(uint64_t byte_count) { processor_.limit_literals(byte_count); }
   // Processes a bounded amount of input into one record.

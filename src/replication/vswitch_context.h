@@ -21,6 +21,8 @@ struct VSwitchContext {
   uint64_t desired_config_version = 0;
   // From the controller, ascending by version: the newest, and those that the log may still bring.
   std::vector<ConfigPointer> configs;
+  // The expiry of each proto::LinkClosure.
+  std::map<LinkId, Time> link_closures;
 };
 
 }  // namespace zinnia
