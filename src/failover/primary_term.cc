@@ -5,9 +5,6 @@ namespace {
 
 using proto::Placement;
 
-// Input waits at its sender once a commit is this much later than two round trips, which bounds
-// what a deposed primary must undo.
-constexpr Duration kMaxCommitLateness = 2ms;
 // A follower that has not compiled a new configuration after this long probably has no controller.
 constexpr Duration kConfigTimeout = 500ms;
 // A longer path may be narrow, and the commit of a handoff must not queue behind relayed input.
@@ -202,9 +199,7 @@ bool PrimaryTerm::takes_input(Time now) const {
       !shipper_->has_room()) {
     return false;
   }
-  const Time appended_at = log_.get_uncommitted_since();
-  return appended_at >= now - kMaxCommitLateness ||
-         appended_at >= now - kMaxCommitLateness - 2 * shipper_->get_commit_rtt().value_or(0ns);
+  return !shipper_->is_commit_overdue(now);
 }
 
 void PrimaryTerm::run_handoff_gate(HandoffGate* gate, Time now) {

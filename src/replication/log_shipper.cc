@@ -3,6 +3,9 @@
 namespace zinnia {
 namespace {
 
+// Input waits at its sender once a commit is this much later than two round trips, which bounds
+// what a deposed primary must undo.
+constexpr Duration kMaxCommitLateness = 2ms;
 // A deferred voter gets one send per interval, or one whenever this many bytes nearly fill it.
 constexpr Duration kDeferredSendInterval = 1ms;
 constexpr uint64_t kMaxDeferredBytes = 48 << 10;
@@ -267,6 +270,12 @@ std::optional<Duration> LogShipper::get_commit_rtt() const {
     }
   }
   return best.has_value() ? std::optional(best->second) : std::nullopt;
+}
+
+bool LogShipper::is_commit_overdue(Time now) const {
+  const Time appended_at = log_.get_uncommitted_since();
+  return appended_at < now - kMaxCommitLateness &&
+         appended_at < now - kMaxCommitLateness - 2 * get_commit_rtt().value_or(0ns);
 }
 
 bool LogShipper::has_room() const {

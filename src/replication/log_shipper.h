@@ -63,6 +63,8 @@ class LogShipper {
   // The round-trip time of the nearest voter that answers, or nullopt if there is no voter.
   std::optional<Duration> get_commit_rtt() const;
 
+  // Whether a commit is so late that the primary may have been deposed.
+  bool is_commit_overdue(Time now) const;
   // False while the path to every voter holds back a part of the log.
   bool has_room() const;
   // The largest Path::get_validated_window() of a voter.
