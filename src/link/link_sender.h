@@ -64,10 +64,14 @@ class LinkSender {
     }
   }
 
-  // Committed packets that the receiver has not freed count only against a wider limit.
+  // Packets that wait for the sender's own commit, and committed ones that the receiver has not
+  // freed, count only against a wider limit.
   bool can_retain(size_t byte_count) const {
     const uint64_t end = get_cursor() + byte_count;
-    const uint64_t limit = std::max(peer_committed_, unconfirmed_end_) + allowed_size_;
+    const uint64_t begin = std::max(peer_committed_, unconfirmed_end_);
+    const uint64_t unreleased_size =
+        end_.is_replicated ? get_cursor() - std::max(begin, released_.get_committed()) : 0;
+    const uint64_t limit = begin + allowed_size_ + unreleased_size;
     return (end <= limit || end <= limit + reserve_.get_size(allowed_size_)) &&
            end - queue_->get_begin() <=
                kMaxUnfreedFactor * allowed_size_ + reserve_.get_extension(allowed_size_);
