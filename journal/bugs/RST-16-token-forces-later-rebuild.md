@@ -1,5 +1,7 @@
 # RST-16: a used token forced a second rebuild
 
+**State.** Fixed, except for a rollback of the block device without a reboot, for which no fix is possible.
+
 **Found by.** A model tester of backups and restores.
 
 **Symptom.** A controller with an old disk and the flag still in its options started first. The two current disks joined
@@ -13,9 +15,12 @@ quorum.
 A copy of the directory that was taken during the outage had the nonce too. The file now also records its own inode number
 and creation time, and a copy draws a new nonce.
 
-**Cost.** A token ends when its issuer's directory is emptied or copied.
+A snapshot of the block device keeps both, so the file also records the kernel's boot ID.
 
-**No fix is possible** for a snapshot of the whole block device that was taken during the outage. Its controller has the
-same disk, options and unreachable peers as at the start that the operator wanted to force.
+**Cost.** A token ends when its issuer's directory is emptied or copied, or its machine reboots.
 
-**Test.** `test_used_token_forces_no_rebuild_from_an_old_disk`.
+**No fix is possible** for a snapshot of the whole block device that was taken during the outage and is restored without a reboot. Its controller has the
+same kernel, disk, options and unreachable peers as at the start that the operator wanted to force.
+
+**Tests.** `test_used_token_forces_no_rebuild_from_an_old_disk`, `test_token_ends_with_a_reboot`, and the expected failure
+`test_used_token_is_invalid_after_a_rollback_of_the_block_device_without_a_reboot`.

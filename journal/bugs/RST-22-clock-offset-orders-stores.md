@@ -1,5 +1,7 @@
 # RST-22: clock offsets misordered stores
 
+**State.** Fixed.
+
 **Found by.** A model tester of the dependencies, such as clocks.
 
 **Symptom.** A rebuild chose an abandoned cluster and lost an acknowledged slice. A second restore through a controller
@@ -23,3 +25,9 @@ open to clients, which outranks the others of its generation, also among the dir
 
 **Failed attempt.** The first ranking counted empty disks as one cluster, so two of them outranked the only copy of
 generation 0. Six existing tests failed before it was committed.
+
+## Disks without the file
+
+The file is gone again. The write of the generation key is what opens a cluster, so the Raft log already shows it, in every release and before
+any client's write. A log that starts at a snapshot counts as opened, because an unopened cluster gets only membership changes. So does a corrupted log, and the report of a running 0.2.0 controller.
+The test now builds a cluster that really never opened, and also runs with a disk of 0.2.0.

@@ -1,5 +1,7 @@
 # RST-41: restarts spread the leader's corrupted record
 
+**State.** Fixed, by the second attempt.
+
 **Found by.** A model tester of the fixes to the store.
 
 **Symptom.** A follower that restarted before the next comparison copied the leader's database, with a corrupted record. After
@@ -18,3 +20,13 @@ restart of the last intact replica in that time still needs a restore, so the ru
 problems of the store.
 
 **Test.** `test_record_that_a_joining_member_copies_from_a_corrupted_leader_is_repaired`.
+
+## Second attempt
+
+A joiner now first makes the leader verify its checksums, and does not join after a mismatch. A corrupted leader hands its role to a voter
+without one. If no voter is intact, the joiner keeps its disk for a rebuild. The repair above stays for a leader of 0.2.0, a verification that takes
+over 10 s, and a bit that flips between the verification and the copy.
+
+**Cost.** One read of all keys on the leader for each attempt to join.
+
+**Test.** The same test now also requires an intact record as soon as the joiner votes.

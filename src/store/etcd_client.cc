@@ -19,12 +19,15 @@ constexpr size_t kInitialPageEntryCount = 4;
 constexpr Duration kPageTimeout = 10s;
 
 absl::StatusOr<StoreVersion> decode_version(const Json& response) {
-  const Json& entries = get_field(response, "kvs");
-  if (!entries.is_array() || entries.empty()) {
+  const std::vector<Entry> entries = decode_entries(response);
+  if (find_entry(entries, kGenerationKey) == nullptr) {
     return absl::UnavailableError("the store is being created and has too few voters");
   }
+  if (absl::Status status = verify_checksums(entries); !status.ok()) {
+    return status;
+  }
   StoreVersion version{get_cluster_id(response), 0, get_header_revision(response)};
-  const std::string value = get_bytes(entries[0], "value");
+  const std::string& value = entries.front().value;
   if (!absl::SimpleAtoi(value, &version.generation) || version.generation > UINT32_MAX ||
       value != std::to_string(version.generation)) {
     return absl::DataLossError(fmt::format(
@@ -87,11 +90,12 @@ std::unique_ptr<Subscription> EtcdClient::open_stream(std::string_view path, con
 }
 
 void EtcdClient::read_version(Callback<absl::StatusOr<StoreVersion>> callback) {
-  post_request(kRangePath, {{"key", encode_bytes(kGenerationKey)}}, kQuorumTimeout,
+  post_request(kRangePath, encode_generation_range(), kQuorumTimeout,
                [this, callback = std::move(callback)](const absl::StatusOr<Json>& response) {
                  if (!response.ok()) {
                    callback(response.status());
-                 } else if (is_external_ && !response->contains("kvs")) {
+                 } else if (is_external_ &&
+                            find_entry(decode_entries(*response), kGenerationKey) == nullptr) {
                    post_request(kTransactionPath, encode_generation_creation(0), kQuorumTimeout,
                                 [this, callback](const absl::StatusOr<Json>& creation) {
                                   if (creation.ok()) {
@@ -101,7 +105,11 @@ void EtcdClient::read_version(Callback<absl::StatusOr<StoreVersion>> callback) {
                                   }
                                 });
                  } else {
-                   callback(decode_version(*response));
+                   const absl::StatusOr<StoreVersion> version = decode_version(*response);
+                   if (absl::IsDataLoss(version.status())) {
+                     report_corruption(version.status());
+                   }
+                   callback(version);
                  }
                });
 }
@@ -137,10 +145,14 @@ absl::Status EtcdClient::unwrap_value(const std::string& key, std::string& value
   if (status.ok()) {
     remove_checksum(value);
   } else {
-    endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
-    on_corruption_(status);
+    report_corruption(status);
   }
   return status;
+}
+
+void EtcdClient::report_corruption(const absl::Status& status) {
+  endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
+  on_corruption_(status);
 }
 
 void EtcdClient::read_next_page(const std::shared_ptr<PagedRead>& read) {

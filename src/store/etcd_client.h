@@ -50,6 +50,7 @@ class EtcdClient {
   struct PagedRead;
 
   void send_request(const std::shared_ptr<Request>& request);
+  void report_corruption(const absl::Status& status);
   void read_next_page(const std::shared_ptr<PagedRead>& read);
 
   boost::asio::io_context& io_context_;

@@ -58,6 +58,19 @@ Entry decode_entry(const Json& key_value) {
           get_integer(key_value, "mod_revision")};
 }
 
+std::vector<Entry> decode_entries(const Json& range_response) {
+  std::vector<Entry> entries;
+  for (const Json& key_value : get_field(range_response, "kvs")) {
+    entries.push_back(decode_entry(key_value));
+  }
+  return entries;
+}
+
+const Entry* find_entry(const std::vector<Entry>& entries, std::string_view key) {
+  const auto entry = std::ranges::find(entries, key, &Entry::key);
+  return entry != entries.end() ? &*entry : nullptr;
+}
+
 void remove_reserved_entries(std::vector<Entry>& entries) {
   std::erase_if(entries, [](const Entry& entry) { return entry.key.starts_with(kReservedPrefix); });
 }
@@ -95,9 +108,24 @@ Json encode_write(const Write& write) {
 Json encode_generation_creation(Generation generation) {
   Json request;
   request["compare"].push_back(encode_condition({std::string(kGenerationKey), 0}));
-  request["success"].push_back(
-      encode_write({std::string(kGenerationKey), std::to_string(generation)}));
+  for (const std::string_view key : {kGenerationKey, kGenerationCopyKey}) {
+    request["success"].push_back(encode_write({std::string(key), std::to_string(generation)}));
+  }
   return request;
+}
+
+Json encode_generation_range() { return encode_prefix_range(std::string(kGenerationKey)); }
+
+Json encode_generation_copy(const Entry& generation) {
+  Json request;
+  request["compare"].push_back(encode_generation_comparison(generation.value));
+  request["success"].push_back(encode_write({std::string(kGenerationCopyKey), generation.value}));
+  return request;
+}
+
+Json encode_generation_comparison(const std::string& value) {
+  return {
+      {"key", encode_bytes(kGenerationKey)}, {"target", "VALUE"}, {"value", encode_bytes(value)}};
 }
 
 std::vector<EtcdMember> decode_members(const Json& response) {

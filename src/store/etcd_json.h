@@ -17,6 +17,8 @@ using Json = nlohmann::json;
 // The keys that the store itself uses.
 inline constexpr std::string_view kReservedPrefix = "zinnia-store/";
 inline constexpr std::string_view kGenerationKey = "zinnia-store/generation";
+// Has the value of kGenerationKey, unless that was written later. It takes the role of a checksum.
+inline constexpr std::string_view kGenerationCopyKey = "zinnia-store/generation-copy";
 inline constexpr std::string_view kReplicaPrefix = "zinnia-store/replicas/";
 
 inline constexpr std::string_view kRangePath = "/v3/kv/range";
@@ -36,6 +38,9 @@ uint64_t get_member_id(const Json& response);
 
 std::string encode_bytes(std::string_view bytes);
 Entry decode_entry(const Json& key_value);
+std::vector<Entry> decode_entries(const Json& range_response);
+// Null if `entries` lacks `key`.
+const Entry* find_entry(const std::vector<Entry>& entries, std::string_view key);
 void remove_reserved_entries(std::vector<Entry>& entries);
 
 // The `key` and `range_end` fields that select `prefix`.
@@ -45,6 +50,11 @@ Json encode_condition(const Condition& condition);
 Json encode_write(const Write& write);
 // A transaction that writes the generation key unless it exists.
 Json encode_generation_creation(Generation generation);
+// A range request for kGenerationKey and kGenerationCopyKey.
+Json encode_generation_range();
+// A transaction that copies the value of `generation` to kGenerationCopyKey, unless it has changed.
+Json encode_generation_copy(const Entry& generation);
+Json encode_generation_comparison(const std::string& value);
 
 struct EtcdMember {
   uint64_t id = 0;

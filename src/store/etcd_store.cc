@@ -35,9 +35,7 @@ size_t count_bytes(const Transaction& transaction) {
 Json encode_transaction(const Transaction& transaction) {
   Json request;
   Json& comparisons = request["compare"];
-  comparisons.push_back({{"key", encode_bytes(kGenerationKey)},
-                         {"target", "VALUE"},
-                         {"value", encode_bytes(std::to_string(transaction.generation))}});
+  comparisons.push_back(encode_generation_comparison(std::to_string(transaction.generation)));
   for (const Condition& condition : transaction.conditions) {
     comparisons.push_back(encode_condition(condition));
   }

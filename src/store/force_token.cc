@@ -10,11 +10,15 @@
 namespace zinnia::kv {
 namespace {
 
-// The inode number and creation time, which no copy of `file` shares with it.
+// The inode number and creation time, which no copy of `file` shares with it. A snapshot of the
+// block device does, so the result also has the ID of the machine's present boot.
 std::string read_file_identity(const std::filesystem::path& file) {
   struct statx status{};
   statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status);
-  return fmt::format("{}:{}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return fmt::format("{}:{}:{}.{}", boot_id, status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "store/backup.h"
 #include "store/blocking_calls.h"
+#include "store/record_checksum.h"
 
 namespace zinnia::kv {
 namespace {
@@ -15,6 +16,7 @@ constexpr std::string_view kReportPath = "/v1/report";
 constexpr std::string_view kMembershipPath = "/v1/membership";
 constexpr std::string_view kTailPath = "/v1/log-tail";
 constexpr std::string_view kDigestPath = "/v1/digest";
+constexpr std::string_view kVerificationPath = "/v1/verification";
 constexpr Duration kMembershipTimeout = 2s;
 constexpr Duration kDigestTimeout = 10s;
 constexpr Duration kTlsUpdateInterval = 500ms;
@@ -202,6 +204,35 @@ void MemberContext::handle_digest_request(const Json& body, JsonCallback callbac
       });
 }
 
+absl::Status MemberContext::verify_leader(const std::string& peer_name) {
+  return await_response(io_context_, peer_clients_.at(peer_name), kVerificationPath, Json::object(),
+                        kDigestTimeout)
+      .status();
+}
+
+void MemberContext::handle_verification_request(JsonCallback callback) {
+  auto handle_snapshot = [this, callback](const absl::StatusOr<Snapshot>& snapshot) {
+    const absl::Status status =
+        snapshot.ok() ? verify_checksums(snapshot->entries) : snapshot.status();
+    if (status.ok()) {
+      callback(Json::object());
+    } else {
+      request_comparison();
+      callback(status);
+    }
+  };
+  auto handle_status = [this, handle_snapshot,
+                        callback = std::move(callback)](const absl::StatusOr<Json>& status) {
+    if (status.ok() && get_unsigned(*status, "leader") == get_member_id(*status)) {
+      etcd_client_.read_pages("", {get_cluster_id(*status), 0, get_header_revision(*status)},
+                              handle_snapshot);
+    } else {
+      callback(Json::object());
+    }
+  };
+  etcd_client_.post_request(kStatusPath, Json::object(), kRequestTimeout, std::move(handle_status));
+}
+
 absl::Status MemberContext::complete_directory() try {
   if (!incomplete_directory_.empty()) {
     storage_->mark_complete(incomplete_directory_, report_.cluster);
@@ -224,6 +255,8 @@ void MemberContext::handle_request(const std::string& path, const Json& body,
     callback(handle_tail_request(body));
   } else if (path == kDigestPath) {
     handle_digest_request(body, std::move(callback));
+  } else if (path == kVerificationPath) {
+    handle_verification_request(std::move(callback));
   } else if (!is_membership_request) {
     callback(absl::UnimplementedError("unknown path or operation"));
   } else if (report_.phase != MemberPhase::kVoting ||

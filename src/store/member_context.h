@@ -79,6 +79,10 @@ class MemberContext {
   absl::StatusOr<std::string> read_digest(const std::string& peer_name, const StoreVersion& version,
                                           Duration expected_duration);
 
+  // Makes the voter `peer_name` verify its checksums if it is the leader. The error is DATA_LOSS
+  // after a mismatch.
+  absl::Status verify_leader(const std::string& peer_name);
+
   // Marks the `directory` of a new cluster complete before the first promotion, when another disk
   // holds that cluster too. Otherwise, interrupted rebuilds could leave one disk generations ahead
   // of a store that the others create without it. load_best_log() cancels this.
@@ -107,6 +111,7 @@ class MemberContext {
   absl::StatusOr<Json> handle_tail_request(const Json& body) const;
   absl::Status complete_directory();
   void handle_digest_request(const Json& body, JsonCallback callback);
+  void handle_verification_request(JsonCallback callback);
 
   SupervisorOptions options_;
   std::unique_ptr<MemberStorage> storage_;

@@ -4,6 +4,8 @@
 #include <absl/random/random.h>
 #include <fmt/format.h>
 
+#include <sstream>
+
 #include "base/clock.h"
 #include "store/backup.h"
 #include "store/blocking_calls.h"
@@ -89,9 +91,21 @@ absl::StatusOr<std::vector<Entry>> read_entries(MemberContext& context, const Et
   return std::move(snapshot->entries);
 }
 
+// Returns the major and minor version, or zeros if etcd does not answer.
+std::array<int, 2> read_etcd_version(MemberContext& context, const EtcdConfig& config) {
+  HttpClient client(context.get_io_context(), config.client_listen, config.tls);
+  const auto status =
+      await_response(context.get_io_context(), client, kStatusPath, Json::object(), kLoadTimeout);
+  std::array<int, 2> version{};
+  char separator = 0;
+  std::istringstream(status.ok() ? get_string(*status, "version") : "") >> version[0] >>
+      separator >> version[1];
+  return version;
+}
+
 }  // namespace
 
-absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context, const LogTail& tail) {
+absl::StatusOr<ExportResult> export_entries(MemberContext& context, const LogTail& tail) {
   EtcdConfig config;
   try {
     config = context.create_etcd_config();
@@ -117,7 +131,11 @@ absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context, const 
   if (!process.ok()) {
     return process.status();
   }
-  return read_entries(context, config, **process);
+  auto entries = read_entries(context, config, **process);
+  if (!entries.ok()) {
+    return entries.status();
+  }
+  return ExportResult{*std::move(entries), read_etcd_version(context, config)};
 }
 
 absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector<Entry> entries) {

@@ -6,9 +6,15 @@
 
 namespace zinnia::kv {
 
+struct ExportResult {
+  std::vector<Entry> entries;
+  // As in ExportSummary.
+  std::array<int, 2> etcd_version{};
+};
+
 // Returns the keys that result from applying this member's best log and then `tail`. The member's
 // directory is not modified.
-absl::StatusOr<std::vector<Entry>> export_entries(MemberContext& context, const LogTail& tail);
+absl::StatusOr<ExportResult> export_entries(MemberContext& context, const LogTail& tail);
 
 // Starts the only voter of the report's cluster, writes `entries` to it and reads them back.
 absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector<Entry> entries);

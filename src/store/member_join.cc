@@ -91,6 +91,15 @@ absl::Status wait_until_promoted(MemberContext& context, const RunningMember& me
 
 absl::StatusOr<RunningMember> join_cluster(MemberContext& context, const ClusterView& view,
                                            const std::string& sponsor_name) {
+  // A joining member copies the leader's database. A corrupted leader hands its role over.
+  for (const MemberReport& peer : view.peers) {
+    const absl::Status status =
+        peer.has_quorum ? context.verify_leader(peer.name) : absl::OkStatus();
+    if (absl::IsDataLoss(status)) {
+      return absl::DataLossError(fmt::format("the leader {} has a corrupted database: {}",
+                                             peer.name, std::string(status.message())));
+    }
+  }
   EtcdConfig config = context.create_etcd_config();
   const std::string peer_url = format_url(config.peer_address, context.get_options().tls);
   if (absl::Status status = remove_stopped_members(context, view, sponsor_name, peer_url);

@@ -15,6 +15,7 @@
 #include "store/member_join.h"
 #include "store/member_maintenance.h"
 #include "store/rebuild_history.h"
+#include "store/record_checksum.h"
 
 namespace zinnia::kv {
 namespace {
@@ -62,6 +63,7 @@ class MemberLifecycle {
       report_.member_id = 0;
       report_.has_quorum = false;
       report_.is_verified = false;
+      report_.has_checksum_mismatch = false;
       context_.set_status({.description = "retrying: " + std::string(status.message())});
       context_.wait_for(retry_delay_);
       retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
@@ -134,7 +136,7 @@ class MemberLifecycle {
   }
 
   // A timeout is not repeated at once, because all members wait for the result.
-  absl::StatusOr<std::vector<Entry>> export_with_retries(const LogTail& tail) {
+  absl::StatusOr<ExportResult> export_with_retries(const LogTail& tail) {
     for (int attempt = 1;; ++attempt) {
       auto entries = export_entries(context_, tail);
       if (entries.ok() || absl::IsDeadlineExceeded(entries.status()) ||
@@ -165,7 +167,8 @@ class MemberLifecycle {
       }
       auto entries = tail.ok() ? export_with_retries(*tail) : tail.status();
       if (entries.ok()) {
-        exported_entries_ = *std::move(entries);
+        exported_entries_ = std::move(entries->entries);
+        summary.etcd_version = entries->etcd_version;
         summary.digest = compute_digest(exported_entries_);
         spdlog::info("store member {}: exported {} keys with digest {:.16}", report_.name,
                      exported_entries_.size(), summary.digest);
@@ -193,10 +196,13 @@ class MemberLifecycle {
     if (report_.stored_log.is_empty()) {
       return create_cluster(context_, {});
     }
-    // A client may have raised the generation above that of the cluster's identity.
-    report_.cluster.generation =
-        std::max(cluster.generation, get_recorded_generation(exported_entries_) + 1);
-    record_rebuild(exported_entries_, report_.cluster.generation, decision.is_lossless);
+    // The history of an unused generation is already among the entries.
+    if (cluster.generation != report_.stored_log.cluster.generation) {
+      // A client may have raised the generation above that of the cluster's identity.
+      report_.cluster.generation =
+          std::max(cluster.generation, get_recorded_generation(exported_entries_) + 1);
+      record_rebuild(exported_entries_, report_.cluster.generation, decision.is_lossless);
+    }
     return create_cluster(context_, exported_entries_);
   }
 
@@ -204,25 +210,34 @@ class MemberLifecycle {
   bool open_to_clients() {
     const size_t voter_count =
         std::ranges::count(context_.list_members(), false, &EtcdMember::is_learner);
-    return voter_count >= report_.cluster.required_voter_count &&
-           context_
-               .call_etcd(kTransactionPath, encode_generation_creation(report_.cluster.generation))
-               .ok();
+    if (voter_count < report_.cluster.required_voter_count) {
+      return false;
+    }
+    // MemberExclusion also closes a store whose generation a client has raised.
+    const auto history =
+        context_.call_etcd(kRangePath, {{"key", encode_bytes(kRebuildHistoryKey)}});
+    if (!history.ok() || !verify_checksums(decode_entries(*history)).ok()) {
+      return false;
+    }
+    const Generation generation =
+        std::max(report_.cluster.generation, get_recorded_generation(decode_entries(*history)));
+    return context_.call_etcd(kTransactionPath, encode_generation_creation(generation)).ok();
   }
 
   absl::Status supervise_voter(const RunningMember& member) {
     MemberMaintenance maintenance(context_, member.directory);
     auto stall_start = read_clock();
     auto quorum_time = stall_start;
-    bool is_marked_opened = false;
     while (!context_.is_stopped() && member.process->is_running()) {
       context_.get_storage().limit_log_size();
-      const auto read = context_.call_etcd(kRangePath, {{"key", encode_bytes(kGenerationKey)}});
+      const auto read = context_.call_etcd(kRangePath, encode_generation_range());
       report_.has_quorum = read.ok();
       if (read.ok()) {
-        const bool is_open = read->contains("kvs") || open_to_clients();
-        if (is_open && !std::exchange(is_marked_opened, true)) {
-          context_.get_storage().mark_opened(report_.cluster);
+        const std::vector<Entry> entries = decode_entries(*read);
+        const bool is_open = find_entry(entries, kGenerationKey) != nullptr || open_to_clients();
+        if (needs_generation_copy(entries)) {
+          std::ignore =
+              context_.call_etcd(kTransactionPath, encode_generation_copy(entries.front()));
         }
         if (absl::Status status = is_open ? maintenance.run_due_tasks() : absl::OkStatus();
             !status.ok()) {

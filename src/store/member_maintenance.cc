@@ -69,6 +69,17 @@ std::string select_corrupted_voter(MemberContext& context, const ClusterView& vi
   return std::ranges::count(names, leader->name) != 0 ? leader->name : std::ranges::min(names);
 }
 
+// Makes a voter without a checksum mismatch the leader. etcd refuses this on a follower.
+void transfer_leadership(MemberContext& context, const ClusterView& view) {
+  const auto successor = std::ranges::find_if(view.peers, [](const MemberReport& peer) {
+    return peer.has_quorum && !peer.has_checksum_mismatch;
+  });
+  if (successor != view.peers.end()) {
+    std::ignore = context.call_etcd("/v3/maintenance/transfer-leadership",
+                                    {{"targetID", std::to_string(successor->member_id)}});
+  }
+}
+
 }  // namespace
 
 bool is_restart_due(const ClusterView& view, Duration wait_duration) {
@@ -166,6 +177,10 @@ absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
   const std::string own_digest = compute_digest(snapshot->entries);
   const Duration digest_duration = read_clock() - start_time;
   const absl::Status checksum_status = verify_checksums(snapshot->entries);
+  context_.get_report().has_checksum_mismatch = !checksum_status.ok();
+  if (!checksum_status.ok()) {
+    transfer_leadership(context_, view);
+  }
   std::map<std::string, std::vector<std::string>> names_by_digest;
   std::map<std::string, size_t> verified_counts;
   names_by_digest[own_digest].push_back(view.self.name);
@@ -214,9 +229,6 @@ absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
         std::ranges::all_of(view.peers, &MemberReport::has_quorum) &&
         intact_peer != view.peers.end() && equal_names.size() >= majority &&
         select_corrupted_voter(context_, view, equal_names) == view.self.name) {
-      // Only a leader can do this. If a corrupted voter is elected instead, it leaves next.
-      std::ignore = context_.call_etcd("/v3/maintenance/transfer-leadership",
-                                       {{"targetID", std::to_string(intact_peer->member_id)}});
       return absl::DataLossError("this member " + comparison_problem_);
     }
   }

@@ -45,6 +45,12 @@ bool has_all_writes(const std::vector<MemberReport>& reports) {
   return reports.size() == reports.front().member_names.size() && 2 * disk_count > reports.size();
 }
 
+bool was_cluster_opened(const std::vector<MemberReport>& reports, const ClusterIdentity& cluster) {
+  return std::ranges::any_of(reports, [&](const MemberReport& report) {
+    return report.was_opened && report.stored_log.cluster == cluster;
+  });
+}
+
 // Of the clusters of one generation, only one that a majority joined can have acknowledged writes.
 // Their IDs are no guide, since they come from different clocks.
 std::tuple<Generation, bool, ptrdiff_t, StoredLog> rank_log(
@@ -52,16 +58,21 @@ std::tuple<Generation, bool, ptrdiff_t, StoredLog> rank_log(
   if (log.is_empty()) {
     return {0, false, 0, log};
   }
-  const auto has_opened = [&](const MemberReport& report) {
-    return report.was_opened && report.stored_log.cluster == log.cluster;
-  };
-  return {log.cluster.generation, std::ranges::any_of(reports, has_opened),
+  return {log.cluster.generation, was_cluster_opened(reports, log.cluster),
           std::ranges::count(reports, log.cluster,
                              [](const MemberReport& report) { return report.stored_log.cluster; }),
           log};
 }
 
-// Returns the first member with the best confirmed export, or an error that says what to wait for.
+// Whether no client can have seen the generation of `cluster`. Its successor then takes the same
+// one. Otherwise, interrupted rebuilds could leave a minority of the disks generations ahead of a
+// store that the others create without them.
+bool is_generation_unused(const std::vector<MemberReport>& reports,
+                          const ClusterIdentity& cluster) {
+  return has_all_writes(reports) && !was_cluster_opened(reports, cluster);
+}
+
+// Returns a member with the best confirmed export, or an error that says what to wait for.
 absl::StatusOr<std::string> select_exporter(const std::vector<MemberReport>& reports,
                                             const StoredLog& source) {
   // An export from a log alone outranks any number of databases.
@@ -92,9 +103,15 @@ absl::StatusOr<std::string> select_exporter(const std::vector<MemberReport>& rep
         "`store` away on the replica with the faulty disk",
         fmt::join(names, ", ")));
   }
-  return std::ranges::find(reports, best->first,
-                           [](const MemberReport& report) { return report.export_summary.digest; })
-      ->name;
+  std::vector<MemberReport> exporters = reports;
+  std::erase_if(exporters, [&](const MemberReport& report) {
+    return report.export_summary.digest != best->first;
+  });
+  // A new cluster takes its creator's etcd version, and refuses members with an older one. Release
+  // 0.2.0 reports no version, and expects the first exporter to create the cluster.
+  const auto oldest = std::ranges::min_element(
+      exporters, {}, [](const MemberReport& report) { return report.export_summary.etcd_version; });
+  return oldest->export_summary.etcd_version[0] != 0 ? oldest->name : exporters.front().name;
 }
 
 // `holder` has the highest intact log.
@@ -166,7 +183,8 @@ Decision decide_creation(const ClusterView& view, std::vector<MemberReport> repo
     return decide_to_wait(fmt::format("waiting for {} to create the store", creator.name));
   }
   ClusterIdentity cluster{
-      .generation = log.is_empty() ? 0 : log.cluster.generation + 1,
+      .generation = log.cluster.generation +
+                    (log.is_empty() || is_generation_unused(reports, log.cluster) ? 0 : 1),
       .required_voter_count = std::min(reports.size(), view.self.member_names.size() / 2 + 1),
       .backup_id = creator.backup_id};
   if (log.is_empty() ? !cluster.backup_id.empty() : !has_all_writes(reports)) {

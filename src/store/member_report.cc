@@ -9,11 +9,12 @@ namespace zinnia::kv {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterIdentity, generation, id, required_voter_count, backup_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredLog, cluster, position)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportSummary, source, digest, is_from_log, is_verified)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportSummary, source, digest, is_from_log, is_verified,
+                                   etcd_version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, name, member_names, phase, attempt_id, stored_log,
                                    cluster, member_id, has_quorum, force_token, backup_id,
                                    corruption, export_summary, is_verified, needs_restart, problems,
-                                   force_nonce, was_opened)
+                                   force_nonce, was_opened, has_checksum_mismatch)
 
 namespace {
 
@@ -65,7 +66,7 @@ std::optional<MemberReport> decode_report(const Json& json) {
   Json report = {{"corruption", ""},     {"export_summary", ExportSummary()},
                  {"is_verified", false}, {"needs_restart", false},
                  {"force_nonce", 0},     {"problems", Json::array()},
-                 {"was_opened", false}};
+                 {"was_opened", true},   {"has_checksum_mismatch", false}};
   report.merge_patch(json);
   return decode_versioned<MemberReport>(report);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
@@ -45,6 +46,8 @@ struct ExportSummary {
   bool is_from_log = false;
   // As MemberReport::is_verified, when the member stopped.
   bool is_verified = true;
+  // The major and minor version of the member's etcd. Zeros if unknown.
+  std::array<int, 2> etcd_version{};
 };
 
 enum class MemberPhase {
@@ -78,8 +81,10 @@ struct MemberReport {
   bool needs_restart = false;  // true until the member votes again
   std::vector<std::string> problems;
   uint64_t force_nonce = 0;  // see force_token.h; zero while the member offers no token
-  // The member has seen the cluster of `stored_log` with enough voters to serve clients.
-  bool was_opened = false;
+  // False only if `stored_log` is known to end before its cluster was opened to clients.
+  bool was_opened = true;
+  // The running member's last comparison met a wrong checksum.
+  bool has_checksum_mismatch = false;
 };
 
 // Both decoders return nullopt for malformed input and for other format versions.

@@ -16,7 +16,6 @@ namespace fs = std::filesystem;
 constexpr char kDirectoryPrefix[] = "member-";
 constexpr char kIdentityFile[] = "cluster.json";
 constexpr char kUnverifiedFile[] = "unverified";
-constexpr char kOpenedFile[] = "opened-cluster";
 constexpr uintmax_t kMaxLogSize = 16 << 20;
 
 void sync_path(const fs::path& path) {
@@ -93,10 +92,9 @@ void MemberStorage::limit_log_size() const {
 }
 
 MemberStorage::BestLog MemberStorage::find_best_log() const {
-  uint64_t opened_id = 0;
-  std::ifstream(root_ / kOpenedFile) >> opened_id;
-  const auto rank_log = [&](const StoredLog& log) {
-    return std::tuple(log.cluster.generation, !log.is_empty() && log.cluster.id == opened_id, log);
+  const auto rank_log = [](const BestLog& candidate) {
+    return std::tuple(candidate.log.cluster.generation, candidate.was_opened, candidate.log,
+                      candidate.summary.corruption.empty());
   };
   BestLog best;
   for (const fs::path& directory : list_member_directories(root_)) {
@@ -115,9 +113,13 @@ MemberStorage::BestLog MemberStorage::find_best_log() const {
                                        identity_file.string());
     }
     const StoredLog log{cluster.value_or(kUnknownCluster), summary.position};
-    if (rank_log(best.log) < rank_log(log) || (best.log == log && summary.corruption.empty())) {
-      best = {log, directory, summary, !fs::exists(directory / kUnverifiedFile),
-              log.cluster.id == opened_id};
+    // Without clients, a log stays too short for a snapshot.
+    const bool was_opened =
+        summary.has_generation_write || summary.first_index > 1 || !summary.corruption.empty();
+    const BestLog candidate{log, directory, summary, !fs::exists(directory / kUnverifiedFile),
+                            was_opened};
+    if (rank_log(best) <= rank_log(candidate)) {
+      best = candidate;
     }
   }
   return best;
@@ -139,10 +141,6 @@ void MemberStorage::mark_complete(const fs::path& directory, const ClusterIdenti
   for (const fs::path& path : {root_, root_ / ".."}) {
     sync_path(path);
   }
-}
-
-void MemberStorage::mark_opened(const ClusterIdentity& cluster) const {
-  replace_file(root_ / kOpenedFile, std::to_string(cluster.id));
 }
 
 void MemberStorage::mark_verified(const fs::path& directory) const {

@@ -44,8 +44,6 @@ class MemberStorage {
   std::filesystem::path create_member_directory() const;
   // Records durably that `directory` holds at least the initial contents of `cluster`.
   void mark_complete(const std::filesystem::path& directory, const ClusterIdentity& cluster) const;
-  // Records durably that `cluster` has enough voters to serve clients.
-  void mark_opened(const ClusterIdentity& cluster) const;
   // Records that the other members have confirmed `directory`, and deletes all other directories.
   void mark_verified(const std::filesystem::path& directory) const;
 

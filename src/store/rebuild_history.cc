@@ -1,11 +1,13 @@
 #include "store/rebuild_history.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "store/etcd_json.h"
+#include "store/record_checksum.h"
 
 namespace zinnia::kv {
 
@@ -15,11 +17,11 @@ std::optional<uint32_t> take_lossless_rebuild_count(std::vector<Entry>& entries,
   if (entry == entries.end()) {
     return std::nullopt;
   }
-  const std::string value = std::move(entry->value);
+  const std::vector<std::string> fields = absl::StrSplit(entry->value, ' ');
   entries.erase(entry);
-  const std::string prefix = fmt::format("{} ", generation);
   uint32_t count = 0;
-  if (!value.starts_with(prefix) || !absl::SimpleAtoi(value.substr(prefix.size()), &count)) {
+  if (fields.size() < 2 || fields[0] != std::to_string(generation) ||
+      !absl::SimpleAtoi(fields[1], &count)) {
     return std::nullopt;
   }
   return count;
@@ -35,14 +37,16 @@ Transaction build_generation_increase(Generation current, Generation used) {
   record_rebuild(history, used + 1, /*is_lossless=*/false);
   return {.generation = current,
           .writes = {{std::string(kGenerationKey), std::to_string(used + 1)},
+                     {std::string(kGenerationCopyKey), std::to_string(used + 1)},
                      {history.front().key, history.front().value}}};
 }
 
 void record_rebuild(std::vector<Entry>& entries, Generation generation, bool is_lossless) {
   const uint32_t former_count = take_lossless_rebuild_count(entries, generation - 1).value_or(0);
-  entries.insert(std::ranges::lower_bound(entries, kRebuildHistoryKey, {}, &Entry::key),
-                 {std::string(kRebuildHistoryKey),
-                  fmt::format("{} {}", generation, is_lossless ? former_count + 1 : 0)});
+  entries.insert(
+      std::ranges::lower_bound(entries, kRebuildHistoryKey, {}, &Entry::key),
+      {std::string(kRebuildHistoryKey),
+       append_text_checksum(fmt::format("{} {}", generation, is_lossless ? former_count + 1 : 0))});
 }
 
 }  // namespace zinnia::kv

@@ -6,7 +6,7 @@
 // tell: each interrupted rebuild uses one, and a rebuild from one disk of three may lose writes.
 namespace zinnia::kv {
 
-// The value is "GENERATION COUNT". The key is not reserved, so that exports carry it.
+// The value is "GENERATION COUNT CHECKSUM". The key is not reserved, so that exports carry it.
 inline constexpr std::string_view kRebuildHistoryKey = "/zinnia/rebuilds";
 
 // Returns how many consecutive rebuilds without a lost write led to `generation`, and erases the

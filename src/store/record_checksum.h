@@ -18,8 +18,15 @@ void add_checksum(const std::string& key, std::string& value);
 // Does nothing to a value without a checksum.
 void remove_checksum(std::string& value);
 
+// For the value of kRebuildHistoryKey: returns `text`, a space and its decimal checksum.
+std::string append_text_checksum(std::string_view text);
+
+// Whether `entries` has kGenerationKey, but no kGenerationCopyKey that is as recent.
+bool needs_generation_copy(const std::vector<Entry>& entries);
+
 // The error is DATA_LOSS. Accepts the records that releases up to 0.2.0 write without a checksum.
 absl::Status verify_checksum(const std::string& key, const std::string& value);
+// Also compares the generation with its copy.
 absl::Status verify_checksums(const std::vector<Entry>& entries);
 
 }  // namespace zinnia::kv

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "store/etcd_json.h"
 #include "store/log_segment.h"
 
 namespace zinnia::kv {
@@ -26,6 +27,13 @@ Message parse_data(const std::string& data) {
   throw std::runtime_error(description);
 }
 
+// A serialized PutRequest starts with the key as field 1, followed by the value as field 2.
+bool has_generation_write(const std::string& entry) {
+  static const std::string kPutRequestPrefix =
+      fmt::format("\x0a{:c}{}\x12", kGenerationKey.size(), kGenerationKey);
+  return entry.find(kPutRequestPrefix) != std::string::npos;
+}
+
 // No checksum covers a record's type, so this also checks that the records form a valid Raft log.
 class LogScanner {
  public:
@@ -34,6 +42,8 @@ class LogScanner {
         Record::Type_IsValid(record.type()) && record.type() != Record::TYPE_UNSPECIFIED;
     if (record.type() == Record::TYPE_ENTRY) {
       is_valid = add_entry(parse_data<proto::etcd::Entry>(record.data()));
+      summary_.has_generation_write =
+          summary_.has_generation_write || has_generation_write(record.data());
     } else if (record.type() == Record::TYPE_HARD_STATE) {
       is_valid = set_commit_index(parse_data<proto::etcd::HardState>(record.data()).commit_index());
     } else if (record.type() == Record::TYPE_SNAPSHOT) {

@@ -24,6 +24,8 @@ struct LogSummary {
   uint64_t commit_index = 0;
   // The log holds every entry from this index on. At 1, it does not depend on the database.
   uint64_t first_index = 1;
+  // An entry writes the generation key, which opens the cluster to clients.
+  bool has_generation_write = false;
   // Empty if the log is intact, apart from a torn tail.
   std::string corruption;
 };

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "store/member_policy.h"
 
@@ -23,7 +24,7 @@ TEST(RebuildPolicyTest, OneDiskOfAnOpenedClusterOutranksAnAbandonedOneWithALater
   const ClusterIdentity opened{.generation = 1, .id = 100};
   ClusterView view{make_report("a", {.generation = 1, .id = 200}),
                    {make_report("b", {}), make_report("c", opened)}};
-  view.peers.back().was_opened = true;
+  view.self.was_opened = false;
   EXPECT_EQ(decide_start(view, kUnixTime).source.cluster.id, opened.id);
 }
 
@@ -35,6 +36,45 @@ TEST(RebuildPolicyTest, MajorityOfEmptyDisksSkipsTheGenerationsThatTheyMayHaveHe
     peer.export_summary.source = view.self.stored_log;
   }
   EXPECT_EQ(decide_start(view, kUnixTime).cluster.generation, kUnixTime);
+}
+
+// Returns the view of "a" after every member has exported `source`, and "a" and "b" hold it.
+ClusterView make_exported_view(const ClusterIdentity& source, const ClusterIdentity& other) {
+  const std::vector<std::string> names{"a", "b", "c", "d", "e"};
+  std::vector<MemberReport> reports;
+  for (const std::string& name : names) {
+    MemberReport& report = reports.emplace_back(make_report(name, name <= "b" ? source : other));
+    report.member_names = names;
+    report.export_summary = {reports.front().stored_log, name <= "b" ? "digest" : ""};
+  }
+  return {reports.front(), {reports.begin() + 1, reports.end()}};
+}
+
+TEST(RebuildPolicyTest, InterruptedRebuildsDoNotAdvanceTwoDisksOfFive) {
+  ClusterView view = make_exported_view({.generation = 2, .id = 200}, {.generation = 1, .id = 100});
+  view.self.was_opened = false;
+  EXPECT_EQ(decide_start(view, kUnixTime).cluster.generation, 3);
+  view.peers.front().was_opened = false;
+  EXPECT_EQ(decide_start(view, kUnixTime).cluster.generation, 2);
+}
+
+TEST(RebuildPolicyTest, ExporterWithTheOldestEtcdCreatesTheCluster) {
+  ClusterView view = make_exported_view({.generation = 2, .id = 200}, {});
+  view.self.export_summary.etcd_version = {3, 5};
+  // Release 0.2.0 reports no version, and waits for the first exporter.
+  EXPECT_EQ(decide_start(view, kUnixTime).action, Decision::Action::kCreate);
+  view.peers.front().export_summary.etcd_version = {3, 4};
+  EXPECT_EQ(decide_start(view, kUnixTime).description, "waiting for b to rebuild the store");
+}
+
+// Only an exporter can create the cluster.
+TEST(RebuildPolicyTest, KnownBugOlderEtcdWithAnEmptyDiskIsExcluded) {
+  ClusterView view = make_exported_view({.generation = 2, .id = 200}, {});
+  view.self.export_summary.etcd_version = {3, 5};
+  view.peers.front().export_summary.etcd_version = {3, 5};
+  view.peers.back().export_summary.etcd_version = {3, 4};
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_NE(decide_start(view, kUnixTime).action, Decision::Action::kCreate), "kCreate");
 }
 
 TEST(RebuildPolicyTest, ElectionAmongAMajorityAdvisesNoForcedRebuild) {

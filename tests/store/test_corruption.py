@@ -195,6 +195,8 @@ def test_record_that_a_joining_member_copies_from_a_corrupted_leader_is_repaired
     follower = NAMES[NAMES.index(leader) - 1]
     group.stop_controllers(follower)
     group.start_controllers(follower)
+    wait_until(lambda: "voting in generation" in group.read_log(follower), "the follower votes")
+    assert is_intact(follower)
     wait_until(lambda: all(map(is_intact, NAMES)), "three intact records")
 
 

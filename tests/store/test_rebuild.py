@@ -6,11 +6,17 @@ import re
 import shutil
 import subprocess
 import time
+import zlib
 
 import pytest
 
-from controller_group import NAMES, ControllerGroup
+from controller_group import NAMES, ControllerGroup, encode_bytes
 from harness import start_child, wait_until
+from known_bugs import check_promise, mark_known_bug
+from test_restore import RELEASED_DATA
+
+# In RELEASED_DATA.
+SLICE_KEY = "/zinnia/state/slices/fixed"
 
 
 @pytest.fixture(name="group")
@@ -24,6 +30,20 @@ def create_stopped_group(tmp_path):
     shutil.rmtree(tmp_path)
 
 
+def read_force_token(group):
+    return wait_until(lambda: re.search(r"rebuild (\d+) ", group.read_log("c1")), "a token")[1]
+
+
+def start_with_bind_mount(group, monkeypatch, source, target):
+    """Starts c1 in its own mount namespace, where `target` is a read-only view of `source`."""
+    wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c",
+               'mount -o bind,ro "$0" "$1" && shift && exec "$@"', source, target]
+    with monkeypatch.context() as patch:
+        patch.setattr("controller_group.start_child",
+                      lambda arguments, **options: start_child(wrapper + arguments, **options))
+        group.start_controllers("c1")
+
+
 @pytest.mark.parametrize("copy_name", ["before_outage", "during_outage"])
 def test_used_token_forces_no_rebuild_from_an_old_disk(group, copy_name):
     store, old_store = group.directory / "c1/store", group.directory / copy_name
@@ -33,7 +53,7 @@ def test_used_token_forces_no_rebuild_from_an_old_disk(group, copy_name):
 
     copy_store("before_outage")
     group.start_controllers("c1")
-    token = wait_until(lambda: re.search(r"rebuild (\d+) ", group.read_log("c1")), "a token")[1]
+    token = read_force_token(group)
     options = ["--insecure", "--store-force-rebuild", token]
     group.stop_controllers("c1")
     copy_store("during_outage")
@@ -57,13 +77,35 @@ def test_used_token_forces_no_rebuild_from_an_old_disk(group, copy_name):
     assert group.read_values("test/a") == ["2"] * 3
 
 
+def test_token_ends_with_a_reboot(group, monkeypatch):
+    group.start_controllers("c1")
+    token = read_force_token(group)
+    group.stop_controllers("c1")
+    boot_id = group.directory / "boot_id"
+    boot_id.write_text("another-boot\n")
+    start_with_bind_mount(group, monkeypatch, boot_id, "/proc/sys/kernel/random/boot_id")
+    assert read_force_token(group) != token
+
+
+@mark_known_bug("RST-16")
+def test_used_token_is_invalid_after_a_rollback_of_the_block_device_without_a_reboot(group):
+    store, snapshot = group.directory / "c1/store", group.directory / "snapshot"
+    group.start_controllers("c1")
+    token = read_force_token(group)
+    group.stop_controllers("c1")
+    # Hard links keep the inodes, as a snapshot of the block device does.
+    subprocess.run(["cp", "-al", store, snapshot], check=True)
+    group.start_controller("c1", ["--insecure", "--store-force-rebuild", token])
+    group.wait_for_voters()
+    group.stop_controllers("c1")
+    shutil.rmtree(store)
+    snapshot.rename(store)
+    group.start_controllers("c1")
+    check_promise(read_force_token(group) != token, "the used token is valid again")
+
+
 def test_two_replicas_rebuild_beside_a_read_only_disk(group, monkeypatch):
-    wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c",
-               'mount -o bind,ro "$0" "$0" && exec "$@"', group.directory / "c1"]
-    with monkeypatch.context() as patch:
-        patch.setattr("controller_group.start_child",
-                      lambda arguments, **options: start_child(wrapper + arguments, **options))
-        group.start_controllers("c1")
+    start_with_bind_mount(group, monkeypatch, group.directory / "c1", group.directory / "c1")
     group.start_controllers("c2", "c3")
     for name in ("c2", "c3"):
         wait_until(lambda: "voting in generation" in group.read_log(name), f"{name} votes")
@@ -120,23 +162,38 @@ def test_disk_of_interrupted_rebuilds_does_not_outrank_later_writes(group):
     assert group.read_values("test/a") == ["2"] * 3
 
 
-def test_current_disk_outranks_an_abandoned_one_beside_an_empty_one(group):
-    store, abandoned_store = group.directory / "c1/store", group.directory / "abandoned"
-    store.rename(abandoned_store)
-    group.start_controllers(*NAMES)
-    group.wait_for_voters()
-    group.write_value("c3", "test/a", "2")
-    generation = int(group.read_values("zinnia-store/generation")[0])
-    group.stop_controllers(*NAMES)
+@pytest.mark.parametrize("writer", ["this_version", "version_0_2_0"])
+def test_current_disk_outranks_an_abandoned_one_beside_an_empty_one(group, writer):
+    def delete_stores(*names):
+        for name in names:
+            shutil.rmtree(group.directory / name / "store", ignore_errors=True)
+
+    def read_identities(store):
+        return {path: json.loads(path.read_text()) for path in store.glob("member-*/cluster.json")}
+
+    delete_stores(*NAMES)
+    backup = group.directory / "empty.backup"
+    backup.write_text(json.dumps({"format": "zinnia-store-backup", "version": 1, "entries": [],
+                                  "checksum": zlib.crc32(b"1:0")}))
+    interrupt_creation(group, "--store-restore", backup)
+    abandoned_store = (group.directory / "c1/store").rename(group.directory / "abandoned")
+    delete_stores(*NAMES)
+    subprocess.run(["tar", "-xf", RELEASED_DATA, "-C", group.directory], check=True)
+    if writer == "this_version":
+        group.start_controllers(*NAMES)
+        group.wait_for_voters()
+        group.write_value("c3", "test/a", "2")
+        group.stop_controllers(*NAMES)
+    generation = max(identity["generation"]
+                     for identity in read_identities(group.directory / "c3/store").values())
     # A cluster of the same generation that never opened, from a creator whose clock was ahead.
-    (abandoned_store / "opened-cluster").unlink(missing_ok=True)
-    for path in abandoned_store.glob("member-*/cluster.json"):
-        identity = json.loads(path.read_text())
+    for path, identity in read_identities(abandoned_store).items():
         del identity["checksum"]
         path.write_text(json.dumps({**identity, "generation": generation, "id": 2 ** 52}))
-    shutil.rmtree(store)
-    abandoned_store.rename(store)
-    shutil.rmtree(group.directory / "c2/store")
+    delete_stores("c1", "c2")
+    abandoned_store.rename(group.directory / "c1/store")
     group.start_controllers(*NAMES)
     group.wait_for_voters()
-    assert group.read_values("test/a") == ["2"] * 3
+    assert "kvs" in group.call_etcd("c1", "kv/range", key=encode_bytes(SLICE_KEY))
+    if writer == "this_version":
+        assert group.read_values("test/a") == ["2"] * 3
