@@ -98,6 +98,21 @@ class OutdatedStoreTest : public FakeCluster {
     ASSERT_EQ(apply_spec(make_spec_with_vni("beta", "gw3")), absl::OkStatus());
     restart_switch("gw2");
   }
+  void restore_after_missed_deletion() {
+    std::vector<std::string> names;
+    names.reserve(switches.size());
+    for (const auto& [name, fake] : switches) {
+      names.push_back(name);
+    }
+    set_connected(names, false);
+    delete_slice();
+    restore_store(backup);
+    set_connected(names, true);
+  }
+  void replace_machine(const std::string& name) {
+    start_switch(name).hello.set_machine("replacement");
+    run_for(5s);
+  }
   absl::Status recover_slice() {
     proto::RecoverRequest request;
     request.set_slice("acme");
@@ -246,6 +261,41 @@ TEST_F(OutdatedStoreTest, GatewayThatRegistersAfterARestoreOpensNoUnconfirmedAdd
   EXPECT_EQ(switches["gw3"].keys.size(), 0);
   ASSERT_EQ(apply_spec(spec), absl::OkStatus());
   EXPECT_EQ(switches["gw3"].keys.size(), 1);
+}
+
+TEST_F(OutdatedStoreTest, NewGatewayOpensNoAddressIfAllOthersMissedTheDeletion) {
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(0)->clear_gateway();
+  spec.mutable_attachments(0)->set_site("west");
+  start_switch("gw3", "west");
+  run_for(1s);
+  ASSERT_EQ(apply_spec(spec), absl::OkStatus());
+  backup = store;
+  restore_after_missed_deletion();
+  ASSERT_EQ(send_request(ApplySliceRequest{.spec = spec, .is_by_tenant = true}).status,
+            absl::OkStatus());
+  rebuild_store();
+  start_switch("gw4", "west");
+  run_for(10s);
+  EXPECT_EQ(switches["gw4"].keys.size(), 0);
+  ASSERT_EQ(apply_spec(spec), absl::OkStatus());
+  EXPECT_EQ(switches["gw4"].keys.size(), 1);
+}
+
+TEST_F(OutdatedStoreTest, GatewayOnAnotherMachineOpensNoAddressThatItsPredecessorConfirmed) {
+  restore_after_missed_deletion();
+  replace_machine("gw1");
+  EXPECT_THAT(list_sockets(), IsEmpty());
+  create_slice();
+  EXPECT_EQ(list_sockets().size(), 1);
+}
+
+TEST_F(OutdatedStoreTest, UnchangedApplyGrantsTheAddressesOfLaterGateways) {
+  restore_store(backup);
+  ASSERT_EQ(apply_spec(make_spec()), absl::OkStatus());
+  ASSERT_EQ(read_slice().generation(), 1);
+  replace_machine("gw1");
+  EXPECT_EQ(list_sockets().size(), 1);
 }
 
 TEST_F(OutdatedStoreTest, FormerPrimaryDoesNotRelayForAnUnconfirmedGateway) {

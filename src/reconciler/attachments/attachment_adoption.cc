@@ -39,6 +39,30 @@ bool may_have_lost_writes(const StoreCache& store, const proto::AttachmentRecord
          std::ranges::any_of(store.find_slice(attachment.slice_name())->vswitches(), is_restored);
 }
 
+std::string format_checked_gateway(const ClusterState& state, const std::string& name) {
+  return fmt::format("{} {}", name, state.get_identity(name).machine());
+}
+
+// The gateways that are new to the attachment since a possible loss of writes. The reports of the
+// others prove nothing about them, because all others may have missed the slice's deletion.
+std::vector<std::string> list_unchecked_gateways(const ClusterState& state,
+                                                 const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentSpec& spec = attachment.update().spec();
+  if (may_have_lost_writes(state.store, attachment)) {
+    const std::vector<std::string> names = list_allowed_gateways(state.store, spec);
+    return names.empty() ? std::vector{spec.gateway()} : names;
+  }
+  if (attachment.checked_gateways().empty()) {
+    return {};
+  }
+  std::vector<std::string> names = list_allowed_gateways(state.store, spec);
+  std::erase_if(names, [&](const std::string& name) {
+    return std::ranges::count(attachment.checked_gateways(), format_checked_gateway(state, name)) !=
+           0;
+  });
+  return names;
+}
+
 // The gateways at which a lost write may have given the address to another slice. The release of an
 // address waits only for its own gateway, so no other switch's report proves anything.
 std::vector<std::string> list_unconfirmed_gateways(const ClusterState& state,
@@ -47,15 +71,10 @@ std::vector<std::string> list_unconfirmed_gateways(const ClusterState& state,
   std::vector<std::string> names(attachment.unconfirmed_gateways().begin(),
                                  attachment.unconfirmed_gateways().end());
   if (may_have_lost_writes(state.store, attachment)) {
-    names = list_allowed_gateways(state.store, update.spec());
+    names.clear();
   }
-  if (names.empty()) {
-    return names;
-  }
-  // A gateway that registers after the confirmation may have got the address in a lost write too.
-  for (const std::string& name : list_allowed_gateways(state.store, update.spec())) {
-    if (name != update.spec().gateway() && std::ranges::count(names, name) == 0 &&
-        std::ranges::count(update.members(), name, &proto::Member::switch_name) == 0) {
+  for (const std::string& name : list_unchecked_gateways(state, attachment)) {
+    if (std::ranges::count(names, name) == 0) {
       names.push_back(name);
     }
   }
@@ -154,8 +173,35 @@ void confirm_gateways(Step& step, const proto::AttachmentRecord& attachment) {
         .mutable_unconfirmed_gateways()
         ->Assign(names.begin(), names.end());
   }
+  const std::vector<std::string> unchecked_names = list_unchecked_gateways(step.state, attachment);
+  if (!unchecked_names.empty()) {
+    auto& checked =
+        *step.edit_attachment(attachment.update().attachment_id()).mutable_checked_gateways();
+    if (may_have_lost_writes(step.store, attachment)) {
+      checked.Clear();
+    }
+    for (const std::string& name : unchecked_names) {
+      checked.Add(format_checked_gateway(step.state, name));
+    }
+  }
   if (!names.empty()) {
     step.schedule_retry(kMemberFailureTimeout);
+  }
+}
+
+void clear_checked_gateways(Step& step, const std::string& slice_name) {
+  const proto::SliceRecord* slice = step.store.find_slice(slice_name);
+  if (slice == nullptr) {
+    return;
+  }
+  for (const EndpointId id : slice->attachment_ids()) {
+    const proto::AttachmentRecord& attachment = *step.store.find_attachment(id);
+    const auto* write = find_value(step.writes, make_key(kAttachmentPrefix, id));
+    // An edit would undo a deletion, or confirm an unconfirmed record.
+    if (!attachment.checked_gateways().empty() &&
+        (write != nullptr ? *write != nullptr : is_confirmed(step.store, attachment))) {
+      step.edit_attachment(id).clear_checked_gateways();
+    }
   }
 }
 

@@ -35,6 +35,9 @@ inline bool is_gateway_confirmed(const proto::AttachmentRecord& attachment,
 // Updates `unconfirmed_gateways` from the gateways' reports.
 void confirm_gateways(Step& step, const proto::AttachmentRecord& attachment);
 
+// Completes an operator's `apply`, which also grants the addresses at gateways that come later.
+void clear_checked_gateways(Step& step, const std::string& slice_name);
+
 // Fails if a lost write may have given the address of `attachment` at any gateway to another slice.
 absl::Status check_stored_address(const ClusterState& state,
                                   const proto::AttachmentRecord& attachment);

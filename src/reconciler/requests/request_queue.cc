@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claims.h"
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/membership/adoption.h"
@@ -127,6 +128,9 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
     if (outcome.ok() && (step.has_writes() || request.uncertain_count == 0)) {
       request.outcome = *outcome;
       request.discarded_functions = list_discarded_functions(step, apply->spec);
+    }
+    if (outcome.ok() && !apply->is_by_tenant) {
+      clear_checked_gateways(step, apply->spec.name());
     }
     return outcome.status();
   }
