@@ -24,8 +24,12 @@ The fields of Raft's entries and hard states, and the start-up of 3.7, were not 
 | A restart in place forgets deleted attachments, so a restore reopens them. | From the source, not since RST-29: a gateway gets only the attachments that it reports. |
 | A slice whose attachments alone changed is not degraded after a restore. | It is: `OutdatedStoreTest.FormerSocketStaysWithItsNewTenant`. |
 | A rebuild replays a very long log; a restore rewrites many large slices. | RST-23 bounds the log, and RST-14 lets watches catch up. |
-| A rebuild by a newer etcd refuses the older members. | Confirmed from `isCompatibleWithVers()`. The store stays closed until they are upgraded, and loses no write. The manual says so. |
+| A rebuild by a newer etcd refuses the older members. | Confirmed from `isCompatibleWithVers()`: RST-44. |
 | A name in `--cluster` resolves to 127.0.1.1 on its own machine. | From the source, the store listens there, and the first boot waits for it. The manual names the remedy. |
 | A restored store that is deposed before it confirms a vswitch raises its generation. | From the source, it does. It needs two running stores, which the procedures forbid, and looks the same as the clock offset of RST-22. |
-| A restore forgets a later `StateLost`, and `discarded_views`. | Not settled. Only the store holds them, so they are among the writes that a restore loses. The effect on a later recovery was not run. |
-| A real `NOSPACE`; an external cluster of several members. | Not run. |
+| A restore forgets a later `StateLost`, and `discarded_views`. | Both are among the writes that a restore loses; the event was raised when the state was lost. From the source, the views have three uses. A resumed member refuses to undo a commit by itself (`undo_conflicts`). No neighbors' proof counts for a restored configuration (`knows_all_witnesses`). The third needs the discarded set as the placement, which is not confirmed while a neighbor reports a later epoch. None was run. |
+| A real `NOSPACE`. | A model tester raised 12 alarms with a quota of 24 MiB, 9 of them with controller kills. All were cleared, and no confirmed write was lost. |
+| A restarted controller accepted no write for 60 s while another's links lost 25%. | It costs only time. The join needs a majority, and the only one includes the lossy member. In two runs at 40 ms, writes resumed after 35 and 41 s, once through a rebuild. No operator acted, and no packet was lost. |
+| Adding checksums reorders finished moves. | From the source, it does, and so does a rebuild. It breaks no promise: the order only selects which of several moves that did not commit an unfinished operation names. It ends as cancelled only if that was requested. |
+| RST-15's detection misses switches that connect over 3 s late. | Reproduced and fixed: RST-15. |
+| An external cluster of several members. | Not run. |

@@ -19,3 +19,15 @@ The operator's `--accept-state-loss` is therefore a statement that they are down
 A custom function is native code that the operator compiles into the switch. No check decides whether arbitrary code ends, and within one address space nothing confines its writes.
 Only a process or a sandbox per function would, which is another product than the brief's. Tenants cannot supply code, only the configurations of compiled functions.
 The turns of the built-in functions are bounded; see [ISO-6 to ISO-8](bugs/).
+
+## Flow state in the upgrade from 0.1.0
+
+This is from the source of 0.1.0 (c969974), which no later release can change. Its switch keeps state only in memory, and has no restart in place. The state leaves it in two ways.
+
+- A flow scan returns pages for display while the primary keeps running. Nothing ties them to a log position, so they miss later changes.
+- A move copies the tables and hands off at a log position, but only in version 1 of the protocols. `frame_dispatcher.cc` drops every other datagram.
+
+So 0.1.0 hands its state only to a complete replica of version 1, under a controller of version 1. Its gateways and neighbors need version 1 links from that replica until they have moved too.
+No later release is such a replica: 0.2.0 replaced the wire format, the log records and the seal votes.
+A lossless upgrade is thus not impossible in principle, but needs a release with both data planes and a conversion between them. That was not built.
+The loss is not silent: the changelog states it, and every vswitch raises `StateLost`.

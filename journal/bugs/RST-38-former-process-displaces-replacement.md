@@ -1,5 +1,7 @@
 # RST-38: a former process displaced its replacement
 
+**State.** Fixed once the replacement connects. No fix is possible for the time before that.
+
 **Found by.** A model tester of restores.
 
 **Symptom.** A hung gateway was deleted and replaced, and then resumed. At the next restart of the controllers it took
@@ -22,3 +24,18 @@ has ever refused the former one, the two are still ordered by their connections.
 
 **Test.** `SwitchReplacementTest.NoProcessOfADeletedSwitchDisplacesItsReplacement`,
 `test_replaced_process_stays_replaced_after_a_restore`.
+
+## Second attempt
+
+The order of the two processes was only in the store. Each registration now has a version, which the process learns and returns in
+every Hello. A restored store keeps that version, refuses a lower one, and admits a higher one even beside a connected process.
+Versions of different stores are not compared. Start times were rejected, because they come from different clocks.
+
+**Cost.** A process that the backup lacks registers no sooner than 1.5 s after the store is loaded, so that its replacement can connect first.
+Switches of 0.2.0 return no version.
+
+**No fix is possible** while the replacement reaches no controller and the former process was never refused. The controllers then get the
+same backup and messages as if it had never been replaced, in which case they must register it.
+
+**Tests.** `LostRegistrationTest`, with the expected failure `KnownBugFormerProcessHasTheNameUntilItsReplacementConnects`, and
+`test_late_replacement_takes_its_name_from_the_connected_former_process`.

@@ -119,7 +119,12 @@ void Controller::stop_waits() {
 SwitchServerHandlers Controller::create_switch_handlers() {
   return {.on_report =
               [this](ConnectionId id, const proto::SwitchMessage& report) {
-                generation_monitor_.handle_report(report);
+                if (const auto revision = reconciler_.find_outdated_meta_revision(report.hello())) {
+                  generation_monitor_.handle_outdated_meta(store_generation_, *revision,
+                                                           report.hello().registration());
+                } else {
+                  generation_monitor_.handle_report(report);
+                }
                 reconciler_.handle_switch_message(id, report, read_clock());
                 schedule_poll();
               },

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "reconciler/interface.h"
 #include "reconciler/state/record_format.h"
+#include "reconciler/state/records.h"
 #include "store/rebuild_history.h"
 
 namespace zinnia {
@@ -14,6 +15,10 @@ namespace {
 constexpr Duration kMaxClockOffset = std::chrono::years(1);
 // Only a generation that derives from the Unix time is this high.
 constexpr kv::Generation kMinClockGeneration = 1'000'000;
+
+bool is_plausible_generation(kv::Generation generation) {
+  return std::cmp_less(generation, (read_unix_time() + kMaxClockOffset) / 1s);
+}
 
 }  // namespace
 
@@ -38,8 +43,7 @@ bool GenerationMonitor::is_behind_earlier_restore() const {
 void GenerationMonitor::handle_report(const proto::SwitchMessage& report) {
   const auto record_version = [&](uint64_t endpoint_id, uint64_t version) {
     if (const kv::Generation generation = version >> 32;
-        generation > reported_generation_ &&
-        std::cmp_less(generation, (read_unix_time() + kMaxClockOffset) / 1s)) {
+        generation > reported_generation_ && is_plausible_generation(generation)) {
       reported_generation_ = generation;
       reported_endpoint_id_ = endpoint_id;
       is_reported_by_vswitch_ = false;
@@ -107,18 +111,31 @@ void GenerationMonitor::handle_records(const kv::Snapshot& snapshot) {
     generation_ = 0;
     return;
   }
+  raise_generation(generation_, reported_generation_, {});
+}
+
+void GenerationMonitor::handle_outdated_meta(kv::Generation generation, kv::Revision meta_revision,
+                                             const proto::Registration& registration) {
+  const kv::Generation reported = registration.first_id() >> 32;
+  if (!is_transaction_pending_ && is_plausible_generation(reported)) {
+    // The condition fails if only this replica's cache lags.
+    raise_generation(generation, reported,
+                     {{std::string(kStateKeyPrefix) + reconciler::kMetaKey, meta_revision}});
+  }
+}
+
+void GenerationMonitor::raise_generation(kv::Generation current, kv::Generation reported,
+                                         std::vector<kv::Condition> conditions) {
   is_transaction_pending_ = true;
-  const auto used_generation =
-      std::max<kv::Generation>(reported_generation_, read_unix_time() / 1s);
-  store_.commit_transaction(kv::build_generation_increase(generation_, used_generation),
-                            [this](const kv::TransactionResult& result) {
-                              is_transaction_pending_ = false;
-                              if (result.outcome == kv::Outcome::kSuccess) {
-                                spdlog::warn(
-                                    "raised the store generation above {}, which a switch reports",
-                                    reported_generation_);
-                              }
-                            });
+  kv::Transaction transaction = kv::build_generation_increase(
+      current, std::max<kv::Generation>(reported, read_unix_time() / 1s));
+  transaction.conditions = std::move(conditions);
+  store_.commit_transaction(transaction, [this, reported](const kv::TransactionResult& result) {
+    is_transaction_pending_ = false;
+    if (result.outcome == kv::Outcome::kSuccess) {
+      spdlog::warn("raised the store generation above {}, which a switch reports", reported);
+    }
+  });
 }
 
 }  // namespace zinnia

@@ -10,9 +10,10 @@ namespace zinnia {
 // A store that has already confirmed or created a vswitch keeps its generation: a higher one then
 // belongs to its successor.
 //
-// A rebuild from disks that are all old repeats a generation. That shows if a switch reports it
-// although the store has confirmed none of its vswitches, and is corrected in the same way. Reports
-// of attachments count only while the store has confirmed no attachment either.
+// A rebuild from disks that are all old repeats a generation, and is corrected in the same way. A
+// switch's Registration shows that at any time. A switch of release 0.2.0 has none, and must report
+// the generation before the store has confirmed a vswitch. Its reports of attachments count only
+// while the store has confirmed no attachment either.
 class GenerationMonitor {
  public:
   explicit GenerationMonitor(kv::Store& store) : store_(store) {}
@@ -20,8 +21,13 @@ class GenerationMonitor {
   void handle_reload(kv::Generation generation, uint32_t lossless_rebuild_count);
   // Each switch reports once a second, which also repeats a failed transaction.
   void handle_report(const proto::SwitchMessage& report);
+  // `registration` contradicts the MetaRecord at `meta_revision` of `generation`.
+  void handle_outdated_meta(kv::Generation generation, kv::Revision meta_revision,
+                            const proto::Registration& registration);
 
  private:
+  void raise_generation(kv::Generation current, kv::Generation reported,
+                        std::vector<kv::Condition> conditions);
   // Whether the switches report a generation that a lossless rebuild of this store could have had.
   bool may_repeat_generation() const;
   bool is_behind_earlier_restore() const;

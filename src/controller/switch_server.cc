@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "reconciler/fleet/registration.h"
 
 namespace zinnia {
 namespace {
@@ -162,6 +163,7 @@ void SwitchServer::handle_report(ConnectionId id, Session& session,
     }
     session.process = {hello.name(), hello.incarnation()};
     session.tunnel_address = {hello.address()};
+    session.registration = hello.registration();
     connections_by_process_[*session.process] = id;
     spdlog::info("switch {} connected from {}", format_name(session.process),
                  session.connection->get_peer_name());
@@ -175,13 +177,14 @@ void SwitchServer::handle_report(ConnectionId id, Session& session,
 }
 
 // A process with the same tunnel address is a successor, whose predecessor's connection may stay
-// open for some seconds after a power failure.
+// open for some seconds after a power failure. So is one that a lost write registered later.
 std::optional<Address> SwitchServer::find_name_conflict(const proto::Hello& hello) const {
   for (auto other = connections_by_process_.lower_bound({hello.name(), ""});
        other != connections_by_process_.end() && other->first.name == hello.name(); ++other) {
-    const Address address = sessions_.at(other->second).tunnel_address;
-    if (address.value != hello.address()) {
-      return address;
+    const Session& session = sessions_.at(other->second);
+    if (session.tunnel_address.value != hello.address() &&
+        !reconciler::is_registered_before(session.registration, hello.registration())) {
+      return session.tunnel_address;
     }
   }
   return std::nullopt;

@@ -70,6 +70,7 @@ class SwitchServer {
     // Absent until the Hello.
     std::optional<SwitchProcess> process;
     Address tunnel_address;
+    proto::Registration registration;
     uint64_t last_message_tick = 0;
     bool is_blocked = false;
     // By query ID, which is the order of sending.

@@ -276,9 +276,20 @@ void Distributor::handle_switch_change(const RecordChange& change) {
   const proto::Hello& registered = get_or_empty(change.after).switch_record().identity();
   queue_pending_releases(registered.name());
   for (const IncarnationId& incarnation : state_.observations.get_incarnations(registered.name())) {
-    if (Outbox* outbox =
-            incarnation != registered.incarnation() ? open_outbox(incarnation) : nullptr) {
+    if (Outbox* outbox = open_outbox(incarnation)) {
       outbox->is_predecessor_due = true;
+    }
+  }
+}
+
+// These fields are part of every process's registration.
+void Distributor::handle_meta_change(const RecordChange& change) {
+  const proto::MetaRecord& before = get_or_empty(change.before).meta();
+  const proto::MetaRecord& after = get_or_empty(change.after).meta();
+  if (before.first_id() != after.first_id() ||
+      before.slice_id_offset() != after.slice_id_offset()) {
+    for (const auto& [incarnation, session] : state_.observations.get_sessions()) {
+      open_outbox(incarnation);
     }
   }
 }
@@ -292,6 +303,8 @@ void Distributor::handle_record_change(const RecordChange& change) {
     handle_switch_change(change);
   } else if (change.key.starts_with(kSlicePrefix)) {
     handle_slice_change(change);
+  } else if (change.key == kMetaKey) {
+    handle_meta_change(change);
   } else if (change.key.starts_with(kKnownSlicePrefix)) {
     is_endpoint_check_due_ = true;
   }
@@ -474,6 +487,16 @@ void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
         state_.get_identity(identity.name()).incarnation() != incarnation) {
       message.set_predecessor(state_.get_identity(identity.name()).incarnation());
     }
+    if (const proto::SwitchRecord* record = store.find_switch(identity.name());
+        identity.has_registration() && record != nullptr &&
+        record->identity().incarnation() == incarnation) {
+      const proto::Registration registration = make_registration(store, *record);
+      if (store.is_current(registration.first_id()) &&
+          !google::protobuf::util::MessageDifferencer::Equals(registration,
+                                                              outbox.sent_registration)) {
+        *message.mutable_registration() = outbox.sent_registration = registration;
+      }
+    }
     add_vswitch_updates(incarnation, outbox, message);
     if (!outbox.vswitches.empty()) {
       pending_connections_.insert(connection);
@@ -487,7 +510,7 @@ void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
       add_forwarding_entry(state_, id, *message.mutable_forwarding());
     }
     if (message.vswitches_size() + message.attachments_size() + message.forwarding_size() != 0 ||
-        !message.predecessor().empty()) {
+        !message.predecessor().empty() || message.has_registration()) {
       messages.push_back({connection, std::move(message)});
     }
   }

@@ -35,6 +35,7 @@ class Distributor {
     bool blocked = false;
     // Whether to tell the process which other one is registered under its name, if any.
     bool is_predecessor_due = false;
+    proto::Registration sent_registration;
     std::set<EndpointId> vswitches;
     // Where the last message ended, so that repeated updates of low IDs cannot delay the others.
     EndpointId last_vswitch_id = 0;
@@ -55,6 +56,7 @@ class Distributor {
   Outbox& open_outbox(ConnectionId connection);
   void handle_slice_change(const RecordChange& change);
   void handle_switch_change(const RecordChange& change);
+  void handle_meta_change(const RecordChange& change);
   void handle_vswitch_change(const RecordChange& change);
   void handle_attachment_change(const RecordChange& change);
   void queue_forwarding(EndpointId endpoint_id, const proto::Port& port);

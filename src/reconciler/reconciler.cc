@@ -88,11 +88,24 @@ struct Reconciler::Components {
         .message.set_refusal(std::string(reason));
   }
 
+  // The connection of such a process would exclude the next one with the name.
+  void refuse_replaced_processes(const std::string& name) {
+    const std::set<IncarnationId> incarnations = state.observations.get_incarnations(name);
+    for (const IncarnationId& incarnation : incarnations) {
+      const Session& session = *state.observations.find_session(incarnation);
+      if (const absl::Status status = reconciler::check_hello(state.store, session.identity);
+          session.connection && !status.ok()) {
+        refuse_connection(*session.connection, std::string(status.message()));
+      }
+    }
+  }
+
   void handle_switch_change(const RecordChange& change) {
     const proto::Hello& identity =
         change.after ? change.after->switch_record().identity() : proto::Hello::default_instance();
     if (change.after) {
       state.observations.expect_session(identity.incarnation(), time);
+      refuse_replaced_processes(identity.name());
     }
     if (!change.before) {
       return;
@@ -241,6 +254,12 @@ void Reconciler::set_live_replicas(std::vector<std::string> names) {
 
 absl::Status Reconciler::check_hello(const proto::Hello& hello) const {
   return reconciler::check_hello(components_->state.store, hello);
+}
+
+std::optional<int64_t> Reconciler::find_outdated_meta_revision(const proto::Hello& hello) const {
+  const StoreCache& store = components_->state.store;
+  return has_seen_unknown_generation(store, hello) ? std::optional(store.get_mod_revision(kMetaKey))
+                                                   : std::nullopt;
 }
 
 void Reconciler::handle_switch_message(ConnectionId connection, const proto::SwitchMessage& message,

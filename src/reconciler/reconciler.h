@@ -36,6 +36,9 @@ class Reconciler {
 
   // Why a connection with `hello` would be refused.
   absl::Status check_hello(const proto::Hello& hello) const;
+  // The revision of the cached MetaRecord, if `hello` shows a later one. If the store has no later
+  // one either, it was rebuilt from old disks.
+  std::optional<int64_t> find_outdated_meta_revision(const proto::Hello& hello) const;
   // The first message of a connection must carry a Hello.
   void handle_switch_message(ConnectionId connection, const proto::SwitchMessage& message,
                              Time now);

@@ -128,6 +128,10 @@ class SwitchDaemon {
                           "another process has replaced this one; restart it to register again");
                       return;
                     }
+                    if (message.has_registration()) {
+                      registration_ = message.registration();
+                      is_replaced_ = false;
+                    }
                     for (proto::ControllerMessage& part : split_message(std::move(message))) {
                       post_message(index, id, std::move(part));
                     }
@@ -200,6 +204,7 @@ class SwitchDaemon {
             *hello.mutable_report()->mutable_hello()->mutable_mount_table() =
                 mount_monitor_->get_table();
           }
+          *hello.mutable_report()->mutable_hello()->mutable_registration() = registration_;
           sessions_[session_index]->send_hello(id, hello);
         });
   }
@@ -375,6 +380,7 @@ class SwitchDaemon {
   uint64_t logged_send_failure_count_ = 0;
   bool has_logged_contention_ = false;
   bool is_replaced_ = false;
+  proto::Registration registration_;
   // State of the packet thread.
   PagePool pool_;
   // Empty once it has huge pages, which cost too much memory for thousands of idle switches.

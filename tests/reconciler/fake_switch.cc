@@ -81,6 +81,9 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
     message.AppendToString(&fake.received_bytes);
   }
   apply_forwarding(message.forwarding());
+  if (message.has_registration()) {
+    *fake.hello.mutable_registration() = message.registration();
+  }
   if (!message.predecessor().empty()) {
     fake.predecessor = message.predecessor();
   }

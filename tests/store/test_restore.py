@@ -12,7 +12,7 @@ import tempfile
 import pytest
 from scapy.layers.inet import IP, UDP
 
-from controller_group import NAMES
+from controller_group import NAMES, encode_bytes
 from harness import wait_until
 from switch_group import SPARE_NAMES, SWITCH_NAMES, SwitchGroup, build_spec
 
@@ -273,12 +273,39 @@ def test_restore_by_a_replica_with_an_earlier_clock_raises_its_generation(fabric
     assert read_generation(fabric) > second_generation
 
 
-def test_rebuild_from_three_old_disks_deletes_no_later_slice(fabric):
+def test_store_opens_again_with_its_raised_generation(fabric):
+    backup = fabric.write_backup()
+    fabric.restart_with_empty_disks("--store-restore", backup)
+    read_generation(fabric)
+    fabric.stop_controllers(*NAMES)
+    restore_with_clock_offset(fabric, backup, "-1d")
+    generation = read_generation(fabric)
+    # Two voters close the store in this way while one of them loads a changed ca.crl.
+    fabric.call_etcd("c1", "kv/deleterange", key=encode_bytes("zinnia-store/generation"))
+    assert int(wait_until(lambda: fabric.read_values("zinnia-store/generation")[0],
+                          "an open store")) == generation
+
+
+@pytest.mark.parametrize("case", ["prompt_switches", "late_switches", "restored_store"])
+def test_rebuild_from_three_old_disks_deletes_no_later_slice(fabric, case):
+    def read_vswitch_versions():
+        reply = fabric.call_etcd("c1", "kv/range", key=encode_bytes("/zinnia/state/vswitches/"),
+                                 range_end=encode_bytes("/zinnia/state/vswitches0"))
+        return [int(entry["version"]) for entry in reply["kvs"]]
+
+    if case == "restored_store":
+        fabric.restart_with_empty_disks("--store-restore", fabric.write_backup())
+        read_generation(fabric)
     fabric.stop_controllers(*NAMES)
     for name in NAMES:
         subprocess.run(["cp", "-a", "--sparse=always", fabric.directory / name / "store",
                         fabric.directory / f"old-{name}"], check=True)
     fabric.start_controllers(*NAMES)
+    if case == "restored_store":
+        # The switches then report a higher generation, which derives from a clock.
+        read_generation(fabric)
+        fabric.stop_controllers(*NAMES)
+        fabric.start_controllers(*NAMES)
     used_generation = read_generation(fabric)
     spec = build_spec("beta", "port2")
     fabric.apply_slice(spec)
@@ -288,7 +315,16 @@ def test_rebuild_from_three_old_disks_deletes_no_later_slice(fabric):
     for name in NAMES:
         shutil.rmtree(fabric.directory / name / "store")
         shutil.move(fabric.directory / f"old-{name}", fabric.directory / name / "store")
-    fabric.start_controllers(*NAMES)
+    late_switches = fabric.switches.values() if case == "late_switches" else []
+    for process in late_switches:
+        process.send_signal(signal.SIGSTOP)
+    try:
+        fabric.start_controllers(*NAMES)
+        fabric.wait_for_voters()
+        wait_until(lambda: min(read_vswitch_versions()) > 1, "the vswitch's confirmation")
+    finally:
+        for process in late_switches:
+            process.send_signal(signal.SIGCONT)
     assert read_generation(fabric) > used_generation
     fabric.wait_for_switches()
     fabric.apply_slice(spec)

@@ -18,19 +18,68 @@ namespace {
 
 constexpr int kFormerIncarnationLimit = 16;
 constexpr int kDeletedIncarnationLimit = 4096;
+// Above the longest backoff of a switch's connections.
+constexpr Duration kLostRegistrationDelay = 1500ms;
 
 void trim_incarnations(google::protobuf::RepeatedPtrField<std::string>& incarnations, int limit) {
   incarnations.DeleteSubrange(0, std::max(0, incarnations.size() - limit));
 }
 
-// Whether `incarnation` had the name of `record` before the registered process.
+// Whether the process of `hello` had the name of `record` before the registered process.
 bool is_replaced(const StoreCache& store, const proto::SwitchRecord& record,
-                 const IncarnationId& incarnation) {
+                 const proto::Hello& hello) {
+  const IncarnationId& incarnation = hello.incarnation();
   const proto::MetaRecord& meta = store.get_meta();
+  const proto::Registration registered = make_registration(store, record);
   return incarnation != record.identity().incarnation() &&
-         (std::ranges::count(record.former_incarnations(), incarnation) != 0 ||
+         !is_registered_before(registered, hello.registration()) &&
+         (is_registered_before(hello.registration(), registered) ||
+          std::ranges::count(record.former_incarnations(), incarnation) != 0 ||
           std::ranges::count(meta.deleted_incarnations(), incarnation) != 0 ||
           std::ranges::count(meta.deleted_former_incarnations(), incarnation) != 0);
+}
+
+// Whether the process of `hello` was registered by a write that the store has lost.
+bool has_lost_registration(const StoreCache& store, const proto::Hello& hello) {
+  const proto::Registration& registration = hello.registration();
+  const proto::SwitchRecord* record = store.find_switch(hello.name());
+  return registration.store_id() == store.get_meta().slice_id_offset() &&
+         !store.is_lossless_since(registration.version()) &&
+         registration.version() > (record != nullptr
+                                       ? record->registration_version()
+                                       : store.get_meta().deleted_registration_version());
+}
+
+void assign_registration_version(const StoreCache& store, const proto::Hello& hello,
+                                 proto::SwitchRecord& record) {
+  record.set_registration_version(
+      has_lost_registration(store, hello)
+          ? hello.registration().version()
+          : store.get_successor(std::max(record.registration_version(),
+                                         store.get_meta().deleted_registration_version())));
+}
+
+bool has_reachable_successor(const ClusterState& state, const proto::Hello& hello) {
+  return std::ranges::any_of(
+      state.observations.get_incarnations(hello.name()), [&](const IncarnationId& incarnation) {
+        const Session& other = *state.observations.find_session(incarnation);
+        return other.reachable &&
+               is_registered_before(hello.registration(), other.identity.registration());
+      });
+}
+
+// A controller of release 0.2.0 registers a process without a version.
+void add_missing_registration_version(Step& step, const std::string& name) {
+  const proto::SwitchRecord* record = step.store.find_switch(name);
+  if (step.has_writes() || record == nullptr || record->registration_version() != 0) {
+    return;
+  }
+  const Session* session = step.state.observations.find_session(record->identity().incarnation());
+  if (session != nullptr && session->identity.has_registration()) {
+    assign_registration_version(
+        step.store, session->identity,
+        *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record());
+  }
 }
 
 void confirm_switch(Step& step, const std::string& name) {
@@ -59,6 +108,27 @@ void confirm_switch(Step& step, const std::string& name) {
 
 }  // namespace
 
+proto::Registration make_registration(const StoreCache& store, const proto::SwitchRecord& record) {
+  proto::Registration registration;
+  registration.set_store_id(store.get_meta().slice_id_offset());
+  registration.set_version(record.registration_version());
+  registration.set_first_id(store.get_meta().first_id());
+  registration.set_first_generation(store.get_first_generation());
+  return registration;
+}
+
+bool is_registered_before(const proto::Registration& first, const proto::Registration& second) {
+  return first.store_id() == second.store_id() && first.version() != 0 &&
+         first.version() < second.version();
+}
+
+bool has_seen_unknown_generation(const StoreCache& store, const proto::Hello& hello) {
+  const proto::Registration& seen = hello.registration();
+  return store.get_generation() != 0 && seen.store_id() == store.get_meta().slice_id_offset() &&
+         seen.first_generation() == store.get_first_generation() &&
+         store.is_current(seen.first_id()) && seen.first_id() != store.get_meta().first_id();
+}
+
 absl::Status check_hello(const StoreCache& store, const proto::Hello& hello) {
   if (hello.protocol_version() != kControlProtocolVersion) {
     return absl::InvalidArgumentError(
@@ -71,8 +141,12 @@ absl::Status check_hello(const StoreCache& store, const proto::Hello& hello) {
   if (hello.incarnation().size() != sizeof(Incarnation) || hello.address() == 0) {
     return absl::InvalidArgumentError("a Hello needs a 16-byte incarnation and an address");
   }
+  if (has_seen_unknown_generation(store, hello)) {
+    return absl::UnavailableError(fmt::format("the controller lacks writes of store generation {}",
+                                              hello.registration().first_id() >> 32));
+  }
   const proto::SwitchRecord* record = store.find_switch(hello.name());
-  if (record != nullptr && is_replaced(store, *record, hello.incarnation())) {
+  if (record != nullptr && is_replaced(store, *record, hello)) {
     return absl::FailedPreconditionError(
         fmt::format("{} at {} has registered as switch {}", kReplacedRefusalPrefix,
                     format_address({record->identity().address()}), hello.name()));
@@ -124,6 +198,13 @@ void register_switch(Step& step, const std::string& name) {
     if (!registered.empty() && !session.predecessors.contains(registered)) {
       continue;
     }
+    // Another lost write may have registered a replacement, which connects in this time.
+    if (has_lost_registration(step.store, session.identity) &&
+        (!step.has_elapsed(step.state.generation_loaded_at, kLostRegistrationDelay) ||
+         has_reachable_successor(step.state, session.identity))) {
+      step.schedule_retry(kMemberFailureTimeout);
+      continue;
+    }
     proto::SwitchRecord& record =
         *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record();
     auto& former = *record.mutable_former_incarnations();
@@ -132,12 +213,14 @@ void register_switch(Step& step, const std::string& name) {
     }
     trim_incarnations(former, kFormerIncarnationLimit);
     record.clear_confirmed_generation();
+    assign_registration_version(step.store, session.identity, record);
     *record.mutable_identity() = session.identity;
     step.events.push_back(fmt::format("switch {} {} at {}", name,
                                       registered.empty() ? "registered" : "restarted",
                                       format_address({session.identity.address()})));
     break;
   }
+  add_missing_registration_version(step, name);
   confirm_switch(step, name);
 }
 
@@ -177,6 +260,8 @@ absl::Status delete_switch(Step& step, const std::string& name) {
   }
   proto::MetaRecord& meta = *step.edit_record(kMetaKey).mutable_meta();
   meta.set_switch_deleted_at_s(step.unix_time_s);
+  meta.set_deleted_registration_version(std::max(
+      meta.deleted_registration_version(), step.store.find_switch(name)->registration_version()));
   meta.add_deleted_incarnations(step.state.get_identity(name).incarnation());
   trim_incarnations(*meta.mutable_deleted_incarnations(), kDeletedIncarnationLimit);
   meta.mutable_deleted_former_incarnations()->MergeFrom(

@@ -13,6 +13,7 @@ constexpr uint64_t kMinReservedIds = 1'000;
 // Leaves 2^30 IDs below the offsets, for stores that have none, and as many above them.
 constexpr uint64_t kMinIdOffset = uint64_t{1} << 30;
 constexpr uint64_t kIdOffsetCount = uint64_t{1} << 31;
+constexpr uint64_t kFirstIdCount = uint64_t{1} << 28;
 // Shared steps wait at most this long for the result of the previous shared transaction.
 constexpr Duration kMaxSharingDelay = 10ms;
 // Keeps a shared transaction within the store's operation limit.
@@ -206,7 +207,12 @@ void Committer::reserve_ids(Time now) {
     meta.set_slice_id_offset(kMinIdOffset + options_.id_seed % kIdOffsetCount);
     meta.set_endpoint_id_offset(kMinIdOffset + (options_.id_seed >> 32) % kIdOffsetCount);
   }
-  const uint64_t first_id = std::max(meta.next_id(), state_.store.get_successor(0));
+  uint64_t first_id = std::max(meta.next_id(), state_.store.get_successor(0));
+  if (!state_.store.is_current(meta.first_id())) {
+    // A rebuild from old disks repeats a generation, but must not repeat its IDs.
+    first_id += options_.id_seed % kFirstIdCount;
+    meta.set_first_id(first_id);
+  }
   meta.set_next_id(first_id + kIdBlockSize);
   submit_step(step, {.on_result =
                          [this, first_id](TransactionOutcome outcome) {

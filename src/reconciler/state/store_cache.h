@@ -82,6 +82,10 @@ class StoreCache {
   void set_watch_revision(int64_t revision);
   int64_t get_watch_revision() const { return watch_revision_; }
   uint32_t get_generation() const { return generation_; }
+  // The generation of the last restore or lossy rebuild; zero if there was none.
+  uint32_t get_first_generation() const {
+    return generation_ - std::min(generation_, lossless_rebuild_count_);
+  }
   // Whether an ID, epoch or version is not from an earlier generation.
   bool is_current(uint64_t value) const { return value >> 32 >= generation_; }
   // Whether only rebuilds that lose no write have followed the generation of `value`.

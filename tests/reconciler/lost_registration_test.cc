@@ -1,0 +1,118 @@
+// Switch processes return their registrations to a store that has lost them.
+
+#include <gtest/gtest-spi.h>
+
+#include "reconciler/fleet_fixture.h"
+
+namespace zinnia::testing {
+namespace {
+
+// Each process of switch s5 has another site, which also is its key in `switches`.
+class LostRegistrationTest : public FleetTest {
+ protected:
+  LostRegistrationTest() {
+    disconnect_switch("s5");
+    backup = store;
+  }
+
+  void start_process(const std::string& site) {
+    proto::Hello hello = switches["s5"].hello;
+    hello.set_site(site);
+    hello.set_incarnation(std::string(site).append(16 - site.size(), '.'));
+    hello.mutable_registration();
+    switches[site] = {.hello = hello};
+    reconnect_process(site);
+    run_for(2s);
+    ASSERT_EQ(get_registered_site(), site);
+    disconnect_switch(site);
+  }
+  void reconnect_process(const std::string& site) {
+    switches[site] = {.hello = switches[site].hello};
+    connect_switch(site);
+  }
+  void load_backup(uint32_t generation, uint32_t lossless_rebuild_count) {
+    store = backup;
+    store.generation = generation;
+    store.lossless_rebuild_count = lossless_rebuild_count;
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      start_replica(index);
+    }
+  }
+  void restore_backup() { load_backup(1'800'000'000, 0); }
+  void replace_process_and_restore() {
+    start_process("former");
+    start_process("replacement");
+    restore_backup();
+  }
+  std::string get_registered_site() { return get_core().get_switch("s5")->site(); }
+
+  FakeStore backup;
+};
+
+TEST_F(LostRegistrationTest, FormerProcessDoesNotDisplaceItsDisconnectedReplacement) {
+  replace_process_and_restore();
+  reconnect_process("replacement");
+  run_for(3s);
+  disconnect_switch("replacement");
+  reconnect_process("former");
+  run_for(3s);
+  EXPECT_EQ(get_registered_site(), "replacement");
+  EXPECT_THAT(switches["former"].refusal, HasSubstr("a later process"));
+}
+
+TEST_F(LostRegistrationTest, FormerProcessThatConnectsFirstIsNotRegistered) {
+  replace_process_and_restore();
+  reconnect_process("former");
+  run_for(1s);
+  EXPECT_NE(get_registered_site(), "former");
+  reconnect_process("replacement");
+  run_for(3s);
+  EXPECT_EQ(get_registered_site(), "replacement");
+  EXPECT_THAT(switches["former"].refusal, HasSubstr("a later process"));
+}
+
+TEST_F(LostRegistrationTest, LateReplacementGetsItsNameBack) {
+  replace_process_and_restore();
+  reconnect_process("former");
+  run_for(5s);
+  reconnect_process("replacement");
+  run_for(3s);
+  EXPECT_EQ(get_registered_site(), "replacement");
+}
+
+// No controller can know of a replacement that has not connected.
+TEST_F(LostRegistrationTest, KnownBugFormerProcessHasTheNameUntilItsReplacementConnects) {
+  replace_process_and_restore();
+  reconnect_process("former");
+  run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_registered_site(), "former"), "former");
+}
+
+TEST_F(LostRegistrationTest, ProcessThatRegisteredAgainOutranksTheReplacementInTheBackup) {
+  start_process("former");
+  start_process("replacement");
+  backup = store;
+  run_for(5s);
+  run_operation("delete_switch: 's5'");
+  reconnect_process("former");
+  run_for(2s);
+  restore_backup();
+  run_for(3s);
+  EXPECT_EQ(get_registered_site(), "former");
+}
+
+TEST_F(LostRegistrationTest, ProcessOfAnotherStoreIsNotOrderedByItsRegistration) {
+  start_process("former");
+  start_process("replacement");
+  switches["other"].hello = switches["former"].hello;
+  proto::Hello& hello = switches["other"].hello;
+  hello.set_site("other");
+  hello.set_incarnation(std::string(16, 'o'));
+  hello.mutable_registration()->set_store_id(7);
+  reconnect_process("other");
+  run_for(2s);
+  EXPECT_EQ(get_registered_site(), "other");
+}
+
+}  // namespace
+}  // namespace zinnia::testing
