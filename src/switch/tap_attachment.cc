@@ -11,6 +11,7 @@
 #include "attachment/offload.h"
 #include "attachment/tcp_coalescer.h"
 #include "spec/attachment_spec.h"
+#include "switch/netlink.h"
 
 namespace zinnia {
 namespace {
@@ -19,7 +20,21 @@ namespace {
 constexpr int kQueueLength = 10000;
 constexpr size_t kMaxReadsPerDispatch = 64;
 
+// A persistent device loses its carrier when it is closed. The kernel handles that up to 1 s later,
+// and only then empties the device's qdiscs and neighbor queues.
+bool is_carrier_loss_pending(const std::string& name) {
+  NetlinkMessage<ifinfomsg> request{};
+  append_bytes(request.attributes[IFLA_IFNAME], view_string(name + '\0'));
+  const auto link = query_kernel(open_netlink().get(), RTM_GETLINK, request);
+  return link.has_value() && (link->header.ifi_flags & IFF_RUNNING) != 0 &&
+         link->attributes.at(IFLA_CARRIER).front() == 0;
+}
+
 absl::StatusOr<FileDescriptor> open_device(const std::string& name, bool was_open) {
+  // Opening restores the carrier, which would keep a former tenant's frames.
+  if (is_carrier_loss_pending(name)) {
+    return absl::UnavailableError(kPortOpeningMessage);
+  }
   const auto make_error = [&](std::string_view operation) {
     const bool is_denied = errno == EPERM || errno == EACCES;
     return absl::UnavailableError(fmt::format(
