@@ -7,10 +7,11 @@
 | A SIGSTOP of the temporary process of a restart in place leaves the gateway dead. | After pauses of 5 s and 40 s the restart completed. After about 60 s the main process exits with 1, for its supervisor to replace it. That is the documented crash after the handover. |
 | A floating move's check of the next hop ignores source-based routing. | Reproduced and fixed, as the remainder of GW-33. The probe reads the tables of the rules that match the floating address (GW-48). Test: `test_a_move_verifies_the_next_hop_of_a_rule_for_the_floating_address`. |
 | That test once saw a move commit to an unreachable next hop, under load. | Inferred: a slow probe dated the source's own proof before the move, so the remote endpoint counted as down. A proof's time no longer falls. No test forces it. |
+| A rollback and a renewed upgrade leak sockets; one packet was reordered with 850 VNIs. | [GW-51](bugs/GW-51-upgrade-after-rollback-leaks-sockets.md) |
 | A standby without a BGP session takes over. | One with a session now has precedence (GW-24). |
 | `shutdown(SHUT_RD)` makes the gateway spin; VXLAN output overflows the qdisc; two slices share a floating address. | Fixed earlier. |
 | A TCP flow gets two source ports if DF varies. | The gateway no longer sorts by port, so it sends in order. A multipath underlay could still reorder such a flow; not tested. |
-| Hundreds of floating addresses saturate the setup thread. | They have their own thread since ISO-9, with one renewal each at most. Not measured again. |
+| Hundreds of floating addresses saturate the setup thread. | They have their own thread since ISO-9, with one renewal each at most. The tester's script now loses 0 of 49,735 packets (one run). |
 
 ## L14: a floating move depends on the underlay's timing
 

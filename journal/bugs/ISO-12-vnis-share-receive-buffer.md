@@ -1,5 +1,7 @@
 # ISO-12: VNIs of one remote endpoint share a receive buffer
 
+**State.** Fixed for up to 2,043 ports of one `listen` address. Given up beyond that, after a smaller filter only raised the bound.
+
 **Found by** a comparison of the documented limits with the promises. See [packet-thread-stalls.md](../packet-thread-stalls.md).
 
 **Symptom.** In the test, 42 MB for one VNI arrive before the gateway reads, and the kernel drops another VNI's next frame.
@@ -17,3 +19,7 @@ of one `listen` address; further ones share buffers as before. The kernel steers
 that mixes VNIs in one aggregate has those datagrams delivered to the right ports, but through another port's buffer and possibly out of order.
 
 **Tests.** `VxlanIsolationTest.AFloodOfOneVniDropsNoFrameOfAnother`, formerly an expected failure, and `AnInheritedPortChangesToItsOwnSocketInOrder`.
+
+**Second fix.** A rule now compares one keyed hash of the VNI and the remote address, in two instructions instead of five. That raises the bound from 817 to 2,043 ports.
+Classic BPF has 4,096 instructions and no table, so every such filter has a bound. An eBPF map has none, but needs `CAP_BPF`, and a gateway runs without privileges.
+`ManyVxlanPortsTest` has a test with 1,000 ports, and the expected failure with 2,045.

@@ -1,5 +1,7 @@
 #include "switch/vxlan_queues.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/random/random.h>
 #include <spdlog/spdlog.h>
 
 namespace zinnia {
@@ -12,6 +14,11 @@ void set_queue_options(VxlanQueues::Queue& queue, bool is_enabled) {
 
 bool has_input(const VxlanQueues::Queue& queue) {
   return wait_until_readable(queue.socket.get_descriptor(), {});
+}
+
+// A port's datagrams change only to a queue with a higher value.
+int get_read_order(const VxlanQueues::Queue& queue) {
+  return queue.owner.has_value() ? 2 : static_cast<int>(queue.is_shared);
 }
 
 }  // namespace
@@ -38,6 +45,7 @@ VxlanQueues::~VxlanQueues() {
 
 absl::Status VxlanQueues::add_socket(TunnelSocket socket) {
   Queue& queue = queues_.emplace_back(*this, std::move(socket));
+  queue.is_shared = queues_.size() <= kSharedQueueCount;
   absl::Status status =
       poller_.watch_descriptor(queue.socket.get_descriptor(), EPOLLIN, queue.handler);
   if (!status.ok()) {
@@ -58,6 +66,13 @@ std::optional<uint32_t> VxlanQueues::find_queue(Key key) const {
 }
 
 absl::StatusOr<VxlanQueues::Queue*> VxlanQueues::allocate_queue() {
+  if (!has_set_filter_) {
+    // The ports of an inherited filter change to the shared queues, which frees theirs.
+    has_set_filter_ = update_filter().ok();
+    for (Queue& queue : queues_) {
+      queue.older_input.reset();
+    }
+  }
   for (size_t index = kSharedQueueCount; has_set_filter_ && index < queues_.size(); ++index) {
     if (Queue& queue = queues_[index]; !queue.owner.has_value() && !has_input(queue)) {
       return &queue;
@@ -90,7 +105,6 @@ void VxlanQueues::assign_queues(std::span<const Key> keys) {
   for (; !assigned.empty(); assigned.pop_back()) {
     const absl::Status filter_status = update_filter();
     if (filter_status.ok()) {
-      has_set_filter_ = true;
       break;
     }
     status = filter_status;
@@ -114,22 +128,27 @@ void VxlanQueues::release_queue(Key key) {
   }
 }
 
+// Classic BPF allows 4,096 instructions, so a rule compares one hash of both parts of its key. The
+// multiplier is secret, so that no tenant can choose a VNI with the hash of another's port.
 absl::Status VxlanQueues::update_filter() {
-  // M[0] holds the source address, and X the VNI. Between two rules, so does A.
+  const uint32_t multiplier = absl::Uniform<uint32_t>(absl::BitGen()) | 1;
   std::vector<sock_filter> instructions{
       {.code = BPF_LD | BPF_W | BPF_ABS, .k = TunnelSocket::kSourceAddressOffset},
-      {.code = BPF_ST},
+      {.code = BPF_MISC | BPF_TAX},
       {.code = BPF_LD | BPF_W | BPF_ABS, .k = kVxlanHeaderSize - sizeof(uint32_t)},
       {.code = BPF_ALU | BPF_RSH | BPF_K, .k = 8},
-      {.code = BPF_MISC | BPF_TAX},
+      {.code = BPF_ALU | BPF_MUL | BPF_K, .k = multiplier},
+      {.code = BPF_ALU | BPF_ADD | BPF_X},
   };
+  absl::flat_hash_set<uint32_t> hashes;
   for (uint32_t index = 0; index < queues_.size(); ++index) {
     if (const std::optional<Key>& key = queues_[index].owner) {
-      instructions.push_back({.code = BPF_JMP | BPF_JEQ | BPF_K, .jf = 4, .k = key->second});
-      instructions.push_back({.code = BPF_LD | BPF_MEM});
-      instructions.push_back({.code = BPF_JMP | BPF_JEQ | BPF_K, .jf = 1, .k = key->first});
+      const uint32_t hash = key->first + key->second * multiplier;
+      if (!hashes.insert(hash).second) {
+        return update_filter();
+      }
+      instructions.push_back({.code = BPF_JMP | BPF_JEQ | BPF_K, .jf = 1, .k = hash});
       instructions.push_back({.code = BPF_RET | BPF_K, .k = index});
-      instructions.push_back({.code = BPF_MISC | BPF_TXA});
     }
   }
   return queues_.front().socket.set_group_filter(std::move(instructions), kSharedQueueCount);
@@ -144,21 +163,19 @@ VxlanQueues::Barrier VxlanQueues::create_barrier() const {
 }
 
 void VxlanQueues::handle_input(Queue& queue) {
-  if (queue.owner.has_value()) {
-    if (!queue.older_input.has_value()) {
-      queue.older_input.emplace();
-      for (const Queue& other : queues_) {
-        if (!other.owner.has_value()) {
-          queue.older_input->add_queue(other);
-        }
+  if (!queue.older_input.has_value()) {
+    queue.older_input.emplace();
+    for (const Queue& other : queues_) {
+      if (get_read_order(other) < get_read_order(queue)) {
+        queue.older_input->add_queue(other);
       }
     }
-    if (!queue.older_input->is_passed()) {
-      poller_.retain_event(false);
-      return;
-    }
   }
-  read_queue_(queue);
+  if (queue.older_input->is_passed()) {
+    read_queue_(queue);
+  } else {
+    poller_.retain_event(false);
+  }
 }
 
 void VxlanQueues::save_sockets(Key key, proto::SavedPort& saved,

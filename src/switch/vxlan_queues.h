@@ -39,7 +39,8 @@ class VxlanQueues {
     Poller::Handler handler;
     TunnelSocket socket;
     std::optional<Key> owner;
-    // The owner's older datagrams, in queues without an owner. Absent until it has input here.
+    bool is_shared = false;
+    // The older datagrams of this queue's ports, in other queues. Absent until it has input.
     std::optional<Barrier> older_input;
     // A socket that an earlier release has opened keeps GRO until it is first empty.
     bool has_gro = true;

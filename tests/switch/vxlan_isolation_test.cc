@@ -1,10 +1,13 @@
 // Which attachment gets the datagrams of a socket that several share.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <sys/resource.h>
 
 #include "attachment/frames.h"
 #include "switch/tunnel_socket.h"
 #include "switch/vxlan_attachment.h"
+#include "switch/vxlan_queues.h"
 #include "transport/loop_runner.h"
 
 namespace zinnia {
@@ -17,7 +20,7 @@ constexpr uint32_t kLoopback = 0x7f000001;
 
 class VxlanIsolationTest : public testing::Test {
  protected:
-  std::unique_ptr<AttachmentPort> open_port(uint8_t vni, Frames& received,
+  std::unique_ptr<AttachmentPort> open_port(uint32_t vni, Frames& received,
                                             const InheritedPort* inherited = nullptr) {
     proto::VxlanAttachment spec;
     spec.set_vni(vni);
@@ -48,6 +51,21 @@ class VxlanIsolationTest : public testing::Test {
       poller_.wait_for_events(10ms);
       poller_.dispatch_events();
     }
+  }
+
+  // Floods VNI 1, and returns whether the next frame of VNI 2 arrives.
+  bool receives_frame_after_flood() {
+    // 42 MB exceed the largest receive buffer.
+    const ByteVector large_frame = build_frame({.payload_size = 1400});
+    for (int count = 0; count < 750; ++count) {
+      send_frame(std::vector<uint8_t>(40, 1), large_frame);
+    }
+    send_frame({2}, large_frame);
+    dispatch_until([&] {
+      send_frame({2}, second_frame_);
+      return !blue_frames_.empty();
+    });
+    return blue_frames_.at(0) == large_frame;
   }
 
   Poller poller_;
@@ -105,18 +123,90 @@ TEST_F(VxlanIsolationTest, APortOpensAlthoughItsSocketIsNeverEmpty) {
 TEST_F(VxlanIsolationTest, AFloodOfOneVniDropsNoFrameOfAnother) {
   const auto red = open_port(1, red_frames_);
   const auto blue = open_port(2, blue_frames_);
-  // 42 MB exceed the largest receive buffer.
-  const ByteVector large_frame = build_frame({.payload_size = 1400});
-  for (int count = 0; count < 750; ++count) {
-    send_frame(std::vector<uint8_t>(40, 1), large_frame);
+  EXPECT_TRUE(receives_frame_after_flood());
+}
+
+class ManyVxlanPortsTest : public VxlanIsolationTest {
+ protected:
+  // Opens VNIs 1 and 2 last.
+  void open_ports(uint32_t port_count) {
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+    for (uint32_t vni = port_count; vni > 0; --vni) {
+      ports_.push_back(open_port(vni, vni == 2 ? blue_frames_ : red_frames_));
+      ports_.back()->take_send_sockets();
+    }
   }
-  send_frame({2}, large_frame);
-  dispatch_until([&] {
-    send_frame({2}, second_frame_);
-    return !blue_frames_.empty();
+
+  std::vector<std::unique_ptr<AttachmentPort>> ports_;
+};
+
+TEST_F(ManyVxlanPortsTest, AFloodOfOneOfAThousandVnisDropsNoFrameOfAnother) {
+  open_ports(1000);
+  EXPECT_TRUE(receives_frame_after_flood());
+}
+
+TEST_F(ManyVxlanPortsTest, KnownBugPortsBeyondTheFiltersCapacityShareABuffer) {
+  open_ports(2045);
+  const bool is_received = receives_frame_after_flood();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_received) << "ISO-12", "ISO-12");
+}
+
+// Release 0.2.0 passes on all sockets and their filter, but not which port has which socket.
+TEST_F(VxlanIsolationTest, AnUpgradeAfterARollbackReusesSocketsAndKeepsTheOrder) {
+  auto red = open_port(1, red_frames_);
+  Frames expected;
+  std::vector<size_t> socket_counts;
+  for (int upgrade = 0; upgrade < 4; ++upgrade) {
+    // More than one dispatch reads.
+    for (int count = 0; count < 300; ++count) {
+      send_frame({1}, expected.emplace_back(first_frame_));
+    }
+    proto::SavedPort saved;
+    DescriptorList list;
+    red->save_state(saved, list);
+    saved.clear_receive_queue_index();
+    std::vector<FileDescriptor> descriptors;
+    for (const int descriptor : list.get_values()) {
+      descriptors.emplace_back(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+    }
+    socket_counts.push_back(descriptors.size());
+    red.reset();
+    const InheritedPort inherited{saved, descriptors};
+    red = open_port(1, red_frames_, &inherited);
+    red->set_socket_options(true);
+    send_frame({1}, expected.emplace_back(second_frame_));
+    dispatch_until([&] { return red_frames_.size() == expected.size(); });
+  }
+  EXPECT_TRUE(red_frames_ == expected);
+  EXPECT_EQ(socket_counts.back(), socket_counts[1]);
+}
+
+// That happens in an upgrade after a rollback, if the filter has no room for all ports.
+TEST_F(VxlanIsolationTest, APortThatLosesItsInheritedRuleChangesToASharedSocketInOrder) {
+  Frames received;
+  VxlanQueues queues(poller_, [&](VxlanQueues::Queue& queue) {
+    queue.socket.receive_aggregates([&](Address /*source*/, Bytes datagram, size_t /*size*/) {
+      received.emplace_back(datagram.begin() + kVxlanHeaderSize, datagram.end());
+    });
+    queue.drain_count += wait_until_readable(queue.socket.get_descriptor(), {}) ? 0 : 1;
   });
-  ASSERT_FALSE(blue_frames_.empty());
-  EXPECT_EQ(blue_frames_.front(), large_frame);
+  constexpr uint32_t kSharedCount = VxlanQueues::kSharedQueueCount;
+  auto sockets = *TunnelSocket::open_socket_group(listen_address_, kSharedCount + 1, 1);
+  ASSERT_EQ(sockets.front().set_group_filter({{.code = BPF_RET | BPF_K, .k = kSharedCount}},
+                                             kSharedCount),
+            absl::OkStatus());
+  send_frame({1, 1, 1}, first_frame_);
+  ASSERT_TRUE(wait_until_readable(sockets.back().get_descriptor(), kTestTimeout));
+  for (TunnelSocket& socket : sockets) {
+    ASSERT_EQ(queues.add_socket(std::move(socket)), absl::OkStatus());
+  }
+  queues.assign_queues(std::vector<VxlanQueues::Key>{{kLoopback, 2}});
+  send_frame({1}, second_frame_);
+  dispatch_until([&] { return received.size() == 4; });
+  EXPECT_EQ(received.back(), second_frame_);
 }
 
 TEST_F(VxlanIsolationTest, AnInheritedPortChangesToItsOwnSocketInOrder) {
