@@ -1,5 +1,7 @@
 # GW-35: a former tenant's frames left the neighbor queue after the release of its VNI
 
+**State.** Fixed while the gateway exists. No fix is possible for frames that wait for over 4 s after `zinnia delete switch`.
+
 **Found by** a model tester of the gateway fixes. 7ed4113 has it too.
 
 **Symptom.** The remote endpoint was down while one slice was deleted and another got its VNI, and returned within 3 s. It then received
@@ -21,7 +23,16 @@ Deleting the neighbor entry was rejected without a trial: it needs `CAP_NET_ADMI
 | A restart counted as a release. | No socket counts a dead process's datagrams, so `OrphanedOutput` follows the namespace's unresolved neighbors, and then its qdiscs. Until each has drained (GW-49), the controller keeps that gateway's VXLAN releases pending. |
 
 A device that never drains now blocks the VNI's reassignment, and a restart in place, until the operator repairs it.
-`zinnia delete switch` still frees the claim, because no process is left to ask.
 
-**Tests.** `namespaces.vni_release`, and in `namespaces.vxlan_isolation`: `test_no_frame_leaves_the_neighbor_queue_after_the_release_of_its_vni`
+**Third fix.** Two gaps remained:
+
+- A `pfifo_fast` qdisc that sent only its first band counted as drained. The sent bytes now count in full only for a FIFO, and divided by the number of queued packets
+  for `fq_codel`, `fq_pie` and `sfq`. Every other kind must be seen empty, so a saturated `fq` or `cake` delays releases after a gateway's start.
+  The test machine's kernel has no fair queue, so that rule is untested.
+- `zinnia delete switch` freed the claim at once. The store now keeps it for 4 s, which outlasts a default neighbor queue.
+
+**Why the rest is impossible.** After the deletion, no process is left on that machine to see or empty its queues. A machine whose qdisc still holds frames
+and one that is destroyed both send nothing. Only a VNI that is never reassigned would be safe, and the command exists to free it.
+
+**Tests.** `namespaces.vni_release`, which has the expected failure, `ClaimsTest.TheVniOfADeletedGatewayStaysInQuarantine`, and in `namespaces.vxlan_isolation`: `test_no_frame_leaves_the_neighbor_queue_after_the_release_of_its_vni`
 and `test_the_release_waits_for_a_resolution_of_over_ten_seconds`.

@@ -8,6 +8,6 @@
 
 **Fix.** A qdisc also counts as drained once it has sent more bytes than it held at the start, and 5 s have passed. Each class's queue is followed separately.
 
-**Cost.** The byte count is a proof only for a FIFO. A qdisc that starves one of its own bands or flows for 5 s, while it sends others, could still hold a dead process's frame (inferred).
+**Cost.** The byte count is a proof only for a FIFO. The third fix of GW-35 covers other qdiscs.
 
 **Test.** `test_the_release_does_not_wait_for_a_qdisc_that_is_never_empty` in `namespaces.vni_release`.

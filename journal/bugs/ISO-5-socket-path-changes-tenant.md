@@ -1,5 +1,7 @@
 # ISO-5: two gateways of one machine accepted one socket path
 
+**State.** Fixed.
+
 **Found by** a model tester of gateways.
 
 **Symptom.** The second slice retried its `bind` each second, and won it when the first gateway restarted. About 2,020 packets
@@ -19,9 +21,11 @@ the socket was rejected without a trial: a cordoned standby has a claim but no o
 the real path, and the controller counts it as the first slice's claim. The refusal stays, although a path with a link worked in 0.2.0: without it, a new slice could take
 another's socket. The claim is not stored, so a controller that has no report from that gateway lacks it.
 
-**Limit.** Two bind mounts of one directory still look distinct. They cannot be refused, since the packaged unit's `/run/zinnia` is a bind mount.
-A gateway of 0.2.0 reports no working directory.
+**Third fix.** Two bind mounts of one directory still looked distinct. They cannot be refused, since the packaged unit's `/run/zinnia` is one.
+A gateway now reports its writable mounts, in its Hello and after each change, and the controller stores them. It compares sockets by file system and by the path
+within it. A hidden mount counts too, which can only refuse more. A mount that joins the paths of two stored slices is a stored conflict, which `status` names.
+A gateway of 0.2.0 reports neither mounts nor a working directory.
 
-**Cost.** Two optional fields in the Hello. `apply` refuses files that it accepted before.
+**Cost.** Three optional fields in the Hello, and one store write for each change of a gateway's mounts. `apply` refuses files that it accepted before.
 
-**Tests.** `ClaimsTest.SocketsAndDevicesBelongToTheMachine`, `StatusNamesStoredSlicesThatConflict` and `tests/packets/test_claims.py`.
+**Tests.** `ClaimsTest.SocketsAndDevicesBelongToTheMachine`, `StatusNamesStoredSlicesThatConflict`, `namespaces.bind_mount` and `tests/packets/test_claims.py`.

@@ -16,10 +16,11 @@ receiver.bind(("", 4789))
 while True:
     print(receiver.recv(2000)[22:].decode(), flush=True)
 """
-# Blocks on its send buffer, so a slow qdisc is never empty.
+# Blocks on its send buffer, so a slow qdisc is never empty. Takes an address and a priority.
 BULK_SENDER = """
 import socket, sys
 sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+sender.setsockopt(socket.SOL_SOCKET, socket.SO_PRIORITY, int(sys.argv[2]))
 for _ in range(20000):
     sender.sendto(bytes(1000), (sys.argv[1], 9))
 """
@@ -33,11 +34,11 @@ class VniReleaseTest(tenant_path_test.TenantPathBase):
         self.tenant.wait_for_listener(4789)
         self.apply_slice("red", 100, "--wait")
 
-    def apply_slice(self, name, vni, *options):
+    def apply_slice(self, name, vni, *options, gateway="gw1"):
         self.cluster.run_cli("apply", *options, "-f", "-", input_text=json.dumps({
             "name": name,
             "attachments": [
-                {"name": "lan", "gateway": "gw1",
+                {"name": "lan", "gateway": gateway,
                  "vxlan": {"vni": vni, "remote": self.tenant_address}},
                 {"name": "wan", "gateway": "gw2", "stream": {"listen": f"unix:/run/{name}"}}],
             "vswitches": [{"name": "edge", "functions": [{"meter": {}}]}],
@@ -105,11 +106,39 @@ class VniReleaseTest(tenant_path_test.TenantPathBase):
     def test_the_release_does_not_wait_for_a_qdisc_that_is_never_empty(self):
         self.gateway.run_command("tc qdisc add dev underlay root tbf rate 80kbit burst 2k limit 1m")
         self.start_process(self.gateway, "bulk", sys.executable, "-c", BULK_SENDER,
-                           self.tenant_address)
+                           self.tenant_address, "0")
         lab.wait_until(lambda: self.read_backlog() > 20000, "backlog")
         self.restart_daemon("gw1")
         self.cluster.run_cli("delete", "slice", "red")
         lab.wait_until(self.is_successor_accepted, "release")
+
+    def test_the_release_waits_for_a_starved_band_of_a_busy_qdisc(self):
+        self.gateway.run_command(
+            "tc qdisc add dev underlay root handle 1: tbf rate 64bit burst 2k limit 1m")
+        self.gateway.run_command("tc qdisc add dev underlay parent 1:1 pfifo_fast")
+        self.send_frames_until("red", lambda: self.read_backlog() > 4000)
+        self.start_process(self.gateway, "bulk", sys.executable, "-c", BULK_SENDER,
+                           self.tenant_address, "6")
+        lab.wait_until(lambda: self.read_backlog() > 40000, "backlog")
+        self.gateway.run_command(
+            "tc qdisc change dev underlay root tbf rate 160kbit burst 2k limit 1m")
+        self.restart_daemon("gw1")
+        self.cluster.run_cli("delete", "slice", "red")
+        # Each attempt waits 3 s, and the qdisc sends its backlog's size in 5 s.
+        for _ in range(3):
+            self.assertFalse(self.is_successor_accepted())
+        self.check_release_waits_for(self.gateway, "tc qdisc del dev underlay root")
+
+    def test_known_bug_gw_35_the_frames_of_a_deleted_gateway_outlast_the_quarantine(self):
+        self.fill_neighbor_queue()
+        self.processes["gw1"].kill()
+        self.cluster.run_cli("delete", "slice", "red")
+        lab.wait_until(lambda: self.cluster.count_connected_switches() == 4, "disconnection")
+        self.cluster.run_cli("delete", "switch", "gw1")
+        self.apply_slice("blue", 100, "--wait", gateway="gw2")
+        self.assertEqual(self.list_received_names(), [])
+        self.tenant.configure_network("link set underlay arp on")
+        lab.wait_until(lambda: "red" in self.list_received_names(), "GW-35")
 
 
 if __name__ == "__main__":
