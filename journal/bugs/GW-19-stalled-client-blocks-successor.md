@@ -1,5 +1,7 @@
 # GW-19: a TCP client that stalled and then died blocked its successor
 
+**State.** Fixed with `CAP_NET_ADMIN` or from Linux 6.15 on. Given up without both, after two attempts failed.
+
 **Found by** a model tester of the dependencies.
 
 **Symptom.** After a stall of 30 s and the loss of the client's machine, the next client was still refused 121 s later.
@@ -10,7 +12,9 @@ their interval up to 120 s.
 **Fix.** While output waits, the gateway switches `TCP_REPAIR` on and off once a second, which sends a window probe. Three unanswered
 ones let a successor in. The kernel does not count these probes, so they shorten none of its timeouts.
 
-**Remaining.** That needs `CAP_NET_ADMIN`, which the packaged unit has. Without it the bug remains.
+**Second fix.** That needs `CAP_NET_ADMIN`, which the packaged unit has. Without it, the gateway sets `TCP_RTO_MAX_MS` to 1 s while the window is closed.
+It restores the default after three unanswered probes, because 15 end the connection. A gateway that is paused for 15 s of a partition therefore loses that client.
+The test is `namespaces.unprivileged_stream`.
 
 Two earlier attempts were undone:
 
@@ -19,8 +23,7 @@ Two earlier attempts were undone:
    was served after 3 s. But live clients lost frames after [a lost window update](GW-38-lost-window-update.md) or
    [a long partition](GW-39-partition-with-closed-window.md), which is worse than this bug. Polling for 100 closed windows also took 10% of a core (one run).
 
-Not tried: `TCP_RTO_MAX_MS`, which needs Linux 6.15 and would also shorten the partition that a connection survives; and the second attempt
-with an acknowledgement elicited every 200 ms.
+Not tried: the second attempt with an acknowledgement elicited every 200 ms.
 
-**Tests.** `test_the_tenant_replaces_a_connection_that_died_with_a_closed_window` is an expected failure only without that capability.
+**Tests.** `test_the_tenant_replaces_a_connection_that_died_with_a_closed_window` is an expected failure only without both.
 `test_a_live_client_with_a_closed_window_is_not_replaced` fails with the first attempt, and `test_the_gateway_probes_a_closed_window` with the second.

@@ -87,6 +87,10 @@ class StreamAttachment final : public AttachmentPort {
     }
   }
 
+  void set_socket_options(bool /*is_enabled*/) override {
+    StreamListener::limit_probe_interval(client_, false);
+  }
+
   void update_spec(const proto::AttachmentSpec& spec) override {
     if (!listener_->update_peers(spec.stream(), client_)) {
       // The poller reports the end of the connection. No handler may run here.

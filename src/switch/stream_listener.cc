@@ -25,6 +25,17 @@ constexpr mode_t kSocketFileMode = 0660;
 constexpr int kKeepaliveCount = 127;
 // The resolution of the times in tcp_info.
 constexpr Duration kMaxKernelTick = 10ms;
+// TCP_RTO_MAX_MS of Linux 6.15, and its default.
+constexpr int kMaxRtoOption = 44;
+constexpr int kDefaultMaxRtoS = 120;
+
+// All zero after an error.
+tcp_info read_tcp_info(const FileDescriptor& client) {
+  tcp_info state{};
+  socklen_t size = sizeof(state);
+  getsockopt(client.get_value(), IPPROTO_TCP, TCP_INFO, &state, &size);
+  return state;
+}
 
 bool is_stale_socket(const sockaddr_un& address) {
   struct stat file{};
@@ -152,10 +163,8 @@ std::optional<Time> StreamListener::read_proof_time(const FileDescriptor& client
     return kNever;
   }
   const Time now = read_clock();
-  tcp_info state{};
-  socklen_t size = sizeof(state);
-  if (getsockopt(client.get_value(), IPPROTO_TCP, TCP_INFO, &state, &size) != 0 ||
-      state.tcpi_state != TCP_ESTABLISHED ||
+  const tcp_info state = read_tcp_info(client);
+  if (state.tcpi_state != TCP_ESTABLISHED ||
       std::max(state.tcpi_retransmits, state.tcpi_probes) > kMaxUnansweredCount) {
     return std::nullopt;
   }
@@ -166,15 +175,25 @@ std::optional<Time> StreamListener::read_proof_time(const FileDescriptor& client
 }
 
 void StreamListener::probe_client(const FileDescriptor& client) {
+  const bool has_backlog = read_backlog_size(client) > 0;
   // Leaving repair mode sends a window probe, and changes none of the connection's timeouts.
-  if (read_backlog_size(client) > 0 &&
-      set_socket_option(client, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_ON)) {
+  if (has_backlog && set_socket_option(client, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_ON)) {
     set_socket_option(client, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF);
     // It also clears this option, which the next listener's bind() needs.
     set_socket_option(client, SOL_SOCKET, SO_REUSEADDR, 1);
     std::shift_left(probe_times_.begin(), probe_times_.end(), 1);
     probe_times_.back() = read_clock();
+    return;
   }
+  // 15 unanswered probes end the connection, so they must back off again during a partition.
+  const tcp_info state = read_tcp_info(client);
+  limit_probe_interval(
+      client, has_backlog && state.tcpi_unacked == 0 && state.tcpi_probes <= kMaxUnansweredCount);
+}
+
+void StreamListener::limit_probe_interval(const FileDescriptor& client, bool is_limited) {
+  set_socket_option(client, IPPROTO_TCP, kMaxRtoOption,
+                    1000 * (is_limited ? kKeepaliveIntervalS : kDefaultMaxRtoS));
 }
 
 size_t StreamListener::read_backlog_size(const FileDescriptor& client) const {

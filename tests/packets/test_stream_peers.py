@@ -1,6 +1,7 @@
 """Only the tenant can use a TCP stream attachment."""
 
 import contextlib
+import os
 import pathlib
 import re
 import select
@@ -114,7 +115,7 @@ def test_the_tenant_replaces_its_own_unresponsive_connection(create_slice):
 
 
 def test_the_tenant_replaces_a_connection_that_died_with_a_closed_window(create_slice, request):
-    if not can_repair_connections():
+    if not can_repair_connections() and not os.path.exists("/proc/sys/net/ipv4/tcp_rto_max_ms"):
         request.applymarker(mark_known_bug("GW-19"))
     tenant = TcpSlice(create_slice)
     with tenant.connect_stalled_client() as first_client:
