@@ -1,5 +1,7 @@
 # GW-23: a floating address's move dropped packets in a leaf-spine underlay
 
+**State.** Fixed for routers that install a route within 1 s. No fix is possible for slower ones (L14), or without the documented route-map.
+
 **Found by** a model tester of the fabric's edge.
 
 **Symptom.** With FRR and the manual's configuration, each move lost 50 ms of the tenant's traffic, uncounted. The project's test had one router, and lost nothing.
@@ -28,3 +30,22 @@ The loop is between two routers that both have a route, so no gateway can preven
 that waits 3 s instead of 1 s before it withdraws, on the guess that the withdrawal overtook the slower announcement. Without the subtraction of TTL expiries, the
 test then lost 29 to 200 packets in 7 of 9 runs (FRR 8.4.4), far more than the loops do. The cause of those losses is unknown.
 `namespaces.floating_loop` is the expected failure.
+
+**Second fix.** The claim that no gateway can prevent the loop was wrong. A loop needs two adjacent routers that change at once, and the gateways choose the order:
+
+| Step | Router that changes |
+|---|---|
+| The target announces the address. | The target's leaf |
+| After 1 s, the source prepends its AS once, instead of four times. | The spine |
+| The source withdraws after a frame has reached the target. | The source's leaf, which no longer gets packets |
+
+Each run had 12 moves, with one router's zebra paused for 0.6 s in each:
+
+| Metric | Prepended | Lost packets |
+|---|---|---|
+| At once | 4 | 236 |
+| After 1 s | 4 | 19 |
+| After 1 s | 1 | 0 and 0 |
+
+Every move in a routed underlay takes 1 s longer. `namespaces.floating_order` checks the order, and `namespaces.floating_leaf_spine` no longer subtracts TTL expiries.
+The expected failure pauses zebra until the loop forms. No gateway can see a router's forwarding table, so every finite wait can be too short.

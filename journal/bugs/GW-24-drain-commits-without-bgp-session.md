@@ -1,5 +1,7 @@
 # GW-24: a drain committed to a gateway without a BGP session
 
+**State.** Fixed, except for two cases in which no fix is possible: the frames before the abort, and a silent tenant that answers no ping.
+
 **Found by** a model tester of the fabric's edge.
 
 **Symptom.** The standby's bgpd had stopped. The move committed after 2.1 s with "safe to stop", and nothing passed afterwards.
@@ -17,8 +19,13 @@ Its tests are `namespaces.floating_leaf_spine` and `MovableAttachmentTest.ATakeo
 **Third fix.** A model tester ended the target's session 0.3 s into a move, which lost 2 s of packets. The source now checks the session until it withdraws its route.
 Its test is `MovableAttachmentTest.TheSourceKeepsItsRouteIfTheTargetsBgpSessionEndsInTheMove`.
 
-**Remaining.** If the session is up but a policy filters the route, or the underlay uses another protocol, the frames of those 2 s are lost, and a silent tenant's move commits.
-A router that keeps the older route looks the same to both gateways as one that never got the new route, so only a withdrawal tells them apart.
+**Fourth fix.** A silent tenant's move still committed if a policy filtered the route, or the underlay used another protocol. In a routed underlay both gateways now ping the
+remote endpoint from the floating address during a move. If the source gets a reply, the move needs one at the target. That takes `CAP_NET_RAW`.
+The tests are in `namespaces.floating_order` and `MovableAttachmentTest.ASilentTenantThatAnswersPingsStaysIfTheTargetGetsNoReply`.
+
+**Why the rest is impossible.** A router that keeps the older route and one that never got the new route send both gateways the same packets until the source withdraws.
+The configuration in the manual of 0.2.0 is of the first kind, so the source must withdraw, and with the second kind that loses frames.
+If the remote endpoint sends nothing at all, the two stay indistinguishable after the withdrawal.
 
 **Test.** `MovableAttachmentTest.AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal`. `KnownBugASilentTenantMovesToAGatewayWithoutARoute` shows what remains.
 So does `KnownBugAMoveToAGatewayWithoutARouteLosesFramesBeforeItAborts`.

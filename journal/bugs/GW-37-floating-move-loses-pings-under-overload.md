@@ -1,4 +1,6 @@
-# GW-37: a planned floating move lost about 1 s of pings (partly fixed)
+# GW-37: a planned floating move lost about 1 s of pings
+
+**State.** Fixed for threads that are not scheduled. No fix is possible for a stall inside a change.
 
 **Found by** `namespaces.floating_address`, once, at a load average of 300 to 390 on 32 cores.
 
@@ -15,9 +17,10 @@ whichever is scheduled first.
 
 **Cost.** One more thread in a gateway with floating addresses, and one more wakeup per renewal.
 
-**Remaining.** The address still expires if both threads stall for 2 s, or one stalls inside a change, as behind the kernel's rtnetlink lock. Which case the
-original run had is unknown. A paused gateway's address must expire, and the kernel cannot tell that pause from such a stall. Two options were rejected without a trial.
-With a longer lifetime on `lo` alone, another interface with the default `arp_ignore` would answer for a dead gateway's address.
-With renewals on the packet thread, that lock would stop all attachments of the gateway.
+**Second fix.** The address still expired if both threads stalled. After 400 ms the packet thread now runs the queue itself, unless a worker is inside a change.
 
-**Tests.** `namespaces.stalled_thread` stops threads with ptrace. A move completes without the address threads; without both threads, the address expires (expected failure).
+**Why the rest is impossible.** A worker that stalls inside a change may be waiting for the kernel's rtnetlink lock, which every renewal needs. The packet thread
+would then stop all attachments and renew nothing. A paused gateway's address must expire after 2 s, and the kernel cannot tell that pause from such a stall.
+Which case the original run had is unknown. With a longer lifetime on `lo` alone, another interface with the default `arp_ignore` would answer for a dead gateway's address.
+
+**Tests.** `namespaces.stalled_thread` stops threads with ptrace. A move completes without both workers. With one stopped inside a renewal, the address expires (expected failure).

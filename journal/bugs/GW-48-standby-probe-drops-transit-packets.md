@@ -8,6 +8,6 @@
 
 **Fix.** The probe changes no address. It reads the rules that match by source, and finds the longest prefix in their tables. The same case lost 0 of 249,959 packets.
 
-**Cost.** The probe evaluates only a rule's source, destination and mark, and takes a route's first next hop. With other selectors it may check another next hop than the output uses.
+**Cost.** The probe must repeat the kernel's lookup, which caused GW-50.
 
 **Test.** `test_a_standby_never_has_the_floating_address_while_it_probes` in `namespaces.tenant_path`.

@@ -1,5 +1,7 @@
 # ISO-18: the remote endpoint's ARP queue reached the next tenant
 
+**State.** Fixed for a neighbor queue that waits for a floating address. No fix is possible for a longer delay elsewhere.
+
 **Found by** a model tester of the gateway fixes, as 128 crossed frames in one random reassignment.
 
 **Symptom.** A host sent 128 VXLAN packets to a floating address that no gateway had. A slice that got the address and the VNI at once received
@@ -14,9 +16,12 @@ reassigned, so every restart would wait too.
 
 **Cost.** An `apply` that needs a VXLAN address released in the last 4 s waits for the rest of them.
 
-**Remaining.** An endpoint that queues for over 4 s, which is not Linux's default: VXLAN has no field that would date a packet.
-`zinnia delete switch` frees that gateway's claims at once, and a controller of 0.2.0 has no quarantine.
+**Second fix.** The quarantine missed an endpoint that queues for longer, or whose former tenant sent until just before the next `apply`. A floating port that opens as the
+active one now drops its input until the renewal after its first gratuitous ARP, which empties the remote queue. It reports itself as opening meanwhile.
+That takes about 250 ms, also after a restart without a takeover. Moves and takeovers drop nothing. `zinnia delete switch` keeps the quarantine (GW-35).
 
-**Tests.** `test_the_next_tenant_gets_no_frame_from_the_remote_arp_queue` in `namespaces.tenant_path`, and
-`ClaimsTest.AnApplyWaitsUntilTheRemoteEndpointHasDroppedTheFormerTenantsPackets`. `test_known_bug_iso_18_a_slice_gets_a_frame_from_the_remote_arp_queue` shows
-what remains: a slice gets a frame that was queued before it existed.
+**Why the rest is impossible.** An endpoint that is cut off during the announcement, or a shaper, can hold a packet for any time. When it arrives, it has the same
+bytes as one that the next tenant has just sent, because VXLAN has no field that dates it. A gateway must deliver the latter, and so delivers both.
+
+**Tests.** `ClaimsTest.AnApplyWaitsUntilTheRemoteEndpointHasDroppedTheFormerTenantsPackets`, and in `namespaces.tenant_path`:
+`test_the_next_tenant_gets_no_frame_from_the_remote_arp_queue`, `test_a_slice_gets_no_frame_that_waited_for_its_floating_address` and an expected failure with a partition.

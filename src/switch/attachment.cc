@@ -5,6 +5,12 @@
 #include "switch/vxlan_attachment.h"
 
 namespace zinnia {
+namespace {
+
+// Leaves time for two renewals within kAddressLifetime.
+constexpr Duration kMaxAddressTaskDelay = 400ms;
+
+}  // namespace
 
 WorkerThread::~WorkerThread() {
   if (thread_.joinable()) {
@@ -29,16 +35,30 @@ void AttachmentContext::post_address_task(std::function<void()> task) {
   {
     const std::lock_guard lock(address_queue_mutex_);
     address_tasks_.push_back(std::move(task));
+    address_task_deadline_ =
+        std::min(address_task_deadline_.load(), read_clock() + kMaxAddressTaskDelay);
   }
   for (WorkerThread* thread : {&address_thread_, &probe_thread_}) {
-    thread->get_loop().post_task([this] { run_address_tasks(); });
+    thread->get_loop().post_task([this] {
+      const std::lock_guard lock(address_execution_mutex_);
+      run_address_tasks();
+    });
+  }
+}
+
+void AttachmentContext::run_overdue_address_tasks() {
+  if (read_clock() < address_task_deadline_.load()) {
+    return;
+  }
+  if (const std::unique_lock lock(address_execution_mutex_, std::try_to_lock); lock.owns_lock()) {
+    run_address_tasks();
   }
 }
 
 void AttachmentContext::run_address_tasks() {
-  const std::lock_guard execution_lock(address_execution_mutex_);
   std::unique_lock queue_lock(address_queue_mutex_);
   const std::vector<std::function<void()>> batch = std::exchange(address_tasks_, {});
+  address_task_deadline_ = kNever;
   queue_lock.unlock();
   for (const std::function<void()>& task : batch) {
     task();

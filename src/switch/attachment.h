@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -114,6 +115,9 @@ class AttachmentContext {
   // For changes of floating addresses, which expire behind slow tasks or a stalled thread. The
   // tasks run in order, on the address thread or the probe thread, whichever is scheduled first.
   void post_address_task(std::function<void()> task);
+  // Runs those tasks on the calling thread if neither worker has been scheduled in time. It does
+  // nothing while a worker runs a task, which may be waiting for the kernel's rtnetlink lock.
+  void run_overdue_address_tasks();
 
   Poller& poller;
   TaskQueue& tasks;
@@ -132,6 +136,7 @@ class AttachmentContext {
 
   std::mutex address_queue_mutex_;
   std::vector<std::function<void()>> address_tasks_;
+  std::atomic<Time> address_task_deadline_ = kNever;
   // Held by the thread that runs them.
   std::mutex address_execution_mutex_;
   WorkerThread setup_thread_{"setup"};

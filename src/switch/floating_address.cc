@@ -25,6 +25,8 @@ constexpr int kLoopbackIndex = 1;
 // Lets a routing daemon make the source's route lose before it is withdrawn. A router that has
 // never preferred the target's route would otherwise have none for a moment.
 constexpr uint32_t kYieldingMetric = 1;
+// The first gratuitous ARP makes the remote endpoint send its neighbor queue within this time.
+constexpr Duration kFlushTime = 100ms;
 
 bool attracts_traffic(PortMode mode) {
   return mode != PortMode::kStandby && mode != PortMode::kDraining;
@@ -36,7 +38,8 @@ NetlinkPointer<nl_addr> build_address(uint32_t ip_address) {
 }
 
 // Returns zero or a negative libnl error.
-int set_address(nl_sock* netlink, int interface_index, uint32_t ip_address, PortMode mode) {
+int set_address(nl_sock* netlink, int interface_index, uint32_t ip_address, PortMode mode,
+                uint32_t metric) {
   const NetlinkPointer<rtnl_addr> address(rtnl_addr_alloc(), rtnl_addr_put);
   rtnl_addr_set_ifindex(address.get(), interface_index);
   rtnl_addr_set_local(address.get(), build_address(ip_address).get());
@@ -62,9 +65,7 @@ int set_address(nl_sock* netlink, int interface_index, uint32_t ip_address, Port
       error < 0) {
     return error;
   }
-  nla_put_u32(
-      request, IFA_RT_PRIORITY,
-      interface_index != kLoopbackIndex && mode == PortMode::kYielding ? kYieldingMetric : 0);
+  nla_put_u32(request, IFA_RT_PRIORITY, interface_index != kLoopbackIndex ? metric : 0);
   // It frees the request.
   return nl_send_sync(netlink, request);
 }
@@ -165,9 +166,10 @@ absl::Status check_link_state(const Interface& interface) {
   return absl::OkStatus();
 }
 
-// Blocks. Returns a DeadlineExceededError instead of taking a step after `deadline`.
-absl::Status apply_mode(const VxlanConfig& config, PortMode mode, bool should_announce,
-                        Time deadline) {
+// Blocks. Returns whether the interface uses ARP, or a DeadlineExceededError instead of taking a
+// step after `deadline`.
+absl::StatusOr<bool> apply_mode(const VxlanConfig& config, PortMode mode, uint32_t metric,
+                                bool should_announce, Time deadline) {
   const auto make_timeout = [] { return absl::DeadlineExceededError("the request is outdated"); };
   if (read_clock() >= deadline) {
     return make_timeout();
@@ -181,7 +183,7 @@ absl::Status apply_mode(const VxlanConfig& config, PortMode mode, bool should_an
     if (read_clock() >= deadline) {
       return make_timeout();
     }
-    if (const int error = set_address(interface->netlink.get(), index, ip_address, mode);
+    if (const int error = set_address(interface->netlink.get(), index, ip_address, mode, metric);
         error < 0) {
       return make_netlink_status(config.floating_interface, error);
     }
@@ -198,7 +200,10 @@ absl::Status apply_mode(const VxlanConfig& config, PortMode mode, bool should_an
       status.Update(make_netlink_status("lo", error));
     }
   }
-  return status;
+  if (!status.ok()) {
+    return status;
+  }
+  return interface->uses_arp();
 }
 
 }  // namespace
@@ -212,6 +217,7 @@ FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& c
   }
   // Checks the privileges, and removes what a crashed process has left.
   set_mode(PortMode::kStandby, read_clock());
+  is_flushing_ = true;
 }
 
 bool FloatingAddress::is_local() const { return read_clock() < expiry_; }
@@ -227,22 +233,35 @@ std::function<void()> FloatingAddress::wrap_task(std::function<Completion()> tas
 }
 
 void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
+  // A port that opens as a standby gets the address only after another gateway has had it.
+  is_flushing_ &= mode == PortMode::kActive;
+  if (mode == PortMode::kStandby || mode == PortMode::kActive) {
+    echo_probe_.reset();
+  }
+  // A router advertises a route before it has installed it. If the target's route won at once, the
+  // next router would forward packets to one that still returns them.
+  if (mode != mode_) {
+    metric_time_ = decision_time + kRouteConvergenceTime;
+  }
+  metric_ = mode == PortMode::kYielding && decision_time >= metric_time_ ? kYieldingMetric : 0;
   if (std::exchange(mode_, mode) != mode || !is_local()) {
     announcement_end_ = decision_time + kAnnouncementTime;
   }
   const bool should_announce = (mode == PortMode::kAttracting || mode == PortMode::kActive) &&
                                decision_time < announcement_end_;
   if (request_slot_
-          ->exchange_request(Request{++request_serial_, mode, decision_time, should_announce})
+          ->exchange_request(
+              Request{++request_serial_, mode, metric_, decision_time, should_announce})
           .has_value()) {
+    context_.run_overdue_address_tasks();
     return;
   }
   context_.post_address_task(wrap_task([config = config_, slot = request_slot_] {
     const Request request = *slot->exchange_request(std::nullopt);
-    const absl::Status status = apply_mode(
-        config, request.mode, request.should_announce,
+    const absl::StatusOr<bool> result = apply_mode(
+        config, request.mode, request.metric, request.should_announce,
         attracts_traffic(request.mode) ? request.decision_time + kMaxGatewayStall : kNever);
-    return [request, status](FloatingAddress& address) { address.handle_result(request, status); };
+    return [request, result](FloatingAddress& address) { address.handle_result(request, result); };
   }));
 }
 
@@ -252,12 +271,14 @@ void FloatingAddress::probe_path(Time min_proof_time) {
     return;
   }
   context_.get_probe_thread().post_task(wrap_task([config = config_, min_proof_time] {
+    const Time start_time = read_clock();
     const std::optional<Time> proof_time =
-        probe_next_hop(config.remote.get_ip(), config.local.get_ip(), min_proof_time);
+        probe_next_hop(config.remote, config.local.get_ip(), min_proof_time);
     const absl::StatusOr<Interface> interface = read_interface(config.floating_interface);
     const absl::Status status = interface.ok() ? check_link_state(*interface) : interface.status();
     const bool lacks_session = interface.ok() && !interface->uses_arp() && !has_bgp_session();
-    return [proof_time, status, lacks_session](FloatingAddress& address) {
+    return [start_time, proof_time, status, lacks_session](FloatingAddress& address) {
+      address.probe_start_time_ = start_time;
       address.probe_end_time_ = read_clock();
       address.lacks_bgp_session_ = lacks_session;
       address.is_probing_ = false;
@@ -279,7 +300,8 @@ void FloatingAddress::set_status(const absl::Status& status) {
   }
 }
 
-void FloatingAddress::handle_result(const Request& request, const absl::Status& status) {
+void FloatingAddress::handle_result(const Request& request, const absl::StatusOr<bool>& uses_arp) {
+  const absl::Status& status = uses_arp.status();
   // The node repeats the request if it still has the authority.
   if (absl::IsDeadlineExceeded(status)) {
     return;
@@ -288,6 +310,17 @@ void FloatingAddress::handle_result(const Request& request, const absl::Status& 
   expiry_ = status.ok() && request.mode != PortMode::kStandby
                 ? request.decision_time + kAddressLifetime - kAddressRefreshInterval
                 : Time::min();
+  uses_arp_ = uses_arp.value_or(uses_arp_);
+  is_flushing_ &= uses_arp_ && request.decision_time < flush_end_time_;
+  if (status.ok() && request.should_announce) {
+    flush_end_time_ = std::min(flush_end_time_, read_clock() + kFlushTime);
+  }
+  if (!uses_arp_ && mode_ != PortMode::kStandby && mode_ != PortMode::kActive && is_local()) {
+    if (!echo_probe_.has_value()) {
+      echo_probe_.emplace(config_.local.get_ip(), config_.remote.get_ip());
+    }
+    echo_probe_->poll_remote();
+  }
   set_status(status);
   handlers_.on_egress_resumed();
 }

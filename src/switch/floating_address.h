@@ -4,6 +4,7 @@
 
 #include "spec/attachment_spec.h"
 #include "switch/attachment.h"
+#include "switch/echo_probe.h"
 
 namespace zinnia {
 
@@ -32,7 +33,16 @@ class FloatingAddress {
   bool is_settled() const { return applied_serial_ == request_serial_; }
   // See PortState::path_proof_time.
   std::optional<Time> get_proof_time() const { return proof_time_; }
+  // See PortState.
   bool lacks_bgp_session() const { return lacks_bgp_session_; }
+  Time get_probe_time() const { return probe_start_time_; }
+  std::optional<bool> has_echo_reply() const {
+    return echo_probe_ ? echo_probe_->has_reply() : std::nullopt;
+  }
+  bool is_metric_pending() const {
+    return mode_ == PortMode::kYielding && !uses_arp_ && metric_ == 0;
+  }
+  bool is_flushing() const { return is_flushing_; }
   // Whether the machine can send from the address.
   bool is_local() const;
 
@@ -40,6 +50,7 @@ class FloatingAddress {
   struct Request {
     uint64_t serial = 0;
     PortMode mode = PortMode::kStandby;
+    uint32_t metric = 0;
     Time decision_time{};
     bool should_announce = false;
   };
@@ -58,13 +69,21 @@ class FloatingAddress {
   // The function runs `task`, and then its result on the packet thread if this object exists.
   std::function<void()> wrap_task(std::function<Completion()> task) const;
   void set_status(const absl::Status& status);
-  void handle_result(const Request& request, const absl::Status& status);
+  void handle_result(const Request& request, const absl::StatusOr<bool>& uses_arp);
 
   VxlanConfig config_;
   AttachmentContext& context_;
   const AttachmentHandlers& handlers_;
   absl::Status status_ = absl::UnavailableError(kPortOpeningMessage);
   PortMode mode_ = PortMode::kStandby;
+  bool uses_arp_ = true;
+  // Of the address on the floating interface, and when it rises in kYielding.
+  uint32_t metric_ = 0;
+  Time metric_time_{};
+  bool is_flushing_ = false;
+  Time flush_end_time_ = kNever;
+  // During a move in a routed underlay.
+  std::optional<EchoProbe> echo_probe_;
   Time announcement_end_{};
   Time expiry_ = Time::min();
   uint64_t request_serial_ = 0;
@@ -72,6 +91,7 @@ class FloatingAddress {
   std::shared_ptr<RequestSlot> request_slot_ = std::make_shared<RequestSlot>();
   bool is_probing_ = false;
   std::optional<Time> proof_time_;
+  Time probe_start_time_{};
   Time probe_end_time_{};
   bool lacks_bgp_session_ = false;
   // Expires with this object.

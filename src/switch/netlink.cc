@@ -25,9 +25,11 @@ NetlinkAttributes parse_attributes(Bytes bytes) {
 }
 
 std::optional<NetlinkMessage<rtmsg>> find_route(nl_sock* netlink, uint32_t ip_address,
-                                                unsigned flags, uint32_t local_ip) {
+                                                unsigned flags, uint32_t local_ip,
+                                                NetlinkAttributes selectors) {
   NetlinkMessage<rtmsg> request{
-      {.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32, .rtm_flags = flags}};
+      {.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32, .rtm_flags = flags},
+      std::move(selectors)};
   append_object(request.attributes[RTA_DST], __builtin_bswap32(ip_address));
   append_object(request.attributes[RTA_SRC], __builtin_bswap32(local_ip));
   return query_kernel(netlink, RTM_GETROUTE, request);

@@ -40,6 +40,12 @@ Bytes view_address(const nl_addr* address);
 NetlinkAttributes parse_attributes(Bytes bytes);
 
 template <typename Header>
+NetlinkMessage<Header> parse_netlink_message(const nlmsghdr* message) {
+  const Bytes body(static_cast<uint8_t*>(nlmsg_data(message)), nlmsg_datalen(message));
+  return {load<Header>(body.data()), parse_attributes(body.subspan(sizeof(Header)))};
+}
+
+template <typename Header>
 bool send_netlink_request(nl_sock* netlink, int type, int flags, NetlinkMessage<Header> request) {
   const NetlinkPointer<nl_msg> message(nlmsg_alloc_simple(type, flags), nlmsg_free);
   nlmsg_append(message.get(), &request.header, sizeof(Header), NLMSG_ALIGNTO);
@@ -63,8 +69,24 @@ std::optional<NetlinkMessage<Header>> query_kernel(nl_sock* netlink, int type,
   if (reply->nlmsg_type == NLMSG_ERROR) {
     return std::nullopt;
   }
-  const Bytes body(static_cast<uint8_t*>(nlmsg_data(reply)), nlmsg_datalen(reply));
-  return {{load<Header>(body.data()), parse_attributes(body.subspan(sizeof(Header)))}};
+  return parse_netlink_message<Header>(reply);
+}
+
+// Visits the messages of a dump as they arrive. A cache of libnl is too slow for a large table.
+template <typename Header>
+void visit_messages(nl_sock* netlink, int type, const NetlinkMessage<Header>& request,
+                    auto visit_message) {
+  const NetlinkPointer<nl_cb> callbacks(nl_cb_alloc(NL_CB_DEFAULT), nl_cb_put);
+  nl_cb_set(
+      callbacks.get(), NL_CB_VALID, NL_CB_CUSTOM,
+      [](nl_msg* message, void* visitor) -> int {
+        (*static_cast<decltype(visit_message)*>(visitor))(nlmsg_hdr(message));
+        return NL_OK;
+      },
+      &visit_message);
+  if (send_netlink_request(netlink, type, NLM_F_DUMP, request)) {
+    nl_recvmsgs(netlink, callbacks.get());
+  }
 }
 
 // Returns an `allocate_cache` for visit_objects() whose dump has the attributes of `request`.
@@ -95,6 +117,7 @@ void visit_objects(nl_sock* netlink, const auto& allocate_cache, const auto& vis
 
 // `flags` are those of rtmsg. `local_ip` is the source: zero or an address of the machine.
 std::optional<NetlinkMessage<rtmsg>> find_route(nl_sock* netlink, uint32_t ip_address,
-                                                unsigned flags, uint32_t local_ip = 0);
+                                                unsigned flags, uint32_t local_ip = 0,
+                                                NetlinkAttributes selectors = {});
 
 }  // namespace zinnia

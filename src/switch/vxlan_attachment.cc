@@ -143,6 +143,10 @@ class VxlanAttachment final : public AttachmentPort {
           (floating_address_->get_mode() != PortMode::kDraining || sender_.read_queue_size() == 0);
       state.path_proof_time = floating_address_->get_proof_time();
       state.lacks_bgp_session = floating_address_->lacks_bgp_session();
+      state.path_probe_time = floating_address_->get_probe_time();
+      state.has_echo_reply = floating_address_->has_echo_reply();
+      state.is_metric_pending = floating_address_->is_metric_pending();
+      state.is_flushing = is_flushing();
     }
     return state;
   }
@@ -185,6 +189,7 @@ class VxlanAttachment final : public AttachmentPort {
     }
   }
 
+  bool is_flushing() const { return floating_address_ && floating_address_->is_flushing(); }
   void deliver_records(Bytes records) const { handlers_.on_ingress(records); }
   void report_status_change() const { handlers_.on_status_changed(); }
 
@@ -294,7 +299,8 @@ void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
         continue;
       }
       const auto entry = attachments_.find(Key{source.get_ip(), packet->vni});
-      if (entry == attachments_.end() || !is_receiving(entry->first)) {
+      if (entry == attachments_.end() || !is_receiving(entry->first) ||
+          entry->second->is_flushing()) {
         ++context_.drop_counts["vxlan_unknown_vni"];
         continue;
       }

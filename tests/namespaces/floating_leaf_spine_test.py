@@ -13,7 +13,7 @@ GATEWAY_CONFIG = """
 route-map floating permit 5
  match interface zinnia0
  match metric 1
- set as-path prepend {number} {number} {number} {number}
+ set as-path prepend {number}
 """ + floating_route_test.GATEWAY_CONFIG
 # Each ping process sends up to 500 packets/s.
 PING_NAMES = [f"ping{index}" for index in range(4)]
@@ -69,24 +69,19 @@ class LeafSpineBase(floating_route_test.BgpTest):
         return sum(int(router.run_command("nstat -asz IpInHdrErrors").split()[2])
                    for router in self.routers)
 
-    def count_losses_outside_loops(self):
-        """Also asserts that no reply is duplicated or reordered.
-
-        FRR advertises a route before the kernel has it, so two routers that both have a route can
-        form a transient loop. The routers count each packet that such a loop drops.
-        """
+    def count_losses(self):
+        """Also asserts that no reply is duplicated or reordered."""
         steps = [(second - first) % 2 ** 16 for replies in map(self.list_replies, PING_NAMES)
                  for first, second in zip(replies, replies[1:])]
         self.assertEqual([step for step in steps if not 0 < step < 2 ** 15], [])
-        loop_drop_count = self.count_loop_drops() - self.initial_loop_drop_count
-        return max(0, sum(steps) - len(steps) - loop_drop_count)
+        return sum(steps) - len(steps)
 
 
 class LeafSpineTest(LeafSpineBase):
     def test_moves_lose_nothing(self):
         self.start_traffic(GATEWAY_CONFIG)
         self.move_attachment(("gw2", "gw1") * 2)
-        self.assertEqual(self.count_losses_outside_loops(), 0)
+        self.assertEqual(self.count_losses(), 0)
 
         # gw2 then has both attachments.
         self.move_attachment(["gw2"])
@@ -98,7 +93,7 @@ class LeafSpineTest(LeafSpineBase):
         with self.assertRaisesRegex(RuntimeError, "gw1 has no BGP session"):
             self.move_attachment(["gw1"])
         self.wait_for_replies()
-        self.assertEqual(self.count_losses_outside_loops(), 0)
+        self.assertEqual(self.count_losses(), 0)
 
 
 if __name__ == "__main__":

@@ -13,9 +13,9 @@ class RouteMapWithoutPrependTest(floating_leaf_spine_test.LeafSpineBase):
         # The leaf lacks a route for about 50 ms, which a descheduled sender can miss.
         for _ in range(MAX_ROUND_TRIP_COUNT):
             self.move_attachment(("gw2", "gw1"))
-            if self.count_losses_outside_loops() > 0:
+            if self.count_losses() > 0:
                 break
-        self.assertGreater(self.count_losses_outside_loops(), 0, "GW-23")
+        self.assertGreater(self.count_losses(), 0, "GW-23")
 
 
 if __name__ == "__main__":

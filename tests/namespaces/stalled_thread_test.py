@@ -10,9 +10,11 @@ import tenant_path_test
 from namespace_test_base import run_tests
 
 LIBC = ctypes.CDLL(None, use_errno=True)
-PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000
 CONDITION_WAIT_FUTEX_OPERATION = "0x189"
+# AF_NETLINK, and SOCK_RAW with SOCK_CLOEXEC.
+NETLINK_SOCKET_ARGUMENTS = ["0x10", "0x80003"]
 FLOATING_ADDRESS = "172.16.0.100"
 
 
@@ -51,7 +53,7 @@ class StalledThreadTest(tenant_path_test.TenantPathBase):
                    if (path / "comm").read_text().strip() == thread_name]
         lab.wait_until(lambda: stop_thread_if_idle(task), f"idle {thread_name} thread")
         try:
-            yield
+            yield task
         finally:
             call_ptrace(PTRACE_DETACH, int(task.name))
 
@@ -60,8 +62,19 @@ class StalledThreadTest(tenant_path_test.TenantPathBase):
             self.move_lan()
             self.wait_for_owners(["gw2"])
 
-    def test_known_bug_gw_37_the_address_expires_while_both_worker_threads_stall(self):
+    def test_a_move_completes_without_both_worker_threads(self):
         with self.stop_thread("gw1", "address"), self.stop_thread("gw1", "probe"):
+            self.gateways["gw1"].configure_network(
+                f"address flush dev underlay to {FLOATING_ADDRESS}")
+            self.wait_for_owners(["gw1"])
+            self.move_lan()
+            self.wait_for_owners(["gw2"])
+
+    def test_known_bug_gw_37_the_address_expires_while_a_thread_stalls_inside_a_renewal(self):
+        with self.stop_thread("gw1", "probe"), self.stop_thread("gw1", "address") as task:
+            while (task / "syscall").read_text().split()[1:3] != NETLINK_SOCKET_ARGUMENTS:
+                call_ptrace(PTRACE_SYSCALL, int(task.name))
+                os.waitpid(int(task.name), WAIT_FOR_THREADS)
             lab.wait_until(lambda: not self.has_address("gw1", FLOATING_ADDRESS), "GW-37")
 
 

@@ -216,20 +216,30 @@ class TenantPathTest(TenantPathBase):
         lab.wait_until(lambda: not self.has_address("gw1", "172.16.0.100"), "withdrawal")
         lab.run_command(f"ip link set veth{self.tenant.index} master segment".split())
         self.create_slice(self.floating_port)
+        self.assertFalse(self.has_received_queued_frame())
 
+    def has_received_queued_frame(self):
         def read_drops_after_malformed_frame():
             self.tenant.run_command(sys.executable, "-c", VXLAN_SENDER.replace("88b5", "0800"))
             return self.cluster.run_cli("describe", "slice", "acme")["statistics"]["drops"]
 
         lab.wait_until(read_drops_after_malformed_frame, "the next tenant's frame")
-        self.assertNotIn("not_ip", read_drops_after_malformed_frame())
+        return "not_ip" in read_drops_after_malformed_frame()
 
-    def test_known_bug_iso_18_a_slice_gets_a_frame_from_the_remote_arp_queue(self):
+    def create_slice_after_queued_frame(self):
         self.tenant.run_command("sysctl net.ipv4.neigh.underlay.mcast_solicit=600")
         self.tenant.run_command(sys.executable, "-c", VXLAN_SENDER)
         self.create_slice(self.floating_port)
-        lab.wait_until(lambda: "not_ip" in self.cluster.run_cli(
-            "describe", "slice", "acme")["statistics"]["drops"], "ISO-18")
+
+    def test_a_slice_gets_no_frame_that_waited_for_its_floating_address(self):
+        self.create_slice_after_queued_frame()
+        self.assertFalse(self.has_received_queued_frame())
+
+    def test_known_bug_iso_18_a_slice_gets_a_frame_that_waited_during_a_partition(self):
+        lab.run_command(f"ip link set veth{self.tenant.index} nomaster".split())
+        self.create_slice_after_queued_frame()
+        lab.run_command(f"ip link set veth{self.tenant.index} master segment".split())
+        self.assertTrue(self.has_received_queued_frame(), "ISO-18")
 
     def test_a_move_verifies_the_next_hop_of_a_rule_for_the_floating_address(self):
         self.standby.configure_network("""
@@ -251,15 +261,14 @@ class TenantPathTest(TenantPathBase):
         self.move_lan()
         self.assertIn("172.16.0.100", self.standby.run_command("ip address"))
 
-    def test_known_bug_gw_50_a_move_commits_although_an_earlier_rule_has_no_next_hop(self):
+    def test_a_move_verifies_the_next_hop_of_a_rule_before_that_for_the_floating_address(self):
         self.standby.configure_network(f"""
             rule add priority 1 to {self.tenant_address} table 101
             route add default via 172.16.0.250 table 101
             rule add priority 2 from 172.16.0.96/28 table 100
             route add default dev underlay table 100""")
         self.create_slice(self.floating_port)
-        self.move_lan()
-        self.assertIn("172.16.0.100", self.standby.run_command("ip address"))
+        self.check_move_fails("gw2 does not reach the next hop")
 
     def test_a_standby_never_has_the_floating_address_while_it_probes(self):
         """Its machine would take the packets that it routes to the active gateway."""

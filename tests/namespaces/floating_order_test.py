@@ -1,0 +1,50 @@
+"""The steps of a floating move in a routed underlay, whose route the test sets itself."""
+
+import re
+
+import namespace_lab as lab
+import tenant_path_test
+from namespace_test_base import run_tests
+
+FLOATING_ADDRESS = "172.31.0.100"
+
+
+class RoutedMoveTest(tenant_path_test.TenantPathBase):
+    def setUp(self):
+        super().setUp()
+        for host in self.gateways.values():
+            host.configure_network("link add zinnia0 arp off up type bridge")
+        self.set_route("gw1")
+        self.create_slice({"vxlan": {**self.floating_port["vxlan"], "listen": FLOATING_ADDRESS,
+                                     "floating_interface": "zinnia0"}})
+
+    def set_route(self, gateway_name):
+        next_hop = self.get_underlay_address(self.gateways[gateway_name])
+        self.tenant.configure_network(f"route replace {FLOATING_ADDRESS} via {next_hop}")
+
+    def test_a_silent_tenant_moves_only_if_the_route_follows(self):
+        self.check_move_fails("the underlay does not send to gateway gw2")
+        self.set_route("gw2")
+        self.move_lan()
+
+    def test_the_source_raises_its_metric_only_after_the_target_has_announced_the_address(self):
+        self.set_route("gw2")
+        # One socket receives the events of both gateways' namespaces, in order.
+        self.start_command("monitor", ["ip", "-oneline", "monitor", "address", "all-nsid"])
+
+        def list_announcements():
+            """Returns the namespace and the metric of each."""
+            return re.findall(
+                rf"nsid (\d+)\]\d.* inet {FLOATING_ADDRESS}/32 (metric 1)? ?scope link dynamic",
+                (self.directory / "monitor.log").read_text())
+
+        lab.wait_until(list_announcements, "renewal")
+        self.move_lan()
+        lab.wait_until(lambda: len(set(list_announcements())) == 3, "announcements")
+        source, target, yielding_source = dict.fromkeys(list_announcements())
+        self.assertNotEqual(target[0], source[0])
+        self.assertEqual(yielding_source, (source[0], "metric 1"))
+
+
+if __name__ == "__main__":
+    run_tests()
