@@ -31,6 +31,14 @@ std::string serialize_port(proto::AttachmentSpec spec) {
   return spec.SerializeAsString();
 }
 
+size_t count_records(Bytes records) {
+  size_t count = 0;
+  for (; !records.empty(); take_record(records)) {
+    ++count;
+  }
+  return count;
+}
+
 }  // namespace
 
 Attachment::Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
@@ -219,6 +227,7 @@ void Attachment::resume_egress() {
   if (role_ != nullptr) {
     role_->handle_port_change();
   }
+  update_port_error(open_error_);
   is_egress_blocked_ = false;
   task_.wake();
 }
@@ -238,6 +247,14 @@ void Attachment::close_port() {
   next_open_time_ = Time::min();
 }
 
+void Attachment::update_port_error(std::string error) {
+  if (is_open_ && spec_.has_vxlan()) {
+    const PortState port = get_port_state();
+    error = port.is_flushing ? kPortOpeningMessage : port.underlay_error;
+  }
+  is_report_due_ |= std::exchange(open_error_, error) != error;
+}
+
 Time Attachment::open_port(Time now) {
   if (!is_open_ && now >= next_open_time_) {
     const absl::Status status = host_.open_attachment(id_, spec_);
@@ -249,12 +266,8 @@ Time Attachment::open_port(Time now) {
     if (is_open_ && interface_.has_value()) {
       interface_->announce_addresses();
     }
-    const std::string error(get_port_state().is_flushing ? kPortOpeningMessage : status.message());
-    is_report_due_ |= std::exchange(open_error_, error) != error;
+    update_port_error(std::string(status.message()));
     next_open_time_ = now + kOpenRetryInterval;
-  } else if (is_open_ && !open_error_.empty() && !get_port_state().is_flushing) {
-    open_error_.clear();
-    is_report_due_ = true;
   }
   return is_open_ ? kNever : next_open_time_;
 }
@@ -269,18 +282,19 @@ bool Attachment::write_records(Bytes records, Time now) {
     is_egress_blocked_ = true;
     return false;
   }
-  size_t count = 0;
-  for (Bytes remaining = records; !remaining.empty(); take_record(remaining)) {
-    ++count;
-  }
   if (result == EgressResult::kDown) {
-    counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, count);
-  } else {
-    captures_.record_frames(records, true, now);
-    counters_.packets_out += count;
-    counters_.bytes_out += records.size() - count * kRecordHeaderSize;
+    counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, count_records(records));
+  } else if (result == EgressResult::kWritten) {
+    record_egress(records, now);
   }
   return true;
+}
+
+void Attachment::record_egress(Bytes records, Time now) {
+  const size_t count = count_records(records);
+  captures_.record_frames(records, true, now);
+  counters_.packets_out += count;
+  counters_.bytes_out += records.size() - count * kRecordHeaderSize;
 }
 
 void Attachment::check_port_backlog(Time now) {

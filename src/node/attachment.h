@@ -35,6 +35,7 @@ class Attachment {
   void credit_pause(IngressPause pause) { policer_.credit_pause(pause); }
   void handle_link_message(const LinkMessage& message, Time now);
   void handle_gateway_message(const proto::GatewayMessage& message, Time now);
+  void record_egress(Bytes records, Time now);
   void resume_egress();
   void reopen_port();
 
@@ -78,6 +79,8 @@ class Attachment {
   }
   PortState get_port_state() const { return is_open_ ? host_.get_port_state(id_) : PortState{}; }
   void close_port();
+  // `error` is that of Host::open_attachment().
+  void update_port_error(std::string error);
   Time open_port(Time now);
   void update_routing();
   bool write_records(Bytes records, Time now);

@@ -117,6 +117,25 @@ void AttachmentRole::abandon_link() {
   }
 }
 
+bool AttachmentRole::can_take_over() const {
+  return attachment_.is_open_ && has_path_proof(attachment_.get_port_state(), 0) &&
+         !is_outdated() && slice_.local.monitor.get_state(get_primary()) != PathState::kUnreachable;
+}
+
+Time AttachmentRole::handle_underlay_error(Time now) {
+  if (attachment_.open_error_.empty() || attachment_.link_ == nullptr || is_moving() ||
+      attachment_.get_port_state().underlay_error.empty()) {
+    return kNever;
+  }
+  // The lease shows that a primary can decide the takeover, which discards the link's ingress.
+  if (standby_leases_.has_successor(now) && lease_.is_valid(now) &&
+      attachment_.link_->get_sender().is_drained()) {
+    abandon_link();
+    return now;
+  }
+  return standby_leases_.request_leases(attachment_.last_update_, now);
+}
+
 void AttachmentRole::follow_location() {
   const Location location = slice_.forwarding.get_location(id_);
   if (location.view > attachment_.end_.view) {
@@ -156,7 +175,7 @@ void AttachmentRole::handle_message(const GatewayMessage& message, Time now) {
       }
       break;
     case GatewayMessage::kStandbyLeaseRequest:
-      standby_leases_.handle_request(message, now);
+      standby_leases_.handle_request(message, can_take_over(), now);
       break;
     case GatewayMessage::kStandbyLeaseReply:
       standby_leases_.handle_reply(message, now);
@@ -344,6 +363,7 @@ Time AttachmentRole::run(Time now) {
   }
   Time deadline = run_fetcher(now);
   deadline = std::min(deadline, run_move(now));
+  deadline = std::min(deadline, handle_underlay_error(now));
   deadline =
       std::min({deadline, run_confirmation(now),
                 partner_monitor_.run(slice_, id_, attachment_.end_.peer_id, get_partner(), now)});

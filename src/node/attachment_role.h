@@ -119,6 +119,10 @@ class AttachmentRole {
   // Returns the link, or null on a standby.
   std::unique_ptr<LinkPort> step_down();
   void abandon_link();
+  // See GatewayMessage.Lease.
+  bool can_take_over() const;
+  // Leaves the attachment to a standby while the port has a PortState::underlay_error.
+  Time handle_underlay_error(Time now);
   void start_handoff(Time now);
   void send_handoff();
   // Returns whether `received_neighbors_` is complete.

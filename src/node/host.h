@@ -19,6 +19,8 @@ namespace zinnia {
 enum class EgressResult {
   // The host took every record. It may keep an unwritten remainder and block the next call.
   kWritten,
+  // The same, but the host may drop records, and passes the others to Node::record_egress().
+  kAccepted,
   // The host took nothing and will call Node::resume_egress().
   kBlocked,
   // Nobody is attached. The node drops and counts the records.
@@ -64,13 +66,15 @@ struct PortState {
   // In kYielding, the route is still as preferred as in kActive.
   bool is_metric_pending = false;
   // A new floating address drops its input, which the remote endpoint may have queued for a former
-  // tenant. Only Host::set_port_mode() leads to the end of that.
+  // tenant. Node::resume_egress() follows a change of this member or the next.
   bool is_flushing = false;
+  // Why an active floating address has lastingly lost its underlay, or empty. A static string.
+  std::string_view underlay_error;
 };
 
 // Everything that a Node does to the outside. The daemon implements it with sockets and the
 // simulator with queues. No method may block or call back into the node, except
-// for Node::count_ingress_drop() and Node::get_slice_id().
+// for Node::count_ingress_drop(), Node::record_egress() and Node::get_slice_id().
 class Host : public FunctionGuard {
  public:
   // Sends `datagrams`, which holds consecutive datagrams of `datagram_size` bytes of which only the

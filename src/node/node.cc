@@ -225,6 +225,12 @@ void Node::count_ingress_drop(EndpointId id, proto::DropReason reason) {
   implementation_->get_endpoints().count_drop(id, reason);
 }
 
+void Node::record_egress(EndpointId id, Bytes records, Time now) {
+  if (Attachment* attachment = implementation_->get_endpoints().find_attachment(id)) {
+    attachment->record_egress(records, now);
+  }
+}
+
 void Node::resume_egress(EndpointId id) {
   if (Attachment* attachment = implementation_->get_endpoints().find_attachment(id)) {
     attachment->resume_egress();

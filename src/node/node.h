@@ -62,6 +62,9 @@ class Node {
   // Counts tenant input that the host dropped before handle_ingress().
   void count_ingress_drop(EndpointId id, proto::DropReason reason);
 
+  // Counts and captures the records that the host has sent after EgressResult::kAccepted.
+  void record_egress(EndpointId id, Bytes records, Time now);
+
   // Reports that the attachment accepts records again after EgressResult::kBlocked.
   void resume_egress(EndpointId id);
 

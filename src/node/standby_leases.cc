@@ -6,12 +6,14 @@ namespace zinnia {
 namespace {
 
 // Returns the lease's duration.
-Duration send_lease(const SliceContext& slice, const proto::GatewayMessage& request) {
+Duration send_lease(const SliceContext& slice, const proto::GatewayMessage& request,
+                    bool can_take_over) {
   const EndpointId id = request.location().endpoint_id();
   const Duration duration = kGatewayLeaseTime + 2 * slice.estimate_rtt(Address{request.origin()});
   proto::GatewayMessage reply;
   *reply.mutable_standby_lease_reply() = request.standby_lease_request();
   reply.mutable_standby_lease_reply()->set_duration_us(duration / 1us);
+  reply.mutable_standby_lease_reply()->set_can_take_over(can_take_over);
   send_gateway_message(slice, id, get_reply_route(request, id), reply);
   return duration;
 }
@@ -57,14 +59,18 @@ Time StandbyLeases::request_leases(const proto::AttachmentUpdate& update, Time n
 
 void StandbyLeases::handle_reply(const proto::GatewayMessage& message, Time now) {
   expiries_[Address{message.origin()}] = compute_lease_expiry(message.standby_lease_reply(), now);
+  if (message.standby_lease_reply().can_take_over()) {
+    successor_expiry_ = expiries_[Address{message.origin()}];
+  }
 }
 
-void StandbyLeases::handle_request(const proto::GatewayMessage& message, Time now) {
+void StandbyLeases::handle_request(const proto::GatewayMessage& message, bool can_take_over,
+                                   Time now) {
   const Address origin{message.origin()};
   if (now < refusal_end_ || origin != slice_.forwarding.get_location(attachment_id_).address) {
     return;
   }
-  granted_end_ = std::max(granted_end_, now + send_lease(slice_, message));
+  granted_end_ = std::max(granted_end_, now + send_lease(slice_, message, can_take_over));
 }
 
 void grant_lease_without_standby(const SliceContext& slice, const proto::ReplicaSet& replica_set,
@@ -73,7 +79,7 @@ void grant_lease_without_standby(const SliceContext& slice, const proto::Replica
   const Address origin{request.origin()};
   if (replica_set.members_size() <= 2 && slice.forwarding.get_location(id).address == origin &&
       slice.forwarding.list_members(id) == std::vector{origin}) {
-    send_lease(slice, request);
+    send_lease(slice, request, false);
   }
 }
 

@@ -25,10 +25,12 @@ class StandbyLeases {
   // Returns the next deadline.
   Time request_leases(const proto::AttachmentUpdate& update, Time now);
   void handle_reply(const proto::GatewayMessage& message, Time now);
+  // Whether a standby that can take over has granted a lease.
+  bool has_successor(Time now) const { return now < successor_expiry_; }
 
   // For a standby.
 
-  void handle_request(const proto::GatewayMessage& message, Time now);
+  void handle_request(const proto::GatewayMessage& message, bool can_take_over, Time now);
   void handle_search(Time now) { refusal_end_ = now + kDisputedTakeoverDelay; }
   bool allows_takeover(Time now) const { return now >= granted_end_; }
 
@@ -38,6 +40,7 @@ class StandbyLeases {
   const SliceContext& slice_;
   EndpointId attachment_id_;
   std::map<Address, Time> expiries_;
+  Time successor_expiry_ = Time::min();
   Time next_request_time_ = Time::min();
   Time refusal_end_ = Time::min();
   Time granted_end_ = Time::min();

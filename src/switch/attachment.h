@@ -32,8 +32,10 @@ class AttachmentPort {
   virtual absl::Status get_status() const { return absl::OkStatus(); }
   virtual bool is_opening() const { return false; }
 
-  // See Host::write_egress(). Runs no handler other than `on_drop`.
+  // See Host::write_egress(). Runs no handler other than `on_drop` and `on_sent`.
   virtual EgressResult write_egress(Bytes records) = 0;
+  // Whether write_egress() would drop such a frame as DROP_REASON_UNDERLAY_MTU.
+  virtual bool exceeds_underlay_mtu(size_t /*frame_size*/) const { return false; }
 
   // For a restart in place. It saves no descriptor if the successor must open the port itself.
   virtual void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const = 0;
@@ -71,6 +73,7 @@ struct InheritedPort {
 struct AttachmentHandlers {
   std::function<void(Bytes records)> on_ingress;
   std::function<void(proto::DropReason)> on_drop;
+  std::function<void(Bytes records)> on_sent = [](Bytes /*records*/) {};
   std::function<void()> on_egress_resumed;
   // May also run from a task of AttachmentContext::tasks.
   std::function<void()> on_status_changed;

@@ -15,6 +15,7 @@
 #include "switch/bgp_session.h"
 #include "switch/netlink.h"
 #include "switch/next_hop.h"
+#include "switch/route_lookup.h"
 
 namespace zinnia {
 namespace {
@@ -27,6 +28,8 @@ constexpr int kLoopbackIndex = 1;
 constexpr uint32_t kYieldingMetric = 1;
 // The first gratuitous ARP makes the remote endpoint send its neighbor queue within this time.
 constexpr Duration kFlushTime = 100ms;
+// A standby that has the same fault notices it sooner, and then causes no takeover.
+constexpr Duration kUnderlayTimeout = kLocationCheckInterval + 500ms;
 
 bool attracts_traffic(PortMode mode) {
   return mode != PortMode::kStandby && mode != PortMode::kDraining;
@@ -166,10 +169,18 @@ absl::Status check_link_state(const Interface& interface) {
   return absl::OkStatus();
 }
 
-// Blocks. Returns whether the interface uses ARP, or a DeadlineExceededError instead of taking a
-// step after `deadline`.
-absl::StatusOr<bool> apply_mode(const VxlanConfig& config, PortMode mode, uint32_t metric,
-                                bool should_announce, Time deadline) {
+std::string_view find_underlay_error(const VxlanConfig& config, const Interface& interface) {
+  if (!check_link_state(interface).ok()) {
+    return "floating_interface is down or has no carrier";
+  }
+  return query_route(open_netlink().get(), config.remote, config.local.get_ip()).has_value()
+             ? ""
+             : "the gateway has no route to vxlan.remote";
+}
+
+// Blocks. Returns a DeadlineExceededError instead of taking a step after `deadline`.
+absl::StatusOr<UnderlayState> apply_mode(const VxlanConfig& config, PortMode mode, uint32_t metric,
+                                         bool should_announce, Time deadline) {
   const auto make_timeout = [] { return absl::DeadlineExceededError("the request is outdated"); };
   if (read_clock() >= deadline) {
     return make_timeout();
@@ -203,7 +214,8 @@ absl::StatusOr<bool> apply_mode(const VxlanConfig& config, PortMode mode, uint32
   if (!status.ok()) {
     return status;
   }
-  return interface->uses_arp();
+  return UnderlayState{interface->uses_arp(),
+                       mode == PortMode::kActive ? find_underlay_error(config, *interface) : ""};
 }
 
 }  // namespace
@@ -258,7 +270,7 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
   }
   context_.post_address_task(wrap_task([config = config_, slot = request_slot_] {
     const Request request = *slot->exchange_request(std::nullopt);
-    const absl::StatusOr<bool> result = apply_mode(
+    const absl::StatusOr<UnderlayState> result = apply_mode(
         config, request.mode, request.metric, request.should_announce,
         attracts_traffic(request.mode) ? request.decision_time + kMaxGatewayStall : kNever);
     return [request, result](FloatingAddress& address) { address.handle_result(request, result); };
@@ -300,8 +312,9 @@ void FloatingAddress::set_status(const absl::Status& status) {
   }
 }
 
-void FloatingAddress::handle_result(const Request& request, const absl::StatusOr<bool>& uses_arp) {
-  const absl::Status& status = uses_arp.status();
+void FloatingAddress::handle_result(const Request& request,
+                                    const absl::StatusOr<UnderlayState>& result) {
+  const absl::Status& status = result.status();
   // The node repeats the request if it still has the authority.
   if (absl::IsDeadlineExceeded(status)) {
     return;
@@ -310,7 +323,16 @@ void FloatingAddress::handle_result(const Request& request, const absl::StatusOr
   expiry_ = status.ok() && request.mode != PortMode::kStandby
                 ? request.decision_time + kAddressLifetime - kAddressRefreshInterval
                 : Time::min();
-  uses_arp_ = uses_arp.value_or(uses_arp_);
+  if (result.ok()) {
+    uses_arp_ = result->uses_arp;
+    error_report_time_ = result->error.empty()
+                             ? kNever
+                             : std::min(error_report_time_, read_clock() + kUnderlayTimeout);
+    underlay_error_ = request.decision_time >= error_report_time_ ? result->error : "";
+  }
+  if (!underlay_error_.empty()) {
+    proof_time_.reset();
+  }
   is_flushing_ &= uses_arp_ && request.decision_time < flush_end_time_;
   if (status.ok() && request.should_announce) {
     flush_end_time_ = std::min(flush_end_time_, read_clock() + kFlushTime);

@@ -8,6 +8,13 @@
 
 namespace zinnia {
 
+// What a change of a floating address has found.
+struct UnderlayState {
+  bool uses_arp = false;
+  // A static string.
+  std::string_view error;
+};
+
 // An IP address that follows a VXLAN attachment between gateways.
 //
 // The address is on the loopback interface while the port receives, and on the floating interface
@@ -43,6 +50,7 @@ class FloatingAddress {
     return mode_ == PortMode::kYielding && !uses_arp_ && metric_ == 0;
   }
   bool is_flushing() const { return is_flushing_; }
+  std::string_view get_underlay_error() const { return underlay_error_; }
   // Whether the machine can send from the address.
   bool is_local() const;
 
@@ -69,7 +77,7 @@ class FloatingAddress {
   // The function runs `task`, and then its result on the packet thread if this object exists.
   std::function<void()> wrap_task(std::function<Completion()> task) const;
   void set_status(const absl::Status& status);
-  void handle_result(const Request& request, const absl::StatusOr<bool>& uses_arp);
+  void handle_result(const Request& request, const absl::StatusOr<UnderlayState>& result);
 
   VxlanConfig config_;
   AttachmentContext& context_;
@@ -77,6 +85,8 @@ class FloatingAddress {
   absl::Status status_ = absl::UnavailableError(kPortOpeningMessage);
   PortMode mode_ = PortMode::kStandby;
   bool uses_arp_ = true;
+  std::string_view underlay_error_;
+  Time error_report_time_ = kNever;
   // Of the address on the floating interface, and when it rises in kYielding.
   uint32_t metric_ = 0;
   Time metric_time_{};

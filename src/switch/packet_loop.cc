@@ -318,6 +318,7 @@ absl::Status PacketLoop::create_port(EndpointId id, const proto::AttachmentSpec&
       {
           .on_ingress = [this, id](Bytes records) { node_.handle_ingress(id, records, now_); },
           .on_drop = [this, id](proto::DropReason reason) { node_.count_ingress_drop(id, reason); },
+          .on_sent = [this, id](Bytes records) { node_.record_egress(id, records, now_); },
           .on_egress_resumed = [this, id] { node_.resume_egress(id); },
           .on_status_changed = [this, id] { node_.reopen_attachment(id); },
           .ingress_group = BatchPolicy::get_ingress_group(node_.get_slice_id(id)),
@@ -472,6 +473,11 @@ uint32_t PacketLoop::get_learned_state_version(EndpointId id) const {
 EgressResult PacketLoop::write_egress(EndpointId id, Bytes records) {
   const auto entry = attachments_.find(id);
   return entry == attachments_.end() ? EgressResult::kDown : entry->second->write_egress(records);
+}
+
+bool PacketLoop::exceeds_underlay_mtu(const proto::Query::EgressFrame& frame) const {
+  const auto entry = attachments_.find(frame.attachment_id());
+  return entry != attachments_.end() && entry->second->exceeds_underlay_mtu(frame.size());
 }
 
 void PacketLoop::send_report(proto::SwitchMessage message) {

@@ -46,6 +46,7 @@ class PacketLoop final : private Host {
 
   // The node's, without the releases that must wait.
   proto::SwitchMessage build_full_report();
+  bool exceeds_underlay_mtu(const proto::Query::EgressFrame& frame) const;
   // See Hello.has_orphaned_output. The getter is thread-safe.
   bool has_orphaned_output() const { return has_orphaned_output_; }
   void set_orphaned_output(bool is_present);

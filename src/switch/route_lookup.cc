@@ -140,14 +140,14 @@ bool is_route_suppressed(nl_sock* netlink, const Rule& rule, const Route& route)
   return route.header.rtm_dst_len <= rule.get_integer(FRA_SUPPRESS_PREFIXLEN);
 }
 
+}  // namespace
+
 std::optional<Route> query_route(nl_sock* netlink, Address remote, uint32_t local_ip) {
   NetlinkAttributes selectors{{RTA_IP_PROTO, {IPPROTO_UDP}}};
   append_object(selectors[RTA_SPORT], htons(kEphemeralPort));
   append_object(selectors[RTA_DPORT], htons(remote.get_port()));
   return find_route(netlink, remote.get_ip(), 0, local_ip, std::move(selectors));
 }
-
-}  // namespace
 
 std::optional<Route> find_output_route(nl_sock* netlink, Address remote, uint32_t local_ip) {
   if (auto route = query_route(netlink, remote, local_ip)) {

@@ -10,4 +10,8 @@ namespace zinnia {
 std::optional<NetlinkMessage<rtmsg>> find_output_route(nl_sock* netlink, Address remote,
                                                        uint32_t local_ip);
 
+// The same with a single request, for a `local_ip` that the machine has.
+std::optional<NetlinkMessage<rtmsg>> query_route(nl_sock* netlink, Address remote,
+                                                 uint32_t local_ip);
+
 }  // namespace zinnia

@@ -233,6 +233,7 @@ class SwitchDaemon {
     reply = packet_loop_->get_node().answer_query(query, packet_loop_->get_time());
     if (query.has_statistics()) {
       packet_loop_->complete_load_report(*reply.mutable_statistics());
+      reply.set_exceeds_underlay_mtu(packet_loop_->exceeds_underlay_mtu(query.egress_frame()));
     }
     if (reply.has_capture()) {
       convert_to_unix_time(*reply.mutable_capture());

@@ -133,6 +133,7 @@ class TapAttachment final : public AttachmentPort {
       if (!status_.ok()) {
         return EgressResult::kDown;
       }
+      const Bytes unwritten = records;
       const TcpCoalescer::Packet packet = coalescer_.take_packet(records);
       vectors_.clear();
       for (const Bytes piece : packet.pieces) {
@@ -140,6 +141,7 @@ class TapAttachment final : public AttachmentPort {
       }
       if (writev(device_->descriptor->get_value(), vectors_.data(),
                  static_cast<int>(vectors_.size())) >= 0) {
+        handlers_.on_sent(unwritten.first(unwritten.size() - records.size()));
         continue;
       }
       const bool is_malformed = errno == EINVAL;
@@ -151,7 +153,7 @@ class TapAttachment final : public AttachmentPort {
                                        : proto::DROP_REASON_ATTACHMENT_DOWN);
       }
     }
-    return EgressResult::kWritten;
+    return EgressResult::kAccepted;
   }
 
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {

@@ -147,6 +147,7 @@ class VxlanAttachment final : public AttachmentPort {
       state.has_echo_reply = floating_address_->has_echo_reply();
       state.is_metric_pending = floating_address_->is_metric_pending();
       state.is_flushing = is_flushing();
+      state.underlay_error = floating_address_->get_underlay_error();
     }
     return state;
   }
@@ -157,7 +158,18 @@ class VxlanAttachment final : public AttachmentPort {
       return EgressResult::kBlocked;
     }
     sender_.send_records(records);
-    return EgressResult::kWritten;
+    return EgressResult::kAccepted;
+  }
+
+  bool exceeds_underlay_mtu(size_t frame_size) const override {
+    const auto socket = TunnelSocket::open_send_socket(config_.local.get_ip());
+    const sockaddr_in remote = convert_address(config_.remote);
+    const ByteVector datagram(kVxlanHeaderSize + std::min<size_t>(frame_size, kMaxPacketSize));
+    // With MSG_MORE, the kernel checks the size, and discards the datagram when the socket closes.
+    return socket.ok() &&
+           sendto(socket->get_descriptor().get_value(), datagram.data(), datagram.size(), MSG_MORE,
+                  reinterpret_cast<const sockaddr*>(&remote), sizeof(remote)) < 0 &&
+           errno == EMSGSIZE;
   }
 
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {

@@ -87,6 +87,7 @@ bool VxlanSender::send_frame(Bytes frame, bool may_wait) {
     if (error == 0) {
       unchecked_size_ += datagram.size() + kDatagramOverhead;
       poll_count_ = 0;
+      handlers_.on_sent({frame.data() - kRecordHeaderSize, kRecordHeaderSize + frame.size()});
       return true;
     }
     if (may_wait && (error == EAGAIN || error == ENOBUFS)) {

@@ -37,7 +37,7 @@ class VxlanSender {
 
   // Returns the records that must wait.
   Bytes send_frames(Bytes records);
-  // Returns false if `frame` must wait.
+  // `frame` is the body of a record. Returns false if it must wait.
   bool send_frame(Bytes frame, bool may_wait);
   void start_timer();
   void resume_output();

@@ -71,13 +71,13 @@ class TenantPathBase(floating_test_base.FloatingTest):
                                         "listen": "172.16.0.100", "floating_interface": "underlay"}}
         self.start_cluster()
 
-    def create_slice(self, port, name="acme"):
+    def create_slice(self, port, name="acme", function=FIREWALL):
         self.cluster.apply_slice({
             "name": name,
             "attachments": [{"name": "lan", "gateway": "gw1", **port},
                             {"name": "wan", "gateway": "gw1",
                              "stream": {"listen": f"unix:/run/{name}-wan-{{gateway}}"}}],
-            "vswitches": [{"name": "edge", "functions": [FIREWALL]}],
+            "vswitches": [{"name": "edge", "functions": [function]}],
             "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]})
         self.wait_for_standbys(["gw2"])
 

@@ -32,7 +32,7 @@ class VxlanAttachmentTest : public testing::Test {
 
   // Returns the frames that arrive, by their outer source port.
   std::map<uint16_t, Frames> send_frames(const Frames& frames) {
-    EXPECT_EQ(attachment_->write_egress(join_records(frames)), EgressResult::kWritten);
+    EXPECT_EQ(attachment_->write_egress(join_records(frames)), EgressResult::kAccepted);
     std::map<uint16_t, Frames> received;
     size_t frame_count = 0;
     for (const Time deadline = read_clock() + kTestTimeout;
