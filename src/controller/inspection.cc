@@ -132,6 +132,32 @@ void add_attachment_outputs(const proto::SliceSpec& spec, const std::string& nam
   }
 }
 
+// Includes the drops of a VXLAN port, whose gateway alone knows the underlay's MTU.
+absl::StatusOr<AttachmentTrace> trace_port_egress(EventLoop& loop, Controller& controller,
+                                                  const proto::SliceView& slice,
+                                                  const EndpointLocation& attachment,
+                                                  const std::string& frame, TraceDrops& drops) {
+  AttachmentTrace outputs =
+      trace_attachment(slice, attachment.name, TraceDirection::kEgress, frame, drops);
+  if (!std::ranges::find(slice.spec().attachments(), attachment.name, &proto::AttachmentSpec::name)
+           ->has_vxlan()) {
+    return outputs;
+  }
+  for (ByteVector& output : std::exchange(outputs.frames_to_tenant, {})) {
+    const absl::StatusOr<bool> is_dropped =
+        exceeds_underlay_mtu(loop, controller, slice.name(), attachment, output.size());
+    if (!is_dropped.ok()) {
+      return is_dropped.status();
+    }
+    if (*is_dropped) {
+      ++drops["underlay_mtu"];
+    } else {
+      outputs.frames_to_tenant.push_back(std::move(output));
+    }
+  }
+  return outputs;
+}
+
 // Appends `input` to `query`, which holds the trace's earlier inputs to the vswitch.
 absl::StatusOr<proto::TraceHop> trace_hop(PrimaryReader& reader, const proto::SliceSpec& spec,
                                           const EndpointLocation& location,
@@ -205,10 +231,12 @@ absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller
           !status.ok()) {
         return status;
       }
-      add_attachment_outputs(
-          slice->spec(), end.endpoint,
-          trace_attachment(*slice, end.endpoint, TraceDirection::kEgress, packet.frame(), drops),
-          queue, trace);
+      const auto outputs =
+          trace_port_egress(loop, controller, *slice, *location, packet.frame(), drops);
+      if (!outputs.ok()) {
+        return outputs.status();
+      }
+      add_attachment_outputs(slice->spec(), end.endpoint, *outputs, queue, trace);
       continue;
     }
     if (trace.hops_size() == kMaxHopCount) {

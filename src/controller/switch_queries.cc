@@ -177,6 +177,21 @@ QueryResult query_capture(EventLoop& loop, Controller& controller, const std::st
   return result;
 }
 
+absl::StatusOr<bool> exceeds_underlay_mtu(EventLoop& loop, Controller& controller,
+                                          const std::string& slice_name,
+                                          const EndpointLocation& attachment, size_t frame_size) {
+  proto::Query query;
+  query.mutable_statistics()->set_slice_id(attachment.slice_id);
+  query.mutable_egress_frame()->set_attachment_id(attachment.endpoint_id);
+  query.mutable_egress_frame()->set_size(frame_size);
+  const QueryResult reply =
+      query_endpoint(loop, controller, slice_name, attachment.endpoint_id, query);
+  if (!reply.ok()) {
+    return reply.status();
+  }
+  return reply->exceeds_underlay_mtu();
+}
+
 absl::StatusOr<proto::MappingLogPage> query_mapping_log(EventLoop& loop, Controller& controller,
                                                         const FlowPageRequest& request,
                                                         const std::string& function_name) {

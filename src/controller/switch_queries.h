@@ -49,6 +49,11 @@ absl::StatusOr<proto::QueryReply> query_capture(EventLoop& loop, Controller& con
                                                 const EndpointLocation& attachment,
                                                 const proto::Query& query);
 
+// Asks the gateway of a VXLAN attachment whether it would drop an egress frame for its size.
+absl::StatusOr<bool> exceeds_underlay_mtu(EventLoop& loop, Controller& controller,
+                                          const std::string& slice_name,
+                                          const EndpointLocation& attachment, size_t frame_size);
+
 // Queries every switch process that has reported the slice, former primaries included.
 absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Controller& controller,
                                                         const std::string& slice_name);

@@ -1,0 +1,65 @@
+"""The active gateway of a VXLAN attachment cannot send frames to its underlay."""
+
+import socket
+
+import namespace_lab as lab
+import tenant_path_test
+from namespace_test_base import run_tests
+
+ETHERNET_HEADER = bytes.fromhex("020000000001" "020000000002" "88b5")
+
+
+class UnderlayFaultTest(tenant_path_test.TenantPathBase):
+    def setUp(self):
+        super().setUp()
+        self.create_slice(self.floating_port, function={"meter": {}})
+
+    def set_carrier(self, gateway_name, state):
+        lab.run_command(f"ip link set veth{self.gateways[gateway_name].index} {state}".split())
+
+    def wait_until_ready(self, gateway_name):
+        lab.wait_until(lambda: (view := self.get_lan())["ready"] and view["gateway"] == gateway_name
+                       and self.has_address(gateway_name, "172.16.0.100"), f"active {gateway_name}")
+
+    def test_a_standby_takes_over_from_a_gateway_without_a_carrier_or_a_route(self):
+        self.set_carrier("gw1", "down")
+        self.wait_until_ready("gw2")
+        self.set_carrier("gw1", "up")
+        self.standby.configure_network(f"route add unreachable {self.tenant_address}")
+        self.wait_until_ready("gw1")
+
+    def test_without_a_standby_the_attachment_is_unavailable_until_the_carrier_returns(self):
+        self.set_carrier("gw2", "down")
+        self.wait_for_standbys([])
+        self.set_carrier("gw1", "down")
+        lab.wait_until(lambda: not self.get_lan()["ready"], "report of the lost carrier")
+        self.assertIn("no carrier", self.get_lan()["detail"])
+        self.set_carrier("gw1", "up")
+        self.wait_until_ready("gw1")
+
+    def test_a_frame_above_the_underlays_mtu_is_neither_counted_nor_traced_as_sent(self):
+        frames = [ETHERNET_HEADER.ljust(size) for size in (1465, 1464)]
+        client = self.enterContext(socket.socket(socket.AF_UNIX))
+        client.connect("/run/acme-wan-gw1")
+        # The start record.
+        client.recv(16, socket.MSG_WAITALL)
+        client.sendall(b"".join(len(frame).to_bytes(4, "big") + frame for frame in frames))
+
+        def read_statistics():
+            return self.cluster.run_cli("describe", "slice", "acme")["statistics"]
+
+        def count_sent_bytes():
+            return sum(int(endpoint["statistics"]["bytes_out"])
+                       for endpoint in read_statistics()["endpoints"] if endpoint["name"] == "lan")
+
+        lab.wait_until(count_sent_bytes, "egress")
+        self.assertEqual(count_sent_bytes(), 1464)
+        self.assertEqual(read_statistics()["drops"], {"underlay_mtu": "1"})
+        traces = [self.cluster.run_cli("trace", "acme", "--from", "wan", "--hex", frame.hex())
+                  for frame in frames]
+        self.assertEqual([(len(trace["deliveries"]), trace["drops"]) for trace in traces],
+                         [(0, {"underlay_mtu": "1"}), (1, {})])
+
+
+if __name__ == "__main__":
+    run_tests()
