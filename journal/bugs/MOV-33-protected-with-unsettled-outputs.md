@@ -1,5 +1,7 @@
 # MOV-33: a slice is `protected` while no successor could rebuild its outputs
 
+**Fixed.**
+
 **Found by** a model tester of the clients' record, as a lead.
 
 **Symptom.** A router with backups 200 ms away holds a committed backlog for a slow client. An update gives the input attachment another gateway, the slice reports `protected`, and the primary is killed at once.
@@ -9,9 +11,15 @@ Of 40,000 packets, 3,039 and 4,458 were lost in two runs, and none in one run wi
 
 **Fix.** A primary reports `has_unprotected_outputs` from the removal or reset of a link until it has logged its retained outputs. The vswitch is `degraded` meanwhile, so `apply --wait` waits.
 
-**What remains.** A crash in that window still loses those packets. Only the answer is right now: the update itself takes effect before the outputs are logged.
+That made only the answer right, and a crash in the window still lost the packets. The controller now sends a `LinkClosure` before it commits such an update.
+The primary logs the outputs of that link's input literally, and the request waits for its report.
 
-**Cost.** A vswitch under traffic is briefly `degraded` after a change of a link or of its gateway.
+Letting the former sender keep its input was not built: a deleted vswitch could not rebuild that input after a failover of its own.
 
-**Test.** `RepairProgress.IsProtectedOnlyOnceTheOutputsOfARestartedGatewayAreLogged`. A first version with a slow local network passed without the fix.
+**Cost.** The request waits for the copy, 2 s in the tester's case, and fails after 8 s. The vswitch is still `degraded` while it copies the same outputs again after the update.
+A controller or primary of 0.2.0 does not wait.
+
+**Tests.** `LinkClosure.*`. Without the wait, `PrecedesAChangeOfTheGateway` lost 913 of 1,500 packets.
+A kill right after the request lost 5,644 of 40,000 packets with ebb3eb9 and none with the fix, in one run each.
+`RepairProgress.IsProtectedOnlyOnceTheOutputsOfARestartedGatewayAreLogged`. A first version with a slow local network passed without the fix.
 The tester's script held in three of three runs.

@@ -59,13 +59,14 @@ std::vector<Address> PrimaryTerm::list_holders() const {
   return holders;
 }
 
-// A successor could rebuild nothing from the input of a gateway that is down.
+// A successor could rebuild nothing from the input of a gateway that is down, or of a closed link.
 void PrimaryTerm::secure_gateway_inputs(Time now) {
   for (size_t index = 0; index < primary_->get_ports().size(); ++index) {
     const LinkPort& port = *primary_->get_ports()[index];
     const Location peer = context_.slice.forwarding.get_location(port.get_end().peer_id);
-    if (port.is_peer_gateway() &&
-        get_path_state(context_.slice, peer.address) == PathState::kUnreachable) {
+    if (context_.link_closures.contains(port.get_end().link_id) ||
+        (port.is_peer_gateway() &&
+         get_path_state(context_.slice, peer.address) == PathState::kUnreachable)) {
       primary_->unsettle_input(index, now);
     }
   }
@@ -337,6 +338,12 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
       proto::ReplicaStatus::MissingPath& path = *status.add_missing_paths();
       path.set_replica_id(replica_id);
       path.set_address(address.value);
+    }
+  }
+  for (size_t index = 0; !is_alone_ && index < primary_->get_ports().size(); ++index) {
+    const LinkId link_id = primary_->get_ports()[index]->get_end().link_id;
+    if (!context_.link_closures.contains(link_id) || primary_->is_input_pinned(index)) {
+      status.add_pinned_link_ids(link_id);
     }
   }
   const std::vector<ReplicaState::Link>& committed_links = log_.get_committed_metadata().links;

@@ -13,6 +13,7 @@
 #include "reconciler/requests/receipts.h"
 #include "reconciler/requests/views.h"
 #include "reconciler/slices/key_rotation.h"
+#include "reconciler/slices/link_closures.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slices.h"
 #include "reconciler/slices/tenant_policy.h"
@@ -26,6 +27,9 @@ constexpr size_t kMaxIdempotencyKeyLength = 256;
 constexpr size_t kMaxReceiptErrorLength = 1024;
 // How many request timeouts a request may spend behind conflicting ones.
 constexpr int kMaxTimeoutCount = 10;
+// Below the 10 s of a client's default timeout.
+constexpr Duration kLinkClosureTimeout = 8s;
+constexpr Duration kLinkClosureInterval = 200ms;
 
 // Checks what needs no cluster state, and fills in defaults.
 absl::Status normalize_request(ApiRequest& body, const ReconcilerOptions& options) {
@@ -113,7 +117,8 @@ void RequestQueue::add_request(RequestId id, ApiRequest request, const RequestOr
                    .origin = origin,
                    .deadline = now + options_.request_timeout,
                    .final_deadline = now + kMaxTimeoutCount * options_.request_timeout,
-                   .barrier = committer_.request_barrier()};
+                   .barrier = committer_.request_barrier(),
+                   .closure_deadline = now + kLinkClosureTimeout};
 }
 
 // After an uncertain transaction, finding the work already done counts as having done it.
@@ -204,6 +209,25 @@ void RequestQueue::handle_result(RequestId id, TransactionOutcome outcome) {
   }
 }
 
+bool RequestQueue::must_wait_for_link_closures(const Step& step, Request& request) {
+  const auto* apply = std::get_if<ApplySliceRequest>(&request.body);
+  if (apply == nullptr || apply->dry_run) {
+    return false;
+  }
+  std::vector<OutgoingMessage> messages;
+  const absl::Status status = request_link_closures(step, apply->spec.name(), messages);
+  if (step.now >= request.next_closure_time) {
+    request.next_closure_time = step.now + kLinkClosureInterval;
+    std::ranges::move(messages, std::back_inserter(messages_));
+  }
+  if (!status.ok()) {
+    request.obstacle = std::string(status.message());
+    request.deadline =
+        step.now < request.closure_deadline ? step.now + options_.request_timeout : step.now;
+  }
+  return !status.ok();
+}
+
 void RequestQueue::write_receipt(Step& step, const Request& request) const {
   proto::ReceiptRecord& receipt = add_receipt(step, request.origin, options_.history_limit);
   receipt.set_error_code(request.status.raw_code());
@@ -246,6 +270,9 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
   }
   request.obstacle.clear();
   status.Update(check_placement_writes(step));
+  if (status.ok() && must_wait_for_link_closures(step, request)) {
+    return;
+  }
   const bool needs_transaction = (status.ok() && step.has_writes()) ||
                                  (request.origin.is_retry && !absl::IsUnavailable(status));
   if (!needs_transaction || is_dry_run(request.body)) {
@@ -313,6 +340,7 @@ void RequestQueue::flush_output(Time now, ReconcilerOutput& output) {
                                                           : "it may still take effect")));
   }
   has_store_decided_ = false;
+  std::ranges::move(std::exchange(messages_, {}), std::back_inserter(output.messages));
   output.responses = std::exchange(responses_, {});
 }
 

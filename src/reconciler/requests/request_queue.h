@@ -13,7 +13,7 @@ class RequestQueue {
 
   void add_request(RequestId id, ApiRequest request, const RequestOrigin& origin, Time now);
   void run_requests(Time now, double unix_time_s);
-  // Fails the requests whose timeout has expired, and moves all responses to `output`.
+  // Fails the requests whose timeout has expired, and moves all responses and messages to `output`.
   void flush_output(Time now, ReconcilerOutput& output);
 
  private:
@@ -30,6 +30,9 @@ class RequestQueue {
     int uncertain_count = 0;
     // What its last evaluation waited for, other than the store.
     std::string obstacle;
+    // Until then, a wait for request_link_closures() postpones `deadline`.
+    Time closure_deadline = kNever;
+    Time next_closure_time = Time::min();
     proto::ApplyReply::Outcome outcome = proto::ApplyReply::OUTCOME_UNSPECIFIED;
     std::vector<std::string> discarded_functions;
     uint64_t operation_id = 0;
@@ -39,6 +42,7 @@ class RequestQueue {
   };
 
   absl::Status evaluate_request(Step& step, Request& request) const;
+  bool must_wait_for_link_closures(const Step& step, Request& request);
   void write_receipt(Step& step, const Request& request) const;
   // Returns whether an attempt has left a receipt, and if so copies its result to `request`.
   bool read_receipt(Request& request) const;
@@ -52,6 +56,7 @@ class RequestQueue {
   Committer& committer_;
   std::map<RequestId, Request> requests_;
   std::vector<ApiResponse> responses_;
+  std::vector<OutgoingMessage> messages_;
   // Since the last flush_output().
   bool has_store_decided_ = false;
 };

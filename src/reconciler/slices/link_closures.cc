@@ -1,0 +1,58 @@
+#include "reconciler/slices/link_closures.h"
+
+#include <fmt/format.h>
+
+namespace zinnia::reconciler {
+namespace {
+
+bool is_link_closed(const Step& step, const proto::SliceRecord& slice, const proto::Port& port) {
+  const proto::AttachmentRecord* peer = step.store.find_attachment(port.peer_id());
+  const auto* write = find_value(step.writes, make_key(kAttachmentPrefix, port.peer_id()));
+  return std::ranges::count(slice.link_ids(), port.link_id()) == 0 ||
+         (peer != nullptr && write != nullptr && *write != nullptr &&
+          (*write)->attachment().update().generation() != peer->update().generation());
+}
+
+}  // namespace
+
+absl::Status request_link_closures(const Step& step, const std::string& slice_name,
+                                   std::vector<OutgoingMessage>& messages) {
+  const auto* write = find_value(step.writes, make_key(kSlicePrefix, slice_name));
+  if (write == nullptr) {
+    return absl::OkStatus();
+  }
+  const proto::SliceRecord& slice = (*write)->slice();
+  absl::Status status;
+  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
+    const proto::VSwitchRecord* vswitch = step.store.find_vswitch(entry.id());
+    if (vswitch == nullptr) {
+      continue;
+    }
+    const proto::ReplicaStatus& primary = step.state.get_primary_status(vswitch->placement());
+    const Session* session = step.state.observations.find_session(
+        step.state.get_acting_primary(vswitch->placement()).incarnation());
+    if (!primary.committed() || primary.lacks_majority() || session == nullptr ||
+        !session->connection) {
+      continue;
+    }
+    for (const proto::Port& port : step.store.get_config(*vswitch).ports()) {
+      if (!is_link_closed(step, slice, port)) {
+        continue;
+      }
+      proto::LinkClosure& closure =
+          *messages.emplace_back(OutgoingMessage{.connection = *session->connection})
+               .message.add_link_closures();
+      closure.set_vswitch_id(entry.id());
+      closure.set_link_id(port.link_id());
+      if (std::ranges::count(primary.pinned_link_ids(), port.link_id()) != 0) {
+        status = absl::AbortedError(
+            fmt::format("vswitch {} is still copying the queued packets from port {} to its "
+                        "backups; apply the change again",
+                        entry.config().name(), port.name()));
+      }
+    }
+  }
+  return status;
+}
+
+}  // namespace zinnia::reconciler

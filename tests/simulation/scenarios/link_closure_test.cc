@@ -1,0 +1,74 @@
+// An update that ends a link leaves the outputs of its input recoverable.
+
+#include "simulation/mesh_specs.h"
+#include "simulation/scenarios/scenario.h"
+#include "spec/slice_defaults.h"
+
+namespace zinnia::simulation {
+namespace {
+
+// A router with distant backups has committed packets of attachment 0, which attachment 1 has yet
+// to read.
+class LinkClosure : public ::testing::Test {
+ protected:
+  static constexpr size_t kPacketCount = 1500;
+
+  LinkClosure() {
+    scenario.start_fault(create_slow_reader(scenario.get_gateway(1)), 30s);
+    scenario.mesh_tenants[0].start_flow(0, 1, 9000, 100us, kPacketCount * 100us);
+    scenario.run_for(650ms);
+  }
+
+  absl::Status apply_spec() {
+    apply_defaults(spec);
+    scenario.cluster.slices[0].submitted_specs[scenario.cluster.allocate_id()] = {
+        spec.SerializeAsString()};
+    status.reset();
+    scenario.cluster.controllers[0]->submit_request(
+        ApplySliceRequest{spec}, [this](const ApiResponse& response) { status = response.status; });
+    scenario.run_until([&] { return status.has_value(); }, 10s);
+    return status.value_or(absl::DeadlineExceededError("the request has no response"));
+  }
+
+  void swap_ports() {
+    spec.mutable_links(0)->mutable_to()->swap(*spec.mutable_links(2)->mutable_to());
+  }
+
+  void expect_no_loss_in_failover() {
+    scenario.run_for(100ms);
+    scenario.crash_processes(scenario.list_hosts({0}));
+    scenario.run_for(40s);
+    EXPECT_EQ(scenario.mesh_tenants[0].get_flow(0, 1).delivered_count, kPacketCount);
+  }
+
+  Scenario scenario{
+      {.chain = {.bits_per_s = 4'000'000'000},
+       .edit_spec = [](proto::SliceSpec& mesh) { set_mesh_topology(mesh, {}); },
+       .host_sites = {0, 1, 1, 0},
+       .profile = {.datagram_size = 8972, .wan_delay = 10ms, .wan_bytes_per_s = 8'000'000}}};
+  proto::SliceSpec spec = scenario.cluster.slices[0].spec;
+  std::optional<absl::Status> status;
+};
+
+TEST_F(LinkClosure, PrecedesAChangeOfTheGateway) {
+  spec.mutable_attachments(0)->set_gateway(scenario.get_gateway(1).name);
+  ASSERT_EQ(apply_spec(), absl::OkStatus());
+  expect_no_loss_in_failover();
+}
+
+TEST_F(LinkClosure, PrecedesAChangeOfALinksEnd) {
+  swap_ports();
+  ASSERT_EQ(apply_spec(), absl::OkStatus());
+  expect_no_loss_in_failover();
+}
+
+TEST_F(LinkClosure, ContinuesAfterItsRequestHasTimedOut) {
+  scenario.environment.profile.wan_bytes_per_s = 2'000'000;
+  swap_ports();
+  EXPECT_THAT(apply_spec().ToString(), ::testing::HasSubstr("is still copying"));
+  ASSERT_EQ(apply_spec(), absl::OkStatus());
+  expect_no_loss_in_failover();
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
