@@ -15,7 +15,7 @@
 | **A separate extension, charged with the measured cost of the moves** | Chosen, and the only one built. |
 
 **Fix.** A full queue postpones moves for 2 s, plus the 1 s of a notice, and measures its drain rate (`MoveCostMeter`). The next move extends the reserve by the queue's limit.
-While a move is recent, the queue counts how much less has drained than at that rate. It postpones moves again when that reaches half of the extension.
+While a move is recent, the queue counts how much less has drained than at that rate. It postpones moves again when that reaches a quarter of the extension. With half, 6 of 24 seeds of MOV-5's test exceeded its delay limit.
 Handoffs and restarts in place pass the count on, with 250 ms of the rate added for their own pause. The tester's drain then took 2.1 s, and all 10,615 packets arrived.
 
 Some limit must remain: if packets arrive as fast as they drain, each pause adds bytes for good, and memory is finite.

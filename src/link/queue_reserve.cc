@@ -51,7 +51,7 @@ bool QueueReserve::update_queue_size(uint64_t queue_size, uint64_t limit, Time n
   if (!is_full_ || has_overflowed_) {
     return false;
   }
-  if (meter_.is_calibrating(now) || meter_.get_cost() > std::min(limit, kMaxExtension) / 2) {
+  if (meter_.is_calibrating(now) || meter_.get_cost() > std::min(limit, kMaxExtension) / 4) {
     return true;
   }
   is_extended_ |= notifier_.is_move_recent();
