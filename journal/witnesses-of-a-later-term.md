@@ -22,7 +22,8 @@ A primary that has lost both backups is no majority. The controller recovered it
 3. So the later term has exactly the survivor's links.
 4. A fixed attachment's end of a link is in one process, and any other process gets a new generation, which refutes the proof.
    A vswitch logs the view that it accepts, and gets a new generation if it loses state.
-5. A movable attachment's end can be in any process that the later term knows as a standby, and no log says which. It refutes the proof.
+5. A movable attachment's end can be in any process that the later term knows as a standby. That first refuted the proof. Since [REP-23](bugs/REP-23-site-loss-with-standbys.md),
+   the log has the attachment's version, and rules 1 and 2 apply to it too.
 
 Spin's `LINK_UPDATE` (346,791 states) and `STANDBY_REMOVAL` (203,721) find a survivor without a released record under the former rules, and none under these. Restores are not modelled.
 

@@ -29,12 +29,11 @@ proctype run_replica(byte self) {
   :: STEP(data_record_count < MAX_DATA_RECORDS && can_take_input(self),
           data_record_count++; send_record(self, DATA_RECORD))
   :: STEP(has_gateway_restarted && can_take_input(self), append_once(self, GENERATION_RECORD))
-  :: STEP(is_link_replaced && can_take_input(self), append_once(self, CONFIG_RECORD))
+  :: STEP(is_updated && can_take_input(self), append_once(self, CONFIG_RECORD))
   :: PEER_STEP(can_follow, follow_stream(self, peer_index))
   :: STEP(can_commit(self), advance_commit(self))
   :: STEP(can_release(self), accept_outputs(self))
-  /* A standby that no fence reaches. */
-  :: STEP(IS_ATTACHMENT_MOVABLE && has_outputs(self), deliver_outputs(self))
+  :: STEP(IS_ATTACHMENT_MOVABLE && has_outputs(self), deliver_to_standby(self))
 
   :: STEP(election_count < MAX_ELECTIONS && can_campaign(self),
           election_count++; start_campaign(self))

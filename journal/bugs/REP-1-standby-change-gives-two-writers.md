@@ -16,3 +16,5 @@ it continues from the primary's state and raises `StateLost`. It formerly resume
 **Tests.** `Survivor.RemovalOfAnUnreachableStandbyRevivesNoDeposedPrimary` in the simulator showed a second translation of a flow, loss and reordering without the fix.
 `WitnessTest.GatewaysOfAMovableAttachmentProveNothing` and Spin's `STANDBY_REMOVAL` fail with the former rule too.
 `Gateway.PrimaryWithoutBackupsIsRecoveredOnceEveryGatewayIsFenced` demanded the removed recovery. The two `Survivor.PrimaryNextToAMovableAttachment*` tests replace it.
+
+That cost became [REP-23](REP-23-site-loss-with-standbys.md), whose fix restores the recovery where it is sound, and replaces or renames these tests.

@@ -50,6 +50,14 @@ inline accept_outputs(replica) {
   deliver_outputs(replica)
 }
 
+/* No fence reaches the standby. CONFIG_RECORD stands for the logged version without it. */
+inline deliver_to_standby(replica) {
+  find_record(streams[replica].log, streams[replica].log.commit_position, CONFIG_RECORD);
+  IF !is_found || FAULT_TAKEOVER_BY_REMOVED_STANDBY THEN deliver_outputs(replica) END
+}
+
+#define is_updated (is_link_replaced || is_standby_removed)
+
 inline replace_link() {
   printf("an update replaces the gateway's link\n");
   is_link_replaced = true;
@@ -109,11 +117,11 @@ inline evaluate_gateway_report() {
       (gateway_version == latest_version || FAULT_SKIP_NEIGHBOR_FENCE) &&
       (accepted_view <= replicas[survivor].log_view || FAULT_IGNORE_ACCEPTED_VIEW) &&
       (is_found == has_gateway_restarted || FAULT_IGNORE_GATEWAY_GENERATION) &&
-      (!IS_ATTACHMENT_MOVABLE || FAULT_ASK_ONLY_PRESENT_STANDBYS && is_standby_removed);
+      (!IS_ATTACHMENT_MOVABLE || is_standby_removed);
   target_length = (FAULT_REPORT_UNCOMMITTED_CONFIG ->
                    get_length(survivor) : replicas[survivor].log.commit_position);
   find_record(replicas[survivor].log, target_length, CONFIG_RECORD);
-  is_gateway_proof = is_gateway_proof && is_found == is_link_replaced
+  is_gateway_proof = is_gateway_proof && (is_found == is_updated || FAULT_ASK_ONLY_PRESENT_STANDBYS)
 }
 
 /* F3 (a). True for epoch 0, which has no members. */

@@ -272,7 +272,15 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
   if (search.log_position != 0) {
     return send_takeover(id, search, now);
   }
-  search.successor = has_majority() ? choose_successor(id, search, is_unclaimed, now) : Address{};
+  // A recovery without this replica asks only the gateways of the logged version of the attachment.
+  const bool knows_gateways =
+      std::ranges::none_of(log_.get_state().get_links(), [&](const ReplicaState::Link& link) {
+        return link.end.peer_id == id &&
+               link.admission.fence.version > slice.forwarding.get_fence(id).version;
+      });
+  search.successor = has_majority() && knows_gateways
+                         ? choose_successor(id, search, is_unclaimed, now)
+                         : Address{};
   if (search.successor != Address{}) {
     const uint32_t generation = std::max(end.peer_generation, location.generation) + 1;
     proto::GatewayMessage::Takeover& takeover = *search.takeover.mutable_takeover();

@@ -69,6 +69,14 @@ proto::ReplicaStatus Replica::build_status() const {
       *status.add_links() = build_link_status(context_.slice.forwarding, link.end, link.admission);
     }
   }
+  for (proto::LinkStatus& link : *status.mutable_links()) {
+    for (const ReplicaState::Link& committed_link : committed.links) {
+      if (committed_link.end.peer_id == link.peer_id() &&
+          context_.slice.forwarding.is_movable_attachment(link.peer_id())) {
+        link.set_committed_peer_version(committed_link.admission.fence.version);
+      }
+    }
+  }
   return status;
 }
 

@@ -58,7 +58,7 @@ void ForwardingTable::apply_entry(const proto::ForwardingEntry& entry) {
   const bool was_movable =
       std::exchange(membership.is_movable_attachment, entry.is_movable_attachment());
   if (std::exchange(membership.fence.epoch, entry.fence_epoch()) != entry.fence_epoch() ||
-      was_movable != entry.is_movable_attachment()) {
+      was_movable || entry.is_movable_attachment()) {
     listener_(entry.endpoint_id());
   }
 }

@@ -281,6 +281,8 @@ void Primary::log_peer_changes(Time now) {
         port->follow_fence();
         return port->get_admission().accepted_view == link.admission.accepted_view &&
                port->get_admission().fence.epoch == link.admission.fence.epoch &&
+               (!context_.slice.forwarding.is_movable_attachment(link.end.peer_id) ||
+                port->get_admission().fence.version == link.admission.fence.version) &&
                context_.slice.forwarding.get_location(link.end.peer_id).generation <=
                    link.end.peer_generation;
       });

@@ -57,7 +57,8 @@ zinnia_add_model_test(replication GATEWAY_RESTART
 zinnia_add_model_test(replication LINK_UPDATE
   REPORT_UNCOMMITTED_CONFIG=has_survivor_all_releases)
 zinnia_add_model_test(replication STANDBY_REMOVAL
-  ASK_ONLY_PRESENT_STANDBYS=has_survivor_all_releases)
+  ASK_ONLY_PRESENT_STANDBYS=has_survivor_all_releases
+  TAKEOVER_BY_REMOVED_STANDBY=has_survivor_all_releases)
 zinnia_add_model_test(replication FENCE_TWICE
   FREE_FORMER_PRIMARY=can_continue
   REQUIRE_UNCOMMITTED_BASE=can_continue

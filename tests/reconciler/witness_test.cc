@@ -43,7 +43,7 @@ TEST_F(WitnessTest, NeighborsOfAnUncommittedConfigurationProveNothing) {
   expect_wait_until_backups_return();
 }
 
-TEST_F(WitnessTest, GatewaysOfAMovableAttachmentProveNothing) {
+TEST_F(WitnessTest, GatewaysThatTheSurvivorHasNotCommittedProveNothing) {
   proto::SliceSpec spec = make_spec();
   spec.mutable_attachments(0)->clear_gateway();
   spec.mutable_attachments(0)->set_site("west");

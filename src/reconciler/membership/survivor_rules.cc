@@ -40,14 +40,18 @@ bool holds_discarded_input(const StoreCache& store, const ReplicaStatus& status)
   });
 }
 
+// A restore, unlike a rebuild, adds more than one to the store's generation and may forget
+// versions.
+bool is_latest_version(const StoreCache& store, uint64_t stored_version) {
+  return (stored_version >> 32) + 1 >= store.get_generation();
+}
+
 // Whether the store's neighbors are all that a view above that of `survivor` can have served. Such
-// a view starts from a configuration at least as new as the survivor's committed one. A restore,
-// unlike a rebuild, adds more than one to the store's generation and may forget configurations.
+// a view starts from a configuration at least as new as the survivor's committed one.
 bool knows_all_witnesses(const StoreCache& store, const proto::VSwitchRecord& vswitch,
                          const ReplicaStatus& survivor) {
   const uint64_t version = store.get_config(vswitch).version();
-  return survivor.committed_config_version() == version &&
-         (version >> 32) + 1 >= store.get_generation();
+  return survivor.committed_config_version() == version && is_latest_version(store, version);
 }
 
 std::vector<proto::Member> list_active_gateways(const StoreCache& store,
@@ -302,6 +306,21 @@ class NeighborProof {
            });
   }
 
+  // Whether the members of a movable attachment are all the gateways that a later view can have
+  // used. That view's log has every version of the attachment that the survivor has committed.
+  static bool knows_all_gateways(const FencedReplicas& replicas, const ReplicaStatus& survivor,
+                                 const proto::AttachmentRecord& attachment) {
+    const proto::AttachmentUpdate& update = attachment.update();
+    return is_latest_version(replicas.state.store, update.version()) &&
+           std::ranges::all_of(list_named_members(replicas.placement),
+                               &proto::Member::checks_logged_gateways) &&
+           ((!has_usable_links(replicas, survivor) && survivor.links().empty()) ||
+            std::ranges::any_of(list_links(survivor, update.attachment_id()),
+                                [&](const auto* link) {
+                                  return link->committed_peer_version() == update.version();
+                                }));
+  }
+
   Result await_switch(const std::string& switch_name) {
     decision_.awaited_switches.insert(switch_name);
     return Result::kIncomplete;
@@ -327,13 +346,25 @@ class NeighborProof {
   Result check_gateway(const FencedReplicas& replicas, const ReplicaStatus& survivor,
                        const proto::AttachmentRecord& attachment) {
     const proto::AttachmentUpdate& update = attachment.update();
-    // Another primary may have let any standby take over, and no log records which ones it knew.
-    if (is_movable(update.spec()) ||
-        has_link_restarted(replicas, survivor, update.attachment_id(), update.generation())) {
+    if (has_link_restarted(replicas, survivor, update.attachment_id(), update.generation()) ||
+        (is_movable(update.spec()) && !knows_all_gateways(replicas, survivor, attachment))) {
       return Result::kRefuted;
     }
-    return check_links(replicas, survivor, make_gateway_member(attachment),
-                       {&replicas.state.get_attachment_status(attachment).link()});
+    const ClusterState& state = replicas.state;
+    Result result = check_links(replicas, survivor, make_gateway_member(attachment),
+                                {&state.get_attachment_status(attachment).link()});
+    // Another primary may have let any standby take over.
+    for (const proto::Member& gateway : update.members()) {
+      const proto::AttachmentStatus& status = state.get_attachment_status(attachment, gateway);
+      const bool is_active = gateway.incarnation() == update.incarnation();
+      const View expected_view = is_active ? View{update.epoch(), update.term()} : View{};
+      if (state.is_gone(gateway) ||
+          (status.version() != 0 && View{status.epoch(), status.term()} != expected_view)) {
+        return Result::kRefuted;
+      }
+      result = std::max(result, check_links(replicas, survivor, gateway, {&status.link()}));
+    }
+    return result;
   }
 
   Result check_vswitch(const FencedReplicas& replicas, const ReplicaStatus& survivor,
@@ -404,6 +435,7 @@ View find_accepted_view(const ClusterState& state, const proto::VSwitchRecord& v
 RecoveryDecision decide_recovery(const ClusterState& state, const proto::VSwitchRecord& vswitch,
                                  Evidence evidence) {
   const FencedReplicas replicas(state, vswitch, evidence);
+  std::optional<RecoveryDecision> forced_decision;
   // Failed copies come first: a member that only reaches a spare can transfer its role to that.
   for (const auto ignore_replicas :
        {&FencedReplicas::ignore_failing_primary, &FencedReplicas::ignore_isolated_replicas}) {
@@ -412,9 +444,14 @@ RecoveryDecision decide_recovery(const ClusterState& state, const proto::VSwitch
       if (decision.action == Action::kContinue) {
         return decision;
       }
+      // An operator has given up on the other replicas, and this one can make copies.
+      if (vswitch.state_loss_accepted() && decision.survivor != nullptr) {
+        decision.action = Action::kWait;
+        forced_decision = std::move(decision);
+      }
     }
   }
-  return decide_from_replicas(replicas);
+  return forced_decision.has_value() ? *forced_decision : decide_from_replicas(replicas);
 }
 
 Majority assess_majority(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
@@ -436,12 +473,19 @@ Majority assess_majority(const ClusterState& state, const proto::VSwitchRecord& 
     return state.is_reachable(member) && replicas.get_status(member).lacks_majority() &&
            !is_reached_by_primary(member);
   };
+  // Its switch may lack the placement, which no state of a path shows.
+  const auto may_lack_replica = [&](const proto::Member& member) {
+    return placement.origin() == Placement::ORIGIN_CREATION && latest_member != nullptr &&
+           latest.committed_config_version() == 0 && !state.is_reachable(member) &&
+           !state.is_reachable_only_elsewhere({&member});
+  };
   const auto cannot_commit = [&](const proto::Member& member) {
     const ReplicaStatus& status = replicas.get_status(member);
     // An earlier report may predate the member's copy or its handoff.
     const bool has_reported =
         state.get_switch_status(placement, member).placement_version() >= placement.version();
-    return state.is_gone(member) || is_isolated(member) || state.is_lagging(placement, member) ||
+    return state.is_gone(member) || is_isolated(member) || may_lack_replica(member) ||
+           state.is_lagging(placement, member) ||
            (state.is_reachable(member) && has_reported &&
             (replicas.lacks_handoff(latest) || status.role() == ReplicaStatus::ROLE_LEARNER ||
              status.role() == ReplicaStatus::ROLE_RETIRED));

@@ -40,6 +40,14 @@ void apply_spec(Scenario& scenario, proto::SliceSpec spec) {
       [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
 }
 
+void remove_standbys(Scenario& scenario) {
+  proto::SliceSpec spec = scenario.cluster.slices[0].spec;
+  for (proto::AttachmentSpec& attachment : *spec.mutable_attachments()) {
+    attachment.mutable_gateways()->RemoveLast();
+  }
+  apply_spec(scenario, spec);
+}
+
 void start_operation(Scenario& scenario, proto::OperationRequest request) {
   request.set_idempotency_key(std::to_string(scenario.cluster.allocate_id()));
   scenario.cluster.controllers[0]->submit_request(
@@ -118,11 +126,7 @@ TEST(Survivor, RemovalOfAnUnreachableStandbyRevivesNoDeposedPrimary) {
   scenario.isolate_processes({&standby, &scenario.get_host(1), &scenario.get_host(2)}, 12s);
   scenario.run_for(6s);
   ASSERT_EQ(&scenario.get_gateway(0), &standby);
-  proto::SliceSpec spec = scenario.cluster.slices[0].spec;
-  for (proto::AttachmentSpec& attachment : *spec.mutable_attachments()) {
-    attachment.mutable_gateways()->RemoveLast();
-  }
-  apply_spec(scenario, spec);
+  remove_standbys(scenario);
   scenario.run_for(5s);
   EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_UNAVAILABLE);
   apply_spec(scenario, scenario.cluster.slices[0].spec);
@@ -131,28 +135,81 @@ TEST(Survivor, RemovalOfAnUnreachableStandbyRevivesNoDeposedPrimary) {
   EXPECT_EQ(scenario.get_vswitch_view().state_lost_at_s(), 0);
 }
 
-TEST(Survivor, PrimaryNextToAMovableAttachmentWaitsForABackup) {
+TEST(Survivor, PrimaryNextToAMovableAttachmentContinuesWithoutItsBackups) {
   for (const Mobility mobility : {Mobility::kStream, Mobility::kFloating}) {
-    Scenario scenario({.chain = {.mobility = mobility}});
-    scenario.start_traffic(5ms);
-    scenario.crash_processes(scenario.list_hosts({1}), kFaultDuration);
-    scenario.isolate_processes(scenario.list_hosts({2}), 6s);
-    scenario.run_for(5900ms);
-    EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_UNAVAILABLE);
-    scenario.expect_no_loss(6200ms);
+    for (const Duration duration : {Duration(100ms), kFaultDuration}) {
+      Scenario scenario({.chain = {.mobility = mobility}});
+      scenario.start_traffic(5ms);
+      scenario.crash_processes(scenario.list_hosts({1, 2}), duration);
+      scenario.run_for(4s);
+      EXPECT_EQ(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
+      scenario.expect_no_loss(1s);
+    }
   }
 }
 
-TEST(Survivor, PrimaryNextToAMovableAttachmentRaisesStateLostAfterBothBackupsRestart) {
-  for (const Mobility mobility : {Mobility::kStream, Mobility::kFloating}) {
-    Scenario scenario({.chain = {.mobility = mobility}});
-    scenario.start_traffic(5ms);
-    scenario.crash_processes(scenario.list_hosts({1, 2}), 1s);
-    scenario.run_for(4s);
-    EXPECT_EQ(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
-    EXPECT_EQ(scenario.get_vswitch_view().failover_count(), 0);
-    scenario.expect_no_violation();
-    EXPECT_EQ(scenario.get_counter("state_losses.after_double_fault"), 1);
+TEST(Survivor, PrimaryContinuesWithoutItsBackupsAfterAChangeOfStandbys) {
+  Scenario scenario({.chain = {.gateway_indexes = {0, 0}, .mobility = Mobility::kStream}});
+  scenario.start_traffic(5ms);
+  scenario.crash_processes({scenario.cluster.switches[1].get()}, 100ms);
+  scenario.run_for(2s);
+  scenario.crash_processes(scenario.list_hosts({1, 2}), kFaultDuration);
+  scenario.run_for(4s);
+  scenario.expect_no_loss(1s);
+}
+
+// Neither the backups nor the standby hear of its removal, but the primary commits it.
+TEST(Survivor, BackupsWithoutControllersLetNoRemovedStandbyTakeOver) {
+  Scenario scenario({.chain = {.gateway_indexes = {0, 0}, .mobility = Mobility::kStream}});
+  scenario.start_traffic(5ms);
+  SimulatedSwitch& standby = *scenario.cluster.switches[1];
+  const Processes side{&standby, &scenario.get_host(1), &scenario.get_host(2)};
+  scenario.cut_paths(side, scenario.cluster.list_controllers(), 12s);
+  remove_standbys(scenario);
+  scenario.run_for(1s);
+  scenario.isolate_processes(side, 10s);
+  scenario.run_for(9s);
+  EXPECT_NE(&scenario.get_gateway(0), &standby);
+  EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_PROTECTED);
+  apply_spec(scenario, scenario.cluster.slices[0].spec);
+  scenario.run_for(3s);
+  scenario.expect_no_loss(5s);
+}
+
+TEST(Survivor, ForcedRecoveryReplacesAPrimaryThatReachesOnlyTheControllers) {
+  Scenario scenario;
+  scenario.start_traffic(5ms);
+  isolate_tunnels(scenario, 0);
+  scenario.crash_processes(scenario.list_hosts({1}), 30s);
+  scenario.run_for(6s);
+  ASSERT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_UNAVAILABLE);
+  proto::RecoverRequest request;
+  request.set_slice("slice0");
+  request.set_accept_state_loss(true);
+  scenario.cluster.controllers[0]->submit_request(
+      request, [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
+  scenario.run_for(6s);
+  EXPECT_NE(scenario.get_vswitch_view().state_lost_at_s(), 0);
+  EXPECT_EQ(scenario.get_vswitch_view().primary(), scenario.get_host(2).name);
+}
+
+TEST(Survivor, NewVSwitchReplacesAMemberThatNeverGotItsPlacement) {
+  for (const size_t host_index : {3, 4}) {
+    Scenario scenario({.chain = {.backup_count = 1}});
+    proto::SliceSpec spec = scenario.cluster.slices[0].spec;
+    proto::VSwitchSpec& vswitch = *spec.mutable_vswitches(0);
+    vswitch.set_name("v1");
+    vswitch.set_initial_switch(scenario.get_host(3).name);
+    vswitch.set_initial_backups(0, scenario.get_host(4).name);
+    spec.mutable_links(0)->set_to("v1.inside");
+    spec.mutable_links(1)->set_from("v1.outside");
+    scenario.cut_paths(scenario.list_hosts({host_index}), scenario.cluster.list_controllers(),
+                       kFaultDuration);
+    apply_spec(scenario, spec);
+    scenario.run_for(6s);
+    EXPECT_EQ(scenario.get_vswitch_view().name(), "v1");
+    EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_PROTECTED) << host_index;
+    EXPECT_EQ(scenario.get_vswitch_view().state_lost_at_s(), 0);
   }
 }
 
