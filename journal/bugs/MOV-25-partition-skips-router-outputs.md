@@ -1,5 +1,7 @@
 # MOV-25: a router skipped committed packets after a partition
 
+**Fixed, except where a later packet may have overtaken the skipped ones. That remainder is given up after two built attempts.**
+
 **Found by** `zinnia-simulator --routers --site-diversity --seed 155`, with the product of a5a48f8.
 
 **Symptom.** Two packets were lost in a run whose only faults were site partitions.
@@ -12,9 +14,29 @@
 
 **Test.** `RouterBehindAVSwitch.LosesNoPacketOfAPartitionedVSwitch` fails without the fix.
 
-**Remainder.** A router cannot tell a dead gateway from one that is cut off together with the former primary for 10 s, and still skips its packets.
-`KnownBug.RouterSkipsThePacketsOfAGatewayThatIsCutOffWithItsPrimary` shows it.
+## A gateway that is cut off with the primary
 
-A build without the timer lost nothing there, but brought back MOV-4: a dead gateway held back the packets of the other ports, and three tests failed.
-While a link delivers in order, one of the two must happen. A fix has to skip the holes and append their packets again when the gateway returns. For that, the receiver must report
-which bytes it skipped, the log must keep their recipes, and the gateway's later packets must wait for them. It was not built.
+A router cannot tell it from a dead one, and still skipped its packets after 10 s. A build without the timer lost nothing there, but brought back MOV-4:
+a dead gateway held back the packets of the other ports, and three tests failed.
+
+**Fix.** The router still skips them, and `OutputRedelivery` appends them again when the gateway returns.
+
+- The deposed primary may deliver some just before the skip. The receiver therefore reports how many bytes it has skipped, after its commit. Only a report that matches the holes counts.
+- The recipes are then logged with an output offset that no link reaches, so later primaries continue and 0.2.0 ignores them. The record with the packets also ends the redelivery.
+- The gateway's later input waits, for up to 1 s without progress.
+
+The first build lost 7 of 36 packets of a flow with mixed sizes, because its small packets were literals and overtook the holes. A router now logs a small batch as a recipe while its input is pinned.
+
+**Cost.** Those recipes. `skipped_bytes` also counts what is delivered later.
+
+**Tests.** `Redelivery.*`, which replace the expected failure. On real processes, a 14 s pause of the site lost 40 packets with ebb3eb9, and none in three runs with the fix.
+200 simulated variants with moves, crashes and 3% of loss duplicated and reordered nothing.
+
+**Remainder.** The log does not name the input of a literal, and the successor knows the flows of none of the skipped packets. It thus cannot redeliver in order, and still loses, those before
+
+- a later batch of that link with a packet that was dropped or logged literally, as for a port with a queue;
+- later input of that link, which a neighboring router sends for its other ports;
+- a later packet that it could rebuild, presumably why 24 of 25 variants with mixed sizes and a vswitch before the router lost packets.
+
+The report is also missing or does not match if the receiver is of 0.2.0, or if the partition ends or a primary changes during the skip.
+Of the other variants, 64 of 94 that were aimed at that moment lost packets, and 2 of 81 that were not. `RedeliveryKnownBug.*` is an expected failure.

@@ -104,6 +104,14 @@ void LinkPort::handle_message(const LinkMessage& message, Time now) {
   }
 }
 
+void LinkPort::request_skip_report() {
+  if (const Location& peer = sender_.peer_; peer.view.epoch != 0) {
+    const EncodedLinkHeader header(get_end().build_header(peer.view, slice_.local));
+    slice_.get_writer(peer.address)
+        .send_message(MessageType::kLinkSkip, header.get_bytes(), view_object(Skip{}));
+  }
+}
+
 void LinkPort::stage_cursors(uint64_t log_position) {
   sender_.stage_cursor(log_position);
   receiver_.stage_cursor(log_position);

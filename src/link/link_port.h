@@ -73,6 +73,8 @@ class LinkPort {
   // Also learns the peer's location from the header.
   void handle_message(const LinkMessage& message, Time now);
 
+  void request_skip_report();
+
   // Apply to both directions.
   void stage_cursors(uint64_t log_position);
   void commit(uint64_t log_position);

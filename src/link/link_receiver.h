@@ -17,6 +17,7 @@ class LinkReceiver {
   void set_retention_limit(uint64_t byte_count) { stream_.set_window(2 * byte_count); }
 
   void handle_segment(const LinkHeader& header, const Segment& segment, Time now);
+  // Answers with a SkipReport if earlier skips have committed.
   void handle_skip(const LinkHeader& header, const Skip& skip);
 
   // Fills `batch` with up to `max_count` packets; false if there is none. Passes over a gap that
@@ -38,6 +39,8 @@ class LinkReceiver {
 
   // The sender must retain the committed packets from `offset` on. There is no limit at first.
   void set_free_limit(uint64_t offset) { free_limit_ = offset; }
+  // Unless `offset` is UINT64_MAX, it is a second such limit, and peek_packets() returns nothing.
+  void hold_input(uint64_t offset) { held_offset_ = offset; }
 
   void stage_cursor(uint64_t log_position) { consumed_.stage_offset(get_cursor(), log_position); }
   void commit(uint64_t log_position) { consumed_.commit(log_position); }
@@ -73,9 +76,13 @@ class LinkReceiver {
   // The latest sender is the target of a gateway's handoff, and retains what its source has sent.
   bool is_former_input_protected_ = false;
   uint64_t free_limit_ = UINT64_MAX;
+  uint64_t held_offset_ = UINT64_MAX;
   uint64_t acked_freed_ = 0;
   // Gaps below this offset are abandoned.
   uint64_t skip_limit_ = 0;
+  // From the first gap that was skipped for the latest sender to the last, and their total size.
+  ByteRange skipped_range_;
+  uint64_t skipped_size_ = 0;
   uint64_t relayed_end_ = 0;
 };
 

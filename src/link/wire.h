@@ -226,6 +226,15 @@ struct LinkStreamId {
   auto operator<=>(const LinkStreamId&) const = default;
 };
 
+// May follow an empty MoveNotice. The receiver of `stream` has committed skips of `size` bytes in
+// total for its sender in `sender_view`. The first was at `begin`.
+struct SkipReport {
+  LinkStreamId stream;
+  View sender_view;
+  uint64_t begin;
+  uint64_t size;
+};
+
 struct ByteRange {
   uint64_t begin = 0;
   uint64_t end = 0;

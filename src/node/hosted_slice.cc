@@ -53,6 +53,12 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
       if (reader.get_remaining().size() >= sizeof(MoveNotice)) {
         context_.moves.handle_notice(reader.read_object<MoveNotice>(), sender, now);
       }
+      if (reader.get_remaining().size() >= sizeof(SkipReport)) {
+        const auto report = reader.read_object<SkipReport>();
+        if (HostedVSwitch* vswitch = find_vswitch(report.stream.from_endpoint)) {
+          vswitch->handle_skip_report(report);
+        }
+      }
       return !reader.has_failed();
     case MessageType::kQuarantine: {
       const auto [stream, range] = reader.read_object<Quarantine>();

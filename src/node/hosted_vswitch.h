@@ -24,6 +24,7 @@ class HostedVSwitch {
   void handle_link_closure(LinkId link_id, Time now);
 
   void handle_link_message(const LinkMessage& message, Time now);
+  void handle_skip_report(const SkipReport& report);
   void handle_gateway_message(const proto::GatewayMessage& message, Time now);
 
   // These return false if the message is malformed.

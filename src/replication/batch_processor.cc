@@ -105,8 +105,10 @@ bool BatchProcessor::process_batch(uint32_t port, RecordBatch& batch, Time now) 
   const size_t max_literal_bytes = local.scheduler.is_cpu_contended()
                                        ? kContendedLiteralBatchBytes
                                        : local.max_literal_batch_bytes;
-  const bool is_literal = receiver.is_input_unprotected() ||
-                          batch.bytes.size() <= max_literal_bytes ||
+  // A router's literal would overtake the earlier outputs that OutputRedelivery may have to send.
+  const bool prefers_literal = batch.bytes.size() <= max_literal_bytes &&
+                               (ports_.size() <= 2 || !retention_.is_input_pinned(port));
+  const bool is_literal = prefers_literal || receiver.is_input_unprotected() ||
                           context_.link_closures.contains(ports_[port]->get_end().link_id);
   // After that choice, so that the short batches of a backlog are not logged literally.
   arrivals_.truncate_batch(port, batch, now);

@@ -7,15 +7,18 @@ namespace {
 
 // No slice has more vswitches, so a longer chain of waits is a cycle.
 constexpr uint64_t kMaxWaitHopCount = 64;
+// A redelivery is one log record.
+constexpr uint64_t kMaxRedeliverySize = uint64_t{4} << 20;
 
 }  // namespace
 
 OutputRecovery::OutputRecovery(const VSwitchContext& context, ReplicaLog& log,
-                               const LinkPorts& ports, std::vector<Address> holders,
-                               Time start_time, Time rebuild_time)
+                               const LinkPorts& ports, OutputRedelivery& redelivery,
+                               std::vector<Address> holders, Time start_time, Time rebuild_time)
     : context_(context),
       log_(log),
       ports_(ports),
+      redelivery_(redelivery),
       holders_(std::move(holders)),
       prefix_(log.get_history().get_inherited_prefix()),
       start_time_(start_time),
@@ -107,6 +110,16 @@ void OutputRecovery::collect_recipes() {
   for (uint64_t position = log_.get_recipe_floor(); position < prefix_.position;) {
     for (Recipe& recipe :
          read_logged_recipes(log_, position, prefix_.position, context_.slice.local.record)) {
+      const RecipeHeader header = recipe.header;
+      uint64_t run_size = 0;
+      for (const RecipeRun& run : recipe.runs) {
+        run_size += run.size;
+      }
+      if (ports_.size() > 2 && run_size != 0 && run_size == header.input_size) {
+        forwarded_batches_.try_emplace(
+            {uint32_t{header.link_serial}, header.input_offset + run_size},
+            ForwardedBatch{header.input_offset, recipe.runs});
+      }
       if (fills_hole(recipe, 0)) {
         inputs_[uint32_t{recipe.header.link_serial}].recipes.push_back(std::move(recipe));
       }
@@ -243,6 +256,44 @@ bool OutputRecovery::is_blocking_other_ports(size_t port, const Output& output) 
           (sender.is_nearly_full() && output.stall >= kGapTimeout));
 }
 
+uint64_t OutputRecovery::find_redeliverable_input(uint32_t input_serial,
+                                                  const ReplicaState::Link& output) const {
+  uint64_t offset = log_.get_state().find_link(input_serial)->cursors.input;
+  uint64_t size = 0;
+  // The packets of any other batch may be literals, whose input the log does not name.
+  while (forwarded_batches_.contains({input_serial, offset})) {
+    const ForwardedBatch& batch = forwarded_batches_.at({input_serial, offset});
+    for (const RecipeRun& run : batch.runs) {
+      size += run.link_serial == output.serial ? run.size : 0;
+      if (size > kMaxRedeliverySize || (run.link_serial == output.serial &&
+                                        output.outputs->find_known_range(run.output_offset).begin <
+                                            run.output_offset + run.size)) {
+        return offset;
+      }
+    }
+    offset = batch.input_offset;
+  }
+  return offset;
+}
+
+void OutputRecovery::prepare_redelivery(const ReplicaState::Link& output) {
+  for (const auto& [serial, input] : inputs_) {
+    const uint64_t begin = find_redeliverable_input(serial, output);
+    std::vector<Recipe> recipes;
+    for (Recipe recipe : input.recipes) {
+      std::erase_if(recipe.runs,
+                    [&](const RecipeRun& run) { return run.link_serial != output.serial; });
+      recipe.header.run_count = static_cast<uint16_t>(recipe.runs.size());
+      if (recipe.header.input_offset >= begin && !recipe.runs.empty()) {
+        recipes.push_back(std::move(recipe));
+      }
+    }
+    if (!recipes.empty()) {
+      redelivery_.add_recipes(std::move(recipes));
+    }
+  }
+}
+
 Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
   const ReplicaState::Link& link = log_.get_state().get_links()[port];
   Output& output = outputs_[link.serial];
@@ -269,6 +320,7 @@ Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
                              ? std::min(output.gateway_stall + elapsed, output.stall)
                              : Duration{};
   if (is_blocking_other_ports(port, output)) {
+    prepare_redelivery(link);
     sender.set_hole_state(HoleState::kAbandoned);
   } else if (!has_progress && !find_input_hop_count(link.serial).has_value()) {
     sender.set_hole_state(output.wait < kGapTimeout ? HoleState::kUnrebuildable

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "replication/output_recipe.h"
-#include "replication/output_retention.h"
+#include "replication/output_redelivery.h"
 
 namespace zinnia {
 
@@ -17,13 +17,15 @@ inline Duration compute_holder_timeout(const SliceContext& slice, Address holder
 // the senders retain. One machine's loss never defeats both.
 //
 // After a second fault a sender may be silent for any time. A router then abandons the holes of a
-// port rather than drop the packets of its other ports, or hold them back for a gateway.
+// port rather than drop the packets of its other ports, or hold them back for a gateway. It passes
+// their recipes to OutputRedelivery.
 class OutputRecovery {
  public:
   // Asks `holders` from `start_time` on, and the senders from `rebuild_time` on, which each
   // delivery of a holder postpones.
   OutputRecovery(const VSwitchContext& context, ReplicaLog& log, const LinkPorts& ports,
-                 std::vector<Address> holders, Time start_time, Time rebuild_time);
+                 OutputRedelivery& redelivery, std::vector<Address> holders, Time start_time,
+                 Time rebuild_time);
 
   // Every hole is filled, freed by its receiver, or abandoned.
   bool is_finished() const;
@@ -61,6 +63,12 @@ class OutputRecovery {
     RetryTimer query_timer;
   };
 
+  // A router's batch whose packets have all left in its runs.
+  struct ForwardedBatch {
+    uint64_t input_offset;
+    std::vector<RecipeRun> runs;
+  };
+
   struct Output {
     // By holder.
     std::map<Address, RangeClient> clients;
@@ -91,11 +99,15 @@ class OutputRecovery {
   // if there is no such input.
   std::optional<uint64_t> find_input_hop_count(uint32_t link_serial) const;
   bool is_blocking_other_ports(size_t port, const Output& output) const;
+  // Returns the lowest offset from which the input link has no output on `output` outside a hole.
+  uint64_t find_redeliverable_input(uint32_t input_serial, const ReplicaState::Link& output) const;
+  void prepare_redelivery(const ReplicaState::Link& output);
   Time fetch_outputs(size_t port, Duration elapsed, Time now);
 
   const VSwitchContext& context_;
   ReplicaLog& log_;
   const LinkPorts& ports_;
+  OutputRedelivery& redelivery_;
   std::vector<Address> holders_;
   LogPrefix prefix_;
   Time start_time_;
@@ -108,6 +120,8 @@ class OutputRecovery {
   // Both by link serial.
   std::map<uint32_t, Input> inputs_;
   std::map<uint32_t, Output> outputs_;
+  // By link serial and the end of their input.
+  std::map<std::pair<uint32_t, uint64_t>, ForwardedBatch> forwarded_batches_;
 };
 
 }  // namespace zinnia

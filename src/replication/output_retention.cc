@@ -13,9 +13,8 @@ constexpr uint64_t kLiteralBytesPerTurn = uint64_t{32} << 10;
 // A round of literals has this size, plus this fraction of the earlier rounds.
 constexpr uint64_t kMinLiteralRound = 2 * kLiteralBytesPerTurn;
 constexpr uint64_t kLiteralGrowthDivisor = 4;
-// What a blocked port may pin beyond the input of its own packets, and of the log.
+// What a blocked port may pin beyond the input of its own packets.
 constexpr uint64_t kMaxUnrelatedInput = uint64_t{1} << 20;
-constexpr uint64_t kMaxPinnedLog = uint64_t{32} << 20;
 // A thin link is freed about once per kLazyAckDelay, so the records of that time share one pin.
 constexpr uint64_t kMaxMergedPinBytes = uint64_t{32} << 10;
 constexpr uint64_t kScanBytesPerTurn = uint64_t{256} << 10;
@@ -172,7 +171,7 @@ uint64_t OutputRetention::get_recipe_floor() const {
   for (const auto& pins : inputs_) {
     floor = pins.empty() ? floor : std::min(floor, pins.front().log_position);
   }
-  return floor;
+  return std::min(floor, max_recipe_floor_);
 }
 
 bool OutputRetention::is_secured(const Pin& pin) const {

@@ -6,6 +6,9 @@ namespace zinnia {
 
 using LinkPorts = absl::InlinedVector<std::unique_ptr<LinkPort>, 2>;
 
+// How much of the log a waiting output may pin.
+inline constexpr uint64_t kMaxPinnedLog = uint64_t{32} << 20;
+
 // Keeps every output of a primary recoverable by its successor.
 //
 // An output that the log holds as a recipe *pins* its input at the sender, until the next hop has
@@ -54,6 +57,7 @@ class OutputRetention {
   bool has_unprotected_outputs() const { return has_unprotected_outputs_; }
   uint64_t count_unsettled_bytes() const;
   uint64_t get_recipe_floor() const;
+  void set_max_recipe_floor(uint64_t position) { max_recipe_floor_ = position; }
 
   // Releases the pins of secured outputs, and tells the receivers what their senders may free.
   void release_pins(Time now);
@@ -122,6 +126,7 @@ class OutputRetention {
   std::unique_ptr<RecipeScan> scan_;
   // By port, while `deferred_` exists.
   std::vector<uint64_t> deferred_input_offsets_;
+  uint64_t max_recipe_floor_ = UINT64_MAX;
   bool has_unprotected_outputs_ = false;
   Time unsettled_since_ = kNever;
   // The bytes of literals since the outputs were settled, and their limit in this round.

@@ -35,6 +35,9 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   const bool was_primary = !ports_.empty();
   const proto::Handoff* handoff = log_.get_final_handoff();
   const Time inherited_arrival = processor_.get_arrivals().find_inherited_arrival(now);
+  if (!was_primary && log_.get_state().get_links().size() > 2) {
+    redelivery_.load_recipes();
+  }
   if (log_.get_undecided_handoff() != nullptr) {
     log_.resume_handoff(view_);
     update_ports(now);
@@ -80,8 +83,8 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
       rebuild_delay = std::max(rebuild_delay, compute_holder_timeout(context_.slice, holder));
     }
   }
-  recovery_ = std::make_unique<OutputRecovery>(context_, log_, ports_, std::move(holders),
-                                               now + delay, now + rebuild_delay);
+  recovery_ = std::make_unique<OutputRecovery>(
+      context_, log_, ports_, redelivery_, std::move(holders), now + delay, now + rebuild_delay);
 }
 
 proto::Checkpoint Primary::build_checkpoint() const {
@@ -166,6 +169,7 @@ void Primary::update_ports(Time now) {
   if (serials_ != former_serials) {
     retention_.reset_ports(now);
   }
+  redelivery_.hold_inputs();
   if (has_removed_port) {
     retention_.handle_input_loss(now);
   }
@@ -180,6 +184,7 @@ void Primary::apply_config(const CompiledConfig& config, Time now) {
 void Primary::start_learner_log(Time now) {
   apply_config(*log_.get_state().get_metadata().config, now);
   retention_.forget_literals(now);
+  redelivery_.restart_logging();
 }
 
 void Primary::refuse_epoch(Epoch epoch, Time now) {
@@ -292,6 +297,10 @@ void Primary::log_peer_changes(Time now) {
 }
 
 void Primary::process_input(Time now) {
+  if (!redelivery_.is_empty() && redelivery_.append_record(now)) {
+    stage_record();
+    return;
+  }
   // The ends of these queues keep moving, so no WorkingSet has them.
   log_.get_bytes().prefetch_tail(kTypicalRecordSize);
   for (size_t port = 0; ports_.size() == 2 && port < 2; ++port) {
@@ -375,6 +384,10 @@ Time Primary::transmit(Time now) {
     deadline = copy_carried_outputs(now);
   } else if (recovery_ != nullptr) {
     deadline = recover_outputs(now);
+  }
+  if (!redelivery_.is_empty()) {
+    deadline = std::min(deadline, redelivery_.run(now));
+    input_deadline_ = std::min(input_deadline_, deadline);
   }
   // A set of one decides alone. Nothing in it is on two machines, so its neighbors hear nothing.
   const bool is_alone = log_.get_state().get_replica_set().members_size() == 1;

@@ -36,6 +36,10 @@ class Primary {
   void append_handoff(const proto::ReplicaSet& replica_set, Time now);
 
   void handle_message(const LinkMessage& message, Time now);
+  void handle_skip_report(const SkipReport& report) {
+    redelivery_.handle_report(report);
+    input_deadline_ = Time::min();
+  }
   void handle_forwarding_change() { has_peer_change_ = true; }
 
   // Logs changes of the neighbors, and resets the links of those that have lost their state.
@@ -73,7 +77,7 @@ class Primary {
 
   const LinkPorts& get_ports() const { return ports_; }
   // Every follower could supply every retained output that this replica has or can rebuild.
-  bool is_settled() const { return retention_.is_settled(); }
+  bool is_settled() const { return retention_.is_settled() && redelivery_.is_logged(); }
   bool has_unprotected_outputs() const { return retention_.has_unprotected_outputs(); }
   uint64_t count_unsettled_bytes() const { return retention_.count_unsettled_bytes(); }
   // Null unless this replica lacks outputs of a predecessor.
@@ -121,6 +125,7 @@ class Primary {
   bool is_receiving_ = true;
   // Null once no queue has a hole.
   std::unique_ptr<OutputRecovery> recovery_;
+  OutputRedelivery redelivery_{context_, log_, ports_, retention_};
   std::vector<OutputCarryover> carryovers_;
   // Of each port's link.
   std::vector<uint32_t> serials_;

@@ -1,7 +1,5 @@
 // A router's successor lacks outputs whose input only a silent sender holds.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -36,31 +34,17 @@ TEST_F(RouterBehindAVSwitch, LosesNoPacketOfAPartitionedVSwitch) {
   EXPECT_EQ(scenario.count_lost_packets(), 0);
 }
 
+TEST_F(RouterBehindAVSwitch, RedeliversThePacketsOfAGatewayBehindThatVSwitch) {
+  scenario.isolate_processes({&scenario.get_host(4), &scenario.get_gateway(0)}, 15s);
+  scenario.expect_no_violation();
+  EXPECT_EQ(scenario.count_lost_packets(), 0);
+}
+
 TEST_F(RouterBehindAVSwitch, SkipsThePacketsOfADeadGatewayBehindThatVSwitch) {
   scenario.crash_processes({&scenario.get_host(4), &scenario.get_gateway(0)}, 15s);
   scenario.run_for(12s);
   EXPECT_THAT(tenant.get_flow(1, 2).pending_sizes, ::testing::IsEmpty());
   scenario.expect_no_violation();
-}
-
-// The successor cannot distinguish this partition from the loss of both switches.
-TEST(KnownBug, RouterSkipsThePacketsOfAGatewayThatIsCutOffWithItsPrimary) {
-  const auto count_lost_packets = [](Duration partition_duration) {
-    Scenario scenario({.edit_spec = [](proto::SliceSpec& spec) { set_mesh_topology(spec, {}); }});
-    scenario.cut_paths(scenario.list_hosts({0}), {&scenario.get_gateway(1)}, 20ms,
-                       PathDirection::kOutbound);
-    scenario.mesh_tenants[0].start_flow(0, 2, 1000, 500us, 3ms);
-    scenario.run_for(4ms);
-    scenario.isolate_processes({&scenario.get_host(0), &scenario.get_gateway(0)},
-                               partition_duration);
-    scenario.mesh_tenants[0].start_flow(1, 2, 1000, 100ms, 2s);
-    scenario.run_for(partition_duration);
-    scenario.finish_run();
-    return scenario.count_lost_packets();
-  };
-  ASSERT_EQ(count_lost_packets(9s), 0);
-  const auto lost_count = count_lost_packets(12s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0) << "MOV-25", "MOV-25");
 }
 
 }  // namespace

@@ -1,0 +1,240 @@
+#include "replication/output_redelivery.h"
+
+#include "replication/logged_recipes.h"
+
+namespace zinnia {
+namespace {
+
+// A run that awaits its redelivery has this output offset plus Group::input_cursor. No hole is
+// there, so release 0.2.0 ignores it. An empty run ends the redelivery of its group.
+constexpr uint64_t kRedeliveryOffset = 2 * kMaxStreamOffset;
+
+// Removes the outputs below the record boundary `begin`.
+void trim_recipes(std::vector<Recipe>& recipes, uint64_t begin) {
+  for (Recipe& recipe : recipes) {
+    std::erase_if(recipe.runs,
+                  [&](const RecipeRun& run) { return run.output_offset + run.size <= begin; });
+    for (RecipeRun& run : recipe.runs) {
+      const auto excess =
+          static_cast<uint32_t>(begin - std::min(begin, uint64_t{run.output_offset}));
+      run.input_index += excess;
+      run.size -= excess;
+    }
+  }
+  std::erase_if(recipes, [](const Recipe& recipe) { return recipe.runs.empty(); });
+}
+
+}  // namespace
+
+LinkPort* OutputRedelivery::find_port(uint32_t serial) const {
+  const ReplicaState::Link* link = log_.get_state().find_link(serial);
+  return link == nullptr ? nullptr : ports_[link - log_.get_state().get_links().data()].get();
+}
+
+void OutputRedelivery::load_recipes() {
+  // By input and output serial, and by input offset.
+  std::map<std::pair<uint32_t, uint32_t>, std::map<uint64_t, Recipe>> pending;
+  for (uint64_t position = log_.get_recipe_floor(); position < log_.get_position();) {
+    for (Recipe& recipe :
+         read_logged_recipes(log_, position, log_.get_position(), context_.slice.local.record)) {
+      const ReplicaState::Link* input = log_.get_state().find_link(recipe.header.link_serial);
+      if (input == nullptr || recipe.runs.empty() ||
+          recipe.runs[0].output_offset != kRedeliveryOffset + input->cursors.input) {
+        continue;
+      }
+      const std::pair key(input->serial, uint32_t{recipe.runs[0].link_serial});
+      if (const uint64_t offset = recipe.header.input_offset; recipe.runs[0].size != 0) {
+        pending[key][offset] = std::move(recipe);
+      } else {
+        pending.erase(key);
+      }
+    }
+  }
+  for (auto& [serials, recipes] : pending) {
+    Group& group = groups_.emplace_back(Group{
+        serials.first, serials.second, log_.get_state().find_link(serials.first)->cursors.input});
+    for (auto& [offset, recipe] : recipes) {
+      group.recipes.push_back(std::move(recipe));
+    }
+    start_fetch(group);
+  }
+}
+
+void OutputRedelivery::add_recipes(std::vector<Recipe> recipes) {
+  const ReplicaState::Link& input = *log_.get_state().find_link(recipes[0].header.link_serial);
+  const ReplicaState::Link& output = *log_.get_state().find_link(recipes[0].runs[0].link_serial);
+  const std::span<const ByteRange> holes = output.outputs->get_holes();
+  groups_.push_back({input.serial, output.serial, input.cursors.input, std::move(recipes),
+                     std::vector(holes.begin(), holes.end())});
+  hold_inputs();
+}
+
+void OutputRedelivery::hold_inputs() {
+  uint64_t floor = UINT64_MAX;
+  for (size_t port = 0; port < ports_.size(); ++port) {
+    uint64_t offset = UINT64_MAX;
+    for (const Group& group : groups_) {
+      if (group.input_serial == log_.get_state().get_links()[port].serial) {
+        offset = std::min(offset, uint64_t{group.recipes[0].header.input_offset});
+        floor = group.logged_recipes == nullptr
+                    ? floor
+                    : std::min(floor, group.logged_recipes->get_first_position());
+      }
+    }
+    ports_[port]->get_receiver().hold_input(offset);
+  }
+  retention_.set_max_recipe_floor(floor);
+}
+
+void OutputRedelivery::handle_report(const SkipReport& report) {
+  for (Group& group : groups_) {
+    const LinkPort* port = find_port(group.output_serial);
+    if (group.client != nullptr || port == nullptr ||
+        port->get_end().get_output_id() != report.stream ||
+        port->get_end().view != report.sender_view) {
+      continue;
+    }
+    uint64_t hole_size = 0;
+    for (const ByteRange& hole : group.holes) {
+      hole_size += hole.end - std::clamp(report.begin, hole.begin, hole.end);
+    }
+    // The receiver skips only holes, so it has then delivered no part of one.
+    if (hole_size == report.size) {
+      trim_recipes(group.recipes, report.begin);
+      if (!group.recipes.empty()) {
+        start_fetch(group);
+      }
+    }
+  }
+  groups_.remove_if([](const Group& group) { return group.recipes.empty(); });
+  hold_inputs();
+}
+
+void OutputRedelivery::start_fetch(Group& group) {
+  for (Recipe& recipe : group.recipes) {
+    for (RecipeRun& run : recipe.runs) {
+      run.output_offset = kRedeliveryOffset + group.input_cursor;
+    }
+  }
+  group.logged_recipes = std::make_unique<DeferredRecipes>(log_, group.recipes);
+  const RecipeHeader last = group.recipes.back().header;
+  group.input = std::make_shared<SparseQueue>(context_.slice.local.allocator,
+                                              uint64_t{group.recipes[0].header.input_offset});
+  group.input->extend(last.input_offset + last.input_size);
+  group.client =
+      std::make_unique<RangeClient>(context_.transfers, group.input, LogPrefix{}, context_.task);
+}
+
+Time OutputRedelivery::run_group(Group& group, Duration elapsed, Time now) {
+  LinkPort& input = *find_port(group.input_serial);
+  if (group.has_input()) {
+    return kNever;
+  }
+  group.input_wait += input.get_receiver().has_unread_packet() ? elapsed : Duration{};
+  group.is_lost = group.input_wait >= kGapTimeout;
+  if (group.query_timer.is_due(now)) {
+    group.query_timer.record_attempt(now);
+    group.client == nullptr ? find_port(group.output_serial)->request_skip_report()
+                            : input.get_sender().send_location_query();
+  }
+  if (group.client == nullptr) {
+    return group.query_timer.get_deadline();
+  }
+  if (log_.get_position() - group.logged_recipes->get_last_position() > kMaxPinnedLog) {
+    group.logged_recipes->restart_logging();
+  }
+  const Location sender = context_.slice.forwarding.get_location(input.get_end().peer_id);
+  const Time deadline = sender.view.epoch == 0 ? kNever
+                                               : group.client->run(input.get_end().get_input_id(),
+                                                                   sender.address, now);
+  if (group.client->take_progress()) {
+    group.input_wait = {};
+    return now;
+  }
+  group.is_lost |=
+      group.client->is_exhausted() && sender.view >= input.get_admission().accepted_view;
+  return std::min(deadline, group.query_timer.get_deadline());
+}
+
+Time OutputRedelivery::run(Time now) {
+  const size_t removed_count = groups_.remove_if([&](const Group& group) {
+    return find_port(group.input_serial) == nullptr || find_port(group.output_serial) == nullptr ||
+           group.is_lost;
+  });
+  // A pause of this process does not count as waiting.
+  const Duration elapsed = std::min(now - std::exchange(last_run_time_, now), kMaxRetryInterval);
+  Time deadline = removed_count != 0 ? now : kNever;
+  for (Group& group : groups_) {
+    deadline = std::min(deadline, run_group(group, elapsed, now));
+  }
+  hold_inputs();
+  if (std::exchange(was_logged_, is_logged()) != is_logged()) {
+    context_.control_task.wake();
+  }
+  return deadline;
+}
+
+void OutputRedelivery::append_outputs(const Group& group, Time now) {
+  const ReplicaState::Link& link = *log_.get_state().find_link(group.output_serial);
+  const auto port = static_cast<uint32_t>(&link - log_.get_state().get_links().data());
+  LinkSender& sender = ports_[port]->get_sender();
+  const uint64_t begin = sender.get_cursor();
+  ByteVector batch;
+  for (const Recipe& recipe : group.recipes) {
+    batch.resize(recipe.header.input_size);
+    group.input->get_bytes().read(recipe.header.input_offset, batch);
+    apply_edits(recipe, batch);
+    for (const RecipeRun& run : recipe.runs) {
+      for (ByteReader reader(Bytes(batch).subspan(run.input_index, run.size));
+           !reader.is_empty();) {
+        sender.queue_packet(reader.read_bytes(__builtin_bswap32(reader.read_object<uint32_t>())));
+      }
+    }
+  }
+  ByteVector end_marker;
+  append_recipe(end_marker,
+                {.header = {.link_serial = group.input_serial, .run_count = 1},
+                 .runs = {{kRedeliveryOffset + group.input_cursor, group.output_serial}}});
+  const LinkUpdate update{port, link.cursors.input, sender.get_cursor(), link.outputs->get_begin()};
+  const LiteralHeader literal{port, static_cast<uint32_t>(sender.get_cursor() - begin), begin};
+  log_.append_batch({&update, 1}, {&literal, 1}, end_marker, retention_.get_recipe_floor(), now);
+}
+
+bool OutputRedelivery::append_record(Time now) {
+  for (auto group = groups_.begin(); group != groups_.end(); ++group) {
+    if (group->client == nullptr || find_port(group->input_serial) == nullptr ||
+        find_port(group->output_serial) == nullptr) {
+      continue;
+    }
+    if (group->has_input()) {
+      append_outputs(*group, now);
+      groups_.erase(group);
+      hold_inputs();
+      context_.control_task.wake();
+      return true;
+    }
+    ByteVector recipes;
+    group->logged_recipes->select_recipes(recipes);
+    if (!recipes.empty()) {
+      log_.append_batch({}, {}, recipes, retention_.get_recipe_floor(), now);
+      return true;
+    }
+  }
+  return false;
+}
+
+void OutputRedelivery::restart_logging() {
+  for (Group& group : groups_) {
+    if (group.logged_recipes != nullptr) {
+      group.logged_recipes->restart_logging();
+    }
+  }
+}
+
+bool OutputRedelivery::is_logged() const {
+  return std::ranges::all_of(groups_, [](const Group& group) {
+    return group.logged_recipes == nullptr || group.logged_recipes->is_logged();
+  });
+}
+
+}  // namespace zinnia
