@@ -25,10 +25,12 @@ constexpr size_t kChecksumBatchBytes = 512 << 10;
 constexpr int kMaxFailedComparisonCount = 3;
 
 // Rewrites the records that a release up to 0.2.0 wrote, unless they have changed since `entries`
-// were read. Returns whether all transactions succeeded.
+// were read. Returns whether all transactions succeeded. Records above kChecksumBatchBytes are
+// skipped, because etcd's repetitions of a large entry can saturate a narrow link.
 bool add_missing_checksums(MemberContext& context, std::vector<Entry> entries) {
-  std::erase_if(entries,
-                [](const Entry& entry) { return !needs_checksum(entry.key, entry.value); });
+  std::erase_if(entries, [](const Entry& entry) {
+    return !needs_checksum(entry.key, entry.value) || entry.value.size() > kChecksumBatchBytes;
+  });
   bool is_complete = true;
   for (auto entry = entries.begin(); entry != entries.end();) {
     Json request;

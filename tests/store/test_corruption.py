@@ -175,6 +175,16 @@ def test_member_with_a_corrupted_record_joins_again_before_it_writes_a_backup(gr
     assert_backup_has_record(group)
 
 
+def test_large_record_is_not_rewritten_for_its_checksum(group):
+    key = "/zinnia/state/large"
+    # The unused field 15 has 2^20 bytes. write_record() waits for the checksum of a later key.
+    value = b"\x08\x02\x7a\x80\x80\x40" + bytes(2 ** 20)
+    group.call_etcd("c1", "kv/put", key=encode_bytes(key), value=base64.b64encode(value).decode())
+    write_record(group)
+    (entry,) = group.call_etcd("c1", "kv/range", key=encode_bytes(key))["kvs"]
+    assert len(base64.b64decode(entry["value"])) == len(value)
+
+
 def test_record_that_a_joining_member_copies_from_a_corrupted_leader_is_repaired(group):
     def is_leader(name):
         status = group.call_etcd(name, "maintenance/status")
