@@ -1,5 +1,7 @@
 # RST-15: empty replacements reused a store generation
 
+**State.** Fixed as soon as one switch that saw a lost write connects. No fix is possible without one.
+
 **Found by.** A model tester of backups and restores.
 
 **Symptom.** With two empty disks and one old one, a running slice was deleted, and the stored one never became
@@ -21,3 +23,18 @@ state the controllers now delete nothing that lacks a deletion record, and raise
 
 From the source, this needs a stored vswitch, and a report before the store confirms any. If the switches report a higher
 generation that derives from a clock, the store may have a running successor (RST-30), so it is not raised.
+
+## Second attempt
+
+Both limits were reproduced. So was a third case: snapshots of running controllers lose writes without repeating a generation.
+
+Guessing from versions now serves only switches of 0.2.0. Every update carries the store's revision and the random first ID of its generation, and the switch
+returns the last pair in its Hello. The rebuild history has the last revision that the rebuild kept. If a Hello shows more, the controller refuses it and
+raises the generation as after a restore. That transaction fails if only the controller's cache lags. The random first ID also keeps a repeated generation from repeating IDs.
+
+**Cost.** About 35 bytes per message to a switch. IDs after a rebuild start at a random offset.
+
+**No fix is possible** if every switch that saw a lost write has restarted or stays away. All disks and messages are then those of a history without these writes.
+
+**Tests.** `test_rebuild_from_three_old_disks_deletes_no_later_slice`, `test_rebuild_from_snapshots_of_running_controllers_counts_as_a_restore`, and the expected failure
+`test_rebuild_from_three_old_disks_reopens_no_deleted_socket_after_every_switch_has_restarted`.

@@ -142,6 +142,8 @@ SwitchServerHandlers Controller::create_switch_handlers() {
 }
 
 void Controller::handle_store_reload(kv::Snapshot snapshot) {
+  const kv::Revision former_revision =
+      kv::get_former_revision(snapshot.entries, snapshot.generation);
   // Releases up to 0.2.0 write no history. Their lossless rebuilds add one to the generation, and
   // their restores, like those of an external cluster, set it to the Unix time.
   const uint32_t rebuild_count =
@@ -154,7 +156,7 @@ void Controller::handle_store_reload(kv::Snapshot snapshot) {
   get_switch_server().get_load_registry().handle_reload(snapshot);
   reconciler_.handle_store_snapshot(convert_to_events(std::move(snapshot.entries)),
                                     snapshot.revision, static_cast<uint32_t>(snapshot.generation),
-                                    read_clock(), rebuild_count);
+                                    read_clock(), rebuild_count, former_revision);
   has_store_changed_ = true;
   schedule_poll();
 }

@@ -138,6 +138,22 @@ void add_deletion(SliceId slice_id, EndpointId id, bool is_vswitch,
   }
 }
 
+// A new revision alone causes no message. `sent` is the last registration, without its revision.
+void add_registration(const StoreCache& store, const proto::Hello& recipient, bool has_content,
+                      proto::Registration& sent, proto::ControllerMessage& message) {
+  const proto::SwitchRecord* record = store.find_switch(recipient.name());
+  if (!recipient.has_registration() || record == nullptr ||
+      record->identity().incarnation() != recipient.incarnation() ||
+      !store.is_current(store.get_meta().first_id())) {
+    return;
+  }
+  const proto::Registration registration = make_registration(store, *record);
+  if (has_content || !google::protobuf::util::MessageDifferencer::Equals(registration, sent)) {
+    *message.mutable_registration() = sent = registration;
+    message.mutable_registration()->set_revision(store.get_latest_revision());
+  }
+}
+
 const proto::StoreRecord& get_or_empty(const RecordPointer& record) {
   return record ? *record : proto::StoreRecord::default_instance();
 }
@@ -487,16 +503,6 @@ void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
         state_.get_identity(identity.name()).incarnation() != incarnation) {
       message.set_predecessor(state_.get_identity(identity.name()).incarnation());
     }
-    if (const proto::SwitchRecord* record = store.find_switch(identity.name());
-        identity.has_registration() && record != nullptr &&
-        record->identity().incarnation() == incarnation) {
-      const proto::Registration registration = make_registration(store, *record);
-      if (store.is_current(registration.first_id()) &&
-          !google::protobuf::util::MessageDifferencer::Equals(registration,
-                                                              outbox.sent_registration)) {
-        *message.mutable_registration() = outbox.sent_registration = registration;
-      }
-    }
     add_vswitch_updates(incarnation, outbox, message);
     if (!outbox.vswitches.empty()) {
       pending_connections_.insert(connection);
@@ -509,8 +515,11 @@ void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
     for (const EndpointId id : std::exchange(outbox.forwarding, {})) {
       add_forwarding_entry(state_, id, *message.mutable_forwarding());
     }
-    if (message.vswitches_size() + message.attachments_size() + message.forwarding_size() != 0 ||
-        !message.predecessor().empty() || message.has_registration()) {
+    const bool has_content =
+        message.vswitches_size() + message.attachments_size() + message.forwarding_size() != 0 ||
+        !message.predecessor().empty();
+    add_registration(store, identity, has_content, outbox.sent_registration, message);
+    if (has_content || message.has_registration()) {
       messages.push_back({connection, std::move(message)});
     }
   }

@@ -198,14 +198,14 @@ Reconciler::~Reconciler() = default;
 
 void Reconciler::handle_store_snapshot(std::span<const StateEvent> entries, int64_t revision,
                                        uint32_t generation, Time now,
-                                       uint32_t lossless_rebuild_count) {
+                                       uint32_t lossless_rebuild_count, int64_t former_revision) {
   Components& core = *components_;
   core.advance_time(now);
   if (!std::exchange(core.has_snapshot, true) || generation != core.state.store.get_generation()) {
     core.state.generation_loaded_at = core.time;
   }
   core.store_error.clear();
-  core.state.store = StoreCache(generation, lossless_rebuild_count);
+  core.state.store = StoreCache(generation, lossless_rebuild_count, former_revision);
   const std::vector<RecordChange> changes = core.apply_events(entries);
   core.state.store.set_watch_revision(revision);
   core.committer.abandon_transactions(core.time);
@@ -258,8 +258,8 @@ absl::Status Reconciler::check_hello(const proto::Hello& hello) const {
 
 std::optional<int64_t> Reconciler::find_outdated_meta_revision(const proto::Hello& hello) const {
   const StoreCache& store = components_->state.store;
-  return has_seen_unknown_generation(store, hello) ? std::optional(store.get_mod_revision(kMetaKey))
-                                                   : std::nullopt;
+  return has_seen_unknown_writes(store, hello) ? std::optional(store.get_mod_revision(kMetaKey))
+                                               : std::nullopt;
 }
 
 void Reconciler::handle_switch_message(ConnectionId connection, const proto::SwitchMessage& message,

@@ -23,9 +23,11 @@ class Reconciler {
   // Replaces the cache with every key under kStateKeyPrefix as of `revision`. Required first, and
   // again whenever the watch cannot resume. Nothing is decided or sent before the first snapshot.
   // `generation` rises with each rebuild or restore of the store, which restarts its revisions.
-  // The store holds every write of the `lossless_rebuild_count` generations before it.
+  // The store holds every write of the `lossless_rebuild_count` generations before it, unless a
+  // switch has seen the last of them beyond a nonzero `former_revision`.
   void handle_store_snapshot(std::span<const StateEvent> entries, int64_t revision,
-                             uint32_t generation, Time now, uint32_t lossless_rebuild_count = 0);
+                             uint32_t generation, Time now, uint32_t lossless_rebuild_count = 0,
+                             int64_t former_revision = 0);
   // Watch events after the snapshot, in revision order. One revision is never split across calls.
   void handle_store_events(std::span<const StateEvent> events, Time now);
   // `revision` is the store's revision in the reply, and is ignored for kUnknown.

@@ -70,8 +70,8 @@ absl::Status write_entries(MemberContext& context, const std::vector<Entry>& ent
 }
 
 // Reads the keys of the only voter of a cluster, without the store's own.
-absl::StatusOr<std::vector<Entry>> read_entries(MemberContext& context, const EtcdConfig& config,
-                                                EtcdProcess& process) {
+absl::StatusOr<Snapshot> read_entries(MemberContext& context, const EtcdConfig& config,
+                                      EtcdProcess& process) {
   const auto response = wait_until_serving(context, config, process);
   if (!response.ok()) {
     return response.status();
@@ -88,7 +88,7 @@ absl::StatusOr<std::vector<Entry>> read_entries(MemberContext& context, const Et
     return status;
   }
   remove_reserved_entries(snapshot->entries);
-  return std::move(snapshot->entries);
+  return snapshot;
 }
 
 // Returns the major and minor version, or zeros if etcd does not answer.
@@ -165,7 +165,7 @@ absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector
   if (!stored_entries.ok()) {
     return stored_entries.status();
   }
-  if (compute_digest(*stored_entries) != compute_digest(entries)) {
+  if (compute_digest(stored_entries->entries) != compute_digest(entries)) {
     return absl::DataLossError("the new store returns other keys than were written to it");
   }
   // A restore has no former directory to fall back on.

@@ -7,7 +7,7 @@
 namespace zinnia::kv {
 
 struct ExportResult {
-  std::vector<Entry> entries;
+  Snapshot snapshot;
   // As in ExportSummary.
   std::array<int, 2> etcd_version{};
 };

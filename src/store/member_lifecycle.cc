@@ -167,7 +167,8 @@ class MemberLifecycle {
       }
       auto entries = tail.ok() ? export_with_retries(*tail) : tail.status();
       if (entries.ok()) {
-        exported_entries_ = std::move(entries->entries);
+        exported_entries_ = std::move(entries->snapshot.entries);
+        exported_revision_ = entries->snapshot.revision;
         summary.etcd_version = entries->etcd_version;
         summary.digest = compute_digest(exported_entries_);
         spdlog::info("store member {}: exported {} keys with digest {:.16}", report_.name,
@@ -201,7 +202,8 @@ class MemberLifecycle {
       // A client may have raised the generation above that of the cluster's identity.
       report_.cluster.generation =
           std::max(cluster.generation, get_recorded_generation(exported_entries_) + 1);
-      record_rebuild(exported_entries_, report_.cluster.generation, decision.is_lossless);
+      record_rebuild(exported_entries_, report_.cluster.generation, decision.is_lossless,
+                     exported_revision_);
     }
     return create_cluster(context_, exported_entries_);
   }
@@ -290,6 +292,7 @@ class MemberLifecycle {
   MemberReport& report_;
   std::optional<Snapshot> backup_;
   std::vector<Entry> exported_entries_;
+  Revision exported_revision_ = 0;
   Time export_retry_time_ = kNever;
   Duration retry_delay_ = kMinRetryDelay;
   bool has_voted_ = false;

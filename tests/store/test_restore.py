@@ -14,6 +14,7 @@ from scapy.layers.inet import IP, UDP
 
 from controller_group import NAMES, encode_bytes
 from harness import wait_until
+from known_bugs import check_promise, mark_known_bug
 from switch_group import SPARE_NAMES, SWITCH_NAMES, SwitchGroup, build_spec
 
 # Written by version 0.2.0 after moves, a key rotation, a rebuild and a deletion: the data
@@ -331,3 +332,59 @@ def test_rebuild_from_three_old_disks_deletes_no_later_slice(fabric, case):
     assert list_ids(fabric.get_resource("slices/beta")) == ids
     lan.send_packets(PACKET)
     wan.expect_packets(PACKET)
+
+
+def copy_running_controller(fabric, name, output_directory):
+    def read_thread_files(process_id, file_name):
+        return [path.read_text()
+                for path in pathlib.Path(f"/proc/{process_id}/task").glob(f"*/{file_name}")]
+
+    etcd_id = int("".join(read_thread_files(fabric.processes[name].pid, "children")))
+    os.kill(etcd_id, signal.SIGSTOP)
+    try:
+        wait_until(lambda: all("(stopped)" in text
+                               for text in read_thread_files(etcd_id, "status")), "a paused etcd")
+        subprocess.run(["cp", "-a", "--sparse=always", "--parents",
+                        *(fabric.find_file(name, pattern).relative_to(fabric.directory)
+                          for pattern in ("cluster.json", "member/wal", "member/snap")),
+                        output_directory], check=True, cwd=fabric.directory)
+    finally:
+        os.kill(etcd_id, signal.SIGCONT)
+
+
+def lose_deletion(fabric):
+    """Deletes acme, stops the controllers, and rolls their disks back to before the deletion."""
+    snapshots = fabric.directory / "snapshots"
+    snapshots.mkdir()
+    for name in NAMES:
+        copy_running_controller(fabric, name, snapshots)
+    fabric.run_command("delete", "slice", "acme")
+    deleted_socket = fabric.directory / "port1"
+    wait_until(lambda: not deleted_socket.exists(), "a closed socket")
+    fabric.stop_controllers(*NAMES)
+    for name in NAMES:
+        shutil.rmtree(fabric.directory / name)
+        shutil.move(snapshots / name, fabric.directory)
+
+
+def test_rebuild_from_snapshots_of_running_controllers_counts_as_a_restore(fabric):
+    lose_deletion(fabric)
+    fabric.start_controllers(*NAMES)
+    fabric.wait_for_voters()
+    wait_until(lambda: fabric.read_values("/zinnia/rebuilds")[0].split()[1] == "0",
+               "a history without a lossless rebuild")
+
+
+@mark_known_bug("RST-15")
+def test_rebuild_from_three_old_disks_reopens_no_deleted_socket_after_every_switch_has_restarted(
+        fabric):
+    lose_deletion(fabric)
+    fabric.stop_switches(*SWITCH_NAMES)
+    fabric.start_switches(*SWITCH_NAMES)
+    fabric.start_controllers(*NAMES)
+    fabric.wait_for_voters()
+    deleted_socket = fabric.directory / "port1"
+    wait_until(lambda: deleted_socket.exists()
+               or "apply the slice again" in str(fabric.get_resource("slices/acme")),
+               "the attachment's confirmation")
+    check_promise(not deleted_socket.exists(), "the deleted slice's socket is open")

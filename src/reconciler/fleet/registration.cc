@@ -122,11 +122,16 @@ bool is_registered_before(const proto::Registration& first, const proto::Registr
          first.version() < second.version();
 }
 
-bool has_seen_unknown_generation(const StoreCache& store, const proto::Hello& hello) {
+bool has_seen_unknown_writes(const StoreCache& store, const proto::Hello& hello) {
   const proto::Registration& seen = hello.registration();
-  return store.get_generation() != 0 && seen.store_id() == store.get_meta().slice_id_offset() &&
-         seen.first_generation() == store.get_first_generation() &&
-         store.is_current(seen.first_id()) && seen.first_id() != store.get_meta().first_id();
+  if (store.get_generation() == 0 || seen.store_id() != store.get_meta().slice_id_offset() ||
+      seen.first_generation() != store.get_first_generation()) {
+    return false;
+  }
+  if ((seen.first_id() >> 32) + 1 == store.get_generation()) {
+    return store.get_former_revision() != 0 && seen.revision() > store.get_former_revision();
+  }
+  return store.is_current(seen.first_id()) && seen.first_id() != store.get_meta().first_id();
 }
 
 absl::Status check_hello(const StoreCache& store, const proto::Hello& hello) {
@@ -141,7 +146,7 @@ absl::Status check_hello(const StoreCache& store, const proto::Hello& hello) {
   if (hello.incarnation().size() != sizeof(Incarnation) || hello.address() == 0) {
     return absl::InvalidArgumentError("a Hello needs a 16-byte incarnation and an address");
   }
-  if (has_seen_unknown_generation(store, hello)) {
+  if (has_seen_unknown_writes(store, hello)) {
     return absl::UnavailableError(fmt::format("the controller lacks writes of store generation {}",
                                               hello.registration().first_id() >> 32));
   }

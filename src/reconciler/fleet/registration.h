@@ -13,10 +13,9 @@ proto::Registration make_registration(const StoreCache& store, const proto::Swit
 // Whether the process with `first` is known to have got a name before the one with `second`.
 bool is_registered_before(const proto::Registration& first, const proto::Registration& second);
 
-// Whether the process has seen a lossless successor of this store's disks, with this generation or
-// a higher one, that `store` does not know. Either every disk of a rebuild was old, or `store`
-// lags.
-bool has_seen_unknown_generation(const StoreCache& store, const proto::Hello& hello);
+// Whether the process has seen writes that `store` lacks, although no restore or lossy rebuild has
+// followed them. Either every disk of a rebuild was old, or `store` lags.
+bool has_seen_unknown_writes(const StoreCache& store, const proto::Hello& hello);
 
 // Whether the process runs endpoints of a store that was lost or replaced. It is neither registered
 // nor updated, which keeps its state and its traffic.

@@ -18,6 +18,7 @@ bool StoreCache::update_record(const std::string& key, RecordPointer record, int
     update_indexes(key, *entry.record, false);
   }
   entry = {std::move(record), revision};
+  latest_update_revision_ = std::max(latest_update_revision_, revision);
   if (entry.record) {
     update_indexes(key, *entry.record, true);
   } else {

@@ -73,14 +73,20 @@ struct StoreIndexes {
 // This replica's copy of the store. It runs ahead of the watch by the replica's own transactions.
 class StoreCache {
  public:
-  explicit StoreCache(uint32_t generation = 0, uint32_t lossless_rebuild_count = 0)
-      : generation_(generation), lossless_rebuild_count_(lossless_rebuild_count) {}
+  explicit StoreCache(uint32_t generation = 0, uint32_t lossless_rebuild_count = 0,
+                      int64_t former_revision = 0)
+      : generation_(generation),
+        lossless_rebuild_count_(lossless_rebuild_count),
+        former_revision_(former_revision) {}
 
   // Stores `record` unless the cache holds `key` at `revision` or later. Returns whether it did.
   bool update_record(const std::string& key, RecordPointer record, int64_t revision);
   // Declares that the watch has delivered everything up to `revision`.
   void set_watch_revision(int64_t revision);
   int64_t get_watch_revision() const { return watch_revision_; }
+  int64_t get_latest_revision() const { return std::max(watch_revision_, latest_update_revision_); }
+  // The last revision of the former generation that the store holds. Zero if unknown.
+  int64_t get_former_revision() const { return former_revision_; }
   uint32_t get_generation() const { return generation_; }
   // The generation of the last restore or lossy rebuild; zero if there was none.
   uint32_t get_first_generation() const {
@@ -136,7 +142,9 @@ class StoreCache {
 
   uint32_t generation_;
   uint32_t lossless_rebuild_count_;
+  int64_t former_revision_;
   int64_t watch_revision_ = 0;
+  int64_t latest_update_revision_ = 0;
   HashedOrderedMap<Entry> entries_;
   // A deleted key keeps its entry until the watch passes the deletion, so that an earlier event
   // cannot bring the record back.
