@@ -12,7 +12,9 @@ The slice stayed `protected`, and the intact standby did not take over. The loss
 **Fix.** Each renewal checks both. After 1.5 s the gateway reports the fault, and asks its standbys for leases. If one of them reaches its next hop, the gateway ends its
 view once the vswitch has its ingress, and the usual takeover follows. Closing the port was rejected without a trial: a fault that all gateways share would cause endless takeovers.
 
-**Cost.** One route lookup for each renewal. A standby of 0.2.0 causes no takeover. A fault beyond the next hop, or a BGP session that ends while a static route remains,
-looks like a silent tenant.
+That missed an uplink that kept its carrier and a static route. The end of the last BGP session now counts too, while no frame arrives.
 
-**Test.** `namespaces.underlay_fault`.
+**Cost.** One route lookup for each renewal, and in a routed underlay two checks of the sessions per second. A standby of 0.2.0, or one in a routed underlay without BGP,
+causes no takeover. A fault beyond the next hop looks like a silent tenant.
+
+**Tests.** `namespaces.underlay_fault` and `namespaces.floating_order`.

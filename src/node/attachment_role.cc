@@ -118,7 +118,8 @@ void AttachmentRole::abandon_link() {
 }
 
 bool AttachmentRole::can_take_over() const {
-  return attachment_.is_open_ && has_path_proof(attachment_.get_port_state(), 0) &&
+  const PortState port = attachment_.get_port_state();
+  return attachment_.is_open_ && has_path_proof(port, 0) && !port.lacks_bgp_session &&
          !is_outdated() && slice_.local.monitor.get_state(get_primary()) != PathState::kUnreachable;
 }
 

@@ -293,6 +293,7 @@ void FloatingAddress::probe_path(Time min_proof_time) {
       address.probe_start_time_ = start_time;
       address.probe_end_time_ = read_clock();
       address.lacks_bgp_session_ = lacks_session;
+      address.had_bgp_session_ |= status.ok() && !lacks_session;
       address.is_probing_ = false;
       // A slow probe dates the same answer earlier, which must not revoke a move's proof.
       address.proof_time_ = status.ok() && proof_time.has_value()
@@ -304,6 +305,36 @@ void FloatingAddress::probe_path(Time min_proof_time) {
       }
     };
   }));
+}
+
+void FloatingAddress::probe_bgp_session() {
+  if (read_clock() < next_session_probe_time_) {
+    return;
+  }
+  next_session_probe_time_ = kNever;
+  context_.get_probe_thread().post_task(wrap_task([] {
+    return [has_session = has_bgp_session()](FloatingAddress& address) {
+      address.had_bgp_session_ |= has_session;
+      address.has_lost_bgp_session_ = address.had_bgp_session_ && !has_session;
+      address.next_session_probe_time_ = read_clock() + kAddressRefreshInterval;
+    };
+  }));
+}
+
+void FloatingAddress::update_underlay_error(const Request& request, std::string_view error) {
+  if (request.mode == PortMode::kActive && !uses_arp_) {
+    probe_bgp_session();
+    // During a graceful restart, the routers keep the route.
+    if (!std::exchange(has_new_ingress_, false) && has_lost_bgp_session_ && error.empty()) {
+      error = "the gateway has lost its BGP session";
+    }
+  }
+  error_report_time_ =
+      error.empty() ? kNever : std::min(error_report_time_, read_clock() + kUnderlayTimeout);
+  underlay_error_ = request.decision_time >= error_report_time_ ? error : "";
+  if (!underlay_error_.empty()) {
+    proof_time_.reset();
+  }
 }
 
 void FloatingAddress::set_status(const absl::Status& status) {
@@ -325,13 +356,7 @@ void FloatingAddress::handle_result(const Request& request,
                 : Time::min();
   if (result.ok()) {
     uses_arp_ = result->uses_arp;
-    error_report_time_ = result->error.empty()
-                             ? kNever
-                             : std::min(error_report_time_, read_clock() + kUnderlayTimeout);
-    underlay_error_ = request.decision_time >= error_report_time_ ? result->error : "";
-  }
-  if (!underlay_error_.empty()) {
-    proof_time_.reset();
+    update_underlay_error(request, result->error);
   }
   is_flushing_ &= uses_arp_ && request.decision_time < flush_end_time_;
   if (status.ok() && request.should_announce) {

@@ -34,6 +34,7 @@ class FloatingAddress {
   void set_mode(PortMode mode, Time decision_time);
   // Updates get_proof_time(). Unless the gateway is active, the status also follows the interface.
   void probe_path(Time min_proof_time);
+  void record_ingress() { has_new_ingress_ = true; }
 
   const absl::Status& get_status() const { return status_; }
   PortMode get_mode() const { return mode_; }
@@ -76,6 +77,9 @@ class FloatingAddress {
 
   // The function runs `task`, and then its result on the packet thread if this object exists.
   std::function<void()> wrap_task(std::function<Completion()> task) const;
+  // Updates `has_lost_bgp_session_`.
+  void probe_bgp_session();
+  void update_underlay_error(const Request& request, std::string_view error);
   void set_status(const absl::Status& status);
   void handle_result(const Request& request, const absl::StatusOr<UnderlayState>& result);
 
@@ -87,6 +91,11 @@ class FloatingAddress {
   bool uses_arp_ = true;
   std::string_view underlay_error_;
   Time error_report_time_ = kNever;
+  // Since the last renewal.
+  bool has_new_ingress_ = false;
+  bool had_bgp_session_ = false;
+  bool has_lost_bgp_session_ = false;
+  Time next_session_probe_time_{};
   // Of the address on the floating interface, and when it rises in kYielding.
   uint32_t metric_ = 0;
   Time metric_time_{};

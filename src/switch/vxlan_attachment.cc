@@ -202,7 +202,12 @@ class VxlanAttachment final : public AttachmentPort {
   }
 
   bool is_flushing() const { return floating_address_ && floating_address_->is_flushing(); }
-  void deliver_records(Bytes records) const { handlers_.on_ingress(records); }
+  void deliver_records(Bytes records) {
+    if (floating_address_) {
+      floating_address_->record_ingress();
+    }
+    handlers_.on_ingress(records);
+  }
   void report_status_change() const { handlers_.on_status_changed(); }
 
  private:

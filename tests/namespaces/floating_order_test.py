@@ -1,18 +1,28 @@
 """The steps of a floating move in a routed underlay, whose route the test sets itself."""
 
 import re
+import sys
 
 import namespace_lab as lab
 import tenant_path_test
 from namespace_test_base import run_tests
 
 FLOATING_ADDRESS = "172.31.0.100"
+# A gateway takes this connection for a BGP session.
+BGP_CONNECTION = """
+import signal, socket
+listener = socket.create_server(("127.0.0.1", 179))
+client = socket.create_connection(("127.0.0.1", 179))
+signal.pause()
+"""
 
 
 class RoutedMoveTest(tenant_path_test.TenantPathBase):
     def setUp(self):
         super().setUp()
-        for host in self.gateways.values():
+        for name, host in self.gateways.items():
+            self.start_command(f"{name}-bgp", [*host.prefix, sys.executable, "-c", BGP_CONNECTION])
+            lab.wait_until(lambda: host.run_command("ss -Htn dport = 179"), "BGP connection")
             host.configure_network("link add zinnia0 arp off up type bridge")
         self.set_route("gw1")
         self.create_slice({"vxlan": {**self.floating_port["vxlan"], "listen": FLOATING_ADDRESS,
@@ -26,6 +36,13 @@ class RoutedMoveTest(tenant_path_test.TenantPathBase):
         self.check_move_fails("the underlay does not send to gateway gw2")
         self.set_route("gw2")
         self.move_lan()
+
+    def test_a_standby_takes_over_from_a_gateway_that_has_lost_its_bgp_session(self):
+        # The target of a move has noticed its session.
+        self.set_route("gw2")
+        self.move_lan()
+        self.processes["gw2-bgp"].kill()
+        lab.wait_until(lambda: self.get_lan()["gateway"] == "gw1", "takeover")
 
     def test_the_source_raises_its_metric_only_after_the_target_has_announced_the_address(self):
         self.set_route("gw2")
