@@ -10,7 +10,7 @@
 | A rollback and a renewed upgrade leak sockets; one packet was reordered with 850 VNIs. | [GW-51](bugs/GW-51-upgrade-after-rollback-leaks-sockets.md) |
 | A standby without a BGP session takes over. | One with a session now has precedence (GW-24). |
 | `shutdown(SHUT_RD)` makes the gateway spin; VXLAN output overflows the qdisc; two slices share a floating address. | Fixed earlier. |
-| A TCP flow gets two source ports if DF varies. | The gateway no longer sorts by port, so it sends in order. A multipath underlay could still reorder such a flow; not tested. |
+| A TCP flow gets two source ports if DF varies. | The gateway no longer sorts by port, so it sends in order. From the source, a multipath underlay can still reorder such a flow, with or without a move. The manual states the rule. Hashing no ports would avoid it, but put all traffic of two hosts on one path. |
 | Hundreds of floating addresses saturate the setup thread. | They have their own thread since ISO-9, with one renewal each at most. The tester's script now loses 0 of 49,735 packets (one run). |
 
 ## L14: a floating move depends on the underlay's timing
