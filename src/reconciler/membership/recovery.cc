@@ -246,6 +246,10 @@ void fence_if_needed(const VSwitchStep& vswitch) {
   if (survivor_id != 0 || assess_majority(state, vswitch.record) >= Majority::kDoubtful) {
     prediction = decide_recovery(state, vswitch.record, Evidence::kPredicted);
     vswitch.step.schedule_retry(kMemberFailureTimeout);
+  } else if (placement.origin() == Placement::ORIGIN_CREATION &&
+             !state.get_primary_status(placement).committed()) {
+    // The silence of a switch without a replica triggers no evaluation.
+    vswitch.step.schedule_retry(kMemberFailureTimeout);
   }
   const bool is_needed =
       prediction.action != Action::kWait &&

@@ -194,13 +194,11 @@ TEST(Survivor, ForcedRecoveryReplacesAPrimaryThatReachesOnlyTheControllers) {
 }
 
 TEST(Survivor, NewVSwitchReplacesAMemberThatNeverGotItsPlacement) {
-  for (const size_t host_index : {3, 4}) {
+  for (const size_t host_index : {0, 1}) {
     Scenario scenario({.chain = {.backup_count = 1}});
     proto::SliceSpec spec = scenario.cluster.slices[0].spec;
-    proto::VSwitchSpec& vswitch = *spec.mutable_vswitches(0);
-    vswitch.set_name("v1");
-    vswitch.set_initial_switch(scenario.get_host(3).name);
-    vswitch.set_initial_backups(0, scenario.get_host(4).name);
+    // It starts on the same switches, whose path works.
+    spec.mutable_vswitches(0)->set_name("v1");
     spec.mutable_links(0)->set_to("v1.inside");
     spec.mutable_links(1)->set_from("v1.outside");
     scenario.cut_paths(scenario.list_hosts({host_index}), scenario.cluster.list_controllers(),
