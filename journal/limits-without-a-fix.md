@@ -31,3 +31,8 @@ So 0.1.0 hands its state only to a complete replica of version 1, under a contro
 No later release is such a replica: 0.2.0 replaced the wire format, the log records and the seal votes.
 A lossless upgrade is thus not impossible in principle, but needs a release with both data planes and a conversion between them. That was not built.
 The loss is not silent: the changelog states it, and every vswitch raises `StateLost`.
+
+## A failover to a backup that needs a new copy
+
+A primary over its memory capacity gives up the log of an absent backup ([MOV-15](bugs/)). That backup then needs a new copy, which a controller starts. If no controller runs and the primary fails
+before that copy, one usable member is left, and traffic waits for a controller. No state is lost. Any bound on the log has this case, and 0.2.0 has it at 128 MiB per vswitch. Only unbounded memory, or copies without a controller, would remove it.
