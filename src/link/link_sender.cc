@@ -194,7 +194,12 @@ void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
   } else {
     stream_.handle_consumed(ack.header.consumed);
   }
-  queue_->trim(std::min(header.freed, peer_committed_));
+  // Behind a slow reader, a vswitch takes its input in bursts, and frees it steadily.
+  if (const uint64_t freed = std::min(header.freed, peer_committed_); freed > queue_->get_begin()) {
+    queue_->trim(freed);
+    waiting_since_ = kNever;
+    is_stalled_ = false;
+  }
   while (!count_marks_.empty() && count_marks_.front().first < peer_committed_) {
     count_marks_.pop_front();
   }

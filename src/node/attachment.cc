@@ -8,6 +8,9 @@ namespace zinnia {
 namespace {
 
 constexpr Duration kOpenRetryInterval = 1s;
+// Linux reports a Unix socket as writable only when three quarters of its buffer are free. The link
+// of a slow reader must not look stalled until then.
+constexpr Duration kEgressRetryInterval = kLinkStallTimeout / 8;
 constexpr size_t kEgressBytesPerTurn = 256 * 1024;
 // TAP and VXLAN cost microseconds of kernel time per frame, during which other slices wait.
 constexpr size_t kKernelFramesPerTurn = 128;
@@ -280,6 +283,7 @@ bool Attachment::write_records(Bytes records, Time now) {
   const EgressResult result = is_open_ ? host_.write_egress(id_, records) : EgressResult::kDown;
   if (result == EgressResult::kBlocked) {
     is_egress_blocked_ = true;
+    egress_retry_time_ = get_port_state().backlog_size != 0 ? now + kEgressRetryInterval : kNever;
     return false;
   }
   if (result == EgressResult::kDown) {
@@ -368,6 +372,7 @@ Time Attachment::run_link(Time now) {
     check_port_backlog(now);
     interface_->run_timers(now);
   }
+  is_egress_blocked_ &= now < egress_retry_time_;
   const bool has_more_egress =
       (role_ == nullptr || role_->may_write_frames(now)) && write_egress(now);
   const Time neighbor_deadline =
@@ -379,7 +384,9 @@ Time Attachment::run_link(Time now) {
   link_->commit(0);
   const Time link_deadline = link_->transmit_coalesced(now);
   is_report_due_ |= link_->get_sender().take_stall_change();
-  return has_more_egress ? now : std::min(link_deadline, neighbor_deadline);
+  return has_more_egress ? now
+                         : std::min({link_deadline, neighbor_deadline,
+                                     is_egress_blocked_ ? egress_retry_time_ : kNever});
 }
 
 Time Attachment::run(Time now) {

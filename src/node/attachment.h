@@ -123,6 +123,7 @@ class Attachment {
   bool needs_close_ = false;
   bool is_open_ = false;
   bool is_egress_blocked_ = false;
+  Time egress_retry_time_{};
   std::string open_error_;
   Time next_open_time_ = Time::min();
   uint64_t reported_keys_version_ = 0;

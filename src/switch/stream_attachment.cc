@@ -54,7 +54,7 @@ class StreamAttachment final : public AttachmentPort {
           listener_events_ == EPOLLIN && wait_until_readable(listener_->get_descriptor(), {});
       return is_awaiting_accept_ ? EgressResult::kBlocked : EgressResult::kDown;
     }
-    if (!output_.empty()) {
+    if (!output_.empty() && !send_output()) {
       return EgressResult::kBlocked;
     }
     const ssize_t size = send_bytes(records);
@@ -268,17 +268,24 @@ class StreamAttachment final : public AttachmentPort {
     return client_.is_open();
   }
 
-  void flush_output() {
+  // Returns whether all of `output_` is written.
+  bool send_output() {
     const ssize_t size = send_bytes(Bytes(output_).subspan(output_offset_));
     if (size < 0) {
       // A client that has shut down only its input causes no hang-up. Its frames stay readable.
       shutdown(client_.get_value(), SHUT_RDWR);
-      return;
+      return false;
     }
     output_offset_ += size;
     if (output_offset_ == output_.size()) {
       output_.clear();
       output_offset_ = 0;
+    }
+    return output_.empty();
+  }
+
+  void flush_output() {
+    if (send_output()) {
       watch_client(EPOLLIN).IgnoreError();
       handlers_.on_egress_resumed();
     }

@@ -63,6 +63,18 @@ TEST_F(LinkSenderTest, RetainsCommittedPacketsUntilTheReceiverFreesThem) {
   EXPECT_EQ(sender.get_queue().get_begin(), 50'000);
 }
 
+TEST_F(LinkSenderTest, IsNotStalledWhileTheReceiverFreesPackets) {
+  queue_batches(10);
+  sender.commit(10);
+  uint64_t freed = 0;
+  for (Time now{}; now <= 2 * kLinkStallTimeout; now += 1s) {
+    freed += 1000;
+    sender.handle_ack({.freed = freed}, {{50'000, 50'000}}, now);
+    sender.transmit(now);
+  }
+  EXPECT_FALSE(sender.is_stalled());
+}
+
 TEST_F(LinkSenderTest, QueueThatFillsDuringAStallPostponesMovesForTheStallTimeout) {
   allocator.capacity_bytes = 8 * kMinRetention;
   sender.set_retention_limit(kMinRetention);

@@ -272,6 +272,16 @@ TEST_F(GatewayFaultTest, ANewPrimaryRepeatsNothingThatALostTargetHasDelivered) {
   expect_ascending_deliveries();
 }
 
+TEST_F(GatewayFaultTest, ABlockedWriteIsRetriedWithoutANotification) {
+  fabric.edit_port_state = [](size_t /*node*/, EndpointId /*id*/, PortMode /*mode*/,
+                              PortState& state) { state.backlog_size = 1; };
+  fabric.blocked_attachments = {kStreamId};
+  send_packets(10ms);
+  fabric.blocked_attachments = {};
+  fabric.run_for(1s);
+  EXPECT_EQ(fabric.delivered.size(), fabric.sent_count);
+}
+
 TEST_F(GatewayFaultTest, MovesOfTheVSwitchDoNotPostponeATakeover) {
   move_stream_to_standby();
   fabric.is_paused[kStandby] = true;

@@ -140,6 +140,18 @@ TEST_F(StreamAttachmentTest, ResumesAfterPartialWrite) {
   EXPECT_EQ(attachment->write_egress(make_record(60, 1)), EgressResult::kWritten);
 }
 
+TEST_F(StreamAttachmentTest, ContinuesAPartialWriteBeforeTheSocketIsReportedWritable) {
+  const auto attachment = open_attachment().value();
+  StreamClient client(address);
+  dispatch_ready_events();
+  ByteVector expected = write_until_blocked(*attachment);
+  client.read_input();
+  ASSERT_EQ(attachment->write_egress(make_record(60, 1)), EgressResult::kWritten);
+  append_bytes(expected, make_record(60, 1));
+  dispatch_ready_events();
+  EXPECT_TRUE(client.read_input() == expected);
+}
+
 TEST_F(StreamAttachmentTest, EgressWaitsForAClientThatIsNotYetAccepted) {
   const auto attachment = open_attachment().value();
   const StreamClient client(address);
