@@ -15,12 +15,13 @@
 | **A separate extension, charged with the measured cost of the moves** | Chosen, and the only one built. |
 
 **Fix.** A full queue postpones moves for 2 s, plus the 1 s of a notice, and measures its drain rate (`MoveCostMeter`). The next move extends the reserve by the queue's limit.
-While a move is recent, the queue counts how much less has drained than at that rate. It postpones moves again when that reaches a quarter of the extension. With half, 6 of 24 seeds of MOV-5's test exceeded its delay limit.
+While a move is recent, the queue counts how much less has drained than at that rate. It postpones moves again when that reaches half of the extension, or an eighth if the queue has grown by as much.
+With an eighth alone, a second move waited in 4 of 20 seeds. With half alone, 6 of 24 seeds of MOV-5's test exceeded its delay limit.
 Handoffs and restarts in place pass the count on, with 250 ms of the rate added for their own pause. The tester's drain then took 2.1 s, and all 10,615 packets arrived.
 
 Some limit must remain: if packets arrive as fast as they drain, each pause adds bytes for good, and memory is finite.
 
 **Cost.** A queue can hold five times its limit instead of four. A target of 0.2.0 has neither the reserve nor the extension.
-The rate is a maximum, so uneven draining overstates the cost.
+The rate is a maximum, so uneven draining overstates the cost. Behind a saturated 20 Mbit/s link, a second move still waited in 1 of 24 seeds, so the test makes one.
 
 **Tests.** `FullQueueTest.*` and `LastingBacklog.PermitsMovesAfterABurstHasFilledItsReserve` fail if a full queue always postpones moves. MOV-5's tests pass unchanged.

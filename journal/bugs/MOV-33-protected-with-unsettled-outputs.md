@@ -19,7 +19,8 @@ Letting the former sender keep its input was not built: a deleted vswitch could 
 **Cost.** The request waits for the copy, 2 s in the tester's case, and fails after 8 s. The vswitch is still `degraded` while it copies the same outputs again after the update.
 A controller or primary of 0.2.0 does not wait.
 
-**Tests.** `LinkClosure.*`. Without the wait, `PrecedesAChangeOfTheGateway` lost 913 of 1,500 packets.
+**Tests.** `LinkClosure.*`. Without the wait, `PrecedesAChangeOfTheGateway` loses 863 of 901 packets, and none without the crash.
+Its first version left input in the link, which the update rightly discards, and so proved nothing.
 A kill right after the request lost 5,644 of 40,000 packets with ebb3eb9 and none with the fix, in one run each.
 `RepairProgress.IsProtectedOnlyOnceTheOutputsOfARestartedGatewayAreLogged`. A first version with a slow local network passed without the fix.
 The tester's script held in three of three runs.

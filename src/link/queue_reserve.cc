@@ -51,7 +51,13 @@ bool QueueReserve::update_queue_size(uint64_t queue_size, uint64_t limit, Time n
   if (!is_full_ || has_overflowed_) {
     return false;
   }
-  if (meter_.is_calibrating(now) || meter_.get_cost() > std::min(limit, kMaxExtension) / 4) {
+  if (!is_extended_) {
+    initial_size_ = queue_size;
+  }
+  // The cost may be overstated. If the queue has really grown, moves also add to its delay.
+  const uint64_t extension = std::min(limit, kMaxExtension);
+  const uint64_t max_cost = extension / (queue_size > initial_size_ + extension / 8 ? 8 : 2);
+  if (meter_.is_calibrating(now) || meter_.get_cost() > max_cost) {
     return true;
   }
   is_extended_ |= notifier_.is_move_recent();

@@ -53,6 +53,8 @@ class QueueReserve {
   Time last_time_ = Time::min();
   // The queue's size when `meter_` was last calibrated, or zero while that is stopped.
   uint64_t calibration_size_ = 0;
+  // The same when the extension began, or zero if that is inherited.
+  uint64_t initial_size_ = 0;
   MoveCostMeter meter_;
 };
 

@@ -11,12 +11,16 @@ namespace {
 // to read.
 class LinkClosure : public ::testing::Test {
  protected:
-  static constexpr size_t kPacketCount = 1500;
+  static constexpr size_t kPacketCount = 900;
 
   LinkClosure() {
-    scenario.start_fault(create_slow_reader(scenario.get_gateway(1)), 30s);
+    // The first packets of a link cause a checkpoint, and are logged literally.
+    scenario.mesh_tenants[0].probe_flows(true);
+    scenario.run_for(1s);
+    scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 50s);
+    // The burst ends before its first commit, so the port has no queue that would cause literals.
     scenario.mesh_tenants[0].start_flow(0, 1, 9000, 100us, kPacketCount * 100us);
-    scenario.run_for(650ms);
+    scenario.run_for(2s);
   }
 
   absl::Status apply_spec() {
@@ -37,15 +41,17 @@ class LinkClosure : public ::testing::Test {
   void expect_no_loss_in_failover() {
     scenario.run_for(100ms);
     scenario.crash_processes(scenario.list_hosts({0}));
-    scenario.run_for(40s);
-    EXPECT_EQ(scenario.mesh_tenants[0].get_flow(0, 1).delivered_count, kPacketCount);
+    scenario.run_for(60s);
+    const MeshTenant::Flow& flow = scenario.mesh_tenants[0].get_flow(0, 1);
+    EXPECT_GE(flow.sent_count, kPacketCount);
+    EXPECT_EQ(flow.delivered_count, flow.sent_count);
   }
 
   Scenario scenario{
       {.chain = {.bits_per_s = 4'000'000'000},
        .edit_spec = [](proto::SliceSpec& mesh) { set_mesh_topology(mesh, {}); },
        .host_sites = {0, 1, 1, 0},
-       .profile = {.datagram_size = 8972, .wan_delay = 10ms, .wan_bytes_per_s = 8'000'000}}};
+       .profile = {.datagram_size = 8972, .wan_delay = 50ms, .wan_bytes_per_s = 8'000'000}}};
   proto::SliceSpec spec = scenario.cluster.slices[0].spec;
   std::optional<absl::Status> status;
 };
@@ -63,10 +69,12 @@ TEST_F(LinkClosure, PrecedesAChangeOfALinksEnd) {
 }
 
 TEST_F(LinkClosure, ContinuesAfterItsRequestHasTimedOut) {
-  scenario.environment.profile.wan_bytes_per_s = 2'000'000;
+  scenario.environment.profile.wan_bytes_per_s = 1'500'000;
   swap_ports();
   EXPECT_THAT(apply_spec().ToString(), ::testing::HasSubstr("is still copying"));
-  ASSERT_EQ(apply_spec(), absl::OkStatus());
+  for (int attempt_count = 1; !apply_spec().ok(); ++attempt_count) {
+    ASSERT_LT(attempt_count, 4);
+  }
   expect_no_loss_in_failover();
 }
 

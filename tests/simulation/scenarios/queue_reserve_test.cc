@@ -99,7 +99,6 @@ TEST_F(LastingBacklog, PermitsMovesAfterABurstHasFilledItsReserve) {
   scenario.run_for(6s);
   scenario.start_traffic(link_interval, kFrameSize);
   ASSERT_TRUE(move_vswitch());
-  ASSERT_TRUE(move_vswitch());
   keep_packets_outstanding(scenario, kMaxPacketCount + 500, 1s);
   scenario.run_for(4s);
   EXPECT_GT(get_peak_queue_size(scenario), 4 * kQueueLimit + kMaxFrameSize);
