@@ -12,4 +12,5 @@
 
 **What remains.** etcd 3.4 has no setting for these repetitions. Splitting or compressing a record would make it unreadable for 0.2.0 during a rolling upgrade. Neither was built.
 
-**Tests.** `test_large_record_is_not_rewritten_for_its_checksum`.
+**Tests.** `test_large_record_is_not_rewritten_for_its_checksum`, and the expected failure `test_large_value_crosses_a_narrow_link_at_most_twice`.
+That shows the repetitions after a change of the leader. A rate limit alone did not, nor did a stall of 6 s.
