@@ -20,7 +20,7 @@ The fields of Raft's entries and hard states, and the start-up of 3.7, were not 
 |---|---|
 | A disk that is generations ahead returns after its replacement. | Reproduced and fixed: RST-34. |
 | IDs repeat after a lost store; a later slice adopts a deleted one's flows. | RST-12 and RST-13. |
-| A switch gets a placement before it is registered, and counts as one of a lost store. | From the source, it cannot: `is_from_other_store()` exempts every process that a placement names. |
+| A switch gets a placement before it is registered, and counts as one of a lost store. | Reproduced and fixed: RST-47. The first verdict, from the source, overlooked former members. |
 | A restart in place forgets deleted attachments, so a restore reopens them. | From the source, not since RST-29: a gateway gets only the attachments that it reports. |
 | A slice whose attachments alone changed is not degraded after a restore. | It is: `OutdatedStoreTest.FormerSocketStaysWithItsNewTenant`. |
 | A rebuild replays a very long log; a restore rewrites many large slices. | RST-23 bounds the log, and RST-14 lets watches catch up. |
@@ -32,4 +32,15 @@ The fields of Raft's entries and hard states, and the start-up of 3.7, were not 
 | A restarted controller accepted no write for 60 s while another's links lost 25%. | It costs only time. The join needs a majority, and the only one includes the lossy member. In two runs at 40 ms, writes resumed after 35 and 41 s, once through a rebuild. No operator acted, and no packet was lost. |
 | Adding checksums reorders finished moves. | From the source, it does, and so does a rebuild. It breaks no promise: the order only selects which of several moves that did not commit an unfinished operation names. It ends as cancelled only if that was requested. |
 | RST-15's detection misses switches that connect over 3 s late. | Reproduced and fixed: RST-15. |
-| An external cluster of several members. | Not run. |
+| An external cluster of several members. | A model tester ran faults, `NOSPACE`, three snapshot restores and an upgrade on one. All held. |
+
+## Leads about other dependencies
+
+These verdicts are from the source.
+
+| Lead | Verdict |
+|---|---|
+| A switch does not start under an `RLIMIT_AS` below the machine's memory. | It breaks no promise: the start fails at once, and names `mmap of the page arena`. |
+| Serial numbers above 64 bits all count as 0, and a CRL's signature is not checked. | `zinnia pki` issues no such number. With another PKI, revoking one such certificate revokes all of them, so none is wrongly accepted. The CRL is a local file beside the trusted authority. |
+| Floating addresses share a peer on `lo`. | GW-27. |
+| `CLOCK_MONOTONIC` stops in a suspended machine, so a floating address's lease outlasts a takeover. | Not settled, and not run. The rest of the lease (50 ms + 2 RTT) and of the address's 2 s would run after the resumption. No process can measure a pause that the hypervisor hides from every clock. |

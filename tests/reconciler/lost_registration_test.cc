@@ -101,6 +101,23 @@ TEST_F(LostRegistrationTest, ProcessThatRegisteredAgainOutranksTheReplacementInT
   EXPECT_EQ(get_registered_site(), "former");
 }
 
+TEST_F(LostRegistrationTest, ProcessThatGetsAPlacementBeforeItsRegistrationIsNotOfAnotherStore) {
+  create_slice();
+  backup = store;
+  start_process("late");
+  restore_backup();
+  run_for(5s);
+  reconnect_process("late");
+  // One controller has already sent the placement that removes the process's replica.
+  const proto::Placement placement = read_placement();
+  proto::VSwitchStatus& status = switches["late"].statuses[placement.vswitch_id()];
+  status.set_slice_id(placement.slice_id());
+  status.set_vswitch_id(placement.vswitch_id());
+  status.set_placement_version(placement.version());
+  run_for(3s);
+  EXPECT_EQ(get_registered_site(), "late");
+}
+
 TEST_F(LostRegistrationTest, ProcessOfAnotherStoreIsNotOrderedByItsRegistration) {
   start_process("former");
   start_process("replacement");

@@ -167,11 +167,16 @@ bool is_from_other_store(const ClusterState& state, const Session& session) {
       !store.get_indexes().vswitches_by_incarnation.get_values(incarnation).empty()) {
     return false;
   }
-  // This store has sent the process nothing. Versions of earlier generations are adopted instead.
-  return std::ranges::any_of(session.vswitches,
-                             [&](const auto& entry) {
-                               return store.is_current(entry.second.placement_version());
-                             }) ||
+  const auto is_foreign_vswitch = [&](const auto& entry) {
+    const uint64_t version = entry.second.placement_version();
+    const proto::VSwitchRecord* stored = store.find_vswitch(entry.first);
+    // The placement of an adopted vswitch may reach a former member before its registration.
+    const bool is_adopted = stored != nullptr && !store.is_current(entry.first) &&
+                            version <= stored->placement().version();
+    return store.is_current(version) && !is_adopted;
+  };
+  // This store has sent the process nothing else. Versions of earlier generations are adopted.
+  return std::ranges::any_of(session.vswitches, is_foreign_vswitch) ||
          std::ranges::any_of(session.attachments, [&](const auto& entry) {
            return store.is_current(entry.second.version());
          });
