@@ -9,6 +9,6 @@ insertion.
 
 **Fix.** It holds the low bits of the function's ID. Tables that share those bits are scanned together by slot.
 
-**Cost.** A scan must start again if its vswitch moves between a switch of 0.2.0 and a newer one.
+**Cost.** A scan must start again if its vswitch moves to a switch of 0.2.0. This fix caused [FN-40](FN-40-scan-across-releases.md).
 
 **Test.** `FlowScanTest.ListsEachFlowOnceWhileFunctionsAreInsertedAndRemoved`.

@@ -1,6 +1,7 @@
 // The flow scan of a Pipeline. A cursor is the number of a table, and a slot in its low 32 bits.
 #include <map>
 
+#include "base/flow_cursor.h"
 #include "function/function.h"
 #include "function/pipeline.h"
 #include "state/raw_table.h"
@@ -16,6 +17,9 @@ uint16_t get_table_number(TableId id) { return id.function_id * 8 + id.index; }
 
 uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
                               google::protobuf::RepeatedPtrField<proto::Flow>& flows) const {
+  // A scan that a switch of release 0.2.0 has begun continues in its order.
+  const uint64_t id_flag = cursor == 0 ? kFlowCursorIdFlag : cursor & kFlowCursorIdFlag;
+  cursor &= ~kFlowCursorIdFlag;
   std::map<uint64_t, std::vector<std::pair<const Stage*, const RawTable*>>> tables_by_number;
   for (const Stage& stage : stages_) {
     for (uint8_t index = 0; index < kFirstAuxiliaryTableIndex; ++index) {
@@ -24,7 +28,9 @@ uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
         break;
       }
       index = table->get_id().index;
-      tables_by_number[get_table_number(table->get_id())].emplace_back(&stage, table);
+      const uint64_t number =
+          id_flag != 0 ? get_table_number(table->get_id()) : (&stage - stages_.data()) << 8 | index;
+      tables_by_number[number].emplace_back(&stage, table);
     }
   }
   // A page lists its flows in the order of the functions.
@@ -36,7 +42,7 @@ uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
     const auto& [number, tables] = *group;
     const Slot begin = number == cursor >> 32 ? static_cast<Slot>(cursor) : 0;
     if (remaining == 0) {
-      next_cursor = number << 32;
+      next_cursor = number << 32 | id_flag;
       break;
     }
     const size_t share = std::max<size_t>(remaining / tables.size(), 1);
@@ -59,7 +65,7 @@ uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
       });
     }
     if (end != kNoSlot) {
-      next_cursor = number << 32 | end;
+      next_cursor = number << 32 | id_flag | end;
       break;
     }
   }
