@@ -34,6 +34,14 @@ class DeadlineRange {
         width_(get_tick(clock + timeout + timeout / 32) + 1 - earliest_),
         period_(std::min(get_tick(timeout / 32), width_) + 1) {}
 
+  // The same for an entry that expires at most two ticks late, and so is refreshed every two ticks.
+  static DeadlineRange make_exact(Time clock, Duration timeout) {
+    DeadlineRange range;
+    range.earliest_ = get_tick(clock + timeout) + 1;
+    range.width_ = 1;
+    return range;
+  }
+
   bool contains(Tick deadline) const { return deadline - earliest_ <= width_; }
   Tick get_latest() const { return earliest_ + width_; }
   // A deadline in the range, for an extension. Entries that were written together would otherwise

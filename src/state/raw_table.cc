@@ -86,8 +86,9 @@ void RawTable::expire_slot(Slot slot, uint32_t hash, Tick now) {
 }
 
 void RawTable::write_header(size_t offset, size_t write_count, size_t deletion_count,
-                            ByteVector& output) const {
-  store(&output[offset], SectionHeader{.table_index = id_.index,
+                            ByteVector& output, uint8_t version) const {
+  store(&output[offset], SectionHeader{.version = version,
+                                       .table_index = id_.index,
                                        .entry_size = static_cast<uint16_t>(entry_size_),
                                        .write_count = static_cast<uint32_t>(write_count),
                                        .deletion_count = static_cast<uint32_t>(deletion_count),
@@ -105,7 +106,46 @@ inline uint8_t* RawTable::copy_slots(SlotSet set, uint8_t* output) const {
   return output;
 }
 
-[[gnu::target("popcnt")]] void RawTable::write_changes(ByteVector& output) {
+void RawTable::write_changes(bool may_write_refreshes, ByteVector& output) {
+  if (may_write_refreshes) {
+    // First, so that a write or a deletion of the same slot prevails.
+    write_refreshes(output);
+  } else {
+    for (const Refresh& refresh : refreshes_) {
+      mark_dirty(refresh.slot);
+    }
+    refreshes_.clear();
+  }
+  if (!dirty_slots_.empty()) {
+    write_dirty_slots(output);
+  }
+}
+
+// Takes one pass for each deadline, of which a turn has about one per timeout.
+void RawTable::write_refreshes(ByteVector& output) {
+  const SlotArray& slots = storage_->slots;
+  std::erase_if(refreshes_,
+                [&](const Refresh& refresh) { return !slots.is_occupied(refresh.slot); });
+  // A refresh may have been repeated or undone.
+  for (Refresh& refresh : refreshes_) {
+    refresh.deadline = get_deadline(slots.get_entry(refresh.slot));
+  }
+  while (!refreshes_.empty()) {
+    const size_t start = output.size();
+    output.resize(start + sizeof(SectionHeader));
+    const Tick deadline = refreshes_.front().deadline;
+    append_object(output, deadline);
+    const size_t slot_count = std::erase_if(refreshes_, [&](const Refresh& refresh) {
+      if (refresh.deadline == deadline) {
+        append_object(output, refresh.slot);
+      }
+      return refresh.deadline == deadline;
+    });
+    write_header(start, 0, 1 + slot_count, output, kRefreshSectionVersion);
+  }
+}
+
+[[gnu::target("popcnt")]] void RawTable::write_dirty_slots(ByteVector& output) {
   const SlotArray& slots = storage_->slots;
   const size_t entry_size = entry_size_;
   for (const SlotSet& dirty : dirty_slots_) {
@@ -169,7 +209,43 @@ bool RawTable::is_valid_section(const TableSection& section) const {
 void RawTable::apply_section(const TableSection& section, Source source) {
   mark_used();
   for (size_t begin = 0; begin < section.get_length(); begin += kApplyBatchSize) {
-    apply_range(section, begin, std::min(begin + kApplyBatchSize, section.get_length()), source);
+    const size_t end = std::min(begin + kApplyBatchSize, section.get_length());
+    section.refreshed_deadline ? apply_refreshes(section, begin, end, source)
+                               : apply_range(section, begin, end, source);
+  }
+}
+
+void RawTable::apply_refreshes(const TableSection& section, size_t begin, size_t end,
+                               Source source) {
+  SlotArray& slots = storage_->slots;
+  const Tick deadline = section.refreshed_deadline.value_or(0);
+  prefetch_range(section, begin, end);
+  for (size_t position = begin; position < end; ++position) {
+    const Slot slot = section.get_slot(position);
+    if (slots.is_occupied(slot)) {
+      set_deadline(slot, deadline);
+    } else if (source == Source::kLogWhileLearning) {
+      std::vector<Tick>& deadlines = uncopied_deadlines_[get_page_number(slot)];
+      deadlines.resize(kPageSize / entry_size_);
+      deadlines[slot - get_first_slot(get_page_number(slot))] = deadline;
+    }
+  }
+}
+
+Tick RawTable::find_uncopied_deadline(Slot slot) const {
+  const auto page = uncopied_deadlines_.find(get_page_number(slot));
+  return page == uncopied_deadlines_.end() ? 0 : page->second[slot - get_first_slot(page->first)];
+}
+
+inline void RawTable::prefetch_range(const TableSection& section, size_t begin, size_t end) {
+  SlotArray& slots = storage_->slots;
+  for (size_t position = begin; position < end; ++position) {
+    const Slot slot = section.get_slot(position);
+    slots.prepare_slot(slot);
+    __builtin_prefetch(&slots.get_group(slot));
+    if (!slots.is_page_empty(slot)) {
+      prefetch_entry(slots.get_entry(slot), entry_size_);
+    }
   }
 }
 
@@ -179,14 +255,7 @@ void RawTable::apply_section(const TableSection& section, Source source) {
                                             Source source) {
   SlotArray& slots = storage_->slots;
   HashIndex& index = storage_->index;
-  for (size_t position = begin; position < end; ++position) {
-    const Slot slot = section.get_slot(position);
-    slots.prepare_slot(slot);
-    __builtin_prefetch(&slots.get_group(slot));
-    if (!slots.is_page_empty(slot)) {
-      prefetch_entry(slots.get_entry(slot), entry_size_);
-    }
-  }
+  prefetch_range(section, begin, end);
 
   struct IndexUpdate {
     Slot slot;
@@ -225,6 +294,9 @@ void RawTable::apply_section(const TableSection& section, Source source) {
     }
     copy_entry(slots.get_entry(slot), entry, entry_size_);
     record_deadline(slot, get_deadline(entry));
+    if (const Tick deadline = source == Source::kSnapshot ? find_uncopied_deadline(slot) : 0) {
+      set_deadline(slot, deadline);
+    }
   }
 
   index.prefetch_chains(std::span(hashes).first(update_count));
@@ -373,6 +445,8 @@ Slot RawTable::copy_base_entry(const uint8_t* key, uint32_t hash) {
 
 std::unique_ptr<TableStorage> RawTable::detach_storage() {
   dirty_slots_.clear();
+  refreshes_.clear();
+  uncopied_deadlines_.clear();
   earliest_deadline_ = kNoDeadline;
   sweep_cursor_ = kNoSlot;
   return std::exchange(storage_, std::make_unique<TableStorage>(allocator_, entry_size_));

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <unordered_map>
 #include <vector>
 
 #include "state/deadline.h"
@@ -59,12 +60,13 @@ class RawTable {
   Slot insert_slot(uint32_t hash, Tick deadline);
   // Precedes the change of `entry`, whose new deadline is `deadline`.
   [[gnu::always_inline]] void prepare_update(Slot slot, Bytes entry, Tick deadline) {
-    undo_log_.record_slot(*this, slot, entry);
+    prepare_change(slot, entry, deadline);
     mark_dirty(slot);
-    // The lower bounds remain true if a deadline rises.
-    if (deadline < load<Tick>(entry.last(sizeof(Tick)).data())) {
-      record_deadline(slot, deadline);
-    }
+  }
+  // The same if only the deadline changes.
+  [[gnu::always_inline]] void prepare_refresh(Slot slot, Bytes entry, Tick deadline) {
+    prepare_change(slot, entry, deadline);
+    refreshes_.push_back({deadline, slot});
   }
   void erase_slot(Slot slot, uint32_t hash);
   // Runs the expiry handler and erases the slot.
@@ -74,8 +76,9 @@ class RawTable {
   void set_expiry_handler(ExpiryHandler handler) { expiry_handler_ = std::move(handler); }
 
   Slot get_end_slot() const { return is_used_ ? storage_->slots.get_end_slot() : 0; }
-  bool has_changes() const { return !dirty_slots_.empty(); }
-  void write_changes(ByteVector& output);
+  bool has_changes() const { return !dirty_slots_.empty() || !refreshes_.empty(); }
+  // Without `may_write_refreshes`, a refreshed entry is written whole.
+  void write_changes(bool may_write_refreshes, ByteVector& output);
 
   // Appends a section of at most `max_count` entries from `cursor` on. Returns the next cursor, or
   // kNoSlot at the end.
@@ -85,6 +88,7 @@ class RawTable {
   bool is_valid_section(const TableSection& section) const;
 
   void apply_section(const TableSection& section, Source source);
+  void finish_learning() { uncopied_deadlines_.clear(); }
 
   // Calls `visit(slot, entry)` for at most `max_count` entries, in a bounded number of groups from
   // `cursor` on. Returns the next cursor, or kNoSlot at the end.
@@ -113,6 +117,9 @@ class RawTable {
   // Runs a bounded step of the sweep that deletes expired entries.
   void expire_entries(Time clock);
   Time get_next_expiry() const;
+  bool may_have_expired_entries(Tick now) const {
+    return get_entry_count() != 0 && (sweep_cursor_ != kNoSlot || earliest_deadline_ <= now);
+  }
   // True if the sweep needs another step at once, because a busy primary inserts more entries
   // between two calls than one step deletes.
   bool is_sweep_behind() const {
@@ -150,6 +157,11 @@ class RawTable {
     uint64_t bits;
   };
 
+  struct Refresh {
+    Tick deadline;
+    Slot slot;
+  };
+
   static constexpr int kMaxGroupsPerStep = 1024;
   static constexpr size_t kMaxDeletionsPerStep = 192;
 
@@ -163,6 +175,14 @@ class RawTable {
   size_t get_step_credit() const { return 8 * get_step_size(); }
 
   uint32_t hash_entry(const uint8_t* entry) const { return hasher_.compute_hash(entry, key_size_); }
+
+  [[gnu::always_inline]] void prepare_change(Slot slot, Bytes entry, Tick deadline) {
+    undo_log_.record_slot(*this, slot, entry);
+    // The lower bounds remain true if a deadline rises.
+    if (deadline < load<Tick>(entry.last(sizeof(Tick)).data())) {
+      record_deadline(slot, deadline);
+    }
+  }
 
   // The group is usually not in the cache, and even a prefetch would wait for the TLB. In
   // write_changes(), which removes the duplicates, these misses overlap.
@@ -182,9 +202,20 @@ class RawTable {
     earliest_deadline_ = std::min(earliest_deadline_, deadline);
   }
 
+  void set_deadline(Slot slot, Tick deadline) {
+    store(storage_->slots.get_entry(slot) + entry_size_ - sizeof(Tick), deadline);
+    record_deadline(slot, deadline);
+  }
+  // Returns zero if there is none.
+  Tick find_uncopied_deadline(Slot slot) const;
+  void prefetch_range(const TableSection& section, size_t begin, size_t end);
+
   uint8_t* copy_slots(SlotSet set, uint8_t* output) const;
-  void write_header(size_t offset, size_t write_count, size_t deletion_count,
-                    ByteVector& output) const;
+  void write_header(size_t offset, size_t write_count, size_t deletion_count, ByteVector& output,
+                    uint8_t version = kStateFormatVersion) const;
+  void write_dirty_slots(ByteVector& output);
+  void write_refreshes(ByteVector& output);
+  void apply_refreshes(const TableSection& section, size_t begin, size_t end, Source source);
   void apply_range(const TableSection& section, size_t begin, size_t end, Source source);
   uint64_t find_expired_slots(Slot first_slot, Tick now);
   void expire_slots(std::span<const SlotSet> sets, Tick now);
@@ -200,6 +231,7 @@ class RawTable {
   uint32_t entry_size_;
   std::unique_ptr<TableStorage> storage_;
   std::vector<SlotSet> dirty_slots_;
+  std::vector<Refresh> refreshes_;
   uint64_t erase_count_ = 0;
   const RawTable* base_ = nullptr;
   size_t uncopied_count_ = 0;
@@ -217,6 +249,9 @@ class RawTable {
   // Of the latest sweep and of the one before, which predicts its length.
   int64_t step_count_ = 0;
   int64_t previous_step_count_ = 0;
+  // By page and index: the deadline that a learner's log has given to an entry which a chunk has
+  // yet to supply, or zero.
+  std::unordered_map<uint32_t, std::vector<Tick>> uncopied_deadlines_;
 };
 
 }  // namespace zinnia

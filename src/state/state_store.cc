@@ -93,7 +93,7 @@ bool StateStore::has_changes() const {
 void StateStore::write_changes(ByteVector& output) {
   for (RawTable* table : used_tables_) {
     if (table->has_changes()) {
-      table->write_changes(output);
+      table->write_changes(has_refresh_sections_, output);
     }
   }
 }
@@ -111,7 +111,8 @@ RawTable* StateStore::find_table(TableId id) const {
 bool StateStore::validate_sections(Bytes sections, bool is_snapshot) const {
   for (ByteReader reader(sections); !reader.is_empty();) {
     const std::optional<TableSection> section = read_section(reader);
-    if (!section || (is_snapshot && section->deletion_count != 0)) {
+    if (!section ||
+        (is_snapshot && (section->deletion_count != 0 || section->refreshed_deadline))) {
       return false;
     }
     const RawTable* table = find_table(section->table);
@@ -185,7 +186,12 @@ std::optional<size_t> StateStore::apply_snapshot(Bytes chunk) {
   return entry_count;
 }
 
-void StateStore::finish_learning() { learning_ = false; }
+void StateStore::finish_learning() {
+  learning_ = false;
+  for (RawTable* table : used_tables_) {
+    table->finish_learning();
+  }
+}
 
 void StateStore::expire_entries(Time clock) {
   // An expiry handler may add to used_tables_.
@@ -206,6 +212,12 @@ Time StateStore::get_next_expiry() const {
     next = std::min(next, table->get_next_expiry());
   }
   return std::max(next, next_expiry_step_);
+}
+
+bool StateStore::may_have_expired_entries(Time clock) const {
+  return std::ranges::any_of(used_tables_, [&](const RawTable* table) {
+    return table->may_have_expired_entries(get_tick(clock));
+  });
 }
 
 size_t StateStore::get_entry_count() const {

@@ -10,6 +10,7 @@
 #include "base/page_allocator.h"
 #include "base/time.h"
 #include "base/working_set.h"
+#include "state/deadline.h"
 #include "state/table_id.h"
 #include "state/undo_log.h"
 
@@ -61,6 +62,14 @@ class StateStore {
   // output.
   void undo_changes(UndoLog::Mark mark);
 
+  // On at first. It must be off while a follower may run release 0.2.0.
+  void set_refresh_sections(bool is_enabled) { has_refresh_sections_ = is_enabled; }
+  // The deadlines for Table::refresh_entry(). They are exact unless it writes whole entries.
+  DeadlineRange make_refresh_deadlines(Time clock, Duration timeout) const {
+    return has_refresh_sections_ ? DeadlineRange::make_exact(clock, timeout)
+                                 : DeadlineRange(clock, timeout);
+  }
+
   bool has_changes() const;
   // Appends each slot that was written or deleted since the last call, once.
   void write_changes(ByteVector& output);
@@ -85,6 +94,8 @@ class StateStore {
   void expire_entries(Time clock);
   // The time at which expire_entries() next has work, or kNever.
   Time get_next_expiry() const;
+  // False if no entry has a deadline up to `clock`.
+  bool may_have_expired_entries(Time clock) const;
 
   size_t get_entry_count() const;
   // The entries of all tables but the auxiliary ones.
@@ -110,6 +121,7 @@ class StateStore {
   uint64_t hash_seed_;
   const StateStore* base_ = nullptr;
   bool learning_ = false;
+  bool has_refresh_sections_ = true;
   Time next_expiry_step_ = Time::min();
   UndoLog undo_log_;
   // Most tables of a vswitch never have an entry, and the work for each batch passes over those.

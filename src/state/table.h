@@ -120,6 +120,18 @@ class Table {
     entry->deadline = deadline;
   }
 
+  // Equals update_entry(), but the log holds only the slot if `value` is unchanged.
+  [[gnu::always_inline]] void refresh_entry(Reference reference, const Value& value,
+                                            Tick deadline) {
+    auto* entry = const_cast<Entry*>(reference.entry);
+    if (std::memcmp(&entry->value, &value, sizeof(Value)) != 0) {
+      update_entry(reference, value, deadline);
+      return;
+    }
+    table_.prepare_refresh(reference.slot, view_object(*entry), deadline);
+    entry->deadline = deadline;
+  }
+
   void erase_entry(Reference reference) {
     table_.erase_slot(reference.slot, compute_hash(reference->key));
   }

@@ -4,12 +4,16 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "state/deadline.h"
 #include "state/slot.h"
 #include "state/table_id.h"
 
 namespace zinnia {
 
 inline constexpr uint8_t kStateFormatVersion = 1;
+// A section with this version changes only deadlines. It has no writes, and in place of the
+// deletions one deadline and the slots that get it. Release 0.2.0 refuses it.
+inline constexpr uint8_t kRefreshSectionVersion = 2;
 
 // Change sets and snapshot chunks are both sequences of sections. A section is this header, then
 // `write_count` pairs of a slot and an entry, then `deletion_count` slots.
@@ -29,6 +33,8 @@ struct TableSection {
   size_t deletion_count;
   const uint8_t* writes;
   const uint8_t* deletions;
+  // If it is set, the slots in `deletions` get this deadline and are not deleted.
+  std::optional<Tick> refreshed_deadline;
 
   // Positions count the writes first and then the deletions.
   size_t get_length() const { return write_count + deletion_count; }
@@ -47,16 +53,20 @@ struct TableSection {
 inline std::optional<TableSection> read_section(ByteReader& reader) {
   const auto header = reader.read_object<SectionHeader>();
   const Bytes writes = reader.read_bytes(header.write_count * (sizeof(Slot) + header.entry_size));
-  const Bytes deletions = reader.read_bytes(header.deletion_count * sizeof(Slot));
-  if (reader.has_failed() || header.version != kStateFormatVersion) {
+  ByteReader deletions(reader.read_bytes(header.deletion_count * sizeof(Slot)));
+  const bool is_refresh = header.version == kRefreshSectionVersion && header.write_count == 0;
+  const auto deadline = is_refresh ? std::optional(deletions.read_object<Tick>()) : std::nullopt;
+  if (reader.has_failed() || deletions.has_failed() ||
+      (!is_refresh && header.version != kStateFormatVersion)) {
     return std::nullopt;
   }
   return TableSection{{header.function_id, header.table_index},
                       header.entry_size,
                       header.write_count,
-                      header.deletion_count,
+                      deletions.get_remaining().size() / sizeof(Slot),
                       writes.data(),
-                      deletions.data()};
+                      deletions.get_remaining().data(),
+                      deadline};
 }
 
 }  // namespace zinnia

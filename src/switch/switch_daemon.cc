@@ -43,6 +43,7 @@ proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_o
   proto::Hello hello;
   hello.set_protocol_version(kControlProtocolVersion);
   hello.set_version(ZINNIA_VERSION);
+  hello.set_reads_refresh_sections(true);
   hello.set_name(options.name);
   hello.set_site(options.site);
   hello.set_machine(options.machine);

@@ -80,6 +80,7 @@ proto::Member ClusterState::make_member(const std::string& switch_name) const {
   member.set_switch_name(switch_name);
   member.set_incarnation(identity.incarnation());
   member.set_address(identity.address());
+  member.set_reads_refresh_sections(identity.reads_refresh_sections());
   return member;
 }
 
