@@ -1,4 +1,4 @@
-# OPS-44: `mappings --from` skips the start of a new log (partly open)
+# OPS-44: `mappings --from` skips the start of a new log (fixed with `--log-id`; impossible without)
 
 ## Found by
 
@@ -17,9 +17,12 @@ Every log starts at 1, and the command's position did not name a log.
 The command prints the log's ID, and with `--log-id` fails if the log is another.
 
 Still open: `--from` alone skips those records, and only says that it may. The tester's script passes because of
-that note. The request is the same as that of a reader who has the new log's first records, so nothing can tell
-them apart while each log starts at 1. Starting a log at a number derived from the configuration version was
-considered and not built: a recreated slice or a partial loss of state would still reuse numbers.
+that note.
+
+No compatible fix exists. Reader A has records 1 to 100 of a replaced log, and reader B has those of the present one. Both run
+`--from 101` against the same cluster, and the command keeps no state. The manual of 0.2.0 promises B the records from 101 on, so A gets
+them too. They would differ if logs did not reuse numbers, but 0.2.0's API documents numbers that are "consecutive from 1 for each NAT".
+Requiring `--log-id` breaks B's script.
 
 ## Cost
 
@@ -27,4 +30,4 @@ A line on standard error unless `--log-id` is given.
 
 ## Test
 
-tests/cli/continuation_test.cc
+tests/cli/continuation_test.cc, with the expected failure `KnownBugMappingsWithoutALogIdSkipsTheStartOfANewLog`.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cli/cli_fixture.h"
 
 namespace zinnia::cli {
@@ -32,6 +34,13 @@ TEST_F(CliTest, MappingsContinuesOnlyTheLogOfAnEarlierCommand) {
   EXPECT_EQ(run_cli("mappings acme --from 2 --log-id 6"), kExitFailure);
   EXPECT_THAT(error_output_, HasSubstr("a new log"));
   EXPECT_EQ(output_, "");
+}
+
+// The reader has record 1 of a former log.
+TEST_F(CliTest, KnownBugMappingsWithoutALogIdSkipsTheStartOfANewLog) {
+  server_.add_reply(get_mappings_route(2), kSecondPage);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(run_cli("mappings acme --from 2"), kExitSuccess) << "skipped",
+                          "skipped");
 }
 
 TEST_F(CliTest, CancelFailsIfAVSwitchDoesNotMoveBack) {
