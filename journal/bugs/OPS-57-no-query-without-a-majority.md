@@ -1,4 +1,4 @@
-# OPS-57: a vswitch without a majority answers no query
+# OPS-57: a vswitch without a majority answers no query (fixed)
 
 **Found by** a model tester of the fix of OPS-38, which caused it.
 
@@ -13,7 +13,10 @@ committed records. The default still fails: the primary cannot tell dead backups
 A first attempt let a survivor answer once the store names it. It failed its test: the controller names no survivor until
 the primary has made a tentative copy, which needs a spare.
 
-**Cost.** The operator must ask for a stale answer. As in 0.2.0, the mapping log is unavailable if the primary has uncommitted
-records. The barrier of a query that came before the detection of the failure is such a record (read in the source).
+A stale mapping log still gave 503 if the primary had any uncommitted record, such as an earlier query's barrier, because the
+controller waited for its commit. Without a barrier, the primary now ends the log before the time of its first uncommitted record.
 
-**Test.** `test_a_primary_without_backups_answers_stale_queries` in tests/monitoring/test_partial_answers.py.
+**Cost.** The operator must ask for a stale answer. Each page takes a binary search in the log.
+
+**Test.** `test_a_primary_without_backups_answers_stale_queries` and `test_a_stale_mapping_log_ends_with_the_committed_records` in
+tests/monitoring/test_partial_answers.py.

@@ -41,7 +41,7 @@ void read_flows(const EndpointRegistry& endpoints, const proto::Query::Flows& qu
 }
 
 void read_mapping_log(const EndpointRegistry& endpoints, const proto::Query::MappingLog& query,
-                      Time now, proto::QueryReply& reply) {
+                      bool has_barrier, Time now, proto::QueryReply& reply) {
   const Replica* replica = find_replica(endpoints, query.vswitch_id());
   if (replica == nullptr || replica->get_term() == nullptr) {
     reply.set_error(fmt::format("the switch is not the primary of vswitch {}", query.vswitch_id()));
@@ -49,8 +49,15 @@ void read_mapping_log(const EndpointRegistry& endpoints, const proto::Query::Map
   }
   const ReplicaState& state = replica->get_log().get_state();
   if (const NatLog* log = state.get_pipeline().find_mapping_log(query.function())) {
+    // Without a barrier the page ends with the committed records, so the reader need not wait.
+    Time end_clock = kNever;
+    if (!has_barrier) {
+      const Time uncommitted_since = replica->get_log().get_uncommitted_since();
+      end_clock = uncommitted_since == kNever ? kNever : state.get_clock(uncommitted_since);
+      reply.set_log_position(reply.commit_position());
+    }
     log->read_records(query.first_sequence(), std::min(query.limit(), kMaxFlowsPerQuery),
-                      state.get_clock(now), *reply.mutable_mapping_log());
+                      state.get_clock(now), *reply.mutable_mapping_log(), end_clock);
     reply.mutable_mapping_log()->set_log_id(mix_hash(
         mix_hash(query.vswitch_id(), state.get_metadata().generation), log->get_function_id()));
   }
@@ -116,7 +123,7 @@ absl::Status read_vswitch(const EndpointRegistry& endpoints, const proto::Query&
     return trace_frame(endpoints, query.trace(), now, *reply.mutable_trace());
   }
   if (query.has_mapping_log()) {
-    read_mapping_log(endpoints, query.mapping_log(), now, reply);
+    read_mapping_log(endpoints, query.mapping_log(), query.needs_barrier(), now, reply);
   } else {
     read_flows(endpoints, query.flows(), now, reply);
   }

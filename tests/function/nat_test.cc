@@ -252,6 +252,8 @@ TEST_F(NatTest, OnlyAResetNearTheSequenceNumberChangesTheState) {
 }
 
 TEST_F(NatTest, EstablishedPacketsWriteNothing) {
+  // ExactExpiryTest covers the other setting, with which they write only their slots.
+  vswitch.store.set_refresh_sections(false);
   configure("");
   const FrameSpec tcp_reply = open_connection();
   const FrameSpec udp_reply = send_outbound({}).packet.make_reply();
@@ -272,7 +274,7 @@ TEST_F(NatTest, APortIsHeldAfterItsLastSession) {
   const FrameSpec other{.protocol = kProtocolTcp, .source = "10.0.0.2", .flags = kTcpSyn};
   vswitch.advance_clock(240s + 120s);
   EXPECT_EQ(send_outbound(other).verdict, "nat_ports_exhausted");
-  vswitch.advance_clock(10s);
+  vswitch.advance_clock(2s);
   EXPECT_EQ(send_outbound(other).verdict, "forwarded");
   const proto::MappingLogPage log = read_log();
   ASSERT_EQ(log.records_size(), 3);

@@ -9,7 +9,7 @@
 namespace zinnia {
 namespace {
 
-TEST(FunctionKnownBug, NatAndLoadBalancerEntriesExpireLate) {
+TEST(ExpiryBoundTest, NatAndLoadBalancerEntriesExpireOnTime) {
   for (const std::string function :
        {"nat {pool: '203.0.113.1' timeouts {udp_s: 48}}",
         "load_balancer {backend_port: 'outside' timeouts {udp_s: 48} services {protocol: 'udp' "
@@ -19,8 +19,18 @@ TEST(FunctionKnownBug, NatAndLoadBalancerEntriesExpireLate) {
     process_frame(vswitch, kInside, build_frame({}));
     ASSERT_EQ(vswitch.read_flows().size(), 1);
     vswitch.advance_clock(48200ms);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(vswitch.read_flows().size(), 0) << "FN-15", "FN-15");
+    EXPECT_EQ(vswitch.read_flows().size(), 0);
   }
+}
+
+TEST(ExpiryBoundTest, KnownBugARaisedTimeoutDoesNotExtendAnIdleEntry) {
+  TestVSwitch vswitch;
+  ASSERT_TRUE(vswitch.configure("functions {id: 1 meter {idle_timeout_s: 10}}").ok());
+  ASSERT_EQ(vswitch.send_packet(kInside, {}), "forwarded");
+  ASSERT_TRUE(vswitch.configure("functions {id: 1 meter {idle_timeout_s: 100}}").ok());
+  ASSERT_EQ(vswitch.read_flows().size(), 1);
+  vswitch.advance_clock(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(vswitch.read_flows().size(), 1) << "expired", "expired");
 }
 
 class MappingLogBoundTest : public testing::Test {

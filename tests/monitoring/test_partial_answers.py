@@ -82,6 +82,19 @@ def test_a_primary_without_backups_answers_stale_queries(cluster, create_slice):
             run_zinnia(cluster, verb, tenant.spec["name"], "--stale")
 
 
+def test_a_stale_mapping_log_ends_with_the_committed_records(cluster, create_slice):
+    tenant = create_slice(NAT)
+    tenant.lan.send_packets(make_request(1000))
+    tenant.wan.receive_packet()
+    with pause_daemons(cluster, tenant.get_vswitch()["backups"]):
+        tenant.lan.send_packets(make_request(1001))
+        # This request's barrier stays uncommitted too.
+        assert "503" in get_api_error(cluster, "GET", f"{tenant.path}/mappings")
+        page = cluster.call_api("GET", f"{tenant.path}/mappings?stale=true")
+    assert [record["inside_port"] for record in page["records"]] == [1000]
+    assert int(page["end_sequence"]) == 2
+
+
 def test_commands_leave_a_controller_that_is_cut_off_from_a_gateway(cluster, create_slice,
                                                                     tmp_path):
     tenant = create_slice(FIREWALL)

@@ -17,7 +17,8 @@ static_assert(sizeof(TableEntry<FlowKey<4>, TrackedConnection>) == 32);
 template <IpVersions kVersions>
 void ConnectionFilter::filter_batch(PacketBatch& batch, size_t other_flow_count) {
   const auto make_range = [&](Duration timeout) {
-    return DeadlineRange(batch.get_clock(), timeout);
+    return settings_.has_exact_deadlines ? store_.make_refresh_deadlines(batch.get_clock(), timeout)
+                                         : DeadlineRange(batch.get_clock(), timeout);
   };
   const std::array state_timeouts = {settings_.tcp_opening_timeout,
                                      settings_.tcp_opening_timeout,
@@ -143,8 +144,13 @@ proto::DropReason ConnectionFilter::update_flow(PacketBatch& batch, const Packet
   if (!view.has_valid_transport_checksum()) {
     return proto::DROP_REASON_BAD_CHECKSUM;
   }
-  lookup.write_entry(next, next.state == current.state ? deadlines.get_staggered(lookup.get_slot())
-                                                       : deadlines.get_latest());
+  const Tick deadline = next.state == current.state ? deadlines.get_staggered(lookup.get_slot())
+                                                    : deadlines.get_latest();
+  if (settings_.has_exact_deadlines) {
+    lookup.refresh_entry(next, deadline);
+  } else {
+    lookup.write_entry(next, deadline);
+  }
   return kForward;
 }
 

@@ -309,8 +309,9 @@ void BalancedFlows<kAddressSize>::write_flow(Reference entry, Value value) {
   const Tick rounding = std::bit_floor((deadline - context_.now) / 32 | 1) - 1;
   const bool is_open =
       value.has_ended == 0 && value.is_direct == 0 && !is_closed(value.connection.state);
-  const Tick count_deadline = is_open ? deadline | rounding : 0;
-  if (count_deadline != value.count_deadline) {
+  const Tick count_deadline =
+      is_open ? std::max(deadline, context_.count_deadlines[kind]) | rounding : 0;
+  if (value.count_deadline > count_deadline || (is_open && value.count_deadline < deadline)) {
     if (is_open) {
       context_.pool.count_flows(value.backend_id, count_deadline, 1, context_.expiry_tick);
     }
@@ -319,11 +320,11 @@ void BalancedFlows<kAddressSize>::write_flow(Reference entry, Value value) {
     }
     value.count_deadline = count_deadline;
   }
-  table_.update_entry(entry, value, deadline);
+  table_.refresh_entry(entry, value, deadline);
   if (const Reference partner = find_flow(value.get_partner())) {
     value.set_partner(entry->key);
     value.is_from_client ^= 1;
-    table_.update_entry(partner, value, deadline);
+    table_.refresh_entry(partner, value, deadline);
   }
 }
 

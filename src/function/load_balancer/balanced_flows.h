@@ -19,7 +19,8 @@ struct BalancerContext {
   enum TimeoutKind : uint8_t { kTcpOpening, kTcpEstablished, kTcpClosing, kUdp, kTimeoutKindCount };
 
   BalancerContext(StateStore& store, uint64_t function_id)
-      : pool(store, function_id),
+      : state_store(store),
+        pool(store, function_id),
         affinity(store, {function_id, kFirstAuxiliaryTableIndex + 2}),
         identifications(store, {function_id, kFirstAuxiliaryTableIndex + 3}),
         mac_addresses(store, {function_id, kFirstAuxiliaryTableIndex + 3}),
@@ -30,10 +31,12 @@ struct BalancerContext {
     now = get_tick(time.clock);
     expiry_tick = get_tick(time.expiry_clock);
     for (size_t kind = 0; kind < kTimeoutKindCount; ++kind) {
-      deadlines[kind] = DeadlineRange(time.clock, timeouts[kind]);
+      deadlines[kind] = state_store.make_refresh_deadlines(time.clock, timeouts[kind]);
+      count_deadlines[kind] = DeadlineRange(time.clock, timeouts[kind]).get_latest();
     }
   }
 
+  const StateStore& state_store;
   BackendPool pool;
   ClientAffinity affinity;
   IdentificationAllocator identifications;
@@ -47,6 +50,8 @@ struct BalancerContext {
   Tick now = 0;
   Tick expiry_tick = 0;
   std::array<DeadlineRange, kTimeoutKindCount> deadlines;
+  // Later than `deadlines`, so that most refreshes leave the pool's flow counts unchanged.
+  std::array<Tick, kTimeoutKindCount> count_deadlines{};
   // These count this replica's time as primary only.
   uint64_t created_flow_count = 0;
   uint64_t ended_flow_count = 0;

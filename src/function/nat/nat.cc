@@ -73,7 +73,8 @@ proto::DropReason admit_outbound_packet(const PacketBatch& batch, const Packet& 
 }  // namespace
 
 Nat::Nat(StateStore& store, uint64_t id)
-    : mappings_(store, id, settings_),
+    : store_(store),
+      mappings_(store, id, settings_),
       sessions_(store, id, mappings_, clock_),
       pending_errors_(store, {id, kNatPendingErrors}),
       identifications_(store, {id, kNatIdentifications}),
@@ -100,6 +101,11 @@ void Nat::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchCon
   return {key.local, key.remote.apply_mask(remote_masks_[view.get_tcp_mask() & 1])};
 }
 
+NatSessionKey Nat::resolve_vlan(const NatSessionKey& key, const PacketView& view, Side side) const {
+  return {side == Side::kInside ? mappings_.resolve_vlan(key.local, view.get_vlan_id()) : key.local,
+          key.remote};
+}
+
 inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState state) const {
   if (protocol == kProtocolTcp) {
     return tcp_deadlines_[static_cast<size_t>(state.get_phase())];
@@ -122,19 +128,19 @@ inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState sta
 }
 
 [[gnu::noinline]] bool Nat::is_current(Side side, const NatSessions::Entry& entry) const {
-  return mappings_.is_current(NatSessions::get_mapping(side, entry));
+  return mappings_.is_current(sessions_.get_mapping(side, entry));
 }
 
 void Nat::process_batch(PacketBatch& batch) {
   batch_ = &batch;
   clock_ = batch.get_clock();
   mappings_.start_batch();
-  tcp_deadlines_ = {DeadlineRange(clock_, settings_.tcp_opening_timeout),
-                    DeadlineRange(clock_, settings_.tcp_established_timeout),
-                    DeadlineRange(clock_, settings_.tcp_closing_timeout)};
-  steady_deadlines_ = {DeadlineRange(clock_, settings_.udp_timeout),
+  tcp_deadlines_ = {store_.make_refresh_deadlines(clock_, settings_.tcp_opening_timeout),
+                    store_.make_refresh_deadlines(clock_, settings_.tcp_established_timeout),
+                    store_.make_refresh_deadlines(clock_, settings_.tcp_closing_timeout)};
+  steady_deadlines_ = {store_.make_refresh_deadlines(clock_, settings_.udp_timeout),
                        tcp_deadlines_[static_cast<size_t>(NatTcpState::Phase::kEstablished)]};
-  icmp_deadlines_ = DeadlineRange(clock_, settings_.icmp_timeout);
+  icmp_deadlines_ = store_.make_refresh_deadlines(clock_, settings_.icmp_timeout);
   size_t ipv4_count = 0;
   batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
     ipv4_count += batch.get_side() == Side::kInside
@@ -174,7 +180,9 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
     packet.view.visit_specialized([&](const PacketView& view) {
       if (session && can_have_session(view, kSide) && is_steady(view, kSide, *session.entry) &&
           ((!has_static_mappings && session->value.is_static == 0) ||
-           is_current(kSide, *session.entry))) [[likely]] {
+           is_current(kSide, *session.entry)) &&
+          (kSide == Side::kOutside ||
+           !mappings_.is_mapped_in_other_vlan(session->key.local, view.get_vlan_id()))) [[likely]] {
         batch.translate_endpoint(packet, view, get_local_end(kSide),
                                  get_address_bytes(session->value), session->value.port);
       } else {
@@ -286,7 +294,7 @@ Nat::Reference Nat::find_session(Side side, const NatSessionKey& key) {
 }
 
 Nat::Reference Nat::find_former_session(const PacketView& view, Side side) {
-  const NatSessionKey key = read_endpoints(view, side);
+  const NatSessionKey key = resolve_vlan(read_endpoints(view, side), view, side);
   if (view.get_protocol() == kProtocolTcp || !mappings_.find_mapping(side, key.local)) {
     return {};
   }
@@ -316,7 +324,7 @@ proto::DropReason Nat::translate_packet(const PacketView& view, Side side) {
   if (view.get_protocol() == kProtocolTcp && !are_tcp_flags_valid(view.get_tcp_flags())) {
     return proto::DROP_REASON_INVALID_TCP;
   }
-  const NatSessionKey key = make_key(view, side);
+  const NatSessionKey key = resolve_vlan(make_key(view, side), view, side);
   Reference session = find_session(side, key);
   const proto::DropReason reason =
       session ? track_packet(view, side, session) : open_session(view, side, key, session);
@@ -382,8 +390,8 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
     return reason;
   }
   NatMapping mapping;
-  if (const proto::DropReason reason =
-          mappings_.acquire_mapping(inside, clock_, static_cast<bool>(former), mapping)) {
+  if (const proto::DropReason reason = mappings_.acquire_mapping(
+          inside, view.get_vlan_id(), clock_, static_cast<bool>(former), mapping)) {
     return reason;
   }
   if (former) {
@@ -413,9 +421,10 @@ proto::DropReason Nat::translate_error(const PacketView& view, Side side) {
   }
   // The quoted packet came from the other side, and the NAT translated it for `side`.
   const Side quoted_side = get_opposite_side(side);
-  const Reference session = can_have_session(quoted, quoted_side)
-                                ? find_session(side, make_key(quoted, quoted_side))
-                                : Reference();
+  const Reference session =
+      can_have_session(quoted, quoted_side)
+          ? find_session(side, resolve_vlan(make_key(quoted, quoted_side), view, side))
+          : Reference();
   if (!session) {
     return proto::DROP_REASON_NAT_NO_MAPPING;
   }

@@ -44,6 +44,8 @@ class Nat final : public Function {
 
   // `view` came from `side`, or is a quoted packet that went to the side opposite to `side`.
   NatSessionKey make_key(const PacketView& view, Side side) const;
+  // Applies NatMappings::resolve_vlan() to `key`, for `view` from `side`.
+  NatSessionKey resolve_vlan(const NatSessionKey& key, const PacketView& view, Side side) const;
   const DeadlineRange& get_deadlines(uint8_t protocol, NatTcpState state) const;
   // True if the packet needs no check beyond these, and changes nothing.
   bool is_steady(const PacketView& view, Side side, const NatSessions::Entry& entry) const;
@@ -81,6 +83,7 @@ class Nat final : public Function {
   Reference find_former_session(const PacketView& view, Side side);
   void defer_error(const PacketView& syn, const NatSessionKey& key);
 
+  const StateStore& store_;
   NatSettings settings_;
   // The parts of a remote endpoint that belong to the session's key: for UDP and ICMP, and for TCP.
   std::array<NatEndpoint, 2> remote_masks_{};

@@ -1,6 +1,7 @@
 #include "function/nat/nat_log.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "function/common/protocol_names.h"
 #include "packet/ip_address.h"
@@ -29,10 +30,30 @@ void NatLog::append_record(Event event, NatEndpoint inside, NatEndpoint outside,
   range_.write_entry(range_entry, 0, range, kNoDeadline);
 }
 
+void NatLog::mark_tagged_mapping() {
+  if (const auto entry = range_.find_stored_entry(0)) {
+    range_.update_entry(entry, {entry->value.first_page, entry->value.end_position, 1},
+                        kNoDeadline);
+  }
+}
+
+bool NatLog::has_tagged_mapping() const {
+  const auto entry = range_.find_stored_entry(0);
+  return entry && entry->value.has_tagged_mapping != 0;
+}
+
 void NatLog::read_records(uint64_t first_sequence, size_t limit, Time clock,
-                          proto::MappingLogPage& page) const {
+                          proto::MappingLogPage& page, Time end_clock) const {
   const auto range_entry = range_.find_stored_entry(0);
-  const Range range = range_entry ? range_entry->value : Range{};
+  Range range = range_entry ? range_entry->value : Range{};
+  const auto positions =
+      std::views::iota(range.first_page * kRecordsPerPage, uint64_t{range.end_position});
+  range.end_position -=
+      positions.end() - std::ranges::partition_point(positions, [&](uint64_t position) {
+        const auto entry = pages_.find_stored_entry(position / kRecordsPerPage);
+        return !entry ||
+               entry->value.records[position % kRecordsPerPage].clock_ns < end_clock.count();
+      });
   page.set_oldest_sequence(range.first_page * kRecordsPerPage + 1);
   page.set_end_sequence(range.end_position + 1);
   const uint64_t begin = std::max(first_sequence, page.oldest_sequence()) - 1;

@@ -44,12 +44,12 @@ void NatSessions::update_session(Side side, Reference session, const NatTcpConne
                                  Tick deadline) {
   const Side opposite_side = get_opposite_side(side);
   const Reference opposite = find_opposite_entry(side, session);
-  get_table(side).update_entry(session, apply_connection(session->value, connection, side),
-                               deadline);
+  get_table(side).refresh_entry(session, apply_connection(session->value, connection, side),
+                                deadline);
   if (opposite) {
     get_table(opposite_side)
-        .update_entry(opposite, apply_connection(opposite->value, connection, opposite_side),
-                      deadline);
+        .refresh_entry(opposite, apply_connection(opposite->value, connection, opposite_side),
+                       deadline);
   }
 }
 
@@ -96,7 +96,8 @@ NatSessions::Reference NatSessions::insert_session(Side side, const NatMapping& 
   for (size_t index = 0; index < kSides.size(); ++index) {
     const NatEndpoint translation = endpoints[1 - index];
     const NatSession session{translation.get_address(), translation.get_port(),
-                             static_cast<uint8_t>(mapping.is_static)};
+                             static_cast<uint8_t>(mapping.is_static),
+                             static_cast<uint8_t>(translation.has_vlan())};
     entries[index] =
         tables_[index].write_entry({}, {endpoints[index], remote},
                                    apply_connection(session, connection, kSides[index]), deadline);
