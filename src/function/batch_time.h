@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 
 #include "base/time_interval.h"
@@ -46,8 +47,11 @@ struct BatchTime {
   Time clock;
   // The arrival of the oldest packet that waits for the vswitch.
   Time oldest_arrival;
+  // For the timers of a vswitch with two ports, by port: since when a backlog of its outputs has
+  // waited in the slice, or kNever.
+  std::array<Time, 2> oldest_outputs{kNever, kNever};
   // An entry whose deadline is later has not expired, because a waiting packet may refresh it. It
-  // equals `oldest_arrival`, except that it keeps running while an output has no room.
+  // is the arrival of the oldest unread input, but keeps running while an output's queue is full.
   Time expiry_clock;
   std::span<const Run> runs;
   // The input may come from several gateways, and so out of the order of arrival.

@@ -43,6 +43,7 @@ std::optional<uint32_t> FunctionChain::run_functions(uint32_t port,
     next->max_fragment_size = 0;
     next->edit_index = order + 1;
     next->is_removed = false;
+    next->repeats_options = true;
     if (batch_.parse_packet(frames[order], order, *next) &&
         (!next->view.is_fragment() || reassemble_packet(*next, port))) [[likely]] {
       ++next;
@@ -113,6 +114,7 @@ void FunctionChain::begin_call(const BatchTime& time, bool is_from_timer) {
   packet.edit_index = 0;
   packet.fragment_id = datagram->identification;
   packet.max_fragment_size = datagram->max_fragment_size;
+  packet.repeats_options = datagram->repeats_options;
   return true;
 }
 
@@ -126,7 +128,7 @@ void FunctionChain::append_fragments(const Packet& packet, uint32_t port) {
   }
   std::vector<ByteVector>& frames = batch_.originated_frames_;
   const size_t first_index = frames.size();
-  split_datagram(packet.view, max_size, packet.fragment_id, frames);
+  split_datagram(packet.view, max_size, packet.fragment_id, frames, packet.repeats_options);
   for (const ByteVector& frame : std::span(frames).subspan(first_index)) {
     outputs_.push_back({frame, port});
   }

@@ -38,6 +38,8 @@ struct Packet {
   // 1 plus the index of the input frame that `view` points to, or 0 for any other frame.
   uint16_t edit_index = 0;
   bool is_removed = false;
+  // See split_datagram().
+  bool repeats_options = true;
 };
 
 // Well-formed packets that travel in one direction, and the actions that a function takes on them.
@@ -61,6 +63,10 @@ class PacketBatch {
   // Lookups compare deadlines with this. See BatchTime.
   Time get_expiry_clock() const { return time_.expiry_clock; }
   const BatchTime& get_time() const { return time_; }
+  // See BatchTime::oldest_outputs.
+  Time get_oldest_output(Side side) const {
+    return time_.oldest_outputs[(side == Side::kOutside) == (outside_port_ == 0) ? 0 : 1];
+  }
   // True if a function's timer has originated all packets.
   bool is_from_timer() const { return is_from_timer_; }
 

@@ -250,12 +250,13 @@ std::optional<Reassembler::Datagram> Reassembler::join_frames(std::vector<ByteVe
       first = view;
     }
   }
-  if (!first || compute_output_size(*first, payload.size(), datagram.max_fragment_size) >
-                    kMaxGrowthFactor * input_size) {
+  if (!first) {
     return std::nullopt;
   }
   Datagram result{make_whole_datagram(*first, payload), read_fragment_header(*first).identification,
-                  datagram.max_fragment_size};
+                  datagram.max_fragment_size,
+                  compute_output_size(*first, payload.size(), datagram.max_fragment_size) <=
+                      kMaxGrowthFactor * input_size};
   PacketView whole;
   if (whole.parse_frame(result.frame) != ParseResult::kOk || whole.is_fragment() ||
       !has_headers_in_first_fragment(whole, payload.size() - first->get_transport_bytes().size())) {

@@ -26,6 +26,8 @@ class Reassembler {
     uint32_t identification;
     // The IP size of the largest fragment.
     uint16_t max_fragment_size;
+    // See split_datagram().
+    bool repeats_options;
   };
 
   Reassembler(StateStore& store, DropCounters& drops);

@@ -2,6 +2,7 @@
 
 #include "attachment/records.h"
 #include "node/attachment_role.h"
+#include "node/control_frame.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia {
@@ -200,13 +201,26 @@ void Attachment::handle_ingress(Bytes records, Time now) {
     counters_.bytes_in += frame.size();
     if (frame.size() < kMinPacketSize || frame.size() > kMaxPacketSize) {
       counters_.drops.count_drop(proto::DROP_REASON_MALFORMED);
-    } else if (!policer_.admit_frame(frame.size())) {
+    } else if (!policer_.admit_frame(frame)) {
       counters_.drops.count_drop(proto::DROP_REASON_RATE_LIMIT);
     } else if (link_ == nullptr) {
       role_->hold_frame(frame);
     } else if (filter_ingress(frame, now)) {
-      link_->get_sender().offer_packet(frame);
+      offer_ingress(frame);
     }
+  }
+}
+
+void Attachment::offer_ingress(Bytes frame) {
+  LinkSender& sender = link_->get_sender();
+  if (sender.can_retain(frame.size())) [[likely]] {
+    excess_control_bytes_ = 0;
+    sender.queue_packet(frame);
+  } else if (excess_control_bytes_ < kMaxExcessControlBytes && is_control_frame(frame)) {
+    excess_control_bytes_ += frame.size();
+    sender.queue_packet(frame);
+  } else {
+    sender.offer_packet(frame);
   }
 }
 

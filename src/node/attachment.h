@@ -77,6 +77,8 @@ class Attachment {
   bool filter_ingress(Bytes frame, Time now) {
     return !interface_.has_value() || interface_->filter_ingress(frame, now);
   }
+  // Queues the tenant's `frame`, or counts it as `queue_full`.
+  void offer_ingress(Bytes frame);
   PortState get_port_state() const { return is_open_ ? host_.get_port_state(id_) : PortState{}; }
   void close_port();
   // `error` is that of Host::open_attachment().
@@ -111,6 +113,8 @@ class Attachment {
   // Empty if the attachment is bridged, and on a standby.
   std::optional<RoutedInterface> interface_;
   IngressPolicer policer_;
+  // Queued beyond the limit since the queue last had room.
+  size_t excess_control_bytes_ = 0;
   Time next_backlog_check_time_ = Time::min();
   Time port_empty_time_ = Time::min();
   // While it is present, egress waits in the link for room in the neighbor cache: after a takeover,

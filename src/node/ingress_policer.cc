@@ -2,6 +2,7 @@
 
 #include "base/gateway_timeouts.h"
 #include "base/protocol.h"
+#include "node/control_frame.h"
 
 namespace zinnia {
 namespace {
@@ -41,7 +42,22 @@ void IngressPolicer::credit_pause(IngressPause pause) {
   credit_expiry_ = pause.end + (pause.end - pause.start) + kCreditLifetime;
 }
 
+bool IngressPolicer::may_borrow_tokens(Bytes frame) const {
+  const auto compute_debt = [&](const Limit& limit) {
+    return limit.bucket.has_value()
+               ? Seconds(limit.bucket->get_ready_time() - refill_time_).count() * limit.tokens_per_s
+               : 0;
+  };
+  // The other frames wait no longer than a burst takes to refill.
+  const double max_packet_debt =
+      std::clamp<double>(packets_.tokens_per_s * Seconds(kBurstDuration).count(), kMinBurstPackets,
+                         kMaxExcessControlFrames);
+  return is_control_frame(frame) && compute_debt(packets_) < max_packet_debt &&
+         compute_debt(bytes_) < kMaxExcessControlBytes;
+}
+
 void IngressPolicer::refill_tokens(Time now) {
+  refill_time_ = now;
   for (Limit* limit : {&packets_, &bytes_}) {
     if (limit->bucket.has_value()) {
       limit->bucket->refill_tokens(now);

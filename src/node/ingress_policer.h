@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/bytes.h"
 #include "base/token_bucket.h"
 #include "zinnia/slice.pb.h"
 
@@ -23,12 +24,13 @@ class IngressPolicer {
 
   // Precedes each batch of admit_frame().
   void refill_tokens(Time now);
-  bool admit_frame(size_t size) {
-    if (!packets_.has_tokens() || !bytes_.has_tokens()) {
+  // A control frame may take its tokens on debt, which the other frames repay.
+  bool admit_frame(Bytes frame) {
+    if ((!packets_.has_tokens() || !bytes_.has_tokens()) && !may_borrow_tokens(frame)) {
       return false;
     }
     packets_.consume_tokens(1);
-    bytes_.consume_tokens(static_cast<double>(size));
+    bytes_.consume_tokens(static_cast<double>(frame.size()));
     return true;
   }
 
@@ -36,7 +38,7 @@ class IngressPolicer {
   struct Limit {
     bool has_tokens() const { return !bucket.has_value() || bucket->has_tokens() || credit > 0; }
     void consume_tokens(double tokens) {
-      if (bucket.has_value() && bucket->has_tokens()) {
+      if (bucket.has_value() && (bucket->has_tokens() || credit <= 0)) {
         bucket->consume_tokens(tokens);
       } else {
         credit = std::max(0.0, credit - tokens);
@@ -49,6 +51,9 @@ class IngressPolicer {
     double credit = 0;
   };
 
+  bool may_borrow_tokens(Bytes frame) const;
+
+  Time refill_time_{};
   Limit packets_;
   Limit bytes_;
   Time credited_until_{};

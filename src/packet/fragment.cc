@@ -1,7 +1,6 @@
 #include "packet/fragment.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "packet/checksum.h"
 #include "packet/ip_options.h"
@@ -101,21 +100,25 @@ void copy_congestion_mark(const PacketView& fragment, const PacketView& whole) {
 }
 
 void split_datagram(const PacketView& view, size_t max_size, uint32_t identification,
-                    std::vector<ByteVector>& frames) {
+                    std::vector<ByteVector>& frames, bool repeats_options) {
   const bool is_ipv4 = view.get_network_protocol() == NetworkProtocol::kIpv4;
-  const Ipv6Split split = is_ipv4 ? Ipv6Split() : find_ipv6_split(view);
-  const size_t repeated_size =
-      is_ipv4 ? get_ipv4_header_size(view.get_network_header()) : split.end;
-  const size_t header_size = repeated_size + (is_ipv4 ? 0 : kFragmentHeaderSize);
+  Ipv6Split split = is_ipv4 ? Ipv6Split() : find_ipv6_split(view);
+  size_t repeated_size = is_ipv4 ? get_ipv4_header_size(view.get_network_header()) : split.end;
+  const uint8_t next_header = view.get_network_header()[split.next_header_field];
   const size_t network_offset = view.get_network_header() - view.get_frame().data();
   const MutableBytes transport = view.get_transport_bytes();
   const Bytes payload(view.get_network_header() + repeated_size,
                       transport.data() + transport.size());
-  const size_t capacity = std::max(max_size, header_size + 8) - header_size;
   const FragmentHeader original =
       view.is_fragment() ? read_fragment_header(view) : FragmentHeader();
 
   for (size_t offset = 0; offset < payload.size();) {
+    if (offset != 0 && !repeats_options) {
+      split = {};
+      repeated_size = is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
+    }
+    const size_t header_size = repeated_size + (is_ipv4 ? 0 : kFragmentHeaderSize);
+    const size_t capacity = std::max(max_size, header_size + 8) - header_size;
     const bool is_last = payload.size() - offset <= capacity;
     const size_t size = is_last ? payload.size() - offset : capacity / 8 * 8;
     ByteVector& frame =
@@ -124,6 +127,7 @@ void split_datagram(const PacketView& view, size_t max_size, uint32_t identifica
     append_bytes(frame, payload.subspan(offset, size));
     uint8_t* header = &frame[network_offset];
     if (is_ipv4) {
+      header[0] = (header[0] & 0xf0) | header_size / 4;
       visit_options({header + kIpv4HeaderSize, header + header_size}, [&](MutableBytes option) {
         if (offset != 0 && (option[0] & kCopiedOptionFlag) == 0) {
           std::ranges::fill(option, kNoOperationOption);
@@ -134,7 +138,8 @@ void split_datagram(const PacketView& view, size_t max_size, uint32_t identifica
                              (is_last && !original.has_more_fragments ? 0 : kMoreFragments));
     } else {
       store_be16(header + 4, header_size + size - kIpv6HeaderSize);
-      header[split.end] = std::exchange(header[split.next_header_field], kIpv6Fragment);
+      header[split.end] = next_header;
+      header[split.next_header_field] = kIpv6Fragment;
       store_be16(header + split.end + 2, offset | (is_last ? 0 : 1));
       store_be32(header + split.end + 4, identification);
     }

@@ -27,8 +27,8 @@ void copy_congestion_mark(const PacketView& fragment, const PacketView& whole);
 
 // Appends to `frames` the fragments of `view`, a whole IP packet or an IPv4 fragment, each of at
 // most `max_size` IP bytes if that leaves room for 8 bytes of data. `identification` applies to
-// IPv6 only.
+// IPv6 only. Without `repeats_options`, only the first fragment has options or extension headers.
 void split_datagram(const PacketView& view, size_t max_size, uint32_t identification,
-                    std::vector<ByteVector>& frames);
+                    std::vector<ByteVector>& frames, bool repeats_options = true);
 
 }  // namespace zinnia

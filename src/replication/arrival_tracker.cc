@@ -9,6 +9,8 @@ constexpr Duration kMinOutageDuration = 500ms;
 constexpr Duration kSenderRetryTime = 250ms;
 // Less backpressure than this may come from the backlog of an outage, whose flows must not expire.
 constexpr Duration kMinSustainedBackpressure = 500ms;
+// Fewer retained outputs than this do not delay a health check's verdict.
+constexpr uint64_t kMinBacklogBytes = uint64_t{256} << 10;
 
 }  // namespace
 
@@ -67,10 +69,19 @@ Time ArrivalTracker::find_oldest_arrival(Time now) const {
 
 void ArrivalTracker::start_turn(Time now) {
   if (const std::optional<Time> begin = std::exchange(backpressure_begin_, std::nullopt)) {
-    min_expiry_time_ = std::max(min_expiry_time_, oldest_arrival_) + (now - *begin);
+    backpressure_time_ = std::max(backpressure_time_, oldest_arrival_) + (now - *begin);
     backpressure_duration_ += now - *begin;
     if (backpressure_duration_ >= kMinSustainedBackpressure) {
-      min_expiry_time_ = std::max(min_expiry_time_, first_term_begin_ + backpressure_duration_);
+      backpressure_time_ = std::max(backpressure_time_, first_term_begin_ + backpressure_duration_);
+    }
+    if (blockage_ == Blockage::kFullQueue) {
+      min_expiry_time_ = backpressure_time_;
+    } else if (blockage_ == Blockage::kPath) {
+      // A saturated path's receiver has a brief backlog after each repair, which must not add up.
+      receiver_wait_ = std::max(receiver_wait_ - (now - *begin), 0ns);
+      min_expiry_time_ = std::max(min_expiry_time_, backpressure_time_ - receiver_wait_);
+    } else {
+      receiver_wait_ = std::min(receiver_wait_ + (now - *begin), 2 * kMinSustainedBackpressure);
     }
   }
   oldest_arrival_ = find_oldest_arrival(now);
@@ -80,6 +91,11 @@ void ArrivalTracker::start_turn(Time now) {
     outage_begin_ = oldest_arrival_;
     outage_end_ = now + kSenderRetryTime;
   }
+}
+
+bool ArrivalTracker::is_backpressure_sustained() const {
+  return backpressure_time_ >=
+         std::max(oldest_arrival_, min_expiry_time_) + kMinSustainedBackpressure;
 }
 
 void ArrivalTracker::truncate_batch(uint32_t port, RecordBatch& batch, Time now) {
@@ -121,7 +137,15 @@ BatchTime ArrivalTracker::compute_timer_time(Time now) {
   // A set of one ignores its neighbors.
   const Time oldest = std::min({find_oldest_arrival(now), now < outage_end_ ? outage_begin_ : now,
                                 now < takeover_end_ || is_alone() ? inherited_arrival_ : now});
-  return build_batch_time({}, oldest, now);
+  BatchTime time = build_batch_time({}, oldest, now);
+  // Outputs are retained until they leave the slice, so this covers later vswitches' queues too.
+  for (size_t port = 0; ports_.size() == 2 && port < 2; ++port) {
+    const ReplicaState::Link& link = log_.get_state().get_links()[port];
+    if (link.outputs->get_end() > link.outputs->get_begin() + kMinBacklogBytes) {
+      time.oldest_outputs[port] = link.output_times.oldest_clock;
+    }
+  }
+  return time;
 }
 
 void ArrivalTracker::record_outputs(const TimeInterval& arrival, Time now) {

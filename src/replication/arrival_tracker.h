@@ -19,8 +19,15 @@ class ArrivalTracker {
 
   // Call before the batches of a turn.
   void start_turn(Time now);
-  // Call after them if input stays unread because its output has no room.
-  void record_backpressure(Time now) { backpressure_begin_ = now; }
+  // Why an output has no room. Only a wait for its receiver stops the expiry clock.
+  enum class Blockage : uint8_t { kReceiver, kPath, kFullQueue };
+  // Call after the batches if input stays unread while its output has no room.
+  void record_backpressure(Blockage blockage, Time now) {
+    blockage_ = backpressure_begin_.has_value() ? std::max(blockage_, blockage) : blockage;
+    backpressure_begin_ = now;
+  }
+  // As of start_turn(), a receiver has stopped the expiry clock for long.
+  bool is_backpressure_sustained() const;
   // The outputs of a batch share one arrival interval. If another vswitch may receive them, this
   // shortens `batch`, which is at the cursor of `port`, to the packets with the first one's
   // interval.
@@ -52,9 +59,15 @@ class ArrivalTracker {
   Time takeover_end_ = Time::min();
   // The time of the previous turn, if it ended with backpressure.
   std::optional<Time> backpressure_begin_;
-  // Backpressure can last indefinitely, so it advances this lower bound of the expiry clock.
+  Blockage blockage_ = Blockage::kReceiver;
+  // The oldest arrival plus the time for which that input has waited for a blocked output.
+  Time backpressure_time_ = Time::min();
+  // A path or a queue can stay full indefinitely. Meanwhile this lower bound of the expiry clock
+  // follows `backpressure_time_`.
   Time min_expiry_time_ = Time::min();
-  // That bound is not replicated. After sustained backpressure, a primary assumes that its input
+  // The recent time spent waiting for a receiver, less that spent waiting for a path.
+  Duration receiver_wait_{};
+  // These are not replicated. After sustained backpressure, a primary assumes that its input
   // also waited for a blocked output until `first_term_begin_`.
   Time first_term_begin_ = Time::min();
   Duration backpressure_duration_{};

@@ -98,22 +98,49 @@ TEST_F(PolicedFabricTest, TheNewFlowRateDropsNothingAfterAStall) {
   EXPECT_EQ(count_lost_packets(), 0);
 }
 
-// No backend answers, but that is unknown while earlier input from their side waits.
-TEST(HealthCheckWaitTest, ChecksDoNotFailWhileInputFromTheBackendsIsBlocked) {
+// No backend answers, and 14 MB are sent to an egress that does not read.
+class HealthCheckWaitTest : public testing::Test {
+ protected:
+  void block_egress(const std::string& backend_port, uint64_t queue_bytes) {
+    fabric.set_config("functions {id: 2 load_balancer {backend_port: '" + backend_port +
+                      R"(' services {
+        protocol: "udp" address: "198.51.100.1" port: 80 backends {address: "10.9.0.1"}
+        health_check {interval_s: 1 fall: 2}}}})");
+    fabric.set_contracted_rate(queue_bytes * 8 * 2);
+    fabric.packet_size = 1400;
+    fabric.blocked_attachments = {TestFabric::kEgressId};
+    fabric.run_for(500ms);
+    fabric.packet_interval = kNever;
+    fabric.run_for(5s);
+  }
+
+  std::string get_health() const {
+    return fabric.get_statistics(1).functions(0).backends(0).health();
+  }
+
+  void expect_failure_only_after_backlog() {
+    EXPECT_EQ(get_health(), "unknown");
+    fabric.resume_egress();
+    fabric.run_for(5s);
+    EXPECT_EQ(get_health(), "unhealthy");
+  }
+
   TestFabric fabric;
-  fabric.set_config(R"(functions {id: 2 load_balancer {services {
-      protocol: "udp" address: "198.51.100.1" port: 80 backends {address: "10.9.0.1"}
-      health_check {interval_s: 1 fall: 2}}}})");
-  fabric.publish_placement();
-  fabric.packet_size = 1400;
-  fabric.blocked_attachments = {TestFabric::kEgressId};
-  fabric.run_for(500ms);
-  fabric.packet_interval = kNever;
-  fabric.run_for(5s);
-  EXPECT_EQ(fabric.get_statistics(1).functions(0).backends(0).health(), "unknown");
-  fabric.resume_egress();
-  fabric.run_for(5s);
-  EXPECT_EQ(fabric.get_statistics(1).functions(0).backends(0).health(), "unhealthy");
+};
+
+TEST_F(HealthCheckWaitTest, ChecksDoNotFailWhileInputFromTheBackendsIsBlocked) {
+  block_egress("inside", 4 << 20);
+  expect_failure_only_after_backlog();
+}
+
+TEST_F(HealthCheckWaitTest, ChecksDoNotFailWhileTheyWaitInTheOutputQueue) {
+  block_egress("outside", 16'000'000);
+  expect_failure_only_after_backlog();
+}
+
+TEST_F(HealthCheckWaitTest, ChecksFailIfTheBacklogToTheClientsFitsTheQueue) {
+  block_egress("inside", 16'000'000);
+  EXPECT_EQ(get_health(), "unhealthy");
 }
 
 class IdleTimeoutTest : public PolicedFabricTest {
@@ -151,6 +178,42 @@ TEST_F(IdleTimeoutTest, ActiveFlowsSurviveAPauseOfTheBackups) {
   pause_nodes({2, 3}, 5s);
   EXPECT_EQ(count_lost_packets(), 0);
   EXPECT_EQ(count_created_flows(1), 10);
+}
+
+TEST_F(IdleTimeoutTest, KnownBugFlowsExpireWhileTheirGatewayIsCutOff) {
+  fabric.run_for(1s);
+  fabric.filter = [](size_t from, size_t to, Bytes) { return from != 0 && to != 0; };
+  fabric.run_for(5s);
+  fabric.filter = nullptr;
+  ASSERT_EQ(count_lost_packets(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_created_flows(1), 10) << "expired", "expired");
+}
+
+// The flow's packets arrive 0.5 s apart, and the burst between them needs 7 s on the path.
+TEST_F(IdleTimeoutTest, KnownBugAFlowExpiresBehindASaturatedPath) {
+  fabric.set_contracted_rate(256'000'000);
+  fabric.run_for(100ms);
+  // The gateway has no bottleneck.
+  fabric.filter = [&](size_t from, size_t, Bytes) {
+    fabric.bottleneck_bytes_per_s = from != 0 ? 2e6 : 0;
+    return true;
+  };
+  fabric.queue_limit = 20ms;
+  const ByteVector frame = build_frame({.source_port = 7});
+  fabric.inject_frame(frame, TestFabric::kIngressId);
+  fabric.packet_size = 1400;
+  fabric.packet_interval = 50us;
+  fabric.run_for(500ms);
+  fabric.inject_frame(frame, TestFabric::kIngressId);
+  fabric.packet_interval = 5ms;
+  fabric.run_for(15s);
+  fabric.packet_interval = kNever;
+  ASSERT_TRUE(
+      fabric.run_until([&] { return fabric.delivered.size() == fabric.sent_count + 2; }, 30s));
+  const uint64_t created_count =
+      count_created_flows(1) + count_created_flows(2) + count_created_flows(3);
+  ASSERT_GE(created_count, 11);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(created_count, 11) << "expired", "expired");
 }
 
 TEST_F(IdleTimeoutTest, ActiveFlowsSurviveALongFailover) {
@@ -202,12 +265,40 @@ TEST_F(BlockedEgressTest, FlowsOfTheOppositeDirectionExpireAfterAFailover) {
   EXPECT_LE(fabric.get_statistics(primary).functions(0).flow_count(), 10);
 }
 
-TEST_F(BlockedEgressTest, KnownBugFlowsOfTheBacklogExpire) {
-  fabric.run_for(5s);
-  fabric.resume_egress();
-  fabric.run_for(1s);
-  ASSERT_GE(count_created_flows(1), 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_created_flows(1), 10) << "FN-3", "FN-3");
+// The same with a queue of 16 MB, so that the gateway drops no packet of the flows.
+class QueuedBacklogTest : public IdleTimeoutTest {
+ protected:
+  QueuedBacklogTest() {
+    fabric.set_contracted_rate(256'000'000);
+    fabric.run_for(100ms);
+    block_egress();
+    fabric.run_for(5s);
+  }
+
+  size_t resume_and_count_lost_packets() {
+    fabric.run_for(5s);
+    fabric.resume_egress();
+    return count_lost_packets();
+  }
+};
+
+TEST_F(QueuedBacklogTest, ActiveFlowsSurvive) {
+  EXPECT_EQ(fabric.get_statistics(1).functions(0).flow_count(), 10);
+  EXPECT_EQ(resume_and_count_lost_packets(), 0);
+  EXPECT_EQ(count_created_flows(1), 10);
+}
+
+TEST_F(QueuedBacklogTest, ActiveFlowsSurviveAMove) {
+  ASSERT_TRUE(fabric.move_vswitch({4, 5, 6}));
+  EXPECT_EQ(resume_and_count_lost_packets(), 0);
+  EXPECT_EQ(count_created_flows(4), 0);
+}
+
+TEST_F(QueuedBacklogTest, ActiveFlowsSurviveAFailover) {
+  fabric.is_paused[1] = true;
+  ASSERT_TRUE(fabric.wait_for_primary({2, 3}));
+  EXPECT_EQ(resume_and_count_lost_packets(), 0);
+  EXPECT_EQ(count_created_flows(fabric.get_status(2).committed() ? 2 : 3), 0);
 }
 
 TEST_F(IdleTimeoutTest, AFirewallDropsLateRepliesWhileTheEgressIsBlocked) {

@@ -61,6 +61,16 @@ bool BackendPool::is_check_handshake(const PacketView& view) {
              : view.get_destination_port() == get_check_port(get_tcp_acknowledgement(view) - 1);
 }
 
+bool BackendPool::may_be_check_reply(const PacketView& view) {
+  if (view.get_network_protocol() == NetworkProtocol::kOther || view.is_fragment()) {
+    return false;
+  }
+  // An echo request of a check has no data.
+  return view.is_icmp()
+             ? view.get_icmp_kind() == IcmpKind::kReply && view.get_transport_bytes().size() == 8
+             : is_check_handshake(view) && (view.get_tcp_flags() & kTcpAck) != 0;
+}
+
 bool BackendPool::handle_check_reply(PacketBatch& batch, Packet& packet) {
   const PacketView& view = packet.view;
   const bool is_tcp = view.get_protocol() == kProtocolTcp;
@@ -103,6 +113,7 @@ bool BackendPool::handle_check_reply(PacketBatch& batch, Packet& packet) {
 }
 
 void BackendPool::run_checks(PacketBatch& batch) {
+  has_overdue_check_ = false;
   for (const Service& service : services_) {
     for (const BackendSettings& backend : service.settings.backends) {
       run_check(batch, service.settings, backend.id);
@@ -141,10 +152,12 @@ void BackendPool::run_check(PacketBatch& batch, const ServiceSettings& service,
   }
   if (value.is_check_pending != 0) {
     const Time deadline = find_check_deadline(record, check.interval, batch.get_clock());
-    // The reply may be among the waiting input.
-    if (batch.get_time().oldest_arrival < deadline) {
-      const Duration delay =
-          std::max<Duration>(deadline - batch.get_time().oldest_arrival, kMinCheckPollInterval);
+    // The check may be among the waiting outputs, or its reply among the waiting input.
+    const Time oldest_time =
+        std::min(batch.get_time().oldest_arrival, batch.get_oldest_output(backend_side_));
+    if (oldest_time < deadline) {
+      has_overdue_check_ |= deadline <= batch.get_clock();
+      const Duration delay = std::max<Duration>(deadline - oldest_time, kMinCheckPollInterval);
       next_check_ = std::min(next_check_, batch.get_clock() + delay);
       return;
     }

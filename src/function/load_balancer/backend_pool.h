@@ -108,6 +108,8 @@ class BackendPool {
   // True for the SYN of any load balancer's TCP check and for its SYN-ACK, and for one in 4,096
   // other handshakes from the same ports.
   static bool is_check_handshake(const PacketView& view);
+  // True for every frame that passes a health check of any load balancer, and for few others.
+  static bool may_be_check_reply(const PacketView& view);
   // Consumes `packet` and returns true if it answers a health check. It came from the backends.
   bool handle_check_reply(PacketBatch& batch, Packet& packet);
 
@@ -117,6 +119,8 @@ class BackendPool {
 
   // Runs a bounded step of health checks and drain deadlines.
   void run_timer(PacketBatch& batch);
+  // True if only waiting packets keep a health check from failing.
+  bool has_overdue_check() const { return has_overdue_check_; }
   Time get_next_timer() const;
 
   // The backends with needs_sweep.
@@ -164,6 +168,7 @@ class BackendPool {
   // becomes primary again, old values only make the timer run early.
   bool needs_synchronization_ = false;
   Time next_check_ = kNever;
+  bool has_overdue_check_ = false;
   Tick next_drain_deadline_ = kNoDeadline;
   std::vector<uint64_t> backends_to_sweep_;
   // By backend ID.

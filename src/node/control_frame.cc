@@ -1,0 +1,16 @@
+#include "node/control_frame.h"
+
+#include "attachment/neighbor_message.h"
+#include "function/load_balancer/backend_pool.h"
+
+namespace zinnia {
+
+bool is_control_frame(Bytes frame) {
+  PacketView view;
+  // PacketView does not write to the frame.
+  return frame.size() <= kMaxControlFrameSize &&
+         view.parse_frame({const_cast<uint8_t*>(frame.data()), frame.size()}) == ParseResult::kOk &&
+         (parse_neighbor_message(view).has_value() || BackendPool::may_be_check_reply(view));
+}
+
+}  // namespace zinnia

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/bytes.h"
+
+namespace zinnia {
+
+inline constexpr size_t kMaxControlFrameSize = 128;
+// By how much control frames may exceed an attachment's burst, and its queue's limit.
+inline constexpr size_t kMaxExcessControlFrames = 1024;
+inline constexpr size_t kMaxExcessControlBytes = kMaxExcessControlFrames * kMaxControlFrameSize;
+
+// True for ARP, its IPv6 equivalents, and the replies to health checks. The loss of a few of them
+// would stop other traffic.
+bool is_control_frame(Bytes frame);
+
+}  // namespace zinnia
