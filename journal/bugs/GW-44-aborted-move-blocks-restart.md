@@ -10,6 +10,8 @@ process of a restart in place stops the gateway after 30 s of that.
 **Fix.** An attraction does not count as a move once its lease has been over for two address lifetimes.
 At first one with held frames still blocked the handover. The successor now inherits them, and forwards or counts them when it learns the outcome.
 
+A main process that has the controller's start of a move and not its end still refuses to restart, and continues unchanged, as [documented](../../docs/switch.md#restart-in-place).
+
 **Cost.** A successor of 0.2.0 drops those frames uncounted.
 
 **Tests.** `MissedAbortTest.*`. Each failed before its part of the fix.

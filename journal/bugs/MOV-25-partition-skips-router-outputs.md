@@ -39,4 +39,5 @@ The first build lost 7 of 36 packets of a flow with mixed sizes, because its sma
 - a later packet that it could rebuild, presumably why 24 of 25 variants with mixed sizes and a vswitch before the router lost packets.
 
 The report is also missing or does not match if the receiver is of 0.2.0, or if the partition ends or a primary changes during the skip.
-Of the other variants, 64 of 94 that were aimed at that moment lost packets, and 2 of 81 that were not. `RedeliveryKnownBug.*` is an expected failure.
+Of the other variants, 64 of 94 that were aimed at that moment lost packets, and 2 of 81 that were not.
+Of 250 random runs with routers and `site_diversity`, seed 113 lost two packets, and was not traced. It passes in a later build. `RedeliveryKnownBug.*` is an expected failure.
