@@ -194,17 +194,20 @@ std::vector<HttpRoute> Api::create_slice_routes() {
        "/v1/slices/*/statistics",
        {"stale"},
        std::bind_front(&Api::get_statistics, this),
-       {"Read a slice's counters", nullptr, proto::SliceStatistics::descriptor()}},
+       {"Read a slice's counters", nullptr, proto::SliceStatistics::descriptor()},
+       Scheduling::kSwitchQuery},
       {"GET",
        "/v1/slices/*/flows",
        {"vswitch", "limit", "cursor", "stale"},
        std::bind_front(&Api::get_flows, this),
-       {"List a slice's flows", nullptr, proto::FlowList::descriptor()}},
+       {"List a slice's flows", nullptr, proto::FlowList::descriptor()},
+       Scheduling::kSwitchQuery},
       {"GET",
        "/v1/slices/*/mappings",
        {"vswitch", "function", "limit", "cursor", "stale"},
        std::bind_front(&Api::get_mappings, this),
-       {"Read a NAT's mapping log", nullptr, proto::MappingLogPage::descriptor()}},
+       {"Read a NAT's mapping log", nullptr, proto::MappingLogPage::descriptor()},
+       Scheduling::kSwitchQuery},
   };
 }
 

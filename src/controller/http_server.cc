@@ -11,15 +11,17 @@
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/strand.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <thread>
 
 #include "controller/access_policy.h"
+#include "controller/serial_queue.h"
 #include "transport/acceptor.h"
 
 namespace zinnia {
 namespace {
+
+using TaskPoster = std::function<void(std::function<void()>)>;
 
 constexpr size_t kReservedThreadCount = 16;
 
@@ -177,10 +179,9 @@ struct HttpServer::State {
         std::move(stream),
         [this, principal, peer, admission = *std::move(admission)](HttpMessage message,
                                                                    HttpReplyCallback callback) {
-          const auto executor = select_executor(principal, message);
-          boost::asio::post(executor, [this, principal, peer, arrival_time = read_clock(),
-                                       message = std::move(message),
-                                       callback = std::move(callback)]() mutable {
+          const TaskPoster post_task = select_queue(principal, message);
+          post_task([this, principal, peer, arrival_time = read_clock(),
+                     message = std::move(message), callback = std::move(callback)]() mutable {
             HttpReply reply = handle_request(principal, message, arrival_time);
             const bool is_read = message.method == "GET" || message.method == "HEAD";
             spdlog::log(is_read && reply.status != 403 ? spdlog::level::debug : spdlog::level::info,
@@ -209,18 +210,23 @@ struct HttpServer::State {
                                                                   : kMaxRequestBodySize;
   }
 
-  boost::asio::any_io_executor select_executor(const Principal& principal,
-                                               const HttpMessage& message) {
+  TaskPoster select_queue(const Principal& principal, const HttpMessage& message) {
     std::string parameter;
     const HttpRoute* route = find_route(message, parameter);
     const Scheduling scheduling = route != nullptr ? route->scheduling : Scheduling::kShared;
-    if (scheduling == Scheduling::kSerialPerClient && principal.role != Role::kOperator) {
-      return strands
-          .try_emplace({principal, is_stale_read(message)}, handler_threads.get_executor())
-          .first->second;
+    const bool is_query = scheduling == Scheduling::kSwitchQuery;
+    boost::asio::thread_pool& pool =
+        scheduling == Scheduling::kReserved
+            ? reserved_threads
+            : handler_pools.try_emplace({principal.role, is_query}, kHttpThreadCount).first->second;
+    if ((scheduling == Scheduling::kSerialPerClient && principal.role != Role::kOperator) ||
+        (is_query && principal.role == Role::kTenant)) {
+      return std::bind_front(
+          &SerialQueue::post_task,
+          &serial_queues.try_emplace({principal, is_query, is_stale_read(message)}, pool)
+               .first->second);
     }
-    return (scheduling == Scheduling::kReserved ? reserved_threads : handler_threads)
-        .get_executor();
+    return [&pool](std::function<void()> task) { boost::asio::post(pool, std::move(task)); };
   }
 
   HttpReply handle_request(const Principal& principal, HttpMessage& message, Time arrival_time) {
@@ -244,11 +250,12 @@ struct HttpServer::State {
   TlsIdentityPointer tls;
   ClientLimiter limiter;
   EventLoop loop;
-  boost::asio::thread_pool handler_threads{kHttpThreadCount};
+  // By role, and by whether the requests are switch queries.
+  std::map<std::pair<Role, bool>, boost::asio::thread_pool> handler_pools;
   boost::asio::thread_pool reserved_threads{kReservedThreadCount};
-  // By client and is_stale_read(), so that a stale read follows no request that waits for a quorum.
-  std::map<std::pair<Principal, bool>, boost::asio::strand<boost::asio::thread_pool::executor_type>>
-      strands;
+  // By client, pool and is_stale_read(), so that a stale read follows no request that waits for a
+  // quorum.
+  std::map<std::tuple<Principal, bool, bool>, SerialQueue> serial_queues;
   std::unique_ptr<Acceptor> acceptor;
   std::thread loop_thread;
 };
@@ -263,7 +270,9 @@ HttpServer::~HttpServer() {
   state_->loop.stop();
   state_->loop_thread.join();
   state_->acceptor.reset();
-  state_->handler_threads.join();
+  for (auto& [key, pool] : state_->handler_pools) {
+    pool.join();
+  }
   state_->reserved_threads.join();
   // Sends the replies of the last handlers.
   state_->loop.post_task([this] { state_->loop.stop(); });

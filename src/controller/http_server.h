@@ -21,7 +21,8 @@ class Descriptor;
 
 namespace zinnia {
 
-// Each running handler occupies one thread; further requests wait for a free one.
+// Each running handler occupies one thread of a pool; further requests wait for a free one. Each
+// role has one pool of this size for switch queries, and one for its other requests.
 inline constexpr size_t kHttpThreadCount = 64;
 
 struct HttpRequest {
@@ -55,6 +56,8 @@ enum class Scheduling {
   kReserved,
   // May occupy the event loop for long. Only an operator can run several such requests at once.
   kSerialPerClient,
+  // Waits for switches, on threads that no other kind of request uses. A tenant runs one at a time.
+  kSwitchQuery,
 };
 
 struct HttpRoute {

@@ -29,8 +29,12 @@ std::vector<HttpRoute> Api::create_monitoring_routes() {
                  ? create_reply(run_request(loop_, controller_, request.path_parameter, body))
                  : status;
     };
-    return {
-        "POST", path, {"stale"}, handler, {summary, Request::descriptor(), Result::descriptor()}};
+    return {"POST",
+            path,
+            {"stale"},
+            handler,
+            {summary, Request::descriptor(), Result::descriptor()},
+            Scheduling::kSwitchQuery};
   };
   return {
       {"GET",

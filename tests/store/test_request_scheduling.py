@@ -10,6 +10,7 @@ import time
 
 import pytest
 
+from harness import wait_until
 from tls_group import start_tls_group
 
 SLICE = {"attachments": [{"name": name, "gateway": "gw1", "stream": {"listen": f"unix:/{name}"}}
@@ -121,3 +122,19 @@ def test_status_answers_before_queued_requests(group):
     assert not group.call_api("c1", "status")["quorum"]
     answered, _, _ = select.select([connection.sock for connection in connections], [], [], 0)
     assert len(answered) < 8 * THREAD_COUNT
+
+
+def test_an_operators_read_answers_before_the_queued_requests_of_tenants(group):
+    names = [f"t{index}" for index in range(THREAD_COUNT)]
+    for name in names:
+        group.run_pki("issue", "tenant", name, group.get_tls_directory(name))
+    # The last update of each tenant ends after 30 s.
+    connections = {name: open_connections(group, name, 10) for name in names}
+    for name, writers in connections.items():
+        for connection in writers:
+            connection.request("PUT", f"/v1/slices/{name}", json.dumps(SLICE))
+    wait_until(lambda: group.read_log("c1").count("api: PUT") > THREAD_COUNT, "the second updates")
+    (reader,) = open_connections(group, "admin", 1)
+    reader.request("GET", "/v1/slices/acme?stale=true")
+    assert reader.getresponse().status == 404
+    assert group.read_log("c1").count("api: PUT") < 8 * THREAD_COUNT
