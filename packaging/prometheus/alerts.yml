@@ -28,7 +28,8 @@ groups:
       - alert: ZinniaSwitchDown
         expr: >-
           max by (switch, site) (zinnia_switch_connected) == 0
-          and max by (switch, site) (zinnia_switch_schedulable) == 1
+          and max by (switch, site)
+          (zinnia_switch_schedulable unless on (instance) zinnia:outdated_controller) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -49,8 +50,13 @@ groups:
 
   - name: zinnia-slices
     rules:
+      # It has no quorum while another has one, so its placements and slices may be out of date.
+      - record: zinnia:outdated_controller
+        expr: zinnia_store_quorum < scalar(max(zinnia_store_quorum))
       - alert: ZinniaVSwitchUnavailable
-        expr: min by (slice, vswitch) (zinnia_vswitch_health{health="unavailable"}) == 1
+        expr: >-
+          min by (slice, vswitch) (zinnia_vswitch_health{health="unavailable"}
+          unless on (instance) zinnia:outdated_controller) == 1
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -58,9 +64,11 @@ groups:
       - alert: ZinniaVSwitchDegraded
         # A controller that is cut off from the primary reports `unavailable` instead.
         expr: >-
-          max by (slice, vswitch) (zinnia_vswitch_health{health="degraded"}) == 1
+          max by (slice, vswitch) (zinnia_vswitch_health{health="degraded"}
+          unless on (instance) zinnia:outdated_controller) == 1
           and min by (slice, vswitch)
-          (sum without (health) (zinnia_vswitch_health{health=~"degraded|unavailable"})) == 1
+          (sum without (health) (zinnia_vswitch_health{health=~"degraded|unavailable"})
+          unless on (instance) zinnia:outdated_controller) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -71,7 +79,9 @@ groups:
         annotations:
           summary: "{{ $labels.slice }}/{{ $labels.vswitch }} lost its state within the last hour."
       - alert: ZinniaAttachmentDown
-        expr: max by (slice, attachment) (zinnia_attachment_ready) == 0
+        expr: >-
+          max by (slice, attachment)
+          (zinnia_attachment_ready unless on (instance) zinnia:outdated_controller) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -85,7 +95,8 @@ groups:
       - alert: ZinniaFlowTableNearlyFull
         expr: >-
           max by (slice, vswitch, function) (zinnia_function_flows)
-          / on (slice) group_left max by (slice) (zinnia_slice_flow_limit) > 0.9
+          / on (slice) group_left max by (slice)
+          (zinnia_slice_flow_limit unless on (instance) zinnia:outdated_controller) > 0.9
         for: 5m
         labels: {severity: warning}
         annotations:

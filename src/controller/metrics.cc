@@ -2,6 +2,7 @@
 
 #include <prometheus/text_serializer.h>
 
+#include <set>
 #include <string_view>
 
 #include "config/scalar_text.h"
@@ -20,6 +21,7 @@ struct Snapshot {
   std::vector<uint64_t> flow_limits;
   std::map<MoveView::State, size_t> move_counts;
   LoadRegistry registry;
+  std::set<std::string> connected_switch_names;
 };
 
 Labels append_label(Labels labels, std::string name, std::string value) {
@@ -59,6 +61,11 @@ Snapshot take_snapshot(Controller& controller) {
   Snapshot snapshot{.switches = reconciler.list_switches(),
                     .slices = reconciler.list_slices(),
                     .registry = controller.get_switch_server().get_load_registry()};
+  for (const proto::SwitchView& view : snapshot.switches.switches()) {
+    if (view.connected()) {
+      snapshot.connected_switch_names.insert(view.name());
+    }
+  }
   for (const proto::SliceView& slice : snapshot.slices.slices()) {
     snapshot.flow_limits.push_back(reconciler.get_slice_limits(slice.name()).flows());
     for (const proto::VSwitchView& vswitch : slice.vswitches()) {
@@ -174,7 +181,7 @@ void add_function(const Labels& labels, const proto::FunctionStatistics& functio
   }
 }
 
-void add_vswitch(const Labels& labels, const proto::VSwitchView& view, const LoadRegistry& registry,
+void add_vswitch(const Labels& labels, const proto::VSwitchView& view, const Snapshot& snapshot,
                  FamilySet& set) {
   add_health("vswitch_health", labels, view.health(), set);
   set.add_sample("vswitch_info", "Always one. Names the primary.",
@@ -183,7 +190,8 @@ void add_vswitch(const Labels& labels, const proto::VSwitchView& view, const Loa
                  view.failover_count());
   set.add_sample("vswitch_state_lost_timestamp_seconds",
                  "Unix time of the last loss of state, or zero.", labels, view.state_lost_at_s());
-  if (const auto* statistics = registry.find_statistics(view.primary(), view.id())) {
+  if (const auto* statistics = snapshot.registry.find_statistics(view.primary(), view.id());
+      statistics != nullptr && snapshot.connected_switch_names.contains(view.primary())) {
     set.add_sample("vswitch_state_bytes", "State memory of the primary.", labels,
                    statistics->state_bytes());
     set.add_sample("vswitch_replication_lag_bytes",
@@ -195,7 +203,7 @@ void add_vswitch(const Labels& labels, const proto::VSwitchView& view, const Loa
   }
 }
 
-void add_slice(const proto::SliceView& slice, uint64_t flow_limit, const LoadRegistry& registry,
+void add_slice(const proto::SliceView& slice, uint64_t flow_limit, const Snapshot& snapshot,
                FamilySet& set) {
   const Labels labels = {{"slice", slice.name()}};
   const auto get_endpoint_labels = [&](const std::string& name, const char* kind) {
@@ -205,15 +213,15 @@ void add_slice(const proto::SliceView& slice, uint64_t flow_limit, const LoadReg
   set.add_sample("slice_flow_limit", "Flows that each function of the slice may hold.", labels,
                  flow_limit);
   for (const proto::VSwitchView& vswitch : slice.vswitches()) {
-    add_vswitch(append_label(labels, "vswitch", vswitch.name()), vswitch, registry, set);
-    add_traffic(get_endpoint_labels(vswitch.name(), "vswitch"), registry.find_totals(vswitch.id()),
-                set);
+    add_vswitch(append_label(labels, "vswitch", vswitch.name()), vswitch, snapshot, set);
+    add_traffic(get_endpoint_labels(vswitch.name(), "vswitch"),
+                snapshot.registry.find_totals(vswitch.id()), set);
   }
   for (const proto::AttachmentView& attachment : slice.attachments()) {
     set.add_sample("attachment_ready", "Whether the gateway has opened the attachment.",
                    append_label(labels, "attachment", attachment.name()), attachment.ready());
     add_traffic(get_endpoint_labels(attachment.name(), "attachment"),
-                registry.find_totals(attachment.id()), set);
+                snapshot.registry.find_totals(attachment.id()), set);
   }
 }
 
@@ -232,7 +240,7 @@ std::string format_metrics(EventLoop& loop, Controller& controller,
     add_switch(view, set);
   }
   for (int index = 0; index < snapshot.slices.slices_size(); ++index) {
-    add_slice(snapshot.slices.slices(index), snapshot.flow_limits[index], snapshot.registry, set);
+    add_slice(snapshot.slices.slices(index), snapshot.flow_limits[index], snapshot, set);
   }
   for (const MoveView::State state : {MoveView::STATE_QUEUED, MoveView::STATE_COPYING,
                                       MoveView::STATE_ARMED, MoveView::STATE_ABORTING}) {

@@ -46,6 +46,31 @@ tests:
           - exp_labels: {severity: warning, slice: acme, vswitch: edge}
             exp_annotations: {summary: acme/edge lacks a backup.}
 
+  - name: a controller without a quorum counts only while no other has one
+    interval: 1m
+    input_series:
+      - {series: 'zinnia_store_quorum{instance="c1"}', values: 1x4 0x5}
+      - {series: 'zinnia_store_quorum{instance="c2"}', values: 0x10}
+      - series: 'zinnia_vswitch_health{instance="c1",slice="acme",vswitch="edge",health="unavailable"}'
+        values: 1x10
+      - series: 'zinnia_vswitch_health{instance="c2",slice="acme",vswitch="edge",health="unavailable"}'
+        values: 0x4 1x5
+      - {series: 'zinnia_attachment_ready{instance="c1",slice="acme",attachment="lan"}', values: 0x10}
+      - {series: 'zinnia_attachment_ready{instance="c2",slice="acme",attachment="lan"}', values: 1x10}
+      - {series: 'zinnia_attachment_ready{instance="c2",slice="deleted",attachment="lan"}', values: 0x10}
+    alert_rule_test:
+      - alertname: ZinniaVSwitchUnavailable
+        eval_time: 3m
+        exp_alerts: &unavailable
+          - exp_labels: {severity: critical, slice: acme, vswitch: edge}
+            exp_annotations: {summary: acme/edge forwards no packets.}
+      - {alertname: ZinniaVSwitchUnavailable, eval_time: 9m, exp_alerts: *unavailable}
+      - alertname: ZinniaAttachmentDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, slice: acme, attachment: lan}
+            exp_annotations: {summary: Attachment lan of acme is not ready.}
+
   - name: a loss of state alerts for one hour
     interval: 1m
     input_series:
