@@ -8,6 +8,7 @@ namespace zinnia {
 namespace {
 
 constexpr size_t kMaxCaptureCount = 4;
+constexpr size_t kMaxFinishedCaptureCount = 1024;
 constexpr size_t kMaxBufferedBytes = size_t{4} << 20;
 // Bounds the work of one query on the packet thread.
 constexpr size_t kMaxPageBytes = size_t{256} << 10;
@@ -19,6 +20,11 @@ constexpr Duration kEvictionTimeout = 10s;
 // Includes an allowance for the message and its heap blocks.
 size_t get_charged_bytes(size_t frame_size) { return frame_size + 128; }
 
+auto find_least_recent(const auto& captures) {
+  return std::ranges::min_element(captures, {},
+                                  [](const auto& entry) { return entry.second.request_time; });
+}
+
 }  // namespace
 
 PacketCaptures::PacketCaptures(Scheduler& scheduler)
@@ -27,18 +33,13 @@ PacketCaptures::PacketCaptures(Scheduler& scheduler)
 absl::Status PacketCaptures::answer_query(const proto::CaptureQuery& query, Time now,
                                           proto::CapturePage& page) {
   const proto::CaptureRequest& request = query.request();
+  captures_.insert(finished_captures_.extract(request.id()));
   if (!captures_.contains(request.id())) {
     if (request.action() != proto::CaptureRequest::ACTION_START) {
       return absl::NotFoundError("the capture has timed out, or the gateway has restarted");
     }
     if (captures_.size() >= kMaxCaptureCount) {
-      std::erase_if(captures_, [](const auto& entry) {
-        return entry.second.is_stopped && entry.second.packets.empty();
-      });
-    }
-    if (captures_.size() >= kMaxCaptureCount) {
-      const auto oldest = std::ranges::min_element(
-          captures_, {}, [](const auto& entry) { return entry.second.request_time; });
+      const auto oldest = find_least_recent(captures_);
       if (now < oldest->second.request_time + kEvictionTimeout) {
         return absl::ResourceExhaustedError(
             fmt::format("the attachment has {} captures already", kMaxCaptureCount));
@@ -62,6 +63,12 @@ absl::Status PacketCaptures::answer_query(const proto::CaptureQuery& query, Time
     page_bytes += get_charged_bytes(capture.packets[index].frame().size());
   }
   page.set_missed_count(capture.missed_count);
+  if (capture.is_stopped && capture.packets.empty()) {
+    if (finished_captures_.size() == kMaxFinishedCaptureCount) {
+      finished_captures_.erase(find_least_recent(finished_captures_));
+    }
+    finished_captures_.insert(captures_.extract(request.id()));
+  }
   return absl::OkStatus();
 }
 
@@ -85,12 +92,14 @@ void PacketCaptures::copy_frames(Bytes records, bool is_egress, Time now) {
 }
 
 Time PacketCaptures::expire_captures(Time now) {
-  std::erase_if(captures_, [now](const auto& entry) {
-    return entry.second.request_time + kIdleTimeout <= now;
-  });
   Time deadline = kNever;
-  for (const auto& [id, capture] : captures_) {
-    deadline = std::min(deadline, capture.request_time + kIdleTimeout);
+  for (auto* captures : {&captures_, &finished_captures_}) {
+    std::erase_if(*captures, [now](const auto& entry) {
+      return entry.second.request_time + kIdleTimeout <= now;
+    });
+    for (const auto& [id, capture] : *captures) {
+      deadline = std::min(deadline, capture.request_time + kIdleTimeout);
+    }
   }
   return deadline;
 }

@@ -43,6 +43,8 @@ class PacketCaptures {
   Time expire_captures(Time now);
 
   std::map<uint64_t, Capture> captures_;
+  // Stopped and empty. Their clients keep asking while they read other attachments.
+  std::map<uint64_t, Capture> finished_captures_;
   Task task_;
 };
 
