@@ -1,6 +1,7 @@
 #include "planner/home_return.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace zinnia::planner {
 namespace {
@@ -23,7 +24,7 @@ class HomeReturn {
         replace_substitute(home, home_index == 0);
       }
     }
-    if (!restore_primary() || !is_diversity_kept()) {
+    if (!restore_primary() || !restore_diversity()) {
       assignment_.set_replicas(index_, vswitch_.replicas);
     }
     return replicas_ != vswitch_.replicas;
@@ -48,8 +49,9 @@ class HomeReturn {
   void replace_substitute(Index home, bool is_primary) {
     size_t substitute = replicas_.size();
     const auto get_rank = [&](size_t index) {
-      return std::pair(count_excess_replicas(get_site(replicas_[index])),
-                       (index == 0) == is_primary);
+      return std::tuple(
+          vswitch_.site_diversity && is_primary && get_site(replicas_[index]) == get_site(home),
+          count_excess_replicas(get_site(replicas_[index])), (index == 0) == is_primary);
     };
     for (size_t index = 0; index < replicas_.size(); ++index) {
       if (std::ranges::count(vswitch_.home, replicas_[index]) == 0 &&
@@ -86,10 +88,23 @@ class HomeReturn {
     return get_site(replicas_.front()) == site;
   }
 
-  bool is_diversity_kept() const {
-    return !vswitch_.site_diversity || std::ranges::count_if(replicas_, [&](Index host) {
-                                         return get_site(host) == get_site(replicas_.front());
-                                       }) == 1;
+  // Moves backups from the site to which the primary returns to the site that it leaves. Returns
+  // whether site_diversity is satisfied afterwards.
+  bool restore_diversity() {
+    const Index site = get_site(replicas_.front());
+    const Index former_site = get_site(vswitch_.replicas.front());
+    for (size_t index = 1; vswitch_.site_diversity && index < replicas_.size(); ++index) {
+      if (get_site(replicas_[index]) != site) {
+        continue;
+      }
+      const Index target = assignment_.find_target(
+          index_, index, former_site, fleet_.max_utilization, vswitch_.avoided_switches);
+      if (former_site == site || target == kNoIndex) {
+        return false;
+      }
+      assignment_.set_replica(index_, index, target);
+    }
+    return true;
   }
 
   const Fleet& fleet_;

@@ -10,6 +10,13 @@ namespace {
 // A replacement goes to the best of this many switches, and further only if none has capacity.
 constexpr size_t kTargetSampleSize = 32;
 
+bool fails_over_to_other_site(const Fleet& fleet, const Assignment& assignment, Index vswitch) {
+  const std::vector<Index>& replicas = assignment.get_replicas(vswitch);
+  const auto get_site = [&](Index host) { return fleet.switches[host].site; };
+  return fleet.vswitches[vswitch].site_diversity && replicas.size() > 1 &&
+         std::ranges::count(replicas, get_site(replicas.front()), get_site) == 1;
+}
+
 // Simulates the repairs that follow the loss of one machine.
 class MachineLoss {
  public:
@@ -23,6 +30,10 @@ class MachineLoss {
     std::vector<Index> replicas = assignment_.get_replicas(index);
     const auto is_lost = [&](Index host) { return fleet_.switches[host].machine == machine_; };
     const bool needs_primary = is_lost(replicas.front());
+    if (needs_primary && fails_over_to_other_site(fleet_, assignment_, index)) {
+      return get_site(replicas.front()) == get_site(hosts_.front()) ? replace_backups(index)
+                                                                    : promote_backup(index);
+    }
     std::erase_if(replicas, is_lost);
     Index replacement = choose_replacement(index, vswitch.get_load(needs_primary ? 0 : 1));
     if (needs_primary && replacement != kNoIndex &&
@@ -35,13 +46,42 @@ class MachineLoss {
         return false;
       }
     }
-    const Load role_load = vswitch.primary_load - vswitch.backup_load;
-    const auto get_rank = [&](Index host) { return predict_utilization(host, role_load); };
-    return !needs_primary || replicas.empty() ||
-           add_load(std::ranges::min(replicas, {}, get_rank), role_load);
+    return !needs_primary || add_primary_role(vswitch, replicas);
   }
 
  private:
+  Index get_site(Index host) const { return fleet_.switches[host].site; }
+
+  bool add_primary_role(const VSwitch& vswitch, const std::vector<Index>& backups) {
+    const Load role_load = vswitch.primary_load - vswitch.backup_load;
+    const auto get_rank = [&](Index host) { return predict_utilization(host, role_load); };
+    return backups.empty() || add_load(std::ranges::min(backups, {}, get_rank), role_load);
+  }
+
+  // The lost primary's site gets all backups, and later the primary role again.
+  bool replace_backups(Index index) {
+    const VSwitch& vswitch = fleet_.vswitches[index];
+    std::vector<Index> backups;
+    while (backups.size() + 1 < vswitch.replicas.size()) {
+      const Index host = choose_replacement(index, vswitch.get_load(backups.size()), backups);
+      if (host == kNoIndex) {
+        break;
+      }
+      backups.push_back(host);
+      if (!add_load(host, vswitch.backup_load)) {
+        return false;
+      }
+    }
+    return add_primary_role(vswitch, backups);
+  }
+
+  // The backups' site gets the primary role.
+  bool promote_backup(Index index) {
+    std::vector<Index> backups = assignment_.get_replicas(index);
+    std::erase_if(backups, [&](Index host) { return get_site(host) != get_site(hosts_.front()); });
+    return add_primary_role(fleet_.vswitches[index], backups);
+  }
+
   // Relative to kFullUtilization, among the resources that `load` increases.
   double predict_utilization(Index host, const Load& load) const {
     Load usage = assignment_.get_usage(host) + load;
@@ -60,12 +100,15 @@ class MachineLoss {
     return fits;
   }
 
-  Index choose_replacement(Index vswitch, const Load& load) {
+  Index choose_replacement(Index vswitch, const Load& load,
+                           const std::vector<Index>& earlier_replacements = {}) {
+    const auto get_machine = [&](Index host) { return fleet_.switches[host].machine; };
     std::pair best(kInfinity, kNoIndex);
     for (size_t count = 0; count < hosts_.size() && (count < kTargetSampleSize || best.first > 1);
          ++count) {
       const Index host = hosts_[next_host_index_++ % hosts_.size()];
-      if (assignment_.is_machine_free(vswitch, kNoIndex, host)) {
+      if (assignment_.is_machine_free(vswitch, kNoIndex, host) &&
+          std::ranges::count(earlier_replacements, get_machine(host), get_machine) == 0) {
         best = std::min(best, {predict_utilization(host, load), host});
       }
     }
@@ -116,10 +159,17 @@ Index find_critical_machine(const Fleet& fleet, const Assignment& assignment,
   }
   std::map<Index, std::vector<Index>> vswitches_by_machine;
   for (Index vswitch = 0; vswitch < fleet.vswitches.size(); ++vswitch) {
+    bool has_listed_replica = false;
     for (const Index host : assignment.get_replicas(vswitch)) {
       if (is_listed[host]) {
         vswitches_by_machine[fleet.switches[host].machine].push_back(vswitch);
+        has_listed_replica = true;
       }
+    }
+    const Switch& primary = fleet.switches[assignment.get_replicas(vswitch).front()];
+    if (has_listed_replica && primary.site != fleet.switches[hosts.front()].site &&
+        fails_over_to_other_site(fleet, assignment, vswitch)) {
+      vswitches_by_machine[primary.machine].push_back(vswitch);
     }
   }
   for (auto& [machine, vswitches] : vswitches_by_machine) {

@@ -15,6 +15,8 @@ bool has_machine_reserve(const Fleet& fleet, std::span<const Index> hosts, const
 
 // Returns a machine of `hosts` whose replicas and primary roles do not fit on the others within
 // kFullUtilization, or kNoIndex. A replica for which no distinct machine remains is left out.
+// The machine may also be one of another site, whose primaries with site_diversity fail over to
+// `hosts`.
 Index find_critical_machine(const Fleet& fleet, const Assignment& assignment,
                             std::span<const Index> hosts);
 

@@ -104,6 +104,46 @@ TEST(ConsolidationTest, EveryVSwitchCanBeProtectedAgainAfterTheLossOfAnyMachine)
   }
 }
 
+// Sites 0 and 1 have 12 switches each. Each of 12 vswitches has its two backups in site 1.
+Fleet make_diverse_fleet(const Load& primary_load, const Load& backup_load) {
+  std::vector<Index> sites(12, 0);
+  sites.resize(24, 1);
+  Fleet fleet = make_small_fleet(sites);
+  for (Index index = 0; index < 12; ++index) {
+    fleet.vswitches.push_back({.replicas = {index, 12 + index, 12 + (index + 1) % 12},
+                               .primary_load = primary_load,
+                               .backup_load = backup_load,
+                               .site_diversity = true});
+  }
+  return fleet;
+}
+
+TEST(ConsolidationTest, ThePrimariesSiteCanHoldBothBackupsAfterAFailoverToAnotherSite) {
+  Fleet fleet = make_diverse_fleet({{100, 0, 0, 0}}, {{100, 0, 0, 0}});
+  for (Switch& host : fleet.switches) {
+    host.capacity[kFlows] = 750;
+  }
+  const Plan plan = plan_consolidation(fleet);
+  apply_plan(plan, fleet);
+  const auto kept_count =
+      12 - std::ranges::count_if(plan.vacated_switches, [](Index host) { return host < 12; });
+  EXPECT_LE(kept_count, 4);
+  for (Index host = 0; host < 12; ++host) {
+    EXPECT_LE(1200 + Assignment(fleet).get_usage(host)[kFlows], 750 * (kept_count - 1)) << host;
+  }
+}
+
+TEST(ConsolidationTest, TheBackupsSiteCanTakeThePrimaryRolesOfALostMachine) {
+  Fleet fleet = make_diverse_fleet({{0, 100, 0, 0}}, {});
+  for (Index host = 12; host < 24; ++host) {
+    fleet.switches[host].capacity[kPackets] = 100;
+  }
+  for (Index index = 0; index < 6; ++index) {
+    fleet.vswitches[index].replicas.front() = 0;
+  }
+  EXPECT_LE(plan_consolidation(fleet, 1).vacated_switches.size(), 6U);
+}
+
 TEST(ConsolidationTest, TakesASpareMachineOffStandby) {
   Fleet fleet = make_small_fleet({0, 0, 0, 0, 0});
   fleet.switches[3].is_standby = fleet.switches[4].is_standby = true;
@@ -177,6 +217,15 @@ TEST(RebalanceTest, ReturnsReplicasToTheirHomeOrElseToItsSite) {
               ::testing::UnorderedElementsAre(1, 2));
   fleet.switches[1].is_cordoned = fleet.switches[2].is_cordoned = true;
   EXPECT_THAT(plan_rebalance(fleet, 0.85).moves, IsEmpty());
+}
+
+TEST(RebalanceTest, ReturnsADiversePrimaryWhoseBackupsHaveNoHome) {
+  Fleet fleet = make_small_fleet({0, 0, 0, 1, 1});
+  fleet.vswitches = {{.replicas = {3, 1}, .site_diversity = true, .home = {0, kNoIndex}}};
+  EXPECT_THAT(plan_rebalance(fleet, 0.85).moves.at(0).replicas, ElementsAre(0, 3));
+  fleet.vswitches[0].replicas.push_back(2);
+  fleet.vswitches[0].home.push_back(kNoIndex);
+  EXPECT_THAT(plan_rebalance(fleet, 0.85).moves.at(0).replicas, ElementsAre(0, 3, 4));
 }
 
 TEST(RebalanceTest, TakesASwitchOnStandbyOnlyIfNoOtherHasHeadroom) {

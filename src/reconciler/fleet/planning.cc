@@ -177,7 +177,8 @@ class FleetSnapshot {
     }
     for (const planner::Index machine : plan.critical_machines) {
       result.warnings.push_back(
-          fmt::format("afterwards, the loss of machine {} would overload the rest of its site",
+          fmt::format("afterwards, the loss of machine {} would overload the rest of its site or "
+                      "its backups' site",
                       get_name(machines_, machine)));
     }
   }
