@@ -13,5 +13,6 @@
 
 **Cost.** None.
 
-**Test.** `PartialRunTest`, which checks the report and the SVG text, and the tests of moves and drains in
+**Test.** `PartialRunTest`, which checks the report and the SVG text, tests/web/test_lab_report.py, which opens real runs in
+Chromium, and the tests of moves and drains in
 tests/web/test_dashboard.py.

@@ -195,6 +195,10 @@ void EventLog::handle_reload(const kv::Snapshot& snapshot) {
   if (store_id_ != former_store_id) {
     events_.clear();
   }
+  if (!events_.empty() &&
+      (snapshot.generation != position_.generation || snapshot.revision != position_.revision)) {
+    events_.back().precedes_gap = true;
+  }
   horizon_ = position_ = {snapshot.generation, snapshot.revision};
 }
 
@@ -215,10 +219,10 @@ void EventLog::add_observed_events(std::vector<proto::ClusterEvent> events) {
 void EventLog::append_events(std::vector<proto::ClusterEvent> events) {
   for (proto::ClusterEvent& event : events) {
     event.set_time_s(read_unix_time() / 1.0s);
-    events_.emplace_back(position_, std::move(event));
+    events_.push_back({position_, std::move(event)});
   }
   for (; events_.size() > kMaxEventCount; events_.pop_front()) {
-    horizon_ = std::max(horizon_, events_.front().first);
+    horizon_ = std::max(horizon_, events_.front().position);
   }
 }
 
@@ -227,19 +231,21 @@ proto::EventList EventLog::read_events(std::optional<EventCursor> cursor, size_t
   if (cursor && std::exchange(cursor->store_id, 0) != store_id_) {
     cursor = EventCursor();
   }
-  auto entry = cursor ? std::ranges::upper_bound(events_, *cursor, {},
-                                                 [](const auto& pair) { return pair.first; })
+  auto entry = cursor ? std::ranges::upper_bound(events_, *cursor, {}, &Entry::position)
                       : events_.end() - static_cast<ptrdiff_t>(std::min(limit, events_.size()));
   proto::EventList list;
   list.set_incomplete(cursor ? *cursor < horizon_
                              : has_unseen_events_ &&
-                                   (events_.size() < limit || entry->first < horizon_));
+                                   (events_.size() < limit || entry->position < horizon_));
   EventCursor last;
-  for (;
-       entry != events_.end() && (std::cmp_less(list.events_size(), limit) || entry->first == last);
+  for (; entry != events_.end() &&
+         (std::cmp_less(list.events_size(), limit) || entry->position == last);
        ++entry) {
-    (*list.add_events() = entry->second).set_cursor(format_cursor(entry->first, store_id_));
-    last = entry->first;
+    if (entry->precedes_gap) {
+      list.add_gap_indexes(list.events_size());
+    }
+    (*list.add_events() = entry->event).set_cursor(format_cursor(entry->position, store_id_));
+    last = entry->position;
   }
   list.set_next_cursor(format_cursor(
       entry != events_.end() ? last : std::max(position_, cursor.value_or(last)), store_id_));

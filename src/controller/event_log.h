@@ -42,13 +42,20 @@ class EventLog {
   void add_observed_events(std::vector<proto::ClusterEvent> events);
 
   bool has_events_after(EventCursor cursor) const {
-    return cursor.store_id != store_id_ || (!events_.empty() && events_.back().first > cursor);
+    return cursor.store_id != store_id_ || (!events_.empty() && events_.back().position > cursor);
   }
   // Returns the first `limit` events after `cursor`, or without one the last `limit`. The result
   // is longer if the limit falls inside a transaction that it has begun.
   proto::EventList read_events(std::optional<EventCursor> cursor, size_t limit) const;
 
  private:
+  struct Entry {
+    EventCursor position;
+    proto::ClusterEvent event;
+    // A reload has skipped changes between this event and the next.
+    bool precedes_gap = false;
+  };
+
   // Adds `events` at `position_`.
   void append_events(std::vector<proto::ClusterEvent> events);
   // Returns the events that `value` implies and the key's previous value did not.
@@ -60,7 +67,7 @@ class EventLog {
   absl::flat_hash_map<std::string, std::vector<std::string>> identities_by_key_;
   // By the key of the vswitch's record, which does not hold the name.
   absl::flat_hash_map<std::string, std::string> vswitch_names_;
-  std::deque<std::pair<EventCursor, proto::ClusterEvent>> events_;
+  std::deque<Entry> events_;
   // The positions in this class have no `store_id`.
   uint32_t store_id_ = 0;
   // `events_` has every event after `horizon_`, up to `position_`.

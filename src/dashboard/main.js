@@ -72,12 +72,15 @@ async function loadSelectedSlice() {
 
 /**
  * Moves and operations have tables of their own.
- * @param {{events: ClusterEvent[], next_cursor: string, incomplete: boolean}} reply
+ * @param {{events: ClusterEvent[], next_cursor: string, incomplete: boolean, gap_indexes: number[]}} reply
  */
 function storeEvents(reply) {
-  const events = reply.events.filter((event) => !/^(Move|Operation)/.test(event.type));
+  const gap = { time_s: 0, type: "", message: "Events may be missing here: this controller does not hold them." };
+  const events = reply.events
+    .flatMap((event, index) => reply.gap_indexes.includes(index) ? [event, gap] : [event])
+    .filter((event) => !/^(Move|Operation)/.test(event.type));
   if (reply.incomplete) {
-    events.unshift({ time_s: 0, type: "", message: "Events may be missing here: this controller does not hold them." });
+    events.unshift(gap);
   }
   state.events = [...events.reverse(), ...state.events].slice(0, HISTORY_LENGTH);
   state.eventCursor = reply.next_cursor;

@@ -1,6 +1,6 @@
 #include "controller/event_log.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace zinnia {
 namespace {
@@ -29,6 +29,16 @@ TEST(EventLogTest, CursorOfALostStoreHidesNoEvent) {
   ASSERT_TRUE(cursor.ok());
   EXPECT_EQ(cursor->revision, 1);
   EXPECT_FALSE(read_store_events(8, 1, *cursor).incomplete());
+}
+
+TEST(EventLogTest, AReloadIsAGapAfterTheLastEarlierEvent) {
+  EventLog log([](const proto::MoveView&) {});
+  for (const kv::Revision revision : {10, 10, 20}) {
+    log.handle_reload({.revision = revision});
+    log.add_observed_events({proto::ClusterEvent()});
+  }
+  log.handle_reload({.revision = 30});
+  EXPECT_THAT(log.read_events(EventCursor(), 10).gap_indexes(), testing::ElementsAre(1, 2));
 }
 
 }  // namespace

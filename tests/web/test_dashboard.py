@@ -6,14 +6,11 @@ import json
 import os
 import pathlib
 import re
-import shutil
 import signal
 import subprocess
 
 import pytest
 from scapy.layers.inet import IP, UDP
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 from controller_group import NAMES
@@ -22,40 +19,6 @@ from switch_group import SWITCH_NAMES, SwitchGroup, build_spec
 
 TIME = r"\d\d:\d\d:\d\d"
 MARKUP = '<img src=x onerror="document.title=1"><script>document.title=2</script> &amp; <b>x</b>'
-
-
-def install_certificate(cluster, home):
-    """Imports the CA and a read-only certificate into Chromium's database under `home`."""
-    database = home / ".pki" / "nssdb"
-    database.mkdir(parents=True)
-    (home / "password").write_text("test password\n")
-    directory = cluster.issue_certificate("read-only", "browser")
-    program = f"{os.environ['ZINNIA_BINARY_DIRECTORY']}/zinnia"
-    for arguments in (
-            [program, "pki", "export", directory, "browser.p12", "--password-file", "password"],
-            ["certutil", "-d", database, "-N", "--empty-password"],
-            ["certutil", "-d", database, "-A", "-n", "ca", "-t", "C,,", "-i", directory / "ca.crt"],
-            ["pk12util", "-d", database, "-i", "browser.p12", "-w", "password"]):
-        subprocess.run(arguments, cwd=home, check=True)
-
-
-@pytest.fixture(name="browser")
-def start_browser(cluster, tmp_path):
-    install_certificate(cluster, tmp_path)
-    options = webdriver.ChromeOptions()
-    # Stands in for the user's choice in the certificate dialog.
-    options.add_experimental_option("prefs", {
-        "profile.content_settings.exceptions.auto_select_certificate": {
-            f"{cluster.url},*": {"setting": {"filters": [{}]}}}})
-    options.binary_location = shutil.which("chromium")
-    for flag in ("headless", "disable-gpu", "disable-quic", "no-first-run", "no-proxy-server",
-                 "disable-background-networking", "disable-component-update", "disable-sync",
-                 *(["no-sandbox"] if os.geteuid() == 0 else [])):
-        options.add_argument(f"--{flag}")
-    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    service = Service(shutil.which("chromedriver"), env={**os.environ, "HOME": str(tmp_path)})
-    with webdriver.Chrome(service=service, options=options) as driver:
-        yield driver
 
 
 def open_dashboard(browser, cluster):
@@ -269,7 +232,7 @@ def test_a_banner_marks_an_outdated_page(browser, cluster, pauses_own_controller
 def test_a_gap_in_the_events_is_shown(browser, cluster):
     replace_reply(browser, "events", {
         "events": [{"type": "Failover", "message": "after the gap", "time_s": 1}],
-        "next_cursor": "0-1", "incomplete": True})
+        "next_cursor": "0-1", "incomplete": True, "gap_indexes": []})
     open_dashboard(browser, cluster)
     wait_for_text(browser, "events", "after the gap")
     assert re.search("missing|incomplete", get_text(browser, "events"))
@@ -390,7 +353,8 @@ def test_a_controller_that_is_cut_off_from_the_switches_says_so(browser, cluster
     wait_until(lambda: get_text(browser, "banner") == "", "an empty banner")
 
 
-def test_a_restarted_controller_shows_the_last_state_and_then_the_gap(browser, tmp_path):
+@pytest.fixture(name="group")
+def open_group_dashboard(browser, tmp_path):
     with SwitchGroup(tmp_path) as group:
         group.start_controllers(*NAMES)
         group.start_switches(*SWITCH_NAMES)
@@ -400,11 +364,35 @@ def test_a_restarted_controller_shows_the_last_state_and_then_the_gap(browser, t
         browser.get(f"http://{group.addresses['c1', 'api']}/#acme")
         wait_for_text(browser, "events", "SliceCreated")
         wait_for_text(browser, "slice", "protected")
-        group.stop_controllers(*NAMES)
-        group.start_controllers("c1")
-        wait_for_text(browser, "problems", "the store is not loaded yet")
-        assert count_elements(browser, "body.outdated") == 1
-        assert "1 slices" in get_text(browser, "summary")
-        assert "protected" in get_text(browser, "slice")
-        group.start_controllers("c2", "c3")
-        wait_for_text(browser, "events", r"may be missing[\s\S]*SliceCreated")
+        yield group
+
+
+def test_a_restarted_controller_shows_the_last_state_and_then_the_gap(browser, group):
+    group.stop_controllers(*NAMES)
+    group.start_controllers("c1")
+    wait_for_text(browser, "problems", "the store is not loaded yet")
+    assert count_elements(browser, "body.outdated") == 1
+    assert "1 slices" in get_text(browser, "summary")
+    assert "protected" in get_text(browser, "slice")
+    group.start_controllers("c2", "c3")
+    wait_for_text(browser, "events", r"may be missing[\s\S]*SliceCreated")
+
+
+def test_a_replaced_cluster_shows_its_events_above_a_gap(browser, group):
+    group.stop_switches(*SWITCH_NAMES)
+    group.restart_with_empty_disks()
+    group.start_switches(*SWITCH_NAMES)
+    group.wait_for_switches()
+    group.apply_slice(build_spec("beta", "beta-lan"))
+    wait_for_text(browser, "events", r"slice beta[\s\S]*may be missing[\s\S]*slice acme")
+
+
+def test_a_reloaded_page_shows_the_gap_of_a_store_rebuild(browser, group):
+    for name in ("c2", "c3"):
+        group.processes[name].kill()
+    group.stop_controllers("c2", "c3")
+    group.start_controllers("c2", "c3")
+    group.wait_for_voters()
+    group.apply_slice(build_spec("beta", "beta-lan"))
+    browser.refresh()
+    wait_for_text(browser, "events", r"slice beta[\s\S]*may be missing[\s\S]*slice acme")
