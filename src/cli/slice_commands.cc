@@ -61,6 +61,16 @@ absl::Status send_slices(const std::vector<SliceDocument>& documents, bool dry_r
   return absl::OkStatus();
 }
 
+std::string describe_outdated_standbys(const proto::SliceView& slice) {
+  std::string text;
+  for (const proto::AttachmentView& view : slice.attachments()) {
+    for (const std::string& name : view.outdated_standbys()) {
+      text += fmt::format("; {}: waiting for standby {}", view.name(), name);
+    }
+  }
+  return text;
+}
+
 std::string describe_health(const proto::SliceView& slice) {
   std::string text = fmt::format("slice/{} is {}", slice.name(), format_enum(slice.health()));
   const auto append_details = [&text](const auto& views) {
@@ -70,7 +80,7 @@ std::string describe_health(const proto::SliceView& slice) {
   };
   append_details(slice.vswitches());
   append_details(slice.attachments());
-  return text;
+  return text + describe_outdated_standbys(slice);
 }
 
 // Updates the slices in `output` until each has been protected.
@@ -85,7 +95,7 @@ absl::Status wait_for_slices(proto::ApplyOutput& output, Duration timeout, ApiCl
         return reply.status();
       }
       slice = *std::move(reply);
-      if (slice.health() != proto::HEALTH_PROTECTED) {
+      if (slice.health() != proto::HEALTH_PROTECTED || !describe_outdated_standbys(slice).empty()) {
         console.show_progress(describe_health(slice), describe_health(slice));
         return false;
       }

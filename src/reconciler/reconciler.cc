@@ -209,6 +209,7 @@ void Reconciler::handle_store_snapshot(std::span<const StateEvent> entries, int6
   const std::vector<RecordChange> changes = core.apply_events(entries);
   core.state.store.set_watch_revision(revision);
   core.committer.abandon_transactions(core.time);
+  core.state.erase_unregistered_sessions();
   core.handle_changes(changes);
   std::map<ConnectionId, std::string> refusals;
   for (const auto& [incarnation, session] : core.state.observations.get_sessions()) {

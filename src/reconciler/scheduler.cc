@@ -85,6 +85,11 @@ bool affects_gateways(const RecordChange& change) {
   return change.key == kFleetKey || get_incarnation(change.before) != get_incarnation(change.after);
 }
 
+const auto& get_stalled_paths(const proto::StoreRecord& record) {
+  return record.has_vswitch() ? record.vswitch().stalled_paths()
+                              : record.attachment().stalled_paths();
+}
+
 }  // namespace
 
 void Scheduler::mark_vswitches_dirty(const std::set<EndpointId>& ids) {
@@ -117,6 +122,10 @@ void Scheduler::handle_record_change(const RecordChange& change) {
     return;
   }
   const proto::StoreRecord& record = *change.after;
+  if (change.before &&
+      !std::ranges::equal(get_stalled_paths(*change.before), get_stalled_paths(record))) {
+    tasks_[change.key].vswitch_timers.stalled_paths_changed_at = last_run_at_;
+  }
   if (!indexes.running_planned_operation_ids.empty() &&
       (record.has_operation() || (record.has_move() && is_finished(record.move())))) {
     mark_dirty(kExecutorKey);
@@ -259,7 +268,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
   } else if (record && record->has_attachment()) {
     reconcile_attachment(step, record->attachment());
     advance_attachment_move(step, record->attachment());
-    record_stalled_paths(step, record->attachment());
+    record_stalled_paths(step, record->attachment(), task.vswitch_timers.stalled_paths_changed_at);
     confirm_gateways(step, record->attachment());
   } else if (record && record->has_slice()) {
     reconcile_keys(step, record->slice(), options_, task.key_timers);
@@ -327,6 +336,7 @@ void Scheduler::run_task(const std::string& key, Time now, double unix_time_s) {
 }
 
 void Scheduler::run_tasks(Time now, double unix_time_s) {
+  last_run_at_ = now;
   while (get_deadline() <= now) {
     mark_dirty(timers_.extract(timers_.begin()).value().second);
   }

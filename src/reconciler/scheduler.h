@@ -60,6 +60,7 @@ class Scheduler {
   std::set<EndpointId> repair_ids_;
   // The tasks whose last step starts a repair, and has yet to commit.
   std::set<std::string> repairing_keys_;
+  Time last_run_at_{};
   ExecutorTimers executor_timers_;
   PeriodicTimers periodic_timers_;
   absl::node_hash_map<std::string, Task> tasks_;

@@ -94,6 +94,15 @@ TEST_F(CliTest, ApplyWaitsUntilTheSliceIsProtected) {
   EXPECT_EQ(output.results(0).slice().health(), proto::HEALTH_PROTECTED);
 }
 
+TEST_F(CliTest, ApplyWaitsForAnOutdatedStandby) {
+  server_.add_reply("PUT /v1/slices/acme", kCreated);
+  server_.add_reply("GET /v1/slices/acme", R"({"name":"acme","health":"HEALTH_PROTECTED",
+                    "attachments":[{"name":"lan","outdated_standbys":["gw2"]}]})");
+  server_.add_reply("GET /v1/slices/acme", R"({"name":"acme","health":"HEALTH_PROTECTED"})");
+  ASSERT_EQ(run_cli("apply -f firewall.yaml --wait"), kExitSuccess);
+  EXPECT_EQ(error_output_, "slice/acme is protected; lan: waiting for standby gw2\n");
+}
+
 TEST_F(CliTest, DeleteTakesNamesOrFiles) {
   server_.add_reply("DELETE /v1/slices/acme", "{}");
   for (const char* command : {"delete acme", "delete slice acme", "delete -f firewall.yaml"}) {

@@ -1,5 +1,6 @@
 """Metrics and captures of an attachment that changes its gateway."""
 
+import json
 import re
 import time
 import urllib.request
@@ -82,3 +83,22 @@ def test_a_capture_continues_after_a_move(cluster):
     run_zinnia(cluster, "drain", "gw1")
     assert count_captured_packets() == [1, 1]
     run_zinnia(cluster, "uncordon", "gw1")
+
+
+def test_apply_does_not_wait_for_a_stopped_standby(cluster, tmp_path):
+    view = cluster.call_api("GET", "slices/mobile")
+    (standby,) = view["attachments"][0]["standbys"]
+    view["spec"]["attachments"][1]["gateway"] = view["attachments"][0]["gateway"]
+    view["spec"]["attachments"][1]["stream"]["listen"] += "-2"
+
+    def apply_rate_limit(packets_per_s):
+        view["spec"]["limits"]["packets_per_s"] = packets_per_s
+        (tmp_path / "slice.json").write_text(json.dumps(view["spec"]))
+        run_zinnia(cluster, "apply", "--wait", "-f", tmp_path / "slice.json")
+
+    apply_rate_limit(1000)
+    arguments = cluster.kill_switch(standby)
+    try:
+        apply_rate_limit(2000)
+    finally:
+        cluster.start_switch(standby, arguments)

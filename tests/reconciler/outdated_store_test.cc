@@ -182,6 +182,30 @@ TEST_F(OutdatedStoreTest, FormerSocketStaysWithItsNewTenant) {
   EXPECT_THAT(get_core().get_cluster_status().problems(), IsEmpty());
 }
 
+TEST_F(OutdatedStoreTest, SlicesThatSwappedSocketsAfterTheBackupAreApplied) {
+  ASSERT_EQ(apply_spec(make_spec_with_socket("beta", "/run/beta-lan")), absl::OkStatus());
+  backup = store;
+  const proto::SliceSpec acme = make_spec_with_socket("acme", "/run/beta-lan");
+  const proto::SliceSpec beta = make_spec_with_socket("beta", "/run/acme-lan");
+  const auto swap_sockets = [&] {
+    for (const proto::SliceSpec& spec : {make_spec_with_socket("acme", "/run/other"), beta, acme}) {
+      EXPECT_EQ(apply_spec(spec), absl::OkStatus());
+    }
+  };
+  swap_sockets();
+  const auto sockets = list_sockets();
+  restore_store(backup);
+  EXPECT_EQ(apply_spec(acme), absl::OkStatus());
+  EXPECT_EQ(apply_spec(beta), absl::OkStatus());
+  EXPECT_EQ(list_sockets(), sockets);
+  // A restarted gateway has no evidence of the swap, so the stored claims count.
+  start_switch("gw1");
+  restore_store(backup);
+  EXPECT_THAT(apply_spec(acme).ToString(), HasSubstr("attachment beta/"));
+  swap_sockets();
+  EXPECT_EQ(list_sockets(), sockets);
+}
+
 TEST_F(OutdatedStoreTest, GatewayThatRestartsAfterTheRestoreGetsNoFormerSocket) {
   const proto::SliceSpec acme = make_spec_with_socket("acme", "/run/other");
   ASSERT_EQ(apply_spec(acme), absl::OkStatus());

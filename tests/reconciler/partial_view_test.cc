@@ -1,5 +1,7 @@
 // One controller replica's missing connection to a switch is no evidence against that switch.
 
+#include <gtest/gtest-spi.h>
+
 #include "reconciler/fake_cluster.h"
 
 namespace zinnia::testing {
@@ -27,6 +29,22 @@ class PartialViewTest : public FakeCluster, public ::testing::WithParamInterface
     proto::OperationRequest request;
     request.mutable_drain()->mutable_of()->set_name(name);
     return request;
+  }
+  static proto::SliceSpec make_movable_spec() {
+    proto::SliceSpec spec = make_spec(1, "beta");
+    proto::AttachmentSpec& attachment = *spec.mutable_attachments(0);
+    attachment.clear_gateway();
+    attachment.add_gateways("gw1");
+    attachment.add_gateways("gw2");
+    attachment.mutable_stream()->set_listen("unix:/run/{gateway}-lan");
+    return spec;
+  }
+  std::vector<std::string> list_outdated_standbys_after_apply() {
+    EXPECT_EQ(send_request(ApplySliceRequest{make_movable_spec()}).status, absl::OkStatus());
+    run_for(1s);
+    const auto names =
+        replicas[GetParam()].core->get_slice("beta")->attachments(0).outdated_standbys();
+    return {names.begin(), names.end()};
   }
   static proto::RecoverRequest make_recovery() {
     proto::RecoverRequest request;
@@ -115,6 +133,64 @@ TEST_P(PartialViewTest, ConnectionsOfAStoppedControllerDoNotCount) {
   proto::OperationRequest deletion;
   deletion.set_delete_switch("s5");
   EXPECT_EQ(send_request(deletion, get_other_index()).status, absl::OkStatus());
+}
+
+TEST_P(PartialViewTest, MovesThatNeedTheMissingSwitchesAreLeftToAnotherController) {
+  const proto::SliceSpec spec = make_movable_spec();
+  ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  run_for(1s);
+  for (const char* name : {"gw2", "s1", "s2", "s3", "s5"}) {
+    close_connection(name);
+  }
+  run_for(5s);
+  EXPECT_EQ(send_request(make_move("s4"), GetParam()).status.code(),
+            absl::StatusCode::kUnavailable);
+  proto::OperationRequest request = make_move("gw2", spec.attachments(0).name());
+  request.mutable_move()->set_slice("beta");
+  EXPECT_EQ(send_request(request, GetParam()).status.code(), absl::StatusCode::kUnavailable);
+}
+
+TEST_P(PartialViewTest, ReloadThatSpansASwitchRestartCausesNoPartialView) {
+  FakeReplica& replica = replicas[GetParam()];
+  replica.reaches_store = false;
+  start_switch("s4");
+  run_for(5s);
+  replica.reaches_store = true;
+  replica.watch_index = store.log.size();
+  replica.core->handle_store_snapshot(store.read_snapshot(), store.revision, store.generation, now,
+                                      store.lossless_rebuild_count);
+  run_for(5s);
+  EXPECT_THAT(replica.core->get_cluster_status().problems(), ::testing::IsEmpty());
+}
+
+TEST_P(PartialViewTest, SilentConnectionDoesNotClearARecordedStall) {
+  for (auto& [name, fake] : switches) {
+    fake.connections.erase(GetParam());
+    fake.has_stalled_links = true;
+  }
+  const size_t initial_count = count_commits();
+  run_for(5s);
+  // One for the vswitch and one for each attachment.
+  EXPECT_EQ(count_commits() - initial_count, 3U);
+  for (auto& [name, fake] : switches) {
+    fake.has_stalled_links = false;
+  }
+  run_for(2s);
+  EXPECT_EQ(count_commits() - initial_count, 6U);
+}
+
+TEST_P(PartialViewTest, ConnectedStandbyThatMissedAnUpdateIsOutdated) {
+  switches["gw2"].is_running = false;
+  EXPECT_THAT(list_outdated_standbys_after_apply(), ::testing::ElementsAre("gw2"));
+}
+
+TEST_P(PartialViewTest, KnownBugDisconnectedStandbyThatMissedAnUpdateIsOutdated) {
+  switches["gw2"].is_running = false;
+  ASSERT_THAT(list_outdated_standbys_after_apply(), ::testing::ElementsAre("gw2"));
+  disconnect_switch("gw2");
+  switches["gw2"].is_running = true;
+  const std::vector<std::string> names = list_outdated_standbys_after_apply();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(names, ::testing::ElementsAre("gw2")), "Actual: {}");
 }
 
 INSTANTIATE_TEST_SUITE_P(Replicas, PartialViewTest, ::testing::Range<size_t>(0, 3));

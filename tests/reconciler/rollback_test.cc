@@ -99,5 +99,24 @@ TEST_F(SliceRollbackTest, UsableFormerBackupReturnsWithoutTheOther) {
   EXPECT_THAT(read_members(0), Contains("s2"));
 }
 
+TEST_F(SliceRollbackTest, DisplacedVSwitchReturnsHomeAfterARollback) {
+  start_switch("s6");
+  run_for(10ms);
+  proto::OperationRequest request;
+  request.mutable_drain()->mutable_of()->set_name("s1");
+  ASSERT_EQ(wait_for_operation(start_operation(request)).state(), OperationView::STATE_SUCCEEDED);
+  start_switch("s7");
+  run_for(10ms);
+  ASSERT_EQ(wait_for_operation(start_failing_move(make_move("s7"))).state(),
+            OperationView::STATE_FAILED);
+  request.mutable_uncordon()->set_name("s1");
+  wait_for_operation(start_operation(request));
+  run_for(3s);
+  request.mutable_rebalance();
+  ASSERT_EQ(wait_for_operation(start_operation(request)).state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_EQ(read_members(0)[0], "s1");
+  EXPECT_EQ(read_members(1)[0], "s1");
+}
+
 }  // namespace
 }  // namespace zinnia::testing

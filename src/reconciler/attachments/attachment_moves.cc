@@ -4,6 +4,7 @@
 
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slice_reports.h"
@@ -197,8 +198,8 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
                                    ? describe_obstacle(step.state, attachment, request.to())
                                    : describe_immobility(update.spec());
   if (!obstacle.empty()) {
-    return absl::FailedPreconditionError(
-        fmt::format("attachment {} cannot move: {}", name, obstacle));
+    return defer_refusal(step.state, absl::FailedPreconditionError(fmt::format(
+                                         "attachment {} cannot move: {}", name, obstacle)));
   }
   if (!require_stationary_endpoint(step, update.port().peer_id(), request.to())) {
     return absl::AbortedError(fmt::format("the neighbor of attachment {} is handing off", name));

@@ -54,6 +54,14 @@ absl::Status check_connection(const ClusterState& state, const std::string& name
              : absl::OkStatus();
 }
 
+absl::Status defer_refusal(const ClusterState& state, const absl::Status& status) {
+  return state.has_partial_view &&
+                 (absl::IsFailedPrecondition(status) || absl::IsResourceExhausted(status))
+             ? absl::UnavailableError(fmt::format("{}; other controllers reach more switches",
+                                                  std::string(status.message())))
+             : status;
+}
+
 absl::Status check_host_switch(const ClusterState& state, const std::string& name) {
   const proto::SwitchRecord* record = state.store.find_switch(name);
   if (record == nullptr) {

@@ -9,6 +9,10 @@ namespace zinnia::reconciler {
 // reach the switch.
 absl::Status check_connection(const ClusterState& state, const std::string& name);
 
+// Turns a refused selection of switches into kUnavailable if this replica has a partial view, so
+// that the client tries another. Returns any other `status` unchanged.
+absl::Status defer_refusal(const ClusterState& state, const absl::Status& status);
+
 // Checks that a switch is registered, connected and not a gateway.
 absl::Status check_host_switch(const ClusterState& state, const std::string& name);
 

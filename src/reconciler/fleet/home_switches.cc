@@ -69,7 +69,9 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
     if (home[0].empty() && was_outside && !is_outside) {
       home.Clear();
     }
-  } else if (is_outside && !is_planned(*operation) && !move.rollback()) {
+  } else if (move.rollback()) {
+    home = move.original_home_switches();
+  } else if (is_outside && !is_planned(*operation)) {
     home.Assign(after.begin(), after.end());
   } else {
     for (std::string& name : home) {
@@ -99,9 +101,12 @@ void confirm_home_switches(Step& step, const proto::VSwitchRecord& record,
 }
 
 void restore_home_switches(const proto::MoveRecord& rollback, proto::VSwitchRecord& record) {
-  record.clear_home_switches();
-  record.add_home_switches(rollback.view().target());
-  record.mutable_home_switches()->MergeFrom(rollback.backups());
+  *record.mutable_home_switches() = rollback.original_home_switches();
+  if (record.home_switches().empty() || record.home_switches(0).empty()) {
+    record.clear_home_switches();
+    record.add_home_switches(rollback.view().target());
+    record.mutable_home_switches()->MergeFrom(rollback.backups());
+  }
 }
 
 void discard_outdated_home(Step& step, const proto::VSwitchRecord& record,

@@ -17,7 +17,8 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
 void confirm_home_switches(Step& step, const proto::VSwitchRecord& record,
                            const google::protobuf::RepeatedPtrField<std::string>& backups);
 
-// Makes the destination of a failed `rollback` the home, so that a rebalance completes it.
+// Makes the destination of a failed `rollback` the home, so that a rebalance completes it. A
+// primary that was displaced before the reversed move keeps its earlier home.
 void restore_home_switches(const proto::MoveRecord& rollback, proto::VSwitchRecord& record);
 
 // Discards a home that is outside the vswitch's `site` in `new_spec`, if that changes the `site`.

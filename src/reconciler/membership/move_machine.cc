@@ -443,6 +443,9 @@ void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
       move.add_original_backups(backup->switch_name());
     }
     *view.mutable_former_backups() = move.original_backups();
+    if (!move.rollback()) {
+      *move.mutable_original_home_switches() = vswitch.record.home_switches();
+    }
   }
   view.mutable_backups()->Assign(switch_names.begin() + 1, switch_names.end());
   move.set_attempt_count(move.attempt_count() + 1);

@@ -7,6 +7,8 @@
 namespace zinnia::reconciler {
 namespace {
 
+constexpr Duration kReportPollInterval = 250ms;
+
 std::string describe_endpoint(const StoreCache& store, EndpointId id) {
   if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
     return "attachment " + attachment->update().spec().name();
@@ -23,6 +25,15 @@ void add_stalled_path(const ClusterState& state, const std::string& switch_name,
                                 describe_endpoint(state.store, link.peer_id()), switch_name,
                                 state.describe_address(link.peer_address())));
   }
+}
+
+// Whether `member` has reported after `time`. Otherwise `step` is evaluated again.
+bool await_report(Step& step, const proto::Member& member, Time time) {
+  if (step.state.observations.find_session(member.incarnation())->last_heard > time) {
+    return true;
+  }
+  step.schedule_retry(kReportPollInterval);
+  return false;
 }
 
 }  // namespace
@@ -45,11 +56,13 @@ std::vector<std::string> list_stalled_paths(const ClusterState& state,
   return paths;
 }
 
-// A controller replica without a current report must not undo what another has recorded.
-void record_stalled_paths(Step& step, const proto::VSwitchRecord& vswitch) {
+// A controller replica without a current report must not undo what another has recorded. A silent
+// connection counts as reachable for kSilenceTimeout.
+void record_stalled_paths(Step& step, const proto::VSwitchRecord& vswitch, Time changed_at) {
   const std::vector<std::string> paths = list_stalled_paths(step.state, vswitch);
   if (!std::ranges::equal(paths, vswitch.stalled_paths()) &&
-      step.state.get_primary_status(vswitch.placement()).replica_id() != 0) {
+      step.state.get_primary_status(vswitch.placement()).replica_id() != 0 &&
+      await_report(step, step.state.get_acting_primary(vswitch.placement()), changed_at)) {
     step.edit_record(make_key(kVSwitchPrefix, vswitch.placement().vswitch_id()))
         .mutable_vswitch()
         ->mutable_stalled_paths()
@@ -57,10 +70,11 @@ void record_stalled_paths(Step& step, const proto::VSwitchRecord& vswitch) {
   }
 }
 
-void record_stalled_paths(Step& step, const proto::AttachmentRecord& attachment) {
+void record_stalled_paths(Step& step, const proto::AttachmentRecord& attachment, Time changed_at) {
   const std::vector<std::string> paths = list_stalled_paths(step.state, attachment);
   if (!std::ranges::equal(paths, attachment.stalled_paths()) &&
-      step.state.is_reachable(make_gateway_member(attachment))) {
+      step.state.is_reachable(make_gateway_member(attachment)) &&
+      await_report(step, make_gateway_member(attachment), changed_at)) {
     step.edit_record(make_key(kAttachmentPrefix, attachment.update().attachment_id()))
         .mutable_attachment()
         ->mutable_stalled_paths()

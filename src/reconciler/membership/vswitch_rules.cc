@@ -109,7 +109,7 @@ void reconcile_vswitch(const VSwitchStep& vswitch) {
       return;
     }
   }
-  record_stalled_paths(vswitch.step, vswitch.record);
+  record_stalled_paths(vswitch.step, vswitch.record, vswitch.timers.stalled_paths_changed_at);
 }
 
 }  // namespace zinnia::reconciler

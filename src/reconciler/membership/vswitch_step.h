@@ -24,6 +24,8 @@ struct VSwitchTimers {
   bool saw_move_start = false;
   Time fence_needed_since = kNever;
   Time deposition_needed_since = kNever;
+  // The last change of the record's stalled_paths, or zero. Attachments use it too.
+  Time stalled_paths_changed_at{};
   // Since when the primary has not been the planned one.
   Time failed_over_at = kNever;
   // Since when the primary has reported each replica as unreachable.

@@ -70,7 +70,7 @@ absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operati
     }
     if (const auto names = selector.select_move_replicas(*vswitch, request.to(), request.backups());
         !names.ok()) {
-      return names.status();
+      return defer_refusal(step.state, names.status());
     }
     proto::MoveRecord& move = enqueue_move(step, *vswitch, operation.view().id(), request.to());
     *move.mutable_backups() = request.backups();
@@ -105,6 +105,7 @@ void enqueue_rollback(Step& step, const proto::OperationRecord& operation,
   rollback.set_rollback(true);
   rollback.set_copy_bytes_per_s(move.copy_bytes_per_s());
   *rollback.mutable_backups() = move.original_backups();
+  *rollback.mutable_original_home_switches() = move.original_home_switches();
   auto& move_ids = *step.edit_vswitch(move.vswitch_id()).mutable_move_ids();
   const auto is_queued = [&](uint64_t id) {
     return step.store.find_move(id)->view().state() == MoveView::STATE_QUEUED;

@@ -112,7 +112,12 @@ proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointI
       view.add_standbys(std::move(name));
     }
     for (const proto::Member& member : attachment->update().members()) {
-      const std::string& error = state.get_attachment_status(*attachment, member).error();
+      const proto::AttachmentStatus& status = state.get_attachment_status(*attachment, member);
+      if (member.switch_name() != view.gateway() &&
+          status.version() < attachment->update().version() && state.is_reachable(member)) {
+        view.add_outdated_standbys(member.switch_name());
+      }
+      const std::string& error = status.error();
       if (view.detail().empty() && !error.empty()) {
         view.set_detail(fmt::format("standby {}: {}", member.switch_name(), error));
       }

@@ -76,13 +76,8 @@ absl::Status create_vswitch(Step& step, ReplicaSelector& selector, const proto::
     request.site = spec.site();
     names = selector.select_replicas({}, request);
   }
-  if (step.state.has_partial_view &&
-      (absl::IsFailedPrecondition(names.status()) || absl::IsResourceExhausted(names.status()))) {
-    names = absl::UnavailableError(fmt::format("{}; other controllers reach more switches",
-                                               std::string(names.status().message())));
-  }
   if (!names.ok()) {
-    return add_field_path(names.status(), path);
+    return add_field_path(defer_refusal(step.state, names.status()), path);
   }
   claim_switches(step, *names);
   proto::VSwitchRecord& record = step.edit_vswitch(slice.vswitches(index).id());

@@ -93,6 +93,21 @@ std::string ClusterState::describe_address(uint64_t address) const {
   return switches.empty() ? format_address({address}) : switches.begin()->second;
 }
 
+void ClusterState::erase_unregistered_sessions() {
+  std::set<IncarnationId> incarnations;
+  for (const auto& [incarnation, session] : observations.get_sessions()) {
+    if (!session.connection) {
+      incarnations.insert(incarnation);
+    }
+  }
+  for (const proto::StoreRecord* record : store.list_records(kSwitchPrefix)) {
+    incarnations.erase(record->switch_record().identity().incarnation());
+  }
+  for (const IncarnationId& incarnation : incarnations) {
+    observations.erase_session(incarnation);
+  }
+}
+
 Liveness ClusterState::get_liveness(const proto::Member& member) const {
   if (is_gone(member)) {
     return Liveness::kRestarted;

@@ -35,6 +35,10 @@ struct ClusterState {
   // When this replica first read the present generation of the store.
   Time generation_loaded_at{};
 
+  // Forgets the processes that are neither connected nor registered. A snapshot of the store does
+  // not tell which registrations it has replaced.
+  void erase_unregistered_sessions();
+
   // Null if the controller replica has not published its connections.
   const proto::BarrierRecord* find_barrier(const std::string& replica_name) const;
 
