@@ -20,3 +20,6 @@ Putting the two backups into different sites was rejected: it does not help with
 
 **Tests.** `Survivor.PrimaryNextToAMovableAttachmentContinuesWithoutItsBackups`, `PrimaryContinuesWithoutItsBackupsAfterAChangeOfStandbys` and `BackupsWithoutControllersLetNoRemovedStandbyTakeOver` fail without the fix.
 They replace two tests that demanded the wait. Spin's `STANDBY_REMOVAL` passes with these rules, and fails without rule 2 or rule 3.
+
+A model tester of this change found that the slice still stopped after an aborted move of an attachment. Such a move raised the version, but only a new location or member was sent to the vswitch.
+Every version is sent now, which `PrimaryContinuesWithoutItsBackupsAfterAnAbortedMoveOfAnAttachment` requires.

@@ -241,8 +241,11 @@ void Distributor::handle_attachment_change(const RecordChange& change) {
       add_deletion(before.slice_id(), before.attachment_id(), false, outbox->deletions);
     }
   }
+  // A recovery of the vswitch needs the latest version of a movable attachment in its log.
+  const bool has_other_version = !after.members().empty() && before.version() != after.version();
   if (change.before && change.after &&
-      (before.epoch() != after.epoch() || before.term() != after.term() || has_other_members)) {
+      (before.epoch() != after.epoch() || before.term() != after.term() || has_other_members ||
+       has_other_version)) {
     queue_forwarding(after.attachment_id(), after.port());
   }
 }

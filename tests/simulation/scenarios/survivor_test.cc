@@ -158,6 +158,24 @@ TEST(Survivor, PrimaryContinuesWithoutItsBackupsAfterAChangeOfStandbys) {
   scenario.expect_no_loss(1s);
 }
 
+TEST(Survivor, PrimaryContinuesWithoutItsBackupsAfterAnAbortedMoveOfAnAttachment) {
+  Scenario scenario({.chain = {.gateway_indexes = {0, 0}, .mobility = Mobility::kStream}});
+  scenario.start_traffic(5ms);
+  scenario.start_fault(create_pause(*scenario.cluster.switches[1]), 500ms);
+  proto::OperationRequest request;
+  request.mutable_move()->set_slice("slice0");
+  request.mutable_move()->set_vswitch("lan");
+  request.mutable_move()->set_to("gw1");
+  scenario.submit_move(request);
+  scenario.run_for(50ms);
+  scenario.cancel_move();
+  ASSERT_FALSE(scenario.wait_for_move());
+  scenario.run_for(2s);
+  scenario.crash_processes(scenario.list_hosts({1, 2}), kFaultDuration);
+  scenario.run_for(4s);
+  scenario.expect_no_loss(1s);
+}
+
 // Neither the backups nor the standby hear of its removal, but the primary commits it.
 TEST(Survivor, BackupsWithoutControllersLetNoRemovedStandbyTakeOver) {
   Scenario scenario({.chain = {.gateway_indexes = {0, 0}, .mobility = Mobility::kStream}});
