@@ -13,7 +13,7 @@ their interval up to 120 s.
 ones let a successor in. The kernel does not count these probes, so they shorten none of its timeouts.
 
 **Second fix.** That needs `CAP_NET_ADMIN`, which the packaged unit has. Without it, the gateway sets `TCP_RTO_MAX_MS` to 1 s while the window is closed.
-It restores the default after three unanswered probes, because 15 end the connection. A gateway that is paused for 15 s of a partition therefore loses that client.
+It raises that limit again after three unanswered probes (GW-56), because 15 end the connection. A gateway that is paused for 15 s of a partition therefore loses that client.
 The test is `namespaces.unprivileged_stream`.
 
 Two earlier attempts were undone:

@@ -27,7 +27,7 @@ A device that never drains now blocks the VNI's reassignment, and a restart in p
 **Third fix.** Two gaps remained:
 
 - A `pfifo_fast` qdisc that sent only its first band counted as drained. The sent bytes now count in full only for a FIFO, and divided by the number of queued packets
-  for `fq_codel`, `fq_pie` and `sfq`. Every other kind must be seen empty, so a saturated `fq` or `cake` delays releases after a gateway's start.
+  for `fq_codel`, `fq_pie` and `sfq`. Every other kind must be seen empty, so a saturated `pfifo_fast`, `fq` or `cake` delays releases after a gateway's start (GW-57).
   The test machine's kernel has no fair queue, so that rule is untested.
 - `zinnia delete switch` freed the claim at once. The store now keeps it for 4 s, which outlasts a default neighbor queue.
 

@@ -18,7 +18,8 @@ reassigned, so every restart would wait too.
 
 **Second fix.** The quarantine missed an endpoint that queues for longer, or whose former tenant sent until just before the next `apply`. A floating port that opens as the
 active one now drops its input until the renewal after its first gratuitous ARP, which empties the remote queue. It reports itself as opening meanwhile.
-That takes about 250 ms, also after a restart without a takeover. Moves and takeovers drop nothing. `zinnia delete switch` keeps the quarantine (GW-35).
+That takes about 250 ms, also after a restart without a takeover. A model tester then paused the first gateway, so that a standby announced first and passed 50 frames.
+A takeover within 4 s of the port's opening now drops its input too. `zinnia delete switch` keeps the quarantine (GW-35).
 
 **Why the rest is impossible.** An endpoint that is cut off during the announcement, or a shaper, can hold a packet for any time. When it arrives, it has the same
 bytes as one that the next tenant has just sent, because VXLAN has no field that dates it. A gateway must deliver the latter, and so delivers both.

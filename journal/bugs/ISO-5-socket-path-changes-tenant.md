@@ -23,9 +23,9 @@ another's socket. The claim is not stored, so a controller that has no report fr
 
 **Third fix.** Two bind mounts of one directory still looked distinct. They cannot be refused, since the packaged unit's `/run/zinnia` is one.
 A gateway now reports its writable mounts, in its Hello and after each change, and the controller stores them. It compares sockets by file system and by the path
-within it. A hidden mount counts too, which can only refuse more. A mount that joins the paths of two stored slices is a stored conflict, which `status` names.
+within it. Counting hidden mounts too caused ISO-24. A mount that joins the paths of two stored slices is a stored conflict, which `status` names.
 A gateway of 0.2.0 reports neither mounts nor a working directory.
 
-**Cost.** Three optional fields in the Hello, and one store write for each change of a gateway's mounts. `apply` refuses files that it accepted before.
+**Cost.** Three optional fields in the Hello, and up to one store write per minute and gateway. `apply` refuses files that it accepted before.
 
 **Tests.** `ClaimsTest.SocketsAndDevicesBelongToTheMachine`, `StatusNamesStoredSlicesThatConflict`, `namespaces.bind_mount` and `tests/packets/test_claims.py`.

@@ -259,7 +259,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     const std::string name = key.substr(kSwitchPrefix.size());
     register_switch(step, name);
     finish_claim_releases(step, name, task.release_times);
-    record_mount_table(step, name);
+    record_mount_table(step, name, task.mount_table_write);
   } else if (record && record->has_vswitch()) {
     evaluate_vswitch(VSwitchStep(step, record->vswitch(), task.vswitch_timers));
   } else if (record && record->has_attachment() &&

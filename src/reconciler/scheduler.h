@@ -40,6 +40,7 @@ class Scheduler {
     KeyTimers key_timers;
     ReleaseTimes release_times;
     DeletionTimes deletion_times;
+    MountTableWrite mount_table_write;
   };
 
   void mark_vswitches_dirty(const std::set<EndpointId>& ids);

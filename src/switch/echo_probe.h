@@ -15,11 +15,13 @@ class EchoProbe {
 
   // Reads the replies to earlier requests, and sends another request if there are none.
   void poll_remote();
-  // Absent if no request could be sent.
+  // False only while requests from the machine's own address get replies. Absent if neither does.
   std::optional<bool> has_reply() const { return has_reply_; }
 
  private:
   FileDescriptor socket_;
+  // Has the machine's own address.
+  FileDescriptor control_socket_;
   std::optional<bool> has_reply_;
 };
 

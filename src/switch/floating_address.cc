@@ -12,6 +12,7 @@
 #include <fstream>
 
 #include "base/gateway_timeouts.h"
+#include "base/quarantine_time.h"
 #include "switch/bgp_session.h"
 #include "switch/netlink.h"
 #include "switch/next_hop.h"
@@ -230,6 +231,7 @@ FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& c
   // Checks the privileges, and removes what a crashed process has left.
   set_mode(PortMode::kStandby, read_clock());
   is_flushing_ = true;
+  queue_expiry_ = read_clock() + kVniQuarantineTime;
 }
 
 bool FloatingAddress::is_local() const { return read_clock() < expiry_; }
@@ -245,8 +247,12 @@ std::function<void()> FloatingAddress::wrap_task(std::function<Completion()> tas
 }
 
 void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
-  // A port that opens as a standby gets the address only after another gateway has had it.
-  is_flushing_ &= mode == PortMode::kActive;
+  // The successor in an early takeover may be the first gateway that announces the address.
+  is_flushing_ =
+      mode == PortMode::kActive && (is_flushing_ || (uses_arp_ && decision_time < queue_expiry_));
+  if (mode != PortMode::kStandby) {
+    queue_expiry_ = Time::min();
+  }
   if (mode == PortMode::kStandby || mode == PortMode::kActive) {
     echo_probe_.reset();
   }

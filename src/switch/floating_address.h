@@ -100,6 +100,8 @@ class FloatingAddress {
   uint32_t metric_ = 0;
   Time metric_time_{};
   bool is_flushing_ = false;
+  // Until then, the remote endpoint may queue packets that are older than the port.
+  Time queue_expiry_ = Time::min();
   Time flush_end_time_ = kNever;
   // During a move in a routed underlay.
   std::optional<EchoProbe> echo_probe_;

@@ -28,6 +28,7 @@ class StreamAttachment final : public AttachmentPort {
         listener_(std::move(listener)) {}
   // During a restart in place another process has the sockets too, so closing does not unwatch.
   ~StreamAttachment() override {
+    StreamListener::reset_probe_interval(client_);
     poller_.unwatch_descriptor(listener_->get_descriptor());
     poller_.unwatch_descriptor(client_);
     poller_.unwatch_descriptor(probe_timer_);
@@ -88,7 +89,7 @@ class StreamAttachment final : public AttachmentPort {
   }
 
   void set_socket_options(bool /*is_enabled*/) override {
-    StreamListener::limit_probe_interval(client_, false);
+    StreamListener::reset_probe_interval(client_);
   }
 
   void update_spec(const proto::AttachmentSpec& spec) override {
@@ -294,6 +295,7 @@ class StreamAttachment final : public AttachmentPort {
   // Counts the records that were partly read or not completely written, so that the next client's
   // stream starts at a record boundary.
   void close_client() {
+    StreamListener::reset_probe_interval(client_);
     poller_.unwatch_descriptor(client_);
     client_ = FileDescriptor();
     unanswered_stop_count_ = 0;

@@ -29,6 +29,10 @@ constexpr Duration kMaxKernelTick = 10ms;
 constexpr int kMaxRtoOption = 44;
 constexpr int kDefaultMaxRtoS = 120;
 
+void set_max_rto(const FileDescriptor& client, int timeout_s) {
+  set_socket_option(client, IPPROTO_TCP, kMaxRtoOption, 1000 * timeout_s);
+}
+
 // All zero after an error.
 tcp_info read_tcp_info(const FileDescriptor& client) {
   tcp_info state{};
@@ -185,15 +189,17 @@ void StreamListener::probe_client(const FileDescriptor& client) {
     probe_times_.back() = read_clock();
     return;
   }
-  // 15 unanswered probes end the connection, so they must back off again during a partition.
+  // 15 unanswered probes end the connection, so they must back off again during a partition. The
+  // kernel's own backoff has already grown with each answered probe.
   const tcp_info state = read_tcp_info(client);
-  limit_probe_interval(
-      client, has_backlog && state.tcpi_unacked == 0 && state.tcpi_probes <= kMaxUnansweredCount);
+  const int exponent = std::clamp(state.tcpi_probes - kMaxUnansweredCount, 0, 7);
+  set_max_rto(client, has_backlog && state.tcpi_unacked == 0
+                          ? std::min(kKeepaliveIntervalS << exponent, kDefaultMaxRtoS)
+                          : kDefaultMaxRtoS);
 }
 
-void StreamListener::limit_probe_interval(const FileDescriptor& client, bool is_limited) {
-  set_socket_option(client, IPPROTO_TCP, kMaxRtoOption,
-                    1000 * (is_limited ? kKeepaliveIntervalS : kDefaultMaxRtoS));
+void StreamListener::reset_probe_interval(const FileDescriptor& client) {
+  set_max_rto(client, kDefaultMaxRtoS);
 }
 
 size_t StreamListener::read_backlog_size(const FileDescriptor& client) const {

@@ -43,8 +43,8 @@ class StreamListener {
   // For a TCP client, once per keepalive interval. While output waits, the kernel sends no
   // keepalive, and its window probes are up to 120 s apart. Needs CAP_NET_ADMIN or Linux 6.15.
   void probe_client(const FileDescriptor& client);
-  // Sets whether the kernel's window probes are at most one keepalive interval apart.
-  static void limit_probe_interval(const FileDescriptor& client, bool is_limited);
+  // For a client that gets no further probe_client() from this process.
+  static void reset_probe_interval(const FileDescriptor& client);
   // See PortState::backlog_size.
   size_t read_backlog_size(const FileDescriptor& client) const;
 

@@ -26,11 +26,22 @@ class BindMountTest(tenant_path_test.TenantPathBase):
             return True
         return False
 
-    def test_a_bind_mount_of_a_socket_directory_gives_no_second_address(self):
-        lab.run_command(["mkdir", "/run/sockets", "/run/an alias"])
-        # The mount is private to the namespace of the running gateway.
+    def run_in_gateway(self, script):
+        """Its mounts are private to the namespace of the running gateway."""
         lab.run_command(["nsenter", "--mount", "--target", str(self.processes["gw1"].pid),
-                         "mount", "-n", "--bind", "/run/sockets", "/run/an alias"])
+                         "sh", "-ec", f"cd /run; {script}"])
+
+    def test_a_hidden_bind_mount_joins_no_paths(self):
+        self.run_in_gateway("""
+            mkdir -p base/run first second/run
+            mount -n --bind base first; mount -n -t tmpfs tmpfs first/run
+            mount -n --bind base/run second/run; mount -n -t tmpfs tmpfs second""")
+        self.apply_slice("red", "/run/base/run/lan", "--wait")
+        self.assertFalse(self.is_path_refused("/run/first/run/lan"))
+        self.assertFalse(self.is_path_refused("/run/second/run/lan"))
+
+    def test_a_bind_mount_of_a_socket_directory_gives_no_second_address(self):
+        self.run_in_gateway("mkdir sockets 'an alias'; mount -n --bind sockets 'an alias'")
         self.apply_slice("red", "/run/sockets/lan", "--wait")
         self.assertTrue(self.is_path_refused("/run/an alias/lan"))
         self.assertFalse(self.is_path_refused("/run/an alias/other"))

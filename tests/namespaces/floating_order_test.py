@@ -1,10 +1,13 @@
 """The steps of a floating move in a routed underlay, whose route the test sets itself."""
 
+import concurrent.futures
 import re
+import socket
 import sys
 
 import namespace_lab as lab
 import tenant_path_test
+import vni_release_test
 from namespace_test_base import run_tests
 
 FLOATING_ADDRESS = "172.31.0.100"
@@ -26,7 +29,7 @@ class RoutedMoveTest(tenant_path_test.TenantPathBase):
             host.configure_network("link add zinnia0 arp off up type bridge")
         self.set_route("gw1")
         self.create_slice({"vxlan": {**self.floating_port["vxlan"], "listen": FLOATING_ADDRESS,
-                                     "floating_interface": "zinnia0"}})
+                                     "floating_interface": "zinnia0"}}, function={"meter": {}})
 
     def set_route(self, gateway_name):
         next_hop = self.get_underlay_address(self.gateways[gateway_name])
@@ -36,6 +39,45 @@ class RoutedMoveTest(tenant_path_test.TenantPathBase):
         self.check_move_fails("the underlay does not send to gateway gw2")
         self.set_route("gw2")
         self.move_lan()
+
+    def test_a_silent_tenant_moves_to_a_gateway_whose_firewall_drops_icmp(self):
+        self.standby.run_command("nft", "add table ip filter; add chain ip filter input "
+                                 "{ type filter hook input priority 0; ip protocol icmp drop; }")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            move = pool.submit(self.move_lan)
+            lab.wait_until(lambda: move.done() or not self.has_address("gw1", FLOATING_ADDRESS),
+                           "withdrawal")
+            self.set_route("gw2")
+            move.result()
+
+    def test_known_bug_gw_59_a_strict_reverse_path_filter_drops_egress_during_a_move(self):
+        self.start_process(self.tenant, "receiver", sys.executable, "-c", vni_release_test.RECEIVER)
+        self.tenant.wait_for_listener(4789)
+        self.tenant.run_command("sysctl net.ipv4.conf.all.rp_filter=1 "
+                                "net.ipv4.conf.underlay.rp_filter=1")
+        self.tenant.configure_network(f"""
+            link add uplink up type veth peer name uplink netns {self.standby.name}
+            address add 172.17.0.1/24 dev uplink""")
+        self.standby.configure_network(f"""
+            address add 172.17.0.2/24 dev uplink
+            link set uplink up
+            route add {self.tenant_address} via 172.17.0.1""")
+        client = self.enterContext(socket.socket(socket.AF_UNIX))
+        client.connect("/run/acme-wan-gw1")
+        # The start record.
+        client.recv(16, socket.MSG_WAITALL)
+        header = bytes.fromhex("00000040" "020000000001" "020000000002" "88b5")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            move = pool.submit(self.move_lan)
+            lab.wait_until(lambda: self.has_address("gw2", FLOATING_ADDRESS), "announcement")
+            self.tenant.configure_network(f"route replace {FLOATING_ADDRESS} via 172.17.0.2")
+            client.sendall(header + b"during".ljust(50))
+            move.result()
+        client.sendall(header + b"after".ljust(50))
+        log_path = self.directory / "receiver.log"
+        lab.wait_until(lambda: "after" in log_path.read_text(), "egress of gw2")
+        if "during" in log_path.read_text():
+            self.skipTest("GW-59 did not show: the frame may have followed the handoff")
 
     def test_a_standby_takes_over_from_a_gateway_that_has_lost_its_bgp_session(self):
         # The target of a move has noticed its session.

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import pathlib
+import signal
 import subprocess
 import sys
 import tempfile
@@ -71,7 +72,7 @@ class TenantPathBase(floating_test_base.FloatingTest):
                                         "listen": "172.16.0.100", "floating_interface": "underlay"}}
         self.start_cluster()
 
-    def create_slice(self, port, name="acme", function=FIREWALL):
+    def create_slice(self, port, name="acme", function=FIREWALL, standbys=("gw2",)):
         self.cluster.apply_slice({
             "name": name,
             "attachments": [{"name": "lan", "gateway": "gw1", **port},
@@ -79,7 +80,7 @@ class TenantPathBase(floating_test_base.FloatingTest):
                              "stream": {"listen": f"unix:/run/{name}-wan-{{gateway}}"}}],
             "vswitches": [{"name": "edge", "functions": [function]}],
             "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]})
-        self.wait_for_standbys(["gw2"])
+        self.wait_for_standbys(list(standbys))
 
     def get_lan(self):
         return self.cluster.run_cli("get", "slice", "acme")["attachments"][0]
@@ -233,6 +234,12 @@ class TenantPathTest(TenantPathBase):
 
     def test_a_slice_gets_no_frame_that_waited_for_its_floating_address(self):
         self.create_slice_after_queued_frame()
+        self.assertFalse(self.has_received_queued_frame())
+
+    def test_a_standby_that_announces_first_gets_no_frame_that_waited_for_the_address(self):
+        self.tenant.run_command(sys.executable, "-c", VXLAN_SENDER)
+        self.processes["gw1"].send_signal(signal.SIGSTOP)
+        self.create_slice(self.floating_port, standbys=())
         self.assertFalse(self.has_received_queued_frame())
 
     def test_known_bug_iso_18_a_slice_gets_a_frame_that_waited_during_a_partition(self):

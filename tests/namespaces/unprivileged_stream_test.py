@@ -48,9 +48,14 @@ class UnprivilegedStreamTest(tenant_path_test.TenantPathBase):
                        "seventh window probe")
         # The socket now discards every segment, as a crashed machine would.
         first_client.setsockopt(socket.IPPROTO_IP, IP_MINTTL, 255)
-        # The connection must outlast a partition, so the probes back off again.
-        lab.wait_until(lambda: re.search(r"persist,\d+min[^,]*,([3-9]|\d\d)\)",
-                                         self.describe_connections()), "unanswered window probes")
+
+        def is_backing_off():
+            """The connection must outlast a long partition, and resume soon after a short one."""
+            description = self.describe_connections()
+            self.assertNotRegex(description, r"persist,(\d+min|\d\dsec)[^,]*,[0-5]\)")
+            return re.search(r"persist,[2-9][.s][^,]*,[3-9]\)", description)
+
+        lab.wait_until(is_backing_off, "unanswered window probes")
         successor = self.connect_client()
         lab.wait_until(lambda: sender.sendall(RECORD) or select.select([successor], [], [], 0)[0],
                        "output")

@@ -65,9 +65,9 @@ class VniReleaseTest(tenant_path_test.TenantPathBase):
         self.send_frames_until("red", lambda: "INCOMPLETE" in self.gateway.run_command(
             f"ip neighbor show {self.tenant_address}"))
 
-    def is_successor_accepted(self):
+    def is_successor_accepted(self, vni=100):
         try:
-            self.apply_slice("blue", 100, "--wait")
+            self.apply_slice("blue", vni, "--wait")
         except RuntimeError as error:
             self.assertIn("has not confirmed the release", str(error))
             return False
@@ -128,6 +128,20 @@ class VniReleaseTest(tenant_path_test.TenantPathBase):
         for _ in range(3):
             self.assertFalse(self.is_successor_accepted())
         self.check_release_waits_for(self.gateway, "tc qdisc del dev underlay root")
+
+    def test_a_busy_qdisc_delays_no_release_of_a_slice_that_is_newer_than_the_process(self):
+        self.gateway.run_command(
+            "tc qdisc add dev underlay root handle 1: tbf rate 80kbit burst 2k limit 1m")
+        self.gateway.run_command("tc qdisc add dev underlay parent 1:1 pfifo_fast")
+        self.start_process(self.gateway, "bulk", sys.executable, "-c", BULK_SENDER,
+                           self.tenant_address, "0")
+        lab.wait_until(lambda: self.read_backlog() > 20000, "backlog")
+        self.restart_daemon("gw1")
+        # Waits for the new process.
+        self.apply_slice("green", 101, "--wait")
+        self.apply_slice("yellow", 102, "--wait")
+        self.cluster.run_cli("delete", "slice", "yellow")
+        lab.wait_until(lambda: self.is_successor_accepted(102), "release")
 
     def test_known_bug_gw_35_the_frames_of_a_deleted_gateway_outlast_the_quarantine(self):
         self.fill_neighbor_queue()

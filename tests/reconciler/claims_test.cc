@@ -113,6 +113,24 @@ TEST_F(ClaimsTest, TheVniOfADeletedGatewayStaysInQuarantine) {
   EXPECT_GE(now - deletion_time, 4s);
 }
 
+TEST_F(ClaimsTest, AChangingMountTableIsStoredOncePerMinute) {
+  const auto count_stored_mounts = [&] {
+    proto::StoreRecord record;
+    record.ParseFromString(*store.entries.at(fmt::format("{}switches/gw3", kStateKeyPrefix)).value);
+    return record.switch_record().identity().mount_table().mounts_size();
+  };
+  for (int count = 0; count < 5; ++count) {
+    disconnect_switch("gw3");
+    switches["gw3"].hello.mutable_mount_table()->add_mounts();
+    run_for(100ms);
+    connect_switch("gw3");
+    run_for(1s);
+  }
+  EXPECT_EQ(count_stored_mounts(), 1);
+  run_for(60s);
+  EXPECT_EQ(count_stored_mounts(), 5);
+}
+
 TEST_F(ClaimsTest, AGatewayThatNeverReportedTheAttachmentMustStillConfirm) {
   switches["gw1"].is_running = false;
   expect_accepted("acme", "gateway: 'gw1'", kSocket);

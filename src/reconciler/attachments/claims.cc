@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
+#include "base/quarantine_time.h"
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/slices/deletions.h"
@@ -15,8 +16,8 @@ namespace {
 using PendingRelease = proto::SwitchRecord::PendingRelease;
 
 constexpr Duration kReleasePollInterval = 20ms;
-// By default, Linux holds packets for 3 s while their destination does not answer ARP.
-constexpr Duration kVniQuarantineTime = 4s;
+// A container host has a large table that changes often.
+constexpr Duration kMountTableWriteInterval = 60s;
 constexpr const char* kQuarantineSuffix =
     "; that attachment has released it, but the remote endpoint may still hold its packets";
 
@@ -29,8 +30,8 @@ struct HeldClaim {
   bool is_release_pending = false;
   // The pending release is confirmed.
   bool is_quarantined = false;
-  // See list_socket_files().
-  std::vector<std::string> socket_files;
+  // See find_socket_file().
+  std::string socket_file;
 };
 
 // Returns the fields of `spec` that determine its claim at `gateway`.
@@ -57,7 +58,8 @@ const proto::Hello& get_latest_identity(const ClusterState& state, const std::st
 
 // VXLAN output can outlive its process in the kernel.
 bool awaits_orphaned_output(const proto::Hello& gateway, const PendingRelease& release) {
-  return gateway.has_orphaned_output() && release.spec().has_vxlan();
+  return gateway.has_orphaned_output() && release.spec().has_vxlan() &&
+         !(release.is_first_incarnation() && release.incarnation() == gateway.incarnation());
 }
 
 bool is_released_by_restart(const proto::Hello& gateway, const PendingRelease& release) {
@@ -79,19 +81,21 @@ bool is_released(const ClusterState& state, const proto::Hello& gateway,
          !awaits_orphaned_output(gateway, release);
 }
 
-// Returns the file that the normalized `path` names in each mount above it, as MAJOR:MINOR/PATH.
-// That includes the mounts that others hide.
-std::vector<std::string> list_socket_files(const std::string& path, const proto::Hello& gateway) {
+// Returns the file that the normalized `path` names, as MAJOR:MINOR/PATH. Empty if it is unknown.
+std::string find_socket_file(const std::string& path, const proto::Hello& gateway) {
   const auto append_slash = [](const std::string& directory) {
     return directory.ends_with('/') ? directory : directory + '/';
   };
-  std::vector<std::string> files;
+  std::string file;
+  size_t prefix_size = 0;
   for (const proto::MountTable::Mount& mount : gateway.mount_table().mounts()) {
-    if (const std::string prefix = append_slash(mount.mount_point()); path.starts_with(prefix)) {
-      files.push_back(append_slash(mount.source()) + path.substr(prefix.size()));
+    if (const std::string prefix = append_slash(mount.mount_point());
+        prefix.size() > prefix_size && path.starts_with(prefix)) {
+      prefix_size = prefix.size();
+      file = append_slash(mount.source()) + path.substr(prefix_size);
     }
   }
-  return files;
+  return file;
 }
 
 std::optional<HeldClaim> build_claim(const proto::AttachmentSpec& spec, const proto::Hello& gateway,
@@ -103,7 +107,7 @@ std::optional<HeldClaim> build_claim(const proto::AttachmentSpec& spec, const pr
   HeldClaim held{*std::move(claim), &gateway, slice_id, "attachment " + full_name};
   if (auto& stream = held.claim.stream; stream && !stream->unix_path.empty()) {
     stream->unix_path = normalize_socket_path(stream->unix_path, gateway.working_directory());
-    held.socket_files = list_socket_files(stream->unix_path, gateway);
+    held.socket_file = find_socket_file(stream->unix_path, gateway);
   }
   return held;
 }
@@ -126,8 +130,7 @@ std::optional<ClaimScope> find_common_scope(const proto::Hello& first, const pro
 
 std::optional<std::string> describe_conflict(const HeldClaim& requested, const HeldClaim& held) {
   const std::optional<ClaimScope> scope = find_common_scope(*requested.gateway, *held.gateway);
-  const bool is_same_file = std::ranges::find_first_of(requested.socket_files, held.socket_files) !=
-                            requested.socket_files.end();
+  const bool is_same_file = !held.socket_file.empty() && requested.socket_file == held.socket_file;
   const std::optional<std::string> conflict =
       scope ? find_conflict((is_same_file ? held : requested).claim, held.claim, held.owner, *scope)
             : std::nullopt;
@@ -286,7 +289,10 @@ std::vector<std::string> list_claim_keys(const HeldClaim& held) {
     return {fmt::format("vni {} {}", claim.vxlan->vni, claim.vxlan->remote.get_ip()),
             fmt::format("address {}", claim.vxlan->local.get_ip())};
   }
-  std::vector<std::string> keys = held.socket_files;
+  std::vector<std::string> keys;
+  if (!held.socket_file.empty()) {
+    keys.push_back(held.socket_file);
+  }
   keys.push_back(claim.stream ? fmt::format("stream {} {}", claim.stream->tcp_address.get_port(),
                                             claim.stream->unix_path)
                               : "tap " + claim.tap_name);
@@ -374,6 +380,8 @@ void begin_claim_releases(Step& step, const proto::AttachmentRecord& attachment,
                                    .mutable_switch_record()
                                    ->add_pending_releases();
     release.set_incarnation(gateway.incarnation());
+    release.set_is_first_incarnation(
+        std::ranges::count(attachment.first_incarnations(), gateway.incarnation()) != 0);
     release.set_slice_id(update.slice_id());
     release.set_attachment_id(update.attachment_id());
     release.set_full_name(get_full_name(attachment));
@@ -440,13 +448,19 @@ void finish_gateway_quarantines(Step& step, DeletionTimes& deletion_times) {
   }
 }
 
-void record_mount_table(Step& step, const std::string& gateway) {
+void record_mount_table(Step& step, const std::string& gateway, MountTableWrite& last_write) {
+  const std::string stored = step.state.get_identity(gateway).mount_table().SerializeAsString();
+  if (last_write.replaced_table.value_or(stored) != stored) {
+    last_write = {.commit_time = step.now};
+  }
   const proto::Hello& latest = get_latest_identity(step.state, gateway);
   // A write of `step` may register another process.
-  if (latest.has_mount_table() && !step.has_writes() &&
+  if ((!last_write.commit_time.has_value() ||
+       step.has_elapsed(*last_write.commit_time, kMountTableWriteInterval)) &&
+      latest.has_mount_table() && !step.has_writes() &&
       step.state.is_reachable(step.state.make_member(gateway)) &&
-      latest.mount_table().SerializeAsString() !=
-          step.state.get_identity(gateway).mount_table().SerializeAsString()) {
+      latest.mount_table().SerializeAsString() != stored) {
+    last_write.replaced_table = stored;
     *step.edit_record(make_key(kSwitchPrefix, gateway))
          .mutable_switch_record()
          ->mutable_identity()

@@ -45,8 +45,14 @@ using DeletionTimes = std::map<IncarnationId, Time>;
 
 void finish_gateway_quarantines(Step& step, DeletionTimes& deletion_times);
 
+struct MountTableWrite {
+  // Serialized, while the write is not known to have committed.
+  std::optional<std::string> replaced_table;
+  std::optional<Time> commit_time;
+};
+
 // Stores the mounts that `gateway` has reported since its registration, for while it is down.
-void record_mount_table(Step& step, const std::string& gateway);
+void record_mount_table(Step& step, const std::string& gateway, MountTableWrite& last_write);
 
 // Whether an error message of check_claims() names a quarantine, which ends by itself.
 bool names_quarantine(std::string_view message);

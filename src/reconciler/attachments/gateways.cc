@@ -286,6 +286,11 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
            : previous.incarnation() == step.state.get_identity(spec.gateway()).incarnation());
   proto::AttachmentRecord& attachment = step.edit_attachment(id);
   attachment.set_slice_name(slice_spec.name());
+  if (stored == nullptr && step.store.is_current(id) && spec.has_vxlan()) {
+    for (const std::string& name : names) {
+      attachment.add_first_incarnations(step.state.get_identity(name).incarnation());
+    }
+  }
   proto::AttachmentUpdate& update = *attachment.mutable_update();
   update.set_attachment_id(id);
   update.set_slice_id(slice.record.id());
