@@ -12,6 +12,8 @@ constexpr Duration kMaxSuspectProbeInterval = 5 * kDefaultFailureTimeout;
 // A peer is busy after this many batches of messages, each within kDefaultFailureTimeout of the
 // last. Probing the gaps of a thinner stream would be a large share of its cost.
 constexpr uint32_t kSteadyBatchCount = 16;
+// A busy peer is probed after this silence, also if no acknowledgement is overdue yet.
+constexpr Duration kBusyPeerSilence = 5 * kDefaultFailureTimeout;
 // Enough to outlast the detection of a lower MTU.
 constexpr uint32_t kMaxProofProbeCount = 16;
 // Each unanswered full-size probe adds this to the interval, because it may have caused the loss.
@@ -196,7 +198,10 @@ Time PeerProber::get_first_probe_time() const {
   if (const Time overdue_time = path_.get_overdue_time(); overdue_time != kNever) {
     // Probes for each datagram that waits in a standing queue would multiply the load on its link.
     const Duration queueing_delay = path_.get_rtt().get_smoothed() - path_.get_rtt().get_minimum();
-    return overdue_time + std::max(get_probe_interval(), queueing_delay * 5 / 4);
+    // On a long path, the end of a busy peer's messages shows a failure a round trip earlier.
+    const Time silent_time = is_peer_busy() ? last_message_time_ + kBusyPeerSilence : kNever;
+    return std::min(overdue_time, silent_time) +
+           std::max(get_probe_interval(), queueing_delay * 5 / 4);
   }
   if (!is_watched()) {
     return kNever;
