@@ -60,6 +60,19 @@ const proto::Member* Election::find_primary() const {
   return expected_id == id_ ? nullptr : find_member(get_members(), expected_id);
 }
 
+// A successor with such paths would transfer the role back. See TransferPolicy.
+bool Election::are_most_neighbors_degraded(const proto::Member& primary) const {
+  int balance = 0;
+  for (const Address neighbor :
+       list_neighbor_addresses(context_.slice, log_.get_state().get_config())) {
+    if (neighbor != Address{primary.address()}) {
+      const PathState state = get_path_state(context_.slice, neighbor);
+      balance += state == PathState::kDegraded ? 1 : state == PathState::kReachable ? -1 : 0;
+    }
+  }
+  return balance > 0;
+}
+
 bool Election::has_usable_primary(Time now) const {
   const proto::Member* primary = find_primary();
   if (primary == nullptr || primary->replica_id() == id_) {
@@ -73,10 +86,11 @@ bool Election::has_usable_primary(Time now) const {
   const PathState state = get_path_state(context_.slice, *primary);
   if (state == PathState::kDegraded) {
     // If every path is bad, the cause is here or common to all members.
-    return std::ranges::none_of(get_members(), [&](const proto::Member& member) {
-      return get_path_state(context_.slice, member) == PathState::kReachable &&
-             context_.slice.local.monitor.has_low_loss(Address{member.address()});
-    });
+    return are_most_neighbors_degraded(*primary) ||
+           std::ranges::none_of(get_members(), [&](const proto::Member& member) {
+             return get_path_state(context_.slice, member) == PathState::kReachable &&
+                    context_.slice.local.monitor.has_low_loss(Address{member.address()});
+           });
   }
   return state != PathState::kUnreachable ||
          context_.slice.local.monitor.may_be_congested(Address{primary->address()});
@@ -93,9 +107,27 @@ bool Election::grants_early_pre_vote(const ReplicaHeader& header, Time now) {
          !probe_switch(context_.slice, ballot.candidate_address);
 }
 
+// A candidate that supported a rival and then won would be deposed at once. While the third member
+// is too far behind to take the record of either, the two could repeat that without end.
+bool Election::is_vote_outstanding(ReplicaId rival_id, Time now) const {
+  const Ballot& ballot = get_ballot();
+  return ballot.voted_id == id_ && log_.get_view() < get_view() &&
+         std::ranges::any_of(
+             get_members(),
+             [&](const proto::Member& member) {
+               return member.replica_id() != id_ && member.replica_id() != rival_id &&
+                      get_path_state(context_.slice, member) <= PathState::kDegraded &&
+                      now < ballot.started_at + kMinRetryInterval +
+                                2 * context_.slice.estimate_rtt(Address{member.address()});
+             });
+}
+
 bool Election::grants_pre_vote(const ReplicaHeader& header, const Vote& vote, Time now) {
   if (header.view.epoch > log_.get_view().epoch) {
     return grants_early_pre_vote(header, now);
+  }
+  if (is_vote_outstanding(header.from_replica, now)) {
+    return false;
   }
   if (const proto::Member* primary = find_primary()) {
     if (primary->replica_id() == header.from_replica) {
@@ -178,6 +210,10 @@ Time Election::measure_other_paths(Time now) {
   }
   for (const proto::Member& member : get_members()) {
     context_.slice.local.monitor.measure_loss(Address{member.address()}, now);
+  }
+  for (const Address neighbor :
+       list_neighbor_addresses(context_.slice, log_.get_state().get_config())) {
+    context_.slice.local.monitor.measure_loss(neighbor, now);
   }
   return now + kSuccessorTimeout;
 }

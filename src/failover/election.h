@@ -77,11 +77,13 @@ class Election {
   Ballot& get_ballot() { return ballots_[log_.get_view().epoch]; }
   const Ballot& get_ballot() const { return ballots_.at(log_.get_view().epoch); }
   const Members& get_members() const { return log_.get_state().get_replica_set().members(); }
+  bool are_most_neighbors_degraded(const proto::Member& primary) const;
   // Both return the next deadline. The first lets has_usable_primary() compare a degraded primary
   // with the other members.
   Time measure_other_paths(Time now);
   Time request_votes(Time now);
   bool grants_early_pre_vote(const ReplicaHeader& header, Time now);
+  bool is_vote_outstanding(ReplicaId rival_id, Time now) const;
   bool grants_pre_vote(const ReplicaHeader& header, const Vote& vote, Time now);
   bool grants_vote(const ReplicaHeader& header, const Vote& vote, Address sender, Time now);
   void send_vote(Vote::Kind kind, const View& view, ReplicaId to, Address address) const;

@@ -40,16 +40,23 @@ class SaturatedLink : public ::testing::TestWithParam<Duration> {
   MeshTenant& tenant = scenario.mesh_tenants[0];
 };
 
-TEST_P(SaturatedLink, KnownBugChangesManyPrimariesAndDropsManyDatagrams) {
+TEST_P(SaturatedLink, ChangesFewPrimaries) {
   send_traffic(10s);
-  const uint64_t change_count = count_primary_changes();
-  const uint64_t dropped_count = scenario.get_counter("datagrams_dropped_at_bottlenecks");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(change_count <= 12 && dropped_count < 15'000),
-                          "change_count");
+  EXPECT_LE(count_primary_changes(), 12);
   scenario.expect_no_violation();
 }
 
 INSTANTIATE_TEST_SUITE_P(Queues, SaturatedLink, ::testing::Values(5ms, 20ms));
+
+class SaturatedShortQueue : public SaturatedLink {};
+
+TEST_P(SaturatedShortQueue, KnownBugDropsManyDatagrams) {
+  send_traffic(10s);
+  const uint64_t dropped_count = scenario.get_counter("datagrams_dropped_at_bottlenecks");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(dropped_count, 15'000), "dropped_count");
+}
+
+INSTANTIATE_TEST_SUITE_P(Queues, SaturatedShortQueue, ::testing::Values(5ms));
 
 }  // namespace
 }  // namespace zinnia::simulation
