@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kTargetDelay = 8ms;
 // A larger share of lost bytes shows congestion, whatever the delay.
 constexpr double kMaxLossRatio = 0.03;
-// More loss is not random: the minimum windows of the paths on one link exceed its capacity.
+// Unless a probe finds it random, more loss shows that the minimum windows of the paths on one link
+// exceed its capacity.
 constexpr double kHeavyLossRatio = 0.12;
 constexpr double kLossReductionFactor = 0.75;
 // Even a small excess of delay reduces the window by this factor.
@@ -22,6 +23,8 @@ constexpr double kGrowthGain = 0.25;
 constexpr Duration kMinRoundDuration = 5ms;
 constexpr Duration kPacingInterval = 500us;
 constexpr Duration kPacingCredit = 1ms;
+// Heavy loss lowers the minimum burst to this fraction of the minimum window.
+constexpr uint64_t kBurstsPerLossFloor = 8;
 
 }  // namespace
 
@@ -34,9 +37,10 @@ void InteractiveControl::handle_delivery(const Delivery& delivery, Time now) {
   }
   const auto byte_count =
       static_cast<uint64_t>(static_cast<double>(delivery.byte_count) * delivery.arrived_share);
+  const double max_loss_ratio = std::max(kHeavyLossRatio, random_loss_.get_tolerated_ratio());
   loss_floor_ =
       std::clamp<double>(loss_floor_ + static_cast<double>(delivery.byte_count) *
-                                           (delivery.arrived_share - (1 - kHeavyLossRatio)),
+                                           (delivery.arrived_share - (1 - max_loss_ratio)),
                          kMinWindowUnderHeavyLoss, kMinWindowWithoutQueue);
   set_window(static_cast<double>(window_));
   // An idle period must not lower the measured delivery rate.
@@ -71,6 +75,12 @@ void InteractiveControl::add_datagrams(int64_t total_count, int64_t lost_count, 
   random_loss_.add_datagrams(total_count, lost_count, now);
   if (random_loss_.get_tolerated_ratio() > former_ratio) {
     loss_ratio_ = 0;
+    // The reductions since the loss began were needless, and have caused a backlog.
+    if (random_loss_.is_loss_new(now)) {
+      loss_floor_ = kMinWindowWithoutQueue;
+      set_window(
+          std::max(static_cast<double>(window_), 2 * loss_floor_ / (1 - random_loss_.get_ratio())));
+    }
   }
   round_.total_count += total_count;
   round_.lost_count += std::max<int64_t>(lost_count - late_count_, 0);
@@ -106,10 +116,12 @@ void InteractiveControl::finish_round(Time now) {
                                    (1.0 * target_rtt / (now - round.start_time)) +
                                static_cast<double>(round.max_batch_bytes);
   const auto window = static_cast<double>(window_);
-  is_wide_ |= round.delivered_bytes >= kMinWindowWithoutQueue * 3 / 4;
+  if (round.min_rtt > get_base_rtt() + kTargetDelay) {
+    random_loss_.handle_standing_queue(now);
+  }
   if (loss_ratio > kMaxLossRatio) {
     reduce_for_loss(round, target_window);
-    if (is_wide_ && round.was_blocked && round.lost_count > 0 && is_loss_recurring) {
+    if (round.was_blocked && round.lost_count > 0 && is_loss_recurring) {
       random_loss_.handle_lossy_round(delivered_bytes * (1.0s / (now - round.start_time)), now);
     }
     loss_horizon_ = now;
@@ -206,9 +218,13 @@ void InteractiveControl::handle_transmission(uint64_t byte_count, Time now) {
 }
 
 uint64_t InteractiveControl::get_burst_size() const {
+  // A very short queue drops part of each burst at any rate, which would look like random loss.
+  if (const std::optional<double> probe_rate = random_loss_.get_probe_bytes_per_s()) {
+    return 1 + static_cast<uint64_t>(*probe_rate * (kPacingInterval / 1.0s));
+  }
   return std::clamp<uint64_t>(
       window_ * kPacingInterval.count() / std::max(get_pacing_period(), kPacingInterval).count(),
-      kMinBurst, kMaxBurst);
+      std::min(kMinBurst, static_cast<uint64_t>(loss_floor_) / kBurstsPerLossFloor), kMaxBurst);
 }
 
 }  // namespace zinnia

@@ -98,9 +98,6 @@ class InteractiveControl final : public CongestionControl {
   Time loss_horizon_ = Time::min();
   // The recent datagrams that arrived late. As many further gaps are taken for reordering.
   int64_t late_count_ = 0;
-  // The path has delivered nearly kMinWindowWithoutQueue in a round. No other is probed for random
-  // loss, because the loss of a narrow, shared link does not depend on any one sender either.
-  bool is_wide_ = false;
   Round round_;
   RandomLossEstimator random_loss_{get_rtt()};
 };

@@ -17,12 +17,16 @@ class RandomLossEstimator {
 
   // Notes persistent loss at this delivery rate, which may start a probe.
   void handle_lossy_round(double delivered_bytes_per_s, Time now);
+  // Notes that every datagram of a round has waited in a queue, which explains the next losses.
+  void handle_standing_queue(Time now);
   // See LossMeter.
   void add_datagrams(int64_t total_count, int64_t lost_count, Time now);
   void cancel_probe() { probe_bytes_per_s_.reset(); }
 
   // The rate that the sender must not exceed, during a probe.
   std::optional<double> get_probe_bytes_per_s() const { return probe_bytes_per_s_; }
+  // Whether the path carried traffic without loss until a few seconds ago.
+  bool is_loss_new(Time now) const { return now < new_loss_end_; }
   double get_ratio() const { return ratio_; }
   // The loss ratio that shows no congestion. It includes a margin, because losses come in bursts.
   double get_tolerated_ratio() const { return ratio_ + std::min(2 * ratio_, kMaxMargin); }
@@ -38,7 +42,8 @@ class RandomLossEstimator {
     int64_t undelayed_count = 0;
   };
 
-  bool is_undelayed() const;
+  bool is_undelayed(Time now) const;
+  void update_loss_onset(int64_t total_count, int64_t lost_count, Time now);
 
   const RttEstimator& rtt_;
   double ratio_ = 0;
@@ -46,6 +51,10 @@ class RandomLossEstimator {
   Time next_probe_time_ = Time::min();
   int backoff_factor_ = 0;
   Sample sample_;
+  // The current interval of the search for a time without loss.
+  Sample interval_;
+  Time new_loss_end_ = Time::min();
+  Time jitter_end_ = Time::min();
 };
 
 }  // namespace zinnia

@@ -20,6 +20,14 @@ constexpr uint64_t kUnsentLogDivisor = 4;
 // log is therefore also limited to a multiple of the validated window.
 constexpr uint64_t kLogFlightFactor = 4;
 constexpr uint64_t kMinLogFlight = uint64_t{128} << 10;
+constexpr Duration kMinLogFlightRtt = 25ms;
+
+// Each round trip of validation quadruples the limit, and input waits meanwhile. Twice the `rtt`
+// therefore starts one such step further.
+uint64_t compute_min_log_flight(Duration rtt) {
+  const double ratio = std::max(1.0, 1.0 * rtt / kMinLogFlightRtt);
+  return static_cast<uint64_t>(kMinLogFlight * ratio * ratio);
+}
 
 struct HedgingDelays {
   Duration send_interval;
@@ -273,9 +281,17 @@ std::optional<Duration> LogShipper::get_commit_rtt() const {
 }
 
 bool LogShipper::is_commit_overdue(Time now) const {
+  // Loss explains the delay while a voter reports a gap. Further log also reveals lost repairs.
+  // Behind a queue, it would only delay later commits.
+  const auto awaits_repair = [&](const auto& follower) {
+    return follower->is_voter() && follower->is_answering() &&
+           follower->stream.count_bytes_above_gaps() > 0 &&
+           follower->stream.get_rtt() < context_.slice.estimate_rtt(follower->address) * 5 / 4;
+  };
   const Time appended_at = log_.get_uncommitted_since();
   return appended_at < now - kMaxCommitLateness &&
-         appended_at < now - kMaxCommitLateness - 2 * get_commit_rtt().value_or(0ns);
+         appended_at < now - kMaxCommitLateness - 2 * get_commit_rtt().value_or(0ns) &&
+         std::ranges::none_of(followers_, awaits_repair);
 }
 
 bool LogShipper::has_room() const {
@@ -283,7 +299,8 @@ bool LogShipper::has_room() const {
          std::ranges::any_of(followers_, [&](const auto& follower) {
            const StreamSender& stream = follower->stream;
            const uint64_t max_flight =
-               std::max(kMinLogFlight, kLogFlightFactor * stream.get_validated_window());
+               std::max(compute_min_log_flight(context_.slice.estimate_rtt(follower->address)),
+                        kLogFlightFactor * stream.get_validated_window());
            return follower->is_voter() &&
                   log_.get_position() <=
                       std::min(stream.get_next_offset() + stream.get_window() / kUnsentLogDivisor,

@@ -8,6 +8,17 @@ constexpr int kChunksPerTurn = 4;
 // What a repair takes from the packets of a full path waits in their queues, which hold this much.
 constexpr uint64_t kMaxPriorityBytes = kMinRetention / 2;
 
+// Chunks wait for a commit, which takes many round trips with a lossy backup. Its replacement's
+// copy therefore scans this far beyond the window.
+constexpr uint64_t kLossyScanAheadBytes = uint64_t{2} << 20;
+
+bool has_lossy_only_backup(const SwitchContext& local, const proto::ReplicaSet& current) {
+  return current.members_size() == 2 &&
+         std::ranges::any_of(current.members(), [&](const proto::Member& member) {
+           return local.monitor.get_random_loss_start(Address{member.address()}) != kNever;
+         });
+}
+
 // Whether the copy restores a vswitch's protection, and so must not yield to packets.
 bool is_repair(const SwitchContext& local, const proto::Placement& placement) {
   const proto::ReplicaSet& current = placement.current();
@@ -28,6 +39,9 @@ SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaLog& 
       header_(header),
       learner_(learner),
       is_tentative_(placement.tentative_term() != 0),
+      scan_ahead_bytes_(has_lossy_only_backup(context.slice.local, placement.current())
+                            ? kLossyScanAheadBytes
+                            : 2 * kChunkSize),
       queue_(context.slice.local.allocator, 0),
       stream_(queue_, 0,
               is_repair(context.slice.local, placement) ? TrafficClass::kPackets
@@ -80,7 +94,7 @@ Time SnapshotServer::scan_tables(Time now) {
     // The queue includes what the learner has not applied yet, so this also limits its backlog.
     if (is_scan_finished_ || queue_.get_size() > stream_.get_window() +
                                                      stream_.count_bytes_above_gaps() +
-                                                     2 * kChunkSize) {
+                                                     scan_ahead_bytes_) {
       return kNever;
     }
     if (rate_limit_.has_value()) {

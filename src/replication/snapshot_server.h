@@ -43,6 +43,7 @@ class SnapshotServer {
   SnapshotHeader header_;
   Address learner_;
   bool is_tentative_;
+  uint64_t scan_ahead_bytes_;
   ByteQueue queue_;
   StreamSender stream_;
   std::optional<TokenBucket> rate_limit_;

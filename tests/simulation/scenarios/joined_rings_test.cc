@@ -28,13 +28,14 @@ void set_joined_rings(proto::SliceSpec& spec) {
   bridge.set_to("v3.bridge");
 }
 
-TEST(Router, JoinedRingsWithDistantBackupsDropNothing) {
+// Each attachment sends 75% of the contracted rate. The backups are `wan_delay` away.
+void expect_no_drops(const std::function<void(proto::SliceSpec&)>& edit_spec, Duration wan_delay) {
   std::vector<size_t> host_sites;
   for (int index = 0; index < 6; ++index) {
     host_sites.insert(host_sites.end(), {0, 1, 1, 0});
   }
   Scenario scenario(
-      {.edit_spec = set_joined_rings, .host_sites = host_sites, .profile = {.wan_delay = 50ms}});
+      {.edit_spec = edit_spec, .host_sites = host_sites, .profile = {.wan_delay = wan_delay}});
   MeshTenant& tenant = scenario.mesh_tenants[0];
   // Together they cover both rings and both directions of the bridge, and none passes between the
   // two ring ports of v0 or v3.
@@ -48,6 +49,35 @@ TEST(Router, JoinedRingsWithDistantBackupsDropNothing) {
     const MeshTenant::Flow& flow = tenant.get_flow(source, destination);
     EXPECT_EQ(flow.delivered_count, flow.sent_count) << "a" << source << " to a" << destination;
   }
+}
+
+TEST(Router, JoinedRingsWithDistantBackupsDropNothing) { expect_no_drops(set_joined_rings, 50ms); }
+
+// The link v0-v1 carries two flows, and v1 logs one of them literally.
+void set_reordered_rings(proto::SliceSpec& spec) {
+  set_joined_rings(spec);
+  spec.mutable_vswitches()->SwapElements(0, 1);
+  spec.mutable_vswitches()->SwapElements(1, 4);
+}
+
+TEST(Router, JoinedRingsDropNothingWhileTheirLogsStart) {
+  for (const Duration wan_delay : {50ms, 80ms}) {
+    SCOPED_TRACE(fmt::format("wan_delay {} ms", wan_delay / 1ms));
+    expect_no_drops(set_reordered_rings, wan_delay);
+  }
+}
+
+// The commits of the two routers together take longer than a port's queue lasts.
+TEST(Router, AdjacentRoutersWithDistantBackupsDropNothing) {
+  Scenario scenario(
+      {.edit_spec = [](proto::SliceSpec& spec) { set_mesh_topology(spec, {.router_count = 2}); },
+       .host_sites = {0, 1, 1, 0, 0, 1, 1, 0},
+       .profile = {.wan_delay = 190ms}});
+  MeshTenant& tenant = scenario.mesh_tenants[0];
+  tenant.start_flow(0, 1, 9000, 1300us, 3s);
+  scenario.run_for(3s);
+  scenario.expect_no_violation();
+  EXPECT_EQ(tenant.get_flow(0, 1).delivered_count, tenant.get_flow(0, 1).sent_count);
 }
 
 }  // namespace

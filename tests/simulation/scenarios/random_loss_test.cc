@@ -1,7 +1,5 @@
 // Loss and jitter that no sender causes must not throttle a slice below its contracted rate.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -73,23 +71,27 @@ ScenarioOptions create_remote_backup_options(double loss_probability) {
           .profile = {.wan_delay = 20ms, .burst_loss_probability = loss_probability}};
 }
 
-bool is_lossy_backup_replaced(double loss_probability, Duration packet_interval) {
-  Scenario scenario(create_remote_backup_options(loss_probability));
-  scenario.start_traffic(packet_interval);
+TEST(HeavyLoss, ReplacesTheOnlyBackup) {
+  Scenario scenario(create_remote_backup_options(0.6));
+  scenario.start_traffic(1ms);
   scenario.run_for(2s);
   start_loss(scenario, 1, 12s, PathDirection::kInbound);
   scenario.run_for(12s);
-  const bool is_replaced = scenario.get_vswitch_view().backups(0) != scenario.get_host(1).name;
+  EXPECT_NE(scenario.get_vswitch_view().backups(0), scenario.get_host(1).name);
   scenario.expect_no_loss(10s);
-  return is_replaced;
 }
 
-TEST(HeavyLoss, ReplacesTheOnlyBackup) { EXPECT_TRUE(is_lossy_backup_replaced(0.6, 10ms)); }
-
-// The copy waits for commits, which need the lossy backup.
-TEST(HeavyLoss, KnownBugRepairWaitsForTheLossyBackup) {
-  const bool is_replaced = is_lossy_backup_replaced(0.6, 1ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replaced), "is_replaced");
+// The ingress queue lasts 0.9 s, which is shorter than the detection of the loss.
+TEST(HeavyLoss, OfTheOnlyBackupCostsABusySliceNoPacket) {
+  ScenarioOptions options = create_remote_backup_options(0.6);
+  options.chain.bits_per_s = 100'000'000;
+  Scenario scenario(options);
+  scenario.start_traffic(200us, 1400);
+  scenario.run_for(3s);
+  start_loss(scenario, 1, 8s, PathDirection::kInbound);
+  scenario.run_for(8s);
+  EXPECT_NE(scenario.get_vswitch_view().backups(0), scenario.get_host(1).name);
+  scenario.expect_no_loss(10s);
 }
 
 TEST(HeavyLoss, BetweenSitesReplacesTheBackupOnlyOnce) {
@@ -118,6 +120,27 @@ TEST(LossOnALongerRoute, DropsNoPacket) {
   scenario.run_for(15s);
   scenario.expect_no_loss(1500ms);
 }
+
+// The loss in percent, the jitter in milliseconds, and the packet interval in microseconds.
+class LossAtALowRate : public ::testing::TestWithParam<std::tuple<int, int, int>> {};
+
+TEST_P(LossAtALowRate, DropsNoPacket) {
+  const auto [loss_percent, jitter_ms, interval_us] = GetParam();
+  Scenario scenario(
+      {.chain = {.bits_per_s = 50'000'000},
+       .gateway_sites = {0, 1},
+       .profile = {.wan_delay = 10ms, .burst_loss_probability = loss_percent / 100.0}});
+  scenario.start_traffic(interval_us * 1us, 1200);
+  scenario.run_for(1s);
+  scenario.environment.profile.jitter = jitter_ms * 1ms;
+  start_loss(scenario, 0, 15s);
+  scenario.run_for(15s);
+  scenario.expect_no_loss(1500ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Paths, LossAtALowRate,
+                         ::testing::Values(std::tuple{10, 10, 1000}, std::tuple{18, 15, 1000},
+                                           std::tuple{15, 0, 400}));
 
 TEST(Jitter, DropsNoPacket) {
   Scenario scenario({.chain = {.bits_per_s = 100'000'000},
