@@ -20,6 +20,8 @@ constexpr double kDelayReductionFactor = 0.94;
 // On a full path, one round trip of growth adds this share of the missing queue. A queue shows only
 // two round trips later, and each round adds to the window too.
 constexpr double kGrowthGain = 0.25;
+// The larger target delay of a long path is suspended for this long after its queue overflows.
+constexpr int kRoundsAfterOverflow = 64;
 constexpr Duration kMinRoundDuration = 5ms;
 constexpr Duration kPacingInterval = 500us;
 constexpr Duration kPacingCredit = 1ms;
@@ -118,7 +120,11 @@ void InteractiveControl::finish_round(Time now) {
   const auto window = static_cast<double>(window_);
   if (round.min_rtt > get_base_rtt() + kTargetDelay) {
     random_loss_.handle_standing_queue(now);
+    if (round.lost_count > 0) {
+      overflow_round_count_ = kRoundsAfterOverflow;
+    }
   }
+  overflow_round_count_ = std::max(overflow_round_count_ - 1, 0);
   if (loss_ratio > kMaxLossRatio) {
     reduce_for_loss(round, target_window);
     if (round.was_blocked && round.lost_count > 0 && is_loss_recurring) {
@@ -152,8 +158,10 @@ void InteractiveControl::reduce_for_loss(const Round& round, double target_windo
 }
 
 Duration InteractiveControl::get_target_delay() const {
+  const Duration target =
+      overflow_round_count_ > 0 ? kTargetDelay : std::max(kTargetDelay, get_base_rtt() / 4);
   // A queue that is shorter than the target overflows, so the target falls as loss rises.
-  return std::chrono::duration_cast<Duration>(std::max(kTargetDelay, get_base_rtt() / 4) *
+  return std::chrono::duration_cast<Duration>(target *
                                               std::max(0.0, 1 - loss_ratio_ / kMaxLossRatio));
 }
 

@@ -98,6 +98,8 @@ class InteractiveControl final : public CongestionControl {
   Time loss_horizon_ = Time::min();
   // The recent datagrams that arrived late. As many further gaps are taken for reordering.
   int64_t late_count_ = 0;
+  // The remaining rounds in which the queue counts as short.
+  int overflow_round_count_ = 0;
   Round round_;
   RandomLossEstimator random_loss_{get_rtt()};
 };
