@@ -48,7 +48,8 @@ TEST(RepairProgress, IsProtectedOnlyOnceTheOutputsOfARestartedGatewayAreLogged) 
   options.profile.wan_bytes_per_s = 4'000'000;
   Scenario scenario(options);
   scenario.start_fault(create_slow_reader(scenario.get_gateway(1)), 30s);
-  scenario.mesh_tenants[0].start_flow(0, 1, 9000, 100us, 150ms);
+  // All arrive before the first commit. Later ones would meet a backlog, and be logged at once.
+  scenario.mesh_tenants[0].start_flow(0, 1, 9000, 10us, 15ms);
   scenario.run_for(650ms);
   // The gateway's crash would lose the packets that the router has not committed.
   const ReplicaLog& log =
