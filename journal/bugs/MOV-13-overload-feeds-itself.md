@@ -1,4 +1,4 @@
-# MOV-13: overload causes elections, which add load (open, fix undone)
+# MOV-13: overload causes elections, which add load (fixed for links; not tried for CPUs)
 
 **Found by** the runs on [separate machines](../separate-machines.md): 8,939 changes of primary and 70 fences on 64 machines.
 
@@ -6,7 +6,21 @@
 
 **Cause.** Counters showed that nearly all changes were due to degraded paths, not unreachable ones. A primary transferred its role across the link, to be near its neighbors. The other members found it lossy, and elected one of themselves.
 
-**Attempt.** A change that soon followed another started a hold-down of 1 to 64 s, in which only an unreachable path moved the primary. The window limit of [MOV-24](MOV-24-routers-seed-95-stalls.md) removed most of the loss.
+**Fix.** A member no longer deposes a primary that is only lossy if its own paths to most neighbors are lossy too, because it would transfer the role back. There is no timer.
+A primary whose machine is lossy is replaced as before, since the others then reach the neighbors.
+
+Sums of four seeds of 10 s, on 20 Mbit/s with a queue of 5 ms:
+
+| Rule | Changes of primary | Dropped datagrams | Delivered packets |
+|---|---|---|---|
+| None | 182 | 147,945 | 1,983 |
+| No election by a member with lossy paths to most neighbors (chosen) | 9 | 90,589 | 5,952 |
+| The same until those paths are measured, which delays real failovers | 11 | 96,978 | 6,167 |
+| No transfer to a member with lossy paths to the others | 4 | 109,953 | 3,159 |
+
+**Cost.** Members also probe the neighbors while their primary is lossy.
+
+**Earlier attempt.** A change that soon followed another started a hold-down of 1 to 64 s, in which only an unreachable path moved the primary. The window limit of [MOV-24](MOV-24-routers-seed-95-stalls.md) removed most of the loss.
 Eight seeds with a queue of 5 ms had 43 changes instead of 352, and 68 without the window limit of MOV-24. A failure timeout that was 400 ms longer under overload gained nothing, and was removed.
 
 **Why it was undone.** The hold-down also kept a primary with real loss. [MOV-29](MOV-29-random-loss-throttles-a-slice.md) exempted over 35% of loss without a queue, but jitter looks like a queue.
@@ -15,7 +29,7 @@ A model tester of links paused a real primary three times, and then gave it 50% 
 A hold-down of at most 1 s passed that script too. Without the window limit it still allowed 16 changes in `SaturatedLink`, and a simulated lossy primary stayed for over 2 s.
 Counting only the changes that loss causes was not built: repeated bursts of loss would still keep a bad primary.
 
-**Tests.** `SaturatedLink.KnownBugChangesManyPrimariesAndDropsManyDatagrams` is the expected failure, with 65 and 43 changes in 10 s.
+**Tests.** `SaturatedLink.ChangesFewPrimaries` allows 12 changes in 10 s, and had 65 and 43 without the fix.
 `HeavyLoss.WithJitterMovesThePrimaryAfterPauses` fails with the hold-down.
 
 **Not reproduced on real processes.** Ten vswitches behind a proxy of 5 and 2 Mbit/s changed 10 and 13 times in 25 s, and 10 and 14 times with the fixes. They then delivered 7% and 18% fewer packets, in one run each. Saturated CPUs were not tried.

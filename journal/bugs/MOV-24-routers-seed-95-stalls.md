@@ -1,4 +1,4 @@
-# MOV-24: a simulated slice stalled in one direction for 2 s (open, fix undone)
+# MOV-24: a simulated slice stalled in one direction for 2 s (open; given up after built attempts)
 
 **Found by** `zinnia-simulator --routers --seed 95`, and by seed 111 without options. Both replay on a5a48f8.
 
@@ -31,7 +31,13 @@ Lost packets in 15 s on a link with an RTT of 20 ms and no rate limit, in one ru
 
 Without the limit, the second row still builds a backlog of 1.3 s. That is the open part of [MOV-29](MOV-29-random-loss-throttles-a-slice.md).
 
-**Tests.** `SaturatedLink.KnownBugChangesManyPrimariesAndDropsManyDatagrams` is the expected failure. `LossOnALongerRoute.DropsNoPacket` loses 8,037 packets with the limit.
+**Later attempts.** [MOV-13](MOV-13-overload-feeds-itself.md)'s second fix removes about 40% of the dropped datagrams. Heavy loss now also shortens the bursts.
+Limiting a segment to a third of the window gained nothing: four seeds dropped 122,161 datagrams instead of 118,337.
+
+A stall of 2 s in `--standbys --seed 88` of a development build was no collapse. Every stream advanced, except one whose receiver had no room. Several links had 2 to 4 MB to send at about 100 kB/s,
+just after a vswitch's move. Which of them the stalled direction waited for was not found.
+
+**Tests.** `SaturatedShortQueue.KnownBugDropsManyDatagrams` is the expected failure. `LossOnALongerRoute.DropsNoPacket` loses 8,037 packets with the limit.
 
 ## Open: a needless fence (seed 111)
 

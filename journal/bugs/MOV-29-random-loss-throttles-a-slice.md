@@ -15,8 +15,8 @@ so the slice is `degraded` and a repair starts. A backup that is lossy from its 
 **What failed.**
 
 - On real processes, losses come in bursts of about seven datagrams. The first estimator had a narrow margin and a long backoff, and still lost up to 56,472 packets.
-- Probing at any window. Senders that share a very short queue took each other's loss for random: 85 packets crossed a saturated link instead of 599. A path must now have carried 96 KiB in some round trip.
-- Requiring that of the current round. On an overloaded host the window fell below it first, and 70,882 packets were lost.
+- Probing at any window. Senders that share a very short queue took each other's loss for random: 85 packets crossed a saturated link instead of 599. Shorter bursts and the fix of MOV-13 later made this safe.
+- Requiring 96 KiB of the current round. On an overloaded host the window fell below it first, and 70,882 packets were lost.
 - Taking a fixed 2 ms above the least round trip for a queue. One of six runs at a load average of 118 still lost 65,950 packets. That cause is inferred from earlier traces, whose minimum was 1 ms too low.
 - Ending the hold-down of MOV-13, since removed, at 20% of loss caused up to 20 changes of primary on such a link instead of 2.
 
@@ -31,12 +31,24 @@ so the slice is `degraded` and a repair starts. A backup that is lossy from its 
 
 The cause of the first two rows' difference was not traced.
 
+**Further causes.**
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| 15% of loss at 24 Mbit/s cost 26,282 packets. | Only a path that had carried 96 KiB per round trip was probed, and the minimum window ignored the result. | Every path is probed, except just after a standing queue. | `LossAtALowRate` |
+| 10% of loss with 10 ms of jitter cost 3,580. | Jitter looked like a queue. | On a path that reorders, the RTT's variation is no queue. | The same |
+| A sole backup with 60% of loss cost 20,992. | The window fell to 4 KiB. Input stopped during each long repair of the log. | For 5 s after a time without loss, up to 85% can be random, and the window is restored. Input continues while a voter without a queue reports a gap. | `HeavyLoss.OfTheOnlyBackupCostsABusySliceNoPacket` |
+| Its replacement did not end in 12 s. | The copy sent one window per slow commit. | It scans 2 MiB ahead. | `HeavyLoss.ReplacesTheOnlyBackup`, with its original traffic again |
+
+Sending each repair four times helped in the simulator, but not on real processes, where the copies share a burst. Eight probes per round trip lost 616 to 1,698 packets there.
+Continuing the input behind a queue too stalled 6 of 32 seeds of `RepairHandsOffOverASaturatedPath`.
+
+The real sole backup now lost no packet in five runs. The cost is that senders behind a new policer can mistake its loss for random for 5 s; this was not measured.
+
 **Open.**
 
-- The repair's copy waits for commits, which need the lossy backup. At 60% of loss and with a busy log it did not end in 12 s (`HeavyLoss.KnownBugRepairWaitsForTheLossyBackup`).
-  On real processes that backup was replaced after 4 to 6 s, and 2,643 and 5,334 packets were lost instead of 20,437, on an overloaded host.
-- By reasoning, no probe starts on a path that has never carried 96 KiB per round trip, or with jitter above 2 ms and an eighth of the round trip. Loss of 12 to 20% can then still throttle a slice, and with such jitter loss from 3% on.
-  In the simulator, 10% of loss with 10 ms of jitter on every path cost 2,168 packets in 15 s at 10 Mbit/s.
+- On a host with a load average near 140, two of five real runs with a primary that loses 15% lost packets: 3,254 and 81,427. ebb3eb9 lost 76,561 in one of four. By inference, delay without reordering still looks like a queue.
+- A sole backup that loses 80%, under a log of 3 MB/s, still costs up to about 1,000 simulated packets. At 60%, one of four seeds lost 253.
 
 **Tests.** `LossyPrimary.DropsNoPacket` loses 10,245 to 20,184 packets without the fix. `HeavyLoss.ReplacesTheOnlyBackup` fails without it.
 

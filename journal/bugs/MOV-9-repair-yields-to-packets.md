@@ -1,4 +1,4 @@
-# MOV-9: repairs had no priority on a saturated link
+# MOV-9: repairs had no priority on a saturated link (fixed up to 2 MiB; impossible for every size)
 
 **Found by** the simulator, and shown on real processes by a model tester of the clients' record.
 
@@ -28,3 +28,6 @@ This fix caused MOV-21, whose fix limits it to the first 2 MiB.
 
 Renewing the priority for half of each second brought back MOV-21: a slice that fitted the link lost 2,055 packets. On a full link, each byte of the copy adds one to other slices' queues,
 so any share beyond their room drops packets. The copy's source cannot see those queues, which may be on other switches.
+
+No schedule can bound the repair's time for every table. If conforming traffic fills the link, a copy of S bytes adds S bytes to queues that never drain. Once S exceeds their room,
+the copy either waits or drops another slice's packets, and a fault may cost only time.
