@@ -27,3 +27,5 @@ Its 2.8 MB need 5.6 s of that link, before or after the crash. A build whose pri
 test's 2 s. It also delayed packets by up to 311 ms in `MemberThatMissesTheHandoffCatchesUpFromOneSender`, whose limit is 50 ms, and was dropped.
 
 Seeds 1096, 654, 9743 and 415 were not replayed on their commits, so it is unknown whether these fixes and [MOV-9](MOV-9-repair-yields-to-packets.md) end their stalls.
+
+One fix is left to try. Most of that log is literals of delivered packets, so a copy would be smaller: the primary could report such a backup as lagging.

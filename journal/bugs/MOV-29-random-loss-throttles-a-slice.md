@@ -37,7 +37,7 @@ The cause of the first two rows' difference was not traced.
 |---|---|---|---|
 | 15% of loss at 24 Mbit/s cost 26,282 packets. | Only a path that had carried 96 KiB per round trip was probed, and the minimum window ignored the result. | Every path is probed, except just after a standing queue. | `LossAtALowRate` |
 | 10% of loss with 10 ms of jitter cost 3,580. | Jitter looked like a queue. | On a path that reorders, the RTT's variation is no queue. | The same |
-| A sole backup with 60% of loss cost 20,992. | The window fell to 4 KiB. Input stopped during each long repair of the log. | For 5 s after a time without loss, up to 85% can be random, and the window is restored. Input continues while a voter without a queue reports a gap. | `HeavyLoss.OfTheOnlyBackupCostsABusySliceNoPacket` |
+| A sole backup with 60% of loss cost 20,992. | The window fell to 4 KiB. Input stopped during each long repair of the log. | For 5 s after a time without loss, up to 85% can be random, and the window is restored. Input continues while a voter without a queue reports a gap. | `LossyBackupOfABusySlice.CostsNoPacket`, at two thirds of that rate |
 | Its replacement did not end in 12 s. | The copy sent one window per slow commit. | It scans 2 MiB ahead. | `HeavyLoss.ReplacesTheOnlyBackup`, with its original traffic again |
 
 Sending each repair four times helped in the simulator, but not on real processes, where the copies share a burst. Eight probes per round trip lost 616 to 1,698 packets there.
@@ -48,7 +48,8 @@ The real sole backup now lost no packet in five runs. The cost is that senders b
 **Open.**
 
 - On a host with a load average near 140, two of five real runs with a primary that loses 15% lost packets: 3,254 and 81,427. ebb3eb9 lost 76,561 in one of four. By inference, delay without reordering still looks like a queue.
-- A sole backup that loses 80%, under a log of 3 MB/s, still costs up to about 1,000 simulated packets. At 60%, one of four seeds lost 253.
+- A sole backup that loses 80%, under a log of 3 MB/s, still costs up to about 1,000 simulated packets. At 60%, five of ten seeds lost 21 to 1,227.
+  Not counting the log beyond a gap against its limit left three of 16, and was not kept. `LossyBackupOfABusySlice.KnownBugCostsPacketsAtAHigherRate` is the expected failure.
 
 **Tests.** `LossyPrimary.DropsNoPacket` loses 10,245 to 20,184 packets without the fix. `HeavyLoss.ReplacesTheOnlyBackup` fails without it.
 

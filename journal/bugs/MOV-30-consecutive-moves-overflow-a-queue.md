@@ -13,3 +13,6 @@ Postponing while any move is recent passed 24 seeds too, but a postponed move of
 **Cost.** Moves wait for 3 s when a queue fills behind a tenant that does not read.
 
 **Tests.** That test now runs four seeds, of which 1 and 3 failed without the fix. `LinkSenderTest.QueueThatFillsDuringAStallPostponesMovesForTheStallTimeout` fails without it too.
+
+**The test's delay limit.** Some seeds still exceeded its 8 s. A trace showed about 1.9 of 2.5 MB/s in use: at 80 ms, the target delay of 20 ms equals the link's queue.
+After an overflow, the target is now 8 ms for 64 round trips. Twelve seeds then took 6.7 to 7.6 s, against 7.3 to 8.4 s in eight before.
