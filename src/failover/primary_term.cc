@@ -64,7 +64,7 @@ void PrimaryTerm::secure_gateway_inputs(Time now) {
   for (size_t index = 0; index < primary_->get_ports().size(); ++index) {
     const LinkPort& port = *primary_->get_ports()[index];
     const Location peer = context_.slice.forwarding.get_location(port.get_end().peer_id);
-    if (context_.link_closures.contains(port.get_end().link_id) ||
+    if (context_.is_link_closing(port.get_end()) ||
         (port.is_peer_gateway() &&
          get_path_state(context_.slice, peer.address) == PathState::kUnreachable)) {
       primary_->unsettle_input(index, now);
@@ -349,9 +349,9 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
     }
   }
   for (size_t index = 0; !is_alone_ && index < primary_->get_ports().size(); ++index) {
-    const LinkId link_id = primary_->get_ports()[index]->get_end().link_id;
-    if (!context_.link_closures.contains(link_id) || primary_->is_input_pinned(index)) {
-      status.add_pinned_link_ids(link_id);
+    const LinkEnd& end = primary_->get_ports()[index]->get_end();
+    if (!context_.is_link_closing(end) || primary_->is_input_pinned(index)) {
+      status.add_pinned_link_ids(end.link_id);
     }
   }
   const std::vector<ReplicaState::Link>& committed_links = log_.get_committed_metadata().links;

@@ -122,8 +122,9 @@ void HostedVSwitch::handle_forwarding_change(EndpointId endpoint_id) {
   }
 }
 
-void HostedVSwitch::handle_link_closure(LinkId link_id, Time now) {
-  context_.link_closures[link_id] = now + kLinkClosureLifetime;
+void HostedVSwitch::handle_link_closure(const proto::LinkClosure& closure, Time now) {
+  context_.link_closures[closure.link_id()] = {now + kLinkClosureLifetime,
+                                               closure.next_peer_generation()};
   control_task_.wake();
 }
 
@@ -241,9 +242,10 @@ Time HostedVSwitch::run(Time now) {
 Time HostedVSwitch::run_control(Time now) {
   remove_obsolete_configs();
   Time deadline = kNever;
-  std::erase_if(context_.link_closures, [&](const auto& entry) { return entry.second <= now; });
-  for (const auto& [link_id, expiry] : context_.link_closures) {
-    deadline = std::min(deadline, expiry);
+  std::erase_if(context_.link_closures,
+                [&](const auto& entry) { return entry.second.expiry <= now; });
+  for (const auto& [link_id, closure] : context_.link_closures) {
+    deadline = std::min(deadline, closure.expiry);
   }
   for (const auto& replica : replicas_) {
     deadline = std::min(deadline, replica->run_control(now));

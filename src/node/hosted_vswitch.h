@@ -21,7 +21,7 @@ class HostedVSwitch {
   // configuration, and may be null.
   void apply_update(const proto::VSwitchUpdate& update, ConfigPointer config, Time now);
   void handle_forwarding_change(EndpointId endpoint_id);
-  void handle_link_closure(LinkId link_id, Time now);
+  void handle_link_closure(const proto::LinkClosure& closure, Time now);
 
   void handle_link_message(const LinkMessage& message, Time now);
   void handle_skip_report(const SkipReport& report);

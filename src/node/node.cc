@@ -73,7 +73,7 @@ class Node::Implementation {
     for (const proto::LinkClosure& closure : message.link_closures()) {
       const HostedSlice* slice = endpoints_.find_slice_of(closure.vswitch_id());
       if (auto* vswitch = slice != nullptr ? slice->find_vswitch(closure.vswitch_id()) : nullptr) {
-        vswitch->handle_link_closure(closure.link_id(), now);
+        vswitch->handle_link_closure(closure, now);
       }
     }
     for (const proto::RttProbe& probe : message.rtt_probes()) {

@@ -147,7 +147,7 @@ bool BatchProcessor::process_batch(uint32_t port, RecordBatch& batch, Time now) 
   const bool prefers_literal = batch.bytes.size() <= max_literal_bytes &&
                                (ports_.size() <= 2 || !retention_.is_input_pinned(port));
   const bool is_literal = prefers_literal || receiver.is_input_unprotected() ||
-                          context_.link_closures.contains(ports_[port]->get_end().link_id);
+                          context_.is_link_closing(ports_[port]->get_end());
   // After that choice, so that the short batches of a backlog are not logged literally.
   arrivals_.truncate_batch(port, batch, now);
   const Pipeline& pipeline = log_.get_state().get_pipeline();

@@ -5,12 +5,15 @@
 namespace zinnia::reconciler {
 namespace {
 
-bool is_link_closed(const Step& step, const proto::SliceRecord& slice, const proto::Port& port) {
+// Zero unless `step` changes it.
+uint32_t find_next_peer_generation(const Step& step, const proto::Port& port) {
   const proto::AttachmentRecord* peer = step.store.find_attachment(port.peer_id());
   const auto* write = find_value(step.writes, make_key(kAttachmentPrefix, port.peer_id()));
-  return std::ranges::count(slice.link_ids(), port.link_id()) == 0 ||
-         (peer != nullptr && write != nullptr && *write != nullptr &&
-          (*write)->attachment().update().generation() != peer->update().generation());
+  if (peer == nullptr || write == nullptr || *write == nullptr) {
+    return 0;
+  }
+  const uint32_t generation = (*write)->attachment().update().generation();
+  return generation != peer->update().generation() ? generation : 0;
 }
 
 }  // namespace
@@ -36,7 +39,9 @@ absl::Status request_link_closures(const Step& step, const std::string& slice_na
       continue;
     }
     for (const proto::Port& port : step.store.get_config(*vswitch).ports()) {
-      if (!is_link_closed(step, slice, port)) {
+      const bool is_removed = std::ranges::count(slice.link_ids(), port.link_id()) == 0;
+      const uint32_t next_generation = is_removed ? 0 : find_next_peer_generation(step, port);
+      if (!is_removed && next_generation == 0) {
         continue;
       }
       proto::LinkClosure& closure =
@@ -44,6 +49,7 @@ absl::Status request_link_closures(const Step& step, const std::string& slice_na
                .message.add_link_closures();
       closure.set_vswitch_id(entry.id());
       closure.set_link_id(port.link_id());
+      closure.set_next_peer_generation(next_generation);
       if (std::ranges::count(primary.pinned_link_ids(), port.link_id()) != 0) {
         status = absl::AbortedError(
             fmt::format("vswitch {} is still copying the queued packets from port {} to its "

@@ -62,6 +62,22 @@ TEST_F(LinkClosure, PrecedesAChangeOfTheGateway) {
   expect_no_loss_in_failover();
 }
 
+// The packets exceed what the link to the backups carries.
+TEST_F(LinkClosure, DoesNotApplyToTheNewGateway) {
+  spec.mutable_attachments(2)->set_gateway(scenario.get_gateway(0).name);
+  scenario.run_for(50s);
+  ASSERT_EQ(apply_spec(), absl::OkStatus());
+  scenario.cluster.slices[0].gateways[2] = &scenario.get_gateway(0);
+  scenario.run_for(500ms);
+  scenario.mesh_tenants[0].send_packet(2, 1, 9000);
+  scenario.run_for(500ms);
+  scenario.mesh_tenants[0].start_flow(2, 1, 9000, 300us, 1s);
+  scenario.run_for(1500ms);
+  const MeshTenant::Flow& flow = scenario.mesh_tenants[0].get_flow(2, 1);
+  EXPECT_GT(flow.sent_count, 3000);
+  EXPECT_EQ(flow.delivered_count, flow.sent_count);
+}
+
 TEST_F(LinkClosure, PrecedesAChangeOfALinksEnd) {
   swap_ports();
   ASSERT_EQ(apply_spec(), absl::OkStatus());
