@@ -10,16 +10,24 @@ namespace zinnia {
 namespace {
 
 TEST(ExpiryBoundTest, NatAndLoadBalancerEntriesExpireOnTime) {
-  for (const std::string function :
-       {"nat {pool: '203.0.113.1' timeouts {udp_s: 48}}",
-        "load_balancer {backend_port: 'outside' timeouts {udp_s: 48} services {protocol: 'udp' "
-        "address: '192.0.2.1' port: 80 backends {address: '10.9.0.1'}}}"}) {
+  const std::string nat = "nat {pool: '203.0.113.1' timeouts {udp_s: 48}}";
+  for (const auto& [function, packet] :
+       {std::pair(nat, FrameSpec{}),
+        {nat, {.source = "fd00::1", .destination = "2001:db8::1"}},
+        {"load_balancer {backend_port: 'outside' timeouts {udp_s: 48} services {protocol: 'udp' "
+         "address: '192.0.2.1' port: 80 backends {address: '10.9.0.1'}}}",
+         {}}}) {
     TestVSwitch vswitch;
     ASSERT_EQ(vswitch.configure("functions {id: 1 " + function + "}"), absl::OkStatus());
-    process_frame(vswitch, kInside, build_frame({}));
-    ASSERT_EQ(vswitch.read_flows().size(), 1);
-    vswitch.advance_clock(48200ms);
-    EXPECT_EQ(vswitch.read_flows().size(), 0);
+    for (Duration interval = 0ms; interval < 300ms; interval += 10ms) {
+      process_frame(vswitch, kInside, build_frame(packet));
+      vswitch.advance_clock(interval);
+      process_frame(vswitch, kInside, build_frame(packet));
+      vswitch.advance_clock(48s);
+      ASSERT_EQ(vswitch.read_flows().size(), 1) << function;
+      vswitch.advance_clock(140ms);
+      ASSERT_EQ(vswitch.read_flows().size(), 0) << function;
+    }
   }
 }
 
