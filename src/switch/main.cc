@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -30,11 +31,20 @@ CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, Value& va
       description);
 }
 
+// CLI11 reads an integer with a leading zero as octal.
+std::string remove_leading_zeros(std::string text) {
+  while (text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1])) {
+    text.erase(0, 1);
+  }
+  return text;
+}
+
 template <typename Value>
 void add_integer_option(CLI::App& app, const std::string& name, Value& value, int64_t minimum,
                         int64_t maximum, const std::string& description) {
   app.add_option(name, value, description)
       ->capture_default_str()
+      ->transform(remove_leading_zeros)
       ->check(CLI::Range(minimum, maximum));
 }
 
@@ -70,9 +80,11 @@ void define_options(CLI::App& app, SwitchOptions& options) {
                      "Wait between batches under load, up to seven times as long for a gateway's "
                      "input; 0 disables it");
   app.add_option("--packet-cpu", options.packet_cpu,
-                 "Run the packet thread on this CPU, and the other threads on the remaining ones");
+                 "Run the packet thread on this CPU, and the other threads on the remaining ones")
+      ->transform(remove_leading_zeros);
   app.add_option("--send-cpu", options.send_cpu,
-                 "Encrypt and send datagrams on another thread, which runs alone on this CPU");
+                 "Encrypt and send datagrams on another thread, which runs alone on this CPU")
+      ->transform(remove_leading_zeros);
   add_integer_option(app, "--capacity-flows", options.capacity_flows, 1, kMaxCapacity,
                      "Table entries that the controller may place here, backups included");
   add_integer_option(app, "--capacity-packets-per-s", options.capacity_packets_per_s, 1,
@@ -85,6 +97,9 @@ void define_options(CLI::App& app, SwitchOptions& options) {
     if (advertised.get_ip() == 0) {
       throw CLI::ValidationError(
           "--advertise", "other switches cannot send to 0.0.0.0; give an address of this machine");
+    }
+    if (options.advertised_address.value != 0 && advertised.get_port() == 0) {
+      throw CLI::ValidationError("--advertise", "other switches cannot send to port 0");
     }
     if (options.name.empty() || options.site.empty() || options.machine.empty()) {
       throw CLI::ValidationError("--name, --site and --machine must not be empty");
@@ -105,6 +120,7 @@ void define_restart_option(CLI::App& app) {
          "--restart", restart_gateway,
          "Only restart this running gateway in place, and wait for the outcome")
       ->type_name("PID")
+      ->transform(remove_leading_zeros)
       ->trigger_on_parse();
 }
 
