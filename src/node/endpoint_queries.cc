@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "function/common/mix_hash.h"
+#include "function/firewall/rule_counters.h"
 #include "function/nat/nat_log.h"
 
 namespace zinnia {
@@ -180,6 +181,10 @@ EndpointId add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId sl
     if (vswitch != nullptr) {
       vswitch->add_statistics(statistics);
       report.set_memory_bytes(report.memory_bytes() + vswitch->get_config_bytes());
+    }
+    if (slice_id == 0) {
+      // Only queries use them, and their megabytes would delay every other report of the switch.
+      std::ranges::for_each(*statistics.mutable_functions(), remove_rule_counters);
     }
     if (vswitch != nullptr || endpoints.find_attachment(id) != nullptr ||
         !statistics.drops().empty() || statistics.packets_in() != 0 ||

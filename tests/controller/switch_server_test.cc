@@ -1,9 +1,14 @@
 #include "controller/switch_server.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <list>
 #include <thread>
+
+#include "base/protocol.h"
 
 namespace zinnia {
 namespace {
@@ -127,6 +132,28 @@ TEST_F(SwitchServerTest, ClosesASilentConnectionButNotAfterItsOwnPause) {
 
   run_until([&] { return client.is_closed; });
   EXPECT_EQ(disconnected_ids_, reporting_ids_);
+}
+
+TEST_F(SwitchServerTest, KnownBugClosesAConnectionWhileALongHelloArrives) {
+  start_server({.tick_interval = 2ms, .silence_timeout_ticks = 100});
+  proto::SwitchEnvelope envelope;
+  envelope.mutable_report()->mutable_hello()->set_name("s1");
+  envelope.mutable_report()->mutable_hello()->set_site(std::string(1000, 'x'));
+  ByteVector record(kRecordHeaderSize + envelope.ByteSizeLong());
+  store_be32(record.data(), envelope.GetCachedSize());
+  envelope.SerializeWithCachedSizesToArray(&record[kRecordHeaderSize]);
+
+  boost::asio::io_context context;
+  boost::asio::ip::tcp::socket socket(context);
+  socket.connect({boost::asio::ip::address_v4::loopback(), server_->get_port()});
+  socket.set_option(boost::asio::ip::tcp::no_delay(true));
+  boost::system::error_code error;
+  for (size_t offset = 0; offset < record.size() && !error; ++offset) {
+    socket.send(boost::asio::buffer(&record[offset], 1), 0, error);
+    bool has_run = false;
+    run_until([&] { return std::exchange(has_run, true); });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(error) << "closed", "closed");
 }
 
 }  // namespace

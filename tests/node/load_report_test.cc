@@ -29,6 +29,19 @@ TEST(LoadReport, BoundedStepsGiveTheSameReportAsOneCall) {
       google::protobuf::util::MessageDifferencer::Equals(report, node.build_load_report(0)));
 }
 
+TEST(LoadReport, HasRuleCountersOnlyForAQueriedSlice) {
+  TestFabric fabric;
+  fabric.set_config("functions {id: 2 firewall {rules {action: ACTION_ALLOW name: 'all'}}}");
+  fabric.publish_placement();
+  fabric.run_for(100ms);
+  const auto read_counters = [&](SliceId slice_id) {
+    return fabric.get_load_report(1, slice_id).endpoints(0).functions(0).counters();
+  };
+  EXPECT_TRUE(read_counters(fabric.get_statistics(1).slice_id()).contains("rule:all"));
+  EXPECT_FALSE(read_counters(0).contains("rule:all"));
+  EXPECT_TRUE(read_counters(0).contains("flows_created"));
+}
+
 TEST(ConfigMemoryTest, TheReportIncludesTheCompiledConfiguration) {
   TestFabric fabric;
   fabric.packets_per_interval = 0;

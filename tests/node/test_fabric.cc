@@ -545,8 +545,8 @@ const proto::Suspicions& TestFabric::get_suspicions(size_t node) const {
   return machines_[node]->suspicions;
 }
 
-proto::LoadReport TestFabric::get_load_report(size_t node) const {
-  return machines_[node]->node.build_load_report(0);
+proto::LoadReport TestFabric::get_load_report(size_t node, SliceId slice_id) const {
+  return machines_[node]->node.build_load_report(slice_id);
 }
 
 void TestFabric::set_cpu_contended(size_t node, bool is_contended) {

@@ -57,7 +57,7 @@ class TestFabric {
   proto::EndpointStatistics get_statistics(size_t node) const;
   ConfigPointer get_config(size_t node) const;
   uint64_t compute_digest(size_t node) const;
-  proto::LoadReport get_load_report(size_t node) const;
+  proto::LoadReport get_load_report(size_t node, SliceId slice_id = 0) const;
   const ActivityMeter& get_activity(size_t node) const;
   void set_cpu_contended(size_t node, bool is_contended);
   static Address get_address(size_t node) { return Address::from_parts(0x7f000001, node + 1); }

@@ -8,10 +8,17 @@ namespace zinnia {
 namespace {
 
 constexpr size_t kMaxUpdatesPerStep = 8;
-// Each load report repeats the names.
+// Each reply with statistics repeats the names.
 constexpr size_t kMaxReportedNameSize = 128;
 
 }  // namespace
+
+void remove_rule_counters(proto::FunctionStatistics& statistics) {
+  auto& counters = *statistics.mutable_counters();
+  for (auto entry = counters.begin(); entry != counters.end();) {
+    entry = entry->first.starts_with("rule") ? counters.erase(entry) : std::next(entry);
+  }
+}
 
 void RuleCounters::write_counts(std::span<const Rule> rules) {
   for (const Count& count : pending_counts_) {

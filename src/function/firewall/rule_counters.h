@@ -8,6 +8,9 @@
 
 namespace zinnia {
 
+// Removes the counters that RuleCounters::read_counts() has added to `statistics`.
+void remove_rule_counters(proto::FunctionStatistics& statistics);
+
 // Replicated counts of the packets that each rule decided. A count follows its rule's name, or the
 // content of a rule without one, through changes of the configuration.
 class RuleCounters {
