@@ -31,6 +31,8 @@ constexpr uint32_t kYieldingMetric = 1;
 constexpr Duration kFlushTime = 100ms;
 // A standby that has the same fault notices it sooner, and then causes no takeover.
 constexpr Duration kUnderlayTimeout = kLocationCheckInterval + 500ms;
+// The kernel dates a neighbor's answer in clock ticks.
+constexpr Duration kProofTimeTolerance = 100ms;
 
 bool attracts_traffic(PortMode mode) {
   return mode != PortMode::kStandby && mode != PortMode::kDraining;
@@ -253,7 +255,7 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
   if (mode != PortMode::kStandby) {
     queue_expiry_ = Time::min();
   }
-  if (mode == PortMode::kStandby || mode == PortMode::kActive) {
+  if (mode == PortMode::kStandby || (mode == PortMode::kActive) != (mode_ == PortMode::kActive)) {
     echo_probe_.reset();
   }
   // A router advertises a route before it has installed it. If the target's route won at once, the
@@ -318,22 +320,49 @@ void FloatingAddress::probe_bgp_session() {
     return;
   }
   next_session_probe_time_ = kNever;
-  context_.get_probe_thread().post_task(wrap_task([] {
-    return [has_session = has_bgp_session()](FloatingAddress& address) {
-      address.had_bgp_session_ |= has_session;
-      address.has_lost_bgp_session_ = address.had_bgp_session_ && !has_session;
-      address.next_session_probe_time_ = read_clock() + kAddressRefreshInterval;
-    };
-  }));
+  context_.get_probe_thread().post_task(
+      wrap_task([config = config_, had_session = had_bgp_session_] {
+        const bool has_session = has_bgp_session();
+        std::optional<Time> solicitation_time;
+        std::optional<Time> proof_time;
+        if (had_session && !has_session) {
+          solicitation_time = read_clock() - kProofTimeTolerance;
+          proof_time = probe_next_hop(config.remote, config.local.get_ip(), *solicitation_time);
+        }
+        return [has_session, solicitation_time, proof_time](FloatingAddress& address) {
+          address.is_next_hop_unreachable_ =
+              proof_time < std::exchange(address.solicitation_time_, solicitation_time);
+          address.had_bgp_session_ |= has_session;
+          address.has_lost_bgp_session_ = address.had_bgp_session_ && !has_session;
+          address.next_session_probe_time_ = read_clock() + kAddressRefreshInterval;
+        };
+      }));
+}
+
+void FloatingAddress::poll_echo_probe() {
+  if (!echo_probe_.has_value()) {
+    echo_probe_.emplace(config_.local.get_ip(), config_.remote.get_ip());
+  }
+  echo_probe_->poll_remote();
+}
+
+// During a graceful restart, the routers keep this gateway's route and may prefer it to a
+// successor's. The absence of ingress therefore justifies no takeover.
+bool FloatingAddress::check_route_loss() {
+  probe_bgp_session();
+  const bool has_filtered_egress = std::exchange(has_filtered_egress_, false);
+  if (std::exchange(has_new_ingress_, false) || has_echo_reply().value_or(false) ||
+      !has_lost_bgp_session_) {
+    echo_probe_.reset();
+    return false;
+  }
+  poll_echo_probe();
+  return !has_echo_reply().value_or(true) || is_next_hop_unreachable_ || has_filtered_egress;
 }
 
 void FloatingAddress::update_underlay_error(const Request& request, std::string_view error) {
-  if (request.mode == PortMode::kActive && !uses_arp_) {
-    probe_bgp_session();
-    // During a graceful restart, the routers keep the route.
-    if (!std::exchange(has_new_ingress_, false) && has_lost_bgp_session_ && error.empty()) {
-      error = "the gateway has lost its BGP session";
-    }
+  if (request.mode == PortMode::kActive && !uses_arp_ && check_route_loss() && error.empty()) {
+    error = "the gateway has lost its BGP session";
   }
   error_report_time_ =
       error.empty() ? kNever : std::min(error_report_time_, read_clock() + kUnderlayTimeout);
@@ -369,10 +398,7 @@ void FloatingAddress::handle_result(const Request& request,
     flush_end_time_ = std::min(flush_end_time_, read_clock() + kFlushTime);
   }
   if (!uses_arp_ && mode_ != PortMode::kStandby && mode_ != PortMode::kActive && is_local()) {
-    if (!echo_probe_.has_value()) {
-      echo_probe_.emplace(config_.local.get_ip(), config_.remote.get_ip());
-    }
-    echo_probe_->poll_remote();
+    poll_echo_probe();
   }
   set_status(status);
   handlers_.on_egress_resumed();

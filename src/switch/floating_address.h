@@ -35,6 +35,7 @@ class FloatingAddress {
   // Updates get_proof_time(). Unless the gateway is active, the status also follows the interface.
   void probe_path(Time min_proof_time);
   void record_ingress() { has_new_ingress_ = true; }
+  void record_filtered_egress() { has_filtered_egress_ = true; }
 
   const absl::Status& get_status() const { return status_; }
   PortMode get_mode() const { return mode_; }
@@ -77,8 +78,11 @@ class FloatingAddress {
 
   // The function runs `task`, and then its result on the packet thread if this object exists.
   std::function<void()> wrap_task(std::function<Completion()> task) const;
-  // Updates `has_lost_bgp_session_`.
+  // Updates `has_lost_bgp_session_` and `is_next_hop_unreachable_`.
   void probe_bgp_session();
+  void poll_echo_probe();
+  // Returns whether the BGP session has ended and the underlay is known to drop the port's packets.
+  bool check_route_loss();
   void update_underlay_error(const Request& request, std::string_view error);
   void set_status(const absl::Status& status);
   void handle_result(const Request& request, const absl::StatusOr<UnderlayState>& result);
@@ -93,8 +97,12 @@ class FloatingAddress {
   Time error_report_time_ = kNever;
   // Since the last renewal.
   bool has_new_ingress_ = false;
+  bool has_filtered_egress_ = false;
   bool had_bgp_session_ = false;
   bool has_lost_bgp_session_ = false;
+  bool is_next_hop_unreachable_ = false;
+  // The next hop has been solicited after this time. Absent while a BGP session exists.
+  std::optional<Time> solicitation_time_;
   Time next_session_probe_time_{};
   // Of the address on the floating interface, and when it rises in kYielding.
   uint32_t metric_ = 0;
@@ -103,7 +111,7 @@ class FloatingAddress {
   // Until then, the remote endpoint may queue packets that are older than the port.
   Time queue_expiry_ = Time::min();
   Time flush_end_time_ = kNever;
-  // During a move in a routed underlay.
+  // In a routed underlay, during a move or after the loss of the BGP session.
   std::optional<EchoProbe> echo_probe_;
   Time announcement_end_{};
   Time expiry_ = Time::min();

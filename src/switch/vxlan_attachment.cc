@@ -158,6 +158,9 @@ class VxlanAttachment final : public AttachmentPort {
       return EgressResult::kBlocked;
     }
     sender_.send_records(records);
+    if (floating_address_ && sender_.is_filtered()) {
+      floating_address_->record_filtered_egress();
+    }
     return EgressResult::kAccepted;
   }
 

@@ -84,6 +84,7 @@ bool VxlanSender::send_frame(Bytes frame, bool may_wait) {
   int error = 0;
   for (int attempt = 0; attempt < kMaxSendAttemptCount; ++attempt) {
     error = socket.send_datagrams(remote_, datagram, datagram.size());
+    is_filtered_ = error == EPERM;
     if (error == 0) {
       unchecked_size_ += datagram.size() + kDatagramOverhead;
       poll_count_ = 0;

@@ -25,6 +25,8 @@ class VxlanSender {
   void defer_records(Bytes records);
   Bytes get_unsent_records() const { return unsent_records_; }
   void drop_unsent_records();
+  // The machine's packet filter has dropped the last datagram.
+  bool is_filtered() const { return is_filtered_; }
 
   // The kernel's memory for the datagrams that have not left the machine.
   uint64_t read_queue_size() const;
@@ -70,6 +72,7 @@ class VxlanSender {
   Time progress_time_{};
   // After a wait without progress, frames do not wait before this time.
   Time next_wait_time_ = Time::min();
+  bool is_filtered_ = false;
 };
 
 }  // namespace zinnia

@@ -20,7 +20,7 @@ signal.pause()
 """
 
 
-class RoutedMoveTest(tenant_path_test.TenantPathBase):
+class RoutedUnderlayBase(tenant_path_test.TenantPathBase):
     def setUp(self):
         super().setUp()
         for name, host in self.gateways.items():
@@ -35,6 +35,8 @@ class RoutedMoveTest(tenant_path_test.TenantPathBase):
         next_hop = self.get_underlay_address(self.gateways[gateway_name])
         self.tenant.configure_network(f"route replace {FLOATING_ADDRESS} via {next_hop}")
 
+
+class RoutedMoveTest(RoutedUnderlayBase):
     def test_a_silent_tenant_moves_only_if_the_route_follows(self):
         self.check_move_fails("the underlay does not send to gateway gw2")
         self.set_route("gw2")
@@ -78,13 +80,6 @@ class RoutedMoveTest(tenant_path_test.TenantPathBase):
         lab.wait_until(lambda: "after" in log_path.read_text(), "egress of gw2")
         if "during" in log_path.read_text():
             self.skipTest("GW-59 did not show: the frame may have followed the handoff")
-
-    def test_a_standby_takes_over_from_a_gateway_that_has_lost_its_bgp_session(self):
-        # The target of a move has noticed its session.
-        self.set_route("gw2")
-        self.move_lan()
-        self.processes["gw2-bgp"].kill()
-        lab.wait_until(lambda: self.get_lan()["gateway"] == "gw1", "takeover")
 
     def test_the_source_raises_its_metric_only_after_the_target_has_announced_the_address(self):
         self.set_route("gw2")

@@ -1,0 +1,53 @@
+"""A gateway without its BGP session gives up a floating address only if packets are lost."""
+
+import socket
+import time
+
+import floating_order_test
+import namespace_lab as lab
+from namespace_test_base import run_tests
+
+# More than twice the time after which a gateway reports a fault of its underlay.
+OBSERVATION_TIME_S = 4
+
+
+class SessionLossTest(floating_order_test.RoutedUnderlayBase):
+    def setUp(self):
+        super().setUp()
+        # The target of a move has noticed its session.
+        self.set_route("gw2")
+        self.move_lan()
+        self.wait_for_standbys(["gw1"])
+        self.processes["gw2-bgp"].kill()
+
+    def has_taken_over(self):
+        return self.get_lan()["gateway"] == "gw1"
+
+    def test_a_graceful_restart_causes_no_takeover_until_the_route_is_removed(self):
+        # A stall of gw2 on a loaded machine must not cause the takeover.
+        self.cluster.run_cli("cordon", "gw1")
+        for ignores_echo in (1, 0):
+            self.tenant.run_command(f"sysctl net.ipv4.icmp_echo_ignore_all={ignores_echo}")
+            time.sleep(OBSERVATION_TIME_S)
+            self.assertNotIn("lost its BGP session", self.get_lan()["detail"])
+            self.assertFalse(self.has_taken_over())
+        self.cluster.run_cli("uncordon", "gw1")
+        self.set_route("gw1")
+        lab.wait_until(self.has_taken_over, "takeover")
+
+    def test_a_standby_takes_over_if_the_next_hop_is_unreachable(self):
+        self.set_standby_connected(False)
+        lab.wait_until(self.has_taken_over, "takeover")
+
+    def test_a_standby_takes_over_if_the_firewall_drops_egress(self):
+        self.gateways["gw2"].run_command(
+            "nft", "add table ip filter; add chain ip filter output "
+            "{ type filter hook output priority 0; oifname underlay drop; }")
+        client = self.enterContext(socket.socket(socket.AF_UNIX))
+        client.connect("/run/acme-wan-gw1")
+        record = bytes.fromhex("00000040" "020000000001" "020000000002" "88b5") + bytes(50)
+        lab.wait_until(lambda: client.sendall(record) or self.has_taken_over(), "takeover")
+
+
+if __name__ == "__main__":
+    run_tests()
