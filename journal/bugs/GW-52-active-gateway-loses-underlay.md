@@ -13,8 +13,9 @@ The slice stayed `protected`, and the intact standby did not take over. The loss
 view once the vswitch has its ingress, and the usual takeover follows. Closing the port was rejected without a trial: a fault that all gateways share would cause endless takeovers.
 
 That missed an uplink that kept its carrier and a static route. The end of the last BGP session now counts too, while no frame arrives.
+GW-60 to GW-63 correct this fix.
 
 **Cost.** One route lookup for each renewal, and in a routed underlay two checks of the sessions per second. A standby of 0.2.0, or one in a routed underlay without BGP,
 causes no takeover. A fault beyond the next hop looks like a silent tenant.
 
-**Tests.** `namespaces.underlay_fault` and `namespaces.floating_order`.
+**Tests.** `namespaces.underlay_fault` and `namespaces.bgp_session_loss`.

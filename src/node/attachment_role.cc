@@ -126,11 +126,15 @@ bool AttachmentRole::can_take_over() const {
 Time AttachmentRole::handle_underlay_error(Time now) {
   if (attachment_.open_error_.empty() || attachment_.link_ == nullptr || is_moving() ||
       attachment_.get_port_state().underlay_error.empty()) {
+    ingress_drain_deadline_ = kNever;
     return kNever;
   }
   // The lease shows that a primary can decide the takeover, which discards the link's ingress.
+  ingress_drain_deadline_ =
+      lease_.is_valid(now) ? std::min(ingress_drain_deadline_, now + kPortDrainTimeout) : kNever;
   if (standby_leases_.has_successor(now) && lease_.is_valid(now) &&
-      attachment_.link_->get_sender().is_drained()) {
+      (attachment_.link_->get_sender().is_drained() || now >= ingress_drain_deadline_)) {
+    takeover_holddown_end_ = now + kMaxGatewayLeaseTime;
     abandon_link();
     return now;
   }
@@ -206,7 +210,7 @@ GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
   state.set_token(token_);
   state.set_sent_at_ns(now.count());
   state.set_is_standby(attachment_.link_ == nullptr && !unconfirmed_handoff_.has_value());
-  state.set_is_open(attachment_.is_open_);
+  state.set_is_open(attachment_.is_open_ && (move_id != 0 || now >= takeover_holddown_end_));
   state.set_is_outdated(is_outdated());
   state.set_confirms_handoff(true);
   state.set_lacks_link(attachment_.link_ == nullptr && former_link_ == nullptr);

@@ -179,6 +179,8 @@ class AttachmentRole {
   Address predecessor_;
   Time next_loss_report_time_{};
   Time next_predecessor_query_time_{};
+  // From then on, handle_underlay_error() no longer waits for the vswitch to take the ingress.
+  Time ingress_drain_deadline_ = kNever;
 
   // After a handoff. The link still transmits its ingress, and supplies it to the target.
   std::unique_ptr<LinkPort> former_link_;
@@ -186,6 +188,9 @@ class AttachmentRole {
   // Its target is lost. It lasts until the next view.
   std::optional<PendingHandoff> abandoned_handoff_;
   RetryTimer retry_;
+  // After handle_underlay_error() has ended the view, a search finds the port closed until then. A
+  // primary of 0.2.0 would otherwise choose this gateway again.
+  Time takeover_holddown_end_ = Time::min();
 
   // As the target of a move.
   std::optional<Attraction> attraction_;

@@ -224,9 +224,11 @@ absl::StatusOr<UnderlayState> apply_mode(const VxlanConfig& config, PortMode mod
 }  // namespace
 
 FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& context,
-                                 const AttachmentHandlers& handlers, bool is_inherited)
+                                 const AttachmentHandlers& handlers,
+                                 const proto::SavedPort* inherited)
     : config_(config), context_(context), handlers_(handlers) {
-  if (is_inherited) {
+  if (inherited != nullptr) {
+    had_bgp_session_ = inherited->had_bgp_session();
     status_ = absl::OkStatus();
     return;
   }

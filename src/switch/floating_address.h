@@ -24,7 +24,7 @@ class FloatingAddress {
  public:
   // `handlers` must outlive the object. An inherited address stays as it is until set_mode().
   FloatingAddress(const VxlanConfig& config, AttachmentContext& context,
-                  const AttachmentHandlers& handlers, bool is_inherited);
+                  const AttachmentHandlers& handlers, const proto::SavedPort* inherited);
   FloatingAddress(const FloatingAddress&) = delete;
   FloatingAddress& operator=(const FloatingAddress&) = delete;
   ~FloatingAddress() { set_mode(PortMode::kStandby, read_clock()); }
@@ -40,6 +40,7 @@ class FloatingAddress {
   const absl::Status& get_status() const { return status_; }
   PortMode get_mode() const { return mode_; }
   bool is_settled() const { return applied_serial_ == request_serial_; }
+  bool had_bgp_session() const { return had_bgp_session_; }
   // See PortState::path_proof_time.
   std::optional<Time> get_proof_time() const { return proof_time_; }
   // See PortState.

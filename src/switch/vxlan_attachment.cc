@@ -93,7 +93,8 @@ class VxlanAttachment final : public AttachmentPort {
         sender_(std::move(send_sockets), config.remote, codec_, context, handlers_) {
     socket_->add_attachment(get_key(), *this, inherited);
     if (!config.floating_interface.empty()) {
-      floating_address_.emplace(config, context, handlers_, inherited != nullptr);
+      floating_address_.emplace(config, context, handlers_,
+                                inherited != nullptr ? &inherited->saved : nullptr);
     }
     if (inherited != nullptr) {
       sender_.defer_records(view_string(inherited->saved.output()));
@@ -183,6 +184,7 @@ class VxlanAttachment final : public AttachmentPort {
       socket_->get_queues().save_sockets(get_key(), saved, descriptors);
       const Bytes output = sender_.get_unsent_records();
       saved.mutable_output()->assign(output.begin(), output.end());
+      saved.set_had_bgp_session(floating_address_ && floating_address_->had_bgp_session());
     }
   }
 

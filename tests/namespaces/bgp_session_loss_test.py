@@ -35,6 +35,11 @@ class SessionLossTest(floating_order_test.RoutedUnderlayBase):
         self.set_route("gw1")
         lab.wait_until(self.has_taken_over, "takeover")
 
+    def test_a_restart_in_place_keeps_the_loss_of_the_session(self):
+        lab.restart_gateway(self.processes["gw2"].pid, self.directory / "gw2.log")
+        self.set_route("gw1")
+        lab.wait_until(self.has_taken_over, "takeover")
+
     def test_a_standby_takes_over_if_the_next_hop_is_unreachable(self):
         self.set_standby_connected(False)
         lab.wait_until(self.has_taken_over, "takeover")

@@ -1,0 +1,67 @@
+// An active gateway with a PortState::underlay_error leaves its floating address to a standby.
+#include <gtest/gtest.h>
+
+#include "base/gateway_timeouts.h"
+#include "node/test_fabric.h"
+
+namespace zinnia {
+namespace {
+
+constexpr EndpointId kFloatingId = TestFabric::kIngressId;
+
+class UnderlayHandoverTest : public testing::Test {
+ protected:
+  UnderlayHandoverTest() {
+    fabric.packets_per_interval = 0;
+    // As a standby, gateway 0 looks intact. It always does to a primary of 0.2.0, which knows
+    // neither `lacks_bgp_session` nor `lacks_tenant_path`.
+    fabric.edit_port_state = [this](size_t node, EndpointId /*id*/, PortMode mode,
+                                    PortState& state) {
+      state.underlay_error = has_fault && node == 0 && mode == PortMode::kActive ? "fault" : "";
+    };
+    fabric.port_mode_observer = [this](size_t node, EndpointId id, PortMode mode) {
+      if (has_fault && node == 0 && id == kFloatingId && mode == PortMode::kStandby) {
+        ++handover_count;
+      }
+    };
+  }
+
+  void start_fault() {
+    has_fault = true;
+    fabric.resume_egress(kFloatingId);
+  }
+
+  TestFabric fabric;
+  bool has_fault = false;
+  size_t handover_count = 0;
+};
+
+TEST_F(UnderlayHandoverTest, TheFormerGatewayIsNotItsOwnSuccessor) {
+  constexpr size_t kStandby = 6;
+  fabric.standby_nodes = {kStandby};
+  fabric.extra_latencies[kStandby] = 60ms;
+  fabric.publish_movable_attachments();
+  fabric.run_for(2s);
+  start_fault();
+  fabric.run_for(2s);
+  EXPECT_EQ(fabric.get_gateway(kFloatingId), kStandby);
+  EXPECT_EQ(handover_count, 1);
+}
+
+TEST_F(UnderlayHandoverTest, AnIngressBacklogDelaysTheHandoverForALimitedTime) {
+  fabric.publish_movable_attachments();
+  fabric.run_for(200ms);
+  fabric.blocked_attachments = {TestFabric::kEgressId};
+  fabric.packet_size = 1400;
+  fabric.packets_per_interval = 1;
+  fabric.run_for(3s);
+  fabric.packets_per_interval = 0;
+  start_fault();
+  fabric.run_for(kPortDrainTimeout / 2);
+  EXPECT_EQ(handover_count, 0);
+  fabric.run_for(kPortDrainTimeout);
+  EXPECT_NE(fabric.get_gateway(kFloatingId), 0);
+}
+
+}  // namespace
+}  // namespace zinnia
