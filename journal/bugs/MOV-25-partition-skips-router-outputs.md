@@ -32,6 +32,9 @@ The first build lost 7 of 36 packets of a flow with mixed sizes, because its sma
 **Tests.** `Redelivery.*`, which replace the expected failure. On real processes, a 14 s pause of the site lost 40 packets with ebb3eb9, and none in three runs with the fix.
 200 simulated variants with moves, crashes and 3% of loss duplicated and reordered nothing.
 
+A model tester of this fix lost 152 packets in three of eight runs without any other traffic. The 10 s had elapsed with nothing waiting, so the returning gateway's own first packet caused the skip.
+They now count only while packets wait, and `RouterWithSilentGateway.DoesNotSkipForAPacketThatHasJustArrived` fails without that. Pausing them while the receiver is unreachable was built too, and removed because no test showed a difference.
+
 **Remainder.** The log does not name the input of a literal, and the successor knows the flows of none of the skipped packets. It thus cannot redeliver in order, and still loses, those before
 
 - a later batch of that link with a packet that was dropped or logged literally, as for a port with a queue;

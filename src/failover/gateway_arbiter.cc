@@ -71,6 +71,25 @@ void GatewayArbiter::update_heartbeat(EndpointId id, const Location& location, A
   }
 }
 
+// A takeover needs a gap in the leases. After one, this primary may have been replaced, and working
+// paths do not show that: it learns of a later term only by trying to commit.
+bool GatewayArbiter::extend_authority(EndpointId id, Duration lease_duration, Time now) {
+  Authority& authority =
+      authorities_.try_emplace(id, Authority{start_time_ + lease_duration}).first->second;
+  if (now - std::exchange(authority.request_time, now) >= kMaxGatewayStall) {
+    authority.log_position = 0;
+  }
+  const bool has_new_commit =
+      authority.log_position != 0 && log_.get_commit_position() >= authority.log_position;
+  if (now >= authority.end + kMaxGatewayStall && !has_new_commit) {
+    authority.needs_barrier = authority.log_position == 0;
+    context_.control_task.wake();
+    return false;
+  }
+  authority = {std::max(authority.end, now + lease_duration)};
+  return true;
+}
+
 void GatewayArbiter::handle_lease_request(const proto::GatewayMessage& message,
                                           bool is_located_there, Time now) {
   const EndpointId id = message.location().endpoint_id();
@@ -82,7 +101,10 @@ void GatewayArbiter::handle_lease_request(const proto::GatewayMessage& message,
     const Duration duration = std::max(
         get_lease_time(origin),
         std::min<Duration>(message.lease_request().duration_us() * 1us, kMaxGatewayLeaseTime));
-    reply.mutable_lease_reply()->set_duration_us(duration / 1us);
+    // Only a floating address needs the lease itself.
+    if (message.lease_request().duration_us() == 0 || extend_authority(id, duration, now)) {
+      reply.mutable_lease_reply()->set_duration_us(duration / 1us);
+    }
     Time& lease_end = lease_ends_.try_emplace(id, now).first->second;
     lease_end = std::max(lease_end, now + duration);
     // The tenant's packets for a crashed gateway cause no traffic here.
@@ -341,6 +363,12 @@ Time GatewayArbiter::run(Primary& primary, Time now) {
     if (suspicions_.contains(port.get_end().peer_id) &&
         port.get_receiver().unprotect_former_input()) {
       primary.unsettle_input(index, now);
+    }
+  }
+  for (auto& [id, authority] : authorities_) {
+    if (std::exchange(authority.needs_barrier, false)) {
+      primary.append_barrier(now);
+      authority.log_position = log_.get_position();
     }
   }
   Time deadline = std::min(send_confirmations(primary, now),

@@ -17,8 +17,8 @@ namespace zinnia {
 // a new stream client that no takeover has deposed it.
 class GatewayArbiter {
  public:
-  GatewayArbiter(const VSwitchContext& context, const ReplicaLog& log)
-      : context_(context), log_(log) {}
+  GatewayArbiter(const VSwitchContext& context, const ReplicaLog& log, Time now)
+      : context_(context), log_(log), start_time_(now) {}
 
   void handle_message(const proto::GatewayMessage& message, Time now);
 
@@ -76,6 +76,17 @@ class GatewayArbiter {
     uint64_t log_position = 0;
   };
 
+  // Whether this primary may grant the leases of a floating address.
+  struct Authority {
+    // Of the last lease.
+    Time end;
+    Time request_time{};
+    bool needs_barrier = false;
+    // The end of a barrier that was appended after a gap in the leases, or zero.
+    uint64_t log_position = 0;
+  };
+
+  bool extend_authority(EndpointId id, Duration lease_duration, Time now);
   void update_heartbeat(EndpointId id, const Location& location, Address origin, Time now);
   void handle_lease_request(const proto::GatewayMessage& message, bool is_located_there, Time now);
   void handle_state(const proto::GatewayMessage& message, bool is_located_there, Time now);
@@ -96,7 +107,9 @@ class GatewayArbiter {
 
   const VSwitchContext& context_;
   const ReplicaLog& log_;
+  Time start_time_;
   // By attachment.
+  std::map<EndpointId, Authority> authorities_;
   std::map<EndpointId, Search> searches_;
   std::map<EndpointId, Time> lease_ends_;
   std::map<EndpointId, Heartbeat> heartbeats_;

@@ -80,11 +80,11 @@ class PrimaryTerm {
   Time config_deadline_ = kNever;
   uint64_t last_series_ = 0;
   TransferPolicy transfer_;
-  GatewayArbiter arbiter_{context_, log_};
   // When the handoff that started this term was appended, until the first commit.
   Time handoff_time_ = kNever;
   Duration handoff_pause_{};
   Time start_time_;
+  GatewayArbiter arbiter_{context_, log_, start_time_};
 };
 
 }  // namespace zinnia

@@ -316,9 +316,11 @@ Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
   // The waits of the vswitches in a chain overlap.
   output.wait = has_progress ? Duration{} : output.wait + elapsed;
   output.stall += elapsed;
-  output.gateway_stall = output.stall < kDeferralTimeout || awaits_gateway(link.end.get_output_id())
-                             ? std::min(output.gateway_stall + elapsed, output.stall)
-                             : Duration{};
+  output.gateway_stall =
+      sender.get_cursor() > output.inherited_end &&
+              (output.stall < kDeferralTimeout || awaits_gateway(link.end.get_output_id()))
+          ? std::min(output.gateway_stall + elapsed, output.stall)
+          : Duration{};
   if (is_blocking_other_ports(port, output)) {
     prepare_redelivery(link);
     sender.set_hole_state(HoleState::kAbandoned);

@@ -76,7 +76,7 @@ class OutputRecovery {
     Duration wait{};
     // For how long no hole has been filled.
     Duration stall{};
-    // The last part of `stall`, throughout which awaits_gateway() was true.
+    // The last part of `stall`, throughout which packets waited and awaits_gateway() was true.
     Duration gateway_stall{};
     // The end of the queue when the recovery started.
     uint64_t inherited_end = 0;

@@ -116,6 +116,15 @@ class RouterWithSilentGateway : public ::testing::TestWithParam<size_t> {
     crash_primary(scenario);
   }
 
+  void expect_no_skip() {
+    const proto::SliceView& view = scenario.get_slice_view();
+    EXPECT_EQ(scenario.get_gateway(1)
+                  .read_statistics(view.id(), view.attachments(2).id())
+                  .skipped_bytes(),
+              0);
+    expect_complete_flow(scenario, 0, 2);
+  }
+
   void expect_repair() {
     const auto is_repaired = [&, former_epoch = scenario.get_vswitch_view().epoch()] {
       const proto::VSwitchView& view = scenario.get_vswitch_view();
@@ -175,6 +184,15 @@ TEST_P(RouterWithSilentGateway, SkipsItsOutputsWhenOtherPacketsHaveWaitedForTenS
   scenario.run_for(3s);
   expect_complete_flow(scenario, 1, 2);
   scenario.expect_no_violation();
+}
+
+TEST_P(RouterWithSilentGateway, DoesNotSkipForAPacketThatHasJustArrived) {
+  crash_primary_with_outputs();
+  scenario.start_fault(create_pause(scenario.get_gateway(0)), 13s);
+  scenario.run_for(12900ms);
+  tenant.send_packet(1, 2, kFrameSize);
+  scenario.expect_no_violation();
+  expect_no_skip();
 }
 
 TEST_P(RouterWithSilentGateway, KeepsItsPacketsThroughALaterFailover) {
