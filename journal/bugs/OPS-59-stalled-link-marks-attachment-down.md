@@ -1,6 +1,6 @@
 # OPS-59: a client that stopped reading made the other attachment look down
 
-**Fixed.** A model tester of connectors found it. 7ed4113 has it too.
+**Fixed.** A model tester of connectors found it. 7ed4113 has it too. The fix caused OPS-71, which is fixed too.
 
 **Symptom.** The client of `wan` stopped reading. All 3,019 packets from `wan` still reached `lan`, but a trace ended in `attachment_down`,
 `attachment_ready` was 0 for `lan`, and `AttachmentDown` named it.

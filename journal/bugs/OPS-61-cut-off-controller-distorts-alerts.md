@@ -1,6 +1,6 @@
 # OPS-61: a cut-off controller suppressed alerts and served frozen gauges
 
-**State.** Fixed.
+**State.** Fixed. The fix caused OPS-72, which is fixed too.
 
 **Found by.** A model tester of connectors, at ebb3eb9.
 

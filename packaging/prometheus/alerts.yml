@@ -53,10 +53,18 @@ groups:
       # It has no quorum while another has one, so its placements and slices may be out of date.
       - record: zinnia:outdated_controller
         expr: zinnia_store_quorum < scalar(max(zinnia_store_quorum))
+      # It is outdated, and each of its switches also reports to a controller with a quorum.
+      # Any other outdated one may be the only observer of a slice in a minority partition.
+      - record: zinnia:redundant_controller
+        expr: >-
+          zinnia:outdated_controller unless on (instance) (zinnia_switch_connected == 1
+          unless on (switch) (zinnia_switch_connected == 1 and on (instance) zinnia_store_quorum == 1))
       - alert: ZinniaVSwitchUnavailable
+        # The second operand excludes deleted vswitches.
         expr: >-
           min by (slice, vswitch) (zinnia_vswitch_health{health="unavailable"}
-          unless on (instance) zinnia:outdated_controller) == 1
+          unless on (instance) zinnia:redundant_controller) == 1
+          and on (slice, vswitch) (zinnia_vswitch_health unless on (instance) zinnia:outdated_controller)
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -65,10 +73,11 @@ groups:
         # A controller that is cut off from the primary reports `unavailable` instead.
         expr: >-
           max by (slice, vswitch) (zinnia_vswitch_health{health="degraded"}
-          unless on (instance) zinnia:outdated_controller) == 1
+          unless on (instance) zinnia:redundant_controller) == 1
           and min by (slice, vswitch)
           (sum without (health) (zinnia_vswitch_health{health=~"degraded|unavailable"})
-          unless on (instance) zinnia:outdated_controller) == 1
+          unless on (instance) zinnia:redundant_controller) == 1
+          and on (slice, vswitch) (zinnia_vswitch_health unless on (instance) zinnia:outdated_controller)
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -81,11 +90,22 @@ groups:
       - alert: ZinniaAttachmentDown
         expr: >-
           max by (slice, attachment)
-          (zinnia_attachment_ready unless on (instance) zinnia:outdated_controller) == 0
+          (zinnia_attachment_ready unless on (instance) zinnia:redundant_controller) == 0
+          and on (slice, attachment)
+          (zinnia_attachment_ready unless on (instance) zinnia:outdated_controller)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Attachment {{ $labels.attachment }} of {{ $labels.slice }} is not ready."
+      - alert: ZinniaAttachmentStalled
+        # On a lossy path, an occasional packet interrupts the stall.
+        expr: >-
+          max by (slice, attachment) (max_over_time(zinnia_attachment_stalled[30s])
+          unless on (instance) zinnia:redundant_controller) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The link from attachment {{ $labels.attachment }} of {{ $labels.slice }} stalls."
       - alert: ZinniaReplicationLag
         expr: max by (slice, vswitch) (zinnia_vswitch_replication_lag_bytes) > 32 * 1024 * 1024
         for: 1m

@@ -220,6 +220,10 @@ void add_slice(const proto::SliceView& slice, uint64_t flow_limit, const Snapsho
   for (const proto::AttachmentView& attachment : slice.attachments()) {
     set.add_sample("attachment_ready", "Whether the gateway has opened the attachment.",
                    append_label(labels, "attachment", attachment.name()), attachment.ready());
+    set.add_sample("attachment_stalled",
+                   "Whether the attachment is ready, but the link from it makes no progress.",
+                   append_label(labels, "attachment", attachment.name()),
+                   attachment.ready() && attachment.health() == proto::HEALTH_UNAVAILABLE);
     add_traffic(get_endpoint_labels(attachment.name(), "attachment"),
                 snapshot.registry.find_totals(attachment.id()), set);
   }

@@ -71,6 +71,47 @@ tests:
           - exp_labels: {severity: critical, slice: acme, attachment: lan}
             exp_annotations: {summary: Attachment lan of acme is not ready.}
 
+  - name: a controller without a quorum counts if only it reaches a switch, except for deleted slices
+    interval: 1m
+    input_series:
+      - {series: 'zinnia_store_quorum{instance="c1"}', values: 1x15}
+      - {series: 'zinnia_store_quorum{instance="c2"}', values: 0x15}
+      - {series: 'zinnia_switch_connected{instance="c1",switch="s1"}', values: 0x9 1x5}
+      - {series: 'zinnia_switch_connected{instance="c2",switch="s1"}', values: 1x15}
+      - series: 'zinnia_vswitch_health{instance="c1",slice="acme",vswitch="edge",health="unavailable"}'
+        values: 1x15
+      - series: 'zinnia_vswitch_health{instance="c2",slice="acme",vswitch="edge",health="unavailable"}'
+        values: 0x15
+      - series: 'zinnia_vswitch_health{instance="c2",slice="acme",vswitch="edge",health="degraded"}'
+        values: 1x15
+      - series: 'zinnia_vswitch_health{instance="c2",slice="deleted",vswitch="edge",health="unavailable"}'
+        values: 1x15
+      - {series: 'zinnia_attachment_ready{instance="c1",slice="acme",attachment="lan"}', values: 0x15}
+      - {series: 'zinnia_attachment_ready{instance="c2",slice="acme",attachment="lan"}', values: 1x15}
+      - {series: 'zinnia_attachment_ready{instance="c2",slice="deleted",attachment="lan"}', values: 0x15}
+    alert_rule_test:
+      - {alertname: ZinniaVSwitchUnavailable, eval_time: 6m, exp_alerts: []}
+      - {alertname: ZinniaAttachmentDown, eval_time: 6m, exp_alerts: []}
+      - alertname: ZinniaVSwitchDegraded
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, slice: acme, vswitch: edge}
+            exp_annotations: {summary: acme/edge lacks a backup.}
+      - {alertname: ZinniaVSwitchUnavailable, eval_time: 12m, exp_alerts: *unavailable}
+
+  - name: a lasting or recurring stall of an attachment's link alerts, and a brief one does not
+    interval: 15s
+    input_series:
+      - {series: 'zinnia_attachment_stalled{slice="acme",attachment="lan"}', values: 1x8 1 0 1 0 1 0 1 0}
+      - {series: 'zinnia_attachment_stalled{slice="acme",attachment="wan"}', values: 0x3 1 0x11}
+    alert_rule_test:
+      - alertname: ZinniaAttachmentStalled
+        eval_time: 2m
+        exp_alerts: &stalled
+          - exp_labels: {severity: critical, slice: acme, attachment: lan}
+            exp_annotations: {summary: The link from attachment lan of acme stalls.}
+      - {alertname: ZinniaAttachmentStalled, eval_time: 4m, exp_alerts: *stalled}
+
   - name: a loss of state alerts for one hour
     interval: 1m
     input_series:
