@@ -1,6 +1,6 @@
 # SEC-23: tenants' queries occupied every API thread
 
-**State.** Fixed.
+**State.** Fixed. The fix caused SEC-25 and SEC-26, whose fixes replace its queue of queries and its pools.
 
 **Found by.** A model tester of operations, at ebb3eb9.
 

@@ -10,12 +10,11 @@
 
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <thread>
 
 #include "controller/access_policy.h"
 #include "controller/serial_queue.h"
+#include "controller/thread_pool.h"
 #include "transport/acceptor.h"
 
 namespace zinnia {
@@ -163,7 +162,14 @@ HttpReply dispatch_request(const std::vector<HttpRoute>& routes, const Principal
 // One loop serves every connection, so only a complete request occupies a handler thread.
 struct HttpServer::State {
   State(std::vector<HttpRoute> served_routes, TlsIdentityPointer identity)
-      : routes(std::move(served_routes)), tls(std::move(identity)) {}
+      : routes(std::move(served_routes)), tls(std::move(identity)) {
+    for (const Role role :
+         {Role::kController, Role::kSwitch, Role::kOperator, Role::kReadOnly, Role::kTenant}) {
+      for (const bool is_query : {false, true}) {
+        handler_pools.try_emplace({role, is_query}, kHttpThreadCount);
+      }
+    }
+  }
 
   void accept_stream(std::unique_ptr<Stream> stream, const HostPort& peer) {
     // A switch's role grants nothing in the API.
@@ -214,19 +220,17 @@ struct HttpServer::State {
     std::string parameter;
     const HttpRoute* route = find_route(message, parameter);
     const Scheduling scheduling = route != nullptr ? route->scheduling : Scheduling::kShared;
-    const bool is_query = scheduling == Scheduling::kSwitchQuery;
-    boost::asio::thread_pool& pool =
+    ThreadPool& pool =
         scheduling == Scheduling::kReserved
             ? reserved_threads
-            : handler_pools.try_emplace({principal.role, is_query}, kHttpThreadCount).first->second;
-    if ((scheduling == Scheduling::kSerialPerClient && principal.role != Role::kOperator) ||
-        (is_query && principal.role == Role::kTenant)) {
+            : handler_pools.at({principal.role, scheduling == Scheduling::kSwitchQuery});
+    if (scheduling == Scheduling::kSerialPerClient && principal.role != Role::kOperator) {
       return std::bind_front(
           &SerialQueue::post_task,
-          &serial_queues.try_emplace({principal, is_query, is_stale_read(message)}, pool)
+          &serial_queues.try_emplace({principal, is_stale_read(message)}, pool, principal.name)
                .first->second);
     }
-    return [&pool](std::function<void()> task) { boost::asio::post(pool, std::move(task)); };
+    return std::bind_front(&ThreadPool::post_task, &pool, principal.name);
   }
 
   HttpReply handle_request(const Principal& principal, HttpMessage& message, Time arrival_time) {
@@ -251,11 +255,10 @@ struct HttpServer::State {
   ClientLimiter limiter;
   EventLoop loop;
   // By role, and by whether the requests are switch queries.
-  std::map<std::pair<Role, bool>, boost::asio::thread_pool> handler_pools;
-  boost::asio::thread_pool reserved_threads{kReservedThreadCount};
-  // By client, pool and is_stale_read(), so that a stale read follows no request that waits for a
-  // quorum.
-  std::map<std::tuple<Principal, bool, bool>, SerialQueue> serial_queues;
+  std::map<std::pair<Role, bool>, ThreadPool> handler_pools;
+  ThreadPool reserved_threads{kReservedThreadCount};
+  // By client and is_stale_read(), so that a stale read follows no request that waits for a quorum.
+  std::map<std::pair<Principal, bool>, SerialQueue> serial_queues;
   std::unique_ptr<Acceptor> acceptor;
   std::thread loop_thread;
 };
@@ -271,9 +274,9 @@ HttpServer::~HttpServer() {
   state_->loop_thread.join();
   state_->acceptor.reset();
   for (auto& [key, pool] : state_->handler_pools) {
-    pool.join();
+    pool.join_threads();
   }
-  state_->reserved_threads.join();
+  state_->reserved_threads.join_threads();
   // Sends the replies of the last handlers.
   state_->loop.post_task([this] { state_->loop.stop(); });
   state_->loop.run();

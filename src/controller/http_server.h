@@ -22,7 +22,7 @@ class Descriptor;
 namespace zinnia {
 
 // Each running handler occupies one thread of a pool; further requests wait for a free one. Each
-// role has one pool of this size for switch queries, and one for its other requests.
+// role has one pool of at most this size for switch queries, and one for its other requests.
 inline constexpr size_t kHttpThreadCount = 64;
 
 struct HttpRequest {
@@ -56,7 +56,7 @@ enum class Scheduling {
   kReserved,
   // May occupy the event loop for long. Only an operator can run several such requests at once.
   kSerialPerClient,
-  // Waits for switches, on threads that no other kind of request uses. A tenant runs one at a time.
+  // Waits for switches, on threads that no other kind of request uses.
   kSwitchQuery,
 };
 

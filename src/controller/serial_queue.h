@@ -1,19 +1,20 @@
 #pragma once
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <string>
 #include <utility>
+
+#include "controller/thread_pool.h"
 
 namespace zinnia {
 
-// Runs tasks on a pool, one at a time. Unlike a strand, it yields the thread after each task, so
-// the queues of one pool are served in round-robin order.
+// Runs a client's tasks on a pool, one at a time, and yields the thread after each.
 class SerialQueue {
  public:
-  explicit SerialQueue(boost::asio::thread_pool& pool) : pool_(pool) {}
+  SerialQueue(ThreadPool& pool, std::string client_name)
+      : pool_(pool), client_name_(std::move(client_name)) {}
 
   void post_task(std::function<void()> task) {
     const std::scoped_lock lock(mutex_);
@@ -25,7 +26,7 @@ class SerialQueue {
 
  private:
   void schedule_first_task() {
-    boost::asio::post(pool_, std::bind_front(&SerialQueue::run_first_task, this));
+    pool_.post_task(client_name_, std::bind_front(&SerialQueue::run_first_task, this));
   }
 
   void run_first_task() {
@@ -40,7 +41,8 @@ class SerialQueue {
     }
   }
 
-  boost::asio::thread_pool& pool_;
+  ThreadPool& pool_;
+  const std::string client_name_;
   std::mutex mutex_;
   // The first one is scheduled or running.
   std::deque<std::function<void()>> tasks_;

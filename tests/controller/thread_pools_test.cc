@@ -1,14 +1,33 @@
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 #include <httplib.h>
+#include <pthread.h>
 
 #include <atomic>
 #include <future>
 #include <thread>
 
 #include "controller/http_server.h"
+#include "controller/thread_pool.h"
 
 namespace zinnia {
 namespace {
+
+// Until the result is destroyed, the stack of a new thread exceeds the address space.
+auto disable_thread_creation() {
+  const auto exchange_stack_size = [](size_t size) {
+    pthread_attr_t attributes;
+    size_t previous_size = 0;
+    EXPECT_EQ(pthread_getattr_default_np(&attributes), 0);
+    pthread_attr_getstacksize(&attributes, &previous_size);
+    pthread_attr_setstacksize(&attributes, size);
+    EXPECT_EQ(pthread_setattr_default_np(&attributes), 0);
+    pthread_attr_destroy(&attributes);
+    return previous_size;
+  };
+  const size_t size = exchange_stack_size(size_t{1} << 60);
+  return absl::Cleanup([=] { exchange_stack_size(size); });
+}
 
 TEST(ThreadPoolsTest, BlockedSwitchQueriesDelayNoOtherRequest) {
   std::vector<std::promise<void>> starts(kHttpThreadCount);
@@ -37,6 +56,30 @@ TEST(ThreadPoolsTest, BlockedSwitchQueriesDelayNoOtherRequest) {
   }
   EXPECT_TRUE(send_request("/view"));
   release.set_value();
+}
+
+TEST(ThreadPoolsTest, RequestsAreServedWhileNoThreadCanStart) {
+  const auto create_reply = [](const HttpRequest&) { return HttpReply{}; };
+  HttpServer server({{"GET", "/query", {}, create_reply, {}, Scheduling::kSwitchQuery}});
+  ASSERT_TRUE(server.bind({"127.0.0.1", 0}).ok());
+  server.start();
+  const auto cleanup = disable_thread_creation();
+  httplib::Client client("127.0.0.1", server.get_port());
+  client.set_read_timeout(60s);
+  EXPECT_TRUE(client.Get("/query"));
+}
+
+TEST(ThreadPoolsTest, ClientsAreServedInRoundRobinOrder) {
+  ThreadPool pool(1);
+  std::promise<void> release;
+  pool.post_task("a", [released = release.get_future().share()] { released.wait(); });
+  std::string order;
+  for (const char* task_name : {"b1", "b2", "b3", "c1", "c2"}) {
+    pool.post_task(std::string(task_name, 1), [&order, task_name] { order += task_name; });
+  }
+  release.set_value();
+  pool.join_threads();
+  EXPECT_EQ(order, "b1c1b2c2b3");
 }
 
 }  // namespace

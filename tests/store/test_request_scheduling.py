@@ -138,3 +138,23 @@ def test_an_operators_read_answers_before_the_queued_requests_of_tenants(group):
     reader.request("GET", "/v1/slices/acme?stale=true")
     assert reader.getresponse().status == 404
     assert group.read_log("c1").count("api: PUT") < 8 * THREAD_COUNT
+
+
+def test_a_tenants_query_answers_before_its_failing_queries(group):
+    group.run_pki("issue", "tenant", "acme", group.get_tls_directory("acme"))
+
+    def is_answered_first():
+        with (group.open_connection("acme", ("c1", "api")) as failing,
+              group.open_connection("acme", ("c1", "api")) as invalid):
+            # Reading a reply also consumes any TLS session ticket, which select() would report.
+            failing.request("GET", "/v1/slices/acme/flows?limit=x")
+            failing.getresponse().read()
+            failing.request("GET", "/v1/slices/acme/flows")
+            time.sleep(0.5)
+            invalid.request("GET", "/v1/slices/acme/flows?limit=x")
+            assert invalid.getresponse().status == 400
+            is_pending = not select.select([failing.sock], [], [], 0.5)[0]
+            assert failing.getresponse().status == 503
+            return is_pending
+
+    wait_until(is_answered_first, "a reply during an earlier query")
