@@ -260,20 +260,43 @@ TEST(Retention, AdjacentSuccessorsFreeTheirLinkInBothDirections) {
 
 // The last vswitch holds a backlog, so the ingress retains 0.8 MB beyond a narrow link. The
 // successors of the other two need only the last few packets of that.
-TEST(Retention, AdjacentSuccessorsFirstRebuildWhatTheEgressLacks) {
-  Scenario scenario({.chain = {.vswitch_count = 3},
+class AdjacentSuccessors : public ::testing::Test {
+ protected:
+  void crash_primaries(Duration egress_block_duration) {
+    scenario.request_move({0, 5, 6}, 1);
+    ASSERT_TRUE(scenario.wait_for_move());
+    scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), egress_block_duration);
+    scenario.start_traffic(2ms, 1400);
+    scenario.run_for(1200ms);
+    scenario.cut_paths(scenario.list_hosts({0}), scenario.list_hosts({8}), 20ms);
+    scenario.run_for(8ms);
+    scenario.crash_processes(scenario.list_hosts({0}));
+    scenario.stop_traffic();
+  }
+
+  Scenario scenario{{.chain = {.vswitch_count = 3},
                      .host_sites = std::vector<size_t>(11),
                      .gateway_sites = {1, 0},
-                     .profile = {.wan_delay = 2ms, .wan_bytes_per_s = 1'000'000}});
-  scenario.request_move({0, 5, 6}, 1);
-  ASSERT_TRUE(scenario.wait_for_move());
-  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 1210ms);
-  scenario.start_traffic(2ms, 1400);
-  scenario.run_for(1200ms);
-  scenario.cut_paths(scenario.list_hosts({0}), scenario.list_hosts({8}), 20ms);
-  scenario.run_for(8ms);
-  scenario.crash_processes(scenario.list_hosts({0}));
-  scenario.stop_traffic();
+                     .profile = {.wan_delay = 2ms, .wan_bytes_per_s = 1'000'000}}};
+};
+
+// The backlog stays, so no input is freed meanwhile.
+TEST_F(AdjacentSuccessors, FirstRebuildWhatTheNextVSwitchLacks) {
+  crash_primaries(3s);
+  const auto count_input_packets = [&] {
+    return scenario.get_host(8)
+        .read_statistics(scenario.get_slice_view().id(), scenario.get_vswitch_view(2).id())
+        .packets_in();
+  };
+  scenario.run_for(600ms);
+  const uint64_t early_count = count_input_packets();
+  scenario.run_for(3s);
+  EXPECT_EQ(early_count, count_input_packets());
+  scenario.expect_no_loss(3100ms);
+}
+
+TEST_F(AdjacentSuccessors, FirstRebuildWhatTheEgressLacks) {
+  crash_primaries(1210ms);
   const DeliveryChecker& delivery = scenario.tenants[0].delivery;
   EXPECT_TRUE(scenario.run_until([&] { return !delivery.find_stall_start(0).has_value(); }, 600ms));
   scenario.expect_no_loss(1300ms);
