@@ -33,12 +33,18 @@ FileDescriptor open_echo_socket(uint32_t local_ip, uint32_t remote_ip) {
 
 }  // namespace
 
-EchoProbe::EchoProbe(uint32_t local_ip, uint32_t remote_ip)
-    : socket_(open_echo_socket(local_ip, remote_ip)),
-      control_socket_(open_echo_socket(0, remote_ip)) {}
+EchoProbe::EchoProbe(uint32_t local_ip, uint32_t remote_ip, EventLoop& closing_thread)
+    : local_ip_(local_ip),
+      remote_ip_(remote_ip),
+      monitor_(EchoReplyMonitor::get_instance(closing_thread)),
+      socket_(open_echo_socket(local_ip, remote_ip)),
+      control_socket_(open_echo_socket(0, remote_ip)) {
+  monitor_->add_flow(local_ip, remote_ip);
+}
 
 void EchoProbe::poll_remote() {
-  if (has_reply_.value_or(false) || discard_input(socket_)) {
+  if (has_reply_.value_or(false) || discard_input(socket_) ||
+      monitor_->poll_flow(local_ip_, remote_ip_)) {
     has_reply_ = true;
     return;
   }

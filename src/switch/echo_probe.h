@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "switch/file_descriptor.h"
+#include "switch/echo_reply_monitor.h"
 
 namespace zinnia {
 
@@ -10,8 +10,9 @@ namespace zinnia {
 // packets, whichever gateway has sent the request. Never blocks, and needs CAP_NET_RAW.
 class EchoProbe {
  public:
-  // The machine must have `local_ip`.
-  EchoProbe(uint32_t local_ip, uint32_t remote_ip);
+  // The machine must have `local_ip`. See EchoReplyMonitor for `closing_thread`.
+  EchoProbe(uint32_t local_ip, uint32_t remote_ip, EventLoop& closing_thread);
+  ~EchoProbe() { monitor_->remove_flow(local_ip_, remote_ip_); }
 
   // Reads the replies to earlier requests, and sends another request if there are none.
   void poll_remote();
@@ -19,6 +20,9 @@ class EchoProbe {
   std::optional<bool> has_reply() const { return has_reply_; }
 
  private:
+  uint32_t local_ip_;
+  uint32_t remote_ip_;
+  std::shared_ptr<EchoReplyMonitor> monitor_;
   FileDescriptor socket_;
   // Has the machine's own address.
   FileDescriptor control_socket_;

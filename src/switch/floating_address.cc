@@ -343,7 +343,8 @@ void FloatingAddress::probe_bgp_session() {
 
 void FloatingAddress::poll_echo_probe() {
   if (!echo_probe_.has_value()) {
-    echo_probe_.emplace(config_.local.get_ip(), config_.remote.get_ip());
+    echo_probe_.emplace(config_.local.get_ip(), config_.remote.get_ip(),
+                        context_.get_probe_thread());
   }
   echo_probe_->poll_remote();
 }

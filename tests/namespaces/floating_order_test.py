@@ -43,8 +43,14 @@ class RoutedMoveTest(RoutedUnderlayBase):
         self.move_lan()
 
     def test_a_silent_tenant_moves_to_a_gateway_whose_firewall_drops_icmp(self):
+        self.check_move_with_filter("ip protocol icmp")
+
+    def test_a_silent_tenant_moves_if_the_firewall_drops_icmp_to_the_floating_address(self):
+        self.check_move_with_filter(f"ip protocol icmp ip daddr {FLOATING_ADDRESS}")
+
+    def check_move_with_filter(self, condition):
         self.standby.run_command("nft", "add table ip filter; add chain ip filter input "
-                                 "{ type filter hook input priority 0; ip protocol icmp drop; }")
+                                 f"{{ type filter hook input priority 0; {condition} drop; }}")
         with concurrent.futures.ThreadPoolExecutor() as pool:
             move = pool.submit(self.move_lan)
             lab.wait_until(lambda: move.done() or not self.has_address("gw1", FLOATING_ADDRESS),
@@ -80,6 +86,8 @@ class RoutedMoveTest(RoutedUnderlayBase):
         lab.wait_until(lambda: "after" in log_path.read_text(), "egress of gw2")
         if "during" in log_path.read_text():
             self.skipTest("GW-59 did not show: the frame may have followed the handoff")
+        self.assertRegex(self.tenant.run_command("nstat -asz TcpExtIPReversePathFilter"),
+                         r"TcpExtIPReversePathFilter +[1-9]")
 
     def test_the_source_raises_its_metric_only_after_the_target_has_announced_the_address(self):
         self.set_route("gw2")
